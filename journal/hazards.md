@@ -63,7 +63,8 @@ Each guard was removed, and its tests were seen to fail.
 | A register shown before it is synced | waiting for the sync | `two_thousand_seeds_keep_every_promise` (stuck, 7 of 59) |
 | A register synced in part | writing `best` and `prior` | `two_thousand_seeds_keep_every_promise` (stuck, 5 of 784) |
 | A failed sync of the WAL that is tried again | failing for good | `a_failed_sync_is_never_retried` |
-| Records that read back after a failed sync | writing them again on opening | `synced_records_survive_any_crash_and_no_crash_looks_like_damage` |
+| Records that read back after a failed sync | moving them to a new segment on opening | `synced_records_survive_any_crash_and_no_crash_looks_like_damage`, `what_is_appended_after_a_failed_sync_and_a_restart_survives_a_reboot` |
+| A checkpoint written over a failed sync | truncating first | `a_failure_at_any_step_of_upkeep_loses_no_checkpoint` |
 | A broadcast that does not answer the request | comparing its best with our proposal | `two_thousand_seeds_keep_every_promise` (forks, 6 of 36) |
 | A recorder counted twice | the check between its status and its register | `two_thousand_seeds_keep_every_promise` (forks, 2 of 2,000) |
 | A prior from a step that was skipped | keeping it only from the step just before | `larger_clusters_agree_on_random_schedules` |

@@ -9,3 +9,4 @@
 | 98008384, with copied files | Three disks of 512 KiB are still full after 270 s of deletes. | `three_small_full_disks_delete_their_keys_in_time` |
 
 The tests replay those seeds, so one that comes to pass after a change proves nothing.
+The third has passed since [the WAL's recovery changed](failed-sync.md), which shifts every later draw. We do not count it as cured.

@@ -253,6 +253,27 @@ fn a_failed_sync_is_never_retried() {
     assert!(wal.append(&["b".into()]).is_err());
 }
 
+/// The restart finds the failed group in the page cache. On a full disk it has no room for a copy of it.
+#[test]
+fn what_is_appended_after_a_failed_sync_and_a_restart_survives_a_reboot() {
+    for (step, is_full) in (0..4).flat_map(|step| [(step, false), (step, true)]) {
+        let (disk, _) = three_segments();
+        let (mut wal, _) = open(&disk, 1 << 20).unwrap();
+        disk.fail_after(step, Fault::SyncFails);
+        wal.append(&[vec![1; 30_000].into()]).unwrap_err();
+
+        let disk = disk.copy();
+        disk.fail_after(if is_full { 0 } else { u64::MAX }, Fault::Full);
+        let (mut wal, mut told) = open(&disk, 1 << 20).unwrap();
+        assert!(wal.settle().unwrap() && told.records.len() == 10);
+        assert!(disk.used_bytes() < 31_000, "the group is kept twice");
+        disk.heal();
+        told.records.push("acknowledged".into());
+        wal.append(&told.records[10..]).unwrap();
+        assert_eq!(open(&disk.after_power_loss(step), 1 << 20).unwrap().1, told);
+    }
+}
+
 #[test]
 fn another_version_is_refused_and_not_taken_for_damage() {
     let (disk, _) = three_segments();

@@ -64,6 +64,8 @@ pub enum Event {
     Follower(usize, followers::Input),
     Request,
     Fault,
+    /// The disks of some replicas begin to fail their syncs.
+    FailedSync,
     /// A fault that was waiting for a [`Moment`], which this host has reached.
     Ambush(MemberId),
 }

@@ -139,9 +139,24 @@ impl Host {
         self.volume().map_or_else(|| Arc::new(folder.clone()) as _, |volume| volume.mount(folder))
     }
 
+    /// Runs `work`, in which a write that does not fit on the volume fails.
+    fn without_budget<T>(&self, work: impl FnOnce() -> T) -> T {
+        match self.volume() {
+            Some(volume) => volume.refusing(work),
+            None => work(),
+        }
+    }
+
+    /// Such a write reads back well until the next reboot, which a run may not have.
+    pub fn check_no_write_is_lost(&self) {
+        let has_lost_one = self.disks.wal.has_lost_a_write() || self.disks.store.has_lost_a_write();
+        assert!(!has_lost_one, "replica {} has written over bytes whose sync had failed", self.id);
+    }
+
     /// Recovers both disks as the server does, replacing whatever is damaged, and starts a process.
     pub fn start(&mut self, env: &mut Env, reference: &Reference) -> Result<(), Exit> {
-        let open_wal = || Wal::open(self.mount(&self.disks.wal), env.plan.wal_segment_bytes);
+        let segment_bytes = env.plan.wal_segment_bytes;
+        let open_wal = || self.without_budget(|| Wal::open(self.mount(&self.disks.wal), segment_bytes));
         let (mut wal, mut recovered) = match open_wal() {
             Err(OpenError::Damaged { file, problem }) => {
                 assert!(self.corrupted, "replica {} takes a crash for damage: {file} {problem}", self.id);
@@ -206,10 +221,7 @@ impl Host {
         env.note(self.id, "makes an empty store", format_args!(""));
         let create =
             || Store::create(disk, env.plan.store, 0, Checkpoint::unknown(self.contacts.clone()).encode());
-        let store = match self.volume() {
-            Some(volume) => volume.refusing(create)?,
-            None => create()?,
-        };
+        let store = self.without_budget(create)?;
         self.store_damaged = false;
         Ok(store)
     }
@@ -231,6 +243,7 @@ impl Host {
     }
 
     pub fn stop(&mut self, env: &mut Env, how: Stop) {
+        self.check_no_write_is_lost();
         self.last_log = self.log();
         if let Some(process) = &mut self.process {
             process.die_at_work(env, &self.disks);

@@ -139,6 +139,17 @@ impl World {
         }
     }
 
+    /// Thin volumes that share a full pool all fail at once.
+    pub fn fail_syncs(&mut self) {
+        let share = self.env.rng.pick(&[0.0, 0.5, 1.0]);
+        for id in self.some(share).into_iter().chain(self.victim()) {
+            let Disks { wal, store, .. } = &self.hosts[&id].disks;
+            let disk = self.env.rng.pick(&[wal, store]);
+            disk.fail_after(self.env.rng.random_range(0..8), disk::Fault::SyncFails);
+            self.env.note(id, "has a disk that fails its syncs", format_args!(""));
+        }
+    }
+
     pub fn wipe(&mut self, id: MemberId) {
         if self.promise.covers_loss(&self.reference, id, None) {
             let disk = self.process(id).and_then(|process| process.voting_disk(&self.env));

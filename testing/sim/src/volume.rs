@@ -1,7 +1,7 @@
 //! A small file system, which a replica's WAL and store share with another program.
 //!
 //! It does not fail a write that would overfill it. It panics, since the replica's budget should have refused that write.
-//! Only the making of an empty store has no budget yet, and is refused as by a real disk.
+//! Only the WAL's recovery and the making of an empty store have no budget yet, and are refused as by a real disk.
 
 use std::io;
 use std::sync::Arc;
@@ -133,5 +133,9 @@ impl File for Mounted<Arc<dyn File>> {
 
     fn sync(&self) -> io::Result<()> {
         self.1.sync()
+    }
+
+    fn drop_cache(&self) {
+        self.1.drop_cache();
     }
 }

@@ -43,6 +43,7 @@ fn two_thousand_seeds_keep_every_promise() {
         "discards its WAL",
         "finds its copy damaged",
         "finds its store damaged",
+        "has a disk that fails its syncs",
         "has backfilled",
         "has caught up",
         "installs a snapshot",
@@ -236,10 +237,15 @@ fn the_wal_stays_small_however_much_passes_through_it() {
     }
 }
 
+/// The plan of a seed that was found before every seed failed a sync.
+fn as_found(plan: Plan) -> Plan {
+    Plan { has_failed_sync: false, ..plan }
+}
+
 /// This seed's last voter skipped entries that its removed peer had trimmed, and waited for them for ever.
 #[test]
 fn a_hole_older_than_retention_goes_without_a_peer_to_say_so() {
-    keeps_every_promise([21_831_689].into_iter().map(Plan::from_seed));
+    keeps_every_promise([21_831_689].into_iter().map(Plan::from_seed).map(as_found));
 }
 
 #[test]
@@ -267,7 +273,7 @@ fn batches_get_through_heavy_loss_and_jitter() {
 
 /// These replay whole seeds, since their causes are not traced. A change of the code can make one pass by chance.
 fn does_not_stall(plan: Plan) {
-    let failed = sweep([plan].into_iter(), 1, 1).failed;
+    let failed = sweep([as_found(plan)].into_iter(), 1, 1).failed;
     assert!(failed.is_empty(), "known issue: the seed stalls");
 }
 
@@ -283,8 +289,8 @@ fn a_lagger_in_a_symmetric_star_becomes_current_under_load() {
     does_not_stall(Plan::from_seed(97_056_643));
 }
 
+/// It stopped stalling when the WAL's recovery changed, which is probably chance.
 #[test]
-#[should_panic(expected = "known issue: the seed stalls")]
 fn three_small_full_disks_delete_their_keys_in_time() {
     does_not_stall(Plan::from_seed(98_008_384).with_copied_files());
 }

@@ -1,5 +1,11 @@
 //! A simulated file: what a reader sees, what the medium holds, and the changes between the two.
+//!
+//! A failed sync is modelled on ext4 in Linux 6.12. The pages stay in the cache and count as clean. Blocks that the file had
+//! just grown into stay *unwritten*, which makes them read as zeros from the medium. The cached pages no longer know that, so a
+//! later write to them syncs without an error and still reads as zeros. Truncating those blocks away, or dropping the cached
+//! pages, ends this. journal/bugs/failed-sync.md has the kernel's side.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use rand::RngExt;
@@ -7,6 +13,8 @@ use rand_chacha::ChaCha8Rng;
 
 /// The unit in which a write is kept or lost.
 const SECTOR_BYTES: usize = 512;
+/// The unit in which a file gets space.
+const BLOCK_BYTES: usize = 4096;
 
 #[derive(Clone, Debug)]
 pub(super) enum Change {
@@ -53,12 +61,22 @@ fn write(file: &mut Vec<u8>, offset: usize, bytes: &[u8]) {
     file[offset..end].copy_from_slice(bytes);
 }
 
+fn zero(file: &mut Arc<Vec<u8>>, ranges: &[Range<usize>]) {
+    for range in ranges {
+        let length = file.len();
+        Arc::make_mut(file)[range.start.min(length)..range.end.min(length)].fill(0);
+    }
+}
+
 /// Cloning is cheap: the bytes are shared until one of the copies changes.
 #[derive(Clone, Debug, Default)]
 pub(super) struct Contents {
     visible: Arc<Vec<u8>>,
     durable: Arc<Vec<u8>>,
     unsynced: Vec<Change>,
+    /// What failed syncs have left unwritten. Each range starts right at the length that was synced before, which is the
+    /// worst case: on a real disk the rest of a block that was already in use is spared.
+    unwritten: Vec<Range<usize>>,
     pub born: u128,
 }
 
@@ -73,18 +91,53 @@ impl Contents {
 
     pub fn change(&mut self, change: Change) {
         change.apply(Arc::make_mut(&mut self.visible));
+        if let Change::Resize(size) = change {
+            self.unwritten.retain_mut(|range| {
+                range.end = range.end.min(size.next_multiple_of(BLOCK_BYTES));
+                range.start < size
+            });
+        }
         self.unsynced.push(change);
+    }
+
+    /// Whether the next sync would report success for a write that it does not make durable.
+    pub fn is_losing_a_write(&self) -> bool {
+        self.unsynced.iter().any(|change| {
+            let Change::Write { offset, bytes } = change else { return false };
+            self.unwritten.iter().any(|range| range.start.max(*offset) < range.end.min(offset + bytes.len()))
+        })
     }
 
     pub fn sync(&mut self) {
         for change in self.unsynced.drain(..) {
             change.apply(Arc::make_mut(&mut self.durable));
         }
+        zero(&mut self.durable, &self.unwritten);
     }
 
-    /// Like Linux, forgets that the pages were dirty: they read back, but no later sync writes them.
+    /// The new length reaches the medium, and none of the writes do. They still read back, and no later sync writes them.
     pub fn fail_sync(&mut self) {
-        self.unsynced.retain(|change| matches!(change, Change::Resize(_)));
+        let durable = Arc::make_mut(&mut self.durable);
+        for change in self.unsynced.drain(..) {
+            if let Change::Resize(size) = change {
+                durable.truncate(size);
+            }
+        }
+        let (synced, length) = (durable.len(), self.visible.len());
+        self.unwritten.extend((synced < length).then(|| synced..length.next_multiple_of(BLOCK_BYTES)));
+        durable.resize(length, 0);
+    }
+
+    /// Readers then see what the medium holds, with the writes that still await a sync.
+    pub fn drop_cache(&mut self) {
+        // A dirty page stays in the cache, and so does its mistake.
+        if !self.is_losing_a_write() {
+            self.unwritten.clear();
+        }
+        self.visible = Arc::clone(&self.durable);
+        for change in &self.unsynced {
+            change.apply(Arc::make_mut(&mut self.visible));
+        }
     }
 
     pub fn after_power_loss(&self, rng: &mut ChaCha8Rng) -> Self {
@@ -93,7 +146,8 @@ impl Contents {
         for change in &self.unsynced {
             change.apply_torn(Arc::make_mut(&mut durable), kept, rng);
         }
-        Self { visible: Arc::clone(&durable), durable, unsynced: Vec::new(), born: self.born }
+        zero(&mut durable, &self.unwritten);
+        Self { visible: Arc::clone(&durable), durable, ..Self::new(self.born) }
     }
 
     pub fn flip_bit(&mut self, bit: u64) {

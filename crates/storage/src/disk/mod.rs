@@ -5,7 +5,9 @@
 //! - A write or a change of length survives a power loss only after [`File::sync`]. Until then any of
 //!   its sectors may be kept or lost, in any order.
 //! - A creation, rename or removal survives only after [`Disk::sync`], which syncs no file's contents.
-//! - After a failed sync, what it covered may read back well and still never reach the disk.
+//! - After a failed sync, what it covered may read back well and still never reach the disk. Where it made the file longer,
+//!   the same holds for anything that is written over it later, even if that sync succeeds. A process cannot know whether
+//!   its predecessor's last sync failed. So before it appends to an old file, it must truncate that to a length known to be synced.
 //! - A change that fails because the disk [`is_full`] harms nothing that was written before, and may be tried again.
 //!   A sync never fails with such an error.
 
@@ -57,6 +59,9 @@ pub trait File: Debug + Send + Sync {
     fn resize(&self, size: u64) -> io::Result<()>;
     /// Makes the contents and the length durable.
     fn sync(&self) -> io::Result<()>;
+    /// Asks the operating system to drop the file's clean pages from its cache, and with them all that a failed sync has left
+    /// there. It is only advice: a page that another process has mapped stays.
+    fn drop_cache(&self) {}
 
     /// The whole file.
     fn read_all(&self) -> io::Result<Vec<u8>> {

@@ -65,8 +65,11 @@ fn make_private(folder: &Path) -> io::Result<()> {
 /// Syncs a file, or a folder and the files directly in it, and every name that leads there.
 ///
 /// Whatever put them there, such as `cp`, may have synced nothing, and a promise must not rest on what a power loss would take.
+/// Linux reports a failed sync only once, so this also drops the file from the cache: the next try must see what the disk has.
 pub fn make_durable(path: &Path) -> io::Result<()> {
-    sync_each(path, |path| fs::File::open(path).map(|file| file.sync_all()))
+    sync_each(path, |path| {
+        fs::File::open(path).map(|file| file.sync_all().inspect_err(|_| file.drop_cache()))
+    })
 }
 
 fn sync_each(path: &Path, open_and_sync: impl Fn(&Path) -> io::Result<io::Result<()>>) -> io::Result<()> {
@@ -195,6 +198,11 @@ impl File for fs::File {
 
     fn sync(&self) -> io::Result<()> {
         self.sync_data().map_err(failed_sync)
+    }
+
+    fn drop_cache(&self) {
+        #[cfg(target_os = "linux")]
+        let _ = nix::fcntl::posix_fadvise(self, 0, 0, nix::fcntl::PosixFadviseAdvice::POSIX_FADV_DONTNEED);
     }
 }
 

@@ -20,7 +20,8 @@ pub enum Fault {
     Full,
     /// Every write and every new file fails for lack of room, as on a full file system that never writes in place.
     Refuses,
-    /// Every sync fails, and the writes that it covered never reach the medium.
+    /// Every sync fails, and the writes that it covered never reach the medium. Where they made a file longer, nor does
+    /// anything that is later written over them.
     SyncFails,
 }
 
@@ -42,6 +43,7 @@ struct Folder {
     fault: Option<(Fault, u64)>,
     /// Counts the files that have been made, and serves as their times of birth.
     births: u128,
+    has_lost_a_write: bool,
 }
 
 impl Folder {
@@ -97,6 +99,7 @@ impl SimDisk {
                 .collect(),
             fault: None,
             births: folder.births,
+            has_lost_a_write: folder.has_lost_a_write,
         })))
     }
 
@@ -139,6 +142,11 @@ impl SimDisk {
         if let Some(inode) = self.0.lock().names.get(name) {
             inode.lock().flip_bit(bit);
         }
+    }
+
+    /// Whether somebody has written over bytes whose sync had failed, and was then told that the write was synced.
+    pub fn has_lost_a_write(&self) -> bool {
+        self.0.lock().has_lost_a_write
     }
 
     /// The sizes of all files, added up.
@@ -272,7 +280,13 @@ impl File for SimFile {
             self.inode.lock().fail_sync();
             return Err(sync_failed());
         }
+        let is_losing_a_write = self.inode.lock().is_losing_a_write();
+        self.disk.0.lock().has_lost_a_write |= is_losing_a_write;
         self.inode.lock().sync();
         Ok(())
+    }
+
+    fn drop_cache(&self) {
+        self.inode.lock().drop_cache();
     }
 }

@@ -7,6 +7,7 @@
 //! Invariants:
 //! - A mark never claims more than is synced.
 //! - Nobody is told of a record before a synced mark claims it.
+//! - Records are appended only where the file ends, so never over bytes whose sync may have failed.
 //! - A segment gets its name only once its head and first group are synced.
 //! - A segment is deleted only once a synced mark says that it is not needed.
 //! - The newest head says that the folder has stamps only once one is synced, so a log that says so and has none is a copy.
@@ -63,27 +64,6 @@ impl Wal {
     /// The number that the next record will get. Every record below it is synced, once the log [is settled](Self::settle).
     pub fn end(&self) -> u64 {
         self.mark.end
-    }
-
-    /// Writes what recovery has left for later, if the disk now has room, and says whether every record is synced. Until
-    /// then a recovered record may yet be lost, so nobody else must be told of one. Only a file system that
-    /// needs room even to overwrite, such as btrfs or ZFS, leaves anything for later.
-    pub fn settle(&mut self) -> io::Result<bool> {
-        let (Some(unsettled), Some(newest)) = (&mut self.unsettled, &mut self.newest) else {
-            return Ok(true);
-        };
-        if self.failed {
-            return Err(io::Error::other(FAILED_EARLIER));
-        }
-        let written = unsettled.write(newest, self.mark);
-        let written = self.budget.unless_full(&self.disk, unsettled.frames.len(), written);
-        if written.inspect_err(|_| self.failed = true)?.is_none() {
-            // The mark that we read claims only what is synced, but may not be synced itself.
-            newest.sync().inspect_err(|_| self.failed = true)?;
-            return Ok(unsettled.frames.is_empty());
-        }
-        self.unsettled = None;
-        self.trim(self.keep_from).map(|()| true)
     }
 
     /// Reads its synced records, from any thread.

@@ -6,12 +6,16 @@
 //! | a discard's flag                                      | a crash while discarding    | finish it; empty   |
 //! | a draft segment                                       | a crash while starting it   | ignore it          |
 //! | segments wholly below the mark's `keep_from`          | a crash while deleting them | delete them        |
-//! | whole records beyond the mark's `end`                 | perhaps never synced        | sync and keep them |
+//! | whole records beyond the mark's `end`                 | their sync may have failed  | copy them: see below |
 //! | a broken frame beyond the mark's `end`                | a torn write                | cut it off         |
 //! | a record in `keep_from..end` broken or missing        | damage                      | refuse             |
 //! | a broken head                                         | damage                      | refuse             |
 //! | a broken mark in the newest segment                   | damage, and more may hide   | refuse             |
 //! | a whole head of another version                       | another release wrote it    | refuse             |
+//!
+//! Records beyond the mark may exist only in the page cache, and [writing them again in place](crate::disk) may not save them.
+//! Nor can they be dropped: formats 1 and 2 acknowledged a record before its mark was synced, and so does a start on a disk
+//! that refuses to overwrite the mark. So recovery moves them to a new segment.
 
 use std::collections::VecDeque;
 use std::io;
@@ -19,10 +23,10 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 
-use super::Wal;
 use super::segment::{self, FRAMES_OFFSET, Mark, Segment};
+use super::{FAILED_EARLIER, Wal};
 use crate::budget::Budget;
-use crate::disk::Disk;
+use crate::disk::{self, Disk};
 
 /// While this file exists, the segments count for nothing.
 const DISCARDING: &str = "wal-discarding";
@@ -42,20 +46,22 @@ pub struct Recovered {
 /// What recovery must write before the records count as synced.
 #[derive(Debug)]
 pub(super) struct Unsettled {
-    /// The records beyond the mark. After a failed sync they can be readable without being on the disk, and only
-    /// writing them again puts them there.
-    pub frames: Vec<u8>,
+    /// The records beyond the mark.
+    frames: Vec<u8>,
+    /// The number of the first of them.
+    start: u64,
     /// A crash may have come before this segment got the mark that would reveal the loss of the newest.
     closed: Option<Segment>,
 }
 
 impl Unsettled {
-    /// If the disk is full, this may be tried again.
-    pub fn write(&mut self, newest: &mut Segment, mark: Mark) -> io::Result<()> {
-        newest.cut_off_after(self.frames.len())?;
-        newest.append_marked(&self.frames, mark)?;
-        self.frames.clear();
-        self.closed.as_mut().map_or(Ok(()), |closed| closed.sync_mark(mark))
+    fn mark_closed(&mut self, mark: Mark) -> io::Result<()> {
+        if let Some(closed) = &mut self.closed {
+            closed.cut_off_after(0)?;
+            closed.sync_mark(mark)?;
+        }
+        self.closed = None;
+        Ok(())
     }
 }
 
@@ -87,12 +93,10 @@ impl Wal {
             (Some(newest), Some(unsettled), mark, records, says_stamped)
         };
         let keep_from = mark.keep_from;
-        let size = |&start| disk.open(&segment::name(start))?.size();
-        let bytes = starts.iter().map(size).sum::<io::Result<_>>()?;
         let mut wal = Self {
             disk,
             budget: Budget::default(),
-            bytes,
+            bytes: 0,
             segment_bytes,
             starts: VecDeque::from(starts),
             newest,
@@ -104,8 +108,72 @@ impl Wal {
             unsettled,
             failed: false,
         };
+        wal.measure()?;
         wal.settle()?;
         Ok((wal, Recovered { first_record: keep_from, records }))
+    }
+
+    /// Writes what recovery has left for later, if the disk now has room, and says whether every record is synced. Until
+    /// then a recovered record may yet be lost, so nobody else must be told of one. Only a file system that
+    /// needs room even to overwrite, such as btrfs or ZFS, leaves anything for later.
+    pub fn settle(&mut self) -> io::Result<bool> {
+        if self.failed && self.unsettled.is_some() {
+            return Err(io::Error::other(FAILED_EARLIER));
+        }
+        let written = self.write_unsettled();
+        let (Some(unsettled), Some(newest)) = (&self.unsettled, &self.newest) else { return Ok(true) };
+        let written = self.budget.unless_full(&self.disk, unsettled.frames.len(), written);
+        if written.inspect_err(|_| self.failed = true)?.is_none() {
+            // The mark that we read claims only what is synced, but may not be synced itself.
+            newest.sync().inspect_err(|_| self.failed = true)?;
+            return Ok(unsettled.frames.is_empty());
+        }
+        self.unsettled = None;
+        self.measure()?;
+        self.trim(self.keep_from).map(|()| true)
+    }
+
+    /// If the disk is full, this may be tried again.
+    fn write_unsettled(&mut self) -> io::Result<()> {
+        let (Some(unsettled), Some(newest)) = (&mut self.unsettled, &mut self.newest) else { return Ok(()) };
+        unsettled.mark_closed(self.mark)?;
+        if !unsettled.frames.is_empty() {
+            match Segment::create(
+                &*self.disk,
+                unsettled.start,
+                self.mark,
+                &unsettled.frames,
+                self.says_stamped,
+            ) {
+                Ok(segment) => {
+                    let old = std::mem::replace(newest, segment);
+                    // If the old segment had no marked record, the new one has taken its name.
+                    if self.starts.back() != Some(&unsettled.start) {
+                        self.starts.push_back(unsettled.start);
+                        unsettled.closed = Some(old);
+                    }
+                    unsettled.frames.clear();
+                    return unsettled.mark_closed(self.mark);
+                }
+                // A replica must start on a full disk, or it could never free any space. Writing in place is sound once
+                // the cached pages are gone. It comes second because the kernel does not promise to drop them.
+                Err(error) if disk::is_full(&error) => {
+                    Segment::remove_draft(&*self.disk)?;
+                    newest.drop_cache();
+                }
+                Err(error) => return Err(error),
+            }
+        }
+        newest.cut_off_after(unsettled.frames.len())?;
+        newest.append_marked(&unsettled.frames, self.mark)?;
+        unsettled.frames.clear();
+        Ok(())
+    }
+
+    fn measure(&mut self) -> io::Result<()> {
+        let size = |&start| self.disk.open(&segment::name(start))?.size();
+        self.bytes = self.starts.iter().map(size).sum::<io::Result<_>>()?;
+        Ok(())
     }
 
     /// Empties the log, all at once as far as a later [`Wal::open`] can tell.
@@ -148,26 +216,30 @@ fn recover(
     };
     for (&start, &next) in closed.iter().zip(&starts[1..]).skip(oldest) {
         let bytes = read(disk, start)?;
-        previous = Some((start, Mark::decode_latest(&bytes).map_or(0, |(_, turn)| turn)));
         let mut whole = segment::decode_frames(start, &bytes);
         require(start, &whole, next)?;
         whole.truncate((next - start) as usize);
+        previous = Some((start, size_with(&whole), Mark::decode_latest(&bytes).map_or(0, |(_, turn)| turn)));
         hold(start, whole);
     }
     let whole = segment::decode_frames(newest_start, &newest);
     require(newest_start, &whole, mark.end)?;
 
     let (marked, unmarked) = whole.split_at((mark.end - newest_start) as usize);
-    let marked_size = (FRAMES_OFFSET + marked.iter().map(segment::frame_bytes).sum::<usize>()) as u64;
     let frames = segment::encode_frames(mark.end, unmarked);
-    let file = disk.open(&segment::name(newest_start))?;
-    let segment = Segment::resume(file, marked_size, turn);
-    let resume = |(start, turn)| disk.open(&segment::name(start)).map(|file| Segment::resume(file, 0, turn));
-    let unsettled = Unsettled { frames, closed: previous.map(resume).transpose()? };
+    let resume =
+        |(start, size, turn)| disk.open(&segment::name(start)).map(|file| Segment::resume(file, size, turn));
+    let segment = resume((newest_start, size_with(marked), turn))?;
+    let unsettled = Unsettled { frames, start: mark.end, closed: previous.map(resume).transpose()? };
 
     let settled = Mark { end: mark.end + unmarked.len() as u64, ..mark };
     hold(newest_start, whole);
     Ok((segment, unsettled, settled, records, segment::decode_version(&newest) == Some(segment::VERSION)))
+}
+
+/// The size of a segment that holds just these records.
+fn size_with(records: &[Bytes]) -> u64 {
+    (FRAMES_OFFSET + records.iter().map(segment::frame_bytes).sum::<usize>()) as u64
 }
 
 fn read(disk: &dyn Disk, start: u64) -> Result<Bytes, OpenError> {

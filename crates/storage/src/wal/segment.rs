@@ -181,6 +181,10 @@ impl Segment {
         self.file.sync()
     }
 
+    pub fn drop_cache(&self) {
+        self.file.drop_cache();
+    }
+
     /// Overwrites the head, and syncs. It shares the marks' sector, so no crash tears it.
     pub fn sync_head(&self, is_stamped: bool) -> io::Result<()> {
         self.file.write_at(0, &encode_head(is_stamped))?;

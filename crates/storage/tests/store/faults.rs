@@ -37,6 +37,9 @@ fn fail_at_every_step(
                 assert!(store.checkpoint().is_err(), "a failed sync must never be tried again");
             }
 
+            if fault == Fault::SyncFails {
+                check_survives_a_later_reboot(history, &killed.copy());
+            }
             // What a killed process shows must still be there if the power then fails.
             let shown = open(&killed).unwrap().head().slot;
             for (disk, durable) in [(unplugged, durable), (killed.after_power_loss(step), durable.max(shown))]
@@ -53,6 +56,16 @@ fn fail_at_every_step(
             }
         }
     }
+}
+
+/// The process starts again while the page cache still shows what failed to sync, and writes more.
+fn check_survives_a_later_reboot(history: &History, disk: &SimDisk) {
+    let store = open(disk).unwrap();
+    history.feed(&store, history.last_slot().min(store.head().slot + 2)).unwrap();
+    store.checkpoint().unwrap();
+    let rebooted = open(&disk.after_power_loss(0)).unwrap();
+    assert_eq!(rebooted.head(), store.head());
+    while !rebooted.scrub().unwrap() {}
 }
 
 /// A store whose disk was full at some step needs no restart once there is room, and leaves no file behind.

@@ -104,6 +104,10 @@ impl Followers {
         })
     }
 
+    pub fn fail_syncs(&self, env: &mut Env) {
+        self.0.iter().for_each(|site| site.disk.fail_after(env.rng.random_range(0..8), Fault::SyncFails));
+    }
+
     pub fn handle(&mut self, env: &mut Env, around: &Around, index: usize, input: Input) {
         let site = &mut self.0[index];
         let result = match (input, &mut site.follower) {
@@ -124,6 +128,7 @@ impl Followers {
             _ => Ok(()),
         };
         let site = &mut self.0[index];
+        assert!(!site.disk.has_lost_a_write(), "follower {} has written over a failed sync", site.name);
         match result {
             Ok(()) => site.check_staleness(),
             Err(Error::Store(store::Error::Io(_))) => site.stop(env),

@@ -65,6 +65,10 @@ impl World {
         }
         let first_fault = env.a_while();
         env.schedule(first_fault, Event::Fault);
+        if env.plan.has_failed_sync {
+            let delay = env.up_to(env.plan.chaos / 2);
+            env.schedule(delay, Event::FailedSync);
+        }
         let reference = Reference::new(genesis, env.plan.store.machine);
         Self {
             followers: Followers::new(&mut env),
@@ -147,7 +151,11 @@ impl World {
                 self.take_stock();
                 self.ambush(id);
             }
-            Event::Fault | Event::Ambush(_) => {}
+            Event::FailedSync if self.chaotic => {
+                self.fail_syncs();
+                self.followers.fail_syncs(&mut self.env);
+            }
+            Event::Fault | Event::FailedSync | Event::Ambush(_) => {}
         }
     }
 

@@ -188,7 +188,7 @@ pub(in crate::store) struct Writer {
 }
 
 impl Writer {
-    /// For a checkpoint: writes after the file's first `length` bytes, over whatever a crash left there.
+    /// For a checkpoint: writes after the file's first `length` bytes, which a manifest counts and so are synced.
     pub fn resume(file: Arc<BlockFile>, length: u64) -> Self {
         let (unsynced_bytes_max, spender) = (u64::MAX, Spender::Checkpoint);
         Self { file, buffer: Vec::new(), written: length, synced: length, unsynced_bytes_max, spender }
@@ -222,6 +222,10 @@ impl Writer {
     fn flush(&mut self, unsynced_bytes_max: u64) -> Result<()> {
         if !self.buffer.is_empty() {
             let (BlockFile { file, disk, budget, .. }, bytes) = (&*self.file, self.buffer.len());
+            // A checkpoint that did not finish may have left more. If its sync failed, a write over that would be lost.
+            if self.written == self.synced && file.size()? > self.synced {
+                budget.unless_full(disk, 0, file.resize(self.synced))?.ok_or(Error::OutOfRoom)?;
+            }
             let _payment = budget.pay(self.spender, bytes as u64).ok_or(Error::OutOfRoom)?;
             budget
                 .unless_full(disk, bytes, file.write_at(self.written, &self.buffer))?

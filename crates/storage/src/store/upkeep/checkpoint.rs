@@ -137,7 +137,7 @@ impl Store {
         })
     }
 
-    /// The file system has refused a write halfway. The drafts are gone, and the next checkpoint writes over what was
+    /// The file system has refused a write halfway. The drafts are gone, and the next checkpoint cuts off what was
     /// added to other files, as it would after a crash.
     fn put_back_unwritten(&self) {
         let memory = &mut *self.0.memory.write();
