@@ -80,6 +80,10 @@ An entry is true as of its writing; [docs](../docs) describes the present.
 - [The memory limit](memory-limit.md): measuring memory, where we had added up caps; and a flood at a follower.
 - [Shares of quotas](shares-of-quotas.md): default quotas that add up to more than the cluster has.
 - [Locks](locks.md): telling a holder to stop before its lease can have ended.
+- [Revoked leases](revoked-leases.md): one holder, whoever writes or deletes the key.
+- [Leases across a restore](leases-across-restores.md): a hold-back, and a fence that sorts.
+- [The lease clock](lease-clock.md): ticks in the log, for replicas that restart.
+- [The sweeper](lock-sweeper.md): ending a command's children when both of its guards are killed.
 - [Followers](followers.md): a client in front of a store.
 - [Followers across lossy links](lossy-followers.md): QUIC in place of TCP, for the log alone.
 - [Three clients](three-clients.md): Go and Python ports that must behave as the Rust one does.

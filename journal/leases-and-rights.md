@@ -1,6 +1,7 @@
 # Leases and rights are entries
 
-**Leases.** A lease is a key, and its token is the position that wrote it. Any later entry for the key ends the lease.
+**Leases.** A lease is a key, and its token is the position that wrote it. Any later entry for the key ends the lease
+(until [revoked leases](revoked-leases.md) changed that).
 We considered a lease as a separate object with keys attached, but then deleting the lock's key lets a second holder
 acquire it while the first token still passes its check.
 

@@ -77,7 +77,7 @@ The watchdog now blocks every signal that it does not need, and a test sends it 
 
 SIGKILL to both remains, and we looked again for a way to have the kernel end the whole tree. `PR_SET_PDEATHSIG` is cleared by `fork`. A pipe with `F_SETSIG` can
 send SIGKILL to a process group when the guards' end closes, but the command shares its group with the script that called `lock`, and a daemon leaves it. So the
-PID namespace stays a recipe.
+PID namespace stays a recipe. [The sweeper](lock-sweeper.md) came later.
 
 ## Empty arguments
 

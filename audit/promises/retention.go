@@ -182,7 +182,7 @@ func restoreAndGoOn(w *world) {
 // serveRestored starts a cluster of one from a backup.
 func (w *world) serveRestored(b backup) (c *client, stop func()) {
 	dir, listen := b.path+".restored", loopback(restorePort+1).String()
-	text, err := w.cli("restore", b.path, "--open", "--out", dir, "--member", fmt.Sprintf("r=%s,%s", loopback(restorePort), listen))
+	text, err := w.cli("restore", b.path, "--open", "--hold-leases", "0s", "--out", dir, "--member", fmt.Sprintf("r=%s,%s", loopback(restorePort), listen))
 	if !w.probe("D46", err == nil, "the backup can be restored (%.200s)", text) {
 		return nil, nil
 	}

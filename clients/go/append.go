@@ -86,18 +86,23 @@ func (c *Client) Delete(ctx context.Context, key string) (uint64, error) {
 	return c.Append(ctx, Batch{Writes: []Write{{Key: key, Delete: true}}})
 }
 
-func (c *Client) append(ctx context.Context, request *pb.AppendRequest, id RequestID) (position uint64, err error) {
+func (c *Client) append(ctx context.Context, request *pb.AppendRequest, id RequestID) (uint64, error) {
+	response, err := c.submit(ctx, request, id)
+	return response.GetPosition(), err
+}
+
+func (c *Client) submit(ctx context.Context, request *pb.AppendRequest, id RequestID) (_ *pb.AppendResponse, err error) {
 	deadline := c.deadline()
 	if id == (RequestID{}) {
 		if id, err = c.requestID(ctx, deadline); err != nil {
-			return 0, err
+			return nil, err
 		}
 	}
 	sent, err := c.startAppend(ctx, request, id, 0, deadline)
 	if err != nil {
-		return 0, err
+		return nil, err
 	}
-	return sent.Wait(ctx)
+	return sent.response(ctx)
 }
 
 func (c *Client) startAppend(ctx context.Context, request *pb.AppendRequest, id RequestID, follows routing.CallID, deadline time.Time) (*Sent, error) {
@@ -122,18 +127,23 @@ var unsettled = []error{ErrUnavailable, ErrDenied, ErrDiskFull, ErrOutOfOrder, E
 
 // Wait returns what [Client.Append] would.
 func (s *Sent) Wait(ctx context.Context) (uint64, error) {
+	response, err := s.response(ctx)
+	return response.GetPosition(), err
+}
+
+func (s *Sent) response(ctx context.Context) (*pb.AppendResponse, error) {
 	answer, err := s.client.finish(ctx, s.call)
 	switch {
 	case answer.GetAppend() != nil:
-		return answer.GetAppend().Position, nil
+		return answer.GetAppend(), nil
 	case err == nil:
-		return 0, unknown(s.id, errMismatch())
+		return nil, unknown(s.id, errMismatch())
 	case err.Kind == ErrIDTooOld:
 		s.client.forgetIdentity()
 	case (s.call.result.InDoubt || s.isRetry) && slices.Contains(unsettled, err.Kind):
-		return 0, unknown(s.id, err)
+		return nil, unknown(s.id, err)
 	}
-	return 0, err
+	return nil, err
 }
 
 func unknown(id RequestID, err *Error) *Error {

@@ -1,6 +1,7 @@
 package quorumline
 
 import (
+	"cmp"
 	"context"
 	"time"
 )
@@ -14,7 +15,8 @@ type Election struct {
 // Leader is the winner of an [Election].
 type Leader struct {
 	Token Lease  // The fencing token of its lock. A later leader always has a higher one.
-	Value []byte // What it campaigned with, such as its address.
+	Value []byte // What it campaigned with, such as its address, or has written to the key since.
+	Fence string // See [Lock.Fence]. Empty if an ordinary append or release 0.1.0 wrote the key.
 }
 
 // Election returns the election that is held under one key.
@@ -40,7 +42,12 @@ type Observer struct {
 	subscription *Subscription
 	key          string
 	latest       *Leader
-	reported     *Lease // The token that Next last returned, or 0 for nobody. Nil at first.
+	reported     *sighting // What Next last returned, which is zero for nobody. Nil at first.
+}
+
+type sighting struct {
+	token Lease
+	value string
 }
 
 // Observe starts an observer, which the caller must close.
@@ -68,12 +75,12 @@ func (o *Observer) Next(ctx context.Context) (*Leader, error) {
 				o.latest = leaderIn(&entry)
 			}
 		}
-		var token Lease
+		var seen sighting
 		if o.latest != nil {
-			token = o.latest.Token
+			seen = sighting{o.latest.Token, string(o.latest.Value)}
 		}
-		if (event.Kind == Tail || event.Kind == SnapshotEnd) && (o.reported == nil || *o.reported != token) {
-			o.reported = &token
+		if (event.Kind == Tail || event.Kind == SnapshotEnd) && (o.reported == nil || *o.reported != seen) {
+			o.reported = &seen
 			return o.latest, nil
 		}
 	}
@@ -88,5 +95,5 @@ func leaderIn(entry *Entry) *Leader {
 	if entry == nil || entry.Deleted {
 		return nil
 	}
-	return &Leader{Lease(entry.Position), entry.Value}
+	return &Leader{cmp.Or(entry.Token, Lease(entry.Position)), entry.Value, entry.Fence}
 }

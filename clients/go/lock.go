@@ -19,6 +19,7 @@ import (
 type Lock struct {
 	client *Client
 	lease  Lease
+	fence  string
 	ttl    time.Duration
 	ctx    context.Context
 	end    context.CancelCauseFunc
@@ -37,10 +38,10 @@ func (c *Client) Lock(ctx context.Context, key string, value []byte, ttl time.Du
 		if errors.Is(err, ErrOutcomeUnknown) || errors.Is(err, ErrLeaseInDoubt) {
 			doubt, _ = errors.AsType[*Error](err)
 		}
-		if errors.Is(err, ErrConditionFailed) {
+		if taken, _ := errors.AsType[*Error](err); errors.Is(err, ErrConditionFailed) {
 			doubt = nil
 			// The error has advanced the session, so no replica will show the key as it was before.
-			if err := c.awaitAbsence(ctx, key); err != nil {
+			if err := c.awaitVacancy(ctx, taken); err != nil {
 				return nil, err
 			}
 		} else if !isTransient(err) && !errors.Is(err, ErrLeaseInDoubt) {
@@ -59,6 +60,21 @@ func (c *Client) Lock(ctx context.Context, key string, value []byte, ttl time.Du
 // If the key was ours, but the answer came too late to rely on that, it is [ErrLeaseInDoubt].
 func (c *Client) TryLock(ctx context.Context, key string, value []byte, ttl time.Duration) (*Lock, error) {
 	return (&claim{client: c, key: key, value: value, ttl: ttl}).attempt(ctx)
+}
+
+// awaitVacancy is given the ErrConditionFailed of an attempt, and waits until another is worth making.
+func (c *Client) awaitVacancy(ctx context.Context, taken *Error) error {
+	if len(taken.Current) > 0 && taken.Current[0].Position != 0 {
+		// A follower forwards appends to any key, but cannot show one that it does not keep.
+		if err := c.awaitAbsence(ctx, taken.Current[0].Key); !errors.Is(err, ErrInvalid) {
+			return err
+		}
+	}
+	// No entry marks the end of a revoked lease or of a hold-back.
+	if !c.pause(ctx, limits.BackoffMax) {
+		return c.gaveUp(ctx, "the lock is not held: "+taken.Error())
+	}
+	return nil
 }
 
 func (c *Client) awaitAbsence(ctx context.Context, key string) error {
@@ -90,14 +106,14 @@ func (c *claim) attempt(ctx context.Context) (_ *Lock, err error) {
 		}
 		c.sentAt = thisMoment()
 	}
-	token, err := c.client.append(ctx, acquisition(c.key, c.value, c.ttl), c.unsettled)
+	acquired, err := c.client.submit(ctx, acquisition(c.key, c.value, c.ttl, true), c.unsettled)
 	if !errors.Is(err, ErrOutcomeUnknown) && !errors.Is(err, ErrUnavailable) {
 		c.unsettled = RequestID{}
 	}
 	if err != nil {
 		return nil, err
 	}
-	l, sentAt := &Lock{client: c.client, lease: Lease(token), ttl: c.ttl}, c.sentAt
+	l, sentAt := &Lock{client: c.client, lease: Lease(acquired.Position), fence: acquired.Fence, ttl: c.ttl}, c.sentAt
 
 	// After a slow answer there is little time left, or none, so start the lease's time again first.
 	if sentAt.add(c.ttl / limits.LockRenewalsPerTTL).hasCome() {
@@ -115,6 +131,10 @@ func (c *claim) attempt(ctx context.Context) (_ *Lock, err error) {
 // Lease is for [Batch.Holding], and is the fencing token.
 func (l *Lock) Lease() Lease { return l.lease }
 
+// Fence is like the fencing token, but a later holder's is greater across restores of the cluster too.
+// Compare fences as strings.
+func (l *Lock) Fence() string { return l.fence }
+
 // Context ends when the holder must stop: do the work under it. [context.Cause] then says why.
 // [ErrLeaseInDoubt] comes before the lease can have run out. [ErrLeaseGone] says that someone released it or
 // wrote its key, as the next renewal found. [ErrClosed] follows [Client.Close].
@@ -130,10 +150,7 @@ func (l *Lock) ValidUntil() (time.Time, error) {
 // has already ended, and never disturbs a later holder. Do not pass it the lock's own context, which it ends.
 func (l *Lock) Unlock(ctx context.Context) error {
 	l.end(errorf(ErrLeaseGone, "the lock was unlocked"))
-	if err := l.client.Release(ctx, l.lease); !errors.Is(err, ErrLeaseGone) {
-		return err
-	}
-	return nil
+	return l.client.ForceRelease(ctx, l.lease)
 }
 
 // keep does not release a lost lock: the holder needs the rest of the lease's time to stop.

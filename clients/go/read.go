@@ -27,6 +27,9 @@ type Entry struct {
 	Key      string // Empty for an entry without a key.
 	Value    []byte
 	Deleted  bool // The entry deletes its key.
+	// Token and Fence are the lease's if the entry acquires one on its key, or is the holder's update of that key.
+	Token Lease
+	Fence string
 }
 
 // AsOf says when an answer was true.
@@ -150,7 +153,7 @@ func stalenessOf(milliseconds *uint64) *time.Duration {
 func entriesOf(messages ...*pb.Entry) []Entry {
 	entries := make([]Entry, len(messages))
 	for i, m := range messages {
-		entries[i] = Entry{m.Position, m.Key, m.Value, m.Deleted}
+		entries[i] = Entry{m.Position, m.Key, m.Value, m.Deleted, Lease(m.Token), m.Fence}
 	}
 	return entries
 }

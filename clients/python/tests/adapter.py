@@ -83,6 +83,9 @@ class Adapter:
         self.lock = await self.client.try_lock(key, value.encode(), ttl=ttl_ms / 1e3)
         return self.lock.lease
 
+    async def fences(self, key):
+        return [self.lock.fence, (await self.client.election(key).leader()).fence]
+
     async def valid_ms(self):
         return max(int((self.lock.valid_until() - asyncio.get_running_loop().time()) * 1e3), 0)
 

@@ -10,7 +10,7 @@ impl Response {
     /// `writes` is how many the request had. It matters only with a replica of a release that sends no `as_of`.
     pub fn position_shown(&self, writes: usize) -> u64 {
         match self {
-            Self::Append(AppendResponse { position, as_of }) => {
+            Self::Append(AppendResponse { position, as_of, .. }) => {
                 position.saturating_add(writes.saturating_sub(1) as u64).max(*as_of)
             }
             Self::Get(GetResponse {

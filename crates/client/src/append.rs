@@ -1,7 +1,7 @@
 //! Writing: one atomic batch at a time, or a pipelined stream of them that keeps its order.
 
 use bytes::Bytes;
-use quorumline_api::{AppendRequest, Condition, Write, answer::Response, call::Request};
+use quorumline_api::{AppendRequest, AppendResponse, Condition, Write, answer::Response, call::Request};
 
 use crate::{Client, Error, Lease, RequestId, client::Pending, routing::CallId};
 
@@ -102,6 +102,10 @@ impl Client {
     /// Returns the position of the first write, once the batch is on a majority of disks.
     /// Dropping the future does not take the append back.
     pub async fn append(&self, append: Append) -> Result<u64, Error> {
+        Ok(self.submit(append).await?.position)
+    }
+
+    pub(crate) async fn submit(&self, append: Append) -> Result<AppendResponse, Error> {
         append.check()?;
         let deadline = self.deadline();
         let id = match append.id {
@@ -112,7 +116,7 @@ impl Client {
         match self.start(append.into_request(id, 0), None, deadline).await {
             Ok(mut pending) => {
                 pending.is_retry = is_retry;
-                self.position_of(pending, id).await
+                self.response_of(pending, id).await
             }
             Err(error @ Error::Unavailable(_)) if is_retry => {
                 Err(Error::OutcomeUnknown { id, reason: error.to_string() })
@@ -126,11 +130,11 @@ impl Client {
         OrderedStream { client: self.clone(), last: None }
     }
 
-    async fn position_of(&self, pending: Pending, id: RequestId) -> Result<u64, Error> {
+    async fn response_of(&self, pending: Pending, id: RequestId) -> Result<AppendResponse, Error> {
         let Response::Append(appended) = self.finish(pending, Some(id)).await? else {
             return Err(Error::OutcomeUnknown { id, reason: "the answer was of another kind".into() });
         };
-        Ok(appended.position)
+        Ok(appended)
     }
 }
 
@@ -160,6 +164,6 @@ impl OrderedStream {
         let pending = self.client.start(request, self.last.map(|(_, call)| call), deadline).await?;
         self.last = Some((id, pending.call));
         let client = self.client.clone();
-        Ok(async move { client.position_of(pending, id).await })
+        Ok(async move { Ok(client.response_of(pending, id).await?.position) })
     }
 }

@@ -10,7 +10,9 @@ use crate::{Client, Consistency, Entry, Error, Event, Lock, Start, Subscription}
 pub struct Leader {
     /// The fencing token of its lock. A later leader always has a higher one.
     pub token: u64,
-    /// What it campaigned with, such as its address.
+    /// Its lock's [fence](Lock::fence). Empty if an ordinary append or release 0.1.0 wrote the key.
+    pub fence: String,
+    /// What it campaigned with, such as its address, or has written to the key since.
     pub value: Bytes,
 }
 
@@ -81,5 +83,6 @@ impl Observer {
 }
 
 fn leader_in(entry: Entry) -> Option<Leader> {
-    (!entry.deleted).then_some(Leader { token: entry.position, value: entry.value })
+    let token = if entry.token == 0 { entry.position } else { entry.token };
+    (!entry.deleted).then_some(Leader { token, fence: entry.fence, value: entry.value })
 }

@@ -51,6 +51,14 @@ pub enum Error {
     Invalid(String),
 }
 
+impl Error {
+    /// For the error of an attempt to take a lease or lock: whether the cause is that the cluster was just restored or
+    /// moved, and grants no lease until the old cluster's holders must have stopped.
+    pub fn is_lease_held_back(&self) -> bool {
+        matches!(self, Self::ConditionFailed { current } if current.is_empty())
+    }
+}
+
 impl From<api::Error> for Error {
     fn from(error: api::Error) -> Self {
         match error.code() {

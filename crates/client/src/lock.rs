@@ -39,6 +39,7 @@ const READING_ERROR: Duration = Duration::from_millis(1);
 pub struct Lock {
     client: Client,
     lease: Lease,
+    fence: String,
     validity: watch::Receiver<Validity>,
     /// A message stops the renewals. Dropping this releases the lease as well.
     stop: oneshot::Sender<()>,
@@ -56,11 +57,7 @@ impl Client {
         let mut claim = Claim { client: self, key: key.into(), value: value.into(), ttl, unsettled: None };
         loop {
             match claim.attempt().await {
-                Err(Error::ConditionFailed { .. }) => {
-                    // The error has advanced the session, so no replica will show the key as it was before.
-                    let mut holders = self.election(&claim.key).observe();
-                    while holders.next().await?.is_some() {}
-                }
+                Err(taken @ Error::ConditionFailed { .. }) => self.until_vacant(&taken).await?,
                 Err(error) if error == Error::LeaseInDoubt || is_transient(&error) => {
                     sleep(BACKOFF_MAX).await
                 }
@@ -78,6 +75,28 @@ impl Client {
         ttl: Duration,
     ) -> Result<Lock, Error> {
         Claim { client: self, key: key.into(), value: value.into(), ttl, unsettled: None }.attempt().await
+    }
+
+    /// Given the [`Error::ConditionFailed`] of [`Self::try_lock`], waits until another try is worth making.
+    pub async fn until_vacant(&self, taken: &Error) -> Result<(), Error> {
+        if let Error::ConditionFailed { current } = taken
+            && let Some(existing) = current.iter().find(|key| key.position != 0)
+        {
+            // The error has advanced the session, so no replica will show the key as it was before.
+            let mut holders = self.election(&existing.key).observe();
+            loop {
+                match holders.next().await {
+                    Ok(Some(_)) => {}
+                    Ok(None) => return Ok(()),
+                    // A follower forwards appends to any key, but cannot show one that it does not keep.
+                    Err(Error::Invalid(_)) => break,
+                    Err(error) => return Err(error),
+                }
+            }
+        }
+        // No entry marks the end of a revoked lease or of a hold-back.
+        sleep(BACKOFF_MAX).await;
+        Ok(())
     }
 }
 
@@ -100,11 +119,13 @@ impl Claim<'_> {
             None => (client.request_id().await?, Moment::now()),
         };
         // Not `with_id`: after an outage, a denial would look like an unknown outcome, and be retried for ever.
-        let acquired =
-            client.append(acquisition(self.key.clone(), self.value.clone(), ttl).with_unsent_id(id)).await;
+        let acquired = client
+            .submit(acquisition(self.key.clone(), self.value.clone(), ttl, true).with_unsent_id(id))
+            .await;
         let is_unsettled = matches!(acquired, Err(Error::OutcomeUnknown { .. } | Error::Unavailable(_)));
         self.unsettled = is_unsettled.then_some((id, sent_at));
-        let lease = Lease { token: acquired? };
+        let acquired = acquired?;
+        let (lease, fence) = (Lease { token: acquired.position }, acquired.fence);
 
         // After a slow answer there is little time left, or none, so start the lease's time again first.
         if (sent_at + ttl / LOCK_RENEWALS_PER_TTL).ahead().is_none() {
@@ -115,7 +136,7 @@ impl Claim<'_> {
         let (report, validity) = watch::channel(Ok(trusted_until(sent_at, ttl)));
         let (stop, stopped) = oneshot::channel();
         tokio::spawn(Keeper { client: client.clone(), lease, ttl, report }.run(sent_at, stopped));
-        Ok(Lock { client: client.clone(), lease, validity, stop })
+        Ok(Lock { client: client.clone(), lease, fence, validity, stop })
     }
 }
 
@@ -123,6 +144,11 @@ impl Lock {
     /// For [`crate::Append::holding`]. Its token is the fencing token.
     pub fn lease(&self) -> Lease {
         self.lease
+    }
+
+    /// Like the fencing token, but a later holder's is greater across restores of the cluster too. Compare fences as strings.
+    pub fn fence(&self) -> &str {
+        &self.fence
     }
 
     /// The lease cannot run out before this time. The error says why the lock is lost.
@@ -141,6 +167,7 @@ impl Lock {
 
     /// Waits until the holder must stop. [`Error::LeaseInDoubt`] comes before the lease can have run out.
     /// [`Error::LeaseGone`] says that someone released it or wrote its key, as the next renewal found.
+    /// Nobody else gets the lock until it is unlocked or dropped, or its lease would have run out.
     pub async fn lost(&self) -> Error {
         let _ = self.validity.clone().wait_for(Result::is_err).await;
         self.valid_until().err().unwrap_or(Error::LeaseInDoubt)
@@ -164,10 +191,7 @@ impl Lock {
     /// It succeeds if the lease has already ended, and never disturbs a later holder.
     pub async fn unlock(self) -> Result<(), Error> {
         let _ = self.stop.send(());
-        match self.client.release(self.lease).await {
-            Err(Error::LeaseGone) => Ok(()),
-            result => result,
-        }
+        self.client.force_release(self.lease).await
     }
 }
 
@@ -180,13 +204,20 @@ struct Keeper {
 }
 
 impl Keeper {
-    async fn run(self, sent_at: Moment, stopped: oneshot::Receiver<()>) {
-        tokio::select! {
-            // We do not release a lost lock: the holder needs the rest of the lease's time to stop.
-            Err(error) = self.keep(sent_at) => drop(self.report.send_replace(Err(error))),
-            stopped = stopped => if stopped.is_err() {
-                let _ = self.client.release(self.lease).await;
-            },
+    async fn run(self, sent_at: Moment, mut stopped: oneshot::Receiver<()>) {
+        let stopped = tokio::select! {
+            Err(error) = self.keep(sent_at) => {
+                // A lost lock is not released until it is dropped: the holder needs the rest of the lease's time to stop.
+                drop(self.report.send_replace(Err(error.clone())));
+                if error != Error::LeaseGone {
+                    return;
+                }
+                stopped.await
+            }
+            stopped = &mut stopped => stopped,
+        };
+        if stopped.is_err() {
+            let _ = self.client.force_release(self.lease).await;
         }
     }
 

@@ -111,7 +111,7 @@ fn obliging(request: api::call::Request) -> api::answer::Response {
             let position = get.consistency.unwrap().min_position;
             api::answer::Response::Get(api::GetResponse { position, ..Default::default() })
         }
-        _ => api::answer::Response::Append(api::AppendResponse { position: 100, as_of: 0 }),
+        _ => api::answer::Response::Append(api::AppendResponse { position: 100, ..Default::default() }),
     }
 }
 

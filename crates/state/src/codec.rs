@@ -8,6 +8,7 @@
 //! request  version, REQUEST, service, issued_at, nonce (8 bytes), sequence, after?, operation
 //!          version, FORWARDED, count, forwarders, and the same from `service` on
 //! expire   version, EXPIRE, token, renewals
+//! tick     version, TICK, ticks
 //! ```
 //!
 //! A request's fingerprint is the hash of its encoded operation.
@@ -28,11 +29,15 @@ const REQUEST: u64 = 0;
 const EXPIRE: u64 = 1;
 // Kind 2 was a report of a low disk. It had no outcome, so skipping one like any garbled command is right.
 const FORWARDED: u64 = 3;
+const TICK: u64 = 8;
 
 const APPEND: u64 = 0;
 const ACQUIRE: u64 = 1;
 const RENEW: u64 = 2;
 const RELEASE: u64 = 3;
+// Kinds of their own, not flags, so that a request which is retried across the upgrade from 0.1.0 keeps its fingerprint.
+const ACQUIRE_GUARDED: u64 = 4;
+const RELEASE_FORCED: u64 = 5;
 
 /// Bytes that this version did not write.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -66,6 +71,11 @@ impl Command {
         match *self {
             Self::Barrier => Bytes::new(),
             Self::Request(ref request) => request.encode().1,
+            Self::Tick { ticks } => {
+                let mut out = Writer(Vec::new());
+                out.number(VERSION).number(TICK).number(ticks);
+                out.0.into()
+            }
             Self::Expire { token, renewals } => {
                 let mut out = Writer(Vec::new());
                 out.number(VERSION).number(EXPIRE).number(token).number(renewals);
@@ -132,6 +142,7 @@ pub(crate) fn decode(bytes: &Bytes) -> Result<(Command, u64, Rules), Malformed> 
             };
             input.request(forwarders)?
         }
+        TICK if rules >= Rules::V0_2 => (Command::Tick { ticks: input.number()? }, 0),
         EXPIRE => (Command::Expire { token: input.number()?, renewals: input.number()? }, 0),
         _ => return Err(Malformed::Garbled),
     };
@@ -144,11 +155,14 @@ impl Writer {
     fn operation(&mut self, operation: &Operation) -> &mut Self {
         match operation {
             Operation::Append(batch) => self.number(APPEND).batch(batch),
-            Operation::Acquire { key, value, ttl_ms } => {
-                self.number(ACQUIRE).string(key).string(value).number(*ttl_ms)
+            Operation::Acquire { key, value, ttl_ms, guarded } => {
+                let kind = if *guarded { ACQUIRE_GUARDED } else { ACQUIRE };
+                self.number(kind).string(key).string(value).number(*ttl_ms)
             }
             Operation::Renew { token } => self.number(RENEW).number(*token),
-            Operation::Release { token } => self.number(RELEASE).number(*token),
+            Operation::Release { token, force } => {
+                self.number(if *force { RELEASE_FORCED } else { RELEASE }).number(*token)
+            }
         }
     }
 
@@ -220,11 +234,16 @@ impl Reader {
                     .list(|input| Ok(Condition { key: input.string()?, position: input.number()? }))?,
                 holding: self.optional_number()?,
             }),
-            ACQUIRE => {
-                Operation::Acquire { key: self.string()?, value: self.string()?, ttl_ms: self.number()? }
-            }
+            kind @ (ACQUIRE | ACQUIRE_GUARDED) => Operation::Acquire {
+                key: self.string()?,
+                value: self.string()?,
+                ttl_ms: self.number()?,
+                guarded: kind == ACQUIRE_GUARDED,
+            },
             RENEW => Operation::Renew { token: self.number()? },
-            RELEASE => Operation::Release { token: self.number()? },
+            kind @ (RELEASE | RELEASE_FORCED) => {
+                Operation::Release { token: self.number()?, force: kind == RELEASE_FORCED }
+            }
             _ => return Err(Malformed::Garbled),
         })
     }

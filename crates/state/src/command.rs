@@ -19,6 +19,11 @@ pub enum Command {
         token: u64,
         renewals: u64,
     },
+    /// A replica saw [`LEASE_TICK_MS`] pass since this many ticks had taken effect. Void if another tick came first, so
+    /// no time is counted twice. From the ticks, a replica that restarts learns how old each lease is at least.
+    Tick {
+        ticks: u64,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -43,6 +48,8 @@ pub enum Operation {
         key: Bytes,
         value: Bytes,
         ttl_ms: u64,
+        /// The holder is one process, not whoever knows the token. So only a release with `force` frees the key early.
+        guarded: bool,
     },
     Renew {
         token: u64,
@@ -50,6 +57,8 @@ pub enum Operation {
     /// Deletes the lease's key, and the keys tied to it.
     Release {
         token: u64,
+        /// The caller knows that the holder has stopped, so a successor need not wait.
+        force: bool,
     },
 }
 
@@ -108,7 +117,7 @@ impl Request {
         )?;
         match &self.operation {
             Operation::Append(batch) => batch.validate(),
-            Operation::Acquire { key, value, ttl_ms } => {
+            Operation::Acquire { key, value, ttl_ms, .. } => {
                 require(
                     (LEASE_TTL_MS_MIN..=LEASE_TTL_MS_MAX).contains(ttl_ms),
                     "a lease's time to live must be between one second and one day",

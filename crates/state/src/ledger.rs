@@ -6,7 +6,7 @@ use std::convert::Infallible;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{Charge, Payer};
+use crate::{Charge, Fence, Payer};
 
 /// One record of the log.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -19,6 +19,9 @@ pub struct Entry {
     pub value: Option<Bytes>,
     /// The command that made this entry also made the next. Readers must see both or neither.
     pub continued: bool,
+    /// Set if the entry acquires a lease on its key, or is the holder's update of that key. An observer of an election
+    /// could not otherwise tell an update from a new leader.
+    pub fence: Option<Fence>,
 }
 
 /// What the keyed view knows of a key's latest entry without reading its value.

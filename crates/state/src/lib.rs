@@ -11,6 +11,7 @@
 mod codec;
 mod command;
 mod epochs;
+mod fence;
 mod history;
 mod leases;
 mod ledger;
@@ -26,8 +27,9 @@ mod usage;
 pub use codec::Malformed;
 pub use command::{Batch, Command, Condition, Invalid, Operation, Request, Write, is_control_key};
 pub use epochs::Epoch;
+pub use fence::Fence;
 pub use history::{Cause, Histories, History, Jump};
-pub use leases::Lease;
+pub use leases::{HOLD_BACK_TOKEN, Lease};
 pub use ledger::{Entry, Latest, Ledger, MemoryLedger};
 pub use limits::Limits;
 pub use machine::{ApplyError, Machine};

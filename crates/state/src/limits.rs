@@ -15,6 +15,11 @@ pub const RIGHTS_BYTES_MAX: usize = 4 << 10;
 pub const QUOTA_BYTES_MAX: usize = 256;
 pub const LEASE_TTL_MS_MIN: u64 = 1000;
 pub const LEASE_TTL_MS_MAX: u64 = 24 * 60 * 60 * 1000;
+/// The least time that a [`crate::Command::Tick`] stands for.
+pub const LEASE_TICK_MS: u64 = 1000;
+/// The least time for which a new history grants no lease, unless an operator chooses one. It is the command line's
+/// default time to live, for the case that the old cluster granted its first lease after the backup.
+pub const LEASE_HOLD_BACK_MS_MIN: u64 = 30_000;
 
 /// The highest position at which a history may begin. It leaves 2^50 more that JSON's numbers hold exactly.
 pub const FIRST_POSITION_MAX: u64 = (1 << 53) - (1 << 50);

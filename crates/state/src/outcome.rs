@@ -2,14 +2,14 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{RequestKey, Resource};
+use crate::{Fence, RequestKey, Resource};
 
 /// The result of applying one copy of a request. The order of the variants is part of the format.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Outcome {
-    /// The entries are at consecutive positions from `first`. A new lease's token is `first`.
+    /// The entries are at consecutive positions from `first`.
     Written { first: u64 },
-    /// The lease's time starts again. Nothing was appended.
+    /// Release 0.1.0 answered a renewal with this, and an acquisition with `Written`.
     Renewed,
     /// Not written. `current` has the position of each condition's key, 0 for an absent one.
     ConditionFailed { current: Box<[u64]> },
@@ -33,6 +33,10 @@ pub enum Outcome {
     /// Not written: the service would hold more than its share of a resource, and what the cluster has left
     /// is kept for the shares of the other services.
     OverShare { resource: Resource, share: u64 },
+    /// The lease was acquired or renewed, and its time starts now.
+    Held { fence: Fence },
+    /// Not written: the log has begun a new history, and grants no lease for the first `total_ms` of it.
+    HeldBack { total_ms: u64 },
 }
 
 impl Outcome {

@@ -36,6 +36,7 @@ pub(crate) enum Row {
     Gaps,
     /// The beginning of a history, by the first position that it skipped.
     Jump(u64),
+    LeaseClock,
 }
 
 /// The rows that have changed since the last checkpoint.

@@ -4,7 +4,8 @@
 //! memory, so the ledger stores the [`Charge`] with the entry, and hands it back when the key is
 //! overwritten or deleted. The charge is then refunded, whoever made that later write.
 //!
-//! Invariant: a service's usage is the sum over the keys whose latest entry names it as payer.
+//! Invariant: a service's usage is the sum over the keys whose latest entry names it as payer, and over the
+//! revoked leases that do.
 
 use std::collections::BTreeMap;
 use std::num::NonZeroU32;
@@ -36,6 +37,9 @@ impl Charge {
         (key.len() + value.len() + KEY_OVERHEAD_BYTES) as u32
     }
 }
+
+/// What a revoked lease takes, while it reserves its key.
+pub(crate) const RESERVATION: Amounts = Amounts([0, 1, 0]);
 
 /// What one key takes of each resource.
 pub(crate) fn cost(key: &[u8], bytes: u32, is_leased: bool) -> Amounts {

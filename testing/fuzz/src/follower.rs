@@ -31,7 +31,13 @@ fn entry(position: u64, dice: &mut Dice) -> Entry {
         2..6 => Some(dice.mangle(b".rights/guest")),
         _ => Some(Bytes::from(vec![b'k'; dice.below(9)])),
     };
-    Entry { position, key, value: dice.chance(0.9).then(|| dice.mangle(b"read k")), continued: false }
+    Entry {
+        position,
+        key,
+        value: dice.chance(0.9).then(|| dice.mangle(b"read k")),
+        continued: false,
+        fence: None,
+    }
 }
 
 /// Mostly the follower's own epoch, and now and then others, in any order.

@@ -78,7 +78,8 @@ fn grpc_calls() -> Vec<(&'static str, Vec<u8>)> {
         ..AppendRequest::default()
     };
     let forwarded = AppendRequest { forwarded_for: "guest root".into(), after: 1, ..append.clone() };
-    let acquire = Lease::Acquire(Acquire { key: "l".into(), value: "me".into(), ttl_ms: 1000 });
+    let acquire =
+        Lease::Acquire(Acquire { key: "l".into(), value: "me".into(), ttl_ms: 1000, guarded: true });
     let on_lease = |lease| AppendRequest { lease: Some(lease), ..AppendRequest::default() }.encode_to_vec();
     let get = GetRequest { key: key(), consistency, with_epochs: false };
     let read = ReadRequest { from: 1, limit: 3, prefix: key(), consistency };

@@ -17,9 +17,9 @@ pub fn command(sequence: u64) -> Bytes {
     let token = sequence / 2;
     let operation = match sequence % 9 {
         0 => return Command::Expire { token, renewals: 0 }.encode(),
-        1 => Operation::Acquire { key, value, ttl_ms: 1000 },
+        1 => Operation::Acquire { key, value, ttl_ms: 1000, guarded: false },
         2 => Operation::Renew { token },
-        3 => Operation::Release { token },
+        3 => Operation::Release { token, force: false },
         4 => Operation::Append(Batch {
             writes: vec![Write { lease: Some(token), ..Write::put(Some(key.clone()), value) }],
             conditions: vec![Condition { key, position: 0 }],

@@ -39,8 +39,11 @@ impl Clients {
                     .check_log(&process.store, env.rng.random_range(1..=reference.machine.position() + 1));
             }
             2..5 => Command::Barrier,
-            5 if let Some((token, lease)) = env.rng.pick_from(reference.machine.leases()) => {
-                Command::Expire { token, renewals: lease.renewals }
+            5 if let Some((token, lease)) = env.rng.pick_from(reference.machine.timed_leases()) => {
+                match env.rng.random_ratio(1, 4) {
+                    true => Command::Tick { ticks: reference.machine.ticks() },
+                    false => Command::Expire { token, renewals: lease.renewals },
+                }
             }
             6..9 if !self.sent.is_empty() => {
                 let recent = self.sent.len().saturating_sub(env.rng.pick(&[2, 10, usize::MAX]));
@@ -83,11 +86,16 @@ impl Clients {
     }
 
     fn operation(&mut self, env: &mut Env, reference: &Reference) -> Operation {
-        let lease = env.rng.pick_from(reference.machine.leases()).map(|(token, _)| token);
+        let lease = env.rng.pick_from(reference.machine.timed_leases()).map(|(token, _)| token);
         match (env.rng.random_range(0..16), lease) {
-            (0, _) => Operation::Acquire { key: key(env), value: self.value(env), ttl_ms: 1000 },
+            (0, _) => Operation::Acquire {
+                key: key(env),
+                value: self.value(env),
+                ttl_ms: 1000,
+                guarded: env.rng.random(),
+            },
             (1, Some(token)) => Operation::Renew { token },
-            (2, Some(token)) => Operation::Release { token },
+            (2, Some(token)) => Operation::Release { token, force: env.rng.random() },
             (kind, _) => {
                 let writes = (0..env.rng.pick(&[1, 1, 1, 3])).map(|_| self.write(env, lease)).collect();
                 let conditions = (kind > 12).then(|| key(env)).map(|key| Condition {

@@ -26,6 +26,7 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 mod clients;
 mod env;
 mod followers;
+mod holders;
 mod host;
 mod nemesis;
 mod network;

@@ -2,7 +2,7 @@
 //! run and on any disk, must show exactly that. So a lost entry shows up as a fork.
 //!
 //! The entries come from the shipped machine on a plain ledger. What the machine itself promises (once
-//! only, conditions, fencing) is checked here a second time, from the log alone.
+//! only, conditions, fencing, one holder for each lock) is checked here a second time, from the log alone.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -14,10 +14,14 @@ use quorumline_state::{
 use quorumline_storage::store::{self, Page, ReadError, Store};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
+use crate::holders::Holders;
+
 /// What a store adds to an entry's key and value.
 const FRAME_BYTES: usize = 18;
 /// What it adds besides if the entry has both: the number of the service that is charged for it.
 const PAYER_BYTES: usize = 4;
+/// What it adds besides if the entry has a fence.
+const FENCE_BYTES: usize = 16;
 
 pub struct Slot {
     checkpoint: Checkpoint,
@@ -41,6 +45,7 @@ pub struct Reference {
     outcomes: BTreeMap<RequestKey, Outcome>,
     /// Clients never write the same value twice.
     values: BTreeSet<Bytes>,
+    holders: Holders,
 }
 
 impl Reference {
@@ -61,6 +66,7 @@ impl Reference {
             submitted: BTreeMap::new(),
             outcomes: BTreeMap::new(),
             values: BTreeSet::new(),
+            holders: Holders::default(),
         }
     }
 
@@ -105,7 +111,10 @@ impl Reference {
     /// Whether any slot after this one answers the request with "written".
     pub fn is_written_after(&self, slot: u64, request: &RequestKey) -> bool {
         let mut answers = self.slots[slot as usize + 1..].iter().flat_map(|slot| &slot.answers).flatten();
-        answers.any(|answer| answer.request == *request && matches!(answer.outcome, Outcome::Written { .. }))
+        answers.any(|answer| {
+            answer.request == *request
+                && matches!(answer.outcome, Outcome::Written { .. } | Outcome::Held { .. })
+        })
     }
 
     pub fn members(&self) -> &Members {
@@ -162,6 +171,9 @@ impl Reference {
         for value in written.iter().filter_map(|entry| entry.value.clone()) {
             assert!(self.values.insert(value), "a request was applied twice");
         }
+        if let Command::Expire { token, renewals } = command {
+            self.holders.handle_expiry(*token, *renewals, written);
+        }
         let Answer { request, outcome } = answer.as_ref()?;
         if let (Some(batch), Outcome::Written { first }) = (batch, outcome) {
             let entries =
@@ -173,19 +185,21 @@ impl Reference {
             Some(first) => {
                 assert!(outcome == first || *outcome == Outcome::TooOld, "{first:?}, then {outcome:?}")
             }
-            None if outcome.is_final() => _ = self.outcomes.insert(request.clone(), outcome.clone()),
+            None if outcome.is_final() => {
+                self.outcomes.insert(request.clone(), outcome.clone());
+                if let Command::Request(request) = command {
+                    self.holders.handle_request(request, outcome, written);
+                }
+            }
             None => {}
         }
         answer
     }
 
-    /// A lease is held for as long as the entry that took it is its key's latest.
     fn allows(&self, batch: &Batch) -> bool {
         let position = |key: &Bytes| self.ledger.keys.get(key).map_or(0, |entry| entry.position);
         batch.conditions.iter().all(|condition| position(&condition.key) == condition.position)
-            && batch
-                .holding
-                .is_none_or(|token| self.ledger.keys.values().any(|entry| entry.position == token))
+            && batch.holding.is_none_or(|token| self.holders.has_key(token))
     }
 
     /// Checks all that a store can show: its head, its machine, its keys and its log.
@@ -224,7 +238,7 @@ impl Reference {
             |entry: &Entry| if entry.key.is_some() && entry.value.is_some() { PAYER_BYTES } else { 0 };
         let kept = self.ledger.log[first as usize - 1..]
             .iter()
-            .map(|entry| size(entry) + FRAME_BYTES + payer(entry));
+            .map(|entry| size(entry) + FRAME_BYTES + payer(entry) + entry.fence.map_or(0, |_| FENCE_BYTES));
         kept.sum::<usize>() as u64
     }
 

@@ -50,10 +50,15 @@ impl Tenants {
         self.flood = Some(flood);
         let lease = env.rng.pick_from(reference.machine.leases()).map(|(token, _)| token);
         let operation = match (flood.kind, lease) {
-            (Kind::LeasedKeys | Kind::Renewals, None) => {
-                Operation::Acquire { key: self.key(flood), value: self.value(flood), ttl_ms: 1000 }
+            (Kind::LeasedKeys | Kind::Renewals, None) => Operation::Acquire {
+                key: self.key(flood),
+                value: self.value(flood),
+                ttl_ms: 1000,
+                guarded: false,
+            },
+            (Kind::LeasedKeys, Some(token)) if env.rng.random_ratio(1, 20) => {
+                Operation::Release { token, force: false }
             }
-            (Kind::LeasedKeys, Some(token)) if env.rng.random_ratio(1, 20) => Operation::Release { token },
             (Kind::Renewals, Some(token)) => Operation::Renew { token },
             _ => Operation::Append(self.batch(env, reference, flood, lease)),
         };

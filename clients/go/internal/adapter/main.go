@@ -99,6 +99,9 @@ func obey(c command) (any, error) {
 		return hold(client.Election(c.Key).Campaign(ctx, []byte(c.Value), c.TTLMs*time.Millisecond))
 	case "try_lock":
 		return hold(client.TryLock(ctx, c.Key, []byte(c.Value), c.TTLMs*time.Millisecond))
+	case "fences":
+		leader, err := client.Election(c.Key).Leader(ctx)
+		return []string{lock.Fence(), leader.Fence}, err
 	case "valid_ms":
 		until, err := lock.ValidUntil()
 		return max(time.Until(until).Milliseconds(), 0), err

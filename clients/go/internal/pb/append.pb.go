@@ -111,7 +111,10 @@ type AppendRequest struct {
 	Lease isAppendRequest_Lease `protobuf_oneof:"lease"`
 	// Set by followers: the service whose append this is, then any followers that it came through before
 	// the caller, with spaces between. Each of those, and the caller, needs the right to `forward` its keys.
-	ForwardedFor  string `protobuf:"bytes,9,opt,name=forwarded_for,json=forwardedFor,proto3" json:"forwarded_for,omitempty"`
+	ForwardedFor string `protobuf:"bytes,9,opt,name=forwarded_for,json=forwardedFor,proto3" json:"forwarded_for,omitempty"`
+	// With `release`: the caller knows that the holder has stopped, so the key is free at once. That also works on a lease
+	// that was revoked, although the answer is then `LEASE_GONE`. With token 0, an administrator ends the hold-back after a restore.
+	Force         bool `protobuf:"varint,10,opt,name=force,proto3" json:"force,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -222,12 +225,22 @@ func (x *AppendRequest) GetForwardedFor() string {
 	return ""
 }
 
+func (x *AppendRequest) GetForce() bool {
+	if x != nil {
+		return x.Force
+	}
+	return false
+}
+
 type isAppendRequest_Lease interface {
 	isAppendRequest_Lease()
 }
 
 type AppendRequest_Acquire struct {
-	// The response's position is the new lease's token. If the key is taken, `CONDITION_FAILED`.
+	// The response's position is the new lease's token. Otherwise the error is `CONDITION_FAILED`, and its `current` has:
+	// - the key and its position, if the key exists. Wait until it is deleted.
+	// - the key at position 0, if a revoked lease reserves it. No entry marks the end of that, so try again later.
+	// - nothing, if the cluster holds back all new leases after a restore. Try again later.
 	Acquire *Acquire `protobuf:"bytes,6,opt,name=acquire,proto3,oneof"`
 }
 
@@ -237,7 +250,8 @@ type AppendRequest_Renew struct {
 }
 
 type AppendRequest_Release struct {
-	// Ends the lease with this token, deleting its key and the keys tied to it.
+	// Ends the lease with this token, deleting its key and the keys tied to it. If the lease is `guarded`, or another service
+	// acquired it, this revokes it: nobody can acquire the key until the lease would have run out. But see `force`.
 	Release uint64 `protobuf:"varint,8,opt,name=release,proto3,oneof"`
 }
 
@@ -247,13 +261,17 @@ func (*AppendRequest_Renew) isAppendRequest_Lease() {}
 
 func (*AppendRequest_Release) isAppendRequest_Lease() {}
 
-// Writes an absent key and holds it as a lease, until that is released, runs out or is written over.
+// Writes an absent key and holds it as a lease, until that is released, runs out or is revoked.
+// A write or delete of the key that does not name the lease, as `lease` or `holding`, revokes it.
 type Acquire struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Key   string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
 	Value []byte                 `protobuf:"bytes,2,opt,name=value,proto3" json:"value,omitempty"`
 	// How long it lasts without a renewal: from one second to one day.
-	TtlMs         uint64 `protobuf:"varint,3,opt,name=ttl_ms,json=ttlMs,proto3" json:"ttl_ms,omitempty"`
+	TtlMs uint64 `protobuf:"varint,3,opt,name=ttl_ms,json=ttlMs,proto3" json:"ttl_ms,omitempty"`
+	// The holder is one process, not whoever knows the token. It will release the lease with `force`, and any other
+	// release only revokes it. The client libraries' locks set this.
+	Guarded       bool `protobuf:"varint,4,opt,name=guarded,proto3" json:"guarded,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -307,6 +325,13 @@ func (x *Acquire) GetTtlMs() uint64 {
 		return x.TtlMs
 	}
 	return 0
+}
+
+func (x *Acquire) GetGuarded() bool {
+	if x != nil {
+		return x.Guarded
+	}
+	return false
 }
 
 type Write struct {
@@ -440,7 +465,9 @@ type AppendResponse struct {
 	// The position of the first write; the others follow it.
 	Position uint64 `protobuf:"varint,1,opt,name=position,proto3" json:"position,omitempty"`
 	// A position of the log that includes all that the append did, such as the deletes that end a lease.
-	AsOf          uint64 `protobuf:"varint,2,opt,name=as_of,json=asOf,proto3" json:"as_of,omitempty"`
+	AsOf uint64 `protobuf:"varint,2,opt,name=as_of,json=asOf,proto3" json:"as_of,omitempty"`
+	// For `acquire` and `renew`: the lease's fence. A later holder's is greater as a string, across restores too.
+	Fence         string `protobuf:"bytes,3,opt,name=fence,proto3" json:"fence,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -489,6 +516,13 @@ func (x *AppendResponse) GetAsOf() uint64 {
 	return 0
 }
 
+func (x *AppendResponse) GetFence() string {
+	if x != nil {
+		return x.Fence
+	}
+	return ""
+}
+
 var File_quorumline_v1_append_proto protoreflect.FileDescriptor
 
 const file_quorumline_v1_append_proto_rawDesc = "" +
@@ -497,7 +531,7 @@ const file_quorumline_v1_append_proto_rawDesc = "" +
 	"\tRequestId\x12\x16\n" +
 	"\x06client\x18\x01 \x01(\x06R\x06client\x12\x12\n" +
 	"\x04born\x18\x02 \x01(\x04R\x04born\x12\x1a\n" +
-	"\bsequence\x18\x03 \x01(\x04R\bsequence\"\xe7\x02\n" +
+	"\bsequence\x18\x03 \x01(\x04R\bsequence\"\xfd\x02\n" +
 	"\rAppendRequest\x12(\n" +
 	"\x02id\x18\x01 \x01(\v2\x18.quorumline.v1.RequestIdR\x02id\x12,\n" +
 	"\x06writes\x18\x02 \x03(\v2\x14.quorumline.v1.WriteR\x06writes\x128\n" +
@@ -509,12 +543,15 @@ const file_quorumline_v1_append_proto_rawDesc = "" +
 	"\aacquire\x18\x06 \x01(\v2\x16.quorumline.v1.AcquireH\x00R\aacquire\x12\x16\n" +
 	"\x05renew\x18\a \x01(\x04H\x00R\x05renew\x12\x1a\n" +
 	"\arelease\x18\b \x01(\x04H\x00R\arelease\x12#\n" +
-	"\rforwarded_for\x18\t \x01(\tR\fforwardedForB\a\n" +
-	"\x05lease\"H\n" +
+	"\rforwarded_for\x18\t \x01(\tR\fforwardedFor\x12\x14\n" +
+	"\x05force\x18\n" +
+	" \x01(\bR\x05forceB\a\n" +
+	"\x05lease\"b\n" +
 	"\aAcquire\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x15\n" +
-	"\x06ttl_ms\x18\x03 \x01(\x04R\x05ttlMs\"]\n" +
+	"\x06ttl_ms\x18\x03 \x01(\x04R\x05ttlMs\x12\x18\n" +
+	"\aguarded\x18\x04 \x01(\bR\aguarded\"]\n" +
 	"\x05Write\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x16\n" +
@@ -522,10 +559,11 @@ const file_quorumline_v1_append_proto_rawDesc = "" +
 	"\x05lease\x18\x04 \x01(\x04R\x05lease\"9\n" +
 	"\tCondition\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x1a\n" +
-	"\bposition\x18\x02 \x01(\x04R\bposition\"A\n" +
+	"\bposition\x18\x02 \x01(\x04R\bposition\"W\n" +
 	"\x0eAppendResponse\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x13\n" +
-	"\x05as_of\x18\x02 \x01(\x04R\x04asOfb\x06proto3"
+	"\x05as_of\x18\x02 \x01(\x04R\x04asOf\x12\x14\n" +
+	"\x05fence\x18\x03 \x01(\tR\x05fenceb\x06proto3"
 
 var (
 	file_quorumline_v1_append_proto_rawDescOnce sync.Once

@@ -79,7 +79,11 @@ type Entry struct {
 	Deleted bool `protobuf:"varint,4,opt,name=deleted,proto3" json:"deleted,omitempty"`
 	// In a range of the log or a subscription's tail: the request that made this entry also made the next one that you
 	// asked for. To see each request whole, hold entries back until one comes without this.
-	Continued     bool `protobuf:"varint,5,opt,name=continued,proto3" json:"continued,omitempty"`
+	Continued bool `protobuf:"varint,5,opt,name=continued,proto3" json:"continued,omitempty"`
+	// If the entry acquires a lease on its key, or is the holder's update of that key: the lease's token. Otherwise 0.
+	Token uint64 `protobuf:"varint,6,opt,name=token,proto3" json:"token,omitempty"`
+	// With `token`: the lease's fence. A later holder's is greater as a string, across restores too.
+	Fence         string `protobuf:"bytes,7,opt,name=fence,proto3" json:"fence,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -147,6 +151,20 @@ func (x *Entry) GetContinued() bool {
 		return x.Continued
 	}
 	return false
+}
+
+func (x *Entry) GetToken() uint64 {
+	if x != nil {
+		return x.Token
+	}
+	return 0
+}
+
+func (x *Entry) GetFence() string {
+	if x != nil {
+		return x.Fence
+	}
+	return ""
 }
 
 // For followers: the positions from `first` on, until the next epoch begins. A copy of a cluster's folders has the
@@ -1085,13 +1103,15 @@ var File_quorumline_v1_read_proto protoreflect.FileDescriptor
 
 const file_quorumline_v1_read_proto_rawDesc = "" +
 	"\n" +
-	"\x18quorumline/v1/read.proto\x12\rquorumline.v1\"\x83\x01\n" +
+	"\x18quorumline/v1/read.proto\x12\rquorumline.v1\"\xaf\x01\n" +
 	"\x05Entry\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x03 \x01(\fR\x05value\x12\x18\n" +
 	"\adeleted\x18\x04 \x01(\bR\adeleted\x12\x1c\n" +
-	"\tcontinued\x18\x05 \x01(\bR\tcontinued\"1\n" +
+	"\tcontinued\x18\x05 \x01(\bR\tcontinued\x12\x14\n" +
+	"\x05token\x18\x06 \x01(\x04R\x05token\x12\x14\n" +
+	"\x05fence\x18\a \x01(\tR\x05fence\"1\n" +
 	"\x05Epoch\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x04R\x05first\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\x06R\x04name\"-\n" +

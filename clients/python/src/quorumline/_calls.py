@@ -76,9 +76,14 @@ class Calls:
         return result.answer
 
     async def append(self, request: append_pb2.AppendRequest, id: RequestId | None = None) -> int:
+        return (await self.submit(request, id)).position
+
+    async def submit(
+        self, request: append_pb2.AppendRequest, id: RequestId | None = None
+    ) -> append_pb2.AppendResponse:
         deadline = self.deadline()
         id = id or await self.request_id(deadline)
-        return await self.position_of(await self.start_append(request, id, deadline), id)
+        return await self._response_of(await self.start_append(request, id, deadline), id)
 
     async def append_again(self, request: append_pb2.AppendRequest, id: RequestId) -> int:
         """An earlier call may have written it."""
@@ -100,11 +105,14 @@ class Calls:
         return await self._start(call, deadline, follows)
 
     async def position_of(self, pending: Pending, id: RequestId) -> int:
+        return (await self._response_of(pending, id)).position
+
+    async def _response_of(self, pending: Pending, id: RequestId) -> append_pb2.AppendResponse:
         result = await self._finish(pending)
         if result.answer is not None:
             if not result.answer.HasField("append"):
                 raise errors.OutcomeUnknown(id, "the answer was of another kind")
-            return result.answer.append.position
+            return result.answer.append
         error = self._error_of(result)
         if isinstance(error, errors.IdTooOld):
             self._last_id = None

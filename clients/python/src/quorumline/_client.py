@@ -12,7 +12,7 @@ from . import _limits as limits
 from . import errors
 from ._calls import Calls
 from ._driver import Driver
-from ._lock import Claim, Lock, acquisition
+from ._lock import Claim, Lock, acquisition, force_release
 from ._observer import Leader, Observer, leader_in
 from ._subscription import Subscription
 from ._values import (
@@ -183,17 +183,42 @@ class Client:
     async def acquire(self, key: str, value: bytes, *, ttl: float) -> Lease:
         """Writes an absent key and holds it until it is released or goes `ttl` seconds without a renewal.
 
-        If the key is taken the error is `ConditionFailed`. Most programs want `lock` instead.
+        If the key is taken, or reserved by a lease that was revoked, the error is `ConditionFailed`. While a
+        restored cluster holds back new leases this waits, for as long as the client's patience lasts.
+        Most programs want `lock` instead.
         """
-        return Lease(await self._calls.append(acquisition(key, value, ttl)))
+        last_try = self._calls.deadline() - limits.BACKOFF_MAX
+        while True:
+            try:
+                return (await self.try_acquire(key, value, ttl=ttl))[0]
+            except errors.ConditionFailed as refusal:
+                if refusal.current or self._driver.now() > last_try:
+                    raise
+            await asyncio.sleep(limits.BACKOFF_MAX)
+
+    async def try_acquire(self, key: str, value: bytes, *, ttl: float) -> tuple[Lease, str]:
+        """Like `acquire`, but never waits, and also returns the lease's fence: see `Lock`."""
+        acquired = await self._calls.submit(acquisition(key, value, ttl, guarded=False))
+        return Lease(acquired.position), acquired.fence
 
     async def renew(self, lease: Lease) -> None:
         """Starts the lease's time again."""
         await self._calls.append(AppendRequest(renew=lease))
 
     async def release(self, lease: Lease) -> None:
-        """Ends the lease, and deletes its key and the keys tied to it."""
+        """Ends the lease, and deletes its key and the keys tied to it.
+
+        If it is a `Lock`, or another service acquired it, the holder may still be acting. The key then stays
+        reserved until the lease would have run out.
+        """
         await self._calls.append(AppendRequest(release=lease))
+
+    async def force_release(self, lease: Lease) -> None:
+        """Like `release`, but the caller knows that the holder has stopped, so the key is free at once.
+
+        It succeeds if the lease has already ended, and never disturbs a later holder.
+        """
+        await force_release(self._calls, lease)
 
     async def lock(self, key: str, value: bytes = b"", *, ttl: float) -> Lock:
         """Waits until the key is absent, through any outage, and takes it as a lock.

@@ -21,8 +21,13 @@ from .v1.append_pb2 import Acquire, AppendRequest
 TRANSIENT = (errors.OutcomeUnknown, errors.Unavailable, errors.IdTooOld)
 
 
-def acquisition(key: str, value: bytes, ttl: float) -> AppendRequest:
-    return AppendRequest(acquire=Acquire(key=key, value=value, ttl_ms=round(ttl * 1e3)))
+def acquisition(key: str, value: bytes, ttl: float, *, guarded: bool) -> AppendRequest:
+    return AppendRequest(acquire=Acquire(key=key, value=value, ttl_ms=round(ttl * 1e3), guarded=guarded))
+
+
+async def force_release(calls: Calls, lease: Lease) -> None:
+    with suppress(errors.LeaseGone):
+        await calls.append(AppendRequest(release=lease, force=True))
 
 
 class Lock:
@@ -34,11 +39,12 @@ class Lock:
     event loop stops the renewals and cannot be cancelled.
 
     A process can be paused between checking the lock and acting. So fence each append with `Batch.holding`,
-    and give `lease` as a fencing token to any other system that the work changes.
+    and give `lease` as a fencing token to any other system that the work changes. `fence` is like it, but a
+    later holder's is greater across restores of the cluster too. Compare fences as strings.
     """
 
-    def __init__(self, calls: Calls, lease: Lease, ttl: float, sent_at: Moment) -> None:
-        self.lease = lease
+    def __init__(self, calls: Calls, lease: Lease, fence: str, ttl: float, sent_at: Moment) -> None:
+        self.lease, self.fence = lease, fence
         self._calls, self._ttl, self._sent_at = calls, ttl, sent_at
         self._loss: errors.Error | None = None
         self._is_lost = asyncio.Event()
@@ -76,8 +82,7 @@ class Lock:
         It succeeds if the lease has already ended, and never disturbs a later holder.
         """
         self._lose(errors.LeaseGone("the lock was unlocked"), interrupt=False)
-        with suppress(errors.LeaseGone):
-            await self._calls.append(AppendRequest(release=self.lease))
+        await force_release(self._calls, self.lease)
 
     async def __aenter__(self) -> Self:
         self.valid_until()
@@ -165,7 +170,7 @@ class Claim:
 
     def __init__(self, calls: Calls, key: str, value: bytes, ttl: float) -> None:
         self._calls, self._key, self._ttl = calls, key, ttl
-        self._request = acquisition(key, value, ttl)
+        self._request = acquisition(key, value, ttl, guarded=True)
         # The request whose outcome we do not know yet, and when it was first sent. Under a new ID we could
         # find the key taken by our own lease, and wait for that to run out.
         self._unsettled: tuple[RequestId, Moment] | None = None
@@ -174,24 +179,30 @@ class Claim:
         while True:
             try:
                 return await self.attempt()
-            except errors.ConditionFailed:
-                pass  # The error has advanced the session, so no replica will show the key as it was before.
+            except errors.ConditionFailed as taken:
+                exists = bool(taken.current.get(self._key))
             except (*TRANSIENT, errors.LeaseInDoubt):
-                await asyncio.sleep(limits.BACKOFF_MAX)
-                continue
-            with Observer(self._calls, self._key) as holders:
-                while await anext(holders):
-                    pass
+                exists = False
+            if exists:
+                # The error has advanced the session, so no replica will show the key as it was before.
+                # A follower forwards appends to any key, but refuses to show one that it does not keep.
+                with suppress(errors.Invalid), Observer(self._calls, self._key) as holders:
+                    while await anext(holders):
+                        pass
+                    continue
+            # No entry marks the end of a revoked lease or of a hold-back.
+            await asyncio.sleep(limits.BACKOFF_MAX)
 
     async def attempt(self) -> Lock:
         calls, now = self._calls, self._calls.driver.now
         id, sent_at = self._unsettled or (await calls.request_id(calls.deadline()), Moment.now())
         self._unsettled = None
         try:
-            lease = Lease(await calls.append(self._request, id))
+            acquired = await calls.submit(self._request, id)
         except (errors.OutcomeUnknown, errors.Unavailable):
             self._unsettled = id, sent_at
             raise
+        lease = Lease(acquired.position)
         # After a slow answer there is little time left, or none, so start the lease's time again first.
         if (sent_at + self._ttl / limits.LOCK_RENEWALS_PER_TTL).has_come():
             try:
@@ -199,7 +210,7 @@ class Claim:
             except errors.Error as error:
                 # The key was written, so no error that says "not written" will do.
                 raise in_doubt() from error
-        return Lock(calls, lease, self._ttl, sent_at)
+        return Lock(calls, lease, acquired.fence, self._ttl, sent_at)
 
 
 async def renew_by(calls: Calls, lease: Lease, deadline: float) -> Moment:

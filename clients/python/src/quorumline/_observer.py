@@ -1,6 +1,6 @@
 """Following who holds a lock."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import Self
 
 from . import errors
@@ -12,11 +12,15 @@ from ._values import Entry, Lease
 @dataclass(frozen=True, slots=True)
 class Leader:
     token: Lease  # The fencing token of its lock. A later leader always has a higher one.
-    value: bytes  # What it campaigned with, such as its address.
+    value: bytes  # What it campaigned with, such as its address, or has written to the key since.
+    # See `Lock.fence`. Empty if an ordinary append or release 0.1.0 wrote the key.
+    fence: str = field(default="", compare=False)
 
 
 def leader_in(entry: Entry | None) -> Leader | None:
-    return Leader(Lease(entry.position), entry.value) if entry and not entry.deleted else None
+    if entry is None or entry.deleted:
+        return None
+    return Leader(entry.token or Lease(entry.position), entry.value, entry.fence)
 
 
 class Observer:

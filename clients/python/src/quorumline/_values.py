@@ -141,10 +141,16 @@ class Entry:
     key: str  # Empty for an entry without a key.
     value: bytes
     deleted: bool = False  # The entry deletes its key.
+    # The lease's token and fence, if the entry acquires one on its key or is the holder's update of that key.
+    token: Lease | None = field(default=None, compare=False)
+    fence: str = field(default="", compare=False)
 
 
 def entries_of(messages: Iterable[read_pb2.Entry]) -> list[Entry]:
-    return [Entry(entry.position, entry.key, entry.value, entry.deleted) for entry in messages]
+    return [
+        Entry(entry.position, entry.key, entry.value, entry.deleted, Lease(entry.token) or None, entry.fence)
+        for entry in messages
+    ]
 
 
 @dataclass(frozen=True, slots=True)

@@ -1,21 +1,29 @@
 //! `lease`.
 
-use std::time::Duration;
+use std::{
+    io::{self, Write},
+    time::{Duration, Instant},
+};
 
 use clap::Subcommand;
-use quorumline_client::Lease;
+use quorumline_client::{Client, Error, Lease};
+use quorumline_state::{HOLD_BACK_TOKEN, limits::LEASE_HOLD_BACK_MS_MIN};
+use serde_json::json;
 use tokio::signal::unix::{SignalKind, signal};
 
 use super::{
     Target,
     exit::{LockLost, after_write, with_position},
-    output::Format,
+    output::{Format, print_json},
     parse,
 };
 
+pub const HELD_BACK: &str = "the cluster was restored or moved, and grants no lease until the old cluster's holders \
+    must have stopped; if they have, `quorumline lease resume` ends the wait";
+
 #[derive(Subcommand)]
 pub enum LeaseCommand {
-    /// Take an absent key as a lease, and print its token
+    /// Take an absent key as a lease, and print its token; its fence goes to stderr, or with the token under --json
     Acquire {
         #[arg(value_parser = parse::key)]
         key: String,
@@ -41,11 +49,22 @@ pub enum LeaseCommand {
         target: Target,
     },
     /// End a lease, deleting its key and the keys tied to it, and print a position at which they are gone
+    ///
+    /// If the lease is a lock, or another service acquired it, its holder may still be acting. Nobody can then acquire the
+    /// key until the holder releases it too, or the lease would have run out.
     Release {
         #[arg(value_name = "TOKEN", value_parser = parse::lease)]
         lease: Lease,
+        /// You know that the holder has stopped: free the key at once, even if the lease was already revoked
+        #[arg(long)]
+        force: bool,
         #[command(flatten)]
         format: Format,
+        #[command(flatten)]
+        target: Target,
+    },
+    /// After a restore or a move, grant leases from now on; you know that the old cluster's holders have all stopped
+    Resume {
         #[command(flatten)]
         target: Target,
     },
@@ -55,15 +74,20 @@ impl LeaseCommand {
     pub async fn run(self) -> anyhow::Result<()> {
         match self {
             Self::Acquire { key, value, ttl, keep: false, format, target } => {
-                format.written("token", target.connect().await?.acquire(key, value, ttl).await?.token)?;
+                let client = target.connect().await?;
+                let attempt = async || client.try_acquire(&key, value.clone(), ttl).await;
+                let (lease, fence) = outwait_hold_back(&client, target.timeout, attempt).await?;
+                print_lease(format, lease, &fence)?;
             }
             Self::Acquire { key, value, ttl, keep: true, format, target } => {
-                let lock = target.connect().await?.try_lock(key, value, ttl).await?;
+                let client = target.connect().await?;
+                let attempt = async || client.try_lock(&key, value.clone(), ttl).await;
+                let lock = outwait_hold_back(&client, target.timeout, attempt).await?;
                 // Whoever reads the token may signal at once.
                 let mut interrupted = signal(SignalKind::interrupt())?;
                 let mut terminated = signal(SignalKind::terminate())?;
                 let token = lock.lease().token;
-                format.written("token", token)?;
+                print_lease(format, lock.lease(), lock.fence())?;
                 tokio::select! {
                     error = lock.lost() => return Err(LockLost(error).into()),
                     _ = interrupted.recv() => {}
@@ -76,12 +100,61 @@ impl LeaseCommand {
                 let client = target.connect().await?;
                 with_position(&client, client.renew(lease).await)?
             }
-            Self::Release { lease, format, target } => {
+            Self::Resume { target } => {
+                target.connect().await?.force_release(Lease { token: HOLD_BACK_TOKEN }).await?
+            }
+            Self::Release { lease, force, format, target } => {
                 let client = target.connect().await?;
-                with_position(&client, client.release(lease).await)?;
+                let released =
+                    if force { client.force_release(lease).await } else { client.release(lease).await };
+                with_position(&client, released)?;
                 format.written("as_of", client.session().position)?;
             }
         }
         Ok(())
     }
+}
+
+/// Every restore holds leases back for a while, which should not fail a script. So that time comes on top of `timeout`.
+async fn outwait_hold_back<T>(
+    client: &Client,
+    timeout: Duration,
+    attempt: impl AsyncFn() -> Result<T, Error>,
+) -> anyhow::Result<T> {
+    let (began, limit) =
+        (Instant::now(), timeout.saturating_add(Duration::from_millis(LEASE_HOLD_BACK_MS_MIN)));
+    let mut has_said_so = false;
+    loop {
+        match attempt().await {
+            Err(error) if error.is_lease_held_back() && began.elapsed() < limit => {
+                if !std::mem::replace(&mut has_said_so, true) {
+                    let _ = writeln!(io::stderr(), "waiting: {HELD_BACK}");
+                }
+                client.until_vacant(&error).await?;
+            }
+            result => return result.map_err(explain_refusal),
+        }
+    }
+}
+
+/// Says why a key that is absent could not be acquired.
+pub fn explain_refusal(error: Error) -> anyhow::Error {
+    let cause = match &error {
+        _ if error.is_lease_held_back() => HELD_BACK,
+        Error::ConditionFailed { current } if current.iter().all(|key| key.position == 0) => {
+            "the key's last lease was revoked, and reserves it until it would have run out; if its holder has stopped, \
+             `quorumline lease release --force TOKEN` frees it"
+        }
+        _ => return error.into(),
+    };
+    anyhow::Error::new(error).context(cause)
+}
+
+fn print_lease(format: Format, Lease { token }: Lease, fence: &str) -> anyhow::Result<()> {
+    if format.json {
+        return after_write(token, print_json(&json!({ "token": token, "fence": fence })));
+    }
+    format.written("token", token)?;
+    let _ = writeln!(io::stderr(), "fence {fence}");
+    Ok(())
 }

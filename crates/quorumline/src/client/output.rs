@@ -76,6 +76,10 @@ pub fn entry_json(entry: &Entry) -> Value {
     if !entry.key.is_empty() {
         object["key"] = entry.key.as_str().into();
     }
+    if entry.token != 0 {
+        object["token"] = entry.token.into();
+        object["fence"] = entry.fence.as_str().into();
+    }
     match str::from_utf8(&entry.value) {
         _ if entry.deleted => object["deleted"] = true.into(),
         Ok(text) => object["value"] = text.into(),

@@ -3,12 +3,13 @@
 use std::fs::File;
 use std::io::BufReader;
 use std::path::{Path, PathBuf};
-use std::time::UNIX_EPOCH;
+use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::{Context, Result};
 use clap::Args;
 use quorumline_server::config::Contact;
 use quorumline_server::setup::{Backup, ClusterFolder, Founding, check_new_addresses};
+use quorumline_state::limits::LEASE_TTL_MS_MAX;
 use quorumline_storage::store::BackupContents;
 
 use super::backup::report_contents;
@@ -42,12 +43,22 @@ pub fn parse_member(text: &str) -> Result<Contact> {
     Ok(contact)
 }
 
-pub fn restore(arguments: &Arguments, path: &Path, chosen: Option<u64>) -> Result<()> {
+pub fn restore(
+    arguments: &Arguments,
+    path: &Path,
+    chosen: Option<u64>,
+    hold_leases: Option<Duration>,
+) -> Result<()> {
+    let hold_leases_ms = hold_leases.map(|time| time.as_millis().try_into().unwrap_or(u64::MAX));
+    anyhow::ensure!(
+        hold_leases_ms <= Some(LEASE_TTL_MS_MAX),
+        "--hold-leases is at most one day, as every lease is"
+    );
     let cannot_restore = || format!("cannot restore {}", path.display());
     let file = File::open(path).with_context(cannot_restore)?;
     let position = BackupContents::read(BufReader::new(file)).with_context(cannot_restore)?.position;
     let backup = Backup::new(path, position, UNIX_EPOCH.elapsed().unwrap_or_default(), chosen)?;
-    run(arguments, Some(backup))
+    run(arguments, Some(Backup { hold_leases_ms, ..backup }))
 }
 
 pub fn run(arguments: &Arguments, backup: Option<Backup>) -> Result<()> {
@@ -56,11 +67,19 @@ pub fn run(arguments: &Arguments, backup: Option<Backup>) -> Result<()> {
         members.iter().zip(1..).map(|(member, id)| Contact { id, ..member.clone() }).collect();
     let folder = ClusterFolder::found(out, &Founding { name, members: &members, open: *open, backup })?;
 
-    if let Some(Backup { path, first_position, .. }) = backup {
+    if let Some(Backup { path, first_position, hold_leases_ms, .. }) = backup {
         report_contents(path)?;
         eprintln!(
             "New entries begin at position {first_position}, so that no old position or token is used again."
         );
+        if hold_leases_ms != Some(0) {
+            eprintln!(
+                "Stop the old cluster before you start this one, which grants no lease until the old holders must have"
+            );
+            eprintln!(
+                "stopped. Its log says for how long. If you know that they have, run `quorumline lease resume`."
+            );
+        }
     }
     let (count, out) = (members.len(), out.display());
     eprintln!(

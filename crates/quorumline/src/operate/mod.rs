@@ -63,6 +63,10 @@ pub enum Command {
         /// position that the old cluster, or any restore of it, has used [default: the microseconds since 1970]
         #[arg(long, value_name = "POSITION")]
         first_position: Option<u64>,
+        /// For how long the new cluster grants no lease, so that the old cluster's holders stop first; 0s if they all have
+        /// [default: the longest time to live that was granted before the backup, and at least 30s]
+        #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
+        hold_leases: Option<std::time::Duration>,
         #[command(flatten)]
         cluster: found::Arguments,
     },
@@ -110,7 +114,9 @@ pub fn run(command: Command) -> Result<()> {
         Command::Member(arguments) => block_on(member::run(arguments)),
         Command::Quota(arguments) => block_on(quota::run(arguments)),
         Command::Backup(arguments) => block_on(backup::run(arguments)),
-        Command::Restore { file, first_position, cluster } => found::restore(&cluster, &file, first_position),
+        Command::Restore { file, first_position, hold_leases, cluster } => {
+            found::restore(&cluster, &file, first_position, hold_leases)
+        }
         Command::Rejoin { config } => {
             DataFolder::rejoin(&Config::load(&config)?)?;
             eprintln!("Ready. Start the replica as usual: it catches up, and then votes again by itself.");

@@ -1,12 +1,12 @@
 //! After a restore, no position or token comes to mean something else.
 
 use std::fs;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use quorumline_client::{Append, Client, Config, Consistency, Error, Event, Range, Session, Start};
 
 use crate::follower::Follower;
-use crate::harness::{Cluster, eventually, succeed};
+use crate::harness::{Cluster, eventually, refuse, succeed};
 
 const TTL: Duration = Duration::from_secs(3600);
 
@@ -17,7 +17,7 @@ fn back_up(cluster: &Cluster) -> String {
 }
 
 async fn restore(size: usize, file: &str) -> Cluster {
-    Cluster::found(size, &["restore", file, "--open"]).started().await
+    Cluster::found(size, &["restore", file, "--open", "--hold-leases", "0s"]).started().await
 }
 
 async fn put(client: &Client, value: &'static str) -> u64 {
@@ -128,20 +128,57 @@ async fn a_follower_refuses_a_bare_position_that_a_restore_has_dropped() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "known issue: two restores gave out one token")]
-async fn an_earlier_restore_that_runs_on_never_reaches_the_tokens_of_a_later_one() {
+async fn an_earlier_restore_that_runs_on_never_reaches_the_fences_of_a_later_one() {
     let original = Cluster::start(1).await;
     let file = &back_up(&original);
     // As if they were made three microseconds apart.
-    let [earlier, later] = ["1000", "1003"]
-        .map(|first| Cluster::found(1, &["restore", file, "--open", "--first-position", first]));
+    let [earlier, later] = ["1000", "1003"].map(|first| {
+        Cluster::found(1, &["restore", file, "--open", "--hold-leases", "0s", "--first-position", first])
+    });
     let (earlier, later) = (earlier.started().await, later.started().await);
-    let token = later.client().acquire("leader", "", TTL).await.unwrap().token;
-    for _ in 0..3 {
-        put(&earlier.client(), "").await;
+    let (lease, fence) = later.client().try_acquire("leader", "", TTL).await.unwrap();
+    let (mut tokens, mut fences) = (Vec::new(), Vec::new());
+    for (number, cluster) in [&original].into_iter().chain([&earlier; 6]).enumerate() {
+        let (lease, fence) = cluster.client().try_acquire(format!("lock-{number}"), "", TTL).await.unwrap();
+        tokens.push(lease.token);
+        fences.push(fence);
     }
-    let other = earlier.client().acquire("leader", "", TTL).await.unwrap().token;
-    assert!(other != token, "known issue: two restores gave out one token");
+    assert!(tokens.contains(&lease.token), "the earlier restore has not reached the later one's positions");
+    fences.push(fence);
+    assert!(fences.is_sorted_by(|earlier, later| earlier < later), "{fences:?}");
+}
+
+/// The backup knows nothing of the lease, nor of any other.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_restored_cluster_grants_no_lock_until_the_old_holder_must_have_stopped() {
+    let mut original = Cluster::start(1).await;
+    let file = back_up(&original);
+    let old = original.client().try_lock("job", "", Duration::from_secs(30)).await.unwrap();
+    original.kill(&[0]);
+    let began = Instant::now();
+    let restored = Cluster::found(1, &["restore", &file, "--open"]).started().await;
+    put(&restored.client(), "other appends are not held back").await;
+
+    let script = "echo $QUORUMLINE_LOCK_FENCE";
+    let fence = succeed(&mut restored.command(["lock", "job", "--wait", "2m", "--", "sh", "-c", script]));
+    assert!(old.valid_until().is_err() && began.elapsed() >= Duration::from_secs(30), "two holders");
+    assert!(fence.trim() > old.fence(), "{fence}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_operator_ends_a_long_hold_back_and_frees_a_lease_that_was_revoked_before_the_backup() {
+    let original = Cluster::start(1).await;
+    let old = original.client().try_lock("job", "", TTL).await.unwrap();
+    succeed(&mut original.command(["delete", "job"]));
+    let restored = Cluster::found(1, &["restore", &back_up(&original), "--open"]).started().await;
+    let try_lock = |key| restored.command(["lock", key, "--wait", "0s", "--", "true"]);
+    refuse(&mut try_lock("other"), "quorumline lease resume");
+    succeed(&mut restored.command(["lease", "resume"]));
+    succeed(&mut try_lock("other"));
+
+    refuse(&mut try_lock("job"), "was revoked");
+    succeed(&mut restored.command(["lease", "release", "--force", &old.lease().token.to_string()]));
+    succeed(&mut try_lock("job"));
 }
 
 /// The release that wrote it marked no request's end. It has a batch of three entries, and then one more entry.

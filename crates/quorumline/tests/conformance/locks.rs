@@ -7,6 +7,7 @@ use serde_json::{Value, json};
 use tokio::time::sleep;
 
 use crate::adapter::{Adapter, Language, number, result};
+use crate::follower::Follower;
 use crate::harness::{Cluster, Flow, Proxy, eventually};
 
 const KEY: &str = "leaders/dns";
@@ -173,4 +174,53 @@ pub async fn candidates_take_turns_and_observers_follow(language: Language) {
     assert_eq!(seen, json!([new, "second"]));
     second.ok("leave", json!({})).await;
     assert_eq!(observer.ok("observe", key).await, Value::Null);
+}
+
+pub async fn a_leader_that_updates_its_value_stays_the_leader(language: Language) {
+    let cluster = Cluster::start(1).await;
+    let follower = Follower::start(&cluster, "edge", &cluster.addresses(), &[]);
+    let (mut leader, key) = (language.client(&cluster).await, json!({ "key": KEY }));
+    let mut observer = language.connect(json!({ "addresses": [follower.address] })).await;
+    let token = leader.ok("campaign", candidate("first", 600_000)).await;
+    assert_eq!(observer.ok("leader", key.clone()).await, json!([token, "first"]));
+    assert_eq!(observer.ok("observe", key.clone()).await, json!([token, "first"]));
+
+    for (value, update) in [
+        ("tied", json!({ "writes": [{ "key": KEY, "value": "tied", "lease": token }] })),
+        ("fenced", json!({ "writes": [{ "key": KEY, "value": "fenced" }], "holding": token })),
+    ] {
+        result(&leader.append(update).await);
+        assert_eq!(observer.ok("observe", key.clone()).await, json!([token, value]));
+        assert_eq!(observer.ask("try_lock", candidate("rival", 600_000)).await["error"], "ConditionFailed");
+    }
+    let fence = format!("{:020}-{:020}", 0, number(&token));
+    assert_eq!(leader.ok("fences", key).await, json!([fence, fence]));
+    leader.ok("unlock", json!({})).await;
+    observer.ok("try_lock", candidate("rival", 600_000)).await;
+}
+
+/// The rival knows only a follower that does not keep the key, so it cannot watch that.
+pub async fn a_lock_that_is_taken_away_passes_on_only_after_its_holder_has_stopped(language: Language) {
+    const TTL_MS: u64 = 5_000;
+    let cluster = Cluster::start(1).await;
+    let follower = Follower::start(&cluster, "edge", &cluster.addresses(), &["--prefix", "flags/"]);
+    let (mut holder, mut operator) = (language.client(&cluster).await, language.client(&cluster).await);
+    let mut rival = language.connect(json!({ "addresses": [follower.address] })).await;
+    rival.put("flags/ready", "").await;
+
+    // The holder's own word frees it at once.
+    let token = holder.ok("campaign", candidate("me", 600_000)).await;
+    operator.ok("release", json!({ "lease": token })).await;
+    assert_eq!(rival.ask("try_lock", candidate("you", 600_000)).await["current"], json!({ KEY: 0 }));
+    holder.ok("unlock", json!({})).await;
+
+    // Otherwise the lease must run out.
+    let began = Instant::now();
+    holder.ok("try_lock", candidate("me", TTL_MS)).await;
+    let take_away = async {
+        sleep(Duration::from_millis(500)).await;
+        result(&operator.append(json!({ "writes": [{ "key": KEY, "delete": true }] })).await);
+    };
+    tokio::join!(rival.ok("campaign", candidate("you", 600_000)), take_away);
+    assert!(began.elapsed() >= Duration::from_millis(TTL_MS), "it passed on after {:?}", began.elapsed());
 }

@@ -59,6 +59,8 @@ mod client {
         locks::a_lock_is_never_handed_over_after_its_lease_has_run_out,
         locks::a_lock_that_was_granted_too_slowly_is_not_reported_as_unwritten,
         locks::a_lock_outlasts_its_time_to_live_and_a_dead_replica,
+        locks::a_leader_that_updates_its_value_stays_the_leader,
+        locks::a_lock_that_is_taken_away_passes_on_only_after_its_holder_has_stopped,
         locks::candidates_take_turns_and_observers_follow,
     }
 }

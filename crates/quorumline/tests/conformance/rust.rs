@@ -68,10 +68,8 @@ impl Adapter {
                 let lock = client.try_lock(key, text(&command["value"]), ttl).await?;
                 self.lock.insert(lock).lease().token.into()
             }
-            "valid_ms" => {
-                let until = self.lock.as_ref().unwrap().valid_until()?;
-                (until.duration_since(Instant::now()).as_millis() as u64).into()
-            }
+            "fences" => fences(self.lock.as_ref().unwrap(), client.election(key).leader().await?),
+            "valid_ms" => ms_until(self.lock.as_ref().unwrap().valid_until()?),
             // Work that never ends by itself, guarded as the language's documentation says.
             "work" => self.lock.as_ref().unwrap().guard(pending()).await?,
             "unlock" => self.lock.take().unwrap().unlock().await?.into(),
@@ -158,6 +156,14 @@ async fn next(subscription: &mut Subscription) -> Result<Value, Error> {
     event["event"] = name.into();
     event["head"] = subscription.head().into();
     Ok(event)
+}
+
+fn ms_until(time: Instant) -> Value {
+    (time.duration_since(Instant::now()).as_millis() as u64).into()
+}
+
+fn fences(lock: &Lock, leader: Option<Leader>) -> Value {
+    json!([lock.fence(), leader.unwrap().fence])
 }
 
 fn leader(leader: Option<Leader>) -> Value {

@@ -122,6 +122,7 @@ impl Mishap {
         all.extend([Keys("\x1a"), Keys("\x13"), ToSession(SIGSTOP), ToSession(SIGKILL)]);
         all.extend([SIGTSTP, SIGTTIN, SIGTTOU, SIGSTOP, SIGKILL, SIGUSR1].map(ToGroup));
         all.extend([ToBoth(SIGSTOP, SIGSTOP), ToBoth(SIGSTOP, SIGKILL), ToBoth(SIGKILL, SIGSTOP)]);
+        all.push(ToBoth(SIGKILL, SIGKILL));
         all
     }
 

@@ -146,13 +146,26 @@ async fn a_command_does_not_outlive_a_holder_that_is_killed_or_stopped() {
     signal(holder.numbers[0], Signal::SIGKILL);
     succeed_after(cluster, &holder.numbers[1..]);
 
-    // With both gone at once, only the kernel is left, and it kills the command but not what that started.
     let holder = start();
     for fault in [Signal::SIGSTOP, Signal::SIGKILL] {
         [holder.numbers[0], holder.id()].into_iter().for_each(|process| signal(process, fault));
     }
-    signal(holder.numbers[2], Signal::SIGKILL);
     succeed_after(cluster, &holder.numbers[1..]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn killing_both_guards_ends_the_daemons_of_nested_locks_and_of_no_other_lock() {
+    let cluster = &Cluster::start(1).await;
+    let bystander = Holder::start(&mut cluster.command(["lock", "other", "--", "sh", "-c", STUBBORN]));
+    // It prints the IDs of the outer watchdog, the inner `lock`, the inner watchdog, and a daemon with no environment.
+    let inner = "echo $OUTER $PPID $(env -i setsid sleep 300 >/dev/null 2>&1 & echo $!); exec sleep 300";
+    let outer = format!(r#"OUTER="$PPID $$" exec {:?} lock inner -- sh -c '{inner}'"#, harness::BINARY);
+    let holder = Holder::start(&mut lock(cluster, &["--ttl", "5s"], &outer));
+    for fault in [Signal::SIGSTOP, Signal::SIGKILL] {
+        [holder.numbers[0], holder.id()].into_iter().for_each(|process| signal(process, fault));
+    }
+    succeed_after(cluster, &holder.numbers);
+    assert!(bystander.numbers.iter().all(|&process| is_alive(process)));
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -177,6 +190,17 @@ async fn a_command_is_killed_when_its_lock_is_taken_away_though_its_watchdog_is_
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_command_is_dead_before_its_lock_passes_on_though_another_deletes_or_releases_it() {
+    let cluster = &Cluster::start(1).await;
+    for theft in [&["lease", "release", "1"][..], &["delete", "job"]] {
+        let mut holder = Holder::start(&mut lock(cluster, &["--ttl", "15s"], STUBBORN));
+        succeed(&mut cluster.command(theft.iter().copied()));
+        succeed_after(cluster, &holder.numbers[1..]);
+        assert_eq!(holder.end().await.0, Some(9));
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_kept_lease_is_given_up_before_it_passes_on_though_the_connection_is_frozen() {
     let cluster = &Cluster::start(3).await;
     let proxy = Proxy::to(cluster.address(0)).await;
@@ -189,7 +213,7 @@ async fn a_kept_lease_is_given_up_before_it_passes_on_though_the_connection_is_f
     assert_eq!(holder.end().await.0, Some(9));
 }
 
-/// This is the recipe of `docs/locks.md` for the one case that `lock` and its watchdog cannot cover.
+/// This is the recipe of `docs/locks.md` for the case that the sweeper is killed too.
 #[tokio::test(flavor = "multi_thread")]
 async fn in_a_pid_namespace_all_of_a_command_dies_though_the_holder_and_its_watchdog_are_killed_together() {
     let unshare = ["unshare", "--map-current-user", "--pid", "--kill-child"];

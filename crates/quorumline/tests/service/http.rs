@@ -50,7 +50,10 @@ async fn curl_alone_can_do_everything() {
     let (status, failed) = call("PUT", "/v1/keys/a/1?if_at=0", "two");
     assert_eq!((status, &failed["current"]), (412, &json!([{ "key": "a/1", "position": 1 }])));
 
-    assert_eq!(call("POST", "/v1/leases", r#"{"key": "lock", "ttl_ms": 600000}"#).1, json!({ "token": 2 }));
+    assert_eq!(
+        call("POST", "/v1/leases", r#"{"key": "lock", "ttl_ms": 600000}"#).1,
+        json!({ "token": 2, "fence": format!("{:020}-{:020}", 0, 2) })
+    );
     let batch = r#"{"writes": [{"key": "a/2", "value_base64": "/w==", "lease": 2}], "holding": 2}"#;
     assert_eq!(call("POST", "/v1/log", batch).1, json!({ "position": 3 }));
     let page = call("GET", "/v1/keys?prefix=a/&limit=1", "").1;

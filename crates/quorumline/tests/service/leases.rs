@@ -9,7 +9,7 @@ fn on_lease(lease: Lease) -> AppendRequest {
 }
 
 fn acquire(ttl_ms: u64) -> AppendRequest {
-    on_lease(Lease::Acquire(Acquire { key: "lock".into(), value: Bytes::new(), ttl_ms }))
+    on_lease(Lease::Acquire(Acquire { key: "lock".into(), value: Bytes::new(), ttl_ms, guarded: false }))
 }
 
 #[tokio::test]
@@ -48,4 +48,23 @@ async fn a_lease_and_its_keys_outlast_an_outage_longer_than_its_time() {
     assert!(get(&log, "tied").await.unwrap().is_some());
     append(&log, on_lease(Lease::Release(token))).await.unwrap();
     assert_eq!(get(&log, "tied").await, Ok(None));
+}
+
+#[tokio::test]
+async fn a_lease_runs_out_though_no_replica_stays_up_for_its_time_to_live() {
+    const TTL: Duration = Duration::from_secs(15);
+    let mut cluster = Cluster::start(3).await;
+    let began = std::time::Instant::now();
+    append(&connect(&cluster, 0).await, acquire(TTL.as_millis() as u64)).await.unwrap();
+    for index in (0..3).cycle() {
+        tokio::time::sleep(Duration::from_secs(1)).await;
+        cluster.kill(&[index]);
+        cluster.spawn(index);
+        cluster.until_ready(index).await;
+        if get(&connect(&cluster, index).await, "lock").await == Ok(None) {
+            break;
+        }
+        assert!(began.elapsed() < 6 * TTL, "the lease is still held");
+    }
+    assert!(began.elapsed() >= TTL, "it ended after {:?}", began.elapsed());
 }

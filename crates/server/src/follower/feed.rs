@@ -163,12 +163,14 @@ fn barriers(handle: &Handle) -> impl Stream<Item = (Duration, Barrier)> {
 }
 
 fn from_api(entries: Vec<quorumline_api::Entry>) -> Vec<Entry> {
-    let convert = |quorumline_api::Entry { position, key, value, deleted, continued }| Entry {
-        position,
-        key: (!key.is_empty()).then(|| key.into()),
-        value: (!deleted).then_some(value),
-        continued,
-    };
+    let convert =
+        |quorumline_api::Entry { position, key, value, deleted, continued, token: _, fence }| Entry {
+            position,
+            key: (!key.is_empty()).then(|| key.into()),
+            value: (!deleted).then_some(value),
+            continued,
+            fence: quorumline_state::Fence::parse(&fence),
+        };
     entries.into_iter().map(convert).collect()
 }
 

@@ -20,6 +20,8 @@ pub fn to_api(entry: &quorumline_state::Entry) -> Entry {
         value: Bytes::copy_from_slice(entry.value.as_deref().unwrap_or_default()),
         deleted: entry.value.is_none(),
         continued: false,
+        token: entry.fence.map_or(0, |fence| fence.token),
+        fence: entry.fence.map(|fence| fence.to_string()).unwrap_or_default(),
     }
 }
 

@@ -123,11 +123,13 @@ impl DataFolder {
         let (disk, limits) = (folder.part(STORE)?, Limits::new(config.storage.retained_bytes));
         let store = match backup {
             None => Store::create(disk, limits, genesis.slot(), genesis.encode())?,
-            Some(Backup { path, history, first_position }) => {
+            Some(Backup { path, history, first_position, hold_leases_ms }) => {
                 let file = fs::File::open(path).with_context(|| format!("cannot read {}", path.display()))?;
                 Store::import(disk, limits, io::BufReader::new(file), genesis.slot(), genesis.encode())
                     .and_then(|store| store.mark_old_requests().map(|()| store))
-                    .and_then(|store| store.begin_history(history, first_position).map(|()| store))
+                    .and_then(|store| {
+                        store.begin_history(history, first_position, hold_leases_ms).map(|()| store)
+                    })
                     .with_context(|| format!("cannot restore {}", path.display()))?
             }
         };

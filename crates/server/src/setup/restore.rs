@@ -22,6 +22,8 @@ pub struct Backup<'a> {
     pub history: History,
     /// The position of the first new entry.
     pub first_position: u64,
+    /// For how long the new cluster grants no lease, if the operator has chosen that.
+    pub hold_leases_ms: Option<u64>,
 }
 
 impl<'a> Backup<'a> {
@@ -32,7 +34,7 @@ impl<'a> Backup<'a> {
         // Restores sort by the clock whatever their positions are, unless it cannot be right.
         let began_at_micros = self::first_position(0, now, None).unwrap_or(first_position);
         let history = History { id: rand::random(), began_at_micros };
-        Ok(Self { path, history, first_position })
+        Ok(Self { path, history, first_position, hold_leases_ms: None })
     }
 }
 

@@ -51,6 +51,7 @@ impl Machine {
             }
             Row::Lease(token) => self.leases.get(*token).map(rows::encode),
             Row::LeasedKey(key) => self.leases.key_row(key),
+            Row::LeaseClock => self.leases.clock_row(),
             Row::Rights(service) => self.rights.get(service).map(rows::encode),
             Row::Quota(scope) => self.quotas.0.get(scope).map(rows::encode),
             Row::Usage(payer) => self.usage.row(*payer),
@@ -73,7 +74,8 @@ impl Machine {
             Row::Horizon(ref service) | Row::Client(ref service, _) | Row::Page(ref service, ..) => {
                 self.requests.load(service, &row, value)?;
             }
-            Row::Lease(token) => self.leases.load_lease(token, rows::decode(value)?),
+            Row::Lease(token) => self.leases.load_lease(token, crate::Lease::decode(value)?),
+            Row::LeaseClock => self.leases.clock = rows::decode(value)?,
             Row::LeasedKey(key) => self.leases.load_key(key, rows::decode(value)?),
             Row::Rights(service) => {
                 self.rights.insert(service, rows::decode(value)?);

@@ -62,7 +62,7 @@ impl Machine {
         };
         match operation {
             Operation::Acquire { key, .. } => Some(on_key(key)),
-            Operation::Renew { token } | Operation::Release { token } => on_lease(*token),
+            Operation::Renew { token } | Operation::Release { token, .. } => on_lease(*token),
             Operation::Append(batch) => {
                 let written = batch.writes.iter().map(|write| write.key.as_deref().unwrap_or_default());
                 let mut keys = written.chain(batch.conditions.iter().map(|condition| &condition.key[..]));

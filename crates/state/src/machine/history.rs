@@ -24,6 +24,7 @@ impl Machine {
     /// so one whose ID the log has had already changes nothing.
     ///
     /// The time is raised above that of the history before, and the jump always skips at least one position.
+    /// New leases are [held back](Self::hold_back_leases).
     pub fn begin_history(&mut self, proposed: History, cause: Cause) -> History {
         let is_repeat = |jump: &Jump| jump.history.id == proposed.id && jump.history != History::default();
         if self.histories.jumps().iter().any(is_repeat) {
@@ -40,6 +41,7 @@ impl Machine {
         let gap = self.position + 1..first.max(self.position + 2);
         self.position = gap.end - 1;
         self.dirty.extend([Row::Header, self.histories.insert(Jump { history, gap })]);
+        self.hold_back_leases(None);
         history
     }
 }

@@ -32,13 +32,9 @@ impl Machine {
                 refusal => refusal,
             },
             Operation::Acquire { key, .. } if !rights.allow(Level::Write, key) => Some(Outcome::Denied),
-            Operation::Acquire { key, .. } => match ledger.latest(key)? {
-                Some(latest) => Some(Outcome::ConditionFailed { current: [latest.position].into() }),
-                None => {
-                    (self.leases.key_count() >= self.limits.leased_keys_max).then_some(Outcome::TableFull)
-                }
-            },
-            Operation::Renew { token } | Operation::Release { token } => self.judge_lease(&rights, *token),
+            Operation::Acquire { key, .. } => self.judge_acquire(key, ledger)?,
+            Operation::Renew { token } => self.judge_lease(&rights, *token),
+            Operation::Release { token, .. } => self.judge_release(&rights, request, *token),
         };
         match refusal {
             None if rules >= Rules::Quotas => self.judge_growth(request, rules, ledger),
@@ -53,7 +49,8 @@ impl Machine {
             _ if !rights.write_any() => Some(Outcome::Denied),
             Operation::Append(batch) => self.judge_batch(&rights, batch, Rules::Forwarders),
             Operation::Acquire { key, .. } => (!rights.allow(Level::Write, key)).then_some(Outcome::Denied),
-            Operation::Renew { token } | Operation::Release { token } => self.judge_lease(&rights, *token),
+            Operation::Renew { token } => self.judge_lease(&rights, *token),
+            Operation::Release { token, .. } => self.judge_release(&rights, request, *token),
         };
         refusal == Some(Outcome::Denied)
     }
@@ -96,14 +93,20 @@ impl Machine {
             return Some(Outcome::Denied);
         }
         let ties = batch.writes.iter().filter_map(|write| write.lease);
-        let mut tokens = batch.holding.into_iter().chain(ties.clone());
+        let mut tokens = batch.holding.into_iter().chain(ties);
         if let Some(refusal) = tokens.find_map(|token| self.judge_lease(rights, token)) {
             return Some(refusal);
         }
         let grants = batch.writes.iter().filter(|write| write.value.is_some());
         let subjects = grants.filter_map(|write| rights::subject(write.key.as_ref()?));
         let new_services = subjects.filter(|service| !self.rights.contains_key(service)).count();
-        let full = self.leases.key_count() + ties.count() > self.limits.leased_keys_max
+        // A holder can update its keys even when the table is full.
+        let is_new_tie = |write: &&Write| {
+            let tied_to = || write.key.as_ref().and_then(|key| self.leases.token_of(key));
+            write.lease.is_some() && (rules < Rules::V0_2 || write.lease != tied_to())
+        };
+        let full = self.leases.size() + batch.writes.iter().filter(is_new_tie).count()
+            > self.limits.leased_keys_max
             || self.rights.len() + new_services > self.limits.services_max;
         full.then_some(Outcome::TableFull)
     }
@@ -130,14 +133,6 @@ impl Machine {
             }
             None if rules >= Rules::Quotas && quotas::is_quota_key(key) => rights.allow(Level::Admin, b""),
             None => rights.allow(Level::Write, key),
-        }
-    }
-
-    /// Using a lease in any way takes the right to write its key.
-    fn judge_lease(&self, rights: &Rights, token: u64) -> Option<Outcome> {
-        match self.leases.get(token) {
-            Some(lease) => (!rights.allow(Level::Write, &lease.key)).then_some(Outcome::Denied),
-            None => Some(Outcome::LeaseGone),
         }
     }
 }

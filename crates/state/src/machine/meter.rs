@@ -75,7 +75,12 @@ impl Machine {
         for (key, write) in last_writes {
             added.add(cost_of(write));
             let Some(charge) = ledger.latest(key)?.and_then(|latest| latest.charge) else { continue };
-            let refund = cost(key, charge.bytes, self.leases.is_leased(key));
+            // A write that revokes a lease leaves its key reserved, which still counts as a leased key.
+            let may_revoke = |token| {
+                rules >= Rules::V0_2 && write.lease != Some(token) && self.leases.is_held_on(token, key)
+            };
+            let refund =
+                cost(key, charge.bytes, self.leases.token_of(key).is_some_and(|token| !may_revoke(token)));
             refunds.to_cluster.add(refund);
             if Some(charge.payer) == self.usage.payer(writer) {
                 refunds.to_writer.add(refund);

@@ -6,6 +6,7 @@ mod checkpoint;
 mod follow;
 mod history;
 mod judge;
+mod leasing;
 mod meter;
 
 use std::collections::BTreeMap;
@@ -18,7 +19,7 @@ use crate::leases::Leases;
 use crate::quotas::Quotas;
 use crate::requests::Requests;
 use crate::rows::{Dirty, Row};
-use crate::usage::{self, Usage};
+use crate::usage::Usage;
 use crate::{
     Answer, Command, Entry, Epoch, Histories, Lease, Ledger, Limits, Malformed, Operation, Outcome, Payer,
     Request, RequestKey, Rights, Scope, ServiceName, Write, codec, rights,
@@ -48,6 +49,16 @@ pub struct Machine {
     quotas: Quotas,
     usage: Usage,
     dirty: Dirty,
+}
+
+/// How a command's writes are carried out.
+#[derive(Clone, Copy)]
+struct Terms<'a> {
+    rules: Rules,
+    /// The service to charge, unless the request is from before there were quotas.
+    writer: Option<&'a ServiceName>,
+    /// The lease whose holder has stopped if the command deletes its key.
+    frees: Option<u64>,
 }
 
 impl Default for Machine {
@@ -106,16 +117,6 @@ impl Machine {
         starts
     }
 
-    /// The leases that are held, by token.
-    pub fn leases(&self) -> impl Iterator<Item = (u64, &Lease)> {
-        self.leases.iter()
-    }
-
-    /// How many keys are leased, and their lengths added up.
-    pub fn leased_keys(&self) -> (usize, usize) {
-        (self.leases.key_count(), self.leases.key_bytes())
-    }
-
     pub fn rights(&self, service: &ServiceName) -> Rights {
         if service.is_root() {
             return self.root_rights.clone();
@@ -142,10 +143,17 @@ impl Machine {
                 let outcome = self.apply_request(&key, request, rules, ledger).map_err(ApplyError::Ledger)?;
                 Ok(Some(Answer { request: key, outcome }))
             }
-            (Command::Expire { token, renewals }, ..) => {
+            (Command::Expire { token, renewals }, _, rules) => {
                 if self.leases.get(token).is_some_and(|lease| lease.renewals == renewals) {
-                    self.end_lease(token, ledger).map_err(ApplyError::Ledger)?;
+                    let terms = Terms { rules, writer: None, frees: Some(token) };
+                    self.end_lease(token, terms, ledger).map_err(ApplyError::Ledger)?;
                     self.dirty.insert(Row::Header);
+                }
+                Ok(None)
+            }
+            (Command::Tick { ticks }, ..) => {
+                if ticks == self.ticks() {
+                    self.leases.tick(&mut self.dirty);
                 }
                 Ok(None)
             }
@@ -155,7 +163,7 @@ impl Machine {
     fn apply_request<L: Ledger>(
         &mut self,
         key: &RequestKey,
-        request: Request,
+        mut request: Request,
         rules: Rules,
         ledger: &mut L,
     ) -> Result<Outcome, L::Error> {
@@ -163,13 +171,23 @@ impl Machine {
         if let Some(outcome) = settled.or_else(|| self.requests.obstacle(key, request.after, self.position)) {
             return Ok(outcome);
         }
+        if let Operation::Append(batch) = &mut request.operation
+            && rules >= Rules::V0_2
+        {
+            self.tie_own_key(batch);
+        }
         let refusal = self.judge(&request, rules, ledger)?;
         let has_quotas = rules >= Rules::Quotas;
         // Whoever may forward can make a request in any name, so a denial must cost that name nothing.
         if has_quotas && refusal == Some(Outcome::Denied) {
             return Ok(Outcome::Denied);
         }
-        let moves_log = refusal.is_none() && !matches!(request.operation, Operation::Renew { .. });
+        let moves_log = refusal.is_none()
+            && match request.operation {
+                Operation::Append(_) | Operation::Acquire { .. } => true,
+                Operation::Release { token, .. } => self.leases.held(token).is_some(),
+                Operation::Renew { .. } => false,
+            };
         let (payer, forwarder) =
             (has_quotas.then(|| request.payer().clone()), request.forwarders.last().cloned());
         if !moves_log && !self.requests.has_room(key, &forwarder, &self.limits, rules) {
@@ -177,7 +195,10 @@ impl Machine {
         }
         let outcome = match refusal {
             Some(refusal) => refusal,
-            None => self.carry_out(request.operation, payer.as_ref(), ledger)?,
+            None => {
+                let terms = Terms { rules, writer: payer.as_ref(), frees: self.lease_freed_by(&request) };
+                self.carry_out(request, terms, ledger)?
+            }
         };
         self.requests.record(key, &forwarder, outcome.clone(), &mut self.dirty);
         if has_quotas {
@@ -188,48 +209,32 @@ impl Machine {
         Ok(outcome)
     }
 
-    /// `writer` is the service to charge, unless the request is from before there were quotas.
     fn carry_out<L: Ledger>(
         &mut self,
-        operation: Operation,
-        writer: Option<&ServiceName>,
+        request: Request,
+        terms: Terms,
         ledger: &mut L,
     ) -> Result<Outcome, L::Error> {
-        let first = self.position + 1;
-        match operation {
-            Operation::Append(batch) => self.write(batch.writes, writer, ledger)?,
-            Operation::Acquire { key, value, ttl_ms } => {
-                self.write(vec![self.lease_write(key.clone(), value)], writer, ledger)?;
-                self.leases.start(first, &key, ttl_ms, &mut self.dirty);
+        match request.operation {
+            Operation::Append(batch) => {
+                let first = self.position + 1;
+                self.write(batch.writes, terms, ledger)?;
+                Ok(Outcome::Written { first })
             }
-            Operation::Release { token } => self.end_lease(token, ledger)?,
-            Operation::Renew { token } => {
-                self.leases.renew(token, &mut self.dirty);
-                return Ok(Outcome::Renewed);
+            Operation::Acquire { key, value, ttl_ms, guarded } => {
+                let lease =
+                    Lease { key, ttl_ms, guarded, service: Some(request.service), ..Lease::default() };
+                self.acquire(lease, value, terms, ledger)
             }
+            Operation::Release { token, .. } => self.end_lease(token, terms, ledger),
+            Operation::Renew { token } => Ok(self.renew(token, terms.rules)),
         }
-        Ok(Outcome::Written { first })
-    }
-
-    /// The write that starts a lease at the next position. Its key is tied to that very lease.
-    fn lease_write(&self, key: Bytes, value: Bytes) -> Write {
-        Write { lease: Some(self.position + 1), ..Write::put(Some(key), value) }
-    }
-
-    fn end_lease<L: Ledger>(&mut self, token: u64, ledger: &mut L) -> Result<(), L::Error> {
-        let key = self.leases.get(token).expect("judged to be held").key.clone();
-        self.write(vec![Write::delete(key)], None, ledger)
     }
 
     /// Appends all of a command's entries: the writes, and after them a delete for each key of any lease that they end.
-    fn write<L: Ledger>(
-        &mut self,
-        writes: Vec<Write>,
-        writer: Option<&ServiceName>,
-        ledger: &mut L,
-    ) -> Result<(), L::Error> {
+    fn write<L: Ledger>(&mut self, writes: Vec<Write>, terms: Terms, ledger: &mut L) -> Result<(), L::Error> {
         let mut latest = None;
-        self.write_each(writes, writer, ledger, &mut latest)?;
+        self.write_each(writes, terms, ledger, &mut latest)?;
         latest.map_or(Ok(()), |(entry, payer)| ledger.append(entry, payer))
     }
 
@@ -237,11 +242,11 @@ impl Machine {
     fn write_each<L: Ledger>(
         &mut self,
         writes: Vec<Write>,
-        writer: Option<&ServiceName>,
+        terms: Terms,
         ledger: &mut L,
         latest: &mut Option<(Entry, Option<Payer>)>,
     ) -> Result<(), L::Error> {
-        let mut ended = Vec::new();
+        let (writer, mut ended) = (terms.writer, Vec::new());
         for write in writes {
             if let Some((entry, payer)) = latest.take() {
                 ledger.append(Entry { continued: true, ..entry }, payer)?;
@@ -249,30 +254,25 @@ impl Machine {
             let charged = writer.filter(|_| write.key.is_some() && write.value.is_some());
             let payer =
                 charged.map(|writer| self.usage.charge(writer, meter::cost_of(&write), &mut self.dirty));
-            let Write { key, value, lease } = write;
-            if let Some(key) = &key {
-                if let Some(charge) = ledger.latest(key)?.and_then(|latest| latest.charge) {
-                    let refund = usage::cost(key, charge.bytes, self.leases.is_leased(key));
-                    self.usage.refund(charge.payer, refund, &mut self.dirty);
-                }
-                ended.extend(self.leases.untie(key, &mut self.dirty));
-                if let Some(token) = lease {
-                    self.leases.tie(key, token, &mut self.dirty);
-                }
+            if let Some(key) = &write.key {
+                let replaced = ledger.latest(key)?.and_then(|latest| latest.charge);
+                ended.extend(self.replace_key(key, &write, replaced, terms));
                 if let Some(service) = rights::subject(key) {
-                    self.set_rights(service, value.as_deref());
+                    self.set_rights(service, write.value.as_deref());
                 }
                 if let Some(scope) = Scope::of_key(key) {
                     // Before there were quotas this was an ordinary key, which any writer could set.
-                    self.quotas.set(scope, writer.and(value.as_deref()), &mut self.dirty);
+                    self.quotas.set(scope, writer.and(write.value.as_deref()), &mut self.dirty);
                 }
             }
+            let fence = self.fence_of_write(&write, terms.rules);
+            let Write { key, value, .. } = write;
             self.position += 1;
-            *latest = Some((Entry { position: self.position, key, value, continued: false }, payer));
+            *latest = Some((Entry { position: self.position, key, value, continued: false, fence }, payer));
         }
         for token in ended {
             let deletes = self.leases.keys_of(token).into_iter().map(Write::delete).collect();
-            self.write_each(deletes, None, ledger, latest)?;
+            self.write_each(deletes, Terms { writer: None, ..terms }, ledger, latest)?;
         }
         Ok(())
     }

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use super::*;
 
 fn acquire(key: &str) -> Operation {
-    Operation::Acquire { key: bytes(key), value: Bytes::new(), ttl_ms: 1000 }
+    Operation::Acquire { key: bytes(key), value: Bytes::new(), ttl_ms: 1000, guarded: false }
 }
 
 fn tied(token: u64, write: Write) -> Operation {
@@ -24,7 +24,11 @@ fn malformed_leases_conditions_and_streams_are_told_why() {
     };
     let cases = [
         (Some(5), acquire("k"), "lower sequence number"),
-        (None, Operation::Acquire { key: bytes("k"), value: Bytes::new(), ttl_ms: 999 }, "time to live"),
+        (
+            None,
+            Operation::Acquire { key: bytes("k"), value: Bytes::new(), ttl_ms: 999, guarded: false },
+            "time to live",
+        ),
         (None, acquire(".rights/a"), "cannot be leased"),
         (None, acquire(""), "cannot be empty"),
         (None, guarded("k", 1001), "number of conditions"),
@@ -53,11 +57,11 @@ fn a_barrier_is_no_bytes_and_a_command_has_none_to_spare() {
 #[test]
 fn a_lease_ends_only_with_its_own_key_and_takes_only_its_own_keys() {
     let mut log = Log::with(Limits { leased_keys_max: 3, ..Limits::default() });
-    assert_eq!([log.ask("root", acquire("a")), log.ask("root", acquire("b"))], [written(1), written(2)]);
+    assert_eq!([log.ask("root", acquire("a")), log.ask("root", acquire("b"))], [held(1), held(2)]);
     log.ask("root", tied(1, put("c", "")));
     assert_eq!(log.ask("root", acquire("d")), Outcome::TableFull);
     log.ask("root", append(put("c", "")));
-    assert_eq!(log.ask("root", Operation::Release { token: 1 }), written(5));
+    assert_eq!(log.ask("root", Operation::Release { token: 1, force: false }), written(5));
     assert_eq!(log.keys(), ["b", "c"]);
 }
 
@@ -95,8 +99,13 @@ fn the_changed_rows_are_enough_after_each_command_alone() {
     save(&mut log.machine);
     log.machine.apply(&Command::Expire { token: 1, renewals: 0 }.encode(), &mut log.ledger).unwrap();
     save(&mut log.machine);
-    let grant =
-        Entry { position: 9, key: Some(bytes(".rights/a")), value: Some(bytes("read")), continued: false };
+    let grant = Entry {
+        position: 9,
+        key: Some(bytes(".rights/a")),
+        value: Some(bytes("read")),
+        continued: false,
+        fence: None,
+    };
     log.machine.follow(&[grant], 9);
     save(&mut log.machine);
     assert!(log.machine.position() == 9 && log.machine.rights(&name("a")).allow(Level::Read, b"k"));
@@ -133,11 +142,11 @@ fn a_table_of_clients_that_cannot_be_forgotten_takes_only_what_moves_the_log() {
     log.ask("root", acquire("k"));
     let renew = |nonce, sequence| request(id(1, nonce, sequence), None, Operation::Renew { token: 1 });
     for nonce in 1..=3 {
-        assert_eq!(log.apply(&renew(nonce, 1)), Outcome::Renewed);
+        assert_eq!(log.apply(&renew(nonce, 1)), held(1));
     }
     assert_eq!(log.apply(&renew(4, 1)), Outcome::Early);
     assert_eq!(log.apply(&request(id(1, 4, 1), None, acquire("k"))), Outcome::Early);
-    assert_eq!(log.apply(&renew(1, 2)), Outcome::Renewed);
+    assert_eq!(log.apply(&renew(1, 2)), held(1));
     assert_eq!(log.apply(&request(id(1, 4, 1), None, append(put("a", "")))), written(2));
 
     let remembered = |nonce| log.machine.recall(&renew(nonce, 1).encode().0) != Some(Outcome::TooOld);

@@ -75,6 +75,10 @@ fn put_if(key: &str, position: u64) -> Operation {
     })
 }
 
+fn held(token: u64) -> Outcome {
+    Outcome::Held { fence: Fence { began_at_micros: 0, token } }
+}
+
 fn written(first: u64) -> Outcome {
     Outcome::Written { first }
 }

@@ -26,7 +26,7 @@ fn delete(key: &str) -> Operation {
 }
 
 fn acquire(key: &str) -> Operation {
-    Operation::Acquire { key: bytes(key), value: Bytes::new(), ttl_ms: 1000 }
+    Operation::Acquire { key: bytes(key), value: Bytes::new(), ttl_ms: 1000, guarded: false }
 }
 
 fn over(of_cluster: bool, resource: Resource, limit: u64) -> Outcome {
@@ -39,7 +39,7 @@ fn used(log: &Log, service: &str, resource: Resource) -> u64 {
 
 #[track_caller]
 fn assert_written(outcome: Outcome) {
-    assert!(matches!(outcome, Outcome::Written { .. }), "{outcome:?}");
+    assert!(matches!(outcome, Outcome::Written { .. } | Outcome::Held { .. }), "{outcome:?}");
 }
 
 #[test]
@@ -101,7 +101,7 @@ fn a_retry_of_a_refused_append_is_refused_though_there_is_room_by_then() {
 #[test]
 fn one_service_cannot_take_all_the_leased_keys() {
     let mut log = with_services(&["greedy", "other"]);
-    let Outcome::Written { first: token } = log.ask("greedy", acquire("lock")) else { panic!() };
+    let Outcome::Held { fence: Fence { token, .. } } = log.ask("greedy", acquire("lock")) else { panic!() };
     for request in 0..50 {
         let tied = |number| Write { lease: Some(token), ..put(&format!("{request}/{number}"), "") };
         let count = if request == 0 { 999 } else { 1000 };
@@ -118,7 +118,7 @@ fn services_at_their_default_quota_leave_each_of_the_others_its_share() {
     let services: Vec<_> = (0..400).map(|number| format!("s{number}")).collect();
     let mut log = with_services(&Vec::from_iter(services.iter().map(String::as_str)));
     for service in &services {
-        let Outcome::Written { first: token } = log.ask(service, acquire(service)) else {
+        let Outcome::Held { fence: Fence { token, .. } } = log.ask(service, acquire(service)) else {
             panic!("{service} gets no lease");
         };
         let mut keys = 0..;
@@ -221,7 +221,7 @@ fn operation() -> impl Strategy<Value = Operation> {
     prop_oneof![
         4 => vec(write, 1..4).prop_map(|writes| Operation::Append(batch(writes))),
         2 => key().prop_map(acquire),
-        1 => (4..20u64).prop_map(|token| Operation::Release { token }),
+        1 => (4..20u64).prop_map(|token| Operation::Release { token, force: false }),
     ]
 }
 
@@ -261,6 +261,9 @@ proptest! {
             }
         }
         ["a", "b", "c", "d", "e"].into_iter().for_each(|key| _ = log.ask("root", delete(key)));
+        for token in Vec::from_iter(log.machine.timed_leases().map(|(token, _)| token)) {
+            log.machine.apply(&Command::Expire { token, renewals: 0 }.encode(), &mut log.ledger).unwrap();
+        }
         prop_assert_eq!(log.machine.metered_services(), [name("root")].into());
     }
 }

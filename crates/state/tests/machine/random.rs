@@ -18,9 +18,9 @@ fn operation() -> impl Strategy<Value = Operation> {
         1 => key().prop_map(|key| append(Write::delete(bytes(key)))),
         1 => (key(), 0..9u64).prop_map(|(key, position)| put_if(key, position)),
         2 => (key(), token()).prop_map(|(key, token)| append(Write { lease: Some(token), ..put(key, "") })),
-        2 => key().prop_map(|key| Operation::Acquire { key: bytes(key), value: bytes(""), ttl_ms: 1000 }),
+        2 => key().prop_map(|key| Operation::Acquire { key: bytes(key), value: bytes(""), ttl_ms: 1000, guarded: false }),
         1 => token().prop_map(|token| Operation::Renew { token }),
-        1 => token().prop_map(|token| Operation::Release { token }),
+        1 => token().prop_map(|token| Operation::Release { token, force: false }),
         1 => select(&["write", "write a", ""][..]).prop_map(|rules| append(put(".rights/app", rules))),
     ]
 }

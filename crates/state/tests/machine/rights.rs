@@ -42,9 +42,12 @@ fn only_an_admin_of_a_prefix_changes_rights_under_it() {
 #[test]
 fn a_lease_belongs_to_those_who_may_write_its_key() {
     let mut log = Log::default();
-    log.ask("root", Operation::Acquire { key: bytes("locks/a"), value: bytes(""), ttl_ms: 1000 });
+    log.ask(
+        "root",
+        Operation::Acquire { key: bytes("locks/a"), value: bytes(""), ttl_ms: 1000, guarded: false },
+    );
     log.ask("root", append(put(".rights/flags", "write flags/")));
-    assert_eq!(log.ask("flags", Operation::Release { token: 1 }), Outcome::Denied);
+    assert_eq!(log.ask("flags", Operation::Release { token: 1, force: false }), Outcome::Denied);
 }
 
 /// Comparing every rule with every other took a third of a second or more for each of these appends of 15 kB.

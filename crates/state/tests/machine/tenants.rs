@@ -36,7 +36,10 @@ fn a_denied_request_leaves_nothing_behind() {
 fn no_forwarded_write_follows_the_revocation_of_any_follower_on_its_way() {
     for revoked in ["edge", "hub"] {
         let mut log = Log::default();
-        log.ask("root", Operation::Acquire { key: bytes("flags/lock"), value: bytes(""), ttl_ms: 1000 });
+        log.ask(
+            "root",
+            Operation::Acquire { key: bytes("flags/lock"), value: bytes(""), ttl_ms: 1000, guarded: false },
+        );
         log.ask("root", grant("edge", "forward flags/"));
         log.ask("root", grant("hub", "forward flags/"));
         let forwarded = |sequence, operation| Request {
@@ -46,9 +49,11 @@ fn no_forwarded_write_follows_the_revocation_of_any_follower_on_its_way() {
         let earlier = forwarded(1, append(put("flags/a", "")));
         assert_eq!(log.apply(&earlier), written(4));
         log.ask("root", grant(revoked, "read flags/"));
-        for operation in
-            [append(put("flags/a", "")), Operation::Renew { token: 1 }, Operation::Release { token: 1 }]
-        {
+        for operation in [
+            append(put("flags/a", "")),
+            Operation::Renew { token: 1 },
+            Operation::Release { token: 1, force: false },
+        ] {
             assert_eq!(log.apply(&forwarded(2, operation)), Outcome::Denied);
         }
         assert_eq!(log.apply(&earlier), written(4), "a retry still gets its first outcome");
@@ -109,9 +114,12 @@ fn the_accounts_of_former_services_do_not_shrink_the_shares_of_the_rest() {
 fn a_flood_of_identities_that_cannot_be_forgotten_leaves_others_their_share() {
     let mut log = Log::with(Limits { clients_max: 10, ..Limits::default() });
     log.ask("root", grant("flood", "write"));
-    log.ask("root", Operation::Acquire { key: bytes("lock"), value: bytes(""), ttl_ms: 1000 });
+    log.ask(
+        "root",
+        Operation::Acquire { key: bytes("lock"), value: bytes(""), ttl_ms: 1000, guarded: false },
+    );
     (0..50).for_each(|nonce| _ = log.apply(&request("flood", id(2, nonce, 1), put_if("k", 9))));
-    assert_eq!(log.apply(&request("root", id(2, 1, 1), Operation::Renew { token: 2 })), Outcome::Renewed);
+    assert_eq!(log.apply(&request("root", id(2, 1, 1), Operation::Renew { token: 2 })), held(2));
 }
 
 #[test]
@@ -146,9 +154,9 @@ fn forged_operation() -> impl Strategy<Value = Operation> {
     prop_oneof![
         Just(append(put("flags/a", ""))),
         Just(put_if("flags/a", u64::MAX)),
-        Just(Operation::Acquire { key: bytes("flags/lock"), value: bytes(""), ttl_ms: 1000 }),
+        Just(Operation::Acquire { key: bytes("flags/lock"), value: bytes(""), ttl_ms: 1000, guarded: false }),
         (1..9u64).prop_map(|token| Operation::Renew { token }),
-        (1..9u64).prop_map(|token| Operation::Release { token }),
+        (1..9u64).prop_map(|token| Operation::Release { token, force: false }),
     ]
 }
 

@@ -142,11 +142,17 @@ impl Store {
     }
 
     /// Begins a new history in a store that has just been imported: its next entry gets `first_position`.
-    pub fn begin_history(&self, history: quorumline_state::History, first_position: u64) -> Result<()> {
+    pub fn begin_history(
+        &self,
+        history: quorumline_state::History,
+        first_position: u64,
+        hold_leases_ms: Option<u64>,
+    ) -> Result<()> {
         let (folder, committer) = (&self.0.folder, &mut *self.0.committer.lock());
         let mut files = Files::clone(&*self.write_applied(committer, 0, true)?);
         let mut machine = self.with_machine(Clone::clone)?;
         machine.begin_history(history, quorumline_state::Cause::Restore { first_position });
+        machine.hold_back_leases(hold_leases_ms);
         let rows = RowTable::new(machine.rows(), files.head.slot);
         // An empty segment answers for the gap, so that it is no hole.
         let gap =

@@ -16,6 +16,10 @@ const ITEM_OVERHEAD_BYTES: u64 = 32;
 pub(super) const REQUEST_ROW_BYTES: u64 = 128;
 /// What a failed condition adds to its request's outcome.
 pub(super) const CONDITION_ROW_BYTES: u64 = 10;
+/// What a lease's fence adds to an entry of its key.
+const FENCE_BYTES: u64 = size_of::<quorumline_state::Fence>() as u64;
+/// What a lease's row holds beyond its key, which is mostly its service's name.
+const LEASE_ROW_BYTES: u64 = 80;
 /// What the manifest says of one file.
 const MANIFEST_BYTES_PER_FILE: u64 = 64;
 
@@ -32,8 +36,10 @@ pub(super) fn entry_cost(key: Option<&[u8]>, value: Option<&[u8]>) -> u64 {
 }
 
 /// What an entry takes from the room. The index counts twice, since it is workspace too.
-pub(super) fn cost_of_entry(Entry { key, value, .. }: &Entry) -> u64 {
-    entry_cost(key.as_deref(), value.as_deref()) + key.as_ref().map_or(0, |key| 2 * index_cost(key.len()))
+pub(super) fn cost_of_entry(Entry { key, value, fence, .. }: &Entry) -> u64 {
+    fence.map_or(0, |_| FENCE_BYTES)
+        + entry_cost(key.as_deref(), value.as_deref())
+        + key.as_ref().map_or(0, |key| 2 * index_cost(key.len()))
 }
 
 /// The most that applying an operation takes from the room. The index counts twice, since it is workspace too.
@@ -42,7 +48,9 @@ pub(super) fn cost_of_entry(Entry { key, value, .. }: &Entry) -> u64 {
 pub fn cost_of(operation: &Operation) -> u64 {
     let write = |key: Option<&[u8]>, value: Option<&[u8]>, is_leased: bool| {
         let key_cost = key.map_or(0, |key| index_cost(key.len()));
-        let lease_cost = key.filter(|_| is_leased).map_or(0, |key| deletes_cost(1, key.len()) + 2 * key_cost);
+        let lease_cost = key
+            .filter(|_| is_leased)
+            .map_or(0, |key| deletes_cost(1, key.len()) + 2 * key_cost + FENCE_BYTES);
         entry_cost(key, value) + 2 * key_cost + lease_cost
     };
     REQUEST_ROW_BYTES
@@ -50,11 +58,12 @@ pub fn cost_of(operation: &Operation) -> u64 {
             Operation::Append(batch) => {
                 let cost = |Write { key, value, lease }: &Write| {
                     write(key.as_deref(), value.as_deref(), lease.is_some())
+                        + batch.holding.map_or(0, |_| FENCE_BYTES)
                 };
                 batch.writes.iter().map(cost).sum::<u64>()
                     + CONDITION_ROW_BYTES * batch.conditions.len() as u64
             }
-            Operation::Acquire { key, value, .. } => write(Some(key), Some(value), true),
+            Operation::Acquire { key, value, .. } => write(Some(key), Some(value), true) + LEASE_ROW_BYTES,
             Operation::Renew { .. } | Operation::Release { .. } => 0,
         }
 }

@@ -180,7 +180,7 @@ fn a_log_with_the_gaps_of_restores_is_read_reopened_copied_and_trimmed() {
         disk = SimDisk::new();
         Store::import(Arc::new(disk.clone()), roomy, &backup[..], 0, checkpoint(0))
             .unwrap()
-            .begin_history(quorumline_state::History { id: first, began_at_micros: 1 }, first)
+            .begin_history(quorumline_state::History { id: first, began_at_micros: 1 }, first, None)
             .unwrap();
         disk = disk.after_power_loss(0);
         store = Store::open(Arc::new(disk.clone()), roomy).unwrap();
@@ -224,7 +224,7 @@ fn a_page_that_finds_a_hole_behind_a_gap_is_an_error_and_not_empty() {
     let end = original.export(&mut backup).unwrap().position;
     let [ahead, away] = [(); 2].map(|()| {
         let store = Store::import(Arc::new(SimDisk::new()), roomy, &backup[..], 0, checkpoint(0)).unwrap();
-        store.begin_history(quorumline_state::History { id: 1, began_at_micros: 1 }, 1 << 40).unwrap();
+        store.begin_history(quorumline_state::History { id: 1, began_at_micros: 1 }, 1 << 40, None).unwrap();
         store
     });
     write_some(&ahead, &mut Vec::new());

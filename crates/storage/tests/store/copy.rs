@@ -73,6 +73,7 @@ fn a_snapshot_brings_its_rights() {
             key: Some(".rights/web".into()),
             value: Some("read a/".into()),
             continued: false,
+            fence: None,
         }])
         .unwrap();
     rebuild.install("note".into()).unwrap();

@@ -15,7 +15,13 @@ pub fn name(number: u64) -> Bytes {
 
 /// An entry that takes `bytes` in a file.
 pub fn entry(position: u64, key: u64, bytes: usize) -> Entry {
-    Entry { position, key: Some(name(key)), value: Some(vec![0; bytes - 24].into()), continued: false }
+    Entry {
+        position,
+        key: Some(name(key)),
+        value: Some(vec![0; bytes - 24].into()),
+        continued: false,
+        fence: None,
+    }
 }
 
 pub fn put(store: &Store, keys: impl IntoIterator<Item = u64>, bytes: usize) {
@@ -23,7 +29,13 @@ pub fn put(store: &Store, keys: impl IntoIterator<Item = u64>, bytes: usize) {
 }
 
 pub fn delete(store: &Store, keys: impl IntoIterator<Item = u64>) {
-    add(store, keys, |position, key| Entry { position, key: Some(name(key)), value: None, continued: false });
+    add(store, keys, |position, key| Entry {
+        position,
+        key: Some(name(key)),
+        value: None,
+        continued: false,
+        fence: None,
+    });
 }
 
 fn add(store: &Store, keys: impl IntoIterator<Item = u64>, entry: impl Fn(u64, u64) -> Entry) {

@@ -17,7 +17,7 @@ class RequestId(_message.Message):
     def __init__(self, client: _Optional[int] = ..., born: _Optional[int] = ..., sequence: _Optional[int] = ...) -> None: ...
 
 class AppendRequest(_message.Message):
-    __slots__ = ("id", "writes", "conditions", "after", "holding", "acquire", "renew", "release", "forwarded_for")
+    __slots__ = ("id", "writes", "conditions", "after", "holding", "acquire", "renew", "release", "forwarded_for", "force")
     ID_FIELD_NUMBER: _ClassVar[int]
     WRITES_FIELD_NUMBER: _ClassVar[int]
     CONDITIONS_FIELD_NUMBER: _ClassVar[int]
@@ -27,6 +27,7 @@ class AppendRequest(_message.Message):
     RENEW_FIELD_NUMBER: _ClassVar[int]
     RELEASE_FIELD_NUMBER: _ClassVar[int]
     FORWARDED_FOR_FIELD_NUMBER: _ClassVar[int]
+    FORCE_FIELD_NUMBER: _ClassVar[int]
     id: RequestId
     writes: _containers.RepeatedCompositeFieldContainer[Write]
     conditions: _containers.RepeatedCompositeFieldContainer[Condition]
@@ -36,17 +37,20 @@ class AppendRequest(_message.Message):
     renew: int
     release: int
     forwarded_for: str
-    def __init__(self, id: _Optional[_Union[RequestId, _Mapping]] = ..., writes: _Optional[_Iterable[_Union[Write, _Mapping]]] = ..., conditions: _Optional[_Iterable[_Union[Condition, _Mapping]]] = ..., after: _Optional[int] = ..., holding: _Optional[int] = ..., acquire: _Optional[_Union[Acquire, _Mapping]] = ..., renew: _Optional[int] = ..., release: _Optional[int] = ..., forwarded_for: _Optional[str] = ...) -> None: ...
+    force: bool
+    def __init__(self, id: _Optional[_Union[RequestId, _Mapping]] = ..., writes: _Optional[_Iterable[_Union[Write, _Mapping]]] = ..., conditions: _Optional[_Iterable[_Union[Condition, _Mapping]]] = ..., after: _Optional[int] = ..., holding: _Optional[int] = ..., acquire: _Optional[_Union[Acquire, _Mapping]] = ..., renew: _Optional[int] = ..., release: _Optional[int] = ..., forwarded_for: _Optional[str] = ..., force: _Optional[bool] = ...) -> None: ...
 
 class Acquire(_message.Message):
-    __slots__ = ("key", "value", "ttl_ms")
+    __slots__ = ("key", "value", "ttl_ms", "guarded")
     KEY_FIELD_NUMBER: _ClassVar[int]
     VALUE_FIELD_NUMBER: _ClassVar[int]
     TTL_MS_FIELD_NUMBER: _ClassVar[int]
+    GUARDED_FIELD_NUMBER: _ClassVar[int]
     key: str
     value: bytes
     ttl_ms: int
-    def __init__(self, key: _Optional[str] = ..., value: _Optional[bytes] = ..., ttl_ms: _Optional[int] = ...) -> None: ...
+    guarded: bool
+    def __init__(self, key: _Optional[str] = ..., value: _Optional[bytes] = ..., ttl_ms: _Optional[int] = ..., guarded: _Optional[bool] = ...) -> None: ...
 
 class Write(_message.Message):
     __slots__ = ("key", "value", "delete", "lease")
@@ -69,9 +73,11 @@ class Condition(_message.Message):
     def __init__(self, key: _Optional[str] = ..., position: _Optional[int] = ...) -> None: ...
 
 class AppendResponse(_message.Message):
-    __slots__ = ("position", "as_of")
+    __slots__ = ("position", "as_of", "fence")
     POSITION_FIELD_NUMBER: _ClassVar[int]
     AS_OF_FIELD_NUMBER: _ClassVar[int]
+    FENCE_FIELD_NUMBER: _ClassVar[int]
     position: int
     as_of: int
-    def __init__(self, position: _Optional[int] = ..., as_of: _Optional[int] = ...) -> None: ...
+    fence: str
+    def __init__(self, position: _Optional[int] = ..., as_of: _Optional[int] = ..., fence: _Optional[str] = ...) -> None: ...

@@ -24,7 +24,7 @@ _sym_db = _symbol_database.Default()
 
 
 
-DESCRIPTOR = _descriptor_pool.Default().AddSerializedFile(b'\n\x18quorumline/v1/read.proto\x12\rquorumline.v1\"Y\n\x05\x45ntry\x12\x10\n\x08position\x18\x01 \x01(\x04\x12\x0b\n\x03key\x18\x02 \x01(\t\x12\r\n\x05value\x18\x03 \x01(\x0c\x12\x0f\n\x07\x64\x65leted\x18\x04 \x01(\x08\x12\x11\n\tcontinued\x18\x05 \x01(\x08\"$\n\x05\x45poch\x12\r\n\x05\x66irst\x18\x01 \x01(\x04\x12\x0c\n\x04name\x18\x02 \x01(\x06\"!\n\x03Gap\x12\r\n\x05\x66irst\x18\x01 \x01(\x04\x12\x0b\n\x03\x65nd\x18\x02 \x01(\x04\"6\n\x04Mark\x12\r\n\x05\x66irst\x18\x01 \x01(\x04\x12\x10\n\x08position\x18\x02 \x01(\x04\x12\r\n\x05\x65poch\x18\x03 \x01(\x06\"2\n\x0b\x43onsistency\x12\r\n\x05stale\x18\x01 \x01(\x08\x12\x14\n\x0cmin_position\x18\x02 \x01(\x04\"_\n\nGetRequest\x12\x0b\n\x03key\x18\x01 \x01(\t\x12/\n\x0b\x63onsistency\x18\x02 \x01(\x0b\x32\x1a.quorumline.v1.Consistency\x12\x13\n\x0bwith_epochs\x18\x03 \x01(\x08\"\xbc\x01\n\x0bGetResponse\x12#\n\x05\x65ntry\x18\x01 \x01(\x0b\x32\x14.quorumline.v1.Entry\x12\x10\n\x08position\x18\x02 \x01(\x04\x12\x19\n\x0cstaleness_ms\x18\x03 \x01(\x04H\x00\x88\x01\x01\x12$\n\x06\x65pochs\x18\x04 \x03(\x0b\x32\x14.quorumline.v1.Epoch\x12\r\n\x05moves\x18\x05 \x01(\x04\x12\x15\n\rawaited_moves\x18\x06 \x01(\x04\x42\x0f\n\r_staleness_ms\"k\n\x0bReadRequest\x12\x0c\n\x04\x66rom\x18\x01 \x01(\x04\x12\r\n\x05limit\x18\x02 \x01(\r\x12\x0e\n\x06prefix\x18\x03 \x01(\t\x12/\n\x0b\x63onsistency\x18\x04 \x01(\x0b\x32\x1a.quorumline.v1.Consistency\"\x81\x01\n\x0cReadResponse\x12%\n\x07\x65ntries\x18\x01 \x03(\x0b\x32\x14.quorumline.v1.Entry\x12\x10\n\x08position\x18\x02 \x01(\x04\x12\x0c\n\x04next\x18\x03 \x01(\x04\x12\x19\n\x0cstaleness_ms\x18\x04 \x01(\x04H\x00\x88\x01\x01\x42\x0f\n\r_staleness_ms\"k\n\x0bListRequest\x12\x0e\n\x06prefix\x18\x01 \x01(\t\x12\r\n\x05limit\x18\x02 \x01(\r\x12\x0c\n\x04page\x18\x03 \x01(\x0c\x12/\n\x0b\x63onsistency\x18\x04 \x01(\x0b\x32\x1a.quorumline.v1.Consistency\"\x86\x01\n\x0cListResponse\x12%\n\x07\x65ntries\x18\x01 \x03(\x0b\x32\x14.quorumline.v1.Entry\x12\x10\n\x08position\x18\x02 \x01(\x04\x12\x11\n\tnext_page\x18\x03 \x01(\x0c\x12\x19\n\x0cstaleness_ms\x18\x04 \x01(\x04H\x00\x88\x01\x01\x42\x0f\n\r_staleness_ms\"\x89\x01\n\x10SubscribeRequest\x12\x0c\n\x04\x66rom\x18\x01 \x01(\x04\x12\x0e\n\x06prefix\x18\x02 \x01(\t\x12\x10\n\x08snapshot\x18\x03 \x01(\x08\x12\x0f\n\x07\x63luster\x18\x04 \x01(\x06\x12\x10\n\x08prefixes\x18\x05 \x03(\t\x12\"\n\x05marks\x18\n \x03(\x0b\x32\x13.quorumline.v1.Mark\"K\n\x15SubscribePacedRequest\x12\x32\n\tsubscribe\x18\x01 \x01(\x0b\x32\x1f.quorumline.v1.SubscribeRequest\"\xe8\x02\n\x11SubscribeResponse\x12\x33\n\x04part\x18\x01 \x01(\x0e\x32%.quorumline.v1.SubscribeResponse.Part\x12%\n\x07\x65ntries\x18\x02 \x03(\x0b\x32\x14.quorumline.v1.Entry\x12\x10\n\x08position\x18\x03 \x01(\x04\x12\x19\n\x0cstaleness_ms\x18\x04 \x01(\x04H\x00\x88\x01\x01\x12\x0c\n\x04head\x18\x05 \x01(\x04\x12\x11\n\twants_ack\x18\x06 \x01(\x08\x12$\n\x06\x65pochs\x18\x07 \x03(\x0b\x32\x14.quorumline.v1.Epoch\x12!\n\x04mark\x18\n \x01(\x0b\x32\x13.quorumline.v1.Mark\x12 \n\x04gaps\x18\x0b \x03(\x0b\x32\x12.quorumline.v1.Gap\x12\r\n\x05moves\x18\x0c \x01(\x04\"\x1e\n\x04Part\x12\x08\n\x04TAIL\x10\x00\x12\x0c\n\x08SNAPSHOT\x10\x01\x42\x0f\n\r_staleness_msb\x06proto3')
+DESCRIPTOR = _descriptor_pool.Default().AddSerializedFile(b'\n\x18quorumline/v1/read.proto\x12\rquorumline.v1\"w\n\x05\x45ntry\x12\x10\n\x08position\x18\x01 \x01(\x04\x12\x0b\n\x03key\x18\x02 \x01(\t\x12\r\n\x05value\x18\x03 \x01(\x0c\x12\x0f\n\x07\x64\x65leted\x18\x04 \x01(\x08\x12\x11\n\tcontinued\x18\x05 \x01(\x08\x12\r\n\x05token\x18\x06 \x01(\x04\x12\r\n\x05\x66\x65nce\x18\x07 \x01(\t\"$\n\x05\x45poch\x12\r\n\x05\x66irst\x18\x01 \x01(\x04\x12\x0c\n\x04name\x18\x02 \x01(\x06\"!\n\x03Gap\x12\r\n\x05\x66irst\x18\x01 \x01(\x04\x12\x0b\n\x03\x65nd\x18\x02 \x01(\x04\"6\n\x04Mark\x12\r\n\x05\x66irst\x18\x01 \x01(\x04\x12\x10\n\x08position\x18\x02 \x01(\x04\x12\r\n\x05\x65poch\x18\x03 \x01(\x06\"2\n\x0b\x43onsistency\x12\r\n\x05stale\x18\x01 \x01(\x08\x12\x14\n\x0cmin_position\x18\x02 \x01(\x04\"_\n\nGetRequest\x12\x0b\n\x03key\x18\x01 \x01(\t\x12/\n\x0b\x63onsistency\x18\x02 \x01(\x0b\x32\x1a.quorumline.v1.Consistency\x12\x13\n\x0bwith_epochs\x18\x03 \x01(\x08\"\xbc\x01\n\x0bGetResponse\x12#\n\x05\x65ntry\x18\x01 \x01(\x0b\x32\x14.quorumline.v1.Entry\x12\x10\n\x08position\x18\x02 \x01(\x04\x12\x19\n\x0cstaleness_ms\x18\x03 \x01(\x04H\x00\x88\x01\x01\x12$\n\x06\x65pochs\x18\x04 \x03(\x0b\x32\x14.quorumline.v1.Epoch\x12\r\n\x05moves\x18\x05 \x01(\x04\x12\x15\n\rawaited_moves\x18\x06 \x01(\x04\x42\x0f\n\r_staleness_ms\"k\n\x0bReadRequest\x12\x0c\n\x04\x66rom\x18\x01 \x01(\x04\x12\r\n\x05limit\x18\x02 \x01(\r\x12\x0e\n\x06prefix\x18\x03 \x01(\t\x12/\n\x0b\x63onsistency\x18\x04 \x01(\x0b\x32\x1a.quorumline.v1.Consistency\"\x81\x01\n\x0cReadResponse\x12%\n\x07\x65ntries\x18\x01 \x03(\x0b\x32\x14.quorumline.v1.Entry\x12\x10\n\x08position\x18\x02 \x01(\x04\x12\x0c\n\x04next\x18\x03 \x01(\x04\x12\x19\n\x0cstaleness_ms\x18\x04 \x01(\x04H\x00\x88\x01\x01\x42\x0f\n\r_staleness_ms\"k\n\x0bListRequest\x12\x0e\n\x06prefix\x18\x01 \x01(\t\x12\r\n\x05limit\x18\x02 \x01(\r\x12\x0c\n\x04page\x18\x03 \x01(\x0c\x12/\n\x0b\x63onsistency\x18\x04 \x01(\x0b\x32\x1a.quorumline.v1.Consistency\"\x86\x01\n\x0cListResponse\x12%\n\x07\x65ntries\x18\x01 \x03(\x0b\x32\x14.quorumline.v1.Entry\x12\x10\n\x08position\x18\x02 \x01(\x04\x12\x11\n\tnext_page\x18\x03 \x01(\x0c\x12\x19\n\x0cstaleness_ms\x18\x04 \x01(\x04H\x00\x88\x01\x01\x42\x0f\n\r_staleness_ms\"\x89\x01\n\x10SubscribeRequest\x12\x0c\n\x04\x66rom\x18\x01 \x01(\x04\x12\x0e\n\x06prefix\x18\x02 \x01(\t\x12\x10\n\x08snapshot\x18\x03 \x01(\x08\x12\x0f\n\x07\x63luster\x18\x04 \x01(\x06\x12\x10\n\x08prefixes\x18\x05 \x03(\t\x12\"\n\x05marks\x18\n \x03(\x0b\x32\x13.quorumline.v1.Mark\"K\n\x15SubscribePacedRequest\x12\x32\n\tsubscribe\x18\x01 \x01(\x0b\x32\x1f.quorumline.v1.SubscribeRequest\"\xe8\x02\n\x11SubscribeResponse\x12\x33\n\x04part\x18\x01 \x01(\x0e\x32%.quorumline.v1.SubscribeResponse.Part\x12%\n\x07\x65ntries\x18\x02 \x03(\x0b\x32\x14.quorumline.v1.Entry\x12\x10\n\x08position\x18\x03 \x01(\x04\x12\x19\n\x0cstaleness_ms\x18\x04 \x01(\x04H\x00\x88\x01\x01\x12\x0c\n\x04head\x18\x05 \x01(\x04\x12\x11\n\twants_ack\x18\x06 \x01(\x08\x12$\n\x06\x65pochs\x18\x07 \x03(\x0b\x32\x14.quorumline.v1.Epoch\x12!\n\x04mark\x18\n \x01(\x0b\x32\x13.quorumline.v1.Mark\x12 \n\x04gaps\x18\x0b \x03(\x0b\x32\x12.quorumline.v1.Gap\x12\r\n\x05moves\x18\x0c \x01(\x04\"\x1e\n\x04Part\x12\x08\n\x04TAIL\x10\x00\x12\x0c\n\x08SNAPSHOT\x10\x01\x42\x0f\n\r_staleness_msb\x06proto3')
 
 _globals = globals()
 _builder.BuildMessageAndEnumDescriptors(DESCRIPTOR, _globals)
@@ -32,33 +32,33 @@ _builder.BuildTopDescriptorsAndMessages(DESCRIPTOR, 'quorumline.v1.read_pb2', _g
 if not _descriptor._USE_C_DESCRIPTORS:
   DESCRIPTOR._loaded_options = None
   _globals['_ENTRY']._serialized_start=43
-  _globals['_ENTRY']._serialized_end=132
-  _globals['_EPOCH']._serialized_start=134
-  _globals['_EPOCH']._serialized_end=170
-  _globals['_GAP']._serialized_start=172
-  _globals['_GAP']._serialized_end=205
-  _globals['_MARK']._serialized_start=207
-  _globals['_MARK']._serialized_end=261
-  _globals['_CONSISTENCY']._serialized_start=263
-  _globals['_CONSISTENCY']._serialized_end=313
-  _globals['_GETREQUEST']._serialized_start=315
-  _globals['_GETREQUEST']._serialized_end=410
-  _globals['_GETRESPONSE']._serialized_start=413
-  _globals['_GETRESPONSE']._serialized_end=601
-  _globals['_READREQUEST']._serialized_start=603
-  _globals['_READREQUEST']._serialized_end=710
-  _globals['_READRESPONSE']._serialized_start=713
-  _globals['_READRESPONSE']._serialized_end=842
-  _globals['_LISTREQUEST']._serialized_start=844
-  _globals['_LISTREQUEST']._serialized_end=951
-  _globals['_LISTRESPONSE']._serialized_start=954
-  _globals['_LISTRESPONSE']._serialized_end=1088
-  _globals['_SUBSCRIBEREQUEST']._serialized_start=1091
-  _globals['_SUBSCRIBEREQUEST']._serialized_end=1228
-  _globals['_SUBSCRIBEPACEDREQUEST']._serialized_start=1230
-  _globals['_SUBSCRIBEPACEDREQUEST']._serialized_end=1305
-  _globals['_SUBSCRIBERESPONSE']._serialized_start=1308
-  _globals['_SUBSCRIBERESPONSE']._serialized_end=1668
-  _globals['_SUBSCRIBERESPONSE_PART']._serialized_start=1621
-  _globals['_SUBSCRIBERESPONSE_PART']._serialized_end=1651
+  _globals['_ENTRY']._serialized_end=162
+  _globals['_EPOCH']._serialized_start=164
+  _globals['_EPOCH']._serialized_end=200
+  _globals['_GAP']._serialized_start=202
+  _globals['_GAP']._serialized_end=235
+  _globals['_MARK']._serialized_start=237
+  _globals['_MARK']._serialized_end=291
+  _globals['_CONSISTENCY']._serialized_start=293
+  _globals['_CONSISTENCY']._serialized_end=343
+  _globals['_GETREQUEST']._serialized_start=345
+  _globals['_GETREQUEST']._serialized_end=440
+  _globals['_GETRESPONSE']._serialized_start=443
+  _globals['_GETRESPONSE']._serialized_end=631
+  _globals['_READREQUEST']._serialized_start=633
+  _globals['_READREQUEST']._serialized_end=740
+  _globals['_READRESPONSE']._serialized_start=743
+  _globals['_READRESPONSE']._serialized_end=872
+  _globals['_LISTREQUEST']._serialized_start=874
+  _globals['_LISTREQUEST']._serialized_end=981
+  _globals['_LISTRESPONSE']._serialized_start=984
+  _globals['_LISTRESPONSE']._serialized_end=1118
+  _globals['_SUBSCRIBEREQUEST']._serialized_start=1121
+  _globals['_SUBSCRIBEREQUEST']._serialized_end=1258
+  _globals['_SUBSCRIBEPACEDREQUEST']._serialized_start=1260
+  _globals['_SUBSCRIBEPACEDREQUEST']._serialized_end=1335
+  _globals['_SUBSCRIBERESPONSE']._serialized_start=1338
+  _globals['_SUBSCRIBERESPONSE']._serialized_end=1698
+  _globals['_SUBSCRIBERESPONSE_PART']._serialized_start=1651
+  _globals['_SUBSCRIBERESPONSE_PART']._serialized_end=1681
 # @@protoc_insertion_point(module_scope)

@@ -8,18 +8,22 @@ from typing import ClassVar as _ClassVar, Optional as _Optional, Union as _Union
 DESCRIPTOR: _descriptor.FileDescriptor
 
 class Entry(_message.Message):
-    __slots__ = ("position", "key", "value", "deleted", "continued")
+    __slots__ = ("position", "key", "value", "deleted", "continued", "token", "fence")
     POSITION_FIELD_NUMBER: _ClassVar[int]
     KEY_FIELD_NUMBER: _ClassVar[int]
     VALUE_FIELD_NUMBER: _ClassVar[int]
     DELETED_FIELD_NUMBER: _ClassVar[int]
     CONTINUED_FIELD_NUMBER: _ClassVar[int]
+    TOKEN_FIELD_NUMBER: _ClassVar[int]
+    FENCE_FIELD_NUMBER: _ClassVar[int]
     position: int
     key: str
     value: bytes
     deleted: bool
     continued: bool
-    def __init__(self, position: _Optional[int] = ..., key: _Optional[str] = ..., value: _Optional[bytes] = ..., deleted: _Optional[bool] = ..., continued: _Optional[bool] = ...) -> None: ...
+    token: int
+    fence: str
+    def __init__(self, position: _Optional[int] = ..., key: _Optional[str] = ..., value: _Optional[bytes] = ..., deleted: _Optional[bool] = ..., continued: _Optional[bool] = ..., token: _Optional[int] = ..., fence: _Optional[str] = ...) -> None: ...
 
 class Epoch(_message.Message):
     __slots__ = ("first", "name")

@@ -267,5 +267,5 @@ fn apply(log: &mut Vec<u64>, call: api::Call) -> Response {
         log.push(id.sequence);
         log.len() - 1
     });
-    Response::Append(AppendResponse { position: index as u64 + 1, as_of: 0 })
+    Response::Append(AppendResponse { position: index as u64 + 1, ..Default::default() })
 }

@@ -7,10 +7,11 @@
 //!
 //! Either process is enough, whatever has stopped it: each has an [`Alarm`] that resumes it at the deadline, and
 //! neither writes any output while the command lives. The watchdog is in a session of its own, so a signal to
-//! our process group or from our terminal cannot kill both.
+//! our process group or from our terminal cannot kill both. If both are killed all the same, the [`sweeper`] is left.
 
 mod alarm;
 mod processes;
+mod sweeper;
 pub mod watchdog;
 
 use std::{
@@ -34,6 +35,7 @@ use self::{
 use super::{
     Target,
     exit::{Exited, LockLost},
+    lease::{HELD_BACK, explain_refusal},
     parse,
 };
 
@@ -59,7 +61,7 @@ pub struct LockCommand {
 
 impl LockCommand {
     pub async fn run(self) -> anyhow::Result<()> {
-        let lock = self.take(&self.target.connect().await?).await?;
+        let lock = self.take(&self.target.connect().await?).await.map_err(explain_refusal)?;
         // If we were started to ignore this signal, the kernel would discard how our children end.
         let _children = Signals::catch(&[Signal::SIGCHLD])?;
         let descendants = Descendants::adopt()?;
@@ -68,8 +70,13 @@ impl LockCommand {
         descendants.kill_all()?;
         drop(alarm);
 
-        if let Ok(valid_until) = lock.valid_until()
-            && !matches!(timeout_at(valid_until, lock.unlock()).await, Ok(Ok(())))
+        // The command is dead, so a revoked lease need not reserve the key any longer.
+        let release_by = match lock.valid_until() {
+            Err(Error::LeaseGone) => Some(Instant::now() + self.ttl / 10),
+            valid_until => valid_until.ok(),
+        };
+        if let Some(release_by) = release_by
+            && !matches!(timeout_at(release_by, lock.unlock()).await, Ok(Ok(())))
         {
             let _ =
                 writeln!(io::stderr(), "warning: the lock could not be released; it will run out by itself");
@@ -82,24 +89,23 @@ impl LockCommand {
 
     async fn take(&self, client: &Client) -> Result<Lock, Error> {
         let try_lock = || client.try_lock(&self.key, self.value.clone(), self.ttl);
-        let taken = match try_lock().await {
+        let mut taken = match try_lock().await {
             Err(taken @ Error::ConditionFailed { .. }) if self.wait != Some(Duration::ZERO) => taken,
             result => return result,
         };
-        eprintln!("waiting for the lock {:?}, which is taken", self.key);
+        match taken.is_lease_held_back() {
+            true => eprintln!("waiting for the lock {:?}: {HELD_BACK}", self.key),
+            false => eprintln!("waiting for the lock {:?}, which is taken", self.key),
+        }
         let Some(deadline) = self.wait.and_then(|wait| Instant::now().checked_add(wait)) else {
             return client.lock(&self.key, self.value.clone(), self.ttl).await;
         };
         // Only the waiting is cut short. An attempt that was would leave the key taken, while we said that it was not.
         loop {
-            let mut holders = client.election(&self.key).observe();
-            let vacancy = async {
-                while holders.next().await?.is_some() {}
-                Ok::<_, Error>(())
-            };
-            timeout_at(deadline, vacancy).await.map_err(|_| taken.clone())??;
+            timeout_at(deadline, client.until_vacant(&taken)).await.map_err(|_| taken.clone())??;
             match try_lock().await {
-                Err(Error::ConditionFailed { .. } | Error::Unavailable(_)) if Instant::now() < deadline => {}
+                Err(again @ Error::ConditionFailed { .. }) if Instant::now() < deadline => taken = again,
+                Err(Error::Unavailable(_)) if Instant::now() < deadline => {}
                 result => return result,
             }
         }
@@ -110,7 +116,7 @@ impl LockCommand {
         let mut signals =
             Signals::catch(&[Signal::SIGINT, Signal::SIGTERM, Signal::SIGHUP, Signal::SIGQUIT])?;
         let mut valid_until = lock.valid_until().map_err(LockLost)?;
-        let mut watchdog = Watchdog::spawn(&self.command, lock.lease(), deadline_of(lock)?, self.ttl / 10)?;
+        let mut watchdog = Watchdog::spawn(&self.command, lock, deadline_of(lock)?, self.ttl / 10)?;
         loop {
             tokio::select! {
                 status = watchdog.wait() => return Ok(status?),

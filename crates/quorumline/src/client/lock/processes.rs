@@ -18,6 +18,8 @@ use nix::{
 };
 use tokio::signal::unix::{self, SignalKind};
 
+use super::sweeper::is_sweeper;
+
 /// The pause between two looks at the processes doubles, within these bounds, for as long as none of them dies.
 const PAUSE_MIN: Duration = Duration::from_millis(1);
 const PAUSE_MAX: Duration = Duration::from_millis(100);
@@ -49,8 +51,10 @@ impl Descendants {
                 return Ok(());
             }
             // Parents go first, so that a script does not take its child's death as the cue for its next step.
-            let mut doomed = VecDeque::from(children.clone());
-            while let Some(process) = doomed.pop_front() {
+            // The sweeper goes last, in case we are killed halfway.
+            let (mut sweepers, mut doomed): (VecDeque<Pid>, _) =
+                children.iter().partition(|child| is_sweeper(**child));
+            while let Some(process) = doomed.pop_front().or_else(|| sweepers.pop_front()) {
                 let _ = kill(process, Signal::SIGKILL);
                 doomed.extend(families.remove(&process).unwrap_or_default());
             }

@@ -21,7 +21,7 @@ use nix::{
     },
     unistd::{Pid, close, getpid, getppid, getsid, setsid},
 };
-use quorumline_client::{Error, Lease};
+use quorumline_client::{Error, Lock};
 use rustix::process::{WaitOptions, wait};
 use serde::{Deserialize, Serialize};
 use tokio::{
@@ -34,6 +34,7 @@ use tokio::{
 use super::{
     alarm::{Alarm, system_clock},
     processes::{Descendants, Signals},
+    sweeper::Sweeper,
 };
 use crate::client::exit::{Exited, LockLost};
 
@@ -57,7 +58,7 @@ impl Watchdog {
     /// The command gets SIGTERM `grace` before the deadline, and SIGKILL at the deadline.
     pub fn spawn(
         command: &[OsString],
-        lease: Lease,
+        lock: &Lock,
         deadline: Duration,
         grace: Duration,
     ) -> anyhow::Result<Self> {
@@ -67,7 +68,8 @@ impl Watchdog {
         let numbers = [inherited.as_raw_fd() as u128, deadline.as_nanos(), grace.as_nanos()];
         let mut watchdog = tokio::process::Command::new(OURSELVES);
         watchdog.arg0("quorumline").arg("lock-watchdog").args(numbers.map(|number| number.to_string()));
-        watchdog.arg("--").args(command).env("QUORUMLINE_LOCK_TOKEN", lease.token.to_string());
+        watchdog.arg("--").args(command).env("QUORUMLINE_LOCK_TOKEN", lock.lease().token.to_string());
+        watchdog.env("QUORUMLINE_LOCK_FENCE", lock.fence());
         Ok(Self { process: watchdog.spawn().context("cannot start the watchdog process")?, pipe })
     }
 
@@ -102,7 +104,10 @@ impl WatchdogCommand {
     pub async fn run(self) -> anyhow::Result<()> {
         let descendants = Descendants::adopt()?;
         let mut alarm = Alarm::at(Duration::from_nanos(self.deadline_ns.saturating_sub(self.grace_ns)))?;
-        let ended = self.watch(&mut alarm).await;
+        let pipe = pipe::OpenOptions::new().open_receiver(format!("/proc/self/fd/{}", self.pipe))?;
+        close(self.pipe)?;
+        let _sweeper = Sweeper::start();
+        let ended = self.watch(pipe, &mut alarm).await;
         descendants.kill_all()?;
         drop(alarm);
         match ended? {
@@ -112,10 +117,8 @@ impl WatchdogCommand {
     }
 
     /// Returns the command's exit code, or an error if it must be killed.
-    async fn watch(&self, alarm: &mut Alarm) -> anyhow::Result<u8> {
+    async fn watch(&self, pipe: pipe::Receiver, alarm: &mut Alarm) -> anyhow::Result<u8> {
         use Signal::*;
-        let pipe = pipe::OpenOptions::new().open_receiver(format!("/proc/self/fd/{}", self.pipe))?;
-        close(self.pipe)?;
         let mut messages = BufReader::new(pipe).lines();
         let mut signals = Signals::catch(&[SIGCHLD])?;
         let mut alarms = signal(SignalKind::from_raw(SIGCONT as i32))?;

@@ -14,6 +14,7 @@ use crate::limits::{PART_OVERHEAD_BYTES, RETRY_AFTER_MIN};
 pub struct Question {
     condition_keys: Keys,
     renewed_token: u64,
+    is_acquire: bool,
     is_ordered: bool,
     born: u64,
 }
@@ -49,6 +50,7 @@ pub fn request(service: ServiceName, append: AppendRequest) -> Result<(Request, 
     let mut question = Question {
         condition_keys: Keys::of(append.conditions.iter().map(|condition| condition.key.as_str())),
         renewed_token: 0,
+        is_acquire: matches!(append.lease, Some(Lease::Acquire(_))),
         is_ordered: append.after != 0,
         born: id.client.issued_at,
     };
@@ -58,20 +60,23 @@ pub fn request(service: ServiceName, append: AppendRequest) -> Result<(Request, 
         conditions: append.conditions.into_iter().map(condition).collect(),
         holding: unless_zero(append.holding),
     };
+    if append.force && !matches!(append.lease, Some(Lease::Release(_))) {
+        return Err(invalid("`force` goes only with the release of a lease"));
+    }
     let operation = match append.lease {
         None => Operation::Append(batch),
         Some(_) if batch != Batch::default() => {
             return Err(invalid("a call on a lease cannot also have writes or conditions"));
         }
-        Some(Lease::Acquire(api::Acquire { key, value, ttl_ms })) => {
+        Some(Lease::Acquire(api::Acquire { key, value, ttl_ms, guarded })) => {
             question.condition_keys = Keys::of([key.as_str()].into_iter());
-            Operation::Acquire { key: key.into(), value, ttl_ms }
+            Operation::Acquire { key: key.into(), value, ttl_ms, guarded }
         }
         Some(Lease::Renew(token)) => {
             question.renewed_token = token;
             Operation::Renew { token }
         }
-        Some(Lease::Release(token)) => Operation::Release { token },
+        Some(Lease::Release(token)) => Operation::Release { token, force: append.force },
     };
     let request =
         Request { service, forwarders: Vec::new(), id, after: unless_zero(append.after), operation };
@@ -104,8 +109,9 @@ impl Question {
     /// `as_of` is a position of the log that includes the outcome. It may be far beyond where the log stood when
     /// the append arrived, and beyond our own store if a peer has sent the outcome.
     pub fn answer(self, outcome: Outcome, as_of: u64) -> Result<AppendResponse, Error> {
+        let fence = if let Outcome::Held { fence } = &outcome { fence.to_string() } else { String::new() };
         match self.position_or_error(outcome, as_of) {
-            Ok(position) => Ok(AppendResponse { position, as_of }),
+            Ok(position) => Ok(AppendResponse { position, as_of, fence }),
             Err(error) => Err(Error { as_of, ..error }),
         }
     }
@@ -114,14 +120,24 @@ impl Question {
         let (code, message) = match outcome {
             Outcome::Written { first } => return Ok(first),
             Outcome::Renewed => return Ok(self.renewed_token),
+            Outcome::Held { fence } => return Ok(fence.token),
+            Outcome::HeldBack { total_ms } => {
+                let message = format!(
+                    "not written: the cluster was restored or moved, and grants no lease in its first {} s, because \
+                     the old cluster's holders may still be acting; try again later",
+                    total_ms.div_ceil(1000)
+                );
+                return Err(Error::new(Code::ConditionFailed, message));
+            }
             Outcome::ConditionFailed { current } => {
+                let message = if self.is_acquire && *current == [0] {
+                    "not written: the key's last lease was revoked, and reserves it until it would have run out"
+                } else {
+                    "not written: a key is not where it was required to be"
+                };
                 let pairs = self.condition_keys.iter().map(String::from).zip(current);
                 let current = pairs.map(|(key, position)| api::Condition { key, position }).collect();
-                let error = Error::new(
-                    Code::ConditionFailed,
-                    "not written: a key is not where it was required to be",
-                );
-                return Err(Error { current, ..error });
+                return Err(Error { current, ..Error::new(Code::ConditionFailed, message) });
             }
             Outcome::LeaseGone => (Code::LeaseGone, "not written: the lease has ended; acquire it again"),
             Outcome::Denied => {

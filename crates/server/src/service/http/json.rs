@@ -53,6 +53,8 @@ pub struct Acquire {
     value: Option<String>,
     value_base64: Option<String>,
     ttl_ms: u64,
+    #[serde(default)]
+    guarded: bool,
 }
 
 /// In protobuf an empty key means none. Here a client can leave the field out, so an empty one is a mistake,
@@ -113,7 +115,12 @@ impl Batch {
 
 impl Acquire {
     pub fn into_acquire(self) -> Result<api::Acquire, Error> {
-        Ok(api::Acquire { key: self.key, value: value(self.value, self.value_base64)?, ttl_ms: self.ttl_ms })
+        Ok(api::Acquire {
+            key: self.key,
+            value: value(self.value, self.value_base64)?,
+            ttl_ms: self.ttl_ms,
+            guarded: self.guarded,
+        })
     }
 }
 
@@ -146,6 +153,10 @@ pub fn entry(entry: &api::Entry) -> Value {
     let mut json = json!({ "position": entry.position });
     if !entry.key.is_empty() {
         json["key"] = entry.key.as_str().into();
+    }
+    if entry.token != 0 {
+        json["token"] = entry.token.into();
+        json["fence"] = entry.fence.as_str().into();
     }
     if entry.continued {
         json["continued"] = true.into();

@@ -43,6 +43,13 @@ pub struct DeleteOptions {
     holding: u64,
 }
 
+#[derive(Default, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct ReleaseOptions {
+    id: Option<String>,
+    force: bool,
+}
+
 pub async fn append(
     State(service): State<Arc<Service>>,
     caller: Caller,
@@ -97,10 +104,11 @@ pub async fn release(
     State(service): State<Arc<Service>>,
     caller: Caller,
     InPath(token): InPath<u64>,
-    InQuery(Id { id }): InQuery<Id>,
+    InQuery(ReleaseOptions { id, force }): InQuery<ReleaseOptions>,
     _: NoBody,
 ) -> Written {
-    submit(&service, &caller, id, on_lease(Lease::Release(token)), "position").await
+    let append = AppendRequest { force, ..on_lease(Lease::Release(token)) };
+    submit(&service, &caller, id, append, "position").await
 }
 
 /// A new identity's first ID. The caller may count on from it.
@@ -127,5 +135,9 @@ async fn submit(
 ) -> Written {
     let id = id.as_deref().map(json::parse_id).transpose()?;
     let response = service.appends.append(caller, AppendRequest { id, ..append }).await?;
-    Ok((json::as_of_header(response.as_of), Json(json!({ field: response.position }))).into_response())
+    let mut body = json!({ field: response.position });
+    if !response.fence.is_empty() {
+        body["fence"] = response.fence.into();
+    }
+    Ok((json::as_of_header(response.as_of), Json(body)).into_response())
 }

@@ -1,13 +1,13 @@
 //! An entry as a block. It is encoded once, on apply, and is the same in memory, on disk and on the wire.
 //!
 //! The payload is the position (8 bytes), the key's length (2 bytes, with the top bit set for a
-//! delete, the next if there is a payer, the next if its command made the following entry too, and the next if it made the
-//! one before), the key, the payer if any (4 bytes) and the value.
+//! delete, the next if there is a payer, the next if its command made the following entry too, the next if it made the
+//! one before, and the next if there is a fence), the key, the fence if any (16 bytes), the payer if any (4 bytes) and the value.
 
 use std::num::NonZeroU32;
 
 use bytes::Buf;
-use quorumline_state::{Charge, Entry, Payer};
+use quorumline_state::{Charge, Entry, Fence, Payer};
 
 use super::block::{Block, HEADER_BYTES};
 
@@ -16,9 +16,11 @@ const DELETE: u16 = 1 << 15;
 const HAS_PAYER: u16 = 1 << 14;
 const CONTINUED: u16 = 1 << 13;
 const CONTINUES: u16 = 1 << 12;
+const HAS_FENCE: u16 = 1 << 11;
+const FENCE_BYTES: usize = 16;
 const PAYER_BYTES: usize = 4;
 
-const _: () = assert!(quorumline_state::limits::KEY_BYTES_MAX < CONTINUES as usize);
+const _: () = assert!(quorumline_state::limits::KEY_BYTES_MAX < HAS_FENCE as usize);
 
 #[derive(Clone, Debug)]
 pub(in crate::store) struct Frame(Block);
@@ -31,14 +33,17 @@ impl Frame {
     /// An entry that follows `previous` in the log.
     pub fn after(previous: Option<&Self>, entry: &Entry, payer: Option<Payer>) -> Self {
         let key = entry.key.as_deref().unwrap_or_default();
-        assert!(key.len() < CONTINUES as usize, "an invalid request was submitted");
+        assert!(key.len() < HAS_FENCE as usize, "an invalid request was submitted");
         let flags = key.len() as u16 | if entry.value.is_none() { DELETE } else { 0 };
         let flags = flags | if entry.continued { CONTINUED } else { 0 };
         let flags = flags | if previous.is_some_and(Self::is_continued) { CONTINUES } else { 0 };
+        let fence = entry.fence.map(|fence| [fence.began_at_micros, fence.token].map(u64::to_le_bytes));
+        let (flags, fence) =
+            fence.as_ref().map_or((flags, &[][..]), |fence| (flags | HAS_FENCE, fence.as_flattened()));
         let payer = payer.map(|payer| payer.0.get().to_le_bytes());
         let (flags, payer) = payer.as_ref().map_or((flags, &[][..]), |payer| (flags | HAS_PAYER, payer));
         let value = entry.value.as_deref().unwrap_or_default();
-        Self(Block::new(&[&entry.position.to_le_bytes(), &flags.to_le_bytes(), key, payer, value]))
+        Self(Block::new(&[&entry.position.to_le_bytes(), &flags.to_le_bytes(), key, fence, payer, value]))
     }
 
     pub fn parse(block: Block) -> Option<Self> {
@@ -85,7 +90,7 @@ impl Frame {
     /// What the entry counts for in its writer's quota.
     pub fn charge(&self) -> Option<Charge> {
         let (before, value) = self.0.payload().split_at(self.value_offset());
-        let payer = NonZeroU32::new((&before[PREFIX_BYTES + self.key_length()..]).try_get_u32_le().ok()?)?;
+        let payer = NonZeroU32::new((&before[self.payer_offset()..]).try_get_u32_le().ok()?)?;
         Some(Charge { payer: Payer(payer), bytes: Charge::bytes_of(self.key()?, value) })
     }
 
@@ -97,6 +102,7 @@ impl Frame {
             key: self.key().map(|key| bytes.slice_ref(key)),
             value: (!self.is_delete()).then(|| bytes.slice(HEADER_BYTES + self.value_offset()..)),
             continued: self.is_continued(),
+            fence: self.fence(),
         }
     }
 
@@ -109,11 +115,20 @@ impl Frame {
     }
 
     fn key_length(&self) -> usize {
-        (self.flags() & !(DELETE | HAS_PAYER | CONTINUED | CONTINUES)).into()
+        (self.flags() & !(DELETE | HAS_PAYER | CONTINUED | CONTINUES | HAS_FENCE)).into()
+    }
+
+    fn fence(&self) -> Option<Fence> {
+        let mut bytes = &self.0.payload()[PREFIX_BYTES + self.key_length()..self.payer_offset()];
+        Some(Fence { began_at_micros: bytes.try_get_u64_le().ok()?, token: bytes.try_get_u64_le().ok()? })
+    }
+
+    fn payer_offset(&self) -> usize {
+        PREFIX_BYTES + self.key_length() + if self.flags() & HAS_FENCE == 0 { 0 } else { FENCE_BYTES }
     }
 
     fn value_offset(&self) -> usize {
-        PREFIX_BYTES + self.key_length() + if self.flags() & HAS_PAYER == 0 { 0 } else { PAYER_BYTES }
+        self.payer_offset() + if self.flags() & HAS_PAYER == 0 { 0 } else { PAYER_BYTES }
     }
 }
 

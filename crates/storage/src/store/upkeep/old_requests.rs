@@ -159,7 +159,8 @@ impl Store {
         let folder = self.0.folder.paid_by(Spender::Upkeep);
         let mut new = SegmentWriter::create(&folder, kind::LOG, old.start(), self.0.limits.mark_bytes)?;
         // It stands for the last entry of the segment before, of which only the mark matters.
-        let before = Entry { position: old.start() - 1, key: None, value: None, continued: false };
+        let before =
+            Entry { position: old.start() - 1, key: None, value: None, continued: false, fence: None };
         let mut previous = Frame::new(&marked(before, old.start() - 1), None);
         for frame in old.frames() {
             let frame = frame?;
@@ -439,8 +440,13 @@ mod tests {
     fn a_followers_log_from_before_the_upgrade_shows_no_request_in_part() {
         let (disk, limits) = (SimDisk::new(), remembering(1000));
         let entries = |positions: Range<u64>| {
-            let entry =
-                |position| Entry { position, key: None, value: Some("".into()), continued: position % 3 > 0 };
+            let entry = |position| Entry {
+                position,
+                key: None,
+                value: Some("".into()),
+                continued: position % 3 > 0,
+                fence: None,
+            };
             Vec::from_iter(positions.map(entry))
         };
         let copy = Store::create(Arc::new(disk.clone()), limits, 0, "".into()).unwrap();

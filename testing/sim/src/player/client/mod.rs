@@ -32,6 +32,7 @@ use super::env::Env;
 const TIMER_GRAIN: Duration = Duration::from_millis(1);
 
 /// What a client has for its user.
+#[allow(clippy::large_enum_variant, reason = "nearly every report is of the large variant")]
 pub enum Report {
     /// With the timing of the attempt whose answer ended the call, if one did.
     Finished {

@@ -40,7 +40,9 @@ pub fn request(append: AppendRequest) -> Request {
 
 pub fn outcome(outcome: Outcome, as_of: u64) -> Response {
     let error = match outcome {
-        Outcome::Written { first } => return Response::Append(AppendResponse { position: first, as_of }),
+        Outcome::Written { first } => {
+            return Response::Append(AppendResponse { position: first, as_of, ..Default::default() });
+        }
         Outcome::ConditionFailed { current } => Error {
             current: current
                 .into_iter()
@@ -105,7 +107,7 @@ fn entry(entry: quorumline_state::Entry) -> api::Entry {
         key: String::from_utf8_lossy(entry.key.as_deref().unwrap_or_default()).into_owned(),
         deleted: entry.value.is_none(),
         value: entry.value.unwrap_or_default(),
-        continued: false,
+        ..Default::default()
     }
 }
 

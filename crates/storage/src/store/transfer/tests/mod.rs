@@ -31,6 +31,7 @@ fn entry(position: u64) -> Entry {
         key: Some(format!("{position:06}").into()),
         value: Some(vec![0; 40].into()),
         continued: false,
+        fence: None,
     }
 }
 

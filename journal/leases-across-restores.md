@@ -1,0 +1,35 @@
+# Leases across a restore
+
+**The problem.** A backup knows nothing of the leases that were granted after it. A restored cluster granted those keys at once, while their holders could act for another
+0.9 × TTL. Only a sentence in the manual told the operator to wait. And two restores of one backup, both left running, gave out the same token.
+
+## How long to hold leases back
+
+| option | result |
+|---|---|
+| The longest TTL allowed, one day | The only choice that is always safe. It turns every restore into a day without locks, so everyone would override it. |
+| The longest TTL among the leases in the backup | Misses a nightly job whose lock was not held at that moment. |
+| **The longest TTL ever granted, and at least 30 s** | Safe unless a longer TTL first came into use after the backup. The floor is the command line's default TTL, for a backup from before the first lease. |
+| The same for each service | One tenant's long lease would not delay the others. But services can share a key. Not built. |
+
+The price: one lease of a day, long ago, makes the default a day. So the error names the way out, `lease resume`, and `restore` takes `--hold-leases`.
+
+The hold-back is a [revoked lease](revoked-leases.md) with token 0. It thereby gets its row, its timers, its expiry, its release and its behaviour under restarts from code that existed.
+It costs other appends nothing.
+
+## What a refused acquire is told
+
+`BUSY` has the right meaning, but the clients' routers take it for overload, and would slow the same client's other appends for the whole time. A follower retries `UNAVAILABLE`
+by itself, so its caller would get an unknown outcome in place of the cause. `CONDITION_FAILED` is final and recorded, and every loop around a lock already handles it. Its `current` is empty,
+since no key is at fault. The libraries' `acquire` waits on that for as long as its patience lasts. These were settled by reading the routers, not by a trial.
+
+Leases in the backup can still be renewed, as documented, and a moved cluster's holders need that. It leaves one hole: a plain lease that the old cluster has since passed on,
+whose first holder takes it up again after its own deadline. The libraries' locks never do.
+
+## The fence
+
+No single number can order two logs that both keep growing without knowing of each other. A pair can: the time at which the history began, then the position. It is a string of two
+fixed-width numbers, since 128 bits fit in no JSON number, and every store can compare strings.
+
+The fence is part of the recorded outcome. Looking it up when answering would have changed less, but a replica that is behind answers with outcomes that its peers send, and may not
+have reached the new history itself.
