@@ -28,6 +28,7 @@ An entry is true as of its writing; [docs](../docs) describes the present.
 - [Two lives of a disk](two-lives.md): a replica that fits both histories is a witness for neither.
 - [Whole backups](whole-backups.md): a replica that lacks part of the log refuses to give one.
 - [Epochs](epochs.md): how a follower knows that a source has its history.
+- [The hash chain](hash-chain.md): comparing results, and any two histories at any distance, with a bounded table.
 - [Removed members](removed-members.md): a certificate outlives its membership.
 - [WAL and store](wal-and-store.md): two things on disk, and only one is waited for.
 
@@ -147,7 +148,6 @@ or client, and T is a fault of the tests. Those without a letter were found whil
 - [A catch-up crawls under deep jitter](bugs/streams-under-deep-jitter.md)
 - [Two old stores wait for each other if the one that must go first retains most](bugs/longest-log-must-go-first.md)
 - [A crowded replica deletes its store, and then answers no stale read](bugs/discard-stops-stale-reads.md)
-- [A backfill takes nothing from a peer whose epoch it has forgotten](bugs/backfill-from-far-behind.md)
 - [At a replica that cannot catch up, appends that the log refused keep their credit](bugs/refusals-keep-their-credit.md)
 - [Links of under 0.5 Mbit/s carry far less of the log than their rate](bugs/very-thin-links.md)
 - [A replica behind a neighbour keeps to the pace of links that the majority does not need](bugs/behind-a-neighbour.md)
@@ -234,6 +234,7 @@ or client, and T is a fault of the tests. Those without a letter were found whil
 - [F8: A small disk kept an emptied replica from its vote, and nothing committed](bugs/f8-a-small-disk-stopped-all-commits.md)
 - [F8: A replica waited for room beside its own damaged store](bugs/f8-waiting-beside-a-damaged-store.md)
 - [F9: A trim that raced a catch-up made a sound store report damage](bugs/f9-trim-raced-a-catch-up.md)
+- [A backfill takes nothing from a peer whose epoch it has forgotten](bugs/backfill-from-far-behind.md)
 - [E1: A follower hung once its source had forgotten its epoch](bugs/e1-forgotten-epoch.md)
 - [E2: Without its name servers, a follower stopped serving stale reads](bugs/e2-lookups-on-the-stores-threads.md)
 - [E3: A follower stayed with a source that always said BUSY](bugs/e3-busy-source.md)

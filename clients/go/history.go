@@ -10,6 +10,10 @@ import (
 // markHeader carries an encoded mark when a pipeline opens.
 const markHeader = "quorumline-mark-bin"
 
+// seriesBits of an epoch's name say which series it is of. A replica merges the old epochs of a series into one, whose
+// other bits are zero.
+const seriesBits = 0xffff_ffff_0000_0000
+
 var errOtherHistory = errors.New("it is of another history than this session has seen")
 
 // Mark tells a cluster from a copy of its folders, which has the same ID. It says that the log has the positions
@@ -18,10 +22,15 @@ type Mark struct {
 	First, Position, Epoch uint64
 }
 
-// contradicts says whether the two are known to be of different logs. An epoch without a name passes for any other.
+// contradicts says whether the two are known to be of different logs.
 func (m Mark) contradicts(other Mark) bool {
 	overlap := max(m.First, other.First) <= min(m.Position, other.Position)
-	return overlap && m.Epoch != other.Epoch && m.Epoch != 0 && other.Epoch != 0
+	return overlap && !m.covers(other) && !other.covers(m)
+}
+
+// covers says whether m's epoch is the other's, or is merged from its series, or names no history at all.
+func (m Mark) covers(other Mark) bool {
+	return m.Epoch == other.Epoch || m.Epoch == other.Epoch&seriesBits || m.Epoch == 0
 }
 
 func (m Mark) message() *pb.Mark {

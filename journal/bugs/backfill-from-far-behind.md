@@ -1,4 +1,6 @@
-# A backfill takes nothing from a peer whose epoch it has forgotten (open)
+# A backfill takes nothing from a peer whose epoch it has forgotten
+
+**Fixed** by [the hash chain](../hash-chain.md), which merges old epochs and no longer drops them. The rest is from before that.
 
 **How it showed.** Seed 91008797 at `e5b60d3` stuck, with three unequal disks in the symmetric mode. Replica 2 was emptied, and only replica 1 still had the older entries of its retention. Replica 1 was behind, and had no room for a copy beside its store.
 It could not discard that while replica 2 lacked those entries, and replica 2 never fetched them. The two that were current went on committing.

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use crate::batch::Batch;
 use crate::checkpoint::Checkpoint;
 use crate::checksum::{Checksum, Comparison};
+use crate::cut::Run;
 use crate::era::{SlotId, Value};
 
 #[derive(Debug)]
@@ -15,6 +16,7 @@ pub(crate) struct AppliedSlot {
     pub batches: Vec<Arc<Batch>>,
     pub after: Checkpoint,
     pub epoch: Option<u64>,
+    pub is_restart: bool,
 }
 
 impl AppliedSlot {
@@ -70,13 +72,18 @@ impl History {
         // An era's first proposer is one process, which opens each slot with one value. So a copy of the cluster that
         // shares our log so far can differ in this slot only if one of us decides something other than the opening.
         let is_opening = self.applied.era.first().is_some() && !self.applied.era.is_handover(&value);
+        // A copy runs in processes of its own. Once it has settled the open slots, one of those must write or join the order.
+        let is_known = |run: &Run| self.applied.cut.count(*run) > 0 || self.applied.era.order.contains(run);
+        let writers = batches.iter().map(|batch| &batch.header.run);
+        let has_new_run = !writers.chain(value.next.iter().flatten()).all(is_known);
         self.applied.advance(&value, batches.iter().filter_map(|batch| batch.header.change.as_deref()));
         self.applied.checksum.add_slot(id.number, &value, batches.iter().map(|batch| &batch.encoded[..]));
         if self.applied.members().version != version {
             self.members_since = id.number;
         }
         let epoch = (!is_opening).then(|| self.applied.name());
-        let slot = AppliedSlot { id, value, batches, after: self.applied.clone(), epoch };
+        let is_restart = has_new_run || self.members_since == id.number;
+        let slot = AppliedSlot { id, value, batches, after: self.applied.clone(), epoch, is_restart };
         self.bytes += slot.memory_bytes();
         self.slots.push_back(slot);
     }
@@ -132,6 +139,17 @@ mod tests {
             history.push(value.unwrap_or_else(|| history.applied.era.handover()), Vec::new());
             history.slots.back().unwrap().epoch
         })
+    }
+
+    #[test]
+    fn a_slot_is_a_restart_if_a_run_joins_the_order_that_has_neither_written_nor_a_place() {
+        let mut history = History::new(Checkpoint::genesis(members(0..3)));
+        let orders = [vec![run(0, 1), run(1, 1)], vec![run(1, 1)], vec![run(0, 1)], vec![], vec![run(0, 2)]];
+        let restarts = orders.map(|order| {
+            history.push(Value { cut: cut(run(0, 1), 1), next: Some(order) }.into(), Vec::new());
+            history.slots.back().unwrap().is_restart
+        });
+        assert_eq!(restarts, [true, false, false, false, true]);
     }
 
     #[test]

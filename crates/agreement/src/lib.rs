@@ -56,6 +56,7 @@ mod members;
 mod message;
 mod peers;
 mod recorder;
+mod results;
 mod retirement;
 mod rolls;
 mod shelves;

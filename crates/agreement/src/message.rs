@@ -17,6 +17,7 @@ use crate::limits::{
     ASKED_GAPS_MAX, HELLO_RUNS_MAX, LANES_MAX, MEMBERS_MAX, PEERS_MAX, SPANS_MAX, VOTE_COUNTS_MAX,
 };
 use crate::members::{DiskId, MemberId};
+use crate::results::ResultsHash;
 use crate::rolls::Roll;
 use crate::slot::{OPENING, Register, Step};
 use crate::spans::Spans;
@@ -220,6 +221,8 @@ pub(crate) struct Report {
     /// How far its store is synced.
     pub durable: LogPoint,
     pub coverage: Coverage,
+    /// What its store has computed, as of the last slot that it has applied in this run.
+    pub results: Option<ResultsHash>,
     /// Its WAL has worked since it applied this slot.
     pub synced_slot: u64,
     pub vote_counts: Vec<(DiskId, VoteCount)>,

@@ -12,6 +12,7 @@ use crate::cut::LogPoint;
 use crate::history::{AppliedSlot, History};
 use crate::members::Members;
 use crate::message::Coverage;
+use crate::results::Results;
 
 #[derive(Debug)]
 pub(crate) struct StoreProgress {
@@ -21,6 +22,7 @@ pub(crate) struct StoreProgress {
     coverage: Coverage,
     /// Where the store last jumped to.
     restored: Option<LogPoint>,
+    pub results: Results,
 }
 
 impl StoreProgress {
@@ -30,6 +32,7 @@ impl StoreProgress {
             durable: checkpoint.point(),
             coverage: Coverage::default(),
             restored: None,
+            results: Results::default(),
         }
     }
 

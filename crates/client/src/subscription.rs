@@ -111,9 +111,15 @@ impl Subscription {
         self.moves
     }
 
-    /// For a follower, after [`Event::Snapshot`]: the positions that restores have skipped.
+    /// For a follower: the jumps in positions that came with the latest event.
     pub fn gaps(&self) -> &[api::Gap] {
         &self.gaps
+    }
+
+    /// For a follower: drops what has not been delivered, and goes on with a snapshot.
+    pub fn start_over(&mut self) {
+        self.stream = None;
+        self.cursor.start_over();
     }
 
     /// Where its stream was last opened.

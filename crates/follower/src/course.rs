@@ -53,7 +53,7 @@ mod tests {
     use super::*;
 
     fn course(position: u64) -> Barrier {
-        Barrier { position, epochs: vec![Epoch::UNNAMED, Epoch { first: position, name: u64::MAX }] }
+        Barrier { position, epochs: vec![Epoch::START, Epoch { first: position, name: u64::MAX }] }
     }
 
     #[test]

@@ -17,6 +17,9 @@ pub enum Error {
          check the sources, and if they are right, empty the folder"
     )]
     OtherHistory { position: u64 },
+    /// Nothing of it was kept. A snapshot must replace the copy.
+    #[error("the source cannot check that the copy's log up to position {position} is a part of its own")]
+    Unchecked { position: u64 },
     /// Nothing of it was kept.
     #[error("the source sent {0}")]
     BadFeed(&'static str),

@@ -31,6 +31,7 @@ pub struct Follower {
     /// The start, by the steady clock and by the machine's uptime.
     start: Option<(Duration, Uptime)>,
     snapshot: Option<Snapshot>,
+    jumps: Vec<Jump>,
     /// A barrier whose position the copy has yet to reach: when it was asked for, and what it found.
     awaited: Option<(Duration, Barrier)>,
 }
@@ -79,6 +80,7 @@ impl Follower {
             start: None,
             position: head.position,
             snapshot: None,
+            jumps: Vec::new(),
             awaited: None,
         })
     }
@@ -180,15 +182,18 @@ impl Follower {
         entries: &[Entry],
         position: u64,
     ) -> Result<(), Error> {
+        let jumps = self.take_jumps(position)?;
         let positions = || [self.position].into_iter().chain(entries.iter().map(|entry| entry.position));
         ensure(positions().is_sorted_by(|earlier, later| earlier < later), "entries out of order")?;
         ensure(positions().last() <= Some(position) && position < u64::MAX, "a position out of order")?;
         ensure(entries.last().is_none_or(|last| !last.continued), "part of a request")?;
         self.check_wanted(entries)?;
-        ensure(self.check_epochs(epochs, position)?, "epochs that do not reach back to the copy")?;
+        if !self.check_epochs(epochs, position)? {
+            return Err(Error::Unchecked { position: self.position });
+        }
         self.snapshot = None;
         if position > self.position {
-            self.store.extend(epochs, entries, position, self.note.encode())?;
+            self.store.extend_across(&jumps, epochs, entries, position, self.note.encode())?;
         }
         self.position = position;
         self.review_barrier()
@@ -204,36 +209,47 @@ impl Follower {
         self.snapshot.as_ref().map(|snapshot| &snapshot.log)
     }
 
-    /// Takes the positions that restores have skipped, for the snapshot that is under way.
-    pub fn handle_jumps(&mut self, jumps: &[Jump]) -> Result<(), Error> {
-        let Some(snapshot) = &mut self.snapshot else { return Ok(()) };
-        let is_past = |jump: &Jump| jump.gap.end.saturating_sub(1) <= snapshot.log.position;
-        ensure(jumps.iter().all(is_past), "a gap beyond its snapshot")?;
-        snapshot.rebuild.add_jumps(jumps);
-        Ok(())
+    /// Notes the jumps that come with the next entries or part of a snapshot. They are kept only if that is.
+    pub fn expect_jumps(&mut self, jumps: Vec<Jump>) {
+        self.jumps = jumps;
+    }
+
+    fn take_jumps(&mut self, position: u64) -> Result<Vec<Jump>, Error> {
+        let jumps = std::mem::take(&mut self.jumps);
+        let is_past = |Jump { gap, .. }: &Jump| !gap.is_empty() && gap.end - 1 <= position;
+        ensure(jumps.iter().all(is_past), "a jump beyond its position").map(|()| jumps)
     }
 
     /// Takes some of the keys as of `position`. This may write to the disk.
     ///
-    /// The first part's epochs need not reach back to the copy, since nothing of that is kept.
+    /// The first part's epochs need not reach back to the copy, since none of its entries are kept. If they do, the copy's own
+    /// epochs stay, so that it can still check old sessions.
     pub fn handle_snapshot(
         &mut self,
         epochs: &[Epoch],
         entries: &[Entry],
         position: u64,
     ) -> Result<(), Error> {
+        let jumps = self.take_jumps(position)?;
         let is_live_key = |entry: &Entry| entry.key.is_some() && entry.value.is_some();
         let is_sound = |entry| is_live_key(entry) && (1..=position).contains(&entry.position);
         ensure(entries.iter().all(is_sound), "an entry that no snapshot has")?;
-        ensure((self.position + 1..u64::MAX).contains(&position), "a snapshot no newer than the copy")?;
+        ensure((self.position.max(1)..u64::MAX).contains(&position), "a snapshot older than the copy")?;
         self.check_wanted(entries)?;
-        self.check_epochs(epochs, position)?;
+        let mut all_epochs = Vec::new();
+        if self.check_epochs(epochs, position)? && self.snapshot.is_none() {
+            ensure(position > self.position, "a snapshot no newer than the copy")?;
+            all_epochs = self.store.with_machine(|machine| machine.epochs(0, self.position))?;
+            all_epochs.retain(|own| own.first < epochs[0].first);
+        }
+        all_epochs.extend(epochs);
         let start = || Snapshot {
-            rebuild: Rebuild::new(self.store.clone(), epochs, position),
+            rebuild: Rebuild::new(self.store.clone(), &all_epochs, position),
             log: Barrier { position, epochs: epochs.to_vec() },
         };
         let snapshot = self.snapshot.get_or_insert_with(start);
         ensure(snapshot.log.position == position, "a snapshot of two positions")?;
+        snapshot.rebuild.add_jumps(&jumps);
         Ok(snapshot.rebuild.push(entries).inspect_err(|_| self.snapshot = None)?)
     }
 

@@ -3,7 +3,7 @@
 //! A staging copy of a cluster has the original's identity and other entries. So every message from a source, and every
 //! barrier, names its [`Epoch`]s from the copy's position on, and counts only if the copy has the same.
 
-use quorumline_state::Epoch;
+use quorumline_state::{Epoch, Verdict};
 use quorumline_storage::store::Store;
 
 use crate::Error;
@@ -40,25 +40,24 @@ impl Barrier {
 
     /// Whether the two logs are known to differ where the shorter ends.
     pub fn differs_from(&self, other: &Self) -> bool {
-        self.compare(other) == Some(false)
+        self.compare(other) == Verdict::Different
     }
 
     /// Whether this log is known to begin with all of the other.
     pub fn includes(&self, other: &Self) -> bool {
-        self.position >= other.position && self.compare(other) == Some(true)
+        self.position >= other.position && self.compare(other) == Verdict::Same
     }
 
-    fn compare(&self, other: &Self) -> Option<bool> {
+    fn compare(&self, other: &Self) -> Verdict {
         let position = self.position.min(other.position);
-        Some(!Epoch::at(&self.epochs, position)?.differs_from(Epoch::at(&other.epochs, position)?))
+        Verdict::of(Epoch::name_at(&self.epochs, position), Epoch::name_at(&other.epochs, position))
     }
 }
 
 /// Whether the copy has the source's log up to `position`. It is `false` if either has forgotten its epoch there.
 pub(crate) fn compare(copy: &Store, source: &[Epoch], position: u64) -> Result<bool, Error> {
-    let ours = Epoch::at(&copy.with_machine(|machine| machine.epochs(position, position))?, position);
-    match ours.zip(Epoch::at(source, position)) {
-        Some((ours, theirs)) if ours.differs_from(theirs) => Err(Error::OtherHistory { position }),
-        both => Ok(both.is_some()),
+    match copy.with_machine(|machine| machine.compare(position, Epoch::name_at(source, position)))? {
+        Verdict::Different => Err(Error::OtherHistory { position }),
+        verdict => Ok(verdict == Verdict::Same),
     }
 }

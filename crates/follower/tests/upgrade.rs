@@ -11,7 +11,7 @@ use quorumline_storage::store::Limits;
 /// It may have stopped within a request, and so may any page of the entries that it still lacks.
 #[test]
 fn a_copy_from_before_requests_were_marked_is_not_read_until_it_has_caught_up() {
-    let (folder, epochs, time) = (tempfile::tempdir().unwrap(), [Epoch::UNNAMED], Duration::from_secs(7));
+    let (folder, epochs, time) = (tempfile::tempdir().unwrap(), [Epoch::START], Duration::from_secs(7));
     let disk = Arc::new(RealDisk::lock(&folder).unwrap());
     let open = || Follower::open(disk.clone(), Limits::tiny(), &Prefixes::new([""])).unwrap();
     let reopen = |follower: Follower| {

@@ -339,6 +339,11 @@ impl Consensus {
         self.agreement.poll_applied()
     }
 
+    /// See [`Agreement::handle_results`].
+    pub fn handle_results(&mut self, slot: u64, hash: u64) {
+        self.agreement.handle_results(slot, hash);
+    }
+
     /// If the store must copy a peer's state, the peers that it could copy, best first.
     pub fn behind(&self) -> Option<Vec<MemberId>> {
         self.strategy.catch_up_sources(&self.agreement)

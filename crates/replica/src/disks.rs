@@ -8,7 +8,7 @@ use std::io;
 
 use crate::consensus::{Applied, Checkpoint, Doubt, LanePart, Malformed, MemberId, Write, doubt_record};
 use bytes::Bytes;
-use quorumline_state::Answer;
+use quorumline_state::{Answer, Machine, Parting};
 use quorumline_storage::store::{self, Backfill, CatchUp, Store};
 use quorumline_storage::wal::{Recovered, Wal};
 
@@ -45,6 +45,8 @@ pub struct SlotAnswers {
     pub slot: u64,
     /// The last position of the log after the slot.
     pub position: u64,
+    /// The hash of every entry and outcome up to there.
+    pub results_hash: u64,
     /// Each command's ticket, if it is ours.
     pub tickets: Vec<Option<u64>>,
     /// Each command's answer, if it is a request.
@@ -55,16 +57,22 @@ pub struct SlotAnswers {
     pub cost: u64,
 }
 
+/// What the state machine must be told of a slot besides its commands.
+pub fn parting(slot: &Applied) -> Option<Parting> {
+    slot.epoch.map(|checksum| Parting { checksum, is_restart: slot.is_restart, history: None })
+}
+
 pub fn apply(store: &Store, slot: &Applied) -> Result<SlotAnswers, store::Error> {
     let commands = slot.commands.iter().map(|command| &command.bytes);
     let (spent_before, wal_bytes) = (store.spent_bytes(), commands.clone().map(Bytes::len).sum::<usize>());
-    let answers = store.apply(slot.checkpoint.slot(), slot.epoch, slot.checkpoint.encode(), commands)?;
+    let answers = store.apply(slot.checkpoint.slot(), parting(slot), slot.checkpoint.encode(), commands)?;
     let cost = store.spent_bytes() - spent_before + wal_bytes as u64;
     let tickets = slot.commands.iter().map(|command| command.ticket).collect();
     let position = store.head().position;
     Ok(SlotAnswers {
         slot: slot.checkpoint.slot(),
         position,
+        results_hash: store.with_machine(Machine::results_hash)?,
         tickets,
         answers,
         parts: slot.parts.clone(),
@@ -76,7 +84,9 @@ pub fn apply(store: &Store, slot: &Applied) -> Result<SlotAnswers, store::Error>
 pub fn catch_up(store: &Store, Copying { sources, is_afresh }: &Copying) -> Result<CatchUp, Malformed> {
     let catch_up = CatchUp::new(store.clone(), sources.iter().map(|peer| peer.0).collect());
     let catch_up = if *is_afresh { catch_up.afresh() } else { catch_up };
-    Ok(if stored_checkpoint(store)?.is_known() { catch_up.only_forward() } else { catch_up })
+    let checkpoint = stored_checkpoint(store)?;
+    let catch_up = catch_up.yielding_to(checkpoint.members().quorum());
+    Ok(if checkpoint.is_known() { catch_up.only_forward() } else { catch_up })
 }
 
 /// A transfer that fetches the retained log that a catch-up has skipped.

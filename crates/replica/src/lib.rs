@@ -39,7 +39,9 @@ mod status;
 mod transfers;
 mod waiters;
 
-pub use disks::{Copying, Job, SlotAnswers, apply, backfill, catch_up, doubt_if_copied, stored_checkpoint};
+pub use disks::{
+    Copying, Job, SlotAnswers, apply, backfill, catch_up, doubt_if_copied, parting, stored_checkpoint,
+};
 pub use lag::Lag;
 pub use quorumline_flow::Urgency;
 pub use repair::Repair;

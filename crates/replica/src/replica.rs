@@ -284,6 +284,7 @@ impl<T> Replica<T> {
         self.has_room |=
             self.unapplied.is_full() || self.space.is_store_waiting() || self.waiters.admission().has_queue();
         self.unapplied.handle_applied();
+        self.consensus.handle_results(answers.slot, answers.results_hash);
         self.store_kept_up_at = now;
         self.space.handle_applied(answers.slot, answers.cost);
         self.transfers.handle_applied();

@@ -68,7 +68,10 @@ impl From<store::Error> for Failure {
         match error {
             store::Error::Io(error) => io::Error::new(error.kind(), error).into(),
             store::Error::OutOfRoom => Self::DiskFull(io::ErrorKind::StorageFull.into()),
-            store::Error::Damaged { .. } => Self::StoreDamaged(error.to_string()),
+            store::Error::Damaged { .. } | store::Error::TooOldToCheck { .. } => {
+                Self::StoreDamaged(error.to_string())
+            }
+            store::Error::OtherHistory { .. } => Self::Forked(Forked(error.to_string())),
             other => Self::Other(other.to_string()),
         }
     }

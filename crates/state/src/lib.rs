@@ -8,9 +8,9 @@
 //! A command may be decided any number of times, in any lane, however late. It takes effect at
 //! most once: see `requests` for how that is kept in bounded memory.
 
+mod chain;
 mod codec;
 mod command;
-mod epochs;
 mod fence;
 mod history;
 mod leases;
@@ -24,9 +24,9 @@ mod rights;
 mod rows;
 mod usage;
 
+pub use chain::{Epoch, Parting, Verdict};
 pub use codec::Malformed;
 pub use command::{Batch, Command, Condition, Invalid, Operation, Request, Write, is_control_key};
-pub use epochs::Epoch;
 pub use fence::Fence;
 pub use history::{Cause, Histories, History, Jump};
 pub use leases::{HOLD_BACK_TOKEN, Lease};

@@ -24,6 +24,11 @@ pub const LEASE_HOLD_BACK_MS_MIN: u64 = 30_000;
 /// The highest position at which a history may begin. It leaves 2^50 more that JSON's numbers hold exactly.
 pub const FIRST_POSITION_MAX: u64 = (1 << 53) - (1 << 50);
 
+/// How many epochs at the end of a series are never merged. They cover the slots that were open when the cluster restarted.
+pub const UNMERGED_EPOCHS: usize = 8;
+/// How many epochs are remembered besides the recent ones. A series leaves at most nine, so this is over 7,000 restarts.
+pub const OLD_EPOCHS_MAX: usize = 1 << 16;
+
 /// No valid command encodes to more than this.
 pub const COMMAND_BYTES_MAX: usize = BATCH_BYTES_MAX + (64 << 10);
 // A write or a condition costs at most 20 bytes beyond its key and value, and the header, with eight followers' names, 1,024.
@@ -45,9 +50,9 @@ pub struct Limits {
 }
 
 impl Limits {
-    /// How many epochs are remembered. There is at most one for each slot that has entries, so 87,500 cover about as
+    /// How many of the latest epochs are kept apart. There is at most one for each slot that has entries, so 87,500 cover about as
     /// long as the outcomes do even if every slot begins one.
-    pub(crate) fn epochs_max(&self) -> usize {
+    pub(crate) fn recent_epochs_max(&self) -> usize {
         (self.outcomes_max / 16).max(2)
     }
 }

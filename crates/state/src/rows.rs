@@ -30,13 +30,16 @@ pub(crate) enum Row {
     LowDisk(u32),
     /// The horizon of every service that has no account.
     SharedHorizon,
-    /// By its first position.
+    /// A recent epoch, by its first position.
     Epoch(u64),
     /// The positions that were skipped by restores before release 0.2.0.
     Gaps,
     /// The beginning of a history, by the first position that it skipped.
     Jump(u64),
     LeaseClock,
+    /// An epoch that is no longer recent, by its first position.
+    OldEpoch(u64),
+    ChainHash,
 }
 
 /// The rows that have changed since the last checkpoint.

@@ -80,7 +80,7 @@ fn feed(dice: &mut Dice) -> (usize, usize) {
         };
         match result {
             Ok(()) => taken += 1,
-            Err(Error::BadFeed(_) | Error::OtherHistory { .. }) => refused += 1,
+            Err(Error::BadFeed(_) | Error::OtherHistory { .. } | Error::Unchecked { .. }) => refused += 1,
             Err(error) => panic!("seed {}: {error}", dice.seed),
         }
     }

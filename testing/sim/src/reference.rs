@@ -8,8 +8,9 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use quorumline_replica::consensus::{Applied, Checkpoint, Members};
+use quorumline_state::limits::UNMERGED_EPOCHS;
 use quorumline_state::{
-    Answer, Batch, Command, Entry, Limits, Machine, MemoryLedger, Operation, Outcome, RequestKey,
+    Answer, Batch, Command, Entry, Limits, Machine, MemoryLedger, Operation, Outcome, Parting, RequestKey,
 };
 use quorumline_storage::store::{self, Page, ReadError, Store};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
@@ -93,6 +94,11 @@ impl Reference {
         for (ours, its) in self.epoch_names.iter().zip(&twin.epoch_names).skip(same + 1) {
             assert!(ours != its && ![ours, its].contains(&&0), "two logs differ after {same}, in one epoch");
         }
+        // Merged epochs are told apart by their series. So one of the logs must begin another while it still keeps them apart.
+        let pairs = self.epoch_names.iter().zip(&twin.epoch_names).skip(same + 1);
+        let in_one_series = pairs.filter(|(ours, its)| *ours >> 32 == *its >> 32);
+        let count = BTreeSet::from_iter(in_one_series.map(|(_, its)| its)).len();
+        assert!(count <= UNMERGED_EPOCHS, "two logs differ after {same}, in {count} epochs of one series");
     }
 
     pub fn commands_in(&self, slot: u64) -> &[Bytes] {
@@ -130,7 +136,7 @@ impl Reference {
         let number = applied.checkpoint.slot();
         let commands: Vec<Bytes> = applied.commands.iter().map(|command| command.bytes.clone()).collect();
         if number == self.slot() + 1 {
-            self.extend(applied.checkpoint.clone(), applied.epoch, commands.clone());
+            self.extend(applied.checkpoint.clone(), quorumline_replica::parting(applied), commands.clone());
         }
         let slot = self.slots.get(number as usize).expect("a slot was skipped");
         assert_eq!(applied.checkpoint, slot.checkpoint, "fork: slot {number} has two cuts");
@@ -138,15 +144,16 @@ impl Reference {
         slot
     }
 
-    fn extend(&mut self, checkpoint: Checkpoint, epoch: Option<u64>, commands: Vec<Bytes>) {
-        epoch.inspect(|name| self.machine.begin_epoch(*name));
+    fn extend(&mut self, checkpoint: Checkpoint, parting: Option<Parting>, commands: Vec<Bytes>) {
+        self.machine.begin_slot(parting);
         let answers = commands.iter().map(|command| self.apply(command)).collect();
+        self.machine.end_slot(parting);
         let position = self.machine.position();
         self.epoch_names.resize(position as usize + 1, self.machine.epochs(position, position)[0].name);
         if checkpoint.members() != self.members() {
             self.memberships.push((checkpoint.slot(), checkpoint.members().clone()));
         }
-        let rows = if commands.is_empty() && epoch.is_none() {
+        let rows = if commands.is_empty() && parting.is_none() {
             self.slots[self.slots.len() - 1].rows
         } else {
             hash(&self.machine)

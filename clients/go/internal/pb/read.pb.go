@@ -172,7 +172,8 @@ func (x *Entry) GetFence() string {
 type Epoch struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	First uint64                 `protobuf:"varint,1,opt,name=first,proto3" json:"first,omitempty"`
-	// 0 for the start of the log, and for what a release without epochs wrote.
+	// The upper 32 bits name the epoch's series. The old epochs of a series are merged into one, whose lower 32 bits are 0, and
+	// which agrees with each of them. The whole name is 0 for the empty log, and for what a release without epochs wrote.
 	Name          uint64 `protobuf:"fixed64,2,opt,name=name,proto3" json:"name,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -222,11 +223,14 @@ func (x *Epoch) GetName() uint64 {
 	return 0
 }
 
-// The positions from `first` up to, but not including, `end`.
+// The positions from `first` up to, but not including, `end`, which the log skipped when a restore or a move began a new history.
 type Gap struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	First         uint64                 `protobuf:"varint,1,opt,name=first,proto3" json:"first,omitempty"`
-	End           uint64                 `protobuf:"varint,2,opt,name=end,proto3" json:"end,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	First uint64                 `protobuf:"varint,1,opt,name=first,proto3" json:"first,omitempty"`
+	End   uint64                 `protobuf:"varint,2,opt,name=end,proto3" json:"end,omitempty"`
+	// Both are 0 for a restore from before release 0.2.0.
+	HistoryId     uint64 `protobuf:"fixed64,3,opt,name=history_id,json=historyId,proto3" json:"history_id,omitempty"`
+	BeganAtMicros uint64 `protobuf:"varint,4,opt,name=began_at_micros,json=beganAtMicros,proto3" json:"began_at_micros,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -275,8 +279,23 @@ func (x *Gap) GetEnd() uint64 {
 	return 0
 }
 
+func (x *Gap) GetHistoryId() uint64 {
+	if x != nil {
+		return x.HistoryId
+	}
+	return 0
+}
+
+func (x *Gap) GetBeganAtMicros() uint64 {
+	if x != nil {
+		return x.BeganAtMicros
+	}
+	return 0
+}
+
 // Says which log a client has seen, since a copy of a cluster's folders has the same ID and positions: one that has the
-// positions from `first` to `position` in the epoch with this name. A replica that has any of them in another epoch refuses.
+// positions from `first` to `position` in the epoch with this name. A replica that has any of them in another epoch refuses, and so
+// does one that cannot tell. With an `epoch` of 0 it is a bare position, which names no history.
 type Mark struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	First         uint64                 `protobuf:"varint,1,opt,name=first,proto3" json:"first,omitempty"`
@@ -991,7 +1010,7 @@ type SubscribeResponse struct {
 	Epochs []*Epoch `protobuf:"bytes,7,rep,name=epochs,proto3" json:"epochs,omitempty"`
 	// Without `prefixes`: the mark of `position`, unless its epoch is forgotten.
 	Mark *Mark `protobuf:"bytes,10,opt,name=mark,proto3" json:"mark,omitempty"`
-	// Only with `prefixes`, and in a snapshot: the positions that restores have skipped, in order.
+	// Only with `prefixes`, in order: in the tail the gaps since the previous response's position, and in a snapshot all so far.
 	Gaps []*Gap `protobuf:"bytes,11,rep,name=gaps,proto3" json:"gaps,omitempty"`
 	// Only with `prefixes`: as in `GetResponse`.
 	Moves         uint64 `protobuf:"varint,12,opt,name=moves,proto3" json:"moves,omitempty"`
@@ -1114,10 +1133,13 @@ const file_quorumline_v1_read_proto_rawDesc = "" +
 	"\x05fence\x18\a \x01(\tR\x05fence\"1\n" +
 	"\x05Epoch\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x04R\x05first\x12\x12\n" +
-	"\x04name\x18\x02 \x01(\x06R\x04name\"-\n" +
+	"\x04name\x18\x02 \x01(\x06R\x04name\"t\n" +
 	"\x03Gap\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x04R\x05first\x12\x10\n" +
-	"\x03end\x18\x02 \x01(\x04R\x03end\"N\n" +
+	"\x03end\x18\x02 \x01(\x04R\x03end\x12\x1d\n" +
+	"\n" +
+	"history_id\x18\x03 \x01(\x06R\thistoryId\x12&\n" +
+	"\x0fbegan_at_micros\x18\x04 \x01(\x04R\rbeganAtMicros\"N\n" +
 	"\x04Mark\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x04R\x05first\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12\x14\n" +

@@ -8,6 +8,14 @@ from .v1.read_pb2 import Mark
 # Carries an encoded mark when a pipeline opens.
 MARK_HEADER = "quorumline-mark-bin"
 OTHER_HISTORY = "it is of another history than this session has seen"
+# The bits of an epoch's name that name its series. A replica merges the old epochs of a series into one,
+# whose other bits are zero.
+_SERIES = 0xFFFF_FFFF_0000_0000
+
+
+def _covers(one: Mark, other: Mark) -> bool:
+    """Whether one's epoch is the other's, or is merged from its series, or names no history at all."""
+    return one.epoch in (other.epoch, other.epoch & _SERIES, 0)
 
 
 class History:
@@ -23,8 +31,7 @@ class History:
         """Takes a response's mark. The replica has checked ours, but only the one we had when we asked."""
         ours = self.mark
         overlap = max(ours.first, theirs.first) <= min(ours.position, theirs.position)
-        # An epoch without a name passes for any other.
-        if overlap and ours.epoch != theirs.epoch and ours.epoch and theirs.epoch:
+        if overlap and not _covers(ours, theirs) and not _covers(theirs, ours):
             return False
         if theirs.position > ours.position:
             ours.CopyFrom(theirs)

@@ -60,6 +60,7 @@ use crate::limits::{COMMAND_BYTES_MAX, LANE_BYTES_MAX, STATUS_LIFETIME};
 use crate::message::{Coverage, Message, Vote};
 use crate::peers::Peers;
 use crate::recorder::Recorder;
+use crate::results::ResultsHash;
 use crate::retirement::{self, Retirement};
 use crate::rolls::Rolls;
 use crate::shelves::Shelves;
@@ -83,8 +84,10 @@ pub struct Applied {
     pub parts: Vec<LanePart>,
     /// Where agreement stands after them.
     pub checkpoint: Checkpoint,
-    /// The name of the epoch that the slot begins, if a copy of the cluster could have decided it otherwise.
+    /// A checksum of all that is decided so far, if a copy of the cluster could have decided this slot otherwise.
     pub epoch: Option<u64>,
+    /// A run that is new to the log writes in the slot or joins the hedging order, or the members change.
+    pub is_restart: bool,
 }
 
 /// What one slot takes from one lane.
@@ -221,7 +224,18 @@ impl Agreement {
         };
         let parts =
             slot.batches.chunk_by(|batch, next| batch.header.run == next.header.run).map(part).collect();
-        Some(Applied { commands, parts, checkpoint: slot.after.clone(), epoch: slot.epoch })
+        Some(Applied {
+            commands,
+            parts,
+            checkpoint: slot.after.clone(),
+            epoch: slot.epoch,
+            is_restart: slot.is_restart,
+        })
+    }
+
+    /// The store has applied `slot`, and this is its hash of all results so far. A peer that has another has diverged.
+    pub fn handle_results(&mut self, slot: u64, hash: u64) {
+        self.store.results.push(ResultsHash { slot, hash });
     }
 
     /// The store's checkpoint at `slot` is synced.

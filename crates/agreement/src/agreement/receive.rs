@@ -71,6 +71,12 @@ impl Agreement {
             {
                 self.handshakes.handle_difference(from)
             }
+            Message::Report(report)
+                if self.handshakes.listens_to(from)
+                    && report.results.is_some_and(|theirs| self.store.results.differ_from(theirs)) =>
+            {
+                self.handshakes.handle_difference(from)
+            }
             _ => {}
         }
         if self.handshakes.listens_to(from) {

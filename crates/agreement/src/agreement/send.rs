@@ -148,6 +148,7 @@ impl Agreement {
         let report = Report {
             durable,
             coverage,
+            results: self.store.results.latest(),
             synced_slot: self.synced_slot(),
             vote_counts,
             vouching: self.vouching,

@@ -126,7 +126,8 @@ fn merge(earlier: Option<SubscribeResponse>, mut response: SubscribeResponse) ->
         earlier.entries.append(&mut response.entries);
         // Each response begins with the epoch that the one before ended in.
         earlier.epochs.extend(response.epochs.iter().skip(1));
-        (response.entries, response.epochs) = (earlier.entries, earlier.epochs);
+        earlier.gaps.append(&mut response.gaps);
+        (response.entries, response.epochs, response.gaps) = (earlier.entries, earlier.epochs, earlier.gaps);
     }
     response
 }

@@ -133,6 +133,13 @@ impl Cursor {
         &self.epochs
     }
 
+    /// Drops the events that wait, and asks for a snapshot. The caller has closed the stream.
+    pub fn start_over(&mut self) {
+        self.handle_stream_closed();
+        self.events.clear();
+        self.phase = Phase::WantsSnapshot;
+    }
+
     pub fn poll_event(&mut self) -> Option<Event> {
         self.events.pop_front()
     }

@@ -23,4 +23,5 @@ mod power;
 mod removed;
 mod repairs;
 mod restores;
+mod results;
 mod starting;

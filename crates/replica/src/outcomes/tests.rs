@@ -30,7 +30,7 @@ fn messages(outcomes: &[Option<Outcome>]) -> Vec<Bytes> {
     let parts = vec![part(Run { member: MemberId(0), ..RUN }, 1), part(RUN, outcomes.len())];
     let mut sender = Outcomes::default();
     sender.handle_applied(
-        &SlotAnswers { slot: 1, position: 1, tickets: Vec::new(), answers, parts, cost: 0 },
+        &SlotAnswers { slot: 1, position: 1, tickets: Vec::new(), answers, parts, cost: 0, results_hash: 0 },
         |id| id == OWNER,
     );
     assert!(sender.take_messages(MemberId(0)).is_empty());
@@ -108,7 +108,15 @@ fn outcomes_are_sent_once_more_to_an_owner_that_still_lacks_their_slot() {
     for (applied_slot, copies) in [(0, 1), (1, 0)] {
         let (mut sender, lacks) = (Outcomes::default(), |_, slot| applied_slot < slot);
         let (answers, parts) = (vec![None], vec![part(RUN, 1)]);
-        let slot = SlotAnswers { slot: 1, position: 1, tickets: Vec::new(), answers, parts, cost: 0 };
+        let slot = SlotAnswers {
+            slot: 1,
+            position: 1,
+            tickets: Vec::new(),
+            answers,
+            parts,
+            cost: 0,
+            results_hash: 0,
+        };
         sender.handle_applied(&slot, |_| true);
         let sent = [0, 1, 2].map(|repeats| {
             sender.repeat(NOW + OUTCOMES_REPEAT * repeats, lacks);
@@ -123,8 +131,15 @@ fn an_owner_asks_for_what_is_overdue_and_gets_a_bounded_answer_from_a_bounded_st
     let (mut sender, mut owner) = (Outcomes::default(), Outcomes::default());
     for slot in 0..50_000 {
         let parts = vec![LanePart { run: RUN, batches: slot..slot + 1, commands: 1 }];
-        let answers =
-            SlotAnswers { slot, position: 1, tickets: Vec::new(), answers: vec![None], parts, cost: 0 };
+        let answers = SlotAnswers {
+            slot,
+            position: 1,
+            tickets: Vec::new(),
+            answers: vec![None],
+            parts,
+            cost: 0,
+            results_hash: 0,
+        };
         sender.handle_applied(&answers, |_| true);
         sender.repeat(OUTCOMES_REPEAT * slot as u32, |_, _| true);
         sender.take_messages(OWNER);

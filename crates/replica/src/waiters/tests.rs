@@ -50,6 +50,7 @@ impl Named {
                 answers,
                 parts: Vec::new(),
                 cost: 0,
+                results_hash: 0,
             },
         );
     }
@@ -218,7 +219,7 @@ fn longest_wait_beside_a_flood_of_conditions(lookup: Duration) -> Duration {
             let (tickets, parts) = (vec![Some(ticket)], Vec::new());
             lanes[lane].handle_applied(
                 now,
-                SlotAnswers { slot: 1, position: APPLIED, tickets, answers, parts, cost: 0 },
+                SlotAnswers { slot: 1, position: APPLIED, tickets, answers, parts, cost: 0, results_hash: 0 },
             );
         }
         for (lane, waiters) in (0..).zip(&mut lanes) {

@@ -63,6 +63,7 @@ impl Lone {
             let too_old = Answer { request: request.clone(), outcome: Outcome::TooOld };
             let answers = SlotAnswers {
                 cost: 0,
+                results_hash: 0,
                 slot: slot.checkpoint.slot(),
                 position: 0,
                 tickets: slot.commands.iter().map(|command| command.ticket).collect(),

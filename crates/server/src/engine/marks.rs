@@ -123,7 +123,7 @@ impl State {
 
 fn answer(machine: &Machine, positions: &[u64]) -> Option<Bytes> {
     let mark_at = |position| {
-        let epoch = machine.epochs(position, position).pop()?;
+        let epoch = machine.epoch_at(position)?;
         Some(Mark { first: epoch.first, position, epoch: epoch.name })
     };
     let reached = || positions.iter().copied().take(MARKS_ASKED_MAX).filter(|at| *at <= machine.position());
@@ -138,7 +138,7 @@ fn answer(machine: &Machine, positions: &[u64]) -> Option<Bytes> {
     }));
     for position in reached() {
         if !marks.iter().any(|mark| mark.includes(position)) {
-            marks.push(mark_at(position).unwrap_or(Mark::unnamed(position)));
+            marks.push(mark_at(position).unwrap_or(Mark::bare(position)));
         }
     }
     Some(Exchange { positions: Vec::new(), marks }.encode_to_vec().into())
@@ -161,7 +161,7 @@ mod tests {
         limits.machine.outcomes_max = 16 * 100;
         let peer = Store::create(Arc::new(SimDisk::new()), limits, 0, "".into()).unwrap();
         for first in (1..400).step_by(2) {
-            peer.extend(&[Epoch { first, name: first }], &[], first + 1, "".into()).unwrap();
+            peer.extend(&[Epoch { first, name: 1 << 32 | first }], &[], first + 1, "".into()).unwrap();
         }
         let mut state = State::default();
         let mut wait = |position| {
@@ -178,8 +178,8 @@ mod tests {
             }
         }
         for (position, mut answer) in reached {
-            let is_forgotten = position <= 200;
-            let name = if is_forgotten { 0 } else { (position - 1) | 1 };
+            let is_merged = position <= 200;
+            let name = 1 << 32 | if is_merged { 0 } else { (position - 1) | 1 };
             assert_eq!(answer.try_recv().map(|mark| mark.epoch), Ok(name), "at {position}");
         }
         assert_eq!(state.waiting.len(), hopeless.len());
@@ -192,7 +192,7 @@ mod tests {
         limits.machine.outcomes_max = 16 * 1000;
         let peer = Store::create(Arc::new(SimDisk::new()), limits, 0, "".into()).unwrap();
         for first in (1..400).step_by(2) {
-            peer.extend(&[Epoch { first, name: first }], &[], first + 1, "".into()).unwrap();
+            peer.extend(&[Epoch { first, name: 1 << 32 | first }], &[], first + 1, "".into()).unwrap();
         }
         let (marks, mut questions) = (PeersMarks::default(), 0);
         for position in 1..=400 {
@@ -203,7 +203,7 @@ mod tests {
                 marks.state.lock().handle_marks(&Exchange::decode(answer).unwrap().marks);
                 mark.now_or_never().unwrap()
             });
-            assert_eq!(found.epoch, (position - 1) | 1);
+            assert_eq!(found.epoch, 1 << 32 | (position - 1) | 1);
         }
         assert!(questions <= 200 / MARKS_OFFERED_MAX + 1, "it took {questions} round trips");
     }

@@ -13,7 +13,7 @@ use super::moves;
 /// A source of a release without epochs sends none.
 pub fn from_api(epochs: &[quorumline_api::Epoch]) -> Vec<Epoch> {
     match epochs {
-        [] => vec![Epoch::UNNAMED],
+        [] => vec![Epoch::START],
         _ => epochs.iter().map(|epoch| Epoch { first: epoch.first, name: epoch.name }).collect(),
     }
 }

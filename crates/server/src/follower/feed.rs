@@ -6,7 +6,7 @@ use std::time::Duration;
 use futures::{Stream, StreamExt, stream};
 use quorumline_client::{Event, Subscription};
 use quorumline_follower::{Barrier, Error, Follower};
-use quorumline_state::{Entry, Jump};
+use quorumline_state::{Entry, History, Jump};
 use quorumline_storage::store;
 use tokio::task::block_in_place;
 use tokio::time::{Instant, interval, sleep, sleep_until};
@@ -99,6 +99,10 @@ async fn follow(
                 let source = feed.fed_by().expect("it has just been fed").address;
                 return history::shun(handle, source, difference).await.map(|()| None);
             }
+            Ok(Err(unchecked @ Error::Unchecked { .. })) => {
+                warn!(%unchecked, "replacing the copy");
+                feed.start_over();
+            }
             Ok(handled) => handled?,
             Err(refusal) => return Ok(Some(refusal)),
         }
@@ -131,21 +135,23 @@ fn handle_event(
     let theirs = Barrier { position, epochs: ask::from_api(feed.epochs()) };
     handle.check_course(&theirs)?;
     let epochs = theirs.epochs;
+    let jump = |gap: &quorumline_api::Gap| Jump {
+        history: History { id: gap.history_id, began_at_micros: gap.began_at_micros },
+        gap: gap.first..gap.end,
+    };
+    follower.expect_jumps(feed.gaps().iter().map(jump).collect());
     match event {
         Event::Entries(entries) => follower.handle_entries(&epochs, &from_api(entries), feed.position()),
         Event::SnapshotBegin => {
             info!(
                 position = follower.position(),
-                "the source has trimmed what comes next: taking a snapshot"
+                "the source cannot go on from the copy's position: taking a snapshot"
             );
             follower.handle_snapshot_begin();
             Ok(())
         }
         Event::Snapshot { entries, position } => {
-            block_in_place(|| follower.handle_snapshot(&epochs, &from_api(entries), position))?;
-            let jump =
-                |gap: &quorumline_api::Gap| Jump { history: Default::default(), gap: gap.first..gap.end };
-            follower.handle_jumps(&Vec::from_iter(feed.gaps().iter().map(jump)))
+            block_in_place(|| follower.handle_snapshot(&epochs, &from_api(entries), position))
         }
         Event::SnapshotEnd { position } => block_in_place(|| follower.handle_snapshot_end())
             .inspect(|()| info!(position, "installed the snapshot")),

@@ -60,7 +60,7 @@ pub async fn mark_ahead(handle: &Handle, position: u64) -> Option<Mark> {
             let last = next.map_or(end, |next| next.first - 1);
             let mark = |epoch: Epoch| Mark { first: epoch.first, position: last, epoch: epoch.name };
             return (position <= end)
-                .then(|| Epoch::at(&epochs, position).map_or(Mark::unnamed(position), mark));
+                .then(|| Epoch::at(&epochs, position).map_or(Mark::bare(position), mark));
         }
         sleep(PROOF_INTERVAL).await;
     }
@@ -237,11 +237,8 @@ async fn no_other_source_differs(handle: &Handle, source: usize, barrier: &Barri
     let others = (0..handle.sources.len()).filter(|other| *other != source && is_connected(*other));
     let deadline = Some(Instant::now() + SOURCE_CHECK_INTERVAL);
     let answers = join_all(others.map(|other| ask(handle, Some(other), deadline))).await;
-    let epoch = |found: &Barrier| Epoch::at(&found.epochs, barrier.position);
-    let differs = answers.into_iter().filter_map(|answer| answer.ok()?).any(|theirs| {
-        theirs.position < barrier.position
-            || epoch(&theirs).zip(epoch(barrier)).is_some_and(|(theirs, ours)| theirs.differs_from(ours))
-    });
+    let differs =
+        answers.into_iter().filter_map(|answer| answer.ok()?).any(|theirs| !theirs.includes(barrier));
     if differs {
         warn!(
             source = handle.sources[source],

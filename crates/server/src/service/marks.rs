@@ -1,11 +1,12 @@
 //! Marks, by which a client tells its cluster from a copy of that cluster's folders.
 //!
-//! Only a known difference refuses a client. A store that has not reached a mark's epoch, or has forgotten it, may well
-//! be of the same history. An append cannot be taken back, so it waits until its mark has been checked.
+//! A store that has reached a mark's position refuses it unless it has the same epoch there, and that includes having forgotten
+//! which it had. One that has not reached it may well be of the same history. A read then waits for the position in any case.
+//! An append cannot be taken back, so it waits until its mark has been checked.
 
 use quorumline_api::answer::Response;
 use quorumline_api::{Answer, Error, Mark};
-use quorumline_state::Machine;
+use quorumline_state::{Machine, Verdict};
 use quorumline_storage::store::Store;
 use tokio::time::sleep;
 
@@ -22,19 +23,34 @@ pub fn mark_at(store: &Store, position: u64) -> Result<Option<Mark>, Error> {
     }
     with_machine(store, |machine| {
         let position = position.min(machine.position());
-        let epoch = machine.epochs(position, position).pop()?;
+        let epoch = machine.epoch_at(position)?;
         Some(Mark { first: epoch.first, position, epoch: epoch.name })
     })
 }
 
 /// Call it after a read as well as before, since the store may have come as far as a mark meanwhile.
 pub fn check_marks<'a>(store: &Store, marks: impl IntoIterator<Item = &'a Mark>) -> Result<(), Error> {
-    for theirs in marks {
-        if let Some(ours) = mark_at(store, theirs.position)?.filter(|ours| ours.contradicts(theirs)) {
-            return Err(other_history(ours.position));
+    for theirs in marks.into_iter().filter(|mark| mark.position > 0) {
+        match mark_at(store, theirs.position)? {
+            Some(ours) if ours.position < theirs.position && !ours.contradicts(theirs) => {}
+            ours => check_against(ours.unwrap_or(Mark::bare(theirs.position)), theirs)?,
         }
     }
     Ok(())
+}
+
+/// Compares two marks that share a position. Ours is bare if we have no name for it.
+fn check_against(ours: Mark, theirs: &Mark) -> Result<(), Error> {
+    let position = ours.position.min(theirs.position);
+    match Verdict::of(Some(ours.epoch), Some(theirs.epoch)) {
+        _ if theirs.is_bare() => Ok(()),
+        Verdict::Same => Ok(()),
+        Verdict::Different => Err(other_history(position)),
+        Verdict::Unknown => Err(errors::unavailable(format!(
+            "unable to check this session, whose position {position} is older than all that it remembers of its history; \
+             if every replica says so, start a new session"
+        ))),
+    }
 }
 
 fn other_history(position: u64) -> Error {
@@ -71,10 +87,10 @@ pub async fn settle_mark(
             ours = role.mark_ahead(position) => *ahead = Some(ours.ok_or_else(|| other_history(position))?),
         }
     }
-    match ahead.filter(|ours| ours.contradicts(&theirs)) {
-        Some(ours) => Err(other_history(ours.position.min(position))),
-        None => check_marks(store, [&theirs]),
+    if let Some(ours) = ahead.filter(|ours| ours.includes(position) || ours.contradicts(&theirs)) {
+        check_against(ours, &theirs)?;
     }
+    check_marks(store, [&theirs])
 }
 
 /// Checks the marks that came with these appends, and withholds the outcomes that may be of another history.
@@ -103,22 +119,34 @@ mod tests {
 
     use quorumline_state::Epoch;
     use quorumline_storage::disk::SimDisk;
-    use quorumline_storage::store::Limits;
+    use quorumline_storage::store::{Limits, Rebuild};
 
     use super::*;
 
     #[test]
-    fn a_store_refuses_no_mark_of_its_own_however_many_epochs_it_has_forgotten() {
+    fn a_store_tells_its_own_marks_from_those_of_a_copy_however_old_they_are() {
         let mut limits = Limits::tiny();
         limits.machine.outcomes_max = 32;
         let store = Store::create(Arc::new(SimDisk::new()), limits, 0, "".into()).unwrap();
         let mut given = Vec::new();
         for first in (1..40).step_by(2) {
-            store.extend(&[Epoch { first, name: first }], &[], first + 1, "".into()).unwrap();
+            store.extend(&[Epoch { first, name: 1 << 32 | first }], &[], first + 1, "".into()).unwrap();
             given.extend([first, first + 1].map(|position| mark_at(&store, position).unwrap().unwrap()));
             assert_eq!(check_marks(&store, &given), Ok(()));
         }
-        assert_eq!(mark_at(&store, 1), Ok(None));
-        assert!(check_marks(&store, &[Mark { first: 40, position: 40, epoch: 2 }]).is_err());
+        for own in given {
+            assert!(check_marks(&store, &[Mark { epoch: own.epoch + (1 << 32), ..own }]).is_err(), "{own}");
+        }
+        assert!(check_marks(&store, &[Mark { first: 40, position: 40, epoch: 1 << 32 | 2 }]).is_err());
+    }
+
+    #[test]
+    fn a_mark_that_cannot_be_checked_is_refused() {
+        let store = Store::create(Arc::new(SimDisk::new()), Limits::tiny(), 0, "".into()).unwrap();
+        let epoch = Epoch { first: 10, name: 1 << 32 | 1 };
+        Rebuild::new(store.clone(), &[epoch], 20).install("".into()).unwrap();
+        let check = |position| check_marks(&store, &[Mark { first: position, position, epoch: epoch.name }]);
+        assert_eq!((check(10), check_marks(&store, &[Mark::bare(9)])), (Ok(()), Ok(())));
+        assert!(check(9).unwrap_err().message.contains("unable to check"));
     }
 }

@@ -73,8 +73,8 @@ pub fn list_keys(
     let page =
         prefixes.list(store, after.as_deref(), at, count_max, bytes_max, || Instant::now() < deadline)?;
     let last_key = page.last_key.filter(|_| page.more);
-    let epoch = store.with_machine(|machine| machine.epochs(page.position, page.position).pop())?;
-    let epoch = epoch.unwrap_or(Epoch::UNNAMED).name;
+    let epoch = store.with_machine(|machine| machine.epoch_at(page.position))?;
+    let epoch = epoch.unwrap_or(Epoch::START).name;
     let next_page = last_key.map(|after| NextPage { position: page.position, epoch, after }.encode());
     let entries = page.entries.iter().map(to_api).collect();
     Ok(ListResponse {
@@ -114,7 +114,7 @@ impl NextPage {
             return Ok(None);
         }
         let start = token.try_get_u64().and_then(|position| match position & Self::HAS_EPOCH {
-            0 => Ok((position, Epoch::UNNAMED.name)),
+            0 => Ok((position, Epoch::START.name)),
             _ => Ok((position & !Self::HAS_EPOCH, token.try_get_u64()?)),
         });
         let start = start.ok().filter(|_| token.len() <= KEY_BYTES_MAX);

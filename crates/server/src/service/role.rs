@@ -2,14 +2,15 @@
 //!
 //! The two differ in where appends and barriers go, and in what their store holds. All the rest is the same code.
 
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::BoxFuture;
-use quorumline_api::{AppendRequest, AppendResponse, Epoch, Error, Mark};
+use quorumline_api::{AppendRequest, AppendResponse, Epoch, Error, Gap, Mark};
 use quorumline_follower::Barrier;
 use quorumline_replica::{Lag, Pulse, Urgency};
-use quorumline_state::Machine;
+use quorumline_state::{Jump, Machine};
 use quorumline_storage::store::{ReadError, Store};
 
 use crate::clock::since_boot;
@@ -130,6 +131,20 @@ pub fn epochs_of_tail(store: &Store, after: u64, to: u64) -> Result<Vec<Epoch>, 
     }
 }
 
+/// The gaps whose last position is among these.
+pub fn gaps(store: &Store, positions: RangeInclusive<u64>) -> Result<Vec<Gap>, Error> {
+    let to_api = |Jump { history, gap }: &Jump| Gap {
+        first: gap.start,
+        end: gap.end,
+        history_id: history.id,
+        began_at_micros: history.began_at_micros,
+    };
+    with_machine(store, |machine| {
+        let jumps = machine.histories().jumps().iter();
+        jumps.filter(|jump| positions.contains(&(jump.gap.end - 1))).map(to_api).collect()
+    })
+}
+
 /// A refusal that rests on the store's state is final for the client, so a store that is behind must not give it.
 pub fn unless_lagging(role: &dyn Role, refusal: Error) -> Error {
     if role.pulse().lag.refuses_to_judge() { errors::unavailable(Lag::REASON) } else { refusal }
@@ -156,9 +171,8 @@ mod tests {
         let mut limits = Limits::tiny();
         limits.machine.outcomes_max = 32;
         let store = Store::create(Arc::new(RealDisk::lock(&folder).unwrap()), limits, 0, "".into()).unwrap();
-        for first in 1..=9 {
-            store.extend(&[quorumline_state::Epoch { first, name: first }], &[], first, "".into()).unwrap();
-        }
+        let epochs = [8, 9].map(|first| quorumline_state::Epoch { first, name: first });
+        quorumline_storage::store::Rebuild::new(store.clone(), &epochs, 9).install("".into()).unwrap();
         for to in [2, 3, 9] {
             assert_eq!(epochs_of_tail(&store, 2, to).map_err(|error| error.code()), Err(Code::Trimmed));
         }

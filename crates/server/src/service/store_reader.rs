@@ -199,7 +199,7 @@ mod tests {
             let key = Some(format!("{position:04}").into());
             Entry { position, key, value: Some("v".into()), continued: false, fence: None }
         }));
-        store.extend(&[Epoch::UNNAMED], &entries, 2000, "".into()).unwrap();
+        store.extend(&[Epoch::START], &entries, 2000, "".into()).unwrap();
         store.checkpoint().unwrap();
         let reader = StoreReader::new(store, DiskCalls::default());
         let list = |page| reader.read(|store| list_keys(store, &Prefixes::new([""]), page, 4096, usize::MAX));

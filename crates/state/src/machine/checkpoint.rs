@@ -23,7 +23,7 @@ impl Machine {
         let quotas = self.quotas.0.keys().cloned().map(Row::Quota);
         let all = [Row::Header].into_iter().chain(self.requests.rows()).chain(self.leases.rows());
         let all = all.chain(rights).chain(quotas).chain(self.usage.rows());
-        let all = all.chain(self.epochs.0.keys().copied().map(Row::Epoch));
+        let all = all.chain(self.chain.rows());
         let all = all.chain(self.histories.rows());
         all.map(|row| (rows::encode(&row), self.row(&row).expect("a listed row exists")))
     }
@@ -56,7 +56,7 @@ impl Machine {
             Row::Quota(scope) => self.quotas.0.get(scope).map(rows::encode),
             Row::Usage(payer) => self.usage.row(*payer),
             Row::LowDisk(_) => None,
-            Row::Epoch(first) => self.epochs.0.get(first).map(rows::encode),
+            Row::Epoch(_) | Row::OldEpoch(_) | Row::ChainHash => self.chain.row(row),
             Row::SharedHorizon => Some(rows::encode(&self.requests.shared_horizon)),
         }
     }
@@ -84,7 +84,7 @@ impl Machine {
             Row::Usage(payer) => self.usage.load(payer, rows::decode(value)?),
             Row::LowDisk(_) => {}
             Row::Gaps | Row::Jump(_) => self.histories.load(&row, value)?,
-            Row::Epoch(first) => _ = self.epochs.0.insert(first, rows::decode(value)?),
+            Row::Epoch(_) | Row::OldEpoch(_) | Row::ChainHash => self.chain.load(&row, value)?,
             Row::SharedHorizon => self.requests.shared_horizon = rows::decode(value)?,
         }
         Ok(())

@@ -9,7 +9,7 @@ impl Machine {
     pub fn follow_epochs(&mut self, epochs: &[Epoch]) {
         let is_past = |next: &Epoch| next.first <= self.position + 1;
         for epoch in &epochs[epochs.partition_point(is_past).saturating_sub(1)..] {
-            self.epochs.begin(*epoch, self.position, self.limits.epochs_max(), &mut self.dirty);
+            self.chain.begin(*epoch, self.position, self.limits.recent_epochs_max(), &mut self.dirty);
         }
     }
 

@@ -39,6 +39,7 @@ impl Machine {
             Cause::Move => began_at_micros,
         };
         let gap = self.position + 1..first.max(self.position + 2);
+        self.chain.begin_history(history, self.position, self.limits.recent_epochs_max(), &mut self.dirty);
         self.position = gap.end - 1;
         self.dirty.extend([Row::Header, self.histories.insert(Jump { history, gap })]);
         self.hold_back_leases(None);

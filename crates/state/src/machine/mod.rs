@@ -8,21 +8,22 @@ mod history;
 mod judge;
 mod leasing;
 mod meter;
+mod results;
 
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
 
+use crate::chain::Chain;
 use crate::codec::Rules;
-use crate::epochs::Epochs;
 use crate::leases::Leases;
 use crate::quotas::Quotas;
 use crate::requests::Requests;
 use crate::rows::{Dirty, Row};
 use crate::usage::Usage;
 use crate::{
-    Answer, Command, Entry, Epoch, Histories, Lease, Ledger, Limits, Malformed, Operation, Outcome, Payer,
-    Request, RequestKey, Rights, Scope, ServiceName, Write, codec, rights,
+    Answer, Command, Entry, Histories, Lease, Ledger, Limits, Malformed, Operation, Outcome, Payer, Request,
+    RequestKey, Rights, Scope, ServiceName, Write, codec, rights,
 };
 
 /// Either error stops the replica: skipping a command that others apply would fork the log.
@@ -40,7 +41,7 @@ pub enum ApplyError<E> {
 pub struct Machine {
     limits: Limits,
     position: u64,
-    epochs: Epochs,
+    chain: Chain,
     histories: Histories,
     requests: Requests,
     leases: Leases,
@@ -73,7 +74,7 @@ impl Machine {
         Self {
             limits,
             position: 0,
-            epochs: Epochs::default(),
+            chain: Chain::default(),
             histories: Histories::default(),
             requests: Requests::default(),
             leases: Leases::default(),
@@ -90,16 +91,6 @@ impl Machine {
         self.position
     }
 
-    /// The epochs that hold the positions from `from` to `to`, less those that are forgotten.
-    pub fn epochs(&self, from: u64, to: u64) -> Vec<Epoch> {
-        self.epochs.between(from, to)
-    }
-
-    /// The entries from the next on belong to an epoch with this name.
-    pub fn begin_epoch(&mut self, name: u64) {
-        self.follow_epochs(&[Epoch { first: self.position + 1, name }]);
-    }
-
     /// The outcome that a further copy of this request would have, if that is settled already.
     pub fn recall(&self, request: &RequestKey) -> Option<Outcome> {
         self.requests.recall(request)
@@ -111,8 +102,7 @@ impl Machine {
             Outcome::Written { first } => Some(*first),
             _ => None,
         });
-        let mut starts =
-            Vec::from_iter(written.chain(self.epochs.0.keys().copied()).chain([self.position + 1]));
+        let mut starts = Vec::from_iter(written.chain(self.chain.firsts()).chain([self.position + 1]));
         starts.sort_unstable();
         starts
     }
@@ -136,6 +126,14 @@ impl Machine {
             // Stopping would stop every replica, at every start. All see the same bytes, so all skip them.
             Err(_) => return Ok(None),
         };
+        self.with_results_hashed(decoded.2, ledger, |machine, ledger| machine.run(decoded, ledger))
+    }
+
+    fn run<L: Ledger>(
+        &mut self,
+        decoded: (Command, u64, Rules),
+        ledger: &mut L,
+    ) -> Result<Option<Answer>, ApplyError<L::Error>> {
         match decoded {
             (Command::Barrier, ..) => Ok(None),
             (Command::Request(request), fingerprint, rules) => {

@@ -1,5 +1,6 @@
 //! The machine, driven only through encoded commands.
 
+mod chain;
 mod edges;
 mod leases;
 mod quotas;

@@ -27,6 +27,18 @@ impl Store {
     /// It takes no entries that the budget cannot pay for. It stops well before the disk is full, so that a snapshot
     /// of fewer keys can still replace the copy.
     pub fn extend(&self, epochs: &[Epoch], entries: &[Entry], position: u64, note: Bytes) -> Result<()> {
+        self.extend_across(&[], epochs, entries, position, note)
+    }
+
+    /// The same, where new histories begin on the way.
+    pub fn extend_across(
+        &self,
+        jumps: &[Jump],
+        epochs: &[Epoch],
+        entries: &[Entry],
+        position: u64,
+        note: Bytes,
+    ) -> Result<()> {
         let memory = &mut *self.0.memory.write();
         memory.check()?;
         if entries.iter().map(cost_of_entry).sum::<u64>() > self.budget().balance().room.spare(Purpose::Copy)
@@ -41,6 +53,7 @@ impl Store {
         assert!(last <= position, "a copy never goes back");
         if position > memory.head.position {
             memory.machine.follow_epochs(epochs);
+            memory.machine.follow_jumps(jumps);
         }
         memory.machine.follow(entries, position);
         memory.head = Head { slot: memory.head.slot + 1, position, checkpoint: note };

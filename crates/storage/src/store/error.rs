@@ -19,6 +19,14 @@ pub enum Error {
     /// Skipping a command that other replicas apply would fork the log.
     #[error("a decided command, or a peer's state, cannot be read: {0}")]
     Malformed(#[from] quorumline_state::Malformed),
+    /// The replica must stop and keep its data, since only an operator can say which history is the true one.
+    #[error("its log up to position {position} is no part of the log that a majority of its peers has")]
+    OtherHistory { position: u64 },
+    /// The store must be replaced like a damaged one.
+    #[error(
+        "its log ends at position {position}, which is too long ago for the peers to check that it is theirs"
+    )]
+    TooOldToCheck { position: u64 },
     /// The budget or the file system refused a write. The store is as it was before the work that needed it.
     #[error("the disk has no room for this; delete keys, or enlarge the file system")]
     OutOfRoom,

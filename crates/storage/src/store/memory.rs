@@ -7,7 +7,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use quorumline_state::{Answer, ApplyError, Entry, Latest, Ledger, Machine, Outcome, Payer};
+use quorumline_state::{Answer, ApplyError, Entry, Latest, Ledger, Machine, Outcome, Parting, Payer};
 
 use super::error::{Error, Result};
 use super::files::{Chunk, Files, Frame};
@@ -188,11 +188,11 @@ impl Store {
 
     /// Applies the next slot, which readers see whole or not at all. Returns each command's answer.
     ///
-    /// `checkpoint` is kept, unread, with the state at this slot. `epoch` names the epoch that the slot begins, if any.
+    /// `checkpoint` is kept, unread, with the state at this slot.
     pub fn apply<'a>(
         &self,
         slot: u64,
-        epoch: Option<u64>,
+        parting: Option<Parting>,
         checkpoint: Bytes,
         commands: impl IntoIterator<Item = &'a Bytes>,
     ) -> Result<Vec<Option<Answer>>> {
@@ -200,13 +200,12 @@ impl Store {
         memory.check()?;
         assert!(slot > memory.head.slot, "slot {slot} was applied after slot {}", memory.head.slot);
         let _applying = self.begin_applying(memory);
-        if let Some(name) = epoch {
-            memory.machine.begin_epoch(name);
-        }
+        memory.machine.begin_slot(parting);
         let mut ledger = Appender { recent: &mut memory.recent, files: &memory.files, cache: &self.0.cache };
         let answers = commands.into_iter().map(|command| memory.machine.apply(command, &mut ledger));
         match answers.collect::<Result<Vec<_>, _>>() {
             Ok(answers) => {
+                memory.machine.end_slot(parting);
                 memory.recent.spend(answers.iter().flatten().map(row_cost).sum());
                 self.budget().set_store_needs(memory.needs());
                 memory.head = Head { slot, position: memory.machine.position(), checkpoint };

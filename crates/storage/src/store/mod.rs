@@ -60,8 +60,8 @@ use self::memory::Memory;
 pub use self::read::{Found, Page};
 use self::rows::RowTable;
 pub use self::space::cost_of;
+use self::transfer::Snapshots;
 pub use self::transfer::{Backfill, CatchUp, Progress, Request, Transfer};
-use self::transfer::{Recalled, Snapshots};
 use self::upkeep::{Committer, Maintainer, Scrubbed};
 use crate::disk::Disk;
 
@@ -113,12 +113,13 @@ struct Shared {
     rows: Mutex<RowTable>,
     snapshots: Mutex<Snapshots>,
     memory: RwLock<Memory>,
-    recalled: Mutex<Recalled>,
     applying: Mutex<Option<Before>>,
     /// The files of the backups that are under way.
     exports: Mutex<Vec<Weak<Files>>>,
     /// The holes that the latest backfill has found on every peer.
     lost: Mutex<Vec<Range<u64>>>,
+    /// See [`Store::is_accepted`].
+    is_accepted: AtomicBool,
     cache: NodeCache,
     /// The oldest position listed, or copied by a peer, since the horizon last moved.
     oldest_listed: AtomicU64,
@@ -183,7 +184,7 @@ impl Store {
             committer: Mutex::default(),
             rows: Mutex::new(rows),
             snapshots: Mutex::default(),
-            recalled: Mutex::default(),
+            is_accepted: AtomicBool::new(false),
             memory: RwLock::new(memory),
             applying: Mutex::default(),
             exports: Mutex::default(),

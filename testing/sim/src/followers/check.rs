@@ -1,7 +1,7 @@
 //! A follower's promises: its copy is the one log less what it does not keep, and is as fresh as it says.
 
 use bytes::Bytes;
-use quorumline_state::{Entry, Epoch, RIGHTS_PREFIX, Rights, ServiceName};
+use quorumline_state::{Entry, Epoch, RIGHTS_PREFIX, Rights, ServiceName, Verdict};
 use quorumline_storage::store::{self, ReadError};
 
 use super::Site;
@@ -47,7 +47,7 @@ impl Site {
 
         let epochs = store.with_machine(|machine| machine.epochs(0, position))?;
         let is_right =
-            |at| Epoch::at(&epochs, at).is_none_or(|epoch| epoch.name == reference.epoch_name_at(at));
+            |at| Verdict::of(Epoch::name_at(&epochs, at), Some(reference.epoch_name_at(at))) == Verdict::Same;
         assert!((0..=position).all(is_right), "follower {name} has wrong epochs");
 
         let granted = keys

@@ -34,12 +34,16 @@ class Epoch(_message.Message):
     def __init__(self, first: _Optional[int] = ..., name: _Optional[int] = ...) -> None: ...
 
 class Gap(_message.Message):
-    __slots__ = ("first", "end")
+    __slots__ = ("first", "end", "history_id", "began_at_micros")
     FIRST_FIELD_NUMBER: _ClassVar[int]
     END_FIELD_NUMBER: _ClassVar[int]
+    HISTORY_ID_FIELD_NUMBER: _ClassVar[int]
+    BEGAN_AT_MICROS_FIELD_NUMBER: _ClassVar[int]
     first: int
     end: int
-    def __init__(self, first: _Optional[int] = ..., end: _Optional[int] = ...) -> None: ...
+    history_id: int
+    began_at_micros: int
+    def __init__(self, first: _Optional[int] = ..., end: _Optional[int] = ..., history_id: _Optional[int] = ..., began_at_micros: _Optional[int] = ...) -> None: ...
 
 class Mark(_message.Message):
     __slots__ = ("first", "position", "epoch")

@@ -17,9 +17,7 @@ use futures::{Stream, StreamExt, stream};
 use prost::Message;
 use quorumline_api::limits::HEARTBEAT_INTERVAL;
 use quorumline_api::subscribe_response::Part;
-use quorumline_api::{
-    Code, Entry, Error, Gap, Mark, SubscribePacedRequest, SubscribeRequest, SubscribeResponse,
-};
+use quorumline_api::{Code, Entry, Error, Mark, SubscribePacedRequest, SubscribeRequest, SubscribeResponse};
 use quorumline_feed::limits::SUBSCRIPTION_BYTES_MAX;
 use quorumline_follower::Prefixes;
 use quorumline_follower::limits::PREFIXES_MAX;
@@ -37,7 +35,7 @@ use super::barrier::Barriers;
 use super::marks::{check_marks, mark_at};
 use super::pages::{NextPage, check_length, list_keys, read_log, sendable};
 use super::position::Position;
-use super::role::{Role, epochs, epochs_of_tail, staleness_ms, with_machine};
+use super::role::{Role, epochs, epochs_of_tail, gaps, staleness_ms, with_machine};
 use super::store_reader::StoreReader;
 use crate::errors;
 use crate::limits::{FOLLOWER_SPACING, PART_OVERHEAD_BYTES, RESPONSE_ENTRIES_MAX};
@@ -169,11 +167,7 @@ impl Subscriptions {
         if position > self.position.get() {
             return Err(errors::future_position(from, self.position.get()));
         }
-        // A follower learns of the gaps that restores have left only with a snapshot.
-        let gap_end = with_machine(self.role.store(), |machine| match is_follower {
-            true => Some(machine.histories().dense_from()).filter(|first| position < first - 1),
-            false => machine.histories().end_of_gap(position),
-        })?;
+        let gap_end = with_machine(self.role.store(), |machine| machine.histories().end_of_gap(position))?;
         if let Some(first) = gap_end.filter(|_| !snapshot) {
             return Err(errors::unreadable(ReadError::Trimmed { first }));
         }
@@ -256,12 +250,6 @@ impl Subscription {
         self.all.authorize_all(&self.caller, &self.prefixes)?;
         if self.is_follower {
             self.add_epochs(&mut response)?;
-            if response.part() == Part::Snapshot {
-                let histories = with_machine(self.all.role.store(), |machine| machine.histories().clone())?;
-                response.gaps.extend(
-                    histories.jumps().iter().map(|jump| Gap { first: jump.gap.start, end: jump.gap.end }),
-                );
-            }
         } else {
             check_marks(self.all.role.store(), &self.marks)?;
             response.mark = mark_at(self.all.role.store(), response.position)?;
@@ -277,6 +265,8 @@ impl Subscription {
         let after = std::mem::replace(&mut self.sent, response.position);
         let epochs = if response.part() == Part::Tail { epochs_of_tail } else { epochs };
         response.epochs = epochs(self.all.role.store(), after, response.position)?;
+        let first = if response.part() == Part::Tail { after + 1 } else { 0 };
+        response.gaps = gaps(self.all.role.store(), first..=response.position)?;
         response.moves = self.all.role.moves();
         Ok(())
     }

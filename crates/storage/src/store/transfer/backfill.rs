@@ -55,14 +55,10 @@ impl Backfill {
             is_out_of_room: false,
             store,
         };
-        backfill.name_history();
+        // The holes lie within the store's own history. A failed store names none, and takes no reply either.
+        backfill.peers.held.history = backfill.store.history_to(u64::MAX).unwrap_or_default();
         backfill.hole = backfill.hole_from(0).map(|hole| backfill.stretch(hole));
         backfill
-    }
-
-    /// The holes lie within the store's own history. A failed store names none, and takes no reply either.
-    fn name_history(&mut self) {
-        self.peers.held.history = self.store.history_to(u64::MAX).unwrap_or_default();
     }
 
     /// The log repeats the live values of the thinned segments. It is cut where they end, so that upkeep can let it take their place.
@@ -172,10 +168,6 @@ impl Transfer for Backfill {
         let Some(Response { peer, reply, .. }) = self.peers.handle_response(id, response, is_ours) else {
             return Ok(());
         };
-        // By now, that peer or we may have forgotten the epochs around the one that was named.
-        if matches!(reply, Reply::Unavailable) {
-            self.name_history();
-        }
         match self.store.clone().watch(|| self.handle_reply(id, peer, reply)) {
             Err(Error::OutOfRoom) => (self.hole, self.is_out_of_room) = (None, true),
             result => result?,

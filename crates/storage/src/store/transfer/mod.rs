@@ -27,7 +27,6 @@ use bytes::Bytes;
 
 pub use self::backfill::Backfill;
 pub use self::catch_up::CatchUp;
-pub(super) use self::history::Recalled;
 pub(super) use self::snapshots::Snapshots;
 use super::Error;
 

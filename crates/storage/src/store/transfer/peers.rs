@@ -24,8 +24,8 @@ struct Owed {
 pub(super) struct Response {
     pub peer: u32,
     pub reply: Reply,
-    /// The peer has another history, or cannot tell.
-    pub is_other: bool,
+    /// What the peer made of our history, if it answered.
+    pub shown: Option<Shown>,
 }
 
 pub(super) struct Peers {
@@ -104,11 +104,11 @@ impl Peers {
     ) -> Option<Response> {
         let Owed { peer, named, .. } = self.owed.remove(&id)?;
         let answer = response.and_then(wire::decode::<(Reply, Shown)>).zip(named);
-        let is_other = matches!(answer, Some(((_, Shown::Other), _)));
+        let shown = answer.as_ref().map(|((_, shown), _)| *shown);
         let reply = answer.and_then(|((reply, shown), named)| {
             (reply.is_in_range() && self.held.admit(named, shown, &reply, is_ours)).then_some(reply)
         });
-        Some(Response { peer, reply: reply.unwrap_or(Reply::Unavailable), is_other })
+        Some(Response { peer, reply: reply.unwrap_or(Reply::Unavailable), shown })
     }
 
     /// Nothing that was received is kept, so any history will do.

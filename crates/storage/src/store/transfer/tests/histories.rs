@@ -4,10 +4,11 @@ use quorumline_state::Epoch;
 
 use super::*;
 
-/// Writes each of these positions in a slot and an epoch of its own, as the cluster with this name would.
+/// Writes each of these positions in a slot and an epoch of its own, as the cluster with this name would. Each
+/// cluster runs in its own processes, so its epochs are of a series of their own.
 fn go_on(store: &Store, name: u8, positions: Range<u64>) {
     for position in positions {
-        let epoch = Epoch { first: position, name: position << 8 | u64::from(name) };
+        let epoch = Epoch { first: position, name: u64::from(name + 1) << 32 | position };
         let entry = Entry { value: Some(vec![name; 40].into()), ..entry(position) };
         store.extend(&[epoch], &[entry], position, Bytes::new()).unwrap();
     }
@@ -24,7 +25,7 @@ fn two(limits: Limits, last: u64) -> [Store; 2] {
     })
 }
 
-/// It remembers four epochs.
+/// It merges all but the latest four epochs.
 fn forgetful() -> Limits {
     let mut limits = limits();
     limits.machine.outcomes_max = 64;
@@ -167,7 +168,6 @@ fn a_source_that_is_behind_still_gives_the_tail_and_the_backfill_what_it_has() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: the backfill takes nothing")]
 fn a_source_that_is_behind_by_more_epochs_than_are_remembered_gives_the_backfill_what_it_has() {
     let ([ours, _], [lagging, _]) = (two(forgetful(), 40), two(forgetful(), 20));
     let receiver = jumped(0, &ours);
@@ -176,7 +176,7 @@ fn a_source_that_is_behind_by_more_epochs_than_are_remembered_gives_the_backfill
     while receiver.status().missing == missing {
         step(&mut backfill, &lagging);
         replies += 1;
-        assert!(replies < 200, "known issue: the backfill takes nothing");
+        assert!(replies < 200, "the backfill takes nothing");
     }
 }
 
@@ -192,19 +192,47 @@ fn a_round_outlasts_its_sources_memory_of_epochs() {
     assert_eq!(receiver.head().position, 40);
 }
 
+/// Runs a catch-up that must not finish, and gives its error unless it is still waiting.
+fn refused(mut catch_up: CatchUp, sources: &[&Store]) -> Option<crate::store::Error> {
+    (0..500).find_map(|_| {
+        let request = catch_up.poll_request().expect("a store of another history was added to");
+        let reply = sources.get(request.peer as usize).map(|source| source.serve(&request.bytes, u64::MAX));
+        catch_up.handle_response(request.id, reply).err()
+    })
+}
+
 /// Both clusters have had the same first five entries, and only the copy has written the key `staging`. The handshake has let its store pass.
 #[test]
-#[should_panic(expected = "known issue: a copy's key outlives the catch-up")]
 fn a_copys_store_from_before_the_epochs_that_are_remembered_keeps_no_key_of_its_own() {
     let ([ours, _], [receiver, _]) = (two(forgetful(), 40), two(forgetful(), 5));
     let own = Entry { key: Some("staging".into()), ..entry(6) };
     receiver.extend(&[Epoch { first: 6, name: 2 }], &[own], 6, Bytes::new()).unwrap();
     receiver.checkpoint().unwrap();
-    finish(&mut CatchUp::new(receiver.clone(), vec![0]), &ours);
-    assert_eq!(receiver.head(), ours.head());
-    let kept = receiver.list(b"staging", None, None, usize::MAX, usize::MAX).unwrap().entries;
-    assert!(kept.is_empty(), "known issue: a copy's key outlives the catch-up");
-    assert_same(&receiver, &ours);
+    let catch_up = || CatchUp::new(receiver.clone(), vec![0, 1]).yielding_to(2);
+    // One source may itself be the copy.
+    assert!(refused(catch_up(), &[&ours]).is_none() && !receiver.is_accepted());
+
+    let failure = refused(catch_up(), &[&ours, &ours]);
+    assert!(matches!(failure, Some(crate::store::Error::OtherHistory { position: 6 })), "{failure:?}");
+    assert!(receiver.get(b"staging").is_err(), "a copy's key outlives the catch-up");
+}
+
+#[test]
+fn a_store_that_is_longer_than_the_logs_of_sources_at_later_slots_is_of_another_history() {
+    let ([ours, _], [_, receiver]) = (two(limits(), 8), two(limits(), 10));
+    (0..5).for_each(|_| ours.extend(&[], &[], 8, Bytes::new()).unwrap());
+    let failure = refused(CatchUp::new(receiver, vec![0]).yielding_to(1), &[&ours]);
+    assert!(matches!(failure, Some(crate::store::Error::OtherHistory { position: 10 })), "{failure:?}");
+}
+
+#[test]
+fn a_store_from_before_all_that_its_source_remembers_must_be_replaced() {
+    let ([ours, _], [receiver, _]) = (two(forgetful(), 40), two(forgetful(), 10));
+    let last = 50 + quorumline_state::limits::OLD_EPOCHS_MAX as u64;
+    let restarts = Vec::from_iter((41..=last).map(|first| Epoch { first, name: first << 32 | 1 }));
+    ours.extend(&restarts, &[], last, Bytes::new()).unwrap();
+    let failure = refused(CatchUp::new(receiver, vec![0]).yielding_to(1), &[&ours]);
+    assert!(matches!(failure, Some(crate::store::Error::TooOldToCheck { position: 10 })), "{failure:?}");
 }
 
 /// The source has skipped the log that the receiver holds, and the only other store that had it is lost.

@@ -1,0 +1,28 @@
+//! Replicas that decide the same commands, and make different results of them.
+
+use std::sync::Arc;
+
+use quorumline_client::Append;
+use quorumline_storage::disk::RealDisk;
+use quorumline_storage::store::{Limits, Store};
+
+use crate::harness::{Cluster, eventually};
+
+/// One state machine has no room for rights. That stands for any bug by which it judges a command differently.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_replica_that_computes_another_result_stops_and_the_others_go_on() {
+    let cluster = Cluster::found(3, &["init", "--open"]);
+    let (disk, mut limits) =
+        (Arc::new(RealDisk::lock(cluster.data(2).join("store")).unwrap()), Limits::new(1 << 30));
+    let head = Store::open(disk.clone(), limits).unwrap().head();
+    limits.machine.services_max = 0;
+    Store::create(disk, limits, head.slot, head.checkpoint).unwrap();
+
+    let cluster = cluster.started().await;
+    cluster.client_of(2).append(Append::new().put("k", "the same everywhere")).await.unwrap();
+    let client = cluster.client_of(0);
+    client.append(Append::new().put(".rights/web", "read")).await.unwrap();
+    eventually("it stops", async || cluster.log(2).find("has forked")).await;
+    assert_eq!(client.append(Append::new().put("k", "later")).await.unwrap(), 3);
+    assert!((0..2).all(|index| !cluster.log(index).contains("log has forked")));
+}
