@@ -75,11 +75,16 @@ impl Checkpoint {
 
     /// The inverse of [`Self::encode`]. A checkpoint without a checksum or a lineage starts one at its own slot.
     pub fn decode(bytes: &[u8]) -> Result<Self, Malformed> {
-        let checkpoint: Self = codec::decode(bytes)?;
-        let fresh = Checksum { since: checkpoint.slot, sum: 0 };
-        let checksum = codec::decode::<(Self, Checksum)>(bytes).map_or(fresh, |(_, checksum)| checksum);
-        let lineage = codec::decode::<(Self, Checksum, Lineage)>(bytes)
-            .map_or_else(|_| Lineage::starting_at(&checkpoint.point()), |(.., lineage)| lineage);
+        if let Ok((checkpoint, checksum, lineage)) = codec::decode(bytes) {
+            return Ok(Self { checksum, lineage, ..checkpoint });
+        }
+        let with_fresh = |checkpoint: Self| {
+            let fresh = Checksum { since: checkpoint.slot, sum: 0 };
+            (checkpoint, fresh)
+        };
+        let (checkpoint, checksum) =
+            codec::decode(bytes).or_else(|_| codec::decode(bytes).map(with_fresh))?;
+        let lineage = Lineage::starting_at(&checkpoint.point());
         Ok(Self { checksum, lineage, ..checkpoint })
     }
 
@@ -97,7 +102,7 @@ impl Checkpoint {
     /// checksum that does not start at the first slot, so that is left out.
     pub(crate) fn name(&self) -> u64 {
         let sum = (self.checksum.since == 0).then_some(self.checksum.sum);
-        xxh3_64(&codec::encode(&(self.next_slot(), &self.cut, sum)))
+        xxh3_64(&codec::canonical(&(self.next_slot(), &self.cut, sum)))
     }
 
     pub(crate) fn point(&self) -> LogPoint {

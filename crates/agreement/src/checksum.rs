@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use crate::codec::encode;
+use crate::codec::canonical;
 use crate::era::Value;
 
 /// The sum, modulo 2^64, of one hash for each applied slot after slot `since`.
@@ -20,7 +20,7 @@ pub(crate) struct Checksum {
 impl Checksum {
     /// Adds a slot: its number, the value that it decided, and every byte of the batches that it applies.
     pub fn add_slot<'a>(&mut self, number: u64, value: &Value, batches: impl Iterator<Item = &'a [u8]>) {
-        let hash = xxh3_64_with_seed(&encode(value), number);
+        let hash = xxh3_64_with_seed(&canonical(value), number);
         self.sum = self.sum.wrapping_add(batches.fold(hash, |hash, batch| xxh3_64_with_seed(batch, hash)));
     }
 }

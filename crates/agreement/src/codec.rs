@@ -1,12 +1,15 @@
-//! Bytes for the wire and the disk: a version, then postcard.
+//! Bytes for the wire and the disk: the number of a format, then postcard.
+
+use std::ops::RangeInclusive;
 
 use bytes::Bytes;
+use quorumline_version::{ClusterVersion, Formats, codec};
 use serde::{Deserialize, Serialize};
 
-/// Whatever version 2 can say is still written in it, so that a stored checkpoint, and the name made from it, stay the same.
-const VERSION: u8 = 2;
-/// Version 3 adds the WAL's records of a doubt and of an operator's word, and 4 its record of a shelf.
-const LATEST_VERSION: u8 = 4;
+/// Releases up to 0.1.0 wrote these. The first cluster version reads them as its own, since it only adds kinds of record.
+const EARLIER_FORMATS: RangeInclusive<u8> = 2..=4;
+/// What [`canonical`] bytes begin with. It was the format's number when the first names were stored.
+const CANONICAL_PREFIX: u8 = 2;
 /// Few messages are shorter, and a buffer that starts at one byte is reallocated four times to get this far.
 const FIRST_BUFFER_BYTES: usize = 64;
 
@@ -15,7 +18,7 @@ const FIRST_BUFFER_BYTES: usize = 64;
 pub enum Malformed {
     /// Written by another version of the program.
     #[error(
-        "consensus format {0} is unknown (this build reads up to {LATEST_VERSION}): run the version that wrote it"
+        "consensus format {0} belongs to a later cluster version than this release supports: run a newer release"
     )]
     Version(u8),
     /// Cut short, or not ours at all.
@@ -29,26 +32,37 @@ pub enum Malformed {
     Conflict,
 }
 
+/// Encodes a type that is the same at every supported cluster version. It uses the oldest one's format, which all peers read.
 pub(crate) fn encode(value: &impl Serialize) -> Bytes {
-    encode_in(VERSION, value)
+    let buffer = buffer_after(ClusterVersion::OLDEST.formats().consensus);
+    postcard::to_extend(value, buffer).expect("writing to memory").into()
 }
 
-pub(crate) fn encode_in_latest(value: &impl Serialize) -> Bytes {
-    encode_in(LATEST_VERSION, value)
+/// Encodes a type that may have [`codec::Since`] fields. `version` must be one that the log has already reached.
+pub(crate) fn encode_at(version: ClusterVersion, value: &impl Serialize) -> Bytes {
+    codec::encode(version, value, buffer_after(version.formats().consensus)).into()
 }
 
-fn encode_in(version: u8, value: &impl Serialize) -> Bytes {
+/// The bytes to hash for a name or a checksum. They are the same in every release and at every cluster version, or
+/// replicas that agree would look forked.
+pub(crate) fn canonical(value: &impl Serialize) -> Vec<u8> {
+    postcard::to_extend(value, buffer_after(CANONICAL_PREFIX)).expect("writing to memory")
+}
+
+fn buffer_after(first: u8) -> Vec<u8> {
     let mut bytes = Vec::with_capacity(FIRST_BUFFER_BYTES);
-    bytes.push(version);
-    postcard::to_extend(value, bytes).expect("writing to memory").into()
+    bytes.push(first);
+    bytes
 }
 
+/// Decodes all of `bytes`. Bytes to spare are an error, since they may be a field that this release would ignore.
 pub(crate) fn decode<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<T, Malformed> {
-    match bytes {
-        [VERSION..=LATEST_VERSION, rest @ ..] => postcard::from_bytes(rest).map_err(|_| Malformed::Garbled),
-        [version, ..] => Err(Malformed::Version(*version)),
-        [] => Err(Malformed::Garbled),
-    }
+    let (format, rest) = bytes.split_first().ok_or(Malformed::Garbled)?;
+    let version = match EARLIER_FORMATS.contains(format) {
+        true => ClusterVersion::FIRST,
+        false => Formats::find(|formats| formats.consensus == *format).ok_or(Malformed::Version(*format))?,
+    };
+    codec::decode(version, rest).map_err(|_| Malformed::Garbled)
 }
 
 /// A counter that is refused, when decoded, if adding to it could overflow.

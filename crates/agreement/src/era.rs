@@ -11,7 +11,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::codec::{counter, encode};
+use crate::codec::{canonical, counter};
 use crate::cut::{Cut, Run};
 use crate::members::Members;
 
@@ -50,7 +50,7 @@ pub struct Era {
 
 impl Era {
     pub(crate) fn new(members: Arc<Members>, start: u64, order: Vec<Run>) -> Arc<Self> {
-        let id = EraId(xxh3_64(&encode(&(members.version, start, &order))));
+        let id = EraId(xxh3_64(&canonical(&(members.version, start, &order))));
         Arc::new(Self { id, members, order })
     }
 

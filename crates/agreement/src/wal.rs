@@ -5,10 +5,11 @@ use std::mem;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use quorumline_version::ClusterVersion;
 use serde::{Deserialize, Serialize};
 
 use crate::batch::EncodedBatch;
-use crate::codec::{counter, decode, encode, encode_in_latest};
+use crate::codec::{counter, decode, encode, encode_at};
 use crate::cut::{LogPoint, Run};
 use crate::era::{SlotId, Value};
 use crate::identity::Doubt;
@@ -73,12 +74,12 @@ pub fn genesis_record(disk: DiskId) -> Bytes {
 
 /// The record to append before a start if the files are a copy.
 pub fn doubt_record(doubt: Option<Doubt>) -> Bytes {
-    encode_in_latest(&Record::Doubt(doubt))
+    encode(&Record::Doubt(doubt))
 }
 
 /// The record to append if an operator vouches for the files.
 pub fn vouch_record() -> Bytes {
-    encode_in_latest(&Record::Vouched)
+    encode(&Record::Vouched)
 }
 
 /// For a checker: what a record does for a restart.
@@ -133,6 +134,8 @@ impl Place {
 
 #[derive(Debug, Default)]
 pub(crate) struct Wal {
+    /// The cluster version that the store has synced. Messages are written at it too.
+    pub cluster_version: ClusterVersion,
     unwritten: Vec<Bytes>,
     urgent: bool,
     end: Place,
@@ -155,7 +158,7 @@ impl Wal {
     }
 
     pub fn add_shelf(&mut self, after: LogPoint, through: LogPoint) {
-        self.add(encode_in_latest(&Record::Shelf { after, through }));
+        self.add(encode(&Record::Shelf { after, through }));
     }
 
     /// Adds a record that can wait for the next urgent one.
@@ -169,7 +172,7 @@ impl Wal {
     /// Adds a record that something waits for.
     pub fn add_urgent(&mut self, record: &Record) -> Place {
         self.urgent = true;
-        self.add(encode(record))
+        self.add(encode_at(self.cluster_version, record))
     }
 
     /// Has the records that could wait written now.
@@ -186,7 +189,7 @@ impl Wal {
     pub fn add_vouching(&mut self, vouching: Vouching) {
         if vouching != Vouching::default() {
             self.urgent = true;
-            self.add(encode_in_latest(&Record::Vouching(vouching)));
+            self.add(encode(&Record::Vouching(vouching)));
         }
     }
 

@@ -50,6 +50,7 @@ impl SubscribeResponse {
             wants_ack: _,
             epochs: _,
             moves: _,
+            cluster_version: _,
         } = self;
         *position.max(head)
     }

@@ -48,6 +48,7 @@ pub struct Subscription {
     mark: Option<Mark>,
     gaps: Vec<api::Gap>,
     moves: u64,
+    cluster_version: u32,
     /// What the last response said, and when we took it.
     staleness: Option<(Duration, Moment)>,
 }
@@ -74,6 +75,7 @@ impl Subscription {
             mark: None,
             gaps: Vec::new(),
             moves: 0,
+            cluster_version: 0,
             staleness: None,
         }
     }
@@ -104,6 +106,11 @@ impl Subscription {
     /// For a follower: the epochs that came with the latest event.
     pub fn epochs(&self) -> &[api::Epoch] {
         self.cursor.epochs()
+    }
+
+    /// For a follower: the cluster version that came with the latest event.
+    pub fn cluster_version(&self) -> u32 {
+        self.cluster_version
     }
 
     /// For a follower: the count of the cluster's moves that came with the latest event.
@@ -139,6 +146,7 @@ impl Subscription {
                 self.mark = response.mark.or(self.mark);
                 self.gaps.clone_from(&response.gaps);
                 self.moves = response.moves;
+                self.cluster_version = response.cluster_version;
                 Ok(response)
             });
             self.client.shared.seen.handle_received(&received);

@@ -59,19 +59,19 @@ impl Log for Scripted {
 
     async fn subscribe(
         &self,
-        request: Request<SubscribeRequest>,
+        _: Request<SubscribeRequest>,
     ) -> Result<Response<Self::SubscribeStream>, Status> {
-        let (feed, responses) = mpsc::unbounded_channel();
-        let _ = self.subscriptions.send((request.into_inner(), feed));
-        Ok(Response::new(Box::pin(UnboundedReceiverStream::new(responses))))
+        unreachable!("over TCP, subscriptions are paced")
     }
 
-    /// These replicas are of a version that cannot pace, so the client must fall back.
     async fn subscribe_paced(
         &self,
-        _: Request<Streaming<api::SubscribePacedRequest>>,
+        requests: Request<Streaming<api::SubscribePacedRequest>>,
     ) -> Result<Response<Self::SubscribePacedStream>, Status> {
-        Err(Status::unimplemented(""))
+        let first = requests.into_inner().message().await?.and_then(|first| first.subscribe);
+        let (feed, responses) = mpsc::unbounded_channel();
+        let _ = self.subscriptions.send((first.ok_or_else(|| Status::cancelled(""))?, feed));
+        Ok(Response::new(Box::pin(UnboundedReceiverStream::new(responses))))
     }
 
     async fn append(&self, _: Request<api::AppendRequest>) -> Result<Response<api::AppendResponse>, Status> {

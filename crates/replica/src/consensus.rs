@@ -23,6 +23,7 @@ pub use quorumline_flow::Class;
 use quorumline_flow::{Allowance, Control, Ledger, Room};
 pub use quorumline_strategy::{Mode, PeerStatus, Settings, Status};
 use quorumline_strategy::{Parcel, Strategy};
+use quorumline_version::ClusterVersion;
 
 pub use crate::envelope::describe;
 use crate::envelope::{self, Opened};
@@ -238,6 +239,11 @@ impl Consensus {
     /// The store's checkpoint at `slot` is synced.
     pub fn handle_durable(&mut self, slot: u64) {
         self.agreement.handle_durable(slot);
+    }
+
+    /// The store has synced this cluster version.
+    pub fn handle_cluster_version(&mut self, version: ClusterVersion) {
+        self.agreement.handle_cluster_version(version);
     }
 
     /// Says what the disk can still take.

@@ -22,6 +22,7 @@
 //! | `transfers` | when the store copies a peer's state, or fetches the old log |
 //! | `repair` | how far a lost disk has been made up for |
 //! | `status` | what the replica says of itself, to operators and to clients |
+//! | `versions` | when the replica advertises its release, and whether the cluster version may be raised |
 
 mod ahead;
 mod barriers;
@@ -37,6 +38,7 @@ mod screen;
 mod space;
 mod status;
 mod transfers;
+mod versions;
 mod waiters;
 
 pub use disks::{
@@ -50,4 +52,5 @@ pub use screen::{Append, Price, Screened, screen};
 pub use space::{Space, SpaceStatus};
 pub use status::{Pulse, ReplicaStatus};
 pub use transfers::Patience;
+pub use versions::{RaiseRefused, advertisement, raise};
 pub use waiters::{Reply, Writer};

@@ -319,6 +319,7 @@ impl<T> Replica<T> {
         self.repairs.handle_stored(store);
         let consensus = self.consensus_mut();
         consensus.handle_durable(store.durable_slot);
+        consensus.handle_cluster_version(store.cluster_version);
         consensus.handle_coverage(Coverage { whole_to: store.whole_to, is_whole: store.missing == 0 });
     }
 

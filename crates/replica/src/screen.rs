@@ -5,6 +5,7 @@ use quorumline_state::limits::{BATCH_BYTES_MAX, RIGHTS_BYTES_MAX};
 use quorumline_state::{Level, Machine, Operation, Outcome, Request, RequestKey, is_control_key};
 use quorumline_storage::budget::Purpose;
 use quorumline_storage::store::cost_of;
+use quorumline_version::ClusterVersion;
 
 /// What a command takes in the WAL beyond its bytes: its length, and a share of a batch, a vote and a decision.
 const WAL_OVERHEAD_BYTES: u64 = 32;
@@ -79,9 +80,14 @@ fn work_of(request: &Request) -> usize {
 }
 
 impl Append {
-    /// Encodes and prices a valid request.
+    /// [`Self::at`] the oldest cluster version that this release supports.
     pub fn of(request: &Request) -> Self {
-        let (key, command) = request.encode();
+        Self::at(ClusterVersion::OLDEST, request)
+    }
+
+    /// Encodes and prices a valid request. `version` must be one that the log has already reached.
+    pub fn at(version: ClusterVersion, request: &Request) -> Self {
+        let (key, command) = request.encode_at(version);
         let stores_value = match &request.operation {
             Operation::Append(batch) => batch.writes.iter().any(|write| write.value.is_some()),
             Operation::Acquire { .. } => true,

@@ -39,6 +39,9 @@ pub enum Failure {
     DiskFailed(io::Error),
     #[error(transparent)]
     Forked(Forked),
+    /// The peers have turned this release away.
+    #[error(transparent)]
+    TooOld(#[from] quorumline_version::TooOld),
     #[error("{0}")]
     Other(String),
 }

@@ -45,6 +45,8 @@ pub const BLOCKING_THREADS_MAX: usize = 32;
 
 /// How long the new members may lack a live majority, or the whole log, before the change is refused.
 pub const CHANGE_REFUSAL_DELAY: Duration = Duration::from_secs(3);
+/// How often a replica checks that the log names the release that it runs.
+pub const ADVERTISE_INTERVAL: Duration = Duration::from_millis(250);
 pub const BACKUP_CHUNK_BYTES: usize = MIB;
 pub const BACKUPS_MAX: usize = 2;
 /// How often a backup looks whether its client has taken a chunk, or the disk needs the files that it holds.

@@ -4,31 +4,33 @@
 //! Numbers are LEB128; an optional number or string starts with 0 for none.
 //!
 //! ```text
-//! barrier  (no bytes)
-//! request  version, REQUEST, service, issued_at, nonce (8 bytes), sequence, after?, operation
-//!          version, FORWARDED, count, forwarders, and the same from `service` on
-//! expire   version, EXPIRE, token, renewals
-//! tick     version, TICK, ticks
+//! barrier    (no bytes)
+//! request    version, REQUEST, service, issued_at, nonce (8 bytes), sequence, after?, operation
+//!            version, FORWARDED, count, forwarders, and the same from `service` on
+//! advertise  version, ADVERTISE, member, release, oldest and newest cluster version, count, members
+//! raise      version, RAISE, cluster version, count, members
+//! expire     version, EXPIRE, token, renewals
+//! tick       version, TICK, ticks
 //! ```
 //!
 //! A request's fingerprint is the hash of its encoded operation.
 
 use bytes::{Buf, BufMut, Bytes};
+use quorumline_version::{ClusterVersion, Formats, TooOld, VersionRange, rehearsal};
 use xxhash_rust::xxh3::xxh3_64;
 
+use crate::versions::{Release, VersionCommand};
 use crate::{
     Batch, ClientId, Command, Condition, Operation, Request, RequestId, RequestKey, ServiceName, Write,
 };
 
-/// Earlier versions have one forwarder or none, and fewer rules: see [`Rules`].
-const VERSION: u64 = Rules::V0_2 as u64;
-/// An upgrade moves one version at a time, so a command that claims any other version is garbled.
-pub(crate) const NEXT_VERSION: u64 = VERSION + 1;
-
 const REQUEST: u64 = 0;
 const EXPIRE: u64 = 1;
-// Kind 2 was a report of a low disk. It had no outcome, so skipping one like any garbled command is right.
+/// Written before release 0.1.0, which already gave it no effect.
+const LOW_DISK: u64 = 2;
 const FORWARDED: u64 = 3;
+const ADVERTISE: u64 = 4;
+const RAISE: u64 = 5;
 const TICK: u64 = 8;
 
 const APPEND: u64 = 0;
@@ -44,8 +46,14 @@ const RELEASE_FORCED: u64 = 5;
 pub enum Malformed {
     #[error("a command or the state has format version {0}, which this build does not know: upgrade it")]
     Version(u64),
+    #[error("a command has {what} {number}, which this release does not know")]
+    Unknown { what: &'static str, number: u64 },
+    #[error("a command sets rights or a quota in words that this release does not know")]
+    UnknownWords,
     #[error("a command or the state is cut short or garbled")]
     Garbled,
+    #[error(transparent)]
+    TooOld(#[from] TooOld),
 }
 
 /// The rules that a request is judged by, which its version fixes for good.
@@ -67,18 +75,29 @@ pub(crate) enum Rules {
 }
 
 impl Command {
+    /// Encodes it for the oldest cluster version that this release supports, which every member can apply.
     pub fn encode(&self) -> Bytes {
+        self.encode_at(ClusterVersion::OLDEST)
+    }
+
+    /// `version` must be one that the log has already reached.
+    pub fn encode_at(&self, version: ClusterVersion) -> Bytes {
         match *self {
             Self::Barrier => Bytes::new(),
-            Self::Request(ref request) => request.encode().1,
+            Self::Request(ref request) => request.encode_at(version).1,
+            Self::Version(ref command) => {
+                let mut out = Writer(Vec::new());
+                out.version(version).version_command(command);
+                out.0.into()
+            }
             Self::Tick { ticks } => {
                 let mut out = Writer(Vec::new());
-                out.number(VERSION).number(TICK).number(ticks);
+                out.version(version).number(TICK).number(ticks);
                 out.0.into()
             }
             Self::Expire { token, renewals } => {
                 let mut out = Writer(Vec::new());
-                out.number(VERSION).number(EXPIRE).number(token).number(renewals);
+                out.version(version).number(EXPIRE).number(token).number(renewals);
                 out.0.into()
             }
         }
@@ -90,8 +109,14 @@ impl Command {
 }
 
 impl Request {
-    /// The key under which this request will be answered, and the command to submit.
+    /// [`Self::encode_at`] the oldest cluster version that this release supports.
     pub fn encode(&self) -> (RequestKey, Bytes) {
+        self.encode_at(ClusterVersion::OLDEST)
+    }
+
+    /// The key under which this request will be answered, and the command to submit. The key is the same at every
+    /// `version`, so that a retry is recognised across a raise.
+    pub fn encode_at(&self, version: ClusterVersion) -> (RequestKey, Bytes) {
         let size_hint = match &self.operation {
             Operation::Append(batch) => {
                 batch.payload_bytes() + 8 * (batch.writes.len() + batch.conditions.len())
@@ -101,8 +126,8 @@ impl Request {
         let names = [&self.service].into_iter().chain(&self.forwarders).map(|name| name.as_str().len());
         let mut out = Writer(Vec::with_capacity(48 + names.sum::<usize>() + size_hint));
         match self.forwarders.len() {
-            0 => out.number(VERSION).number(REQUEST),
-            count => out.number(VERSION).number(FORWARDED).number(count as u64),
+            0 => out.version(version).number(REQUEST),
+            count => out.version(version).number(FORWARDED).number(count as u64),
         };
         for name in self.forwarders.iter().chain([&self.service]) {
             out.string(name.as_str().as_bytes());
@@ -119,20 +144,18 @@ impl Request {
     }
 }
 
+/// The format version that a command begins with.
+pub(crate) fn claimed_version(bytes: &Bytes) -> Option<u64> {
+    Reader(bytes.clone()).number().ok()
+}
+
 /// Decodes a command and, for a request, its fingerprint and its rules.
 pub(crate) fn decode(bytes: &Bytes) -> Result<(Command, u64, Rules), Malformed> {
     if bytes.is_empty() {
         return Ok((Command::Barrier, 0, Rules::Forwarders));
     }
     let mut input = Reader(bytes.clone());
-    let rules = match input.number()? {
-        1 => Rules::First,
-        2 => Rules::Quotas,
-        3 => Rules::Shares,
-        4 => Rules::Forwarders,
-        VERSION => Rules::V0_2,
-        version => return Err(Malformed::Version(version)),
-    };
+    let rules = input.rules()?;
     let (command, fingerprint) = match input.number()? {
         REQUEST => input.request(Vec::new())?,
         FORWARDED if rules >= Rules::Shares => {
@@ -143,15 +166,41 @@ pub(crate) fn decode(bytes: &Bytes) -> Result<(Command, u64, Rules), Malformed> 
             input.request(forwarders)?
         }
         TICK if rules >= Rules::V0_2 => (Command::Tick { ticks: input.number()? }, 0),
+        LOW_DISK if rules < Rules::V0_2 => return Ok((Command::Barrier, 0, rules)),
+        ADVERTISE if rules >= Rules::V0_2 => (Command::Version(input.advertisement()?), 0),
+        RAISE if rules >= Rules::V0_2 => (Command::Version(input.raise()?), 0),
         EXPIRE => (Command::Expire { token: input.number()?, renewals: input.number()? }, 0),
-        _ => return Err(Malformed::Garbled),
+        number => return Err(Malformed::Unknown { what: "kind", number }),
     };
+    if rules >= Rules::V0_2 && command.has_unknown_words() {
+        return Err(Malformed::UnknownWords);
+    }
     if input.0.is_empty() { Ok((command, fingerprint, rules)) } else { Err(Malformed::Garbled) }
 }
 
 struct Writer(Vec<u8>);
 
 impl Writer {
+    fn version(&mut self, version: ClusterVersion) -> &mut Self {
+        self.number(version.formats().command);
+        if rehearsal::is_next(version) { self.number(rehearsal::MARKER.into()) } else { self }
+    }
+
+    fn version_command(&mut self, command: &VersionCommand) -> &mut Self {
+        let members = match command {
+            VersionCommand::Advertise { member, release: Release { name, supports }, members } => {
+                self.number(ADVERTISE).number((*member).into()).string(name.as_bytes());
+                self.number(supports.oldest.0.into()).number(supports.newest.0.into());
+                members
+            }
+            VersionCommand::Raise { to, members } => {
+                self.number(RAISE).number(to.0.into());
+                members
+            }
+        };
+        members.iter().fold(self.number(members.len() as u64), |out, id| out.number((*id).into()))
+    }
+
     fn operation(&mut self, operation: &Operation) -> &mut Self {
         match operation {
             Operation::Append(batch) => self.number(APPEND).batch(batch),
@@ -209,6 +258,42 @@ impl Writer {
 struct Reader(Bytes);
 
 impl Reader {
+    fn rules(&mut self) -> Result<Rules, Malformed> {
+        Ok(match self.number()? {
+            1 => Rules::First,
+            2 => Rules::Quotas,
+            3 => Rules::Shares,
+            4 => Rules::Forwarders,
+            number => match Formats::find(|formats| formats.command == number) {
+                Some(ClusterVersion::FIRST) => Rules::V0_2,
+                Some(next) if rehearsal::is_next(next) && self.number()? == rehearsal::MARKER.into() => {
+                    Rules::V0_2
+                }
+                _ => return Err(Malformed::Version(number)),
+            },
+        })
+    }
+
+    fn advertisement(&mut self) -> Result<VersionCommand, Malformed> {
+        let member = self.small_number()?;
+        let name = String::from_utf8(self.string()?.into()).map_err(|_| Malformed::Garbled)?;
+        let supports = VersionRange { oldest: self.cluster_version()?, newest: self.cluster_version()? };
+        let members = self.list(Self::small_number)?;
+        Ok(VersionCommand::Advertise { member, release: Release { name, supports }, members })
+    }
+
+    fn raise(&mut self) -> Result<VersionCommand, Malformed> {
+        Ok(VersionCommand::Raise { to: self.cluster_version()?, members: self.list(Self::small_number)? })
+    }
+
+    fn cluster_version(&mut self) -> Result<ClusterVersion, Malformed> {
+        self.small_number().map(ClusterVersion)
+    }
+
+    fn small_number(&mut self) -> Result<u32, Malformed> {
+        self.number()?.try_into().map_err(|_| Malformed::Garbled)
+    }
+
     fn name(&mut self) -> Result<ServiceName, Malformed> {
         ServiceName::parse(&self.string()?).ok_or(Malformed::Garbled)
     }
@@ -244,7 +329,7 @@ impl Reader {
             kind @ (RELEASE | RELEASE_FORCED) => {
                 Operation::Release { token: self.number()?, force: kind == RELEASE_FORCED }
             }
-            _ => return Err(Malformed::Garbled),
+            number => return Err(Malformed::Unknown { what: "operation", number }),
         })
     }
 

@@ -5,6 +5,7 @@ use bytes::Bytes;
 use crate::limits::*;
 use crate::quotas::{self, Quota, Scope};
 use crate::rights::{self, Rights};
+use crate::versions::VersionCommand;
 use crate::{RequestId, ServiceName};
 
 /// What a lane carries. Applying any command twice is the same as applying it once.
@@ -14,6 +15,8 @@ pub enum Command {
     /// acknowledged before it was submitted.
     Barrier,
     Request(Request),
+    /// A member names its release, or an operator raises the cluster version.
+    Version(VersionCommand),
     /// A replica saw a lease's time run out. Void if the lease has been renewed since.
     Expire {
         token: u64,
@@ -94,6 +97,23 @@ pub enum Invalid {
     TooLarge { what: &'static str, found: usize, limit: usize },
     #[error("{0}")]
     Malformed(&'static str),
+}
+
+impl Command {
+    /// Whether it writes rights or a quota that do not parse. The replica that took the request has validated it, so
+    /// that replica knows words that this release lacks.
+    pub(crate) fn has_unknown_words(&self) -> bool {
+        let Self::Request(Request { operation: Operation::Append(batch), .. }) = self else { return false };
+        batch.writes.iter().any(|write| match (&write.key, &write.value) {
+            (Some(key), Some(text)) if rights::is_rights_key(key) => {
+                rights::subject(key).is_none() || Rights::parse(text).is_err()
+            }
+            (Some(key), Some(text)) if quotas::is_quota_key(key) => {
+                Scope::of_key(key).is_none() || Quota::parse(text).is_err()
+            }
+            _ => false,
+        })
+    }
 }
 
 impl Request {

@@ -23,6 +23,7 @@ mod requests;
 mod rights;
 mod rows;
 mod usage;
+mod versions;
 
 pub use chain::{Epoch, Parting, Verdict};
 pub use codec::Malformed;
@@ -34,8 +35,10 @@ pub use ledger::{Entry, Latest, Ledger, MemoryLedger};
 pub use limits::Limits;
 pub use machine::{ApplyError, Machine};
 pub use outcome::{Answer, Outcome};
+pub use quorumline_version::ClusterVersion;
 pub use quotas::{Amounts, QUOTAS_PREFIX, Quota, Resource, Scope};
 pub use requests::{ClientId, RequestId, RequestKey};
 pub use rights::{Level, RIGHTS_PREFIX, Rights, ServiceName};
 pub use rows::Change;
 pub use usage::{Charge, Payer};
+pub use versions::{Release, VersionCommand, Versions};

@@ -40,6 +40,8 @@ pub(crate) enum Row {
     /// An epoch that is no longer recent, by its first position.
     OldEpoch(u64),
     ChainHash,
+    /// The cluster version, and the members' releases.
+    Versions,
 }
 
 /// The rows that have changed since the last checkpoint.
@@ -49,6 +51,15 @@ pub(crate) fn encode(value: &impl Serialize) -> Bytes {
     postcard::to_stdvec(value).expect("rows hold only plain data").into()
 }
 
+/// Bytes to spare are an error. They would be a field that this release drops, while other replicas act on it.
 pub(crate) fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, Malformed> {
-    postcard::from_bytes(bytes).map_err(|_| Malformed::Garbled)
+    match decode_prefix(bytes)? {
+        (value, []) => Ok(value),
+        _ => Err(Malformed::Garbled),
+    }
+}
+
+/// Decodes the start of `bytes`, and returns the rest too.
+pub(crate) fn decode_prefix<T: DeserializeOwned>(bytes: &[u8]) -> Result<(T, &[u8]), Malformed> {
+    postcard::take_from_bytes(bytes).map_err(|_| Malformed::Garbled)
 }

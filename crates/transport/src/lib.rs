@@ -17,6 +17,7 @@
 //! | `link` | one peer: its connections, and the tasks that dial, write and read them |
 //! | `node` | who may connect, and the table of links |
 //! | `streams` | the followers' replacement for TCP |
+//! | `versions` | which cluster versions both ends of a connection support |
 //! | `quic`, `certificates` | settings and identities |
 
 mod bulk;
@@ -30,6 +31,7 @@ mod quic;
 mod short_chains;
 mod streams;
 mod transport;
+mod versions;
 
 pub use bulk::{Request, RequestError, window_time};
 pub use certificates::{Authority, CertificateError, Credentials, Identity};

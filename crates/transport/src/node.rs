@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 
 use parking_lot::{Mutex, RwLock};
 use quinn_proto::{ConnectionError, TransportErrorCode, VarInt};
+use quorumline_version::ClusterVersion;
 use rustls::AlertDescription;
 use tokio::runtime::Handle;
 use tokio::sync::mpsc;
@@ -19,6 +20,7 @@ use crate::handshakes::Handshakes;
 use crate::limits::LINKS_MAX;
 use crate::link::Link;
 use crate::quic::{Purpose, Tls};
+use crate::versions::Versions;
 use crate::{CertificateError, Credentials, Event, Identity, PeerId, Request, bulk};
 
 const WARNING_SPACING: Duration = Duration::from_secs(5);
@@ -29,6 +31,7 @@ pub struct Node {
     pub runtime: Handle,
     pub deliver: Deliver,
     pub requests: mpsc::Sender<Request>,
+    pub versions: Arc<Versions>,
     cluster: String,
     member: PeerId,
     endpoint: Endpoint,
@@ -55,6 +58,7 @@ impl Node {
             runtime: Handle::current(),
             deliver,
             requests,
+            versions: Arc::default(),
             cluster,
             member,
             endpoint,
@@ -74,6 +78,7 @@ impl Node {
 
     pub fn set_peers(self: &Arc<Self>, mut addresses: BTreeMap<PeerId, String>) {
         addresses.remove(&self.member);
+        self.versions.retain_peers(|peer| addresses.contains_key(&peer));
         let mut links = self.links.write();
         for &peer in addresses.keys() {
             links.entry(peer).or_insert_with(|| Link::open(self, peer));
@@ -105,6 +110,15 @@ impl Node {
         Ok(())
     }
 
+    pub fn set_cluster_version(&self, version: ClusterVersion) {
+        if self.versions.raise(version) {
+            self.links()
+                .iter()
+                .flat_map(|link| link.connections())
+                .for_each(|it| _ = self.versions.enforce(&it));
+        }
+    }
+
     pub fn close(&self) {
         self.endpoint.close(VarInt::from_u32(0), b"shutting down");
     }
@@ -119,9 +133,14 @@ impl Node {
         let handshake = self.endpoint.connect(config, address, &peer_name(&self.cluster, peer));
         let handshake = handshake.inspect_err(|error| debug!(peer, %address, %error, "cannot dial")).ok()?;
         let connection =
-            handshake.established().await.inspect_err(|error| self.explain(address, purpose, error)).ok()?;
+            handshake.established().await.inspect_err(|error| self.explain(address, error)).ok()?;
         // The credentials may have been reloaded meanwhile.
-        self.tls.read().identify(&connection).map(|_| connection)
+        self.tls.read().identify(&connection)?;
+        self.versions.enforce(&connection).inspect_err(|reason| self.warn(address, reason)).ok()?;
+        if purpose == Purpose::Live {
+            tokio::spawn(self.versions.clone().watch(peer, connection.clone()));
+        }
+        Some(connection)
     }
 
     /// Reads the port and takes connections. Never returns.
@@ -149,7 +168,7 @@ impl Node {
         begun: Result<Connection, ConnectionError>,
     ) {
         match async { begun?.established().await }.await {
-            Err(error) => self.explain(address, purpose, &error),
+            Err(error) => self.explain(address, &error),
             Ok(connection) => {
                 if let Err(reason) = self.admit(&connection, purpose) {
                     self.warn(address, &reason);
@@ -170,6 +189,7 @@ impl Node {
             None => return Err("the certificate is not a peer's".into()),
         };
         let mut links = self.links.write();
+        self.versions.enforce(connection)?;
         if matches!(purpose, Purpose::Bulk) && !links.get(&peer).is_some_and(|link| link.is_listed()) {
             return Err(bulk::NOT_A_MEMBER.into());
         }
@@ -185,17 +205,16 @@ impl Node {
     }
 
     /// Logs a failed handshake: loudly if TLS refused it, since that will not heal by itself.
-    fn explain(&self, address: SocketAddr, purpose: Purpose, error: &ConnectionError) {
+    fn explain(&self, address: SocketAddr, error: &ConnectionError) {
         let code = match error {
             ConnectionError::TransportError(error) => error.code,
             ConnectionError::ConnectionClosed(close) => close.error_code,
             _ => TransportErrorCode::NO_ERROR,
         };
         if code == TransportErrorCode::crypto(AlertDescription::NoApplicationProtocol.into()) {
-            let ours = purpose.protocol();
-            let advice =
-                "run the same release on both; if it is a follower, give peers and clients different ports";
-            self.warn(address, &format!("it speaks another wire version than {ours}: {advice}"));
+            let ours = quorumline_version::supported();
+            let advice = "run the same or neighbouring releases; if it is a follower, give peers and clients different ports";
+            self.warn(address, &format!("it speaks another wire version than ours ({ours}): {advice}"));
         } else if (0..=u8::MAX).any(|alert| code == TransportErrorCode::crypto(alert)) {
             let advice = "check its address, and that one authority issued both peer certificates";
             self.warn(

@@ -23,7 +23,7 @@ use socket2::{Domain, Socket, Type};
 use crate::bulk::BulkWindows;
 use crate::endpoint::{Connection, Endpoint, Incoming, Patient, Watched};
 use crate::limits::*;
-use crate::{CertificateError, Credentials, Identity, ShortChains};
+use crate::{CertificateError, Credentials, Identity, ShortChains, versions};
 
 /// Longer than the cuts that we expect, so that a link resumes without even a handshake.
 pub const IDLE_TIMEOUT: Duration = Duration::from_secs(20 * 60);
@@ -53,11 +53,11 @@ impl Purpose {
         id
     }
 
-    /// The ALPN name, which carries the wire version.
-    pub fn protocol(self) -> &'static str {
+    /// The ALPN names to offer.
+    fn protocols(self) -> Vec<Vec<u8>> {
         match self {
-            Purpose::Live => "quorumline-live/9",
-            Purpose::Bulk => "quorumline-bulk/1",
+            Purpose::Live => versions::protocols("live"),
+            Purpose::Bulk => versions::protocols("bulk"),
         }
     }
 
@@ -202,7 +202,7 @@ fn configs(
     mut server: rustls::ServerConfig,
 ) -> (quinn_proto::ClientConfig, Arc<quinn_proto::ServerConfig>) {
     const HAS_AES: &str = "ring has the cipher that QUIC starts with";
-    client.alpn_protocols = vec![purpose.protocol().into()];
+    client.alpn_protocols = purpose.protocols();
     server.alpn_protocols = client.alpn_protocols.clone();
     let settings = Arc::new(purpose.settings());
     let mut client: Arc<dyn crypto::ClientConfig> =

@@ -8,6 +8,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
+use quorumline_version::{ClusterVersion, TooOld};
 use tokio::runtime::Runtime;
 use tokio::sync::{mpsc, oneshot};
 use tokio::task::JoinSet;
@@ -15,7 +16,9 @@ use tokio::task::JoinSet;
 use crate::limits::REQUESTS_MAX;
 use crate::node::{Node, hang_up};
 use crate::quic::{self, Tls};
-use crate::{CertificateError, Credentials, Identity, LinkStats, PeerId, Request, RequestError, bulk};
+use crate::{
+    CertificateError, Credentials, Identity, LinkStats, PeerId, Request, RequestError, bulk, versions,
+};
 
 /// Time for our goodbyes to leave.
 const CLOSING_TIME: Duration = Duration::from_millis(20);
@@ -129,6 +132,23 @@ impl Transport {
     /// Uses new credentials for the same member, and drops connections that they do not trust.
     pub fn reload(&self, credentials: &Credentials) -> Result<(), CertificateError> {
         self.node.upgrade().map_or(Ok(()), |node| node.reload(credentials))
+    }
+
+    /// From now on, turns away peers whose release does not support this cluster version.
+    pub fn set_cluster_version(&self, version: ClusterVersion) {
+        if let Some(node) = self.node.upgrade() {
+            node.set_cluster_version(version);
+        }
+    }
+
+    /// The newest cluster version that both we and this peer support, by our latest connection with it.
+    pub fn link_version(&self, peer: PeerId) -> Option<ClusterVersion> {
+        versions::negotiated(self.node.upgrade()?.link(peer)?.connections().last()?)
+    }
+
+    /// Fails if so many of the cluster's `members` have found our release too old that we can be in no majority.
+    pub fn check_welcome(&self, members: usize) -> Result<(), TooOld> {
+        self.node.upgrade().map_or(Ok(()), |node| node.versions.check_welcome(members))
     }
 
     pub fn stats(&self) -> Vec<LinkStats> {

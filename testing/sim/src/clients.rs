@@ -139,7 +139,7 @@ fn key(env: &mut Env) -> Bytes {
 }
 
 pub fn submit(env: &mut Env, reference: &mut Reference, process: &mut Process, command: Command) {
-    let bytes = command.encode();
+    let bytes = command.encode_at(process.store.versions().cluster);
     reference.handle_submitted(bytes.clone(), command);
     process.submit(env, reference, bytes);
 }

@@ -72,6 +72,8 @@ pub enum Event {
 
 pub struct Env {
     pub plan: Plan,
+    /// As of the last slot that any replica has applied.
+    pub cluster_version: quorumline_version::ClusterVersion,
     pub now: Duration,
     pub rng: ChaCha8Rng,
     pub network: Network,
@@ -92,6 +94,7 @@ impl Env {
             rng: ChaCha8Rng::seed_from_u64(plan.seed),
             plan,
             now: Duration::ZERO,
+            cluster_version: Default::default(),
             network: Network::default(),
             tally: Tally::new(),
             ambushes: BTreeSet::new(),

@@ -32,6 +32,9 @@ struct Args {
     /// Puts old disks back often, as copied files, with no witness required and no grace.
     #[arg(long)]
     copied_files: bool,
+    /// Upgrades replicas to a made-up next release amid the faults, rolls some back, and raises the cluster version.
+    #[arg(long)]
+    mixed_releases: bool,
     /// Links the bare majority in this shape in every seed.
     #[arg(long)]
     shape: Option<Shape>,
@@ -57,6 +60,7 @@ fn main() -> ExitCode {
     };
     let plan = |seed| args.shape.map_or_else(|| plan(seed), |shape| Plan { shape, ..plan(seed) });
     let plan = |seed| Plan { keeps_full_load: args.full_load, ..plan(seed) };
+    let plan = |seed| if args.mixed_releases { plan(seed).with_mixed_releases() } else { plan(seed) };
     if let Some(seed) = args.seed {
         let plan = plan(seed);
         println!("{plan:?}");
@@ -83,6 +87,7 @@ fn main() -> ExitCode {
     let shape = args.shape.map(|shape| format!(" --shape {shape:?}").to_lowercase());
     let options = [
         args.copied_files.then_some(" --copied-files"),
+        args.mixed_releases.then_some(" --mixed-releases"),
         args.full_load.then_some(" --full-load"),
         shape.as_deref(),
     ];

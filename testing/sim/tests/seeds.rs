@@ -78,6 +78,19 @@ fn copied_files_need_no_witness_and_no_grace() {
 }
 
 #[test]
+fn replicas_of_two_releases_keep_every_promise_and_finish_their_upgrade() {
+    let tally = keeps_every_promise((3_000..3_150).map(Plan::from_seed).map(Plan::with_mixed_releases));
+    for what in [
+        "returns to the old release",
+        "stops at a raise",
+        "is raised amid faults",
+        "is raised after the faults",
+    ] {
+        assert!(tally.get(what).is_some_and(|count| *count >= 5), "too seldom: a replica {what}; {tally:?}");
+    }
+}
+
+#[test]
 fn no_strategy_can_fork_the_log_or_stall_a_majority() {
     let tally = keeps_every_promise((9_000..9_300).map(Plan::from_seed));
     for what in ["plays no strategy", "plays a random strategy", "plays a spiteful strategy"] {

@@ -1005,6 +1005,9 @@ type SubscribeResponse struct {
 	Head uint64 `protobuf:"varint,5,opt,name=head,proto3" json:"head,omitempty"`
 	// Only on `SubscribePaced`: answer this response with an acknowledgement.
 	WantsAck bool `protobuf:"varint,6,opt,name=wants_ack,json=wantsAck,proto3" json:"wants_ack,omitempty"`
+	// Only with `prefixes`: the cluster version at `position`, or a later one. A follower that does not support it takes
+	// nothing, since the entries may have fields that it would drop.
+	ClusterVersion uint32 `protobuf:"varint,30,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
 	// Only with `prefixes`: the epochs from the previous response's position, or from the one before `from`, up to
 	// `position`. If the first of them is forgotten, a tail ends with `TRIMMED`, and a snapshot has the rest.
 	Epochs []*Epoch `protobuf:"bytes,7,rep,name=epochs,proto3" json:"epochs,omitempty"`
@@ -1088,6 +1091,13 @@ func (x *SubscribeResponse) GetWantsAck() bool {
 		return x.WantsAck
 	}
 	return false
+}
+
+func (x *SubscribeResponse) GetClusterVersion() uint32 {
+	if x != nil {
+		return x.ClusterVersion
+	}
+	return 0
 }
 
 func (x *SubscribeResponse) GetEpochs() []*Epoch {
@@ -1192,14 +1202,15 @@ const file_quorumline_v1_read_proto_rawDesc = "" +
 	"\x05marks\x18\n" +
 	" \x03(\v2\x13.quorumline.v1.MarkR\x05marks\"V\n" +
 	"\x15SubscribePacedRequest\x12=\n" +
-	"\tsubscribe\x18\x01 \x01(\v2\x1f.quorumline.v1.SubscribeRequestR\tsubscribe\"\xb9\x03\n" +
+	"\tsubscribe\x18\x01 \x01(\v2\x1f.quorumline.v1.SubscribeRequestR\tsubscribe\"\xe2\x03\n" +
 	"\x11SubscribeResponse\x129\n" +
 	"\x04part\x18\x01 \x01(\x0e2%.quorumline.v1.SubscribeResponse.PartR\x04part\x12.\n" +
 	"\aentries\x18\x02 \x03(\v2\x14.quorumline.v1.EntryR\aentries\x12\x1a\n" +
 	"\bposition\x18\x03 \x01(\x04R\bposition\x12&\n" +
 	"\fstaleness_ms\x18\x04 \x01(\x04H\x00R\vstalenessMs\x88\x01\x01\x12\x12\n" +
 	"\x04head\x18\x05 \x01(\x04R\x04head\x12\x1b\n" +
-	"\twants_ack\x18\x06 \x01(\bR\bwantsAck\x12,\n" +
+	"\twants_ack\x18\x06 \x01(\bR\bwantsAck\x12'\n" +
+	"\x0fcluster_version\x18\x1e \x01(\rR\x0eclusterVersion\x12,\n" +
 	"\x06epochs\x18\a \x03(\v2\x14.quorumline.v1.EpochR\x06epochs\x12'\n" +
 	"\x04mark\x18\n" +
 	" \x01(\v2\x13.quorumline.v1.MarkR\x04mark\x12&\n" +

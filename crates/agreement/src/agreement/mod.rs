@@ -243,6 +243,11 @@ impl Agreement {
         self.store.handle_durable(slot, &self.history);
     }
 
+    /// The store has synced this cluster version, so messages and records may use its formats.
+    pub fn handle_cluster_version(&mut self, version: quorumline_version::ClusterVersion) {
+        self.wal.cluster_version = version;
+    }
+
     /// What the store's log held at its start, or at its last [checkpoint](Self::handle_durable).
     pub fn handle_coverage(&mut self, coverage: Coverage) {
         self.store.handle_coverage(coverage);

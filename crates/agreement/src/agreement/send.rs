@@ -5,7 +5,7 @@ use std::time::Duration;
 use bytes::Bytes;
 
 use super::Agreement;
-use crate::codec::encode;
+use crate::codec::{encode, encode_at};
 use crate::cut::{Prefix, Run};
 use crate::limits::STATUS_INTERVAL_MAX;
 use crate::members::MemberId;
@@ -77,12 +77,10 @@ impl Agreement {
             let comparison = self.history.comparison_for(applied);
             let knows_receiver = self.peers.status(*id).is_some();
             let roll = self.rolls.address(self.now, *id, self.history.applied());
-            messages.push(encode(&Message::Status(Status {
-                comparison,
-                knows_receiver,
-                roll,
-                ..status.clone()
-            })));
+            messages.push(encode_at(
+                self.wal.cluster_version,
+                &Message::Status(Status { comparison, knows_receiver, roll, ..status.clone() }),
+            ));
         }
         // An unverified log is no proof that anyone was removed.
         let notices = self.gate.take_notices().into_iter().filter(|id| self.handshakes.may_notify(*id));
@@ -153,6 +151,6 @@ impl Agreement {
             vote_counts,
             vouching: self.vouching,
         };
-        self.peers.broadcast(&encode(&Message::Report(report)));
+        self.peers.broadcast(&encode_at(self.wal.cluster_version, &Message::Report(report)));
     }
 }

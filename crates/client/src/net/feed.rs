@@ -71,16 +71,12 @@ async fn run(
         sleep(pause).await;
     }
     let (acks, unsent_acks) = mpsc::channel(UNSENT_ACKS_MAX);
-    let first = SubscribePacedRequest { subscribe: Some(request.clone()) };
     let mut log = link::log(channel);
     let opened = if is_quic {
         log.subscribe(request).await
     } else {
-        match log.subscribe_paced(tokio_stream::once(first).chain(ReceiverStream::new(unsent_acks))).await {
-            // A follower may be upgraded before its source.
-            Err(status) if status.code() == tonic::Code::Unimplemented => log.subscribe(request).await,
-            opened => opened,
-        }
+        let first = SubscribePacedRequest { subscribe: Some(request) };
+        log.subscribe_paced(tokio_stream::once(first).chain(ReceiverStream::new(unsent_acks))).await
     };
     let mut responses = opened?.into_inner();
     let (mut held, mut held_bytes) = (None::<SubscribeResponse>, 0);

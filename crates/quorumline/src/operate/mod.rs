@@ -11,6 +11,7 @@ mod remote;
 mod serve;
 mod status;
 mod table;
+mod version;
 
 use std::path::PathBuf;
 
@@ -51,6 +52,8 @@ pub enum Command {
     },
     /// List, add, remove or replace members.
     Member(member::Arguments),
+    /// Finish an upgrade: let the cluster use a new release's formats. After this, the old release cannot come back.
+    RaiseVersion(version::Arguments),
     /// Show and change how much the cluster and each service may hold.
     Quota(quota::Arguments),
     /// Save a verified copy of the log and the keyed state from a live cluster.
@@ -112,6 +115,7 @@ pub fn run(command: Command) -> Result<()> {
         Command::Serve(arguments) => serve::run(&arguments),
         Command::Follow(arguments) => follow::run(arguments),
         Command::Member(arguments) => block_on(member::run(arguments)),
+        Command::RaiseVersion(arguments) => block_on(version::run(arguments)),
         Command::Quota(arguments) => block_on(quota::run(arguments)),
         Command::Backup(arguments) => block_on(backup::run(arguments)),
         Command::Restore { file, first_position, hold_leases, cluster } => {

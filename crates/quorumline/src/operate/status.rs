@@ -29,7 +29,7 @@ pub async fn run(arguments: Arguments) -> Result<()> {
         return Ok(());
     }
     print_summary(&status)?;
-    let header = ["ORDER", "NAME", "ADDRESS", "STATE", "ROUND TRIP", "SLOTS BEHIND", "LINK"]
+    let header = ["ORDER", "NAME", "ADDRESS", "STATE", "ROUND TRIP", "SLOTS BEHIND", "LINK", "RELEASE"]
         .map(String::from)
         .to_vec();
     let mut replicas: Vec<_> = status.replicas.iter().collect();
@@ -54,6 +54,7 @@ fn print_summary(status: &StatusResponse) -> io::Result<()> {
         format!("{first_position} to {position}")
     };
     writeln!(io::stdout(), "log       {kept}, {} on disk", DecimalBytes(status.disk_bytes))?;
+    writeln!(io::stdout(), "release   {}", describe_versions(status))?;
     let (expected, floor) = (milliseconds(status.expected_wait_ms), milliseconds(status.floor_ms));
     if status.expected_wait_ms > 0.0 {
         writeln!(io::stdout(), "wait      {expected} expected; a round trip to a majority takes {floor}")?;
@@ -69,6 +70,18 @@ fn print_summary(status: &StatusResponse) -> io::Result<()> {
         )?;
     }
     Ok(())
+}
+
+fn describe_versions(StatusResponse { release, cluster_version, replicas, .. }: &StatusResponse) -> String {
+    let advice = match replicas.iter().map(|replica| replica.newest_cluster_version).min() {
+        Some(common) if common > *cluster_version => {
+            format!(
+                "; every member supports {common}, so `quorumline raise-version {common}` can finish the upgrade"
+            )
+        }
+        _ => String::new(),
+    };
+    format!("{}, at cluster version {cluster_version}{advice}", release.escape_debug())
 }
 
 fn row(replica: &ReplicaView, status: &StatusResponse) -> Vec<String> {
@@ -94,6 +107,7 @@ fn row(replica: &ReplicaView, status: &StatusResponse) -> Vec<String> {
             .link
             .as_ref()
             .map_or("-".into(), |link| format!("{:.1} Mbit/s", link.capacity_bytes_per_s * 8e-6)),
+        if replica.release.is_empty() { "-".into() } else { replica.release.clone() },
     ]
 }
 

@@ -21,7 +21,7 @@ struct Counts {
 fn flood(site: &Site, index: usize) -> (Ongoing, Arc<Counts>) {
     let mut tls = rustls::ClientConfig::clone(connector(site.cluster.dir(), None).config());
     // The replica picks the wire version that it speaks.
-    tls.alpn_protocols = (1..20).map(|version| format!("quorumline-live/{version}").into()).collect();
+    tls.alpn_protocols = (1..20).map(|version| format!("quorumline-live/v{version}").into()).collect();
     let config = quinn::ClientConfig::new(Arc::new(QuicClientConfig::try_from(tls).unwrap()));
     let (address, counts) = (site.cluster.address(index).parse().unwrap(), Arc::<Counts>::default());
     let flooding = (Ongoing::new(), counts.clone());

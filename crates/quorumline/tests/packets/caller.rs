@@ -117,7 +117,7 @@ impl Caller {
         let chain = vec![CertificateDer::from_pem_slice(certificate.as_bytes()).unwrap()];
         let key = PrivateKeyDer::from_pem_slice(key.as_bytes()).unwrap();
         let mut tls = tls.unwrap().with_no_client_auth().with_single_cert(chain, key).unwrap();
-        tls.alpn_protocols = vec![b"quorumline-stream/1".into()];
+        tls.alpn_protocols = vec![b"quorumline-stream/v2".into()];
         // The first ID, one stream, and our ID.
         let parameters = [&[0x00, id.len() as u8], id, &[0x08, 1, 1, 0x0f, 1, OUR_ID]].concat();
         let tls = ServerConnection::new(tls.into(), Version::V1, parameters).unwrap();

@@ -133,6 +133,11 @@ impl Handle {
         self.0.transport.stats()
     }
 
+    /// The newest cluster version that our latest connection with this peer allows.
+    pub fn link_version(&self, peer: MemberId) -> Option<quorumline_version::ClusterVersion> {
+        self.0.transport.link_version(peer.0)
+    }
+
     pub fn metrics(&self) -> &Metrics {
         &self.0.metrics
     }
@@ -203,6 +208,7 @@ impl Engine {
         let address = config.peer_listen_address()?;
         let (transport, requests) = Transport::start(address, &TlsFolder::of(config).peer()?, deliver)
             .map_err(|error| anyhow!("cannot open the peer port: {error}"))?;
+        transport.set_cluster_version(store.status().cluster_version);
 
         let shared = Arc::new(Shared {
             name: config.name.clone(),

@@ -49,6 +49,7 @@ impl ReplicaLoop {
             if !Arc::ptr_eq(&previous, &status) {
                 shared.metrics.bursts_dropped.inc_by(status.messages_dropped - previous.messages_dropped);
                 status::log_changes(&previous, &status);
+                shared.transport.check_welcome(status.members.list.len())?;
                 // The later word about a peer is the one that counts.
                 for (status, do_batches_wait) in [(&previous, false), (&status, true)] {
                     let full = status.consensus.peers.iter().filter(|peer| peer.do_batches_wait);
@@ -71,6 +72,7 @@ impl ReplicaLoop {
             replica.handle_synced(now, records_end);
         }
         if let Some(store) = stored {
+            self.shared.transport.set_cluster_version(store.cluster_version);
             replica.handle_stored(&store);
         }
         for change in changes {

@@ -38,6 +38,13 @@ async fn keep_following(mut follower: Follower, handle: &Handle, copied: &Positi
             Err(Error::Store(store::Error::OutOfRoom)) => {
                 wait_for_room(handle, follower.position(), began).await
             }
+            // Like a follower that is cut off, it goes on answering stale reads.
+            Err(Error::Store(store::Error::TooOld(too_old))) => {
+                if !handle.is_too_old.load(Relaxed) {
+                    tracing::error!(position = follower.position(), "the copy stops here: {too_old}");
+                }
+                handle.is_too_old.store(true, Relaxed);
+            }
             Ok(Some(refusal)) => warn!(%refusal, "the source will not feed this follower"),
             Ok(None) => continue,
             Err(failure @ (Error::Store(_) | Error::OtherHistory { .. })) => return failure,
@@ -107,6 +114,8 @@ async fn follow(
             Err(refusal) => return Ok(Some(refusal)),
         }
         *handle.fed_by.lock() = feed.fed_by();
+        // The source that was too new may have been a copy of the cluster.
+        handle.is_too_old.store(false, Relaxed);
         copied.advance(follower.position());
         *handle.current_at.lock() = follower.current_at();
     }
@@ -124,6 +133,7 @@ fn handle_event(
     feed: &Subscription,
     event: Event,
 ) -> Result<(), Error> {
+    handle.store.follow_cluster_version(quorumline_version::ClusterVersion(feed.cluster_version()))?;
     let position = match event {
         Event::Snapshot { position, .. } | Event::SnapshotEnd { position } => {
             // The course may be newer than the snapshot's first part.

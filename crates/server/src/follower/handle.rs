@@ -20,6 +20,7 @@ use crate::disk_calls::DiskCalls;
 use crate::limits::{SOURCE_CHECK_INTERVAL, STALENESS_NORMAL};
 
 pub const IN_DOUBT: &str = "in doubt: its folder is a copy that no source has confirmed";
+pub const TOO_OLD: &str = "too old a release for the cluster version";
 
 /// What the start has found beside the store.
 pub struct Folder {
@@ -61,6 +62,8 @@ pub struct Shared {
     pub(super) saved_course: Arc<tokio::sync::Mutex<SavedCourse>>,
     /// Where the copy stood when its disk last had no room for what the source sent.
     pub(super) refused_at: Mutex<Option<u64>>,
+    /// A source has reached a cluster version that this release does not support.
+    pub(super) is_too_old: AtomicBool,
 }
 
 /// Where the course is saved, and how far the one there goes.
@@ -139,6 +142,7 @@ impl Handle {
             saved_course: Arc::new(SavedCourse { disk, position, has_failed: false }.into()),
             is_course_wanted: Notify::new(),
             refused_at: Mutex::default(),
+            is_too_old: AtomicBool::new(false),
         }))
     }
 
@@ -175,6 +179,7 @@ impl Handle {
         match (self.staleness(), self.upstream.source()) {
             _ if self.draining.is_cancelled() => Some("shutting down"),
             _ if self.is_in_doubt() => Some(IN_DOUBT),
+            _ if self.is_too_old.load(Relaxed) => Some(TOO_OLD),
             _ if self.is_out_of_room() => Some("out of disk space"),
             (_, None) => Some("cut off from its sources"),
             (None, _) => Some("making its first copy"),

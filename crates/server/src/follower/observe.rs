@@ -45,6 +45,8 @@ async fn status(State(follower): State<Handle>, extensions: Extensions, _: NoInp
     Json(json!({
         "obstacle": follower.disk_calls.obstacle().or(follower.obstacle()).unwrap_or_default(),
         "source": source.filter(|_| Caller::of(&extensions).is_ok()),
+        "release": quorumline_version::release(),
+        "cluster_version": store.cluster_version,
         "transport": transport,
         "staleness_ms": follower.staleness().map(|staleness| staleness.as_millis() as u64),
         "position": store.position,
@@ -74,5 +76,6 @@ async fn scrape(State(follower): State<Handle>, _: NoInput) -> impl IntoResponse
         gauge.set(value);
         registry.register(name, help, gauge);
     }
+    monitoring::register_versions(&mut registry, store.cluster_version.0);
     monitoring::metrics(&registry)
 }

@@ -15,7 +15,7 @@ use quorumline_replica::{Pulse, Urgency};
 use quorumline_storage::store::Store;
 use tokio::time::timeout;
 
-use super::handle::{Handle, IN_DOUBT};
+use super::handle::{Handle, IN_DOUBT, TOO_OLD};
 use super::{course, history};
 use crate::disk_calls::DiskCalls;
 use crate::errors;
@@ -100,6 +100,7 @@ impl Role for FollowerRole {
 
     fn check_can_submit(&self) -> Result<(), Error> {
         match self.follower.upstream.source() {
+            _ if self.follower.is_too_old.load(Relaxed) => Err(errors::unavailable(TOO_OLD)),
             None => Err(errors::unavailable("a follower that is cut off from its sources")),
             Some(_) => self.check_has_copy(),
         }

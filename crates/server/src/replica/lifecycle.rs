@@ -18,7 +18,7 @@ use tokio::time::timeout;
 use tracing::{info, warn};
 
 use super::role::ReplicaRole;
-use super::{admin, expiry, observe};
+use super::{admin, expiry, observe, versions};
 use crate::config::Config;
 use crate::engine::Engine;
 use crate::failure::Failure;
@@ -115,6 +115,7 @@ async fn serve(config: &Config, folder: Arc<DataFolder>, mut last_failure: Optio
         let service = Service::new(Arc::new(ReplicaRole::new(handle.clone(), position.clone())), position);
         let mut tasks = JoinSet::new();
         tasks.spawn(expiry::run(handle.clone(), service.barriers.clone()));
+        tasks.spawn(versions::advertise(handle.clone()));
         let routes = observe::routes(handle.clone()).merge(admin::routes(handle.clone(), service.clone()));
         if config.access.open && !address.ip().is_loopback() {
             warn!(%address, "`access.open` is set: anyone who reaches this port has every right");

@@ -14,5 +14,6 @@ mod lifecycle;
 mod observe;
 mod quotas;
 mod role;
+mod versions;
 
 pub use self::lifecycle::run;

@@ -4,7 +4,7 @@ use futures::FutureExt;
 use futures::future::BoxFuture;
 use quorumline_api::{AppendRequest, AppendResponse, Error, Mark};
 use quorumline_replica::{Append, Lag, Pulse, Repair, Screened, Urgency, Writer, screen};
-use quorumline_state::{Command, Outcome, Request};
+use quorumline_state::{ClusterVersion, Command, Outcome, Request};
 use quorumline_storage::budget::Purpose;
 use quorumline_storage::store::Store;
 use tokio::sync::oneshot;
@@ -39,24 +39,30 @@ impl ReplicaRole {
     }
 
     /// Fails if the append is invalid, or has come through a follower that may not forward it.
-    fn check(&self, caller: &Caller, append: AppendRequest) -> Result<(Path, Request, Question), Error> {
+    fn check(
+        &self,
+        caller: &Caller,
+        append: AppendRequest,
+    ) -> Result<(Path, Request, Question, ClusterVersion), Error> {
         let path = Path::of(caller, &append.forwarded_for)?;
         let (request, question) = translate::request(path.author.clone(), append)?;
         // Applying judges the followers again. This refusal passes no barrier, so old rights must not do for it.
         if path.has_followers() && self.pulse().lag.refuses_to_judge() {
             return Err(errors::unavailable(Lag::REASON));
         }
-        let verdict = with_machine(self.store(), |machine| path.authorize(machine, &request.operation))?;
+        let (verdict, version) = with_machine(self.store(), |machine| {
+            (path.authorize(machine, &request.operation), machine.cluster_version())
+        })?;
         // A replica that has just started may have an empty store, and have heard no peer yet.
         verdict.map_err(|denial| self.engine.status().obstacle().map_or(denial, errors::unavailable))?;
         let request = Request { forwarders: path.followers(), ..request };
-        Ok((path, request, question))
+        Ok((path, request, question, version))
     }
 
     /// Submits an append, unless the store can answer it. One that the store would deny waits for a barrier, since the
     /// grant may be on its way, and is then judged again. So a denied append reaches no disk. `may_wait` is its caller, until then.
     fn submit(&self, call: Checked, may_wait: Option<&Caller>) {
-        let append = Append::of(&call.request);
+        let append = Append::at(call.version, &call.request);
         // A retry gets the first attempt's outcome. If that is applied just after this look, we submit a
         // duplicate, which the state machine drops.
         let screened = with_machine(self.store(), |machine| {
@@ -84,7 +90,7 @@ impl ReplicaRole {
 
     /// Meanwhile the request is kept only as an encoded command. Decoded, it would keep the whole message that it came in alive.
     fn submit_after_barrier(&self, caller: &Caller, call: Checked) {
-        let Checked { writer, urgency, request, question, reply } = call;
+        let Checked { writer, urgency, request, version, question, reply } = call;
         let (_, command) = request.encode();
         let bytes = command.len() + question.memory_bytes() + READ_OVERHEAD_BYTES;
         let room = match self.denied_bytes.take(&caller.account.owner, bytes) {
@@ -98,7 +104,7 @@ impl ReplicaRole {
             let Ok((answer, _room)) = barrier.await else { return };
             match (answer, Command::decode(&command)) {
                 (quorumline_replica::Reply::Applied, Ok(Command::Request(request))) => {
-                    role.submit(Checked { writer, urgency, request, question, reply }, None)
+                    role.submit(Checked { writer, urgency, request, version, question, reply }, None)
                 }
                 (quorumline_replica::Reply::Unknown { reason }, _) => reply(Err(errors::unavailable(reason))),
                 _ => reply(Err(errors::busy(RETRY_AFTER_MIN))),
@@ -112,6 +118,7 @@ struct Checked {
     writer: Writer,
     urgency: Urgency,
     request: Request,
+    version: ClusterVersion,
     question: Question,
     reply: Reply,
 }
@@ -204,9 +211,9 @@ impl Role for ReplicaRole {
 
     fn append(&self, caller: &Caller, append: AppendRequest, urgency: Urgency, reply: Reply) {
         match self.check(caller, append) {
-            Ok((path, request, question)) => {
+            Ok((path, request, question, version)) => {
                 let writer = path.writer(caller);
-                self.submit(Checked { writer, urgency, request, question, reply }, Some(caller))
+                self.submit(Checked { writer, urgency, request, version, question, reply }, Some(caller))
             }
             Err(error) => reply(Err(error)),
         }

@@ -122,7 +122,7 @@ impl DataFolder {
         let genesis = Checkpoint::genesis(founders.clone());
         let (disk, limits) = (folder.part(STORE)?, Limits::new(config.storage.retained_bytes));
         let store = match backup {
-            None => Store::create(disk, limits, genesis.slot(), genesis.encode())?,
+            None => Store::found(disk, limits, genesis.slot(), genesis.encode())?,
             Some(Backup { path, history, first_position, hold_leases_ms }) => {
                 let file = fs::File::open(path).with_context(|| format!("cannot read {}", path.display()))?;
                 Store::import(disk, limits, io::BufReader::new(file), genesis.slot(), genesis.encode())

@@ -6,8 +6,8 @@ use super::Machine;
 use crate::rows::{self, Change, Row};
 use crate::{Limits, Malformed};
 
-const VERSION: u64 = 2;
-/// It knows no gaps. A machine without any is still saved in it, for the peers in a rolling upgrade.
+const VERSION: u64 = quorumline_version::sole_format!(rows);
+/// Releases up to 0.1.0 wrote this for a log without gaps.
 const DENSE_VERSION: u64 = 1;
 
 impl Machine {
@@ -25,6 +25,7 @@ impl Machine {
         let all = all.chain(rights).chain(quotas).chain(self.usage.rows());
         let all = all.chain(self.chain.rows());
         let all = all.chain(self.histories.rows());
+        let all = all.chain((!self.is_unversioned).then_some(Row::Versions));
         all.map(|row| (rows::encode(&row), self.row(&row).expect("a listed row exists")))
     }
 
@@ -32,19 +33,20 @@ impl Machine {
     pub fn load(
         stored: impl IntoIterator<Item = (impl AsRef<[u8]>, impl AsRef<[u8]>)>,
     ) -> Result<Self, Malformed> {
-        let mut machine = Self::default();
+        let (mut machine, mut loaded) = (Self { is_unversioned: true, ..Self::default() }, Ok(()));
         for (key, value) in stored {
-            machine.load_row(rows::decode(key.as_ref())?, value.as_ref())?;
+            let row = rows::decode(key.as_ref());
+            loaded = loaded.and(row.and_then(|row| machine.load_row(row, value.as_ref())));
         }
-        Ok(machine)
+        // A later cluster version explains any row that did not decode, so it is the error to report.
+        machine.cluster_version().check()?;
+        machine.dirty.remove(&Row::Versions);
+        loaded.map(|()| machine)
     }
 
     fn row(&self, row: &Row) -> Option<Bytes> {
         match row {
-            Row::Header => {
-                let version = if self.histories.jumps().is_empty() { DENSE_VERSION } else { VERSION };
-                Some(rows::encode(&(version, self.limits, self.position, self.requests.clock)))
-            }
+            Row::Header => Some(rows::encode(&(VERSION, self.limits, self.position, self.requests.clock))),
             Row::Gaps | Row::Jump(_) => self.histories.row(row),
             Row::Horizon(service) | Row::Client(service, _) | Row::Page(service, ..) => {
                 self.requests.row(service, row)
@@ -55,6 +57,7 @@ impl Machine {
             Row::Rights(service) => self.rights.get(service).map(rows::encode),
             Row::Quota(scope) => self.quotas.0.get(scope).map(rows::encode),
             Row::Usage(payer) => self.usage.row(*payer),
+            Row::Versions => Some(rows::encode(&self.versions)),
             Row::LowDisk(_) => None,
             Row::Epoch(_) | Row::OldEpoch(_) | Row::ChainHash => self.chain.row(row),
             Row::SharedHorizon => Some(rows::encode(&self.requests.shared_horizon)),
@@ -64,7 +67,7 @@ impl Machine {
     fn load_row(&mut self, row: Row, value: &[u8]) -> Result<(), Malformed> {
         match row {
             Row::Header => {
-                let version = rows::decode(value)?;
+                let (version, _) = rows::decode_prefix(value)?;
                 if ![DENSE_VERSION, VERSION].contains(&version) {
                     return Err(Malformed::Version(version));
                 }
@@ -82,6 +85,7 @@ impl Machine {
             }
             Row::Quota(scope) => _ = self.quotas.0.insert(scope, rows::decode(value)?),
             Row::Usage(payer) => self.usage.load(payer, rows::decode(value)?),
+            Row::Versions => (self.versions, self.is_unversioned) = (rows::decode(value)?, false),
             Row::LowDisk(_) => {}
             Row::Gaps | Row::Jump(_) => self.histories.load(&row, value)?,
             Row::Epoch(_) | Row::OldEpoch(_) | Row::ChainHash => self.chain.load(&row, value)?,

@@ -9,8 +9,10 @@ mod judge;
 mod leasing;
 mod meter;
 mod results;
+mod version;
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use bytes::Bytes;
 
@@ -21,15 +23,16 @@ use crate::quotas::Quotas;
 use crate::requests::Requests;
 use crate::rows::{Dirty, Row};
 use crate::usage::Usage;
+use crate::versions::Versions;
 use crate::{
     Answer, Command, Entry, Histories, Lease, Ledger, Limits, Malformed, Operation, Outcome, Payer, Request,
-    RequestKey, Rights, Scope, ServiceName, Write, codec, rights,
+    RequestKey, Rights, Scope, ServiceName, Write, rights,
 };
 
 /// Either error stops the replica: skipping a command that others apply would fork the log.
 #[derive(Debug, thiserror::Error)]
 pub enum ApplyError<E> {
-    /// The command is in the next release's format, which that release would apply.
+    /// This release does not understand the command, or does not support the cluster version that it raises to.
     #[error(transparent)]
     Malformed(#[from] Malformed),
     #[error(transparent)]
@@ -49,6 +52,9 @@ pub struct Machine {
     root_rights: Rights,
     quotas: Quotas,
     usage: Usage,
+    versions: Arc<Versions>,
+    /// The log is from before release 0.2.0, and has had no command from that release yet. It has no [`Row::Versions`].
+    is_unversioned: bool,
     dirty: Dirty,
 }
 
@@ -82,7 +88,9 @@ impl Machine {
             root_rights: Rights::all(),
             quotas: Quotas::default(),
             usage: Usage::default(),
-            dirty: Dirty::from([Row::Header]),
+            versions: Arc::default(),
+            is_unversioned: false,
+            dirty: Dirty::from([Row::Header, Row::Versions]),
         }
     }
 
@@ -114,18 +122,13 @@ impl Machine {
         self.rights.get(service).cloned().unwrap_or_default()
     }
 
-    /// Applies the next decided command. Only a request has an answer, and a garbled command has no effect.
+    /// Applies the next decided command. Only a request has an answer.
     pub fn apply<L: Ledger>(
         &mut self,
         command: &Bytes,
         ledger: &mut L,
     ) -> Result<Option<Answer>, ApplyError<L::Error>> {
-        let decoded = match codec::decode(command) {
-            Ok(decoded) => decoded,
-            Err(error @ Malformed::Version(codec::NEXT_VERSION)) => return Err(error.into()),
-            // Stopping would stop every replica, at every start. All see the same bytes, so all skip them.
-            Err(_) => return Ok(None),
-        };
+        let Some(decoded) = self.decode(command)? else { return Ok(None) };
         self.with_results_hashed(decoded.2, ledger, |machine, ledger| machine.run(decoded, ledger))
     }
 
@@ -136,6 +139,7 @@ impl Machine {
     ) -> Result<Option<Answer>, ApplyError<L::Error>> {
         match decoded {
             (Command::Barrier, ..) => Ok(None),
+            (Command::Version(command), ..) => Ok(self.apply_version_command(command).map(|()| None)?),
             (Command::Request(request), fingerprint, rules) => {
                 let key = request.key(fingerprint);
                 let outcome = self.apply_request(&key, request, rules, ledger).map_err(ApplyError::Ledger)?;

@@ -75,6 +75,6 @@ pub(super) fn encode_row(value: &impl Serialize, source: &Source) -> Bytes {
 }
 
 pub(super) fn decode_row<T: DeserializeOwned>(row: &[u8]) -> Result<(T, Source), Malformed> {
-    let (value, rest) = postcard::take_from_bytes(row).map_err(|_| Malformed::Garbled)?;
+    let (value, rest) = rows::decode_prefix(row)?;
     Ok((value, (!rest.is_empty()).then(|| rows::decode(rest)).transpose()?))
 }

@@ -51,7 +51,7 @@ fn a_barrier_is_no_bytes_and_a_command_has_none_to_spare() {
     let (_, command) = request(id(0, 0, 1), None, acquire("k")).encode();
     assert!(matches!(apply(Vec::new()), Ok(None)));
     let padded = bytes::Bytes::from([&command[..], &[0]].concat());
-    assert!(quorumline_state::Command::decode(&padded).is_err() && matches!(apply(padded.into()), Ok(None)));
+    assert!(quorumline_state::Command::decode(&padded).is_err() && apply(padded.into()).is_err());
 }
 
 #[test]

@@ -8,6 +8,7 @@ mod random;
 mod requests;
 mod rights;
 mod tenants;
+mod versions;
 
 use bytes::Bytes;
 use quorumline_state::*;
@@ -118,21 +119,4 @@ fn malformed_requests_are_told_why() {
         let error = Request::append(id(0, 0, 1), writes).validate().unwrap_err().to_string();
         assert!(error.contains(expected), "{error}");
     }
-}
-
-#[test]
-fn a_command_from_a_later_version_stops_the_machine() {
-    let result = Machine::default().apply(&Bytes::from_static(&[6, 0]), &mut MemoryLedger::default());
-    assert!(matches!(result, Err(ApplyError::Malformed(Malformed::Version(6)))));
-}
-
-#[test]
-fn a_garbled_command_is_skipped_and_changes_nothing() {
-    let request = Request::append(id(0, 0, 1), vec![put("key", "value")]).encode().1;
-    let prefixes = (1..request.len()).map(|length| request.slice(..length));
-    let (mut machine, mut ledger) = (Machine::default(), MemoryLedger::default());
-    for garbled in prefixes.chain([Bytes::from("garbage"), vec![0xff; 20].into(), vec![0].into()]) {
-        assert_eq!(machine.apply(&garbled, &mut ledger).unwrap(), None);
-    }
-    assert_eq!(machine.apply(&request, &mut ledger).unwrap().unwrap().outcome, Outcome::Written { first: 1 });
 }

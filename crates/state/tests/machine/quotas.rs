@@ -203,9 +203,8 @@ fn a_command_of_the_first_version_has_the_outcome_that_it_had_then() {
 #[test]
 fn an_earlier_releases_report_of_a_low_disk_is_skipped() {
     let mut log = Log::default();
-    let (rows, version) =
-        (Vec::from_iter(log.machine.rows()), Command::Expire { token: 0, renewals: 0 }.encode()[0]);
-    assert_eq!(log.machine.apply(&vec![version, 2, 1, 1].into(), &mut log.ledger).unwrap(), None);
+    let rows = Vec::from_iter(log.machine.rows());
+    assert_eq!(log.machine.apply(&vec![4, 2, 1, 1].into(), &mut log.ledger).unwrap(), None);
     assert!(log.machine.rows().eq(rows));
 }
 

@@ -8,6 +8,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use quorumline_state::{Entry, Epoch, Jump, Machine};
+use quorumline_version::ClusterVersion;
 
 use super::error::{Error, Result};
 use super::files::{Bounds, Files, Folder, Frame, Segment, SegmentWriter, kind};
@@ -20,6 +21,11 @@ use super::{Head, Store};
 use crate::budget::{Purpose, Spender};
 
 impl Store {
+    /// A source has reached this cluster version. The copy's files follow from the next [`Self::extend`] on.
+    pub fn follow_cluster_version(&self, version: ClusterVersion) -> Result<()> {
+        Ok(self.0.memory.write().machine.adopt_cluster_version(version)?)
+    }
+
     /// Moves a copy to `position`, with the epochs on the way and the entries that it keeps, each in order.
     ///
     /// `note` is kept, unread, with the state at this position, as the head's `checkpoint`.
@@ -107,11 +113,13 @@ impl Rebuild {
     pub fn install(mut self, note: Bytes) -> Result<()> {
         self.write_piece()?;
         self.machine.follow(&[], self.position);
+        self.machine.adopt_cluster_version(self.store.with_machine(Machine::cluster_version)?)?;
         let (store, position) = (&self.store, self.position);
         let head = Head { slot: store.head().slot + 1, position, checkpoint: note };
         let rows = RowTable::new(self.machine.rows(), head.slot);
         let mut files = Files::empty(head, rows.rewrite().write(&self.folder)?);
         files.bounds = Bounds { first: position + 1, horizon: position, deletes_from: position + 1 };
+        files.cluster_version = self.machine.cluster_version();
         self.merge_into(&mut files)?;
 
         let committer = &mut *store.0.committer.lock();

@@ -3,6 +3,9 @@
 use std::io;
 use std::sync::Arc;
 
+use quorumline_state::Malformed;
+use quorumline_version::TooOld;
+
 pub(super) type Result<T, E = Error> = std::result::Result<T, E>;
 
 /// The store cannot go on. Once one call has failed, all do, until it is opened or created again. The one exception is
@@ -17,8 +20,13 @@ pub enum Error {
     #[error("`{file}` has format version {found}, which this release does not know; run a newer release")]
     UnknownVersion { file: String, found: u32 },
     /// Skipping a command that other replicas apply would fork the log.
-    #[error("a decided command, or a peer's state, cannot be read: {0}")]
-    Malformed(#[from] quorumline_state::Malformed),
+    #[error(
+        "this release cannot read a decided command, or the saved state: {0}. It stops here and loses nothing, since going \
+         on without it could fork the log. Run the release that the other members run"
+    )]
+    Malformed(Malformed),
+    #[error(transparent)]
+    TooOld(#[from] TooOld),
     /// The replica must stop and keep its data, since only an operator can say which history is the true one.
     #[error("its log up to position {position} is no part of the log that a majority of its peers has")]
     OtherHistory { position: u64 },
@@ -37,6 +45,15 @@ pub enum Error {
 impl Error {
     pub(super) fn damaged(file: &str, detail: &'static str) -> Self {
         Self::Damaged { file: file.to_owned(), detail }
+    }
+}
+
+impl From<Malformed> for Error {
+    fn from(error: Malformed) -> Self {
+        match error {
+            Malformed::TooOld(too_old) => Self::TooOld(too_old),
+            other => Self::Malformed(other),
+        }
     }
 }
 

@@ -4,7 +4,7 @@
 
 use std::sync::Arc;
 
-use quorumline_state::Machine;
+use quorumline_state::{Machine, Versions};
 
 use super::error::Result;
 use super::files::Files;
@@ -17,6 +17,7 @@ pub(super) struct Before {
     head: Head,
     files: Arc<Files>,
     unwritten_bytes: u64,
+    versions: Arc<Versions>,
     /// Somebody has waited for this slot in vain, so nobody else need.
     has_hung: bool,
 }
@@ -33,19 +34,29 @@ impl Drop for Applying<'_> {
 impl Store {
     pub(super) fn begin_applying(&self, memory: &Memory) -> Applying<'_> {
         let (head, files) = (memory.head.clone(), memory.files.clone());
-        let unwritten_bytes = memory.recent.unwritten_bytes;
-        *self.0.applying.lock() = Some(Before { head, files, unwritten_bytes, has_hung: false });
+        let (unwritten_bytes, versions) = (memory.recent.unwritten_bytes, memory.machine.versions().clone());
+        *self.0.applying.lock() = Some(Before { head, files, unwritten_bytes, versions, has_hung: false });
         Applying(self)
     }
 
-    /// Shows the head, the files and the unwritten bytes. A slot that is being applied is not waited for.
-    pub(super) fn glance<T>(&self, look: impl FnOnce(&Head, &Files, u64) -> T) -> T {
+    /// The cluster version and the members' releases. A slot that is being applied is not waited for.
+    pub fn versions(&self) -> Arc<Versions> {
+        self.glance(|_, _, _, versions| versions.clone())
+    }
+
+    /// Shows the head, the files, the unwritten bytes and the versions. A slot that is being applied is not waited for.
+    pub(super) fn glance<T>(&self, look: impl FnOnce(&Head, &Files, u64, &Arc<Versions>) -> T) -> T {
         loop {
             if let Some(before) = &*self.0.applying.lock() {
-                return look(&before.head, &before.files, before.unwritten_bytes);
+                return look(&before.head, &before.files, before.unwritten_bytes, &before.versions);
             }
             if let Some(memory) = self.0.memory.try_read_for(LOCK_TRY) {
-                return look(&memory.head, &memory.files, memory.recent.unwritten_bytes);
+                return look(
+                    &memory.head,
+                    &memory.files,
+                    memory.recent.unwritten_bytes,
+                    memory.machine.versions(),
+                );
             }
         }
     }

@@ -45,6 +45,7 @@ use std::sync::{Arc, OnceLock, Weak};
 use bytes::Bytes;
 use parking_lot::{Mutex, MutexGuard, RwLock, RwLockReadGuard};
 use quorumline_state::Machine;
+use quorumline_version::ClusterVersion;
 use serde::{Deserialize, Serialize};
 
 pub use self::backup::{BackupContents, Export, verify_backup};
@@ -86,6 +87,8 @@ pub struct Status {
     pub position: u64,
     pub slot: u64,
     pub durable_slot: u64,
+    /// As of the durable slot.
+    pub cluster_version: ClusterVersion,
     /// Every retained entry up to this position is in the synced log.
     pub whole_to: u64,
     /// How many retained positions await a [`Backfill`].
@@ -134,10 +137,27 @@ struct Shared {
 impl Store {
     /// Makes an empty store that stands at `slot`, in place of any that the disk holds. That one goes first if there is no room for both.
     pub fn create(disk: Arc<dyn Disk>, limits: Limits, slot: u64, checkpoint: Bytes) -> Result<Self> {
+        Self::create_with(Machine::new(limits.machine), disk, limits, slot, checkpoint)
+    }
+
+    /// The same for a founder of a new cluster, which begins at the newest cluster version that this release supports.
+    pub fn found(disk: Arc<dyn Disk>, limits: Limits, slot: u64, checkpoint: Bytes) -> Result<Self> {
+        let mut machine = Machine::new(limits.machine);
+        machine.adopt_cluster_version(quorumline_version::supported().newest)?;
+        Self::create_with(machine, disk, limits, slot, checkpoint)
+    }
+
+    fn create_with(
+        machine: Machine,
+        disk: Arc<dyn Disk>,
+        limits: Limits,
+        slot: u64,
+        checkpoint: Bytes,
+    ) -> Result<Self> {
         whole::forget(&*disk)?;
         let folder = Folder::new(disk)?;
         let publish = || {
-            let rows = RowTable::new(Machine::new(limits.machine).rows(), slot).rewrite().write(&folder)?;
+            let rows = RowTable::new(machine.rows(), slot).rewrite().write(&folder)?;
             let files = Files::empty(Head { slot, position: 0, checkpoint: checkpoint.clone() }, rows);
             files.publish(&folder).map(|()| files)
         };
@@ -164,11 +184,12 @@ impl Store {
         Self::load(folder, limits, files).inspect(|store| store.0.is_unmarked.store(is_unmarked, Relaxed))
     }
 
-    fn load(folder: Folder, limits: Limits, files: Files) -> Result<Self> {
+    fn load(folder: Folder, limits: Limits, mut files: Files) -> Result<Self> {
         let listed: BTreeSet<u64> = files.all().map(|(file, _)| file.number).collect();
         folder.remove_all_but(|number| listed.contains(&number))?;
         let rows = files.rows.read(files.head.slot)?;
         let machine = rows.machine()?;
+        files.cluster_version = machine.cluster_version();
         if machine.position() != files.head.position {
             return Err(files.rows.file.damaged("it does not belong with this log"));
         }
@@ -199,11 +220,11 @@ impl Store {
     }
 
     pub fn head(&self) -> Head {
-        self.glance(|head, _, _| head.clone())
+        self.glance(|head, _, _, _| head.clone())
     }
 
     pub fn status(&self) -> Status {
-        self.glance(|head, files, unwritten_bytes| self.status_at(head, files, unwritten_bytes))
+        self.glance(|head, files, unwritten_bytes, _| self.status_at(head, files, unwritten_bytes))
     }
 
     fn status_at(&self, head: &Head, files: &Files, unwritten_bytes: u64) -> Status {
@@ -215,6 +236,7 @@ impl Store {
             position: head.position,
             slot: head.slot,
             durable_slot: files.head.slot,
+            cluster_version: files.cluster_version,
             whole_to: files.holes().next().map_or(files.head.position, |hole| hole.start.saturating_sub(1)),
             missing: files.holes().map(|hole| hole.end - hole.start).sum(),
             lost: files.holes().filter(is_lost).map(|hole| hole.end - hole.start).sum(),

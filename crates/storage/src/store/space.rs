@@ -160,7 +160,9 @@ impl Store {
 
     /// Whether the log has been trimmed to less than `retained_bytes` asks for, as it is on a file system that is too small.
     pub fn is_log_short(&self) -> bool {
-        self.glance(|_, files, _| files.bounds.first > 1 && files.log_bytes() < self.0.limits.retained_bytes)
+        self.glance(|_, files, _, _| {
+            files.bounds.first > 1 && files.log_bytes() < self.0.limits.retained_bytes
+        })
     }
 
     pub(super) fn is_short_of_space(&self) -> bool {

@@ -124,6 +124,11 @@ impl Connection {
         self.shared().state.lock().machine.crypto_session().peer_identity()
     }
 
+    /// The ALPN name that the handshake has settled on.
+    pub fn protocol(&self) -> Option<Vec<u8>> {
+        super::late::protocol_of(self.shared().state.lock().machine.crypto_session())
+    }
+
     pub fn max_datagram_size(&self) -> Option<usize> {
         self.shared().state.lock().with(|machine| machine.datagrams().max_size()).ok()?
     }

@@ -8,8 +8,8 @@ use tokio::time::timeout;
 
 use crate::harness::{FOR_EVER, Peer, until};
 
-const LIVE: &str = "quorumline-live/9";
-const BULK: &str = "quorumline-bulk/1";
+const LIVE: &str = "quorumline-live/v2";
+const BULK: &str = "quorumline-bulk/v2";
 
 static INTRUSIONS: AtomicU8 = AtomicU8::new(0);
 
@@ -57,7 +57,7 @@ async fn only_peers_of_this_cluster_and_version_get_in() {
     let namesake = Authority::generate("test").unwrap().issue_peer(2).unwrap();
     let foreign = Credentials { authority: authority.certificate_pem().into(), ..namesake };
     for (ours, other) in
-        [(LIVE, "quorumline-live/8"), (LIVE, "quorumline-live/10"), (BULK, "quorumline-bulk/2")]
+        [(LIVE, "quorumline-live/9"), (LIVE, "quorumline-live/v3"), (BULK, "quorumline-bulk/v3")]
     {
         let cases = [
             (authority.issue_service("2.peer.test.quorumline.internal").unwrap(), ours, "is no peer"),

@@ -66,6 +66,10 @@ impl Process {
                     env.trace(Detail::Messages, me, format_args!("<- {from} {}", describe(&message)));
                 }
                 let result = self.replica.handle_message(now, from, message);
+                // Only a release that a raise has left behind may fail to understand its peers.
+                if env.cluster_version.check().is_err() {
+                    continue;
+                }
                 // A twin's disk may hold other decisions than the messages that were on their way to its replica.
                 if !env.plan.has_twin || self.replica.consensus().agreement().listens_to(from) {
                     result.expect("a replica's message is well formed");

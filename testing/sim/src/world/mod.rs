@@ -11,6 +11,7 @@ mod phases;
 mod retention;
 mod shifts;
 mod twin;
+mod upgrade;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -42,6 +43,7 @@ pub struct World {
     clients: Clients,
     tenants: Tenants,
     followers: Followers,
+    upgrade: upgrade::Upgrade,
     intruders: Option<twin::Intruders>,
     /// Whether faults still strike, and whether clients still send.
     chaotic: bool,
@@ -79,6 +81,7 @@ impl World {
             witness: Witness::default(),
             clients: Clients::default(),
             tenants: Tenants::default(),
+            upgrade: Default::default(),
             intruders: None,
             chaotic: true,
             loaded: true,
@@ -135,6 +138,9 @@ impl World {
                 self.followers.handle(&mut self.env, &around, index, input);
             }
             Event::Request => {
+                if self.env.plan.mixes_releases {
+                    self.tend_upgrade();
+                }
                 if self.loaded {
                     self.request();
                 }
@@ -165,7 +171,9 @@ impl World {
         let is_checkpoint = matches!(input, Input::Checkpoint);
         let is_response = matches!(input, Input::Response { .. });
         let applied_before = self.reference.slot();
+        let release = self.upgrade.play(id.host);
         let result = process.handle_input(&mut self.env, &mut self.reference, input);
+        drop(release);
         if is_response {
             self.witness.note_trimming(process);
         }
@@ -226,6 +234,7 @@ impl World {
     }
 
     fn start(&mut self, id: MemberId) {
+        self.install_before_start(id);
         let is_intruder = self.is_intruder(id);
         let host = self.hosts.get_mut(&id).expect("the host exists");
         if host.process.is_some() || host.held_down {
@@ -239,7 +248,9 @@ impl World {
             let disk = self.env.rng.pick(&[&host.disks.wal, &host.disks.store]);
             disk.fail_after(self.env.rng.random_range(0..10), Fault::Dead);
         }
+        let release = self.upgrade.play(id);
         let result = host.start(&mut self.env, &self.reference);
+        drop(release);
         if let Some(process) = &mut host.process {
             process.watched = self.env.plan.has_twin || self.promise.backups.contains_key(&id);
             process.tell_stored();
@@ -257,6 +268,7 @@ impl World {
         match exit {
             Exit::Forked => return self.handle_forked(id),
             Exit::Unprovable => return self.handle_unprovable(id),
+            Exit::TooOld => self.handle_too_old(id),
             Exit::Disk(error) => self.env.note(id, "stops for its disk", format_args!("{error}")),
             Exit::StoreInTheWay => {
                 self.env.note(id, "discards its store", format_args!(""));

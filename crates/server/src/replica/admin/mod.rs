@@ -1,4 +1,4 @@
-//! The `Cluster` gRPC service: status, members, quotas and backups. Quotas are also served over HTTP.
+//! The `Cluster` gRPC service: status, members, the cluster version, quotas and backups. Quotas are also served over HTTP.
 
 mod backup;
 mod members;
@@ -14,16 +14,16 @@ use futures::stream::BoxStream;
 use quorumline_api::cluster_server::{Cluster, ClusterServer};
 use quorumline_api::{
     BackupRequest, BackupResponse, ChangeMembersRequest, MembersRequest, MembersResponse, QuotasRequest,
-    QuotasResponse, StatusRequest, StatusResponse,
+    QuotasResponse, RaiseVersionRequest, RaiseVersionResponse, StatusRequest, StatusResponse,
 };
-use quorumline_state::Level;
+use quorumline_state::{ClusterVersion, Level};
 use tonic::{Request, Response, Status};
 
 use self::backup::Backups;
 use self::members::MemberChanges;
 use crate::engine::Handle;
 use crate::port::Caller;
-use crate::replica::{observe, quotas};
+use crate::replica::{observe, quotas, versions};
 use crate::service::{NoInput, Refusal, Service};
 
 pub fn routes(engine: Handle, service: Arc<Service>) -> axum::Router {
@@ -83,6 +83,15 @@ impl Cluster for Admin {
         self.authorize(&request, false).await?;
         let members = self.members.change(request.get_ref(), began.elapsed()).await?;
         Ok(Response::new(self.members.describe(&members)))
+    }
+
+    async fn raise_version(
+        &self,
+        request: Request<RaiseVersionRequest>,
+    ) -> Result<Response<RaiseVersionResponse>, Status> {
+        self.authorize(&request, false).await?;
+        versions::raise(&self.engine, ClusterVersion(request.get_ref().to)).await?;
+        Ok(Response::new(RaiseVersionResponse {}))
     }
 
     async fn quotas(&self, request: Request<QuotasRequest>) -> Result<Response<QuotasResponse>, Status> {

@@ -12,7 +12,7 @@ use quorumline_state::{Resource, Scope};
 use quorumline_transport::LinkStats;
 
 use crate::engine::{Handle, Metrics};
-use crate::service::with_machine;
+use crate::service::{monitoring, with_machine};
 
 type PerPeer<Metric> = Family<[(&'static str, String); 1], Metric>;
 
@@ -22,6 +22,7 @@ pub fn scrape(engine: &Handle) -> Registry {
     register_events(&mut registry, engine.metrics());
     register_levels(&mut registry, engine, &status);
     register_space(&mut registry, engine);
+    monitoring::register_versions(&mut registry, status.cluster_version);
     register_peers(&mut registry, &status, engine);
     registry
 }

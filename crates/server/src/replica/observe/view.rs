@@ -5,6 +5,7 @@ use std::time::Duration;
 use axum::http::Extensions;
 use quorumline_api::{self as api, CatchUp, LinkView, ReplicaView, StatusResponse};
 use quorumline_replica::consensus::Member;
+use quorumline_state::Release;
 use quorumline_transport::LinkStats;
 
 use crate::engine::{Handle, Phase, Progress, ReplicaStatus};
@@ -24,10 +25,13 @@ pub fn status(engine: &Handle, extensions: &Extensions) -> StatusResponse {
 pub(super) fn full_status(engine: &Handle) -> StatusResponse {
     let (status, store, links) = (engine.status(), engine.store().status(), engine.links());
     let (waits, waited) = engine.metrics().waits();
+    let versions = engine.store().versions();
+    let view = |member: &Member| view_of(member, versions.releases.get(&member.id.0), &status, &links);
     StatusResponse {
         cluster: engine.cluster_name().into(),
         name: engine.name().into(),
-        release: env!("CARGO_PKG_VERSION").into(),
+        release: quorumline_version::release().into(),
+        cluster_version: versions.cluster.0,
         obstacle: engine
             .disk_calls()
             .obstacle()
@@ -41,7 +45,7 @@ pub(super) fn full_status(engine: &Handle) -> StatusResponse {
         expected_wait_ms: status.consensus.expected_wait.map_or(0.0, milliseconds),
         floor_ms: status.consensus.floor.map_or(0.0, milliseconds),
         catch_up: describe_catch_up(engine.progress(), store.missing),
-        replicas: status.members.list.iter().map(|member| view_of(member, &status, &links)).collect(),
+        replicas: status.members.list.iter().map(view).collect(),
         members_version: status.members.version,
         short_log: engine.store().is_log_short(),
         waits,
@@ -61,7 +65,12 @@ fn describe_catch_up(progress: Option<Progress>, missing: u64) -> Option<CatchUp
     running.or((missing > 0).then(|| CatchUp { backfill: true, total: missing, ..CatchUp::default() }))
 }
 
-fn view_of(member: &Member, status: &ReplicaStatus, links: &[LinkStats]) -> ReplicaView {
+fn view_of(
+    member: &Member,
+    release: Option<&Release>,
+    status: &ReplicaStatus,
+    links: &[LinkStats],
+) -> ReplicaView {
     let (consensus, is_me) = (&status.consensus, member.id == status.me);
     let peer = consensus.peers.iter().find(|peer| peer.id == member.id);
     let furthest =
@@ -80,6 +89,8 @@ fn view_of(member: &Member, status: &ReplicaStatus, links: &[LinkStats]) -> Repl
     };
     ReplicaView {
         member: Some(describe_member(member)),
+        release: release.map(|release| release.name.clone()).unwrap_or_default(),
+        newest_cluster_version: release.map_or(0, |release| release.supports.newest.0),
         rank: consensus.order.iter().position(|&id| id == member.id).map_or(0, |index| index as u32 + 1),
         silent: !is_me && peer.is_none_or(|peer| peer.late),
         lag_slots: furthest - applied_slot,

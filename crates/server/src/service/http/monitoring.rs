@@ -3,6 +3,7 @@
 use axum::http::{StatusCode, header};
 use axum::response::IntoResponse;
 use prometheus_client::encoding::text::encode;
+use prometheus_client::metrics::{gauge::ConstGauge, info::Info};
 use prometheus_client::registry::Registry;
 
 /// The answer to a liveness or readiness probe, given the reason to fail it, if any.
@@ -18,4 +19,17 @@ pub fn metrics(registry: &Registry) -> impl IntoResponse + use<> {
     let mut text = String::new();
     encode(&mut text, registry).expect("a string takes any write");
     ([(header::CONTENT_TYPE, "application/openmetrics-text; version=1.0.0; charset=utf-8")], text)
+}
+
+/// Names the release, as a label of `build_info`, and the cluster version.
+pub fn register_versions(registry: &mut Registry, cluster_version: u32) {
+    let release = Info::new([("release", quorumline_version::release())]);
+    registry.register("build", "The release that this process runs", release);
+    let newest = quorumline_version::supported().newest.0;
+    for (name, help, version) in [
+        ("cluster_version", "The version of the formats and rules that the cluster uses", cluster_version),
+        ("newest_cluster_version", "The newest cluster version that this release supports", newest),
+    ] {
+        registry.register(name, help, ConstGauge::new(i64::from(version)));
+    }
 }

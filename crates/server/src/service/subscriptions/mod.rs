@@ -268,6 +268,7 @@ impl Subscription {
         let first = if response.part() == Part::Tail { after + 1 } else { 0 };
         response.gaps = gaps(self.all.role.store(), first..=response.position)?;
         response.moves = self.all.role.moves();
+        response.cluster_version = self.all.role.store().versions().cluster.0;
         Ok(())
     }
 

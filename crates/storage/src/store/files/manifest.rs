@@ -176,6 +176,7 @@ impl Manifest {
         let unmarked_to = if self.is_unmarked { self.head.position } else { self.unmarked_to };
         Ok(Files {
             head: self.head,
+            cluster_version: Default::default(),
             bounds: self.bounds,
             log: self.log.into_iter().map(log_segment).collect::<Result<_>>()?,
             thinned: segments(self.thinned)?,

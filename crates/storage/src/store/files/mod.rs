@@ -18,6 +18,7 @@ mod segment;
 use std::ops::Range;
 use std::sync::Arc;
 
+use quorumline_version::ClusterVersion;
 use serde::{Deserialize, Serialize};
 
 pub(super) use self::block::{Block, HEADER_BYTES, Unreadable};
@@ -87,6 +88,8 @@ pub(super) struct Staged {
 #[derive(Clone)]
 pub(super) struct Files {
     pub head: Head,
+    /// That of the rows. It decides which formats may be written.
+    pub cluster_version: ClusterVersion,
     pub bounds: Bounds,
     /// Each list is in order of position.
     pub log: Vec<Arc<Segment>>,
@@ -102,6 +105,7 @@ impl Files {
     pub fn empty(head: Head, rows: RowsFile) -> Self {
         Self {
             head,
+            cluster_version: ClusterVersion::OLDEST,
             bounds: Bounds::NONE,
             log: Vec::new(),
             thinned: Vec::new(),

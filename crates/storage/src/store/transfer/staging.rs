@@ -217,6 +217,7 @@ impl Staging {
         };
         let is_in_log = |segment: &Arc<Segment>| tail.iter().any(|other| Arc::ptr_eq(other, segment));
         files.thinned.extend(segments.into_iter().filter(|segment| !is_in_log(segment)));
+        files.cluster_version = machine.cluster_version();
         files.log.extend(tail);
         files.runs.extend(runs);
         // Our own log still leads up to the head, unless the gap after it is older than our retention.

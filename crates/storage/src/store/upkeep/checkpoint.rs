@@ -4,6 +4,8 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
+use quorumline_version::ClusterVersion;
+
 use crate::store::error::{Error, Result};
 use crate::store::files::{Files, Frame, SegmentWriter, kind};
 use crate::store::index::Memtable;
@@ -38,6 +40,7 @@ pub(in crate::store) struct Committer {
 /// All that was applied, and not yet written, at one instant.
 struct Unwritten {
     head: Head,
+    cluster_version: ClusterVersion,
     frames: Vec<Frame>,
     /// What was promised for them.
     cost: u64,
@@ -154,10 +157,10 @@ impl Store {
         unwritten: Unwritten,
         horizon: u64,
     ) -> Result<Arc<Files>> {
-        let Unwritten { head, frames, cost, memtable, rows } = unwritten;
+        let Unwritten { head, cluster_version, frames, cost, memtable, rows } = unwritten;
         committer.bytes_since_step += frames.iter().map(Frame::size).sum::<u64>();
         committer.index_bytes_since_step += self.index_bytes_to_count(committer, old, &frames)?;
-        let mut files = Files { head, rows: rows.write(&self.0.folder)?, ..old.clone() };
+        let mut files = Files { head, cluster_version, rows: rows.write(&self.0.folder)?, ..old.clone() };
         files.bounds.horizon = files.bounds.horizon.max(horizon);
         files.staged.take_if(|staged| staged.stage.base_slot < files.head.slot);
         self.extend_log(&mut files, old.head.position + 1, &frames, memtable.is_some())?;
@@ -173,7 +176,7 @@ impl Store {
 
     fn take_unwritten(&self, files: &Files, seal: bool) -> Result<Unwritten> {
         let limits = &self.fitted_limits();
-        let (table, head, (frames, cost, memtable)) = self.sync_rows(|memory| {
+        let (table, head, (cluster_version, frames, cost, memtable)) = self.sync_rows(|memory| {
             let recent = &mut memory.recent;
             let frames: Vec<_> = recent.frames_from(files.head.position + 1).collect();
             let written = files.unsealed().map_or(0, |segment| segment.extent.entry_bytes);
@@ -181,7 +184,7 @@ impl Store {
             if seal || bytes >= limits.segment_bytes || recent.memtable.bytes() >= limits.memtable_bytes {
                 recent.frozen = Some(Arc::new(std::mem::take(&mut recent.memtable)));
             }
-            (frames, recent.unwritten_cost, recent.frozen.clone())
+            (memory.machine.cluster_version(), frames, recent.unwritten_cost, recent.frozen.clone())
         })?;
         let rows = table.update_for(
             &files.rows,
@@ -189,7 +192,7 @@ impl Store {
             limits.segment_bytes / 2,
             self.is_short_of_space(),
         );
-        Ok(Unwritten { head, frames, cost, memtable, rows })
+        Ok(Unwritten { head, cluster_version, frames, cost, memtable, rows })
     }
 
     fn extend_log(&self, files: &mut Files, start: u64, frames: &[Frame], seal: bool) -> Result<()> {

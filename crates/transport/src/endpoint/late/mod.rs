@@ -19,7 +19,7 @@ use quinn_proto::VarInt;
 use quinn_proto::coding::Codec;
 use quinn_proto::crypto::{CryptoError, PacketKey};
 
-pub use self::session::Patient;
+pub use self::session::{Patient, protocol_of};
 use crate::limits::{LATE_GUESSES_MAX, LATE_PACKETS_MAX};
 
 /// How far behind the newest packet QUIC still takes one.

@@ -41,10 +41,22 @@ impl ServerConfig for Patient<dyn ServerConfig> {
     }
 }
 
+/// The handshake data of a [`Patient`] connection.
+struct PatientData {
+    late: Late,
+    inner: Option<Box<dyn Any>>,
+}
+
+/// The ALPN name that a handshake has settled on, whether or not the connection is [`Patient`].
+pub fn protocol_of(session: &dyn Session) -> Option<Vec<u8>> {
+    let data = session.handshake_data()?.downcast::<PatientData>().map_or_else(Some, |data| data.inner)?;
+    data.downcast::<quinn_proto::crypto::rustls::HandshakeData>().ok()?.protocol
+}
+
 impl Late {
     /// That of a connection which was made with [`Patient`] settings.
     pub fn of(session: &dyn Session) -> Option<Late> {
-        session.handshake_data()?.downcast().ok().map(|late| *late)
+        session.handshake_data()?.downcast::<PatientData>().ok().map(|data| data.late)
     }
 
     pub(super) fn watch(&self, keys: KeyPair<Box<dyn PacketKey>>) -> KeyPair<Box<dyn PacketKey>> {
@@ -59,9 +71,8 @@ struct PatientSession {
 }
 
 impl Session for PatientSession {
-    /// Only [`Late::of`] asks for this.
     fn handshake_data(&self) -> Option<Box<dyn Any>> {
-        Some(Box::new(self.late.clone()))
+        Some(Box::new(PatientData { late: self.late.clone(), inner: self.inner.handshake_data() }))
     }
 
     fn write_handshake(&mut self, buffer: &mut Vec<u8>) -> Option<Keys> {

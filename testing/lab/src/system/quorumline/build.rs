@@ -1,16 +1,29 @@
-//! Builds the `quorumline` binary from the sources that this lab was built from, so that it is never stale.
+//! Builds binaries from the sources that this lab was built from, so that they are never stale.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 
 use anyhow::{Context, Result, ensure};
 
-/// Returns the binary's path. It gets the same profile as the lab.
+/// Returns the path of the `quorumline` binary. It gets the same profile as the lab.
 pub fn build() -> Result<PathBuf> {
+    build_target(["--bin", "quorumline"])
+}
+
+/// The same for the made-up next release. If `cargo xtask test` has built everything, it is found beside `binary`.
+pub fn build_next_release(binary: &Path) -> Result<PathBuf> {
+    let beside = binary.with_file_name("examples/next-release");
+    match std::env::var_os("QUORUMLINE_IS_BUILT") {
+        Some(_) if beside.exists() => Ok(beside),
+        _ => build_target(["--example", "next-release"]),
+    }
+}
+
+fn build_target(target: [&str; 2]) -> Result<PathBuf> {
     let mut cargo = Command::new(std::env::var_os("CARGO").unwrap_or_else(|| "cargo".into()));
     cargo.current_dir(concat!(env!("CARGO_MANIFEST_DIR"), "/../.."));
     cargo.args(["build", "--package", "quorumline", "--message-format", "json-render-diagnostics"]);
-    cargo.args((!cfg!(debug_assertions)).then_some("--release"));
+    cargo.args(target).args(["--profile", profile()]);
     // `cargo run` describes the lab's own package in these, and build scripts rerun when they change.
     for (name, _) in std::env::vars_os() {
         let text = name.to_string_lossy();
@@ -24,4 +37,14 @@ pub fn build() -> Result<PathBuf> {
     let mut messages = serde_json::Deserializer::from_slice(&output.stdout).into_iter::<serde_json::Value>();
     let executable = messages.find_map(|message| Some(message.ok()?["executable"].as_str()?.into()));
     executable.context("cargo built no quorumline binary")
+}
+
+/// Cargo does not tell a program its profile, but puts it in a folder of that name.
+fn profile() -> &'static str {
+    let is_in_sim = |path: PathBuf| path.iter().rev().take(3).any(|folder| folder == "sim");
+    match std::env::current_exe().is_ok_and(is_in_sim) {
+        true => "sim",
+        false if cfg!(debug_assertions) => "dev",
+        false => "release",
+    }
 }

@@ -16,7 +16,7 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use toml::{Table, Value};
 
-pub use self::build::build;
+pub use self::build::{build, build_next_release};
 pub use self::client::{connect, digested};
 use super::{Setting, System};
 use crate::limits::SETTLE_TIME_MAX;

@@ -1,0 +1,56 @@
+//! The cluster version, and which commands this release may apply at all.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use quorumline_version::{ClusterVersion, TooOld};
+
+use super::Machine;
+use crate::codec::{self, Rules};
+use crate::rows::Row;
+use crate::versions::{VersionCommand, Versions};
+use crate::{Command, Malformed};
+
+impl Machine {
+    pub fn cluster_version(&self) -> ClusterVersion {
+        self.versions.cluster
+    }
+
+    pub fn versions(&self) -> &Arc<Versions> {
+        &self.versions
+    }
+
+    /// Raises the cluster version without a command: for a new cluster, or for a follower that has heard of a raise.
+    pub fn adopt_cluster_version(&mut self, version: ClusterVersion) -> Result<(), TooOld> {
+        version.check()?;
+        if version > self.cluster_version() {
+            self.versions_mut().cluster = version;
+        }
+        Ok(())
+    }
+
+    pub(super) fn apply_version_command(&mut self, command: VersionCommand) -> Result<(), Malformed> {
+        Ok(self.versions_mut().apply(command)?)
+    }
+
+    fn versions_mut(&mut self) -> &mut Versions {
+        self.dirty.insert(Row::Versions);
+        self.is_unversioned = false;
+        Arc::make_mut(&mut self.versions)
+    }
+
+    /// Decodes a decided command. Bytes that do not decode are an error, since another replica may understand them.
+    ///
+    /// Releases up to 0.1.0 skipped such bytes, unless they claimed 0.2.0's version. After the upgrade, each replica applies
+    /// again some slots that its peers applied with the old release. So that rule holds, and this returns `None`, until the
+    /// log's first command from 0.2.0. That is the same place for every replica.
+    pub(super) fn decode(&mut self, bytes: &Bytes) -> Result<Option<(Command, u64, Rules)>, Malformed> {
+        if self.is_unversioned {
+            if codec::claimed_version(bytes) != Some(Rules::V0_2 as u64) {
+                return Ok(codec::decode(bytes).ok().filter(|(.., rules)| *rules < Rules::V0_2));
+            }
+            self.versions_mut();
+        }
+        codec::decode(bytes).map(Some)
+    }
+}

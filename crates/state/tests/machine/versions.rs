@@ -1,0 +1,152 @@
+//! Commands that this release does not know, and the cluster version.
+
+use quorumline_version::rehearsal::{NEXT, Playing};
+use quorumline_version::{TooOld, VersionRange};
+
+use super::*;
+
+fn request(sequence: u64) -> Request {
+    Request::append(id(0, 0, sequence), vec![put("key", "value")])
+}
+
+fn with_byte(command: &Bytes, at: usize, byte: u8) -> Bytes {
+    let mut changed = command.to_vec();
+    changed[at] = byte;
+    changed.into()
+}
+
+/// As release 0.1.0 encoded it.
+fn old(request: &Request) -> Bytes {
+    with_byte(&request.encode().1, 0, 4)
+}
+
+/// An unknown version, kind and operation, a field too many, every truncation, and noise.
+fn unreadable(command: &Bytes) -> Vec<Bytes> {
+    let mut all =
+        [(0, 6), (0, 7), (0, 0), (1, 99), (18, 99)].map(|(at, byte)| with_byte(command, at, byte)).to_vec();
+    all.extend((1..command.len()).map(|length| command.slice(..length)));
+    all.extend([[command, &[0][..]].concat().into(), Bytes::from("garbage"), vec![0xff; 20].into()]);
+    all
+}
+
+impl Log {
+    /// An empty log that release 0.1.0 has saved. Its one row is the header.
+    fn of_release_0_1() -> Self {
+        let header = postcard::to_stdvec(&(1u64, Limits::default(), 0u64, 0u64)).unwrap();
+        Self { machine: Machine::load([([0], header)]).unwrap(), ..Self::default() }
+    }
+
+    fn take(&mut self, command: &Bytes) -> Result<Option<Outcome>, Malformed> {
+        match self.machine.apply(command, &mut self.ledger) {
+            Ok(answer) => Ok(answer.map(|answer| answer.outcome)),
+            Err(ApplyError::Malformed(error)) => Err(error),
+        }
+    }
+
+    fn restart(&mut self) {
+        self.machine = Machine::load(self.machine.rows()).unwrap();
+    }
+
+    fn advertise(&mut self, member: u32, newest: ClusterVersion, members: &[u32]) {
+        let supports = VersionRange { oldest: ClusterVersion::OLDEST, newest };
+        let (release, members) = (Release { name: "some".into(), supports }, members.into());
+        self.take(&Command::Version(VersionCommand::Advertise { member, release, members }).encode())
+            .unwrap();
+    }
+
+    fn raise(&mut self, to: ClusterVersion, members: &[u32]) -> Result<ClusterVersion, Malformed> {
+        self.take(&Command::Version(VersionCommand::Raise { to, members: members.into() }).encode())?;
+        Ok(self.machine.cluster_version())
+    }
+}
+
+#[test]
+fn a_command_that_this_release_cannot_read_stops_the_machine_and_is_never_skipped() {
+    let (mut log, command) = (Log::default(), request(1).encode().1);
+    for bytes in [unreadable(&command), unreadable(&old(&request(1)))].concat() {
+        assert!(log.take(&bytes).is_err(), "{bytes:?} was skipped");
+    }
+    assert_eq!(log.take(&with_byte(&command, 0, 6)), Err(Malformed::Version(6)));
+    assert_eq!(log.take(&with_byte(&command, 1, 99)), Err(Malformed::Unknown { what: "kind", number: 99 }));
+    let error = log.take(&with_byte(&command, 18, 99)).unwrap_err();
+    assert_eq!(error.to_string(), "a command has operation 99, which this release does not know");
+    assert!(log.machine.rows().eq(Machine::default().rows()));
+}
+
+#[test]
+fn rights_or_a_quota_in_unknown_words_stop_the_machine_instead_of_meaning_nothing() {
+    for (key, text) in
+        [(".rights/app", "audit a/"), (".quotas/cluster", "watchers 5"), (".quotas/site/x", "")]
+    {
+        let request = Request::append(id(0, 0, 1), vec![put(key, text)]);
+        assert!(request.validate().is_err(), "no client can get this into the log");
+        assert_eq!(Log::default().take(&request.encode().1), Err(Malformed::UnknownWords));
+        assert_eq!(Log::default().take(&old(&request)), Ok(Some(written(1))));
+    }
+}
+
+#[test]
+fn what_release_0_1_skipped_is_skipped_again_until_the_first_command_of_0_2() {
+    let mut log = Log::of_release_0_1();
+    for (garbled, sequence) in unreadable(&old(&request(1))).iter().zip(1..) {
+        assert_eq!(log.take(garbled), Ok(None));
+        assert_eq!(log.take(&old(&request(sequence))), Ok(Some(written(sequence))));
+        log.restart();
+    }
+    log.take(&request(1000).encode().1).unwrap();
+    assert!(log.take(&"garbage".into()).is_err());
+    log.restart();
+    assert!(log.take(&"garbage".into()).is_err());
+}
+
+#[test]
+fn an_unknown_row_or_a_row_with_an_unknown_field_is_refused() {
+    let mut log = Log::default();
+    log.ask("root", append(put(".rights/app", "write")));
+    log.ask("app", append(put("key", "value")));
+    let rows = Vec::from_iter(log.machine.rows());
+    for index in 0..rows.len() {
+        let mut longer = rows.clone();
+        longer[index].1 = [&rows[index].1, &[7][..]].concat().into();
+        assert!(Machine::load(longer).is_err(), "a field of row {:?} was dropped", rows[index].0);
+    }
+    assert!(Machine::load(rows.into_iter().chain([(vec![99].into(), Bytes::new())])).is_err());
+}
+
+#[test]
+fn a_raise_does_nothing_unless_every_member_supports_it_at_its_place_in_the_log() {
+    let (_next, mut log, old) = (Playing::next_if(true), Log::default(), ClusterVersion::NEWEST);
+    log.advertise(1, NEXT, &[1, 2]);
+    assert_eq!(log.raise(NEXT, &[1, 2]), Ok(old), "one member has never advertised");
+    log.advertise(2, NEXT, &[1, 2]);
+    log.advertise(2, old, &[1, 2]);
+    assert_eq!(log.raise(NEXT, &[1, 2]), Ok(old), "it has been rolled back");
+    log.advertise(2, NEXT, &[1, 2]);
+    log.advertise(3, old, &[1, 3]);
+    assert_eq!(log.raise(NEXT, &[1, 2]), Ok(old), "it has been replaced by an old one");
+    assert_eq!(log.raise(NEXT, &[]), Ok(old));
+    log.advertise(3, NEXT, &[1, 3]);
+    log.restart();
+    assert_eq!(log.raise(NEXT, &[1, 3]), Ok(NEXT));
+    assert_eq!(log.raise(old, &[1, 3]), Ok(NEXT), "it never goes back");
+}
+
+#[test]
+fn an_old_release_stops_at_a_raise_and_refuses_the_state_after_it_whatever_rows_that_has() {
+    let mut log = Log::default();
+    log.advertise(1, NEXT, &[1]);
+    assert_eq!(log.raise(NEXT, &[1]), Err(TooOld(NEXT).into()));
+    let next = Playing::next_if(true);
+    assert_eq!(log.raise(NEXT, &[1]), Ok(NEXT));
+    drop(next);
+    let rows = [(vec![99].into(), Bytes::new())].into_iter().chain(log.machine.rows());
+    assert_eq!(Machine::load(rows).unwrap_err(), TooOld(NEXT).into());
+}
+
+#[test]
+fn a_retry_is_recognised_across_a_raise() {
+    let (_next, mut log) = (Playing::next_if(true), Log::default());
+    let (before, after) = (request(1).encode(), request(1).encode_at(NEXT));
+    assert!(before.0 == after.0 && before.1 != after.1);
+    assert_eq!([log.take(&before.1), log.take(&after.1)], [Ok(Some(written(1))), Ok(Some(written(1)))]);
+}

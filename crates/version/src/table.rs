@@ -1,0 +1,131 @@
+//! The formats of each cluster version, and which versions this release supports.
+
+use crate::number::{ClusterVersion, VersionRange};
+use crate::rehearsal;
+
+/// The number that each kind of bytes begins with, when it is written at one cluster version.
+///
+/// The connections between replicas, and to followers, need no column: they negotiate the cluster version itself.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Formats {
+    pub version: ClusterVersion,
+    /// A command in the log. It also selects the rules by which the command is applied.
+    pub command: u64,
+    /// Agreement's messages, its records in the WAL, and its checkpoint in the store.
+    pub consensus: u8,
+    /// The rows in which the state machine is saved.
+    pub rows: u64,
+    /// The store's files, and backups.
+    pub store: u32,
+    /// The framing of the WAL's files.
+    pub wal: u32,
+    /// The requests and replies with which a replica copies a peer's store.
+    pub transfer: u32,
+    /// The layout of a replica's data folder.
+    pub data_folder: u32,
+}
+
+const V2: Formats = Formats {
+    version: ClusterVersion::FIRST,
+    command: 5,
+    consensus: 5,
+    rows: 2,
+    store: 5,
+    wal: 2,
+    transfer: 5,
+    data_folder: 1,
+};
+
+/// One row for each cluster version, oldest first. A row never changes once it has been released.
+pub const TABLE: &[Formats] = &[
+    V2,
+    #[cfg(feature = "rehearsal")]
+    Formats { version: rehearsal::NEXT, command: V2.command + 1, consensus: V2.consensus + 1, ..V2 },
+];
+
+impl Formats {
+    /// The oldest version with such formats, among those that this release can read.
+    pub fn find(is_wanted: impl Fn(&Self) -> bool) -> Option<ClusterVersion> {
+        let version = TABLE.iter().find(|formats| is_wanted(formats))?.version;
+        version.check().is_ok().then_some(version)
+    }
+}
+
+impl ClusterVersion {
+    /// Panics unless this build knows the version.
+    pub const fn formats(self) -> &'static Formats {
+        &TABLE[(self.0 - Self::FIRST.0) as usize]
+    }
+
+    /// Fails if a cluster at this version has left this release behind.
+    #[inline]
+    pub fn check(self) -> Result<(), TooOld> {
+        if self <= Self::NEWEST || self <= supported().newest { Ok(()) } else { Err(TooOld(self)) }
+    }
+}
+
+/// The number of a format that is the same at every supported version, so that its writer needs no cluster version.
+/// It stops compiling when a new row of [`TABLE`] changes that format.
+#[macro_export]
+macro_rules! sole_format {
+    ($column:ident) => {
+        const {
+            let number = $crate::ClusterVersion::OLDEST.formats().$column;
+            assert!(
+                $crate::TABLE[$crate::TABLE.len() - 1].$column == number,
+                "this format now depends on the cluster version, so its writer must be given that"
+            );
+            number
+        }
+    };
+}
+
+/// The cluster versions at which this binary can run.
+pub fn supported() -> VersionRange {
+    let newest = if rehearsal::is_playing_next() { rehearsal::NEXT } else { ClusterVersion::NEWEST };
+    VersionRange { oldest: ClusterVersion::OLDEST, newest }
+}
+
+/// This binary's release, such as `0.2.0`.
+pub fn release() -> &'static str {
+    match rehearsal::is_playing_next() {
+        true => concat!(env!("CARGO_PKG_VERSION"), "+next"),
+        false => env!("CARGO_PKG_VERSION"),
+    }
+}
+
+/// The cluster has reached this version, which this binary does not support.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error(
+    "the cluster version is {0}, and this binary (release {release}) supports only {range}. Nothing is lost: \
+     start a release that supports cluster version {0} on the same data",
+    release = release(),
+    range = supported()
+)]
+pub struct TooOld(pub ClusterVersion);
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_table_has_a_row_for_each_version_and_no_format_goes_back() {
+        assert!(TABLE.iter().all(|row| row.version.formats() == row));
+        assert_eq!(ClusterVersion::NEWEST.formats().version, ClusterVersion::NEWEST);
+        let numbers = |&Formats {
+                           version: _,
+                           command,
+                           consensus,
+                           rows,
+                           store,
+                           wal,
+                           transfer,
+                           data_folder,
+                       }| {
+            [command, consensus.into(), rows, store.into(), wal.into(), transfer.into(), data_folder.into()]
+        };
+        for (earlier, later) in TABLE.iter().zip(&TABLE[1..]) {
+            assert!(numbers(earlier).iter().zip(numbers(later)).all(|(earlier, later)| *earlier <= later));
+        }
+    }
+}
