@@ -3,6 +3,7 @@
 use std::{env, error::Error, fs, path::Path};
 
 use prost::Message;
+use protox::prost_reflect::{DescriptorPool, MessageDescriptor};
 
 const ROOT: &str = "../../proto";
 const PRINTED_AS_JSON: [&str; 9] = [
@@ -26,6 +27,10 @@ fn main() -> Result<(), Box<dyn Error>> {
 
     let descriptors = protox::compile(files, [ROOT])?;
     fs::write(Path::new(&env::var("OUT_DIR")?).join("descriptors.bin"), descriptors.encode_to_vec())?;
+    let append = DescriptorPool::from_file_descriptor_set(descriptors.clone())?
+        .get_message_by_name("quorumline.v1.AppendRequest")
+        .ok_or("there is no AppendRequest")?;
+    fs::write(Path::new(&env::var("OUT_DIR")?).join("append_schema.rs"), schema(&append))?;
     let mut builder = tonic_prost_build::configure()
         .bytes(".")
         .btree_map(".quorumline.v1.QuotasResponse")
@@ -35,4 +40,13 @@ fn main() -> Result<(), Box<dyn Error>> {
     }
     builder.compile_fds(descriptors)?;
     Ok(())
+}
+
+/// The source of a `Schema`, as `src/unknown_fields.rs` defines that.
+fn schema(message: &MessageDescriptor) -> String {
+    let fields = message.fields().map(|field| match field.kind().as_message() {
+        Some(inner) => format!("({}, Some({})),", field.number(), schema(inner)),
+        None => format!("({}, None),", field.number()),
+    });
+    format!("Schema(&[{}])", String::from_iter(fields))
 }

@@ -52,7 +52,9 @@ impl<T, U: Message + Default + 'static> Decoder for Codec<T, U> {
                 format!("a message may hold {MESSAGE_PARTS_MAX} calls, writes and conditions in all");
             return Err(Error::new(Code::Invalid, problem).into());
         }
-        U::decode(bytes).map(Some).map_err(garbled)
+        let mut message = U::decode(bytes.clone()).map_err(garbled)?;
+        crate::unknown_fields::screen(&mut message, &bytes)?;
+        Ok(Some(message))
     }
 }
 

@@ -5,6 +5,7 @@ pub mod limits;
 mod mark;
 mod shown;
 mod status;
+mod unknown_fields;
 
 pub use generated::{error::Code, *};
 

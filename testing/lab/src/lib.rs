@@ -6,7 +6,7 @@
 //!
 //! | module | idea |
 //! |---|---|
-//! | [`run`], [`play`], [`field`] | the ways in: a scenario played whole, by hand, or at someone's own cluster |
+//! | [`run`], [`upgrade`], [`play`], [`field`] | the ways in: a scenario played whole, with an upgrade, by hand, or at someone's own cluster |
 //! | [`cluster`], [`network`], [`disk`] | the processes, the links and the disks, and the faults in force on them |
 //! | [`system`] | Quorumline or etcd, behind two traits |
 //! | [`load`], [`history`] | the clients, and the record of what they saw |
@@ -27,3 +27,4 @@ pub mod report;
 pub mod run;
 pub mod scenario;
 pub mod system;
+pub mod upgrade;

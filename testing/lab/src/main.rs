@@ -4,13 +4,14 @@ use std::ffi::OsString;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use clap::{Args, Parser};
 use quorumline_lab::history::System;
 use quorumline_lab::report::{self, HISTORY_FILE, Report};
 use quorumline_lab::scenario::{Changes, Scenario};
 use quorumline_lab::system::etcd::{self, Etcd, Timeouts};
 use quorumline_lab::system::quorumline::{self, Quorumline};
+use quorumline_lab::upgrade::Upgrade;
 use quorumline_lab::{field, host, play, run};
 use tokio::signal::unix::{SignalKind, signal};
 
@@ -26,6 +27,23 @@ enum Command {
         /// Where report.json, report.html, history.jsonl and the replicas' logs go
         #[arg(long, value_name = "DIR")]
         out: PathBuf,
+        #[command(flatten)]
+        bench: Bench,
+        #[command(flatten)]
+        changes: Changes,
+    },
+    /// The same, while every replica and follower is upgraded, rolled back and upgraded again, and the cluster version raised
+    ///
+    /// It also exits with 1 if an append goes unanswered, or none is acknowledged for too long.
+    Upgrade {
+        /// Where the reports, the history and the logs go
+        #[arg(long, value_name = "DIR", default_value = "runs/upgrade")]
+        out: PathBuf,
+        /// The release to upgrade to [default: a made-up one, built from this checkout]
+        #[arg(long, value_name = "BINARY")]
+        to: Option<PathBuf>,
+        #[command(flatten)]
+        upgrade: Upgrade,
         #[command(flatten)]
         bench: Bench,
         #[command(flatten)]
@@ -76,6 +94,18 @@ fn execute(command: Command) -> Result<ExitCode> {
         Command::Run { out, bench, changes } => {
             let scenario = changes.apply(Scenario::read(&bench.scenario)?)?;
             Ok(verdict(&bench.run(&scenario, &out)?))
+        }
+        Command::Upgrade { out, to, upgrade, mut bench, changes } => {
+            ensure!(bench.system == System::Quorumline, "the lab cannot upgrade {}", bench.system);
+            let scenario = upgrade.prepare(changes.apply(Scenario::read(&bench.scenario)?)?)?;
+            let options = &mut bench.quorumline;
+            let binary = options.binary.take().map_or_else(quorumline::build, Ok)?;
+            options.next_binary = Some(to.map_or_else(|| quorumline::build_next_release(&binary), Ok)?);
+            options.binary = Some(binary);
+            let report = bench.run(&scenario, &out)?;
+            let verdict = verdict(&report);
+            let outage = upgrade.outage(&report).inspect(|outage| println!("BROKEN: {outage}"));
+            Ok(outage.map_or(verdict, |_| ExitCode::FAILURE))
         }
         Command::Play { out, bench } => bench.play(&out).map(|()| ExitCode::SUCCESS),
         Command::Drive(drive) => interruptibly(drive.run()).map(|()| ExitCode::SUCCESS),

@@ -224,7 +224,7 @@ impl Pipelines {
                 Some(Request::Get(get)) => reads.get(caller, get).await.map(Response::Get),
                 Some(Request::Read(read)) => reads.read(caller, read).await.map(Response::Read),
                 Some(Request::List(list)) => reads.list(caller, list).await.map(Response::List),
-                _ => Err(errors::invalid("the call is of a kind that this replica does not know")),
+                _ => Err(errors::invalid("the call has a kind or a field that this release does not know")),
             };
             // A client that asks for more than its link carries is slowed down, not disconnected.
             let is_backed_up = replies.state.lock().answer_bytes > PIPELINE_UNSENT_BYTES_MAX;

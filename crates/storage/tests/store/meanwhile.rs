@@ -73,7 +73,7 @@ fn a_slot_whose_applying_has_hung_does_not_hang_those_who_look_at_the_store() {
     let (before, looker, (done, is_done)) = (store.status(), store.clone(), channel());
     let look = move || {
         let machine = || looker.with_machine_unless_hung(|_| ()).is_some();
-        done.send((looker.status(), looker.head().slot, looker.is_log_short(), machine(), machine()))
+        done.send((looker.status(), looker.head().slot, looker.is_log_short(), machine(), machine())).is_ok()
     };
     // Commands are taken under the same lock as their keys are looked up.
     let mut seen = None;

@@ -8,6 +8,7 @@ mod faults;
 mod followers;
 mod process;
 mod replica;
+mod restarts;
 
 use std::path::Path;
 use std::sync::Arc;

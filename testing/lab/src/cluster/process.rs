@@ -53,10 +53,14 @@ impl Process {
     }
 
     /// Returns once the process has gone and its files are closed.
-    pub async fn kill(mut self) {
-        self.signal(Signal::SIGKILL);
-        while self.exit_status().is_none() {
-            tokio::time::sleep(Duration::from_millis(2)).await;
+    pub async fn end(mut self, signal: Signal) -> ExitStatus {
+        self.signal(signal);
+        self.signal(Signal::SIGCONT);
+        loop {
+            match self.exit_status() {
+                Some(status) => return status,
+                None => tokio::time::sleep(Duration::from_millis(2)).await,
+            }
         }
     }
 

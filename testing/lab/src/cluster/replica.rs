@@ -7,7 +7,7 @@ use std::os::fd::OwnedFd;
 use std::path::PathBuf;
 use std::process::Command;
 
-use anyhow::Result;
+use anyhow::{Context, Result, ensure};
 use nix::sys::signal::Signal;
 
 use super::process::{Process, START_MARK, Usage};
@@ -81,8 +81,15 @@ impl Replica {
 
     pub async fn kill(&mut self) {
         if let Some(process) = self.take_process() {
-            process.kill().await;
+            process.end(Signal::SIGKILL).await;
         }
+    }
+
+    /// A graceful stop. It fails unless the process was running, and exits with 0.
+    pub async fn stop(&mut self) -> Result<()> {
+        let status = self.take_process().context("it has crashed")?.end(Signal::SIGTERM).await;
+        ensure!(status.success(), "it ended with {status}: see {}", self.log.display());
+        Ok(())
     }
 
     /// Call this before the kill of a power loss, to keep it from the clients at the replica's own site.

@@ -1,6 +1,7 @@
 //! One run, from founding the cluster to the last line of its history.
 
 mod faults;
+mod upgrade;
 
 use std::path::Path;
 use std::sync::Arc;
@@ -79,7 +80,7 @@ impl<S: System> Run<S> {
         let subscribers = Subscribers::start(&self.load);
         let watchers = Watchers::start(&self.load, setting);
         let end = self.clock.instant((setting.scenario.duration_s * 1e6) as i64);
-        let (_, _, _, _, competing_flow_bytes, cpu_s, wire_bytes) = tokio::try_join!(
+        let (_, _, _, _, upgrade_note, competing_flow_bytes, cpu_s, wire_bytes) = tokio::try_join!(
             async {
                 self.load.play().await?;
                 tokio::join!(subscribers.finish(self.load.head()), watchers.finish());
@@ -88,6 +89,7 @@ impl<S: System> Run<S> {
             self.play_faults(),
             self.call_the_roll(),
             self.cluster.kill_followers(end.into()),
+            self.upgrade(),
             setting.network.compete(&setting.scenario, self.clock.zero),
             async { Ok(self.timed_cpu_s().await) },
             async { Ok(self.timed_wire_bytes().await) },
@@ -95,6 +97,7 @@ impl<S: System> Run<S> {
 
         // Reading back is no part of the scenario, so the figures are taken first.
         let mut notes = [self.cluster.system.notes(), vec![setting.disks.note.clone()]].concat();
+        notes.extend(upgrade_note);
         notes.extend(network_notes(&setting.network));
         notes.extend(self.cluster.followers_note().await);
         let tally = setting.network.tally();

@@ -47,6 +47,24 @@ pub trait System: Sized + Send + Sync + 'static {
         bail!("`followers`: {} has none", Self::NAME)
     }
 
+    /// Whether the run is to upgrade it. Only then are the next three methods called.
+    fn has_next_release(&self) -> bool {
+        false
+    }
+
+    /// From its next start on, the replica or follower with this name runs that release.
+    fn install_release(&self, _name: &str, _release: Release) {}
+
+    /// Whether an operator who has restarted the replica or follower at this address may go on to the next.
+    fn is_ready(&self, _address: std::net::SocketAddr) -> impl Future<Output = bool> + Send {
+        async { false }
+    }
+
+    /// The last step of an upgrade.
+    fn raise_version(&self) -> impl Future<Output = Result<()>> + Send {
+        async { bail!("the lab cannot upgrade {}", Self::NAME) }
+    }
+
     /// Does whatever an operator would once a new cluster serves.
     fn take_places(&self) -> impl Future<Output = Result<()>> + Send;
 
@@ -72,6 +90,12 @@ pub trait System: Sized + Send + Sync + 'static {
 
     /// A new client that knows one replica alone, and reaches it without delay.
     fn probe(&self, site: Site) -> Self::Client;
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Release {
+    This,
+    Next,
 }
 
 /// One session. The caller sets the time limits.

@@ -4,7 +4,9 @@
 mod build;
 mod client;
 
+use std::collections::BTreeMap;
 use std::fs;
+use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::sync::Arc;
@@ -18,7 +20,7 @@ use toml::{Table, Value};
 
 pub use self::build::{build, build_next_release};
 pub use self::client::{connect, digested};
-use super::{Setting, System};
+use super::{Release, Setting, System};
 use crate::limits::SETTLE_TIME_MAX;
 use crate::network::Port;
 use crate::scenario::{Follower, Site};
@@ -34,6 +36,9 @@ pub struct Options {
     /// The binary to run [default: built from this checkout]
     #[arg(long)]
     pub binary: Option<PathBuf>,
+    /// The release to upgrade to, if the run has an upgrade.
+    #[arg(skip)]
+    pub next_binary: Option<PathBuf>,
     /// A line for every replica's config.toml, such as consensus.mode=symmetric,
     /// consensus.slot_spacing_ms=5 or storage.retained_bytes=50000000; may be repeated
     #[arg(long = "set", value_name = "SECTION.KEY=VALUE")]
@@ -46,6 +51,9 @@ pub struct Options {
 pub struct Quorumline {
     setting: Arc<Setting>,
     binary: PathBuf,
+    next_binary: Option<PathBuf>,
+    /// By the name of a replica or follower. The others have this release.
+    installed: parking_lot::Mutex<BTreeMap<String, Release>>,
     version: String,
     settings: Vec<String>,
     follower_cpus: Option<String>,
@@ -61,10 +69,12 @@ impl System for Quorumline {
     async fn found(options: &Options, setting: Arc<Setting>) -> Result<Quorumline> {
         let binary = options.binary.clone().map_or_else(build, Ok)?;
         let version = host::output(Command::new(&binary).arg("--version")).await?.trim().to_owned();
-        let Options { settings, follower_cpus, .. } = options.clone();
+        let Options { settings, follower_cpus, next_binary, .. } = options.clone();
         let mut system = Quorumline {
             setting: setting.clone(),
             binary,
+            next_binary,
+            installed: Default::default(),
             version,
             settings,
             follower_cpus,
@@ -100,10 +110,11 @@ impl System for Quorumline {
     }
 
     fn follower_command(&self, follower: Follower) -> Result<Command> {
-        let mut command = Command::new(&self.binary);
+        let binary = self.binary_of(&follower.name());
+        let mut command = Command::new(binary);
         if let Some(cpus) = &self.follower_cpus {
             command = Command::new("taskset");
-            command.args(["--cpu-list", cpus]).arg(&self.binary);
+            command.args(["--cpu-list", cpus]).arg(binary);
         }
         command
             .args(["follow", "--open", "--data"])
@@ -112,6 +123,29 @@ impl System for Quorumline {
         command.args(["--sources", &self.setting.sources(follower)?.join(",")]);
         command.args(["--prefix", &follower.tier.prefix]);
         Ok(command)
+    }
+
+    fn has_next_release(&self) -> bool {
+        self.next_binary.is_some()
+    }
+
+    fn install_release(&self, name: &str, release: Release) {
+        self.installed.lock().insert(name.into(), release);
+    }
+
+    async fn is_ready(&self, address: SocketAddr) -> bool {
+        // A follower is ready as soon as it has a copy, so we also wait until that is current.
+        let status =
+            get(address, "/status.json").await.and_then(|body| body.parse::<serde_json::Value>().ok());
+        status.is_some_and(|status| status["obstacle"] == "") && get(address, "/readyz").await.is_some()
+    }
+
+    async fn raise_version(&self) -> Result<()> {
+        let statuses = join_all(self.setting.sites().map(|site| self.status(site))).await;
+        let present = statuses.iter().flatten().map(|status| status.cluster_version).max();
+        let mut raise = Command::new(&self.binary);
+        raise.args(["raise-version", &(present.context("no replica answers")? + 1).to_string()]);
+        insist(raise.args(["--endpoints", &self.setting.endpoints(0).join(",")])).await
     }
 
     async fn take_places(&self) -> Result<()> {
@@ -130,14 +164,7 @@ impl System for Quorumline {
             .args(["member", "replace", name, &self.member(site), "--open", "--cluster"])
             .arg(self.folder());
         replace.args(["--endpoints", &self.setting.endpoints(site).join(",")]);
-        // While other faults leave no live majority it is refused, and an operator would repeat it.
-        let began = Instant::now();
-        while let Err(error) = host::output(&replace).await {
-            if began.elapsed() > SETTLE_TIME_MAX {
-                return Err(error);
-            }
-            tokio::time::sleep(STATUS_PATIENCE).await;
-        }
+        insist(&replace).await?;
         self.install(site)?;
         self.setting.disks.faulty(site).inspect(|disk| disk.sync_all());
         Ok(())
@@ -189,6 +216,9 @@ impl System for Quorumline {
 /// What the lab reads of `/status.json`.
 #[derive(serde::Deserialize)]
 struct Status {
+    /// Release 0.1.0, which the lab can still measure, has none.
+    #[serde(default)]
+    cluster_version: u32,
     position: u64,
     replicas: Vec<ReplicaView>,
     catch_up: Option<serde::de::IgnoredAny>,
@@ -236,8 +266,13 @@ impl Quorumline {
         self.config.get(section)?.get(key)
     }
 
+    fn binary_of(&self, name: &str) -> &Path {
+        let is_upgraded = self.installed.lock().get(name) == Some(&Release::Next);
+        self.next_binary.as_ref().filter(|_| is_upgraded).unwrap_or(&self.binary)
+    }
+
     fn operate(&self, verb: &str, site: Site) -> Command {
-        let mut command = Command::new(&self.binary);
+        let mut command = Command::new(self.binary_of(self.setting.name(site)));
         command.args([verb, "--config"]).arg(self.config_path(site));
         command
     }
@@ -248,15 +283,7 @@ impl Quorumline {
 
     /// The body of a replica's answer to an HTTP request.
     async fn get(&self, site: Site, path: &str) -> Option<String> {
-        let asking = async {
-            let mut stream =
-                TcpStream::connect(self.setting.network.address(site, Port::Client)).await.ok()?;
-            stream.write_all(format!("GET {path} HTTP/1.0\r\n\r\n").as_bytes()).await.ok()?;
-            let mut response = String::new();
-            stream.read_to_string(&mut response).await.ok()?;
-            Some(response.split_once("\r\n\r\n")?.1.to_owned())
-        };
-        tokio::time::timeout(STATUS_PATIENCE, asking).await.ok()?
+        get(self.setting.network.address(site, Port::Client), path).await
     }
 
     fn folder(&self) -> PathBuf {
@@ -266,6 +293,31 @@ impl Quorumline {
     fn config_path(&self, site: Site) -> PathBuf {
         self.folder().join(self.setting.name(site)).join("config.toml")
     }
+}
+
+/// While faults keep members away, a command may be refused, and an operator would repeat it.
+async fn insist(command: &Command) -> Result<()> {
+    let began = Instant::now();
+    while let Err(error) = host::output(command).await {
+        if began.elapsed() > SETTLE_TIME_MAX {
+            return Err(error);
+        }
+        tokio::time::sleep(STATUS_PATIENCE).await;
+    }
+    Ok(())
+}
+
+/// The body, if the answer is 200.
+async fn get(address: SocketAddr, path: &str) -> Option<String> {
+    let asking = async {
+        let mut stream = TcpStream::connect(address).await.ok()?;
+        stream.write_all(format!("GET {path} HTTP/1.0\r\n\r\n").as_bytes()).await.ok()?;
+        let mut response = String::new();
+        stream.read_to_string(&mut response).await.ok()?;
+        let (head, body) = response.split_once("\r\n\r\n")?;
+        (head.split(' ').nth(1) == Some("200")).then(|| body.to_owned())
+    };
+    tokio::time::timeout(STATUS_PATIENCE, asking).await.ok()?
 }
 
 fn section<'a>(config: &'a mut Table, name: &str) -> Result<&'a mut Table> {

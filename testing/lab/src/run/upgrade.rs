@@ -1,0 +1,65 @@
+//! A rolling upgrade amid a scenario's load and faults, done as `docs/operations.md` says.
+//!
+//! Every replica and follower is rolled to the next release, back to this one, and to the next again. Then the cluster
+//! version is raised. All of that must be over while the load still runs.
+
+use anyhow::{Result, ensure};
+use tokio::time::sleep;
+
+use super::{Run, SAMPLE_PERIOD};
+use crate::history::{self, Event};
+use crate::scenario::{Effect, Strike};
+use crate::system::{Release, System};
+
+/// How long the load must go on after the raise, so that the new formats are tried too.
+const LOAD_AFTER_RAISE_S: f64 = 5.0;
+
+impl<S: System> Run<S> {
+    /// Returns a note for the report, if the run has an upgrade.
+    pub(super) async fn upgrade(&self) -> Result<Option<String>> {
+        if !self.cluster.system.has_next_release() {
+            return Ok(None);
+        }
+        let scenario = &self.cluster.setting.scenario;
+        let mut ended_at_s = Vec::new();
+        let steps = async {
+            self.sleep_until(0.0).await;
+            for release in [Release::Next, Release::This, Release::Next] {
+                tokio::try_join!(self.roll_replicas(release), self.cluster.roll_followers(release))?;
+                ended_at_s.push(self.clock.now() / 1_000_000);
+            }
+            self.cluster.system.raise_version().await?;
+            ended_at_s.push(self.clock.now() / 1_000_000);
+            anyhow::Ok(())
+        };
+        tokio::select! {
+            done = steps => done?,
+            () = self.sleep_until(scenario.duration_s - LOAD_AFTER_RAISE_S) => {}
+        }
+        let done = ended_at_s.len();
+        ensure!(done == 4, "only {done} of the upgrade's 4 steps ended in time, at seconds {ended_at_s:?}");
+        let (replicas, followers) = (scenario.network.sites.len(), scenario.followers().count());
+        Ok(Some(format!(
+            "{replicas} replicas and {followers} followers were upgraded by second {}, rolled back by {} and upgraded again \
+             by {}. The cluster version was raised at {}. Each restart of a replica is shown as a kill, but was a SIGTERM.",
+            ended_at_s[0], ended_at_s[1], ended_at_s[2], ended_at_s[3],
+        )))
+    }
+
+    /// One at a time, each once the one before is ready. A replica that a fault holds waits for its turn until that ends.
+    async fn roll_replicas(&self, release: Release) -> Result<()> {
+        let mut left = Vec::from_iter(self.cluster.setting.sites());
+        while !left.is_empty() {
+            let running = self.cluster.running();
+            let Some(index) = left.iter().position(|site| running.contains(site)) else {
+                sleep(SAMPLE_PERIOD).await;
+                continue;
+            };
+            let (site, from) = (left.remove(index), self.clock.now());
+            self.cluster.restart_as(site, release).await?;
+            let strike = Strike { effect: Effect::Kill, sites: vec![site], links: Vec::new() };
+            self.recorder.record(Event::Fault(history::Fault { from, to: self.clock.now(), strike }));
+        }
+        Ok(())
+    }
+}
