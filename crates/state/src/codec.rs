@@ -157,13 +157,13 @@ pub(crate) fn decode(bytes: &Bytes) -> Result<(Command, u64, Rules), Malformed> 
     let mut input = Reader(bytes.clone());
     let rules = input.rules()?;
     let (command, fingerprint) = match input.number()? {
-        REQUEST => input.request(Vec::new())?,
+        REQUEST => input.request(Vec::new(), rules)?,
         FORWARDED if rules >= Rules::Shares => {
             let forwarders = match rules {
                 Rules::Shares => vec![input.name()?],
                 _ => input.list(Reader::name)?,
             };
-            input.request(forwarders)?
+            input.request(forwarders, rules)?
         }
         TICK if rules >= Rules::V0_2 => (Command::Tick { ticks: input.number()? }, 0),
         LOW_DISK if rules < Rules::V0_2 => return Ok((Command::Barrier, 0, rules)),
@@ -298,7 +298,7 @@ impl Reader {
         ServiceName::parse(&self.string()?).ok_or(Malformed::Garbled)
     }
 
-    fn request(&mut self, forwarders: Vec<ServiceName>) -> Result<(Command, u64), Malformed> {
+    fn request(&mut self, forwarders: Vec<ServiceName>, rules: Rules) -> Result<(Command, u64), Malformed> {
         let service = self.name()?;
         let issued_at = self.number()?;
         let nonce = self.0.try_get_u64_le().map_err(|_| Malformed::Garbled)?;
@@ -306,13 +306,15 @@ impl Reader {
         let after = self.optional_number()?;
         let fingerprint = xxh3_64(&self.0);
         Ok((
-            Command::Request(Request { service, forwarders, id, after, operation: self.operation()? }),
+            Command::Request(Request { service, forwarders, id, after, operation: self.operation(rules)? }),
             fingerprint,
         ))
     }
 
-    fn operation(&mut self) -> Result<Operation, Malformed> {
+    fn operation(&mut self, rules: Rules) -> Result<Operation, Malformed> {
+        let unknown = |number| Err(Malformed::Unknown { what: "operation", number });
         Ok(match self.number()? {
+            number @ ACQUIRE_GUARDED.. if rules < Rules::V0_2 => return unknown(number),
             APPEND => Operation::Append(Batch {
                 writes: self.list(Self::write)?,
                 conditions: self
@@ -329,7 +331,7 @@ impl Reader {
             kind @ (RELEASE | RELEASE_FORCED) => {
                 Operation::Release { token: self.number()?, force: kind == RELEASE_FORCED }
             }
-            number => return Err(Malformed::Unknown { what: "operation", number }),
+            number => return unknown(number),
         })
     }
 

@@ -208,7 +208,6 @@ impl Engine {
         let address = config.peer_listen_address()?;
         let (transport, requests) = Transport::start(address, &TlsFolder::of(config).peer()?, deliver)
             .map_err(|error| anyhow!("cannot open the peer port: {error}"))?;
-        transport.set_cluster_version(store.status().cluster_version);
 
         let shared = Arc::new(Shared {
             name: config.name.clone(),
