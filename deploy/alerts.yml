@@ -10,6 +10,13 @@ groups:
         annotations:
           summary: No replica can commit. Bring a majority back; nothing acknowledged is lost.
 
+      # A replica that has nothing to commit may not notice, so one witness is enough while no replica's log moves.
+      - alert: QuorumlineCommitsStalled
+        expr: max(quorumline_commit_stall_seconds) > 10 and max(changes(quorumline_applied_slot[1m])) == 0
+        labels: { severity: page }
+        annotations:
+          summary: The replicas hear each other, but nothing commits. Look for hung disks; each /readyz names its own.
+
       - alert: QuorumlineNoFailureToSpare
         expr: max(quorumline_voters_live) == floor(max(quorumline_voters) / 2) + 1 and max(quorumline_voters) > 2
         for: 2m
@@ -53,6 +60,14 @@ groups:
         labels: { severity: ticket }
         annotations:
           summary: "Appends through {{ $labels.instance }} wait far longer than the network explains."
+
+      # The histogram above counts only waits that have ended.
+      - alert: QuorumlineAppendsStuck
+        expr: quorumline_expected_wait_seconds > 10
+        for: 2m
+        labels: { severity: ticket }
+        annotations:
+          summary: "Appends through {{ $labels.instance }} are not committing. Check its disk and its outgoing links."
 
       - alert: QuorumlineSlowDisk
         expr: histogram_quantile(0.9, rate(quorumline_wal_sync_seconds_bucket[5m])) > 0.1

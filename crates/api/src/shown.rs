@@ -30,7 +30,16 @@ impl Response {
 
 impl Error {
     pub fn position_shown(&self) -> u64 {
-        let Self { as_of, first_position, current, code: _, message: _, retry_after_ms: _ } = self;
+        let Self {
+            as_of,
+            first_position,
+            current,
+            code: _,
+            message: _,
+            retry_after_ms: _,
+            current_omitted: _,
+            not_kept: _,
+        } = self;
         // A log that keeps nothing has its first position one beyond its end.
         let trimmed = first_position.saturating_sub(1);
         current.iter().map(|key| key.position).fold(trimmed.max(*as_of), u64::max)
@@ -38,10 +47,16 @@ impl Error {
 }
 
 impl SubscribeResponse {
+    /// How far the log is known to go, at this replica or at its peers.
+    pub fn known_head(&self) -> u64 {
+        self.position_shown().max(self.peers_head)
+    }
+
     pub fn position_shown(&self) -> u64 {
         let Self {
             position,
             head,
+            peers_head: _,
             mark: _,
             gaps: _,
             part: _,

@@ -2,6 +2,9 @@
 //!
 //! gRPC libraries take the details to be a `google.rpc.Status`, and Go's turns the whole status into
 //! `INTERNAL` if its code is not the outer one. So the error is wrapped in that envelope.
+//!
+//! The status travels in HTTP/2 trailers. Most gRPC libraries accept only 8 KiB of those, and report more as
+//! `RESOURCE_EXHAUSTED`, the code of `BUSY`. So a long message and a long list of keys are cut to fit.
 
 use prost::Message;
 use tonic::Status;
@@ -9,6 +12,11 @@ use tonic::Status;
 use crate::{Code, Error};
 
 const ERROR_TYPE: &str = "type.googleapis.com/quorumline.v1.Error";
+
+/// For the message and the details. The rest of the 8 KiB is for the other headers, and the overhead of each.
+const TRAILER_BYTES_MAX: usize = 7500;
+/// The message travels three times: once percent-encoded, and twice in base64. That is up to 5.7 times its size.
+const MESSAGE_BYTES_MAX: usize = 1200;
 
 /// `google.rpc.Status`.
 #[derive(Message)]
@@ -34,10 +42,29 @@ impl Error {
     pub fn new(code: Code, message: impl Into<String>) -> Self {
         Self { code: code.into(), message: message.into(), ..Self::default() }
     }
+
+    fn fit_in_trailers(&mut self) {
+        // A message is long because it quotes the caller's input. The cause and the advice are at its two ends.
+        if self.message.len() > MESSAGE_BYTES_MAX {
+            let start = self.message.floor_char_boundary(MESSAGE_BYTES_MAX / 2);
+            let end = self.message.ceil_char_boundary(self.message.len() - MESSAGE_BYTES_MAX / 2);
+            self.message.replace_range(start..end, "...");
+        }
+        let mut current = std::mem::take(&mut self.current);
+        let details_max = (TRAILER_BYTES_MAX - 3 * self.message.len()) * 3 / 4;
+        let mut details = ERROR_TYPE.len() + self.message.len() + self.encoded_len();
+        current.retain(|key| {
+            details += 1 + prost::length_delimiter_len(key.encoded_len()) + key.encoded_len();
+            self.current_omitted += u32::from(details > details_max);
+            details <= details_max
+        });
+        self.current = current;
+    }
 }
 
 impl From<Error> for Status {
-    fn from(error: Error) -> Self {
+    fn from(mut error: Error) -> Self {
+        error.fit_in_trailers();
         let code = match error.code() {
             Code::OutcomeUnknown => tonic::Code::Unknown,
             Code::Invalid => tonic::Code::InvalidArgument,

@@ -54,6 +54,8 @@ pub const OPEN_MIN: u64 = 2;
 /// The status is refreshed no more often than the first, and no less often than the second.
 pub const STATUS_AGE_MIN: Duration = Duration::from_millis(10);
 pub const STATUS_AGE_MAX: Duration = Duration::from_millis(50);
+/// A replica that has had work waiting, and has seen no slot decided for this long, reports that it is not serving.
+pub const COMMIT_STALL_MAX: Duration = Duration::from_secs(10);
 /// A store that is behind and applies nothing for this long sends its subscribers to other replicas.
 pub const STORE_PAUSE_MAX: Duration = Duration::from_secs(5);
 /// How often appends that have queued for too long are refused.

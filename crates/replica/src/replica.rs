@@ -99,6 +99,8 @@ impl<T> Replica<T> {
             members: Arc::new(consensus.members().clone()),
             next_member_id: consensus.next_member_id(),
             consensus: consensus.status(now),
+            connected_at: now,
+            waiting_since: None,
             catching_up: false,
             store_is_stuck: false,
             state_lacks_room: false,
@@ -565,10 +567,13 @@ impl<T> Replica<T> {
             members if *members == *previous.members => previous.members.clone(),
             members => Arc::new(members.clone()),
         };
+        let has_open_slots = !self.consensus.agreement().tip().undecided.is_empty();
         self.status = Arc::new(ReplicaStatus {
             me: previous.me,
             members,
             next_member_id: self.consensus.next_member_id(),
+            connected_at: if consensus.connected { now } else { previous.connected_at },
+            waiting_since: previous.next_waiting_since(now, &consensus, has_open_slots),
             consensus,
             catching_up: self.transfers.is_catching_up(),
             store_is_stuck: now > self.store_kept_up_at + STORE_PAUSE_MAX,

@@ -8,6 +8,7 @@ use crate::consensus::{DiskId, MemberId, Members, Status};
 use quorumline_flow::{Ledger, LinkStats};
 
 use crate::lag::Lag;
+use crate::limits::COMMIT_STALL_MAX;
 use crate::repair::Repair;
 use crate::space::SpaceStatus;
 
@@ -19,6 +20,10 @@ pub struct ReplicaStatus {
     /// The lowest ID that no member has ever had.
     pub next_member_id: MemberId,
     pub consensus: Status,
+    /// When it last heard a majority, directly or through a peer.
+    pub connected_at: Duration,
+    /// Since when its own commands or open slots have been waiting with no slot decided, if any are waiting.
+    pub waiting_since: Option<Duration>,
     /// The Store is too far behind to be handed slots, and is taking the state from peers.
     pub catching_up: bool,
     /// The Store has been behind for seconds and has applied nothing, as when its disk hangs.
@@ -46,7 +51,29 @@ pub struct ReplicaStatus {
 impl ReplicaStatus {
     /// Why it cannot answer every kind of call, if it cannot.
     pub fn obstacle(&self) -> Option<&'static str> {
-        self.obstacle_to_keeping_up().or((self.repair == Repair::State).then_some(Lag::REASON))
+        self.obstacle_to_keeping_up()
+            .or((self.repair == Repair::State).then_some(Lag::REASON))
+            .or((self.commit_stall() > COMMIT_STALL_MAX)
+                .then_some("unable to commit, although it hears a majority"))
+    }
+
+    /// For how long work has been waiting with no slot decided. Peers whose disks hang still send heartbeats, so being
+    /// connected does not show that appends commit.
+    pub fn commit_stall(&self) -> Duration {
+        self.waiting_since.map_or(Duration::ZERO, |since| self.as_of.saturating_sub(since))
+    }
+
+    /// The `waiting_since` of the status that follows this one.
+    pub(crate) fn next_waiting_since(
+        &self,
+        now: Duration,
+        next: &Status,
+        has_open_slots: bool,
+    ) -> Option<Duration> {
+        // Time without a majority has an obstacle of its own, and must not count once the majority is back.
+        let is_same_wait = next.applied_slot == self.consensus.applied_slot && next.connected;
+        (has_open_slots || next.unapplied_bytes > 0)
+            .then(|| self.waiting_since.filter(|_| is_same_wait).unwrap_or(now))
     }
 
     /// Why an operator must wait before giving up another disk, if there is a reason other than the vote.

@@ -146,7 +146,12 @@ type Error struct {
 	Current []*Condition `protobuf:"bytes,5,rep,name=current,proto3" json:"current,omitempty"`
 	// If the error rests on the state of the log, a position that includes that state. Otherwise 0.
 	// Count it as seen, and no later read will show a key or a lease that this error says is gone.
-	AsOf          uint64 `protobuf:"varint,6,opt,name=as_of,json=asOf,proto3" json:"as_of,omitempty"`
+	AsOf uint64 `protobuf:"varint,6,opt,name=as_of,json=asOf,proto3" json:"as_of,omitempty"`
+	// How many keys are missing from the end of `current`. A gRPC status holds only about 5 kB of them, while
+	// `Pipeline` and HTTP give them all.
+	CurrentOmitted uint32 `protobuf:"varint,20,opt,name=current_omitted,json=currentOmitted,proto3" json:"current_omitted,omitempty"`
+	// With `INVALID`: the read is well formed, but this follower does not keep those keys. A replica would answer it.
+	NotKept       bool `protobuf:"varint,21,opt,name=not_kept,json=notKept,proto3" json:"not_kept,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -223,18 +228,34 @@ func (x *Error) GetAsOf() uint64 {
 	return 0
 }
 
+func (x *Error) GetCurrentOmitted() uint32 {
+	if x != nil {
+		return x.CurrentOmitted
+	}
+	return 0
+}
+
+func (x *Error) GetNotKept() bool {
+	if x != nil {
+		return x.NotKept
+	}
+	return false
+}
+
 var File_quorumline_v1_error_proto protoreflect.FileDescriptor
 
 const file_quorumline_v1_error_proto_rawDesc = "" +
 	"\n" +
-	"\x19quorumline/v1/error.proto\x12\rquorumline.v1\x1a\x1aquorumline/v1/append.proto\"\x95\x04\n" +
+	"\x19quorumline/v1/error.proto\x12\rquorumline.v1\x1a\x1aquorumline/v1/append.proto\"\xd9\x04\n" +
 	"\x05Error\x12-\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x19.quorumline.v1.Error.CodeR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12$\n" +
 	"\x0eretry_after_ms\x18\x03 \x01(\rR\fretryAfterMs\x12%\n" +
 	"\x0efirst_position\x18\x04 \x01(\x04R\rfirstPosition\x122\n" +
 	"\acurrent\x18\x05 \x03(\v2\x18.quorumline.v1.ConditionR\acurrent\x12\x13\n" +
-	"\x05as_of\x18\x06 \x01(\x04R\x04asOf\"\xac\x02\n" +
+	"\x05as_of\x18\x06 \x01(\x04R\x04asOf\x12'\n" +
+	"\x0fcurrent_omitted\x18\x14 \x01(\rR\x0ecurrentOmitted\x12\x19\n" +
+	"\bnot_kept\x18\x15 \x01(\bR\anotKept\"\xac\x02\n" +
 	"\x04Code\x12\x13\n" +
 	"\x0fOUTCOME_UNKNOWN\x10\x00\x12\v\n" +
 	"\aINVALID\x10\x01\x12\b\n" +

@@ -989,6 +989,7 @@ func (x *SubscribePacedRequest) GetSubscribe() *SubscribeRequest {
 // The first is sent at once, and one at least every second, with no entries if there are none. On
 // `SubscribePaced`, the replica may also wait for an acknowledgement that it has asked for.
 // A subscriber that falls behind the retained log gets `TRIMMED`, and can start again with a snapshot.
+// A replica that has been cut off from the majority for 5 s sends what it has, and then ends with `UNAVAILABLE`.
 //
 // A response has whole requests, or a piece of one: then its last entry is `continued`, and the next response goes on
 // with it. `Subscribe` sends pieces only to followers, and of a lease's end that deletes over 5 MiB of keys.
@@ -1003,6 +1004,9 @@ type SubscribeResponse struct {
 	StalenessMs *uint64 `protobuf:"varint,4,opt,name=staleness_ms,json=stalenessMs,proto3,oneof" json:"staleness_ms,omitempty"`
 	// The last position that the replica had when it sent this. The subscriber lags by `head - position`.
 	Head uint64 `protobuf:"varint,5,opt,name=head,proto3" json:"head,omitempty"`
+	// Set by a replica that is behind its peers: a position that they have reached. The lag is then
+	// `max(head, peers_head) - position`. Unlike `head`, it does not count as seen by the session.
+	PeersHead uint64 `protobuf:"varint,20,opt,name=peers_head,json=peersHead,proto3" json:"peers_head,omitempty"`
 	// Only on `SubscribePaced`: answer this response with an acknowledgement.
 	WantsAck bool `protobuf:"varint,6,opt,name=wants_ack,json=wantsAck,proto3" json:"wants_ack,omitempty"`
 	// Only with `prefixes`: the cluster version at `position`, or a later one. A follower that does not support it takes
@@ -1082,6 +1086,13 @@ func (x *SubscribeResponse) GetStalenessMs() uint64 {
 func (x *SubscribeResponse) GetHead() uint64 {
 	if x != nil {
 		return x.Head
+	}
+	return 0
+}
+
+func (x *SubscribeResponse) GetPeersHead() uint64 {
+	if x != nil {
+		return x.PeersHead
 	}
 	return 0
 }
@@ -1202,13 +1213,15 @@ const file_quorumline_v1_read_proto_rawDesc = "" +
 	"\x05marks\x18\n" +
 	" \x03(\v2\x13.quorumline.v1.MarkR\x05marks\"V\n" +
 	"\x15SubscribePacedRequest\x12=\n" +
-	"\tsubscribe\x18\x01 \x01(\v2\x1f.quorumline.v1.SubscribeRequestR\tsubscribe\"\xe2\x03\n" +
+	"\tsubscribe\x18\x01 \x01(\v2\x1f.quorumline.v1.SubscribeRequestR\tsubscribe\"\x81\x04\n" +
 	"\x11SubscribeResponse\x129\n" +
 	"\x04part\x18\x01 \x01(\x0e2%.quorumline.v1.SubscribeResponse.PartR\x04part\x12.\n" +
 	"\aentries\x18\x02 \x03(\v2\x14.quorumline.v1.EntryR\aentries\x12\x1a\n" +
 	"\bposition\x18\x03 \x01(\x04R\bposition\x12&\n" +
 	"\fstaleness_ms\x18\x04 \x01(\x04H\x00R\vstalenessMs\x88\x01\x01\x12\x12\n" +
-	"\x04head\x18\x05 \x01(\x04R\x04head\x12\x1b\n" +
+	"\x04head\x18\x05 \x01(\x04R\x04head\x12\x1d\n" +
+	"\n" +
+	"peers_head\x18\x14 \x01(\x04R\tpeersHead\x12\x1b\n" +
 	"\twants_ack\x18\x06 \x01(\bR\bwantsAck\x12'\n" +
 	"\x0fcluster_version\x18\x1e \x01(\rR\x0eclusterVersion\x12,\n" +
 	"\x06epochs\x18\a \x03(\v2\x14.quorumline.v1.EpochR\x06epochs\x12'\n" +

@@ -24,4 +24,5 @@ mod removed;
 mod repairs;
 mod restores;
 mod results;
+mod stalls;
 mod starting;

@@ -5,14 +5,14 @@ use serde_json::{Value, json};
 
 use super::*;
 
-fn call(cluster: &Cluster, method: &str, path: &str, body: &str) -> (u16, Value) {
+pub fn call(cluster: &Cluster, method: &str, path: &str, body: &str) -> (u16, Value) {
     let url = format!("http://{}{path}", cluster.address(0));
     let (status, body) = curl(&url, &["--request", method, "--data-binary", body]);
     (status, serde_json::from_str(&body).unwrap_or_default())
 }
 
 /// The name, the position in the ID, and the data of each server-sent event. HTTP/1.0 spares us the chunked encoding.
-fn events(cluster: &Cluster, query: &str, header: &str) -> impl Iterator<Item = (String, Value)> + use<> {
+pub fn events(cluster: &Cluster, query: &str, header: &str) -> impl Iterator<Item = (String, Value)> + use<> {
     let mut socket = TcpStream::connect(cluster.address(0)).unwrap();
     write!(socket, "GET /v1/subscribe?{query} HTTP/1.0\r\n{header}\r\n").unwrap();
     let mut name = String::new();
@@ -124,6 +124,9 @@ async fn nothing_in_a_request_is_ignored() {
         ("POST", "/v1/log", r#"{"writes": [{"key": "a", "value": "", "delete": true}]}"#, "delete"),
         ("POST", "/v1/log", r#"{"writes": [{}], "holding": null}"#, "null"),
         ("POST", "/v1/log", r#"{"writes": [{"key": null, "value": "x"}]}"#, "null"),
+        ("POST", "/v1/log", r#"{"writes": [{"key": "a", "value": null}]}"#, "null"),
+        ("POST", "/v1/log", r#"{"writes": [{"key": "a", "value_base64": null}]}"#, "null"),
+        ("POST", "/v1/leases", r#"{"key": "b", "value": null, "ttl_ms": 5000}"#, "null"),
         ("POST", "/v1/log", r#"{"writes": [{"key": "", "value": "x"}]}"#, "empty"),
         ("POST", "/v1/log", r#"{"writes": [{}], "conditions": [{"key": "", "position": 0}]}"#, "empty"),
         ("POST", "/v1/leases", r#"{"key": "", "ttl_ms": 5000}"#, "empty"),
@@ -176,7 +179,7 @@ async fn events_give_a_snapshot_then_the_tail_and_resume_by_their_ids() {
     call(&cluster, "PUT", "/v1/keys/a", "1");
     let mut fresh = events(&cluster, "snapshot=true", "");
     let entries = |position, key| json!([{ "position": position, "key": key, "value": "1" }]);
-    let snapshot = json!({ "entries": entries(1, "a"), "position": 1, "head": 1 });
+    let snapshot = json!({ "entries": entries(1, "a"), "position": 1, "head": 1, "begin": true });
     assert_eq!(fresh.next(), Some(("snapshot".into(), snapshot)));
     call(&cluster, "PUT", "/v1/keys/b", "1");
     for mut events in [fresh, events(&cluster, "snapshot=true", "Last-Event-ID: 1\r\n")] {

@@ -8,9 +8,12 @@ mod abuse;
 mod access;
 mod appends;
 mod discovery;
+mod errors;
+mod events;
 mod http;
 mod leases;
 mod pacing;
+mod preconditions;
 mod reads;
 mod uploads;
 

@@ -121,9 +121,9 @@ impl Role for FollowerRole {
     fn check_keeps(&self, prefix: &str) -> Result<(), Error> {
         let kept = &self.follower.prefixes;
         if !kept.cover(prefix.as_bytes()) {
-            return Err(errors::invalid(format!(
-                "this follower keeps only {kept}; ask a replica for {prefix:?}"
-            )));
+            let error =
+                errors::invalid(format!("this follower keeps only {kept}; ask a replica for {prefix:?}"));
+            return Err(Error { not_kept: true, ..error });
         }
         self.check_has_copy()
     }

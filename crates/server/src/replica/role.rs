@@ -4,7 +4,7 @@ use futures::FutureExt;
 use futures::future::BoxFuture;
 use quorumline_api::{AppendRequest, AppendResponse, Error, Mark};
 use quorumline_replica::{Append, Lag, Pulse, Repair, Screened, Urgency, Writer, screen};
-use quorumline_state::{ClusterVersion, Command, Outcome, Request};
+use quorumline_state::{ClusterVersion, Command, Request};
 use quorumline_storage::budget::Purpose;
 use quorumline_storage::store::Store;
 use tokio::sync::oneshot;
@@ -12,10 +12,10 @@ use tokio::sync::oneshot;
 use crate::disk_calls::DiskCalls;
 use crate::engine::{Call, Handle};
 use crate::errors;
-use crate::limits::{DENIED_BYTES_MAX, READ_OVERHEAD_BYTES, RETRY_AFTER_MIN};
+use crate::limits::{CUT_OFF_FEED_MAX, DENIED_BYTES_MAX, READ_OVERHEAD_BYTES, RETRY_AFTER_MIN};
 use crate::port::{Caller, Pool};
 use crate::service::translate::{self, Question};
-use crate::service::{Path, Position, Reply, Role, with_machine};
+use crate::service::{Path, Position, Reply, Role, denial, with_machine};
 
 #[derive(Clone)]
 pub struct ReplicaRole {
@@ -76,7 +76,10 @@ impl ReplicaRole {
                 return self.engine.call(Call::Append { writer, urgency, append }, answer);
             }
             (Ok((Screened::Settled(outcome), as_of)), _) => call.question.answer(outcome, as_of),
-            (Ok((Screened::Denied, as_of)), None) => call.question.answer(Outcome::Denied, as_of),
+            (Ok((Screened::Denied, as_of)), None) => {
+                with_machine(self.store(), |machine| denial::explain(machine, &call.request))
+                    .and_then(|denial| Err(Error { as_of, ..denial }))
+            }
             (Ok((Screened::Denied, _)), _) if self.pulse().lag.refuses_to_judge() => {
                 Err(errors::unavailable(Lag::REASON))
             }
@@ -206,6 +209,13 @@ impl Role for ReplicaRole {
             Err(errors::unavailable(Lag::REASON))
         } else {
             Ok(())
+        }
+    }
+
+    fn check_hears_the_log(&self) -> Result<(), Error> {
+        match self.engine.now() > self.engine.status().connected_at + CUT_OFF_FEED_MAX {
+            true => Err(errors::unavailable("not connected to a majority, so it may be missing entries")),
+            false => Ok(()),
         }
     }
 

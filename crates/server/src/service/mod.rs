@@ -26,7 +26,7 @@ mod serve;
 mod store_reader;
 mod subscriptions;
 
-pub use self::appends::{Path, translate};
+pub use self::appends::{Path, denial, translate};
 pub use self::barrier::Barriers;
 pub use self::http::{NoInput, Refusal, monitoring};
 pub use self::parts::Service;

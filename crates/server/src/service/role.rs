@@ -96,6 +96,11 @@ pub trait Role: Send + Sync {
         None
     }
 
+    /// Fails if the log may have grown for a while without our hearing of it, and [`Self::staleness`] does not say so.
+    fn check_hears_the_log(&self) -> Result<(), Error> {
+        Ok(())
+    }
+
     /// Starts an append that has a request ID. Appends of one caller are submitted in the order of these calls.
     fn append(&self, caller: &Caller, append: AppendRequest, urgency: Urgency, reply: Reply);
 

@@ -25,7 +25,7 @@ _sym_db = _symbol_database.Default()
 from quorumline.v1 import append_pb2 as quorumline_dot_v1_dot_append__pb2
 
 
-DESCRIPTOR = _descriptor_pool.Default().AddSerializedFile(b'\n\x19quorumline/v1/error.proto\x12\rquorumline.v1\x1a\x1aquorumline/v1/append.proto\"\xda\x03\n\x05\x45rror\x12\'\n\x04\x63ode\x18\x01 \x01(\x0e\x32\x19.quorumline.v1.Error.Code\x12\x0f\n\x07message\x18\x02 \x01(\t\x12\x16\n\x0eretry_after_ms\x18\x03 \x01(\r\x12\x16\n\x0e\x66irst_position\x18\x04 \x01(\x04\x12)\n\x07\x63urrent\x18\x05 \x03(\x0b\x32\x18.quorumline.v1.Condition\x12\r\n\x05\x61s_of\x18\x06 \x01(\x04\"\xac\x02\n\x04\x43ode\x12\x13\n\x0fOUTCOME_UNKNOWN\x10\x00\x12\x0b\n\x07INVALID\x10\x01\x12\x08\n\x04\x42USY\x10\x02\x12\x0f\n\x0bUNAVAILABLE\x10\x03\x12\x14\n\x10\x43ONDITION_FAILED\x10\x04\x12\r\n\tID_REUSED\x10\x05\x12\x0e\n\nID_TOO_OLD\x10\x06\x12\x10\n\x0cOUT_OF_ORDER\x10\x07\x12\x0b\n\x07TRIMMED\x10\x08\x12\x13\n\x0f\x46UTURE_POSITION\x10\t\x12\x10\n\x0cPAGE_EXPIRED\x10\n\x12\x11\n\rWRONG_CLUSTER\x10\x0b\x12\n\n\x06\x44\x45NIED\x10\x0c\x12\x0e\n\nLEASE_GONE\x10\r\x12\x0e\n\nTABLE_FULL\x10\x0e\x12\n\n\x06\x43IRCLE\x10\x0f\x12\x12\n\x0eQUOTA_EXCEEDED\x10\x10\x12\r\n\tDISK_FULL\x10\x11\x62\x06proto3')
+DESCRIPTOR = _descriptor_pool.Default().AddSerializedFile(b'\n\x19quorumline/v1/error.proto\x12\rquorumline.v1\x1a\x1aquorumline/v1/append.proto\"\x85\x04\n\x05\x45rror\x12\'\n\x04\x63ode\x18\x01 \x01(\x0e\x32\x19.quorumline.v1.Error.Code\x12\x0f\n\x07message\x18\x02 \x01(\t\x12\x16\n\x0eretry_after_ms\x18\x03 \x01(\r\x12\x16\n\x0e\x66irst_position\x18\x04 \x01(\x04\x12)\n\x07\x63urrent\x18\x05 \x03(\x0b\x32\x18.quorumline.v1.Condition\x12\r\n\x05\x61s_of\x18\x06 \x01(\x04\x12\x17\n\x0f\x63urrent_omitted\x18\x14 \x01(\r\x12\x10\n\x08not_kept\x18\x15 \x01(\x08\"\xac\x02\n\x04\x43ode\x12\x13\n\x0fOUTCOME_UNKNOWN\x10\x00\x12\x0b\n\x07INVALID\x10\x01\x12\x08\n\x04\x42USY\x10\x02\x12\x0f\n\x0bUNAVAILABLE\x10\x03\x12\x14\n\x10\x43ONDITION_FAILED\x10\x04\x12\r\n\tID_REUSED\x10\x05\x12\x0e\n\nID_TOO_OLD\x10\x06\x12\x10\n\x0cOUT_OF_ORDER\x10\x07\x12\x0b\n\x07TRIMMED\x10\x08\x12\x13\n\x0f\x46UTURE_POSITION\x10\t\x12\x10\n\x0cPAGE_EXPIRED\x10\n\x12\x11\n\rWRONG_CLUSTER\x10\x0b\x12\n\n\x06\x44\x45NIED\x10\x0c\x12\x0e\n\nLEASE_GONE\x10\r\x12\x0e\n\nTABLE_FULL\x10\x0e\x12\n\n\x06\x43IRCLE\x10\x0f\x12\x12\n\x0eQUOTA_EXCEEDED\x10\x10\x12\r\n\tDISK_FULL\x10\x11\x62\x06proto3')
 
 _globals = globals()
 _builder.BuildMessageAndEnumDescriptors(DESCRIPTOR, _globals)
@@ -33,7 +33,7 @@ _builder.BuildTopDescriptorsAndMessages(DESCRIPTOR, 'quorumline.v1.error_pb2', _
 if not _descriptor._USE_C_DESCRIPTORS:
   DESCRIPTOR._loaded_options = None
   _globals['_ERROR']._serialized_start=73
-  _globals['_ERROR']._serialized_end=547
-  _globals['_ERROR_CODE']._serialized_start=247
-  _globals['_ERROR_CODE']._serialized_end=547
+  _globals['_ERROR']._serialized_end=590
+  _globals['_ERROR_CODE']._serialized_start=290
+  _globals['_ERROR_CODE']._serialized_end=590
 # @@protoc_insertion_point(module_scope)

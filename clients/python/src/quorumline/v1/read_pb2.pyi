@@ -158,7 +158,7 @@ class SubscribePacedRequest(_message.Message):
     def __init__(self, subscribe: _Optional[_Union[SubscribeRequest, _Mapping]] = ...) -> None: ...
 
 class SubscribeResponse(_message.Message):
-    __slots__ = ("part", "entries", "position", "staleness_ms", "head", "wants_ack", "cluster_version", "epochs", "mark", "gaps", "moves")
+    __slots__ = ("part", "entries", "position", "staleness_ms", "head", "peers_head", "wants_ack", "cluster_version", "epochs", "mark", "gaps", "moves")
     class Part(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
         __slots__ = ()
         TAIL: _ClassVar[SubscribeResponse.Part]
@@ -170,6 +170,7 @@ class SubscribeResponse(_message.Message):
     POSITION_FIELD_NUMBER: _ClassVar[int]
     STALENESS_MS_FIELD_NUMBER: _ClassVar[int]
     HEAD_FIELD_NUMBER: _ClassVar[int]
+    PEERS_HEAD_FIELD_NUMBER: _ClassVar[int]
     WANTS_ACK_FIELD_NUMBER: _ClassVar[int]
     CLUSTER_VERSION_FIELD_NUMBER: _ClassVar[int]
     EPOCHS_FIELD_NUMBER: _ClassVar[int]
@@ -181,10 +182,11 @@ class SubscribeResponse(_message.Message):
     position: int
     staleness_ms: int
     head: int
+    peers_head: int
     wants_ack: bool
     cluster_version: int
     epochs: _containers.RepeatedCompositeFieldContainer[Epoch]
     mark: Mark
     gaps: _containers.RepeatedCompositeFieldContainer[Gap]
     moves: int
-    def __init__(self, part: _Optional[_Union[SubscribeResponse.Part, str]] = ..., entries: _Optional[_Iterable[_Union[Entry, _Mapping]]] = ..., position: _Optional[int] = ..., staleness_ms: _Optional[int] = ..., head: _Optional[int] = ..., wants_ack: _Optional[bool] = ..., cluster_version: _Optional[int] = ..., epochs: _Optional[_Iterable[_Union[Epoch, _Mapping]]] = ..., mark: _Optional[_Union[Mark, _Mapping]] = ..., gaps: _Optional[_Iterable[_Union[Gap, _Mapping]]] = ..., moves: _Optional[int] = ...) -> None: ...
+    def __init__(self, part: _Optional[_Union[SubscribeResponse.Part, str]] = ..., entries: _Optional[_Iterable[_Union[Entry, _Mapping]]] = ..., position: _Optional[int] = ..., staleness_ms: _Optional[int] = ..., head: _Optional[int] = ..., peers_head: _Optional[int] = ..., wants_ack: _Optional[bool] = ..., cluster_version: _Optional[int] = ..., epochs: _Optional[_Iterable[_Union[Epoch, _Mapping]]] = ..., mark: _Optional[_Union[Mark, _Mapping]] = ..., gaps: _Optional[_Iterable[_Union[Gap, _Mapping]]] = ..., moves: _Optional[int] = ...) -> None: ...

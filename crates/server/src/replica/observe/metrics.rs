@@ -62,8 +62,14 @@ fn register_levels(registry: &mut Registry, engine: &Handle, view: &StatusRespon
     let is_live_voter =
         |replica: &&ReplicaView| !replica.silent && replica.member.as_ref().is_some_and(|m| m.voting);
     let left = engine.progress().map_or(0, |progress| progress.positions_left());
+    let is_serving = status.is_serving() && super::hung(engine).is_none();
     for (name, help, value) in [
-        ("serving", "Whether clients are served", status.is_serving().into()),
+        ("serving", "Whether clients are served", is_serving.into()),
+        (
+            "commit_stall_seconds",
+            "How long work has waited with no slot decided, although a majority is heard",
+            status.commit_stall().as_secs_f64(),
+        ),
         ("voting", "Whether this replica's votes count", view.voting.into()),
         ("catching_up", "Whether the keyed state is being fetched", status.catching_up.into()),
         ("catch_up_left", "Positions that a catch-up or backfill has yet to cover", left as f64),

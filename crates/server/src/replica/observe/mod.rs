@@ -43,12 +43,16 @@ fn stuck(engine: &Handle) -> Option<&'static str> {
     (engine.now() > engine.status().as_of + TURN_AGE_MAX).then_some("the consensus loop is stuck")
 }
 
+/// The obstacles that the replica's own status cannot show.
+fn hung(engine: &Handle) -> Option<&'static str> {
+    stuck(engine).or(engine.disk_calls().obstacle())
+}
+
 async fn readiness(State(engine): State<Handle>, _: NoInput) -> impl IntoResponse {
     let status = engine.status();
     // A rolling restart waits for this, and must not take the next voter while this one has no vote or lacks the log.
     monitoring::probe(
-        stuck(&engine)
-            .or(engine.disk_calls().obstacle())
+        hung(&engine)
             .or(status.obstacle_to_readiness())
             .or((!status.consensus.voting).then_some("not voting yet")),
     )

@@ -6,6 +6,7 @@
 //!
 //! Both roles check an append with [`Path`] and [`translate`]. Admission control is in `quorumline_replica`.
 
+pub mod denial;
 mod path;
 pub mod translate;
 

@@ -32,7 +32,9 @@ pub struct Batch {
 struct Write {
     #[serde(deserialize_with = "key")]
     key: String,
+    #[serde(default, deserialize_with = "not_null")]
     value: Option<String>,
+    #[serde(default, deserialize_with = "not_null")]
     value_base64: Option<String>,
     delete: bool,
     #[serde(deserialize_with = "token")]
@@ -50,7 +52,9 @@ struct Condition {
 #[serde(deny_unknown_fields)]
 pub struct Acquire {
     key: String,
+    #[serde(default, deserialize_with = "not_null")]
     value: Option<String>,
+    #[serde(default, deserialize_with = "not_null")]
     value_base64: Option<String>,
     ttl_ms: u64,
     #[serde(default)]
@@ -68,6 +72,12 @@ fn key<'de, D: Deserializer<'de>>(deserializer: D) -> Result<String, D::Error> {
 pub fn token<'de, D: Deserializer<'de>>(deserializer: D) -> Result<u64, D::Error> {
     let token = Some(u64::deserialize(deserializer)?).filter(|token| *token != 0);
     token.ok_or_else(|| de::Error::custom("no lease has the token 0"))
+}
+
+/// A null value is most likely a variable that was never set, and must not blank the key.
+fn not_null<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Option<String>, D::Error> {
+    let problem = r#"a value cannot be null: give "" for an empty one, or "delete": true to delete a key"#;
+    Option::deserialize(deserializer)?.map(Some).ok_or_else(|| de::Error::custom(problem))
 }
 
 /// Stops at a length that no valid list has: `{},` is three bytes, and thirty times that as a write.

@@ -1,25 +1,20 @@
-//! Reads, and subscriptions as server-sent events.
+//! Reads of a key, a range of the log, and a listing.
 
-use std::convert::Infallible;
 use std::sync::Arc;
 
 use axum::Json;
 use axum::extract::State;
-use axum::http::{HeaderMap, StatusCode};
-use axum::response::IntoResponse;
-use axum::response::sse::{Event, Sse};
+use axum::http::{StatusCode, header};
+use axum::response::{IntoResponse, Response};
 use base64::Engine;
 use base64::engine::general_purpose::URL_SAFE_NO_PAD;
-use futures::StreamExt;
-use quorumline_api::subscribe_response::Part;
-use quorumline_api::{
-    Consistency, Error, GetRequest, ListRequest, Mark, ReadRequest, SubscribeRequest, SubscribeResponse,
-};
+use quorumline_api::{Code, Condition, Consistency, Error, GetRequest, ListRequest, ReadRequest};
 use serde::Deserialize;
 use serde_json::{Value, json};
 
 use super::extract::{InPath, InQuery, NoBody};
 use super::json::{self, Refusal, Reply};
+use super::preconditions::{Preconditions, etag_header};
 use crate::errors::invalid;
 use crate::port::Caller;
 use crate::service::Service;
@@ -51,27 +46,35 @@ pub struct ListOptions {
     min_position: u64,
 }
 
-#[derive(Default, Deserialize)]
-#[serde(default, deny_unknown_fields)]
-pub struct SubscribeOptions {
-    from: u64,
-    prefix: String,
-    snapshot: bool,
-}
-
 pub async fn get(
     State(service): State<Arc<Service>>,
     caller: Caller,
     InPath(key): InPath<String>,
     InQuery(GetOptions { stale, min_position }): InQuery<GetOptions>,
+    preconditions: Preconditions,
     _: NoBody,
-) -> Result<impl IntoResponse, Refusal> {
+) -> Result<Response, Refusal> {
     let consistency = Some(Consistency { stale, min_position });
     let response = service.reads.get(&caller, GetRequest { key, consistency, with_epochs: false }).await?;
-    let status = if response.entry.is_some() { StatusCode::OK } else { StatusCode::NOT_FOUND };
     let entry = response.entry.as_ref().map(json::entry);
     let body = json!({ "entry": entry, "position": response.position });
-    Ok((status, Json(with_staleness(body, response.staleness_ms))))
+    let body = Json(with_staleness(body, response.staleness_ms));
+    // A cache that answered without asking us would break linearizability.
+    let revalidate = [(header::CACHE_CONTROL, "no-cache")];
+    // RFC 9110 evaluates preconditions only where the answer would otherwise be a success.
+    let Some(entry) = response.entry else {
+        return Ok((StatusCode::NOT_FOUND, revalidate, body).into_response());
+    };
+    if !preconditions.passes_if_match(entry.position) {
+        let error = Error::new(Code::ConditionFailed, "the key is not where If-Match requires it to be");
+        let current = vec![Condition { key: entry.key, position: entry.position }];
+        return Err(Error { current, as_of: response.position, ..error }.into());
+    }
+    let headers = (etag_header(entry.position), json::as_of_header(response.position), revalidate);
+    Ok(match preconditions.passes_if_none_match(entry.position) {
+        true => (headers, body).into_response(),
+        false => (StatusCode::NOT_MODIFIED, headers, ()).into_response(),
+    })
 }
 
 pub async fn read(
@@ -104,56 +107,7 @@ pub async fn list(
     Ok(Json(with_staleness(body, response.staleness_ms)))
 }
 
-pub async fn subscribe(
-    State(service): State<Arc<Service>>,
-    caller: Caller,
-    headers: HeaderMap,
-    InQuery(SubscribeOptions { from, prefix, snapshot }): InQuery<SubscribeOptions>,
-    _: NoBody,
-) -> Result<impl IntoResponse, Refusal> {
-    let mut request = SubscribeRequest { from, prefix, snapshot, ..SubscribeRequest::default() };
-    if let Some(last) = headers.get("last-event-id") {
-        let last = last.to_str().ok().and_then(parse_event_id);
-        let last = last.ok_or_else(|| invalid("Last-Event-ID must be an event's ID, or a position"))?;
-        (request.from, request.marks, request.snapshot) =
-            (last.position.saturating_add(1), vec![last], false);
-    }
-    let responses = service.subscriptions.subscribe(caller, request, usize::MAX).await?;
-    Ok(Sse::new(responses.map(|response| Ok::<_, Infallible>(event(response)))))
-}
-
-/// The position, and its mark, by which a copy of the cluster refuses a client that reconnects to it.
-fn event_id(response: &SubscribeResponse) -> String {
-    match response.mark.filter(|mark| mark.position == response.position) {
-        Some(Mark { first, position, epoch }) => format!("{position}-{first}-{epoch:016x}"),
-        None => response.position.to_string(),
-    }
-}
-
-/// A bare position is of an epoch without a name, which passes for any other.
-fn parse_event_id(id: &str) -> Option<Mark> {
-    let (position, epoch) = id.split_once('-').unwrap_or((id, "0-0"));
-    let (first, name) = epoch.split_once('-')?;
-    let epoch = u64::from_str_radix(name, 16).ok()?;
-    Some(Mark { first: first.parse().ok()?, position: position.parse().ok()?, epoch })
-}
-
-/// Only the tail has event IDs, so a client that reconnects in mid-snapshot takes it again.
-fn event(response: Result<SubscribeResponse, Error>) -> Event {
-    match response {
-        Ok(response) => {
-            let event = match response.part() {
-                Part::Snapshot => Event::default().event("snapshot"),
-                Part::Tail => Event::default().event("tail").id(event_id(&response)),
-            };
-            let body = json!({ "entries": json::entries(&response.entries), "position": response.position, "head": response.head });
-            event.data(with_staleness(body, response.staleness_ms).to_string())
-        }
-        Err(error) => Event::default().event("error").data(json::error(&error).to_string()),
-    }
-}
-
-fn with_staleness(mut body: Value, staleness_ms: Option<u64>) -> Value {
+pub fn with_staleness(mut body: Value, staleness_ms: Option<u64>) -> Value {
     if let Some(staleness_ms) = staleness_ms {
         body["staleness_ms"] = staleness_ms.into();
     }

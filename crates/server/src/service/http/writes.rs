@@ -6,14 +6,20 @@ use axum::Json;
 use axum::extract::State;
 use axum::response::{IntoResponse, Response};
 use quorumline_api::append_request::Lease;
-use quorumline_api::{AppendRequest, Condition, Write};
+use quorumline_api::{AppendRequest, AppendResponse, Condition, Error, Write};
 use serde::Deserialize;
 use serde_json::json;
 
 use super::extract::{InPath, InQuery, JsonBody, NoBody, NoInput, RawBody};
 use super::json::{self, Reply};
+use super::preconditions::{Guard, Preconditions, etag_header};
+use crate::errors;
+use crate::limits::RETRY_AFTER_MIN;
 use crate::port::Caller;
 use crate::service::Service;
+
+/// How often a write whose preconditions allow several positions follows a key that keeps moving. Then it is `BUSY`.
+const TRIES_MAX: usize = 8;
 
 type Written = Result<Response, json::Refusal>;
 
@@ -64,10 +70,12 @@ pub async fn put(
     caller: Caller,
     InPath(key): InPath<String>,
     InQuery(PutOptions { id, if_at, holding, lease }): InQuery<PutOptions>,
+    preconditions: Preconditions,
     RawBody(value): RawBody,
 ) -> Written {
-    let append = on_key(Write { key, value, delete: false, lease }, if_at, holding);
-    submit(&service, &caller, id, append, "position").await
+    let append = on_key(id, Write { key, value, delete: false, lease }, holding)?;
+    let response = submit_if(&service, &caller, append, &preconditions.and_at(if_at)).await?;
+    Ok((etag_header(response.position), written(&response, "position")).into_response())
 }
 
 pub async fn delete(
@@ -75,10 +83,11 @@ pub async fn delete(
     caller: Caller,
     InPath(key): InPath<String>,
     InQuery(DeleteOptions { id, if_at, holding }): InQuery<DeleteOptions>,
+    preconditions: Preconditions,
     _: NoBody,
 ) -> Written {
-    let append = on_key(Write { key, delete: true, ..Write::default() }, if_at, holding);
-    submit(&service, &caller, id, append, "position").await
+    let append = on_key(id, Write { key, delete: true, ..Write::default() }, holding)?;
+    Ok(written(&submit_if(&service, &caller, append, &preconditions.and_at(if_at)).await?, "position"))
 }
 
 pub async fn acquire(
@@ -120,12 +129,41 @@ fn on_lease(lease: Lease) -> AppendRequest {
     AppendRequest { lease: Some(lease), ..AppendRequest::default() }
 }
 
-fn on_key(write: Write, if_at: Option<u64>, holding: u64) -> AppendRequest {
-    let conditions = Vec::from_iter(if_at.map(|position| Condition { key: write.key.clone(), position }));
-    AppendRequest { writes: vec![write], conditions, holding, ..AppendRequest::default() }
+fn on_key(id: Option<String>, write: Write, holding: u64) -> Result<AppendRequest, Error> {
+    let id = id.as_deref().map(json::parse_id).transpose()?;
+    Ok(AppendRequest { id, writes: vec![write], holding, ..AppendRequest::default() })
 }
 
-/// `field` is what the response calls the position.
+/// Submits a write of one key, such that the preconditions hold at the position where it is applied.
+async fn submit_if(
+    service: &Service,
+    caller: &Caller,
+    append: AppendRequest,
+    preconditions: &Preconditions,
+) -> Result<AppendResponse, Error> {
+    let (mut position, may_move) = match preconditions.guard() {
+        Guard::None => return service.appends.append(caller, append).await,
+        Guard::At(position) => (position, false),
+        Guard::Several { first_try } => (first_try, true),
+    };
+    // Each try has a different condition, and one request ID stands for one content.
+    if may_move && append.id.is_some() {
+        return Err(errors::invalid("with `id`, give If-Match a single ETag, or use If-None-Match: *"));
+    }
+    for _ in 0..TRIES_MAX {
+        let conditions = vec![Condition { key: append.writes[0].key.clone(), position }];
+        let result = service.appends.append(caller, AppendRequest { conditions, ..append.clone() }).await;
+        match result.as_ref().err().and_then(|error| error.current.first()) {
+            Some(key) if key.position != position && preconditions.hold_at(key.position) => {
+                position = key.position
+            }
+            _ => return result,
+        }
+    }
+    let message = "not written: the key keeps changing; try again".into();
+    Err(Error { message, ..errors::busy(RETRY_AFTER_MIN) })
+}
+
 async fn submit(
     service: &Service,
     caller: &Caller,
@@ -135,9 +173,14 @@ async fn submit(
 ) -> Written {
     let id = id.as_deref().map(json::parse_id).transpose()?;
     let response = service.appends.append(caller, AppendRequest { id, ..append }).await?;
+    Ok(written(&response, field))
+}
+
+/// `field` is what the body calls the position.
+fn written(response: &AppendResponse, field: &str) -> Response {
     let mut body = json!({ field: response.position });
     if !response.fence.is_empty() {
-        body["fence"] = response.fence.into();
+        body["fence"] = response.fence.as_str().into();
     }
-    Ok((json::as_of_header(response.as_of), Json(body)).into_response())
+    (json::as_of_header(response.as_of), Json(body)).into_response()
 }

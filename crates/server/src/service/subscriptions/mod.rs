@@ -4,6 +4,9 @@
 //! pins nothing. If the log is trimmed past it, it is told so. A subscriber that sends acknowledgements
 //! gets each message in pieces, as fast as its link has room for them: see [`pacing`].
 //!
+//! A response without entries tells the subscriber that it is up to date. A replica that is cut off cannot know that.
+//! It still sends a snapshot and the entries that it has, and then ends the stream in place of such a heartbeat.
+//!
 //! A follower is a subscriber to several prefixes that also needs to hear at once how far the log has
 //! come, since its own readers wait for positions. So it filters the whole log's feed, and gets a message
 //! every `FOLLOWER_SPACING` while the log moves.
@@ -60,6 +63,8 @@ struct Subscription {
     feed: Feed,
     /// The page to list next, while the snapshot lasts.
     snapshot: Option<Option<NextPage>>,
+    /// The last response was part of a snapshot. The next must be sent even if it is empty, since it ends the snapshot.
+    is_after_snapshot: bool,
     /// Everything wanted up to here has been sent.
     position: u64,
     /// The position of the last response. It trails `position` while a page leaves in pieces.
@@ -183,6 +188,7 @@ impl Subscriptions {
             feed,
             snapshot,
             position,
+            is_after_snapshot: false,
             sent: position,
             is_within_request: false,
             gathered_bytes_max: 0,
@@ -256,6 +262,7 @@ impl Subscription {
         }
         response.staleness_ms = staleness_ms(&*self.all.role)();
         response.head = self.all.position.get().max(self.position);
+        response.peers_head = self.all.role.pulse().reported_position;
         self.caller.meter.handle_outbound(response.encoded_len());
         Ok(response)
     }
@@ -277,6 +284,12 @@ impl Subscription {
             Some(page) => (Part::Snapshot, self.next_of_snapshot(page).await?),
             None => (Part::Tail, self.next_of_tail().await?),
         };
+        let is_heartbeat = part == Part::Tail && entries.is_empty() && !self.is_after_snapshot;
+        // A follower measures its own staleness, by barriers.
+        if is_heartbeat && !self.is_follower && self.position >= self.all.position.get() {
+            self.all.role.check_hears_the_log()?;
+        }
+        self.is_after_snapshot = part == Part::Snapshot;
         Ok(SubscribeResponse { part: part.into(), entries, position: self.position, ..Default::default() })
     }
 

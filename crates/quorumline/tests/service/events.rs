@@ -1,0 +1,54 @@
+//! What server-sent events say when things go wrong.
+
+use serde_json::json;
+
+use super::http::{call, events};
+use super::*;
+
+#[tokio::test]
+async fn only_the_first_event_of_each_snapshot_says_that_it_begins() {
+    let cluster = Cluster::start(1).await;
+    let log = connect(&cluster, 0).await;
+    for key in ["a", "b", "c"] {
+        append(&log, put(key, "x".repeat(300_000))).await.unwrap();
+    }
+    let snapshot = events(&cluster, "snapshot=true", "").take_while(|(name, _)| name == "snapshot");
+    assert_eq!(Vec::from_iter(snapshot.map(|(_, data)| data["begin"] == true)), [true, false, false]);
+    assert_eq!(events(&cluster, "snapshot=true&prefix=none", "").next().unwrap().1["begin"], true);
+    let (_, resumed) = events(&cluster, "snapshot=true", "Last-Event-ID: 3\r\n").next().unwrap();
+    assert_eq!(resumed.get("begin"), None);
+}
+
+#[tokio::test]
+async fn a_replica_that_is_cut_off_sends_what_it_has_and_never_says_that_there_is_no_more() {
+    let mut cluster = Cluster::start(3).await;
+    call(&cluster, "PUT", "/v1/keys/a", "1");
+    let open = events(&cluster, "prefix=quiet/", "");
+    cluster.kill(&[1, 2]);
+    let (name, error) = open.take(30).last().unwrap();
+    assert_eq!((name.as_str(), &error["code"]), ("error", &json!("UNAVAILABLE")));
+
+    let names = |query, header| Vec::from_iter(events(&cluster, query, header).take(5).map(|(name, _)| name));
+    assert_eq!(names("snapshot=true", ""), ["snapshot", "tail1", "error"]);
+    assert_eq!(names("from=1", ""), ["tail1", "error"]);
+
+    (1..3).for_each(|index| cluster.spawn(index));
+    cluster.until_ready(0).await;
+    assert!(events(&cluster, "", "").take(2).map(|(name, _)| name).eq(["tail1", "tail1"]));
+}
+
+#[tokio::test]
+async fn an_event_source_is_told_to_come_back_to_a_replica_that_is_starting() {
+    let mut cluster = Cluster::found(3, &["init", "--open"]);
+    cluster.spawn(0);
+    let url = format!("http://{}/v1/subscribe", cluster.address(0));
+    eventually("plain curl is refused", async || (curl(&url, &["--max-time", "2"]).0 == 503).then_some(()))
+        .await;
+    let as_event_source = ["--include", "--header", "Accept: text/event-stream"];
+    let (status, response) = curl(&url, &as_event_source);
+    assert_eq!(status, 200);
+    for part in ["text/event-stream", "x-accel-buffering: no", "event: error", "UNAVAILABLE", "retry: 1000"] {
+        assert!(response.contains(part), "no {part:?} in {response}");
+    }
+    assert_eq!(curl(&format!("{url}?form=1"), &as_event_source).0, 400, "a lasting error must end it");
+}

@@ -1,0 +1,109 @@
+//! Subscriptions as server-sent events.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::extract::State;
+use axum::http::{HeaderMap, header};
+use axum::response::IntoResponse;
+use axum::response::sse::{Event, Sse};
+use futures::{StreamExt, stream};
+use quorumline_api::subscribe_response::Part;
+use quorumline_api::{Code, Error, Mark, SubscribeRequest, SubscribeResponse};
+use serde::Deserialize;
+use serde_json::json;
+
+use super::extract::{InQuery, NoBody};
+use super::json::{self, Refusal};
+use super::reads::with_staleness;
+use crate::errors::invalid;
+use crate::port::Caller;
+use crate::service::Service;
+
+/// Without this header, nginx holds events back until it has a full buffer of them.
+const NO_PROXY_BUFFERING: [(&str, &str); 1] = [("x-accel-buffering", "no")];
+/// How long an `EventSource` waits before it reconnects after an error that may pass.
+const RECONNECT_AFTER: Duration = Duration::from_secs(1);
+
+#[derive(Default, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct SubscribeOptions {
+    from: u64,
+    prefix: String,
+    snapshot: bool,
+}
+
+pub async fn subscribe(
+    State(service): State<Arc<Service>>,
+    caller: Caller,
+    headers: HeaderMap,
+    InQuery(SubscribeOptions { from, prefix, snapshot }): InQuery<SubscribeOptions>,
+    _: NoBody,
+) -> Result<impl IntoResponse, Refusal> {
+    let mut request = SubscribeRequest { from, prefix, snapshot, ..SubscribeRequest::default() };
+    if let Some(last) = headers.get("last-event-id") {
+        let last = last.to_str().ok().and_then(parse_event_id);
+        let last = last.ok_or_else(|| invalid("Last-Event-ID must be an event's ID, or a position"))?;
+        (request.from, request.marks, request.snapshot) =
+            (last.position.saturating_add(1), vec![last], false);
+    }
+    let responses = match service.subscriptions.subscribe(caller, request, usize::MAX).await {
+        Ok(responses) => responses.left_stream(),
+        // An `EventSource` gives up for good on any status but 200, and reconnects when a stream ends.
+        Err(error) if is_transient(&error) && is_event_source(&headers) => {
+            stream::iter([Err(error)]).right_stream()
+        }
+        Err(error) => return Err(error.into()),
+    };
+    let events =
+        responses.enumerate().map(|(index, response)| Ok::<_, Infallible>(event(response, index == 0)));
+    Ok((NO_PROXY_BUFFERING, Sse::new(events)))
+}
+
+fn is_transient(error: &Error) -> bool {
+    matches!(error.code(), Code::Unavailable | Code::Busy)
+}
+
+fn is_event_source(headers: &HeaderMap) -> bool {
+    let mut accepted = headers.get_all(header::ACCEPT).iter().filter_map(|types| types.to_str().ok());
+    accepted.any(|types| types.contains("text/event-stream"))
+}
+
+/// The position, and its mark, by which a copy of the cluster refuses a client that reconnects to it.
+fn event_id(response: &SubscribeResponse) -> String {
+    match response.mark.filter(|mark| mark.position == response.position) {
+        Some(Mark { first, position, epoch }) => format!("{position}-{first}-{epoch:016x}"),
+        None => response.position.to_string(),
+    }
+}
+
+/// A bare position is of an epoch without a name, which passes for any other.
+fn parse_event_id(id: &str) -> Option<Mark> {
+    let (position, epoch) = id.split_once('-').unwrap_or((id, "0-0"));
+    let (first, name) = epoch.split_once('-')?;
+    let epoch = u64::from_str_radix(name, 16).ok()?;
+    Some(Mark { first: first.parse().ok()?, position: position.parse().ok()?, epoch })
+}
+
+/// Only the tail has event IDs, so a client that reconnects in mid-snapshot takes it again. The new snapshot's first
+/// event has `begin`, which tells the client to forget the keys of the old one.
+fn event(response: Result<SubscribeResponse, Error>, is_first: bool) -> Event {
+    match response {
+        Ok(response) => {
+            let event = match response.part() {
+                Part::Snapshot => Event::default().event("snapshot"),
+                Part::Tail => Event::default().event("tail").id(event_id(&response)),
+            };
+            let mut body = json!({ "entries": json::entries(&response.entries), "position": response.position, "head": response.known_head() });
+            if is_first && response.part() == Part::Snapshot {
+                body["begin"] = true.into();
+            }
+            event.data(with_staleness(body, response.staleness_ms).to_string())
+        }
+        Err(error) => {
+            let event = Event::default().event("error").data(json::error(&error).to_string());
+            if is_transient(&error) { event.retry(RECONNECT_AFTER) } else { event }
+        }
+    }
+}
