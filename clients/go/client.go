@@ -8,8 +8,7 @@ package quorumline
 import (
 	"cmp"
 	"context"
-	"net"
-	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -42,8 +41,10 @@ func New(config Config) (*Client, error) {
 	if len(config.Addresses) == 0 {
 		return nil, errorf(ErrInvalid, "give the address of at least one replica")
 	}
-	for _, address := range config.Addresses {
-		if _, _, err := net.SplitHostPort(address); err != nil {
+	addresses := make([]string, len(config.Addresses))
+	for i, address := range config.Addresses {
+		// People write lists as "a, b, c".
+		if addresses[i] = strings.TrimSpace(address); !isHostAndPort(addresses[i]) {
 			return nil, errorf(ErrInvalid, "the address %q is not of the form host:port", address)
 		}
 	}
@@ -53,7 +54,7 @@ func New(config Config) (*Client, error) {
 	}
 	ctx, stop := context.WithCancelCause(context.Background())
 	c := &Client{
-		driver:   newDriver(ctx, slices.Clone(config.Addresses), config.Session),
+		driver:   newDriver(ctx, addresses, config.Session),
 		patience: min(cmp.Or(config.Patience, limits.Patience), routing.Never),
 		room:     semaphore.NewWeighted(limits.OpenBytesMax),
 		stop:     stop,

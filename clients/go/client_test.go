@@ -149,3 +149,14 @@ func TestAHandshakeThatGetsNoAnswerDoesNotKeepTheClientAway(t *testing.T) {
 		t.Error("it only ever waits for one handshake")
 	}
 }
+
+func TestAMalformedAddressIsRefused(t *testing.T) {
+	for _, address := range []string{"", "a", "a:", ":1", "a:0", "a:65536", "a:x", "a b:1", "a,b:1", "u@a:1", "http://a:1"} {
+		if _, err := New(Config{Addresses: []string{"127.0.0.1:1", address}}); !errors.Is(err, ErrInvalid) {
+			t.Errorf("%q: %v", address, err)
+		}
+	}
+	if !isHostAndPort("[::1]:7400") || !isHostAndPort("log_1.example.:7400") {
+		t.Error("a good address is refused")
+	}
+}

@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"regexp"
+	"strconv"
 	"strings"
 	"time"
 )
@@ -48,6 +50,18 @@ func ConfigFromEnv() (config Config, err error) {
 		config.TLS, err = LoadCredentials(folder)
 	}
 	return config, err
+}
+
+var hostAndPort = regexp.MustCompile(`^(?:[\w.-]+|\[[\w:.%-]+\]):(\d+)$`)
+
+// A malformed address must be an error at once. Otherwise it passes for a replica that is down, until it is needed.
+func isHostAndPort(address string) bool {
+	parts := hostAndPort.FindStringSubmatch(address)
+	if parts == nil {
+		return false
+	}
+	port, err := strconv.ParseUint(parts[1], 10, 16)
+	return err == nil && port != 0
 }
 
 // LoadCredentials reads authority.pem, service.pem and service.key from a folder made by `quorumline certify`.

@@ -32,8 +32,8 @@ func FromSnapshot() Start { return Start{snapshot: true} }
 type EventKind int
 
 const (
-	// Tail has the next entries of the log, at least one, and never ends within a request.
-	// Everything wanted up to Position has now come.
+	// Tail has the next entries of the log, and never ends within a request. It has at least one, except after
+	// [Subscription.WithProgress]. Everything wanted up to Position has now come.
 	Tail EventKind = iota
 	// SnapshotBegin says to forget every key, and any snapshot that had not ended.
 	SnapshotBegin
@@ -57,7 +57,12 @@ type Subscription struct {
 	start         Start
 	prefix        string
 	next          uint64 // The first position not yet delivered; 0 until we know where "now" is.
+	position      uint64 // It trails next while events wait.
 	head          uint64
+	showsProgress bool
+	// The replicas that cannot feed us until next has reached a position: the first of their log, or for a
+	// follower that does not keep the prefix, the greatest.
+	uselessBefore map[int]uint64
 	mark          *pb.Mark // Of the last response. The session's may lie too far ahead for a replica to check.
 	wantsSnapshot bool     // Until one has ended.
 	snapshotAt    *uint64
@@ -75,7 +80,17 @@ type Subscription struct {
 // Subscribe follows the entries whose keys begin with prefix; an empty one is the whole log.
 func (c *Client) Subscribe(start Start, prefix string) *Subscription {
 	now := thisMoment()
-	return &Subscription{client: c, start: start, prefix: prefix, next: start.position, wantsSnapshot: start.snapshot, heardAt: now, doubtedAt: now.monotonic}
+	return &Subscription{
+		client: c, start: start, prefix: prefix, next: start.position, position: max(start.position, 1) - 1,
+		uselessBefore: map[int]uint64{}, wantsSnapshot: start.snapshot, heardAt: now, doubtedAt: now.monotonic,
+	}
+}
+
+// WithProgress makes the subscription also give a [Tail] without entries about once a second while no entry has the
+// prefix, so that a loop over the events can save its position or export its lag. It returns s.
+func (s *Subscription) WithProgress() *Subscription {
+	s.showsProgress = true
+	return s
 }
 
 // Events yields events until the first error, and closes the subscription when the loop ends.
@@ -92,6 +107,21 @@ func (s *Subscription) Events(ctx context.Context) iter.Seq2[Event, error] {
 
 // Next waits for the next event, through any outage. Ending the context loses nothing.
 func (s *Subscription) Next(ctx context.Context) (Event, error) {
+	for {
+		event, err := s.nextOrProgress(ctx)
+		if err != nil {
+			return event, err
+		}
+		if s.position = event.Position; event.Kind == Snapshot {
+			s.position = 0
+		}
+		if event.Kind != Tail || len(event.Entries) > 0 || s.showsProgress {
+			return event, nil
+		}
+	}
+}
+
+func (s *Subscription) nextOrProgress(ctx context.Context) (Event, error) {
 	if !utf8.ValidString(s.prefix) {
 		return Event{}, errorf(ErrInvalid, "the prefix is not UTF-8")
 	}
@@ -130,9 +160,19 @@ func (s *Subscription) Next(ctx context.Context) (Event, error) {
 	return event, nil
 }
 
-// Head is the last position that the replica had when it last sent us anything, or 0 before that. The subscriber
-// lags by this less the last event's Position, as it does when its link or its user is slower than the log.
+// Position says that everything wanted up to here has been delivered, so a later subscription can start one beyond it.
+// It also advances while Next waits on a quiet prefix. It is 0 until a snapshot has ended.
+func (s *Subscription) Position() uint64 { return s.position }
+
+// Head is where the log ended when a replica last sent us anything, or 0 before that.
 func (s *Subscription) Head() uint64 { return s.head }
+
+// Lag is by how many positions the subscriber trails Head, as it does when its link or its user is slower than the log.
+func (s *Subscription) Lag() uint64 { return max(s.head, s.position) - s.position }
+
+// Silence is how long ago Next last took a response, which is how old Lag is. A replica that is in touch with the
+// cluster sends one every second, so more than a few seconds means an outage.
+func (s *Subscription) Silence() time.Duration { return s.heardAt.age() }
 
 // Staleness is known if the last word came from a follower: it had every append acknowledged longer ago.
 func (s *Subscription) Staleness() (staleness time.Duration, known bool) {
@@ -159,6 +199,11 @@ func (s *Subscription) follow(view view) {
 	} else if time.Now().Before(s.detourUntil) && view.connections[s.detour] != nil {
 		replica = s.detour
 	}
+	if s.isUseless(replica) {
+		if other, found := s.standIn(view); found {
+			replica = other
+		}
+	}
 	if s.stream != nil && s.stream.connection != view.connections[replica] {
 		s.Close()
 		s.follow(view)
@@ -178,6 +223,37 @@ func (s *Subscription) follow(view view) {
 	}
 }
 
+func (s *Subscription) isUseless(replica int) bool { return s.next < s.uselessBefore[replica] }
+
+// standIn finds a connected replica that may have what we need: the present one if it will do.
+func (s *Subscription) standIn(view view) (replica int, found bool) {
+	willDo := func(replica int) bool { return !s.isUseless(replica) && view.connections[replica] != nil }
+	if s.stream != nil && willDo(s.stream.replica) {
+		return s.stream.replica, true
+	}
+	for replica := range view.connections {
+		if willDo(replica) {
+			return replica, true
+		}
+	}
+	return 0, false
+}
+
+// passesOver notes a refusal which says that a replica lacks what we need, and says whether another may have it.
+func (s *Subscription) passesOver(view view, replica int, refusal *pb.Error) (hasHope bool) {
+	if refusal.NotKept {
+		s.uselessBefore[replica] = math.MaxUint64
+		// Every replica has every key, so one that is not connected yet is worth waiting for.
+		for other := range view.connections {
+			hasHope = hasHope || !s.isUseless(other)
+		}
+	} else if refusal.Code == pb.Error_TRIMMED {
+		s.uselessBefore[replica] = max(refusal.FirstPosition, s.next+1)
+		_, hasHope = s.standIn(view)
+	}
+	return hasHope
+}
+
 // A subscriber makes no calls, so it has the router check on the replica when things go quiet.
 func (s *Subscription) doubtDue(doubts int) time.Time {
 	if doubts > 0 {
@@ -190,7 +266,7 @@ func (s *Subscription) doubtDue(doubts int) time.Time {
 func (s *Subscription) handleResponse(response *pb.SubscribeResponse) {
 	s.usualGap = (s.usualGap*7 + min(s.heardAt.age(), limits.HeartbeatInterval)) / 8
 	s.failures, s.heardAt, s.staleness = 0, thisMoment(), stalenessOf(response.StalenessMs)
-	s.head = max(s.head, response.Head)
+	s.head = max(s.head, response.Head, response.PeersHead)
 	entries, position := entriesOf(response.Entries...), response.Position
 	if s.wantsSnapshot && s.snapshotAt == nil {
 		s.events, s.snapshotAt = append(s.events, Event{Kind: SnapshotBegin}), &position
@@ -203,9 +279,7 @@ func (s *Subscription) handleResponse(response *pb.SubscribeResponse) {
 		s.events = append(s.events, Event{Kind: SnapshotEnd, Position: *s.snapshotAt})
 	}
 	s.wantsSnapshot, s.snapshotAt, s.next = false, nil, max(s.next, position+1)
-	if len(entries) > 0 {
-		s.events = append(s.events, Event{Tail, entries, position})
-	}
+	s.events = append(s.events, Event{Tail, entries, s.next - 1})
 }
 
 func (s *Subscription) handleRefusal(view view, refusal *pb.Error) error {
@@ -216,7 +290,7 @@ func (s *Subscription) handleRefusal(view view, refusal *pb.Error) error {
 	case (code == pb.Error_UNAVAILABLE || code == pb.Error_BUSY) && s.failures > 2:
 		// The favourite may commit well and yet lack the part of the log that we need, or room for us, so others get a turn.
 		for step := range view.connections {
-			if s.detour = (last + 1 + step) % len(view.connections); view.connections[s.detour] != nil {
+			if s.detour = (last + 1 + step) % len(view.connections); view.connections[s.detour] != nil && !s.isUseless(s.detour) {
 				break
 			}
 		}
@@ -226,6 +300,7 @@ func (s *Subscription) handleRefusal(view view, refusal *pb.Error) error {
 		// We have seen the position, so it is this replica that is behind.
 	case code == pb.Error_TRIMMED && s.start.snapshot:
 		s.wantsSnapshot = true
+	case s.passesOver(view, last, refusal):
 	default:
 		return errorOf(refusal)
 	}

@@ -112,6 +112,9 @@ class Adapter:
     async def subscribe(self, **arguments):
         self.subscription = self.client.subscribe(start=arguments.pop("from", None), **arguments)
 
+    async def progress(self):
+        return {name: getattr(self.subscription, name) for name in ["position", "lag", "silence_ms"]}
+
     async def next(self):
         event = await anext(self.subscription)
         entries, position = getattr(event, "entries", []), getattr(event, "position", 0)

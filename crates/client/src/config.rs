@@ -87,14 +87,19 @@ impl Config {
         if self.addresses.is_empty() {
             return Err(Error::Invalid("give the address of at least one replica".into()));
         }
-        self.addresses.iter().map(|address| Ok((address.clone(), self.endpoint(address)?))).collect()
+        // People write lists as "a, b, c".
+        let addresses = self.addresses.iter().map(|address| address.trim());
+        addresses.map(|address| Ok((address.into(), self.endpoint(address)?))).collect()
     }
 
     fn endpoint(&self, address: &str) -> Result<Endpoint, Error> {
         let scheme = if self.credentials.is_some() { "https" } else { "http" };
         let endpoint = Endpoint::from_shared(format!("{scheme}://{address}"))
             .ok()
-            .filter(|endpoint| endpoint.uri().port().is_some() && endpoint.uri().path() == "/")
+            .filter(|endpoint| endpoint.uri().port_u16().is_some_and(|port| port != 0))
+            .filter(|_| {
+                !address.starts_with(':') && address.trim_end_matches('/').chars().all(is_in_addresses)
+            })
             .ok_or_else(|| Error::Invalid(format!("the address {address:?} is not of the form host:port")))?
             .initial_stream_window_size(STREAM_WINDOW_BYTES)
             .initial_connection_window_size(CONNECTION_WINDOW_BYTES);
@@ -103,5 +108,24 @@ impl Config {
             .ca_certificate(Certificate::from_pem(&credentials.authority))
             .identity(Identity::from_pem(&credentials.certificate, &credentials.key));
         endpoint.tls_config(tls).map_err(|error| Error::Invalid(format!("unusable credentials: {error:?}")))
+    }
+}
+
+/// A URL's authority may also hold such characters as `,` and `@`, which no host name has.
+fn is_in_addresses(character: char) -> bool {
+    character.is_ascii_alphanumeric() || "-._:[]%".contains(character)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_malformed_address_is_refused() {
+        for address in ["", "a", "a:", ":1", "a:0", "a:65536", "a:x", "a b:1", "a,b:1", "u@a:1", "http://a:1"]
+        {
+            assert!(Config::new([address]).endpoints().is_err(), "{address:?}");
+        }
+        assert!(Config::new(["[::1]:7400", " log_1.example.:7400"]).endpoints().is_ok());
     }
 }

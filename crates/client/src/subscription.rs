@@ -28,7 +28,8 @@ pub enum Start {
 
 #[derive(Clone, Debug, PartialEq)]
 pub enum Event {
-    /// The next entries of the log. They never end within a request. Never empty, except from [`crate::Upstream::follow`].
+    /// The next entries of the log. They never end within a request. Never empty, except after
+    /// [`Subscription::with_progress`] and from [`crate::Upstream::follow`].
     Entries(Vec<Entry>),
     /// Forget every key, and any snapshot that had not ended.
     SnapshotBegin,
@@ -42,6 +43,10 @@ pub struct Subscription {
     client: Client,
     view: watch::Receiver<View>,
     cursor: Cursor,
+    /// It trails the cursor's position while events wait there.
+    position: u64,
+    reports_progress: bool,
+    heard_at: Moment,
     stream: Option<(Feed, ConnectionId)>,
     fed_by: Option<FedBy>,
     /// Of the last response. The session's may lie too far ahead for a replica to check.
@@ -49,8 +54,8 @@ pub struct Subscription {
     gaps: Vec<api::Gap>,
     moves: u64,
     cluster_version: u32,
-    /// What the last response said, and when we took it.
-    staleness: Option<(Duration, Moment)>,
+    /// What the last response said.
+    staleness: Option<Duration>,
 }
 
 impl Client {
@@ -69,7 +74,10 @@ impl Subscription {
         Self {
             client: client.clone(),
             view: client.shared.driver.view.clone(),
-            cursor,
+            position: cursor.position(),
+            reports_progress: false,
+            heard_at: Moment::now(),
+            cursor: cursor.with_progress(),
             stream: None,
             fed_by: None,
             mark: None,
@@ -84,23 +92,41 @@ impl Subscription {
     pub(crate) fn of_follower(client: &Client, prefixes: Vec<String>, position: u64) -> Self {
         client.shared.seen.raise(position);
         Self::new(client, Cursor::of_follower(client.clock(), prefixes, position, client.pinned))
+            .with_progress()
     }
 
-    /// After [`Event::Entries`]: everything wanted up to here has been delivered.
+    /// Makes [`Self::next`] also return an empty [`Event::Entries`] about once a second while no entry has the prefix,
+    /// so that a loop over the events can save [`Self::position`] or export [`Self::lag`].
+    pub fn with_progress(self) -> Self {
+        Self { reports_progress: true, ..self }
+    }
+
+    /// Everything wanted up to here has been delivered, so a later subscription can start one beyond it.
+    /// It also advances while [`Self::next`] waits on a quiet prefix. It is 0 until a snapshot has ended.
     pub fn position(&self) -> u64 {
-        self.cursor.position()
+        self.position
     }
 
-    /// The last position that the replica had when it last sent us anything, or 0 before that. The subscriber
-    /// lags by this less [`Self::position`], as it does when its link or its user is slower than the log.
+    /// Where the log ended when a replica last sent us anything, or 0 before that.
     pub fn head(&self) -> u64 {
         self.cursor.head()
+    }
+
+    /// By how many positions the subscriber trails [`Self::head`], as it does when its link or its user is slower than the log.
+    pub fn lag(&self) -> u64 {
+        self.head().saturating_sub(self.position)
+    }
+
+    /// How long ago [`Self::next`] last took a response, which is how old [`Self::lag`] is. A replica that is in touch
+    /// with the cluster sends one every second, so more than a few seconds means an outage.
+    pub fn silence(&self) -> Duration {
+        self.heard_at.elapsed()
     }
 
     /// If the last word came from a follower: it had every append acknowledged longer ago than this,
     /// not counting the time that the word took to reach [`Self::next`].
     pub fn staleness(&self) -> Option<Duration> {
-        self.staleness.map(|(staleness, at)| staleness + at.elapsed())
+        self.staleness.map(|staleness| staleness + self.heard_at.elapsed())
     }
 
     /// For a follower: the epochs that came with the latest event.
@@ -137,7 +163,7 @@ impl Subscription {
     /// Waits for the next event, through any outage. Dropping the future loses nothing.
     pub async fn next(&mut self) -> Result<Event, Error> {
         loop {
-            if let Some(event) = self.cursor.poll_event() {
+            if let Some(event) = self.poll_event() {
                 return Ok(event);
             }
             let Some(received) = self.receive_or_move().await else { continue };
@@ -161,8 +187,20 @@ impl Subscription {
         }
     }
 
+    fn poll_event(&mut self) -> Option<Event> {
+        let event = self.cursor.poll_event()?;
+        self.position = match event {
+            // It is the last event of its response.
+            Event::Entries(_) => self.cursor.position(),
+            Event::SnapshotEnd { position } => position,
+            Event::SnapshotBegin | Event::Snapshot { .. } => 0,
+        };
+        let is_progress = matches!(&event, Event::Entries(entries) if entries.is_empty());
+        (self.reports_progress || !is_progress).then_some(event)
+    }
+
     fn handle_response(&mut self, response: SubscribeResponse) {
-        self.staleness = response.staleness_ms.map(|ms| (Duration::from_millis(ms), Moment::now()));
+        (self.staleness, self.heard_at) = (response.staleness_ms.map(Duration::from_millis), Moment::now());
         self.cursor.handle_response(self.client.clock(), self.client.seen(), response);
     }
 

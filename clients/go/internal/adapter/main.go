@@ -24,7 +24,7 @@ type command struct {
 	TTLMs                               time.Duration `json:"ttl_ms"`
 	Session                             quorumline.Session
 	Batches                             []batch
-	Ordered, Stale, Snapshot            bool
+	Ordered, Stale, Snapshot, Progress  bool
 	From                                uint64
 	Limit                               uint32
 	Lease                               quorumline.Lease
@@ -125,7 +125,12 @@ func obey(c command) (any, error) {
 			start = quorumline.FromPosition(c.From)
 		}
 		subscription = client.Subscribe(start, c.Prefix)
+		if c.Progress {
+			subscription = subscription.WithProgress()
+		}
 		return nil, nil
+	case "progress":
+		return object{"position": subscription.Position(), "lag": subscription.Lag(), "silence_ms": subscription.Silence().Milliseconds()}, nil
 	case "next":
 		return next()
 	}

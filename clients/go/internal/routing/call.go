@@ -50,6 +50,7 @@ type call struct {
 	sent       uint16
 	refusals   int
 	refusedBy  []int
+	lackedBy   []int   // Those that do not have what it reads.
 	tried      []int   // Every replica that it has been sent to, the most recent last.
 	trial      attempt // Its latest attempt at a new replica, or as an overdue call. Others do not put off its deadline.
 	notBefore  time.Duration
@@ -170,6 +171,9 @@ func (c *call) nextWhileInTime(now time.Duration, r *replicas) (to int, due time
 	}
 	if len(c.attempts) == 0 {
 		to = r.best(func(replica int) bool { return r.isServing(replica) && !slices.Contains(c.refusedBy, replica) })
+		if to == nobody && c.refusal.GetNotKept() {
+			to = r.best(func(replica int) bool { return !slices.Contains(c.lackedBy, replica) })
+		}
 		if to == nobody {
 			to = r.best(func(int) bool { return true })
 		}
@@ -264,6 +268,29 @@ func (c *call) handleRefusal(now time.Duration, replica int, cost time.Duration,
 	if refusal.Code != pb.Error_BUSY && refusal.Code != pb.Error_OUT_OF_ORDER && !slices.Contains(c.refusedBy, replica) {
 		c.refusedBy = append(c.refusedBy, replica)
 	}
+}
+
+// handleLacking notes that a replica has trimmed what the call reads, or is a follower that does not keep it. It returns
+// the most useful such refusal so far, and whether that is final because no other replica is worth asking.
+func (c *call) handleLacking(now time.Duration, replica int, r *replicas, refusal *pb.Error) (best *pb.Error, isFinal bool) {
+	if !slices.Contains(c.lackedBy, replica) {
+		// Nothing has failed, so the next replica is asked without a pause.
+		c.lackedBy, c.refusals = append(c.lackedBy, replica), 0
+	}
+	// The caller goes on from FirstPosition, so it should get the lowest.
+	if c.refusal.GetCode() == pb.Error_TRIMMED && (refusal.NotKept || c.refusal.FirstPosition < refusal.FirstPosition) {
+		refusal = c.refusal
+	}
+	for other := range r.health {
+		// One late pulse may be just why the call has left the replica that has the entries.
+		isHiccup := r.health[other].standing == silent && !r.health[other].isGone(now)
+		// Every replica has every key, so one is worth waiting for. That it has a longer log is only a chance.
+		isReady := (r.isServing(other) || isHiccup) && !slices.Contains(c.refusedBy, other)
+		if !slices.Contains(c.lackedBy, other) && (refusal.NotKept || isReady) {
+			return refusal, false
+		}
+	}
+	return refusal, true
 }
 
 // No one replica may make a call, or the whole backlog, rest for longer than Overdue.

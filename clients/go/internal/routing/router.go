@@ -170,6 +170,12 @@ func (r *Router) handleError(now time.Duration, replica int, id CallID, tag uint
 			r.backlog.closedUntil = now + retryAfter(refusal)
 		}
 	case code == pb.Error_OUTCOME_UNKNOWN, code == pb.Error_UNAVAILABLE, code == pb.Error_OUT_OF_ORDER && early:
+	case code == pb.Error_TRIMMED, refusal.NotKept:
+		var isFinal bool
+		if refusal, isFinal = c.handleLacking(now, replica, &r.replicas, refusal); isFinal {
+			r.fail(id, refusal)
+			return
+		}
 	case code == pb.Error_ID_TOO_OLD && c.refusal.GetCode() == pb.Error_BUSY && !c.inDoubt:
 		// An ID that aged while it was being refused has not been used, unless an open attempt says so.
 		if c.notBefore = now + limits.BackoffMax; len(c.attempts) == 0 {

@@ -2,6 +2,7 @@
 
 import asyncio
 import os
+import re
 from collections.abc import Iterable
 from contextlib import suppress
 from dataclasses import replace
@@ -34,6 +35,12 @@ from .v1.log_pb2 import Call
 DEV_ADDRESSES = ",".join(f"127.0.0.1:{port}" for port in range(7401, 7408))
 
 
+def _is_host_and_port(address: str) -> bool:
+    """A malformed address would otherwise pass for a replica that is down, until it is needed."""
+    parts = re.fullmatch(r"(?:[\w.-]+|\[[\w:.%-]+\]):(\d{1,5})", address, re.ASCII)
+    return parts is not None and 0 < int(parts[1]) < 2**16
+
+
 class Client:
     """One session with a cluster. Make it inside a running event loop, and use it on that loop alone.
 
@@ -57,8 +64,9 @@ class Client:
         patience: float | None = limits.PATIENCE,
         session: Session | None = None,
     ) -> None:
-        addresses, session = [*addresses], session or Session()
-        if not addresses or not all(":" in each and each.rpartition(":")[2].isdigit() for each in addresses):
+        # People write lists as "a, b, c".
+        addresses, session = [address.strip() for address in addresses], session or Session()
+        if not addresses or not all(map(_is_host_and_port, addresses)):
             raise errors.Invalid(
                 f"give a list of one or more addresses of the form host:port, not {addresses}"
             )
@@ -166,7 +174,7 @@ class Client:
         return found.position, found.staleness_ms if found.HasField("staleness_ms") else None
 
     def subscribe(
-        self, prefix: str = "", *, start: int | None = None, snapshot: bool = False
+        self, prefix: str = "", *, start: int | None = None, snapshot: bool = False, progress: bool = False
     ) -> Subscription:
         """Follows the entries whose keys begin with `prefix`: from `start`, or else from now on.
 
@@ -175,10 +183,13 @@ class Client:
 
         With `snapshot` it begins with the latest entry of every key instead. If such a subscriber falls
         behind the retained log it gets a new snapshot, where the others end with `Trimmed`.
+
+        With `progress` it also gives a `Tail` without entries about once a second while no entry has the
+        prefix, so that a loop over the events can save its position or export its lag.
         """
         if snapshot and start is not None:
             raise errors.Invalid("give either a start or a snapshot")
-        return Subscription(self._calls, prefix, 0 if start is None else max(start, 1), snapshot)
+        return Subscription(self._calls, prefix, 0 if start is None else max(start, 1), snapshot, progress)
 
     async def acquire(self, key: str, value: bytes, *, ttl: float) -> Lease:
         """Writes an absent key and holds it until it is released or goes `ttl` seconds without a renewal.

@@ -23,9 +23,9 @@ from .v1.read_pb2 import Mark, SubscribeRequest, SubscribeResponse
 
 @dataclass(frozen=True, slots=True)
 class Tail:
-    """The next entries of the log, at least one. Everything wanted up to `position` has now come.
+    """The next entries of the log. Everything wanted up to `position` has now come.
 
-    They never end within a request.
+    They never end within a request. There is at least one, unless the subscription has `progress`.
     """
 
     entries: list[Entry]
@@ -61,12 +61,17 @@ class Subscription:
     Use it in a `with` block, or call `close`.
     """
 
-    def __init__(self, calls: Calls, prefix: str, start: int, snapshot: bool) -> None:
+    def __init__(self, calls: Calls, prefix: str, start: int, snapshot: bool, progress: bool = False) -> None:
         self._calls, self._driver = calls, calls.driver
         self._prefix = prefix
         self._next = start  # The first position not yet delivered; 0 until we know where "now" is.
         self._now = None if start or snapshot or self._driver.closed else self._driver.ask_position()
+        self._position = max(start - 1, 0)  # It trails `_next` while events wait.
         self._head = 0
+        self._shows_progress = progress
+        # The replicas that cannot feed us until `_next` has reached a position: the first of their log, or
+        # for a follower that does not keep the prefix, infinity.
+        self._useless_before: dict[int, float] = {}
         # Of the last response. The session's may lie too far ahead for a replica to check.
         self._mark = Mark()
         self._takes_snapshots = self._wants_snapshot = snapshot
@@ -75,26 +80,42 @@ class Subscription:
         self._events: deque[Event] = deque()
         self._failures = 0
         self._detour, self._detour_until = 0, -inf  # A replica to use in place of the favourite.
-        self._staleness: tuple[int, Moment] | None = None  # What the last response said, and when.
+        self._staleness_ms: int | None = None  # What the last response said.
+        self._responded = Moment.now()
         self._heard_at = self._doubted_at = self._driver.now()
         self._usual_gap = 0.0
 
     @property
-    def head(self) -> int:
-        """The last position that the replica had when it last sent us anything, or 0 before that.
+    def position(self) -> int:
+        """Everything wanted up to here has been delivered, so a later subscription can start one beyond it.
 
-        The subscriber lags by this less the last event's `position`, as it does when its link or its user is
-        slower than the log.
+        It also advances while the iterator waits on a quiet prefix. It is 0 until a snapshot has ended.
         """
+        return self._position
+
+    @property
+    def head(self) -> int:
+        """Where the log ended when a replica last sent us anything, or 0 before that."""
         return self._head
+
+    @property
+    def lag(self) -> int:
+        """By how many positions the subscriber trails `head`, as when its link or its user is too slow."""
+        return max(self._head - self._position, 0)
+
+    @property
+    def silence_ms(self) -> int:
+        """How long ago the iterator last took a response, which is how old `lag` is.
+
+        A replica that is in touch with the cluster sends one every second, so more than a few seconds means
+        an outage.
+        """
+        return round((self._responded.loop.time() - self._responded.when()) * 1e3)
 
     @property
     def staleness_ms(self) -> int | None:
         """If the last word came from a follower: it had every append acknowledged longer ago than this."""
-        if self._staleness is None:
-            return None
-        reported_ms, at = self._staleness
-        return reported_ms + round((at.loop.time() - at.when()) * 1e3)
+        return None if self._staleness_ms is None else self._staleness_ms + self.silence_ms
 
     def close(self) -> None:
         """Frees what the subscription holds at the replica."""
@@ -112,6 +133,13 @@ class Subscription:
         return self
 
     async def __anext__(self) -> Event:
+        while True:
+            event = await self._next_or_progress()
+            self._position = event.position if isinstance(event, Tail | SnapshotEnd) else 0
+            if not isinstance(event, Tail) or event.entries or self._shows_progress:
+                return event
+
+    async def _next_or_progress(self) -> Event:
         doubts = 0
         while not self._events:
             self._calls.check_open()
@@ -143,6 +171,8 @@ class Subscription:
             return stream
         on_detour = self._driver.now() < self._detour_until and connections[self._detour]
         replica = self._detour if on_detour else self._driver.router.favourite
+        if self._is_useless(replica) and (stand_in := self._stand_in()) is not None:
+            replica = stand_in
         if stream and stream.connection is not connections[replica]:
             self.close()
         if not self._stream and (connection := connections[replica]):
@@ -154,6 +184,26 @@ class Subscription:
             request.marks.extend([self._mark, self._driver.history.mark])
             self._stream = Stream(replica, connection, request, self._failures)
         return self._stream
+
+    def _is_useless(self, replica: int) -> bool:
+        return self._next < self._useless_before.get(replica, 0)
+
+    def _stand_in(self) -> int | None:
+        """A connected replica that may have what we need: the present one if it will do."""
+        connections = self._driver.connections
+        replicas = [*([self._stream.replica] if self._stream else []), *range(len(connections))]
+        return next((each for each in replicas if connections[each] and not self._is_useless(each)), None)
+
+    def _passes_over(self, replica: int, refusal: Error) -> bool:
+        """Notes a refusal which says that a replica lacks what we need. Says if another may have it."""
+        if refusal.not_kept:
+            self._useless_before[replica] = inf
+            # Every replica has every key, so one that is not connected yet is worth waiting for.
+            return not all(map(self._is_useless, range(len(self._driver.connections))))
+        if refusal.code == Error.TRIMMED:
+            self._useless_before[replica] = max(refusal.first_position, self._next + 1)
+            return self._stand_in() is not None
+        return False
 
     def _doubt_due(self, doubts: int) -> float:
         """A subscriber makes no calls, so it has the router check on the replica when things go quiet."""
@@ -173,8 +223,9 @@ class Subscription:
             return self._handle_refusal(response, replica)
         now, entries, position = self._driver.now(), entries_of(response.entries), response.position
         self._usual_gap = (self._usual_gap * 7 + min(now - self._heard_at, limits.HEARTBEAT_INTERVAL)) / 8
-        self._failures, self._heard_at, self._head = 0, now, max(self._head, response.head)
-        self._staleness = (response.staleness_ms, Moment.now()) if response.HasField("staleness_ms") else None
+        self._failures, self._heard_at, self._responded = 0, now, Moment.now()
+        self._head = max(self._head, response.head, response.peers_head)
+        self._staleness_ms = response.staleness_ms if response.HasField("staleness_ms") else None
         if self._wants_snapshot and self._snapshot_at is None:
             self._events.append(SnapshotBegin())
             self._snapshot_at = position
@@ -183,8 +234,7 @@ class Subscription:
         if self._snapshot_at is not None:
             self._events.append(SnapshotEnd(self._snapshot_at))
         self._wants_snapshot, self._snapshot_at, self._next = False, None, max(self._next, position + 1)
-        if entries:
-            self._events.append(Tail(entries, position))
+        self._events.append(Tail(entries, self._next - 1))
 
     def _handle_refusal(self, refusal: Error, replica: int) -> None:
         self.close()
@@ -193,7 +243,7 @@ class Subscription:
             case Error.UNAVAILABLE | Error.BUSY if self._failures > 2:
                 # The favourite may commit well and yet lack the part of the log that we need, or room.
                 up = [other for other, connection in enumerate(self._driver.connections) if connection]
-                self._detour = min(up, key=lambda other: (other <= replica, other))
+                self._detour = min(up, key=lambda other: (self._is_useless(other), other <= replica, other))
                 self._detour_until = self._driver.now() + limits.DETOUR
             case Error.UNAVAILABLE | Error.OUTCOME_UNKNOWN | Error.BUSY:
                 pass
@@ -201,5 +251,5 @@ class Subscription:
                 pass  # We have seen the position, so it is this replica that is behind.
             case Error.TRIMMED if self._takes_snapshots:
                 self._wants_snapshot = True
-            case _:
+            case _ if not self._passes_over(replica, refusal):
                 raise _error_of(refusal)

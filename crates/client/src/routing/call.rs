@@ -56,6 +56,8 @@ pub struct Call {
     sent: u16,
     refusals: u32,
     refused_by: Vec<usize>,
+    /// Those that do not have what it reads.
+    lacked_by: Vec<usize>,
     /// Every replica that it has been sent to, the most recent last.
     tried: Vec<usize>,
     /// Its latest attempt at a new replica, or as an overdue call. Others do not put off its deadline.
@@ -99,6 +101,7 @@ impl Call {
             sent: 0,
             refusals: 0,
             refused_by: Vec::new(),
+            lacked_by: Vec::new(),
             tried: Vec::new(),
             trial: None,
             not_before: Duration::ZERO,
@@ -124,6 +127,10 @@ impl Call {
 
     pub fn last_heard_busy(&self) -> bool {
         self.refusal.as_ref().is_some_and(|why| why.code() == Code::Busy)
+    }
+
+    fn is_not_kept(&self) -> bool {
+        self.refusal.as_ref().is_some_and(|why| why.not_kept)
     }
 
     fn is_turned_away(&self) -> bool {
@@ -261,6 +268,11 @@ impl Call {
         if self.attempts.is_empty() {
             let untried = replicas.best(|r| allowed(r) && serving(r) && !self.refused_by.contains(&r));
             return untried
+                .or_else(|| {
+                    replicas
+                        .best(|r| allowed(r) && !self.lacked_by.contains(&r))
+                        .filter(|_| self.is_not_kept())
+                })
                 .or_else(|| replicas.best(allowed))
                 .map_or(Next::WaitUntil(Duration::MAX), Next::Send);
         }
@@ -318,6 +330,39 @@ impl Call {
     pub fn abandon(&mut self, replica: usize) {
         self.in_doubt |= self.is_at(replica);
         self.attempts.retain(|attempt| attempt.replica != replica);
+    }
+
+    /// Notes that `replica` has trimmed what the call reads, or is a follower that does not keep it. Returns the
+    /// most useful such refusal so far, and whether it is final because no other replica is worth asking.
+    pub fn handle_lacking(
+        &mut self,
+        now: Duration,
+        replica: usize,
+        replicas: &Replicas,
+        refusal: api::Error,
+    ) -> (api::Error, bool) {
+        if !self.lacked_by.contains(&replica) {
+            self.lacked_by.push(replica);
+            // Nothing has failed, so the next replica is asked without a pause.
+            self.refusals = 0;
+        }
+        // The caller goes on from `first_position`, so it should get the lowest.
+        let longer_log = self.refusal.take().filter(|earlier| {
+            earlier.code() == Code::Trimmed
+                && (refusal.not_kept || earlier.first_position < refusal.first_position)
+        });
+        let refusal = longer_log.unwrap_or(refusal);
+        // Every replica has every key, so one is worth waiting for. That it has a longer log is only a chance.
+        let is_worth_asking = |other: usize| {
+            // One late pulse may be just why the call has left the replica that has the entries.
+            let health = &replicas[other];
+            let is_hiccup = health.standing == Standing::Silent && !health.is_gone(now);
+            let is_ready =
+                (health.standing == Standing::Serving || is_hiccup) && !self.refused_by.contains(&other);
+            !self.lacked_by.contains(&other) && (refusal.not_kept || is_ready)
+        };
+        let is_final = self.order.pinned.is_some() || !replicas.all().any(is_worth_asking);
+        (refusal, is_final)
     }
 
     /// Notes a refusal that another attempt may overcome.

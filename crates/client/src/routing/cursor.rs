@@ -6,7 +6,10 @@
 //! Its driver keeps one stream open, on the connection that [`Cursor::choose`] names, and calls that again
 //! after each response, each error and each change of the [`Routes`].
 
-use std::{collections::VecDeque, time::Duration};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    time::Duration,
+};
 
 use quorumline_api::{
     self as api, Code, SubscribeRequest, SubscribeResponse, limits::HEARTBEAT_INTERVAL,
@@ -71,6 +74,11 @@ pub struct Cursor {
     /// A replica to use in place of the favourite, and until when.
     detour: Option<(usize, Duration)>,
     search: Option<Search>,
+    /// The replicas that cannot feed us until `next` has reached a position: the first of their log, or for a follower
+    /// that does not keep the prefix, `u64::MAX`.
+    useless_before: BTreeMap<usize, u64>,
+    /// Whether a tail response without entries is an event too.
+    reports_progress: bool,
     /// When a follower's stream last reached the position that it was after, and the next such position.
     kept_up: Option<(Duration, u64)>,
     /// When a follower last changed its source, and for how long it then stays. `None` once it has caught up.
@@ -101,6 +109,8 @@ impl Cursor {
             failures: 0,
             detour: None,
             search: None,
+            useless_before: BTreeMap::new(),
+            reports_progress: false,
             kept_up: None,
             trial: None,
             piece_at: None,
@@ -115,7 +125,11 @@ impl Cursor {
     /// A follower's cursor goes on after `position`, and takes a snapshot only if it must.
     pub fn of_follower(now: Duration, prefixes: Vec<String>, position: u64, pinned: Option<usize>) -> Self {
         let tail = Self::new(now, Start::Position(position + 1), String::new(), pinned);
-        Self { start: Start::Snapshot, prefixes, ..tail }
+        Self { start: Start::Snapshot, prefixes, ..tail.with_progress() }
+    }
+
+    pub fn with_progress(self) -> Self {
+        Self { reports_progress: true, ..self }
     }
 
     /// Everything wanted up to here has been delivered, or waits in [`Self::poll_event`].
@@ -123,7 +137,7 @@ impl Cursor {
         self.next.saturating_sub(1)
     }
 
-    /// The highest position that any source has said it has.
+    /// The highest position that any source has said that the log has reached.
     pub fn head(&self) -> u64 {
         self.head
     }
@@ -178,7 +192,41 @@ impl Cursor {
             .or(self.next_to_search(now, routes))
             .or(in_snapshot.or(keeping_up).map(|source| source.replica))
             .or(detour.map(|(replica, _)| replica));
-        routes.connection(held_to.unwrap_or_else(|| routes.favourite()))
+        let replica = held_to.unwrap_or_else(|| routes.favourite());
+        let stand_in = if self.is_useless(replica) { self.stand_in(routes) } else { None };
+        stand_in.or_else(|| routes.connection(replica))
+    }
+
+    fn is_useless(&self, replica: usize) -> bool {
+        self.useless_before.get(&replica).is_some_and(|first| self.next < *first)
+    }
+
+    /// A connection that may have what we need: the present one if it will do.
+    fn stand_in(&self, routes: &impl Routes) -> Option<ConnectionId> {
+        let replicas = self.source.map(|source| source.replica).into_iter().chain(0..routes.count());
+        replicas.filter(|replica| !self.is_useless(*replica)).find_map(|replica| routes.connection(replica))
+    }
+
+    /// If the error says that `source` lacks what we need, notes that, and says whether another replica may have it.
+    fn passes_over(
+        &mut self,
+        routes: &impl Routes,
+        source: Option<ConnectionId>,
+        error: &api::Error,
+    ) -> bool {
+        let Some(source) = source.filter(|_| self.pinned.is_none() && self.prefixes.is_empty()) else {
+            return false;
+        };
+        if error.not_kept {
+            self.useless_before.insert(source.replica, u64::MAX);
+            // Every replica has every key, so one that is not connected yet is worth waiting for.
+            (0..routes.count()).any(|replica| !self.is_useless(replica))
+        } else if error.code() == Code::Trimmed {
+            self.useless_before.insert(source.replica, error.first_position.max(self.next.saturating_add(1)));
+            self.stand_in(routes).is_some()
+        } else {
+            false
+        }
     }
 
     /// Each failure gives the turn to another of the sources that may still have what we need.
@@ -271,7 +319,7 @@ impl Cursor {
         let gap = now.saturating_sub(self.heard_at).min(HEARTBEAT_INTERVAL);
         self.usual_gap = (self.usual_gap * 7 + gap) / 8;
         self.heard_at = now;
-        self.head = self.head.max(response.head).max(response.position);
+        self.head = self.head.max(response.known_head());
         let caught_up_at = self.kept_up.map_or(response.head, |(_, goal)| goal.min(response.head));
         self.trial.take_if(|_| response.part() == Part::Tail && response.position >= caught_up_at);
         let (part, SubscribeResponse { entries, position, epochs, .. }) = (response.part(), response);
@@ -295,7 +343,7 @@ impl Cursor {
             self.kept_up = Some((now, seen.max(position + 1)));
         }
         self.next = self.next.max(position + 1);
-        if !entries.is_empty() || !self.prefixes.is_empty() {
+        if !entries.is_empty() || self.reports_progress {
             self.events.push_back(Event::Entries(entries));
         }
     }
@@ -318,6 +366,7 @@ impl Cursor {
             Code::FuturePosition if self.next <= seen.saturating_add(1) => {}
             Code::Trimmed if self.searches_on(now, routes, source) => {}
             Code::Trimmed if self.start == Start::Snapshot => self.phase = Phase::WantsSnapshot,
+            _ if self.passes_over(routes, source, &error) => {}
             _ => return Err(error),
         }
         Ok(())
@@ -335,7 +384,7 @@ impl Cursor {
     fn try_another(&mut self, now: Duration, routes: &impl Routes) {
         let last = self.detour.map_or(routes.favourite(), |(replica, _)| replica);
         let mut others = (1..=routes.count()).map(|step| (last + step) % routes.count());
-        let next = others.find(|&replica| routes.connection(replica).is_some());
+        let next = others.find(|&replica| routes.connection(replica).is_some() && !self.is_useless(replica));
         self.detour = next.map(|replica| (replica, now + DETOUR));
     }
 }

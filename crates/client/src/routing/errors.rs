@@ -16,6 +16,11 @@ impl Router {
         let Some(attempt) = call.attempts.extract_if(.., |attempt| attempt.tag == tag).next() else { return };
         let passing = match error.code() {
             Code::OutcomeUnknown | Code::Busy | Code::Unavailable => true,
+            code if code == Code::Trimmed || error.not_kept => {
+                let is_final;
+                (error, is_final) = call.handle_lacking(now, replica, &self.replicas, error);
+                !is_final
+            }
             Code::OutOfOrder => attempt.early,
             _ => false,
         };

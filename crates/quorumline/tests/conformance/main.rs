@@ -15,6 +15,7 @@ mod histories;
 mod locks;
 mod rust;
 mod sessions;
+mod sources;
 
 macro_rules! for_each_language {
     ($($file:ident::$test:ident,)*) => {
@@ -53,6 +54,9 @@ mod client {
         sessions::every_answer_and_error_advances_the_session,
         sessions::the_bounds_of_the_log_advance_the_session,
         sessions::a_stale_read_does_not_contradict_a_failed_condition,
+        sources::a_quiet_subscription_makes_progress,
+        sources::spaces_around_an_address_do_not_matter,
+        sources::what_a_follower_lacks_is_read_from_a_replica,
         locks::a_holder_whose_connection_freezes_stops_before_another_leads,
         locks::a_lock_is_timed_from_the_first_sending_of_a_retried_request,
         locks::a_late_answer_to_a_renewal_gives_no_extra_time,

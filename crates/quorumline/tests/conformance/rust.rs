@@ -85,8 +85,17 @@ impl Adapter {
                     0 => Start::Now,
                     _ => Start::Position(from),
                 };
-                self.subscription = Some(client.subscribe(start, prefix));
+                let subscription = client.subscribe(start, prefix);
+                self.subscription = Some(if command["progress"] == true {
+                    subscription.with_progress()
+                } else {
+                    subscription
+                });
                 Value::Null
+            }
+            "progress" => {
+                let it = self.subscription.as_ref().unwrap();
+                json!({ "position": it.position(), "lag": it.lag(), "silence_ms": it.silence().as_millis() })
             }
             "next" => next(self.subscription.as_mut().unwrap()).await?,
             other => panic!("no such operation: {other}"),

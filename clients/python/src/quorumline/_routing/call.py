@@ -46,6 +46,7 @@ class Call:
     refusal: Error | None = None
     refusals: int = 0
     refused_by: set[int] = field(default_factory=set)
+    lacked_by: set[int] = field(default_factory=set)  # Those that do not have what it reads.
     tried: list[int] = field(default_factory=list)  # Where it has been sent, the most recent last.
     # Its latest attempt at a new replica, or as an overdue call. Others do not put off its deadline.
     trial: Attempt | None = None
@@ -149,7 +150,10 @@ class Call:
             return None, self.not_before
         serving = replicas.serving()
         if not self.attempts:
-            to = replicas.best([r for r in serving if r not in self.refused_by] or replicas.connected())
+            untried = [r for r in serving if r not in self.refused_by]
+            if not untried and self.refusal is not None and self.refusal.not_kept:
+                untried = [r for r in replicas.connected() if r not in self.lacked_by]
+            to = replicas.best(untried or replicas.connected())
             return to, inf if to is None else now
         to = replicas.best(r for r in serving if r not in self.attempts)
         if to is None:
@@ -196,6 +200,31 @@ class Call:
     def abandon(self, replica: int) -> None:
         """Stops counting on the attempt at a replica."""
         self.in_doubt |= self.attempts.pop(replica, None) is not None
+
+    def handle_lacking(
+        self, now: float, replica: int, replicas: Replicas, refusal: Error
+    ) -> tuple[Error, bool]:
+        """Notes that a replica has trimmed what the call reads, or is a follower that does not keep it.
+
+        Returns the most useful such refusal so far, and whether it is final because no other replica is
+        worth asking.
+        """
+        if replica not in self.lacked_by:
+            self.lacked_by.add(replica)
+            self.refusals = 0  # Nothing has failed, so the next replica is asked without a pause.
+        # The caller goes on from `first_position`, so it should get the lowest.
+        if (earlier := self.refusal) is not None and earlier.code == Error.TRIMMED:
+            if refusal.not_kept or earlier.first_position < refusal.first_position:
+                refusal = earlier
+        # One late pulse may be just why the call has left the replica that has the entries.
+        hiccups = [
+            r
+            for r, it in enumerate(replicas.health)
+            if it.standing == Standing.SILENT and not it.is_gone(now)
+        ]
+        # Every replica has every key, so one is worth waiting for. That it has a longer log is only a chance.
+        ready = {*replicas.serving(), *hiccups} - self.refused_by
+        return refusal, self.lacked_by.issuperset(range(len(replicas.health)) if refusal.not_kept else ready)
 
     def handle_refusal(self, now: float, replica: int, cost: float, refusal: Error) -> None:
         """Notes a refusal that another attempt may overcome."""

@@ -127,6 +127,9 @@ class Router:
         # No one replica may make a call, or the whole backlog, rest for longer than this.
         error.retry_after_ms = min(error.retry_after_ms, limits.OVERDUE // limits.MS)
         passing = error.code in (Error.OUTCOME_UNKNOWN, Error.BUSY, Error.UNAVAILABLE)
+        if error.code == Error.TRIMMED or error.not_kept:
+            error, is_final = call.handle_lacking(now, replica, self._replicas, error)
+            passing = not is_final
         if error.code == Error.ID_TOO_OLD and call.last_heard_busy() and not call.in_doubt:
             # An ID that aged while it was being refused has not been used, unless an open attempt says so.
             call.not_before = now + limits.BACKOFF_MAX

@@ -1,0 +1,126 @@
+//! Which replica or follower a client reads from, and what it knows of its own progress there.
+
+use std::time::Duration;
+
+use serde_json::json;
+
+use crate::adapter::{Language, number};
+use crate::follower::Follower;
+use crate::harness::{Cluster, eventually, fresh_address};
+
+pub async fn a_quiet_subscription_makes_progress(language: Language) {
+    let cluster = Cluster::start(1).await;
+    let mut client = language.client(&cluster).await;
+    client.put("quiet/a", "").await;
+    client.ok("subscribe", json!({ "prefix": "quiet/", "snapshot": true, "progress": true })).await;
+    assert_eq!(client.next().await["event"], "snapshot_begin");
+    assert_eq!(client.next().await["event"], "snapshot");
+    assert_eq!(
+        client.ok("progress", json!({})).await["position"],
+        0,
+        "half a snapshot is no place to resume"
+    );
+    assert_eq!(client.next().await["event"], "snapshot_end");
+    let last = client.put("busy", "").await;
+    while number(&client.next().await["position"]) < last {}
+    tokio::time::sleep(Duration::from_millis(100)).await;
+    let progress = client.ok("progress", json!({})).await;
+    assert_eq!([&progress["position"], &progress["lag"]], [last, 0]);
+    assert!(number(&progress["silence_ms"]) >= 99);
+
+    // By default the first response, which has no entries, is no event.
+    client.ok("subscribe", json!({ "prefix": "quiet/", "from": last + 1 })).await;
+    let mut writer = language.client(&cluster).await;
+    let later = async {
+        tokio::time::sleep(Duration::from_millis(300)).await;
+        writer.put("quiet/b", "").await
+    };
+    let (event, position) = tokio::join!(client.next(), later);
+    assert_eq!(event["entries"], json!([[position, "quiet/b", ""]]));
+}
+
+pub async fn spaces_around_an_address_do_not_matter(language: Language) {
+    let cluster = Cluster::start(1).await;
+    let addresses = [fresh_address(), format!(" {} ", cluster.address(0))];
+    assert_eq!(language.connect(json!({ "addresses": addresses })).await.put("k", "").await, 1);
+}
+
+/// The follower keeps one prefix and a short log, so it lacks both keys and old entries.
+pub async fn what_a_follower_lacks_is_read_from_a_replica(language: Language) {
+    let mut cluster = Cluster::start(1).await;
+    let mut writer = language.client(&cluster).await;
+    for key in ["kept/a", "other", "kept/a"] {
+        writer.put(key, "").await;
+    }
+    let mut follower = Follower::plan(&cluster, "edge", &cluster.addresses(), &["kept/"]);
+    follower.arguments.push("--retained-bytes=1048576".into());
+    follower.spawn();
+    let mut alone = language.connect(json!({ "addresses": [follower.address] })).await;
+    alone.get("kept/a").await;
+    let (other, old) = (json!({ "key": "other", "stale": true }), json!({ "prefix": "kept/", "from": 1 }));
+    assert_eq!(alone.ask("get", other.clone()).await["error"], "Invalid");
+    eventually("the follower trims its log", async || {
+        writer.put("kept/filler", &"x".repeat(200_000)).await;
+        (alone.ask("read", json!({ "prefix": "kept/", "from": 1, "limit": 1 })).await["error"] == "Trimmed")
+            .then_some(())
+    })
+    .await;
+    for (subscription, error) in
+        [(json!({ "prefix": "other", "from": 1 }), "Invalid"), (old.clone(), "Trimmed")]
+    {
+        alone.ok("subscribe", subscription).await;
+        assert_eq!(alone.ask("next", json!({})).await["error"], error);
+    }
+
+    // With the replica down, these two are certain to ask the follower first.
+    cluster.kill(&[0]);
+    let both = json!({ "addresses": [follower.address, cluster.address(0)] });
+    let (mut reader, mut subscriber) = (language.connect(both.clone()).await, language.connect(both).await);
+    subscriber.ok("subscribe", json!({ "prefix": "other", "from": 1 })).await;
+    let restart = async {
+        tokio::time::sleep(Duration::from_millis(500)).await;
+        cluster.spawn(0);
+    };
+    let (found, event, ()) = tokio::join!(reader.ok("get", other), subscriber.next(), restart);
+    assert_eq!([&found["entries"], &event["entries"]], [&json!([[2, "other", ""]]); 2]);
+
+    // A distant replica leaves the follower the favourite.
+    let far = delayed(cluster.address(0)).await;
+    let mut reader = language.connect(json!({ "addresses": [follower.address, far] })).await;
+    assert_eq!(reader.get("other").await[0], 2);
+    eventually("the follower answers", async || {
+        reader.ok("get", json!({ "key": "kept/a" })).await["staleness_ms"].as_u64()
+    })
+    .await;
+    assert_eq!(reader.ok("read", old.clone()).await["entries"][0][0], 1);
+    reader.ok("subscribe", old).await;
+    assert_eq!(reader.next().await["entries"][0][0], 1);
+}
+
+/// An address that leads to `target`, with 50 ms added to whatever is sent there.
+async fn delayed(target: &str) -> String {
+    use tokio::io::{AsyncReadExt, AsyncWriteExt, copy};
+
+    let (address, target) = (fresh_address(), target.to_owned());
+    let listener = tokio::net::TcpListener::bind(&address).await.unwrap();
+    tokio::spawn(async move {
+        while let Ok((mut client, _)) = listener.accept().await {
+            let mut server = tokio::net::TcpStream::connect(&target).await.unwrap();
+            tokio::spawn(async move {
+                client.set_nodelay(true).and(server.set_nodelay(true))?;
+                let ((mut asked, mut answer), (mut answered, mut ask)) = (client.split(), server.split());
+                let forward = async {
+                    let mut bytes = Vec::with_capacity(1 << 16);
+                    while asked.read_buf(&mut bytes).await? > 0 {
+                        tokio::time::sleep(Duration::from_millis(50)).await;
+                        ask.write_all(&bytes).await?;
+                        bytes.clear();
+                    }
+                    ask.shutdown().await
+                };
+                tokio::try_join!(forward, copy(&mut answered, &mut answer))
+            });
+        }
+    });
+    address
+}
