@@ -3,6 +3,7 @@
 mod client;
 mod operate;
 mod runtime;
+mod text;
 
 use std::process::ExitCode;
 use std::sync::LazyLock;

@@ -99,6 +99,7 @@ async fn refusals_write_nothing_and_say_why() {
     fails(run(cluster, "append", &vec![0; (1 << 20) + 1]), 2, "1048576");
     fails(run(cluster, "append", &vec![0; 9 << 20]), 2, "too large");
     fails(run(cluster, "append --batch", br#"{"key":"k","value":"v"} {"key":"k"}"#), 2, "exactly one of");
+    fails(run(cluster, "append --batch", br#"[{"key":"k","value":"v"}]"#), 2, "not an array");
     fails(run(cluster, "append x --id nonsense", b""), 2, "not a request ID");
 
     let id = say(cluster, "request-id");
@@ -291,4 +292,59 @@ async fn rights_are_given_and_taken_away() {
     fails(as_edge("get routes/a"), 7, "hint:");
     let anonymous = cluster.command(["get", "routes/a"]).env_remove("QUORUMLINE_CREDENTIALS").output();
     fails(anonymous.unwrap(), 5, "--credentials");
+}
+
+#[tokio::test]
+async fn text_from_windows_gives_the_same_entries_or_a_clear_error() {
+    let cluster = &Cluster::start(1).await;
+    feed(cluster, "append --lines", b"\xef\xbb\xbfone\r\n\r\nt\rwo\r\nthree\r");
+    feed(cluster, "append --batch", b"\xef\xbb\xbf{\"value\":\"four\"}\r\n");
+    fails(run(cluster, "append --lines", b"\xff\xfea\0\n\0b\0\n\0"), 2, "UTF-16");
+    fails(run(cluster, "append --batch", b"\xfe\xff\0{\0}"), 2, "UTF-16");
+    fails(run(cluster, "append --lines", b"one\rtwo\r"), 2, "no line feed");
+    assert_eq!(say(cluster, "read"), "1\t\tone\n2\t\t\n3\t\tt\\rwo\n4\t\tthree\n5\t\tfour");
+    feed(cluster, "append -k whole", b"\xef\xbb\xbfone\r\n");
+    assert_eq!(run(cluster, "get whole", b"").stdout, b"\xef\xbb\xbfone\r\n", "a single value is bytes");
+}
+
+#[tokio::test]
+async fn a_batch_does_not_ignore_a_lease() {
+    let cluster = &Cluster::start(1).await;
+    fails(run(cluster, "append --batch --lease 7", br#"{"key":"k","value":"v"}"#), 2, "--lease");
+}
+
+#[tokio::test]
+async fn delete_does_not_pretend_to_delete_a_prefix() {
+    let cluster = &Cluster::start(1).await;
+    say(cluster, "append -k flags/a on");
+    for line in ["delete flags/", "delete flags/a flags/*"] {
+        fails(run(cluster, line, b""), 2, "not prefixes");
+    }
+    assert_eq!(say(cluster, "append -k flags/ itself"), "2");
+    assert_eq!(say(cluster, "delete flags/ absent empty/"), "3");
+    assert_eq!(say(cluster, "list"), "1\tflags/a\ton");
+}
+
+#[tokio::test]
+async fn users_text_cannot_drive_a_terminal() {
+    const TEXT: &str = "a\x1b[31m\rb\u{9b}c\u{202e}d";
+    let is_clean =
+        |output: &[u8]| !str::from_utf8(output).unwrap().contains(['\x1b', '\r', '\u{9b}', '\u{202e}']);
+    let cluster = &Cluster::start(1).await;
+    say(cluster, &format!("rights set x --read {TEXT}"));
+    say(cluster, &format!("append -k {TEXT} {TEXT}"));
+    for line in
+        ["rights list", "rights list --json", "list", "list --json", &format!("serve --config {TEXT}")]
+    {
+        let Output { stdout, stderr, .. } = run(cluster, line, b"");
+        let output = [stdout, stderr].concat();
+        assert!(is_clean(&output) && String::from_utf8_lossy(&output).contains("[31m"), "{line:?}");
+    }
+    let entry: Value = serde_json::from_str(&say(cluster, "list a --json")).unwrap();
+    assert_eq!(entry["value"], TEXT);
+
+    let terminal = nix::pty::openpty(None, None).unwrap();
+    succeed(cluster.command(["get", TEXT]).stdout(terminal.slave.try_clone().unwrap()));
+    let shown = BufReader::new(std::fs::File::from(terminal.master)).lines().next().unwrap().unwrap();
+    assert_eq!(shown, r"a\u{1b}[31m\rb\u{9b}c\u{202e}d");
 }

@@ -8,6 +8,8 @@ use std::{
 
 use quorumline_client::{Client, Error};
 
+use crate::text;
+
 pub const EXIT_CODES: &str = "\
 Exit codes:
   0  done; all was written
@@ -89,7 +91,7 @@ pub fn report(error: &anyhow::Error, out: &mut impl Write) -> u8 {
         None => (if error.is::<Absent>() { 3 } else { 1 }, None),
     };
     // The terminal may be gone, and the exit code must still be right.
-    let _ = writeln!(out, "error: {error:#}");
+    let _ = writeln!(out, "error: {}", text::lines(format!("{error:#}")));
     if let Some(hint) = hint {
         let _ = writeln!(out, "hint: {hint}");
     }

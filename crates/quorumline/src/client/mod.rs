@@ -1,6 +1,7 @@
 //! The commands that use a cluster. Data goes to stdout, hints to stderr, and the exit code says what happened.
 
 mod exit;
+mod input;
 mod lag;
 mod lease;
 mod lock;

@@ -11,6 +11,7 @@ use quorumline_client::Entry;
 use serde_json::{Value, json};
 
 use super::exit::after_write;
+use crate::text;
 
 #[derive(Args, Clone, Copy)]
 pub struct Format {
@@ -33,10 +34,10 @@ impl Format {
         let mut stdout = io::BufWriter::new(io::stdout().lock());
         for entry in entries {
             if self.json {
-                writeln!(stdout, "{}", entry_json(entry))?;
+                writeln!(stdout, "{}", text::json(&entry_json(entry))?)?;
             } else {
-                let value = if entry.deleted { "(deleted)".into() } else { one_line(&entry.value) };
-                writeln!(stdout, "{}\t{}\t{value}", entry.position, one_line(entry.key.as_bytes()))?;
+                let value = if entry.deleted { "(deleted)".into() } else { text::field(&entry.value) };
+                writeln!(stdout, "{}\t{}\t{value}", entry.position, text::field(&entry.key))?;
             }
         }
         stdout.flush()
@@ -68,7 +69,7 @@ impl fmt::Display for AsOf {
 }
 
 pub fn print_json(value: &Value) -> io::Result<()> {
-    writeln!(io::stdout(), "{value}")
+    writeln!(io::stdout(), "{}", text::json(value)?)
 }
 
 pub fn entry_json(entry: &Entry) -> Value {
@@ -86,20 +87,4 @@ pub fn entry_json(entry: &Entry) -> Value {
         Err(_) => object["value_base64"] = BASE64_STANDARD.encode(&entry.value).into(),
     }
     object
-}
-
-/// Escapes whatever would break a line or drive a terminal.
-fn one_line(bytes: &[u8]) -> String {
-    let mut line = String::new();
-    for chunk in bytes.utf8_chunks() {
-        for character in chunk.valid().chars() {
-            if character.is_control() || character == '\\' {
-                line.extend(character.escape_default());
-            } else {
-                line.push(character);
-            }
-        }
-        line.extend(chunk.invalid().escape_ascii().map(char::from));
-    }
-    line
 }

@@ -18,8 +18,11 @@ use super::{
     output::{AsOf, Format, entry_json, print_json},
     parse,
 };
+use crate::text;
 
 const QUIET_BEFORE_REPORT: Duration = Duration::from_secs(2);
+/// Longer, because a large request on a thin link also makes a connected subscription fall silent.
+const SILENCE_BEFORE_REPORT: Duration = Duration::from_secs(5);
 
 #[derive(Args)]
 pub struct GetCommand {
@@ -114,9 +117,10 @@ impl GetCommand {
         }
         // A pipe gets the value's bytes and nothing else.
         let mut stdout = io::stdout();
-        stdout.write_all(&entry.value)?;
-        if stdout.is_terminal() && !entry.value.ends_with(b"\n") {
-            writeln!(stdout)?;
+        if stdout.is_terminal() {
+            writeln!(stdout, "{}", text::lines(entry.value.strip_suffix(b"\n").unwrap_or(&entry.value)))?;
+        } else {
+            stdout.write_all(&entry.value)?;
         }
         stdout.flush()?;
         self.reader.report(as_of);
@@ -176,7 +180,8 @@ impl TailCommand {
         if !self.follow {
             return Ok(());
         }
-        let mut subscription = client.subscribe(start, self.prefix.as_deref().unwrap_or_default());
+        let mut subscription =
+            client.subscribe(start, self.prefix.as_deref().unwrap_or_default()).with_progress();
         let (format, mut lag) = (self.reader.format, Lag::default());
         loop {
             let event = tokio::select! {
@@ -240,14 +245,18 @@ impl TailCommand {
     }
 }
 
-/// Says why no entries come, since a subscription waits in silence for a replica that has its history.
+/// Says why not even heartbeats come. A subscription waits in silence for a replica that is in touch and has its history.
 async fn report_outages(client: &Client) -> Infallible {
-    let mut reported = None;
+    let (began, mut reported) = (Instant::now(), String::new());
     loop {
         tokio::time::sleep(QUIET_BEFORE_REPORT).await;
-        let outage = client.channel().await.err();
-        if let Some(error) = outage.as_ref().filter(|_| outage != reported) {
-            let _ = writeln!(io::stderr(), "waiting, because {error}");
+        let outage = match client.channel().await {
+            Err(error) => text::line(&error.to_string()),
+            Ok(_) if began.elapsed() < SILENCE_BEFORE_REPORT => continue,
+            Ok(_) => "no replica is sending the log; `quorumline status` may say why".into(),
+        };
+        if outage != reported {
+            let _ = writeln!(io::stderr(), "waiting, because {outage}");
         }
         reported = outage;
     }
@@ -268,9 +277,18 @@ impl Scan<'_> {
         mut take: impl FnMut(Vec<Entry>) -> io::Result<()>,
     ) -> anyhow::Result<AsOf> {
         let (mut end, mut consistency) = (None, self.consistency);
+        // Until an entry has been taken, a scan from "the first that is kept" can follow the trimming of the log.
+        let mut may_skip = from == 0;
         loop {
             let range = Range::from(from).limit(limit.try_into().unwrap_or(0)).prefix(self.prefix);
-            let mut page = self.client.read(range, consistency).await?;
+            let mut page = match self.client.read(range, consistency).await {
+                Err(Error::Trimmed { first_position }) if may_skip && (1..first_position).contains(&from) => {
+                    from = first_position;
+                    continue;
+                }
+                page => page?,
+            };
+            may_skip &= page.entries.is_empty();
             let end = *end.get_or_insert(AsOf { position: page.position, staleness_ms: page.staleness_ms });
             // Entries never change, and the session keeps later pages from being any older.
             consistency = Consistency::Stale;

@@ -13,6 +13,7 @@ use super::{
     output::{Format, print_json},
     parse,
 };
+use crate::text;
 
 #[derive(Subcommand)]
 pub enum RightsCommand {
@@ -93,7 +94,7 @@ async fn list(format: Format, target: Target) -> anyhow::Result<()> {
         if format.json {
             print_json(&json!({ "service": service, "rules": rules }))?;
         } else {
-            writeln!(io::stdout(), "{service}\t{}", rules.join(", "))?;
+            writeln!(io::stdout(), "{service}\t{}", text::field(rules.join(", ")))?;
         }
     }
     Ok(())

@@ -1,23 +1,22 @@
 //! `append` and `delete`.
 
-use std::io::{self, BufRead, IsTerminal, Read, Write};
+use std::io::{self, IsTerminal, Write};
 
 use base64::{Engine, prelude::BASE64_STANDARD};
 use clap::Args;
-use quorumline_api::limits::CALL_BYTES_MAX;
-use quorumline_client::{Append, Error, Lease, RequestId};
+use quorumline_client::{Append, Client, Consistency, Error, Lease, RequestId};
 use serde::{Deserialize, Deserializer, de::IgnoredAny};
 use tokio::sync::{Notify, mpsc};
 
 use super::{
     Target,
     exit::{InDoubt, Unfinished, with_position},
+    input,
     output::Format,
     parse,
 };
+use crate::text;
 
-/// Room for the largest batch in base64, so that it is the cluster that explains its limits.
-const INPUT_BYTES_MAX: u64 = 2 * CALL_BYTES_MAX as u64;
 const OPEN_LINES_MAX: usize = 4096;
 
 #[derive(Args)]
@@ -32,12 +31,14 @@ pub struct AppendCommand {
     lease: Option<Lease>,
     /// Append each line of stdin as an entry of its own, in order, without waiting for each in turn
     ///
+    /// A line ends with LF or CRLF. Neither that nor a byte order mark is part of the value.
+    ///
     /// After a line has failed no more are sent, but those that are on their way may still be written. Each line that
     /// was sent gets either its position on stdout, or an error with its number on stderr.
     #[arg(long, conflicts_with_all = ["value", "id", "if_at", "if_absent"])]
     lines: bool,
     /// Append all of stdin or none of it; each line is like {"key":"k","value":"v"} or {"key":"k","delete":true}
-    #[arg(long, conflicts_with_all = ["value", "key", "lines"])]
+    #[arg(long, conflicts_with_all = ["value", "key", "lease", "lines"])]
     batch: bool,
     #[command(flatten)]
     terms: Terms,
@@ -45,6 +46,7 @@ pub struct AppendCommand {
 
 #[derive(Args)]
 pub struct DeleteCommand {
+    /// Whole keys, not prefixes. A key that is absent already is no error
     #[arg(required = true, value_parser = parse::key)]
     keys: Vec<String>,
     #[command(flatten)]
@@ -102,10 +104,10 @@ impl AppendCommand {
         let append = match &self.value {
             Some(value) => self.entry(value.clone().into_bytes()),
             None if self.lines => return self.stream_lines().await,
-            None if self.batch => parse_batch(&read_stdin()?)?,
-            None => self.entry(read_stdin()?),
+            None if self.batch => parse_batch(input::without_byte_order_mark(&input::whole()?)?)?,
+            None => self.entry(input::whole()?),
         };
-        self.terms.send(append).await
+        self.terms.send(&self.terms.connect().await?, append).await
     }
 
     fn entry(&self, value: Vec<u8>) -> Append {
@@ -122,7 +124,7 @@ impl AppendCommand {
         let (sent, mut open) = mpsc::channel(OPEN_LINES_MAX);
         let failed = Notify::new();
         let send = async {
-            let (mut lines, sent) = (stdin_lines(), sent);
+            let (mut lines, sent) = (input::lines(), sent);
             loop {
                 // Room comes first, so that nothing that is sent goes unreported.
                 let next = async { Some((sent.reserve().await.ok()?, lines.recv().await?)) };
@@ -181,7 +183,7 @@ impl Tally {
                 self.unknown += u64::from(is_unknown);
                 let error = error.context(format!("line {line}"));
                 if self.failure.is_some() {
-                    let _ = writeln!(io::stderr(), "error: {error:#}");
+                    let _ = writeln!(io::stderr(), "error: {}", text::line(&format!("{error:#}")));
                 }
                 error
             }
@@ -204,7 +206,36 @@ impl Tally {
 
 impl DeleteCommand {
     pub async fn run(self) -> anyhow::Result<()> {
-        self.terms.send(self.keys.into_iter().fold(Append::new(), Append::delete)).await
+        let client = self.terms.connect().await?;
+        // A repeat under the same ID must get the first outcome, although the key has gone since.
+        if self.terms.id.is_none() {
+            for key in &self.keys {
+                refuse_prefix(&client, key).await?;
+            }
+        }
+        self.terms.send(&client, self.keys.into_iter().fold(Append::new(), Append::delete)).await
+    }
+}
+
+/// Fails for `flags/` or `flags/*` if there is no such key, and there are keys under `flags/`. Success would tell the
+/// user that those were gone.
+async fn refuse_prefix(client: &Client, key: &str) -> Result<(), Error> {
+    if !key.ends_with(['/', '*']) || client.get(key, Consistency::Linearizable).await?.entry.is_some() {
+        return Ok(());
+    }
+    let (prefix, mut next_page) = (key.trim_end_matches('*'), Default::default());
+    loop {
+        let page = client.list_page(prefix, next_page, Consistency::Stale).await?;
+        if let Some(entry) = page.entries.first() {
+            return Err(Error::Invalid(format!(
+                "nothing was deleted: there is no key {key:?}, and `delete` takes whole keys, such as {:?}, not prefixes",
+                entry.key
+            )));
+        }
+        if page.next_page.is_empty() {
+            return Ok(());
+        }
+        next_page = page.next_page;
     }
 }
 
@@ -215,11 +246,14 @@ impl Terms {
         self.holding.into_iter().fold(append, Append::holding)
     }
 
-    async fn send(&self, append: Append) -> anyhow::Result<()> {
-        let client = self.target.connect().await.map_err(|error| match (error, self.id) {
+    async fn connect(&self) -> Result<Client, Error> {
+        self.target.connect().await.map_err(|error| match (error, self.id) {
             (Error::Unavailable(reason), Some(id)) => Error::OutcomeUnknown { id, reason },
             (error, _) => error,
-        })?;
+        })
+    }
+
+    async fn send(&self, client: &Client, append: Append) -> anyhow::Result<()> {
         let (id, append) = match self.id {
             Some(id) => (id, append.with_id(id)),
             None => client.request_id().await.map(|id| (id, append.with_unsent_id(id)))?,
@@ -228,7 +262,7 @@ impl Terms {
             position = client.append(self.guard(append)) => position,
             _ = tokio::signal::ctrl_c() => Err(Error::OutcomeUnknown { id, reason: "interrupted".into() }),
         };
-        self.format.written("position", with_position(&client, position)?)
+        self.format.written("position", with_position(client, position)?)
     }
 }
 
@@ -240,6 +274,9 @@ fn parse_condition(text: &str) -> Result<(String, u64), &'static str> {
 
 fn parse_batch(input: &[u8]) -> Result<Append, Error> {
     let invalid = |problem: String| Error::Invalid(format!("in the batch: {problem}"));
+    if input.trim_ascii_start().starts_with(b"[") {
+        return Err(invalid("give one object a line, not an array; `jq -c '.[]'` converts it".into()));
+    }
     let mut lines = serde_json::Deserializer::from_slice(input).into_iter::<BatchLine>();
     lines.try_fold(Append::new(), |append, line| {
         let line = line.map_err(|error| invalid(error.to_string()))?;
@@ -256,30 +293,4 @@ fn parse_batch(input: &[u8]) -> Result<Append, Error> {
             None => append.value(value),
         })
     })
-}
-
-fn read_stdin() -> anyhow::Result<Vec<u8>> {
-    let mut input = Vec::new();
-    if io::stdin().take(INPUT_BYTES_MAX).read_to_end(&mut input)? as u64 == INPUT_BYTES_MAX {
-        return Err(
-            Error::Invalid("stdin is too large for one append; a value holds up to 1 MiB".into()).into()
-        );
-    }
-    Ok(input)
-}
-
-/// Reads on a thread of its own, which does not hold up our exit while it waits for input.
-fn stdin_lines() -> mpsc::Receiver<io::Result<Vec<u8>>> {
-    let (lines, received) = mpsc::channel(16);
-    std::thread::spawn(move || {
-        loop {
-            let mut line = Vec::new();
-            let read = io::stdin().lock().take(INPUT_BYTES_MAX).read_until(b'\n', &mut line);
-            line.pop_if(|last| *last == b'\n');
-            if matches!(read, Ok(0)) || lines.blocking_send(read.map(|_| line)).is_err() {
-                break;
-            }
-        }
-    });
-    received
 }

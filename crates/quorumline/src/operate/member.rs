@@ -14,6 +14,7 @@ use super::found::{MEMBER_SYNTAX, parse_member};
 use super::remote::{Remotes, explain};
 use super::table::print_table;
 use crate::client::{InDoubt, Target, of_read};
+use crate::text;
 
 #[derive(Args)]
 pub struct Arguments {
@@ -108,7 +109,7 @@ pub async fn run(arguments: Arguments) -> Result<()> {
     };
     // Any change has been made by now, so what is left only reads.
     let printed = match arguments.json {
-        true => writeln!(io::stdout(), "{}", serde_json::to_string(&after)?),
+        true => writeln!(io::stdout(), "{}", text::json(&after)?),
         false => print_members(after.members),
     };
     of_read(printed.map_err(Into::into))

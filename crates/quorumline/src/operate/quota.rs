@@ -13,6 +13,7 @@ use quorumline_state::{Quota, Resource, Scope, ServiceName};
 use super::remote::{Remotes, explain};
 use super::table::print_table;
 use crate::client::{Target, after_write, of_read};
+use crate::text;
 
 #[derive(Args)]
 pub struct Arguments {
@@ -82,7 +83,7 @@ pub async fn run(Arguments { action, target }: Arguments) -> Result<()> {
             let show_quotas = async |mut cluster: ClusterClient<_>| cluster.quotas(QuotasRequest {}).await;
             let quotas = Remotes::serving(&target).await?.ask(show_quotas).await?.map_err(explain)?;
             return of_read(match json {
-                true => writeln!(io::stdout(), "{}", serde_json::to_string(&quotas)?).map_err(Into::into),
+                true => writeln!(io::stdout(), "{}", text::json(&quotas)?).map_err(Into::into),
                 false => show(&quotas),
             });
         }

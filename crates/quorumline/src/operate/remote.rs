@@ -5,8 +5,10 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, bail};
 use futures::StreamExt;
+use futures::future::select_ok;
 use futures::stream::FuturesUnordered;
 use quorumline_api::cluster_client::ClusterClient;
+use quorumline_api::{StatusRequest, StatusResponse};
 use quorumline_client::Client;
 use tokio::time::{Instant, sleep_until};
 use tonic::transport::Channel;
@@ -24,9 +26,19 @@ pub struct Remote {
 }
 
 impl Remote {
-    /// Any replica that answers.
-    pub async fn any(target: &Target) -> Result<Remote> {
-        Self::new(&target.connect().await?, target).await
+    /// The status of the quickest endpoint or, if that is a follower, of any replica among the others.
+    pub async fn status_of_any(target: &Target) -> Result<StatusResponse> {
+        let status_of = async |client: Client| {
+            let remote = Self::new(&client, target).await?;
+            anyhow::Ok(remote.answer(remote.cluster().status(StatusRequest {})).await?.into_inner())
+        };
+        match status_of(target.connect().await?).await {
+            Err(error) if error.is::<NoReplica>() => {
+                let any = select_ok(target.each()?.into_iter().map(|client| Box::pin(status_of(client))));
+                any.await.map(|(status, _)| status).map_err(|_| error)
+            }
+            status => status,
+        }
     }
 
     pub async fn new(client: &Client, target: &Target) -> Result<Remote> {
@@ -44,8 +56,18 @@ impl Remote {
     }
 }
 
+#[derive(Debug, thiserror::Error)]
+#[error(
+    "this command needs a replica, and the endpoint seems to be a follower. Give --endpoints a replica's address; \
+     a follower shows its own state at /status.json"
+)]
+struct NoReplica;
+
 pub fn explain(status: Status) -> anyhow::Error {
-    anyhow!(quorumline_api::Error::from(status).message)
+    match status.code() {
+        Code::Unimplemented => NoReplica.into(),
+        _ => anyhow!(quorumline_api::Error::from(status).message),
+    }
 }
 
 /// The endpoints, for calls that need a majority and are safe to repeat.

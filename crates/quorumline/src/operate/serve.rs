@@ -1,14 +1,17 @@
 //! `quorumline serve`: sets up logging, and hands the process to the server.
 
-use std::io::{IsTerminal, Write, stderr};
+use std::io::{self, IsTerminal, Write, stderr};
 use std::path::PathBuf;
 
 use anyhow::Result;
 use clap::{Args, ValueEnum};
 use tracing_subscriber::EnvFilter;
+use tracing_subscriber::field::MakeExt;
+use tracing_subscriber::fmt::format::debug_fn;
 
 use super::logs::{LAST_LINES_WAIT_MAX, Logs};
 use crate::client::{Exited, report};
+use crate::text;
 
 #[derive(Args)]
 pub struct Arguments {
@@ -41,10 +44,20 @@ pub fn as_daemon(logging: &Logging, run: impl FnOnce() -> Result<()>) -> Result<
     let filter = EnvFilter::try_from_default_env().unwrap_or_else(|_| "info,quinn=error".into());
     let mut logs = Logs::start(stderr())?;
     let writer = logs.clone();
-    let format = tracing_subscriber::fmt().with_env_filter(filter).with_writer(move || writer.clone());
+    let format = tracing_subscriber::fmt().with_env_filter(filter);
+    // The library's own formatter escapes only some sequences, and only in the message.
+    let fields = debug_fn(|out, field, value| match (field.name(), text::line(&format!("{value:?}"))) {
+        ("message", message) => out.write_str(&message),
+        (name, value) => write!(out, "{name}={value}"),
+    });
     match logging.log_format {
-        LogFormat::Text => format.with_target(false).with_ansi(stderr().is_terminal()).init(),
-        LogFormat::Json => format.json().flatten_event(true).init(),
+        LogFormat::Text => {
+            let format = format.with_writer(move || writer.clone()).fmt_fields(fields.delimited(" "));
+            format.with_target(false).with_ansi(stderr().is_terminal()).init()
+        }
+        LogFormat::Json => {
+            format.with_writer(move || JsonLines(writer.clone())).json().flatten_event(true).init()
+        }
     }
     abort_on_panic(logs.clone());
 
@@ -60,6 +73,19 @@ pub fn as_daemon(logging: &Logging, run: impl FnOnce() -> Result<()>) -> Result<
     });
     logs.wait_for_last_lines();
     outcome
+}
+
+/// Each `write` is one line of JSON.
+struct JsonLines(Logs);
+
+impl Write for JsonLines {
+    fn write(&mut self, line: &[u8]) -> io::Result<usize> {
+        self.0.write_all(text::escape_json(&String::from_utf8_lossy(line)).as_bytes()).map(|()| line.len())
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
 }
 
 /// A replica with a dead thread is worse than a dead replica, whatever the build profile.

@@ -6,11 +6,12 @@ use std::time::Duration;
 use anyhow::Result;
 use clap::Args;
 use indicatif::{DecimalBytes, HumanDuration};
-use quorumline_api::{CatchUp, ReplicaView, StatusRequest, StatusResponse};
+use quorumline_api::{CatchUp, ReplicaView, StatusResponse};
 
 use super::remote::Remote;
 use super::table::print_table;
 use crate::client::Target;
+use crate::text;
 
 #[derive(Args)]
 pub struct Arguments {
@@ -22,10 +23,9 @@ pub struct Arguments {
 }
 
 pub async fn run(arguments: Arguments) -> Result<()> {
-    let remote = Remote::any(&arguments.target).await?;
-    let status = remote.answer(remote.cluster().status(StatusRequest {})).await?.into_inner();
+    let status = Remote::status_of_any(&arguments.target).await?;
     if arguments.json {
-        writeln!(io::stdout(), "{}", serde_json::to_string(&status)?)?;
+        writeln!(io::stdout(), "{}", text::json(&status)?)?;
         return Ok(());
     }
     print_summary(&status)?;
@@ -42,6 +42,7 @@ pub async fn run(arguments: Arguments) -> Result<()> {
 
 fn print_summary(status: &StatusResponse) -> io::Result<()> {
     let StatusResponse { name, cluster, position, first_position, .. } = status;
+    let (name, cluster) = (text::field(name), text::field(cluster));
     let state = if status.obstacle.is_empty() { "serving" } else { &status.obstacle };
     writeln!(
         io::stdout(),

@@ -136,3 +136,17 @@ async fn the_status_shows_addresses_only_to_a_caller_with_a_certificate() {
     assert!(anonymous.contains("\"r0\"") && !anonymous.contains("\"127."), "{anonymous}");
     assert!(succeed(&mut cluster.command(["status"])).contains(cluster.address(0)));
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn control_characters_forge_no_log_line() {
+    for format in ["text", "json"] {
+        let mut cluster = Cluster::found(2, &["init", "--open"]);
+        cluster.configure(0, "routes", "r1", "h\x1b[31m\u{9b}\nforged:1");
+        let mut serve = cluster.command_for("serve", 0);
+        serve.args(["--log-format", format]);
+        cluster.spawn_as(0, serve);
+        cluster.until_logged(0, "forged").await;
+        let log = cluster.log(0);
+        assert!(!log.contains(['\x1b', '\u{9b}']) && !log.contains("\nforged"), "{log:?}");
+    }
+}

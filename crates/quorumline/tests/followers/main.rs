@@ -5,6 +5,7 @@ mod harness;
 
 mod batches;
 mod clocks;
+mod commands;
 mod copying;
 mod firewall;
 mod folders;
