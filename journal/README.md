@@ -89,6 +89,8 @@ An entry is true as of its writing; [docs](../docs) describes the present.
 - [Followers across lossy links](lossy-followers.md): QUIC in place of TCP, for the log alone.
 - [Three clients](three-clients.md): Go and Python ports that must behave as the Rust one does.
 - [Recorded routing](recorded-routing.md): three routers must reproduce one set of decisions.
+- [HTTP preconditions](http-preconditions.md): `If-Match` on a log whose conditions name one position.
+- [An honest lag](honest-lag.md): what a subscriber is told by a replica that is cut off, and on a quiet prefix.
 - [Young clients](young-clients.md): failing over before any hedges have been saved.
 
 ## How we know
@@ -271,6 +273,10 @@ or client, and T is a fault of the tests. Those without a letter were found whil
 - [A majority that lagged waited for a current peer that crawled](bugs/lagging-majority-waits-for-a-crawler.md)
 - [The last member of a cluster deleted its damaged store](bugs/last-member-deleted-its-store.md)
 - [A copy whose round took over a minute never ended under load](bugs/long-round-never-exact.md)
+- [A large error lost its code](bugs/errors-overflowed-the-trailers.md)
+- [A read ended at one node that lacked the data](bugs/reads-ended-at-a-node-that-lacked-them.md)
+- [Replicas claimed to serve while nothing could commit](bugs/serving-while-nothing-commits.md)
+- [Text was misread by the CLI, and printed raw](bugs/text-in-and-out-of-the-cli.md)
 - [Hostile sources added up at a follower](bugs/many-hostile-sources.md)
 - [A change of members stayed with one endpoint, even a silent one](bugs/member-change-stays-with-one-endpoint.md)
 - [A replica that had discarded its store never became ready](bugs/never-ready-after-a-discard.md)
