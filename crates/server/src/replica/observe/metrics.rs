@@ -16,11 +16,11 @@ use crate::service::{monitoring, with_machine};
 
 type PerPeer<Metric> = Family<[(&'static str, String); 1], Metric>;
 
-pub fn scrape(engine: &Handle) -> Registry {
+pub fn scrape(engine: &Handle, is_hung: bool) -> Registry {
     let mut registry = Registry::with_prefix("quorumline");
     let status = super::view::full_status(engine);
     register_events(&mut registry, engine.metrics());
-    register_levels(&mut registry, engine, &status);
+    register_levels(&mut registry, engine, &status, is_hung);
     register_space(&mut registry, engine);
     monitoring::register_versions(&mut registry, status.cluster_version);
     register_peers(&mut registry, &status, engine);
@@ -57,12 +57,12 @@ fn register_events(registry: &mut Registry, metrics: &Metrics) {
     }
 }
 
-fn register_levels(registry: &mut Registry, engine: &Handle, view: &StatusResponse) {
+fn register_levels(registry: &mut Registry, engine: &Handle, view: &StatusResponse, is_hung: bool) {
     let (status, store) = (engine.status(), engine.store().status());
     let is_live_voter =
         |replica: &&ReplicaView| !replica.silent && replica.member.as_ref().is_some_and(|m| m.voting);
     let left = engine.progress().map_or(0, |progress| progress.positions_left());
-    let is_serving = status.is_serving() && super::hung(engine).is_none();
+    let is_serving = status.is_serving() && !is_hung;
     for (name, help, value) in [
         ("serving", "Whether clients are served", is_serving.into()),
         (

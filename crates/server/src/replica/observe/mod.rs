@@ -59,7 +59,7 @@ async fn readiness(State(engine): State<Handle>, _: NoInput) -> impl IntoRespons
 }
 
 async fn scrape(State(engine): State<Handle>, _: NoInput) -> impl IntoResponse {
-    monitoring::metrics(&metrics::scrape(&engine))
+    monitoring::metrics(&metrics::scrape(&engine, hung(&engine).is_some()))
 }
 
 #[cfg(test)]
