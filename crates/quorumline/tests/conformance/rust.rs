@@ -80,23 +80,10 @@ impl Adapter {
                 leader(self.observer.get_or_insert_with(|| client.election(key).observe()).next().await?)
             }
             "subscribe" => {
-                let start = match from {
-                    _ if command["snapshot"] == true => Start::Snapshot,
-                    0 => Start::Now,
-                    _ => Start::Position(from),
-                };
-                let subscription = client.subscribe(start, prefix);
-                self.subscription = Some(if command["progress"] == true {
-                    subscription.with_progress()
-                } else {
-                    subscription
-                });
+                self.subscription = Some(subscribe(client, command));
                 Value::Null
             }
-            "progress" => {
-                let it = self.subscription.as_ref().unwrap();
-                json!({ "position": it.position(), "lag": it.lag(), "silence_ms": it.silence().as_millis() })
-            }
+            "progress" => progress(self.subscription.as_ref().unwrap()),
             "next" => next(self.subscription.as_mut().unwrap()).await?,
             other => panic!("no such operation: {other}"),
         })
@@ -152,6 +139,21 @@ fn append_of(batch: &Value) -> Append {
         Some(id) => append.with_id(id.parse().unwrap()),
         None => append,
     }
+}
+
+fn subscribe(client: &Client, command: &Value) -> Subscription {
+    let start = match number(&command["from"]) {
+        _ if command["snapshot"] == true => Start::Snapshot,
+        0 => Start::Now,
+        from => Start::Position(from),
+    };
+    let subscription = client.subscribe(start, text(&command["prefix"]));
+    if command["progress"] == true { subscription.with_progress() } else { subscription }
+}
+
+fn progress(subscription: &Subscription) -> Value {
+    let silence_ms = subscription.silence().as_millis();
+    json!({ "position": subscription.position(), "lag": subscription.lag(), "silence_ms": silence_ms })
 }
 
 async fn next(subscription: &mut Subscription) -> Result<Value, Error> {
