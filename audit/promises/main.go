@@ -103,6 +103,8 @@ var plans = []plan{
 	{name: "peak", thin: true, rate: 5000, retained: 64e6, first: peak},
 	{name: "slow-everything", thin: true, rate: 10, first: slowEverything},
 	{name: "tools", thin: true, rate: 100, episodes: []episode{badRequests, starts, locks, commandsUnderFaults, documents, tenants}},
+	// `cargo xtask test` plays this one.
+	{name: "short", rate: 100, retained: 16e6, consensus: shortHistory, episodes: []episode{minorityFails, killAllSeven, badDisks, takeBackup}},
 	{name: "limit-old-disk-slow-peers", first: oldDiskInTheWindow(false)},
 	{name: "limit-old-disk-restarting-peers", first: oldDiskInTheWindow(true)},
 	{name: "limit-old-volume", volumes: true, first: oldDiskInTheWindow(false)},

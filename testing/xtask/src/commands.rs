@@ -2,9 +2,13 @@
 
 use std::path::Path;
 use std::process::Command;
+use std::thread;
 use std::time::Instant;
 
 use anyhow::{Context, Result, ensure};
+
+/// With fewer cores, tests of real processes that run beside other stages would miss their deadlines.
+const SIDE_BY_SIDE_CORES_MIN: usize = 16;
 
 pub fn cargo(arguments: &str) -> Command {
     let mut command = Command::new(env!("CARGO"));
@@ -19,6 +23,28 @@ pub fn cargo(arguments: &str) -> Command {
     command
 }
 
+pub fn go(module: &str, arguments: &str) -> Command {
+    let mut command = Command::new("go");
+    command.current_dir(module).args(arguments.split(' '));
+    command
+}
+
+/// Runs every stage to its end, at once if the machine is large enough, and reports all that failed.
+pub fn side_by_side(stages: &[&(dyn Fn() -> Result<()> + Sync)]) -> Result<()> {
+    let results: Vec<Result<()>> = if thread::available_parallelism()?.get() < SIDE_BY_SIDE_CORES_MIN {
+        stages.iter().map(|stage| stage()).collect()
+    } else {
+        thread::scope(|scope| {
+            let running: Vec<_> = stages.iter().map(|stage| scope.spawn(stage)).collect();
+            running.into_iter().map(|stage| stage.join().expect("a stage panicked")).collect()
+        })
+    };
+    let failures: Vec<_> =
+        results.into_iter().filter_map(Result::err).map(|error| format!("{error:#}")).collect();
+    ensure!(failures.is_empty(), "{}", failures.join("\n"));
+    Ok(())
+}
+
 /// Runs a command to its end, saying what it is and how long it took.
 pub fn run(command: &mut Command) -> Result<()> {
     let program = Path::new(command.get_program()).file_name().unwrap_or_default();
@@ -29,6 +55,6 @@ pub fn run(command: &mut Command) -> Result<()> {
     let started = Instant::now();
     let status = command.status().with_context(|| format!("cannot start `{line}`"))?;
     ensure!(status.success(), "`{line}` failed ({status})");
-    eprintln!("==> took {:.0?}", started.elapsed());
+    eprintln!("==> {line} took {:.0?}", started.elapsed());
     Ok(())
 }

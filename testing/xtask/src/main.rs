@@ -4,8 +4,10 @@ mod audit;
 mod commands;
 mod cycles;
 mod fuzz;
+mod lint;
 mod ports;
 mod setup;
+mod test;
 mod tidy;
 
 use std::path::Path;
@@ -19,7 +21,11 @@ use crate::commands::{cargo, run};
 #[command(bin_name = "cargo xtask")]
 enum Task {
     /// Install what is missing, then check formatting and lints and run every test.
-    Test,
+    Test {
+        /// For everyday work: only the Rust lints, and the Rust tests that are not slow.
+        #[arg(long)]
+        quick: bool,
+    },
     /// Check formatting, lints and house rules.
     Lint,
     /// Check only the house rules, which takes a second.
@@ -51,12 +57,11 @@ enum Task {
 fn main() -> Result<()> {
     std::env::set_current_dir(Path::new(env!("CARGO_MANIFEST_DIR")).join("../.."))?;
     match Task::parse() {
-        Task::Test => {
+        Task::Test { quick } => {
             setup::install_missing()?;
-            lint()?;
-            test()
+            if quick { test::quick() } else { test::everything() }
         }
-        Task::Lint => lint(),
+        Task::Lint => lint::everything(),
         Task::Tidy => tidy::check(),
         Task::Setup => setup::install_missing(),
         Task::Stubs => ports::generate_stubs(),
@@ -69,20 +74,4 @@ fn main() -> Result<()> {
             run(cargo("run --profile sim --package quorumline-sim --").args(arguments))
         }
     }
-}
-
-fn lint() -> Result<()> {
-    tidy::check()?;
-    ports::lint()?;
-    audit::lint()?;
-    run(&mut cargo("fmt --all --check"))?;
-    run(&mut cargo("clippy --workspace --all-targets -- -D warnings"))
-}
-
-fn test() -> Result<()> {
-    ports::test()?;
-    // Tests in other packages start the `quorumline` binary, which `cargo test` does not promise to build first.
-    run(&mut cargo("build --workspace --all-targets"))?;
-    run(cargo("test --workspace --no-fail-fast").env("QUORUMLINE_IS_BUILT", "1"))?;
-    audit::play_short()
 }

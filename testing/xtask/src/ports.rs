@@ -4,10 +4,11 @@
 use std::fs;
 use std::process::Command;
 
-use anyhow::{Result, ensure};
+use anyhow::Result;
 
-use crate::commands::{cargo, run};
+use crate::commands::{cargo, go, run};
 
+const GO_CLIENT: &str = "clients/go";
 const PROJECT: &str = "clients/python/pyproject.toml";
 /// A copy of [`PROJECT`], made once the environment has all that it names.
 const INSTALLED: &str = "target/python/installed.toml";
@@ -23,13 +24,12 @@ pub fn install_missing() -> Result<()> {
     Ok(())
 }
 
-pub fn lint() -> Result<()> {
+pub fn lint_python() -> Result<()> {
     install_missing()?;
-    let unformatted = Command::new("gofmt").args(["-l", "clients/go"]).output()?.stdout;
-    ensure!(unformatted.is_empty(), "run `gofmt -w` on:\n{}", String::from_utf8_lossy(&unformatted));
-    run(&mut go("vet ./..."))?;
     run(&mut python("ruff format --check --no-cache clients/python"))?;
     run(&mut python("ruff check --no-cache clients/python"))?;
+    // Its tables of cities read best unformatted, so only the rules that find mistakes apply.
+    run(&mut python("ruff check --no-cache --select B,F,UP scenarios"))?;
     run(&mut python(&format!(
         "mypy --config-file {PROJECT} --cache-dir target/python/mypy clients/python/src"
     )))
@@ -37,33 +37,30 @@ pub fn lint() -> Result<()> {
 
 pub fn test() -> Result<()> {
     // Go would reuse an earlier result, since it does not watch the recordings, which are outside its module.
-    run(&mut go("test -count=1 ./..."))?;
+    run(&mut go(GO_CLIENT, "test -count=1 ./..."))?;
     run(&mut python("unittest discover clients/python/tests"))
 }
 
 pub fn record_and_replay() -> Result<()> {
     install_missing()?;
     run(cargo("test --package quorumline-client --lib the_recordings").env("QUORUMLINE_RECORD", "1"))?;
-    let in_go = run(&mut go("test -count=1 -run TestRecordings ./internal/routing"));
+    let in_go = run(&mut go(GO_CLIENT, "test -count=1 -run TestRecordings ./internal/routing"));
     in_go.and(run(&mut python("unittest discover clients/python/tests --pattern test_recordings.py")))
 }
 
 /// The compiler comes in a Python package and its Go plugin in a Go module, both at pinned versions.
 pub fn generate_stubs() -> Result<()> {
     install_missing()?;
-    run(&mut go("build -o ../../target/protoc-gen-go google.golang.org/protobuf/cmd/protoc-gen-go"))?;
+    run(&mut go(
+        GO_CLIENT,
+        "build -o ../../target/protoc-gen-go google.golang.org/protobuf/cmd/protoc-gen-go",
+    ))?;
     let mut protoc = python("grpc_tools.protoc --proto_path=proto --plugin=target/protoc-gen-go");
     protoc.args(["--python_out=clients/python/src", "--pyi_out=clients/python/src", "--go_out=clients/go"]);
     for file in PROTOS.map(|name| format!("quorumline/v1/{name}.proto")) {
         protoc.arg(format!("--go_opt=M{file}=internal/pb")).arg(file);
     }
     run(&mut protoc)
-}
-
-fn go(arguments: &str) -> Command {
-    let mut command = Command::new("go");
-    command.current_dir("clients/go").args(arguments.split(' '));
-    command
 }
 
 fn python(module_and_arguments: &str) -> Command {

@@ -4,7 +4,7 @@ use std::process::{Command, Stdio};
 
 use anyhow::{Result, ensure};
 
-use crate::commands::run;
+use crate::commands::{cargo, run};
 
 /// Each Debian package, with a command that succeeds once it is installed.
 const PACKAGES: &[(&str, &[&str])] = &[
@@ -12,12 +12,15 @@ const PACKAGES: &[(&str, &[&str])] = &[
     ("chromium", &["chromium", "--version"]),
     ("curl", &["curl", "--version"]),
     ("fuse3", &["fusermount3", "--version"]),
+    ("iproute2", &["ip", "-Version"]),
     ("python3-venv", &["python3", "-c", "import ensurepip"]),
 ];
 
 /// Each rustup component, likewise.
 const COMPONENTS: &[(&str, &[&str])] =
     &[("rustfmt", &["cargo", "fmt", "--version"]), ("clippy", &["cargo", "clippy", "--version"])];
+
+const NEXTEST: &str = "cargo-nextest@0.9.132";
 
 pub fn install_missing() -> Result<()> {
     let packages = missing(PACKAGES);
@@ -31,6 +34,10 @@ pub fn install_missing() -> Result<()> {
     }
     for component in missing(COMPONENTS) {
         run(Command::new("rustup").args(["component", "add", component]))?;
+    }
+    if !succeeds(&["cargo", "nextest", "--version"]) {
+        // It only starts processes and waits, so it is not worth optimising.
+        run(&mut cargo(&format!("install --quiet --locked --debug {NEXTEST}")))?;
     }
     crate::ports::install_missing()
 }

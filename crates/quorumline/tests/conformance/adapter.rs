@@ -19,6 +19,9 @@ const ROOT: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../..");
 
 static GO_ADAPTER: LazyLock<PathBuf> = LazyLock::new(|| {
     let binary = Path::new(env!("CARGO_TARGET_TMPDIR")).join("go-adapter");
+    // Each test is a process. The first builds the adapter, and Go leaves it alone for the others.
+    let turn = std::fs::File::create(binary.with_extension("lock")).unwrap();
+    turn.lock().unwrap();
     let mut go = std::process::Command::new("go");
     go.current_dir(format!("{ROOT}/clients/go")).args(["build", "-race", "-o"]);
     succeed(go.arg(&binary).arg("./internal/adapter").env("CGO_ENABLED", "1"));

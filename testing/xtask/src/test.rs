@@ -1,0 +1,40 @@
+//! The two tiers of tests. `.config/nextest.toml` says which Rust tests each has, and how they share the cores.
+
+use std::path::PathBuf;
+use std::process::Command;
+
+use anyhow::Result;
+
+use crate::commands::{cargo, run, side_by_side};
+use crate::{audit, lint, ports};
+
+pub fn quick() -> Result<()> {
+    side_by_side(&[&lint::rust, &build])?;
+    run(&mut nextest("quick"))
+}
+
+pub fn everything() -> Result<()> {
+    side_by_side(&[&lint::everything, &build])?;
+    let binary = built_binary()?;
+    side_by_side(&[
+        &|| run(&mut nextest("default")),
+        &|| ports::test().and(run(&mut cargo("test --quiet --profile checked --workspace --doc"))),
+        &|| audit::play_short(&binary).and(audit::check_promises_short(&binary)),
+    ])
+}
+
+/// Tests in other packages start the `quorumline` binary, which nextest does not promise to build first.
+fn build() -> Result<()> {
+    run(&mut cargo("build --quiet --profile checked --workspace --all-targets"))
+}
+
+/// This program is `debug/xtask` in the same target folder.
+fn built_binary() -> Result<PathBuf> {
+    Ok(std::env::current_exe()?.with_file_name("../checked/quorumline"))
+}
+
+fn nextest(tier: &str) -> Command {
+    let mut command = cargo(&format!("nextest run --cargo-profile checked --workspace --profile {tier}"));
+    command.env("QUORUMLINE_IS_BUILT", "1");
+    command
+}
