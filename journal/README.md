@@ -64,6 +64,7 @@ An entry is true as of its writing; [docs](../docs) describes the present.
 - [Catch-up](catch-up.md): returning without a snapshot.
 - [Returning at peak](returning-at-peak.md): why catch-ups looped and crawled, and 8 GB on whole replicas.
 - [No second copies](no-second-copies.md): relays and short deadlines starved a catch-up on full links.
+- [Store format 6](store-format-6.md): a manifest that can grow, and one migration for everything older.
 - [Skipped entries](skipped-entries.md): a catch-up may jump only over what enough stores hold.
 
 ## What services see
@@ -138,7 +139,7 @@ or client, and T is a fault of the tests. Those without a letter were found whil
 - [A transfer crawls for a minute after its path has grown a second longer](bugs/longer-path-reopens-slowly.md)
 - [Long keys with short values take over twice their size on disk](bugs/long-keys-outgrow-the-bound.md)
 - [Appends are refused when most packets are seconds late](bugs/most-packets-seconds-late.md)
-- [A request from before the upgrade can be seen in part](bugs/requests-from-before-the-upgrade.md)
+- [A subscriber cannot begin among old entries whose batches are unmarked](bugs/requests-from-before-the-upgrade.md)
 - [An earlier restore that keeps running reaches the positions of a later one](bugs/restores-meet.md)
 - [A listing that is slower than the horizon never succeeds](bugs/slow-listing-expires.md)
 - [A volume that is rolled back to a snapshot can lose acknowledged appends](bugs/snapshot-of-a-volume.md)

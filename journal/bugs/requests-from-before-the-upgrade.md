@@ -1,4 +1,6 @@
-# A request from before the upgrade can be seen in part (open)
+# A request from before the upgrade could be seen in part (open for subscribers)
+
+[Format 6](../store-format-6.md#batches-whose-ends-are-unknown) has since moved the marking to `store/migrate`, and cured the two wrong answers that are called open below. Subscribers are still refused in a long unmarked log.
 
 **How it showed.** Entries that `4bda1e4` wrote have [no marks](w2-half-a-batch.md). A follower's folder from then may stand within a batch, and so may each page of the old entries that it still lacks.
 

@@ -72,7 +72,7 @@ pub fn over_share(resource: Resource, share: u64) -> Error {
 
 pub fn unreadable(error: ReadError) -> Error {
     match error {
-        ReadError::Trimmed { first } => {
+        ReadError::Trimmed { first } | ReadError::TrimmedWhereUnmarked { whole: first, .. } => {
             Error { first_position: first, ..Error::new(Code::Trimmed, error.to_string()) }
         }
         ReadError::NotBackfilled => Error::new(Code::Unavailable, error.to_string()),

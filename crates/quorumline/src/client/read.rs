@@ -212,8 +212,15 @@ impl TailCommand {
 
     /// Looks ever further back until it has enough entries with the prefix. Returns where the log ended.
     async fn print_last(&self, client: &Client) -> anyhow::Result<u64> {
-        let first = Range::from(0).limit(1).prefix(self.prefix.as_deref().unwrap_or_default());
-        let mut end = client.read(first, self.reader.consistency()).await?.position;
+        let first = |from| Range::from(from).limit(1).prefix(self.prefix.as_deref().unwrap_or_default());
+        let read_first = |from| client.read(first(from), self.reader.consistency());
+        let (oldest, mut end) = match read_first(0).await {
+            // The oldest entries may be the rest of a batch.
+            Err(Error::Trimmed { first_position }) => {
+                (first_position, read_first(first_position).await?.position)
+            }
+            page => (0, page?.position),
+        };
         let scan = Scan {
             client,
             prefix: self.prefix.as_deref().unwrap_or_default(),
@@ -221,7 +228,7 @@ impl TailCommand {
         };
         let (mut last, mut span) = (VecDeque::new(), self.entries as u64);
         while last.len() < self.entries {
-            let from = if span < end { end - span + 1 } else { 0 };
+            let from = oldest.max(if span < end { end - span + 1 } else { 0 });
             last.clear();
             let keep = |entries: Vec<Entry>| {
                 last.extend(entries);
@@ -230,12 +237,14 @@ impl TailCommand {
             };
             match scan.run(from, u64::MAX, keep).await {
                 Ok(scanned) => end = scanned.position,
-                Err(error) if from > 0 && matches!(error.downcast_ref(), Some(Error::Trimmed { .. })) => {
+                Err(error)
+                    if from > oldest && matches!(error.downcast_ref(), Some(Error::Trimmed { .. })) =>
+                {
                     span = end
                 }
                 Err(error) => return Err(error),
             }
-            if from == 0 {
+            if from == oldest {
                 break;
             }
             span = span.saturating_mul(8);

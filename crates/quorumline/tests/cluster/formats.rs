@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::sync::Arc;
 
-use quorumline_client::{Client, Consistency, Range};
+use quorumline_client::{Append, Client, Consistency, Range};
 use quorumline_storage::disk::RealDisk;
 use quorumline_storage::store::{Limits, Store};
 use quorumline_transport::Authority;
@@ -15,7 +15,7 @@ use serde_json::Value;
 use tempfile::TempDir;
 
 use crate::follower::Follower;
-use crate::harness::{Cluster, eventually, pass_for_snapshot, succeed};
+use crate::harness::{Cluster, eventually, pass_for_snapshot, refuse, succeed};
 
 struct Fixture(TempDir);
 
@@ -205,3 +205,46 @@ macro_rules! formats {
 }
 
 formats! { format_1: 1, format_2: 2, format_3: 3, format_4: 4, format_5: 5, }
+
+/// Protobuf merges what is appended to a message, so this can set any field of a stopped replica's manifest.
+fn extend_manifest(cluster: &Cluster, field: &[u8]) {
+    let path = cluster.data(0).join("store/manifest");
+    let mut block = [&fs::read(&path).unwrap(), field].concat();
+    let length = block.len() as u32;
+    block[4..8].copy_from_slice(&length.to_le_bytes());
+    let checksum = crc32c::crc32c(&block[4..]);
+    block[..4].copy_from_slice(&checksum.to_le_bytes());
+    fs::write(path, block).unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_store_that_needs_a_later_feature_is_refused_and_not_set_aside() {
+    let cluster = Cluster::found(3, &["init", "--open"]);
+    extend_manifest(&cluster, b"\x0a\x04zstd");
+    refuse(&mut cluster.command_for("serve", 0), "needs the feature \"zstd\"");
+    assert!(!cluster.data(0).join("store.damaged").exists());
+}
+
+/// A real log of this kind takes 1.4 million requests, so this one is only declared to be unmarked.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_log_that_may_begin_within_an_old_batch_is_read_only_from_a_position_that_the_reader_names() {
+    let mut cluster = Cluster::found(1, &["init", "--open"]).forgetful().started().await;
+    let batch = (0..100).fold(Append::new(), |batch, _| batch.value("x".repeat(100)));
+    let client = cluster.client();
+    eventually("the log is trimmed", async || {
+        client.append(batch.clone()).await.unwrap();
+        cluster.status(0).await.filter(|status| status.first_position > 1)
+    })
+    .await;
+    let whole = client.append(Append::new().value("whole")).await.unwrap();
+    cluster.stop(0).await;
+    let mut unmarked_to = Vec::new();
+    prost::encoding::uint64::encode(12, &(whole - 2), &mut unmarked_to);
+    extend_manifest(&cluster, &unmarked_to);
+
+    let cluster = cluster.started().await;
+    refuse(&mut cluster.command(["read"]), &format!("Read from position {whole} to get whole batches"));
+    let lines = |arguments: &[&str]| succeed(&mut cluster.command(arguments.iter().copied())).lines().count();
+    assert_eq!(lines(&["read", "--from", &(whole - 2000).to_string()]), 2001);
+    assert_eq!(lines(&["tail"]), 1);
+}

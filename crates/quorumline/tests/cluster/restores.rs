@@ -188,13 +188,3 @@ async fn a_batch_from_before_requests_were_marked_is_restored_whole() {
     let page = cluster.client().read(Range::from(1), Consistency::Linearizable).await.unwrap();
     assert_eq!(Vec::from_iter(page.entries.iter().map(|entry| entry.continued)), [true, true, false, false]);
 }
-
-#[tokio::test(flavor = "multi_thread")]
-async fn a_start_finishes_a_marking_of_old_requests_that_was_cut_short() {
-    let mut cluster = Cluster::start(1).await;
-    cluster.stop(0).await;
-    let note = cluster.data(0).join("store/marking");
-    std::fs::write(&note, "").unwrap();
-    let _cluster = cluster.started().await;
-    assert!(!note.exists());
-}

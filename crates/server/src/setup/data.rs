@@ -126,7 +126,6 @@ impl DataFolder {
             Some(Backup { path, history, first_position, hold_leases_ms }) => {
                 let file = fs::File::open(path).with_context(|| format!("cannot read {}", path.display()))?;
                 Store::import(disk, limits, io::BufReader::new(file), genesis.slot(), genesis.encode())
-                    .and_then(|store| store.mark_old_requests().map(|()| store))
                     .and_then(|store| {
                         store.begin_history(history, first_position, hold_leases_ms).map(|()| store)
                     })
@@ -165,7 +164,6 @@ impl DataFolder {
         wal.pay_from(store.budget());
         let reserved_bytes = config.storage.reserved_bytes.unwrap_or(0);
         space::watch(&store, &self.path, &self.root, reserved_bytes).map_err(Failure::from)?;
-        store.mark_old_requests().map_err(Failure::from)?;
         Ok((store, wal, recovered))
     }
 

@@ -105,12 +105,17 @@ impl Machine {
     }
 
     /// The positions at which it knows that a command's entries begin, in order: by an outcome, an epoch or the log's end.
+    /// It knows none unless it remembers a write.
     pub fn known_starts(&self) -> Vec<u64> {
         let written = self.requests.outcomes().filter_map(|outcome| match outcome {
             Outcome::Written { first } => Some(*first),
             _ => None,
         });
-        let mut starts = Vec::from_iter(written.chain(self.chain.firsts()).chain([self.position + 1]));
+        let mut starts = Vec::from_iter(written);
+        // A follower has no outcomes, and an old one may stand within a request.
+        if !starts.is_empty() {
+            starts.extend(self.chain.firsts().chain([self.position + 1]));
+        }
         starts.sort_unstable();
         starts
     }

@@ -6,7 +6,6 @@
 
 use std::collections::BTreeSet;
 use std::io::{ErrorKind, Read, Write};
-use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Weak};
 
 use bytes::{Bytes, BytesMut};
@@ -129,7 +128,7 @@ impl Store {
             drafts.push(file);
         }
         reader.finish()?;
-        let (first, is_unmarked) = (manifest.contents().first, manifest.is_unmarked);
+        let first = manifest.contents().first;
         let mut files = manifest.open(&folder, &limits)?;
         files.head = Head { slot, checkpoint, ..files.head };
         // Every member of the new cluster lacks what the backup lacks, so none could backfill it.
@@ -138,7 +137,7 @@ impl Store {
         drafts.iter().for_each(|file| file.adopt());
         folder.disk.sync()?;
         files.publish(&folder)?;
-        Self::load(folder, limits, files).inspect(|store| store.0.is_unmarked.store(is_unmarked, Relaxed))
+        Self::load(folder, limits, files)
     }
 
     /// Begins a new history in a store that has just been imported: its next entry gets `first_position`.

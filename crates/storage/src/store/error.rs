@@ -19,6 +19,8 @@ pub enum Error {
     Damaged { file: String, detail: &'static str },
     #[error("`{file}` has format version {found}, which this release does not know; run a newer release")]
     UnknownVersion { file: String, found: u32 },
+    #[error("`{file}` needs the feature {feature:?}, which this release does not have; run a newer release")]
+    UnknownFeature { file: String, feature: String },
     /// Skipping a command that other replicas apply would fork the log.
     #[error(
         "this release cannot read a decided command, or the saved state: {0}. It stops here and loses nothing, since going \
@@ -68,6 +70,12 @@ impl From<io::Error> for Error {
 pub enum ReadError {
     #[error("that position has been trimmed; the first one kept is {first}")]
     Trimmed { first: u64 },
+    #[error(
+        "the log has been trimmed, and may begin in the middle of a batch, because the release that wrote its oldest \
+         entries did not record where batches end. Read from position {whole} to get whole batches only, or from \
+         position {first} to get every entry that is kept"
+    )]
+    TrimmedWhereUnmarked { first: u64, whole: u64 },
     #[error("this replica is still fetching that part of the log; ask another, or try again soon")]
     NotBackfilled,
     #[error("the keys as of that position are no longer kept; start again from the first page")]

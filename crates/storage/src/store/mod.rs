@@ -15,6 +15,7 @@
 //! - `space` says what all of that needs of the disk's budget.
 //! - `transfer` catches up from peers, and `backup` copies the store to a stream and back.
 //! - `copy` fills a follower's store, which is given entries rather than commands and may have gaps.
+//! - `migrate` converts the stores of earlier releases, and `unmarked` reads what that leaves of their batches.
 //! - `whole` notes that a repair has ended.
 //!
 //! The store has no threads, clock or randomness. Every call blocks, and any may run beside any other,
@@ -30,16 +31,18 @@ mod glance;
 mod index;
 mod limits;
 mod memory;
+mod migrate;
 mod read;
 mod rows;
 mod space;
 mod transfer;
+mod unmarked;
 mod upkeep;
 mod whole;
 
 use std::collections::BTreeSet;
 use std::ops::Range;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::sync::{Arc, OnceLock, Weak};
 
 use bytes::Bytes;
@@ -126,8 +129,6 @@ struct Shared {
     cache: NodeCache,
     /// The oldest position listed, or copied by a peer, since the horizon last moved.
     oldest_listed: AtomicU64,
-    /// See [`Store::mark_old_requests`].
-    is_unmarked: AtomicBool,
     folder: Folder,
     limits: Limits,
     /// The most log that the file system can hold, once its size is known.
@@ -173,15 +174,13 @@ impl Store {
     }
 
     /// Opens the store at its last checkpoint. This reads only a small part of it: damage elsewhere is
-    /// found by whoever reads that first.
+    /// found by whoever reads that first. A store of an earlier release is migrated, which may read and rewrite its log.
     pub fn open(disk: Arc<dyn Disk>, limits: Limits) -> Result<Self> {
         let folder = Folder::new(disk)?;
-        let manifest = Manifest::read(&folder)?;
-        let is_unmarked = manifest.is_unmarked;
-        let files = manifest.open(&folder, &limits)?;
+        let files = Manifest::read(&folder)?.open(&folder, &limits)?;
         // A killed process may have renamed the manifest and not synced that.
         folder.disk.sync()?;
-        Self::load(folder, limits, files).inspect(|store| store.0.is_unmarked.store(is_unmarked, Relaxed))
+        Self::load(folder, limits, files)
     }
 
     fn load(folder: Folder, limits: Limits, mut files: Files) -> Result<Self> {
@@ -193,6 +192,7 @@ impl Store {
         if machine.position() != files.head.position {
             return Err(files.rows.file.damaged("it does not belong with this log"));
         }
+        migrate::resume(&folder, &mut files, &machine, limits.mark_bytes)?;
         let mut memtable = Memtable::default();
         for frame in files.unsealed().iter().flat_map(|segment| segment.frames()) {
             memtable.insert(&frame?);
@@ -212,7 +212,6 @@ impl Store {
             lost: Mutex::default(),
             cache: NodeCache::new(limits.cached_nodes),
             oldest_listed: AtomicU64::new(u64::MAX),
-            is_unmarked: AtomicBool::new(false),
             folder,
             limits,
             fitting_log_bytes: OnceLock::new(),

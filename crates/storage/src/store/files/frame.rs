@@ -78,13 +78,21 @@ impl Frame {
         self.flags() & DELETE != 0
     }
 
-    fn is_continued(&self) -> bool {
+    /// Whether its command made the next entry too.
+    pub fn is_continued(&self) -> bool {
         self.flags() & CONTINUED != 0
     }
 
     /// Whether its command made the entry before it too. A log that has lost that one must not begin here.
     pub fn continues(&self) -> bool {
         self.flags() & CONTINUES != 0
+    }
+
+    /// The same entry, with other answers to [`Self::continues`] and [`Self::is_continued`].
+    pub fn with_marks(&self, continues: bool, is_continued: bool) -> Self {
+        let marks = if continues { CONTINUES } else { 0 } | if is_continued { CONTINUED } else { 0 };
+        let (flags, payload) = (self.flags() & !(CONTINUES | CONTINUED) | marks, self.0.payload());
+        Self(Block::new(&[&payload[..8], &flags.to_le_bytes(), &payload[PREFIX_BYTES..]]))
     }
 
     /// What the entry counts for in its writer's quota.

@@ -13,6 +13,7 @@ mod block;
 mod folder;
 mod frame;
 mod manifest;
+mod schema;
 mod segment;
 
 use std::ops::Range;
@@ -26,7 +27,7 @@ pub use self::folder::is_numbered_file;
 pub(super) use self::folder::{BlockFile, Folder, Writer, kind};
 pub(super) use self::frame::Frame;
 pub(super) use self::manifest::Manifest;
-pub(super) use self::segment::{Chunk, Segment, SegmentWriter};
+pub(super) use self::segment::{Chunk, Extent, Rest, Segment, SegmentWriter};
 use super::Head;
 use super::error::{Error, Result};
 use super::index::Run;
@@ -99,6 +100,8 @@ pub(super) struct Files {
     pub staged: Option<Staged>,
     /// An entry up to this position may be followed by more of its request, though it is not marked so. 0 if there is none.
     pub unmarked_to: u64,
+    /// The next start has some of the [migration](super::migrate) left to do.
+    pub is_migrating: bool,
 }
 
 impl Files {
@@ -113,6 +116,7 @@ impl Files {
             rows,
             staged: None,
             unmarked_to: 0,
+            is_migrating: false,
         }
     }
 

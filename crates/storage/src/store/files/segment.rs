@@ -15,7 +15,7 @@ use super::frame::Frame;
 use crate::store::error::Result;
 
 /// What the manifest says of a segment.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug)]
 pub(in crate::store) struct Extent {
     pub positions: Range<u64>,
     pub entry_bytes: u64,
@@ -44,7 +44,7 @@ pub(in crate::store) struct Chunk {
 }
 
 /// The entries at the start of a log segment that end a request of an earlier one.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug)]
 pub(in crate::store) struct Rest {
     pub end: u64,
     pub bytes: u64,
@@ -58,8 +58,7 @@ pub(in crate::store) struct Segment {
 }
 
 impl Segment {
-    pub fn open(file: Arc<BlockFile>, extent: Extent, mark_bytes: u64) -> Result<Self> {
-        let rest = Rest { end: extent.positions.start, bytes: 0 };
+    pub fn open(file: Arc<BlockFile>, extent: Extent, rest: Rest, mark_bytes: u64) -> Result<Self> {
         let mut segment = Self { file, extent, rest, marks: Vec::new() };
         let mut marks = Vec::new();
         if segment.is_sealed() {

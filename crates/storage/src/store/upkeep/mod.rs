@@ -5,7 +5,6 @@
 
 mod checkpoint;
 mod maintain;
-mod old_requests;
 mod scrub;
 
 pub(super) use self::checkpoint::Committer;

@@ -1,0 +1,222 @@
+//! How a [`Manifest`] is stored: as a protobuf message, so that it can grow without a migration.
+//!
+//! - A field that an older release may ignore, and lose when it next writes the manifest, only needs a new tag.
+//! - Anything that an older release would misread, in this or in any other file, must be named in `required_features`.
+//!
+//! Never reuse a tag. journal/store-format-6.md says how frames and runs can grow in the same way.
+
+use std::ops::Range;
+
+use bytes::Bytes;
+use prost::Message;
+
+use super::manifest::{Manifest, Runs, Segments};
+use super::segment::{Extent, Rest};
+use super::{Bounds, History, Stage};
+use crate::store::Head;
+
+/// The one field that is read before the others, whose meaning may depend on it.
+#[derive(Message)]
+struct Requirements {
+    #[prost(string, repeated, tag = "1")]
+    required_features: Vec<String>,
+}
+
+#[derive(Message)]
+struct StoredManifest {
+    #[prost(uint64, tag = "2")]
+    slot: u64,
+    #[prost(uint64, tag = "3")]
+    position: u64,
+    #[prost(bytes = "bytes", tag = "4")]
+    checkpoint: Bytes,
+    #[prost(message, optional, tag = "5")]
+    bounds: Option<StoredBounds>,
+    #[prost(message, repeated, tag = "6")]
+    log: Vec<StoredSegment>,
+    #[prost(message, repeated, tag = "7")]
+    thinned: Vec<StoredSegment>,
+    #[prost(message, repeated, tag = "8")]
+    runs: Vec<StoredRun>,
+    #[prost(string, tag = "9")]
+    rows_name: String,
+    #[prost(uint64, tag = "10")]
+    rows_bytes: u64,
+    #[prost(message, optional, tag = "11")]
+    staged: Option<StoredStage>,
+    #[prost(uint64, tag = "12")]
+    unmarked_to: u64,
+    #[prost(bool, tag = "13")]
+    is_migrating: bool,
+}
+
+#[derive(Message)]
+struct StoredBounds {
+    #[prost(uint64, tag = "1")]
+    first: u64,
+    #[prost(uint64, tag = "2")]
+    horizon: u64,
+    #[prost(uint64, tag = "3")]
+    deletes_from: u64,
+}
+
+#[derive(Message)]
+struct StoredSegment {
+    #[prost(string, tag = "1")]
+    name: String,
+    #[prost(uint64, tag = "2")]
+    start: u64,
+    #[prost(uint64, tag = "3")]
+    positions: u64,
+    #[prost(uint64, tag = "4")]
+    entry_bytes: u64,
+    #[prost(uint64, tag = "5")]
+    delete_bytes: u64,
+    #[prost(uint64, tag = "6")]
+    marks_bytes: u64,
+    #[prost(uint64, tag = "7")]
+    rest_positions: u64,
+    #[prost(uint64, tag = "8")]
+    rest_bytes: u64,
+}
+
+#[derive(Message)]
+struct StoredRun {
+    #[prost(string, tag = "1")]
+    name: String,
+    #[prost(uint64, tag = "2")]
+    root_start: u64,
+    #[prost(uint64, tag = "3")]
+    root_end: u64,
+}
+
+#[derive(Message)]
+struct StoredStage {
+    #[prost(uint64, tag = "1")]
+    base_slot: u64,
+    #[prost(uint64, tag = "2")]
+    start: u64,
+    #[prost(uint64, tag = "3")]
+    end: u64,
+    #[prost(message, optional, tag = "4")]
+    bounds: Option<StoredBounds>,
+    #[prost(uint64, optional, tag = "5")]
+    deletes_needed_from: Option<u64>,
+    #[prost(message, repeated, tag = "6")]
+    segments: Vec<StoredSegment>,
+    #[prost(message, repeated, tag = "7")]
+    runs: Vec<StoredRun>,
+    #[prost(message, optional, tag = "8")]
+    history: Option<StoredHistory>,
+}
+
+#[derive(Message)]
+struct StoredHistory {
+    #[prost(uint64, tag = "1")]
+    position: u64,
+    #[prost(fixed64, tag = "2")]
+    epoch: u64,
+}
+
+/// `None` means that the bytes are garbled.
+pub fn required_features(bytes: &[u8]) -> Option<Vec<String>> {
+    Some(Requirements::decode(bytes).ok()?.required_features)
+}
+
+pub fn encode(manifest: &Manifest) -> Vec<u8> {
+    let staged = manifest.staged.as_ref().map(|(stage, segments, runs)| StoredStage {
+        base_slot: stage.base_slot,
+        start: stage.positions.start,
+        end: stage.positions.end,
+        bounds: Some(store_bounds(stage.bounds)),
+        deletes_needed_from: stage.deletes_needed_from,
+        segments: store_segments(segments),
+        runs: store_runs(runs),
+        history: manifest.staged_history.map(|History { position, epoch }| StoredHistory { position, epoch }),
+    });
+    let stored = StoredManifest {
+        slot: manifest.head.slot,
+        position: manifest.head.position,
+        checkpoint: manifest.head.checkpoint.clone(),
+        bounds: Some(store_bounds(manifest.bounds)),
+        log: store_segments(&manifest.log),
+        thinned: store_segments(&manifest.thinned),
+        runs: store_runs(&manifest.runs),
+        rows_name: manifest.rows.0.clone(),
+        rows_bytes: manifest.rows.1,
+        staged,
+        unmarked_to: manifest.unmarked_to,
+        is_migrating: manifest.is_migrating,
+    };
+    stored.encode_to_vec()
+}
+
+/// `None` means that the bytes are garbled.
+pub fn decode(bytes: &[u8]) -> Option<Manifest> {
+    let stored = StoredManifest::decode(bytes).ok()?;
+    let (mut staged, mut staged_history) = (None, None);
+    if let Some(stored) = stored.staged {
+        let StoredStage { base_slot, start, end, deletes_needed_from, .. } = stored;
+        let bounds = load_bounds(stored.bounds?);
+        let stage = Stage { base_slot, positions: start..end, bounds, deletes_needed_from };
+        staged = Some((stage, load_segments(stored.segments)?, load_runs(stored.runs)));
+        staged_history = stored.history.map(|StoredHistory { position, epoch }| History { position, epoch });
+    }
+    Some(Manifest {
+        head: Head { slot: stored.slot, position: stored.position, checkpoint: stored.checkpoint },
+        bounds: load_bounds(stored.bounds?),
+        log: load_segments(stored.log)?,
+        thinned: load_segments(stored.thinned)?,
+        runs: load_runs(stored.runs),
+        rows: (stored.rows_name, stored.rows_bytes),
+        staged,
+        staged_history,
+        unmarked_to: stored.unmarked_to,
+        is_migrating: stored.is_migrating,
+    })
+}
+
+fn store_bounds(Bounds { first, horizon, deletes_from }: Bounds) -> StoredBounds {
+    StoredBounds { first, horizon, deletes_from }
+}
+
+fn load_bounds(StoredBounds { first, horizon, deletes_from }: StoredBounds) -> Bounds {
+    Bounds { first, horizon, deletes_from }
+}
+
+fn store_segments(segments: &Segments) -> Vec<StoredSegment> {
+    let store = |(name, extent, rest): &(String, Extent, Rest)| StoredSegment {
+        name: name.clone(),
+        start: extent.positions.start,
+        positions: extent.positions.end.saturating_sub(extent.positions.start),
+        entry_bytes: extent.entry_bytes,
+        delete_bytes: extent.delete_bytes,
+        marks_bytes: extent.marks_bytes,
+        rest_positions: rest.end.saturating_sub(extent.positions.start),
+        rest_bytes: rest.bytes,
+    };
+    segments.iter().map(store).collect()
+}
+
+fn load_segments(segments: Vec<StoredSegment>) -> Option<Segments> {
+    let load = |stored: StoredSegment| {
+        let StoredSegment { name, start, entry_bytes, delete_bytes, marks_bytes, .. } = stored;
+        let positions = start..start.checked_add(stored.positions)?;
+        let rest = Rest { end: start.checked_add(stored.rest_positions)?, bytes: stored.rest_bytes };
+        Some((name, Extent { positions, entry_bytes, delete_bytes, marks_bytes }, rest))
+    };
+    segments.into_iter().map(load).collect()
+}
+
+fn store_runs(runs: &Runs) -> Vec<StoredRun> {
+    let store = |(name, root): &(String, Range<u64>)| StoredRun {
+        name: name.clone(),
+        root_start: root.start,
+        root_end: root.end,
+    };
+    runs.iter().map(store).collect()
+}
+
+fn load_runs(runs: Vec<StoredRun>) -> Runs {
+    runs.into_iter().map(|run| (run.name, run.root_start..run.root_end)).collect()
+}

@@ -1,0 +1,56 @@
+//! The one migration, which brings a store of formats 1 to 5 to the present one. Nothing else knows those formats.
+//!
+//! It runs whenever such a store is opened or restored, before anything can use it:
+//!
+//! 1. `manifests` decodes the old manifest into today's, in memory. The other files need no conversion: each frame and
+//!    index item has flags that say which fields it has.
+//! 2. That manifest is written, with `is_migrating` set. From then on an older release refuses the folder.
+//! 3. `requests` marks where old batches end, and replaces one log segment at a time.
+//! 4. A last manifest clears `is_migrating`.
+//!
+//! Every step leaves a store that answers correctly. So a crash loses only the step under way, and a disk without room for a
+//! step does not hold up the start. Either way, the next start goes on from there.
+
+mod manifests;
+mod requests;
+#[cfg(test)]
+mod tests;
+
+use std::io::ErrorKind;
+
+use quorumline_state::Machine;
+
+pub(super) use self::manifests::decode_old_manifest;
+use super::error::{Error, Result};
+use super::files::{Files, Folder};
+
+/// Formats 4 and 5 had this empty file in place of `is_migrating`.
+const OLD_NOTE: &str = "marking";
+
+/// Does what is left of the migration of `files`, as far as there is room. `machine` is the one that they hold.
+pub(super) fn resume(folder: &Folder, files: &mut Files, machine: &Machine, mark_bytes: u64) -> Result<()> {
+    if !files.is_migrating {
+        return Ok(());
+    }
+    tracing::info!("migrating the store of an earlier release");
+    let mut migrate = || {
+        files.publish(folder)?;
+        match folder.disk.remove(OLD_NOTE) {
+            Err(error) if error.kind() == ErrorKind::NotFound => {}
+            removed => folder.unless_full(0, removed)?,
+        }
+        let unmarked_to = requests::mark(folder, files, machine, mark_bytes)?;
+        let mut migrated = Files { unmarked_to, is_migrating: false, ..files.clone() };
+        migrated.begin_with_a_request()?;
+        migrated.publish(folder).map(|()| *files = migrated)
+    };
+    match migrate() {
+        Err(Error::OutOfRoom) => {
+            tracing::warn!(
+                "no room to finish the migration. The store works meanwhile, and the next start goes on"
+            );
+            Ok(())
+        }
+        result => result,
+    }
+}
