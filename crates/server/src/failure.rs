@@ -31,6 +31,8 @@ pub enum Failure {
          Make room by raising the limit on the size of files, then start this replica again"
     )]
     FileTooLarge(io::Error),
+    #[error("{0}")]
+    NoAccess(io::Error),
     #[error(
         "the disk failed ({0}), so this replica stopped before promising anything that it may not have \
          saved. The other replicas carry on. Check the disk and start the replica again; if the disk must \
@@ -61,6 +63,7 @@ impl From<io::Error> for Failure {
         match error.kind() {
             _ if disk::is_full(&error) => Self::DiskFull(error),
             io::ErrorKind::FileTooLarge => Self::FileTooLarge(error),
+            io::ErrorKind::PermissionDenied => Self::NoAccess(error),
             _ => Self::DiskFailed(error),
         }
     }

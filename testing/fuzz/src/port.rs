@@ -97,7 +97,7 @@ fn grpc_calls() -> Vec<(&'static str, Vec<u8>)> {
         ("Log/Subscribe", subscribe.encode_to_vec()),
         ("Log/SubscribePaced", SubscribePacedRequest { subscribe: Some(subscribe) }.encode_to_vec()),
         ("Cluster/Status", vec![]),
-        ("Cluster/Backup", BackupRequest { stale: true, partial: false }.encode_to_vec()),
+        ("Cluster/Backup", BackupRequest { stale: true, ..BackupRequest::default() }.encode_to_vec()),
     ];
     let requests = [Request::Append(append), Request::Get(get), Request::Read(read), Request::List(list)];
     let pipeline = PipelineRequest {

@@ -1,10 +1,11 @@
-//! `quorumline backup`. The file gets its name only once it is whole, synced and read back.
+//! `quorumline backup`. The file gets its name only once it is whole, synced and read back. Standard output cannot be
+//! taken back, so there only the exit code says that the backup is whole, and no other endpoint is tried once a byte is out.
 //!
 //! The endpoints are tried one after another until one gives a backup: first those that serve and keep the whole
 //! retained log, in the order in which they answer, and then the rest, longest log first.
 
 use std::fs::File;
-use std::io::{BufReader, Write};
+use std::io::{self, BufReader, IsTerminal, Write};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
@@ -13,20 +14,26 @@ use indicatif::{DecimalBytes, ProgressBar, ProgressStyle};
 use quorumline_api::{BackupRequest, StatusRequest, StatusResponse};
 use quorumline_client::Client;
 use quorumline_storage::disk::make_durable;
-use quorumline_storage::store::{BackupContents, verify_backup};
+use quorumline_storage::store::BackupContents;
 use tempfile::NamedTempFile;
 use tokio::task::JoinSet;
 
 use super::remote::Remote;
 use crate::client::Target;
 
+const NOT_SOUND: &str = "the backup is not sound";
+
 #[derive(Args)]
 pub struct Arguments {
-    /// Where to save it. It holds every value, so guard it as you do the cluster.
+    /// Where to save it, or `-` for standard output. It holds every value, so guard it as you do the cluster.
     file: PathBuf,
     /// Take what the replica has, even without a majority. It may lack acknowledged appends.
     #[arg(long)]
     stale: bool,
+    /// With --stale, accept a replica whose data no majority has confirmed since it started. Nothing then shows whether
+    /// its disk is old, or from a copy of the cluster.
+    #[arg(long, requires = "stale")]
+    unverified: bool,
     /// Accept a replica that is still fetching the older log. The backup then has the keys, but not that log.
     #[arg(long)]
     partial: bool,
@@ -34,44 +41,56 @@ pub struct Arguments {
     target: Target,
 }
 
-pub async fn run(Arguments { file, stale, partial, target }: Arguments) -> Result<()> {
-    ensure!(!file.exists(), "{} exists: choose another name", file.display());
-    let folder = file.parent().filter(|folder| *folder != Path::new("")).unwrap_or(Path::new("."));
-    let cannot_write = || format!("cannot write {}", file.display());
+pub async fn run(Arguments { file, stale, unverified, partial, target }: Arguments) -> Result<()> {
+    let is_piped = file == Path::new("-");
+    let name = if is_piped { "standard output".into() } else { file.display().to_string() };
+    ensure!(is_piped || !file.exists(), "{name} exists: choose another name");
+    ensure!(!is_piped || !io::stdout().is_terminal(), "a backup is binary: redirect {name}, or name a file");
     let client = target.connect().await?;
     if !stale {
         client.ready().await?;
     }
 
-    let mut sources = Sources::ask(&client, &target);
+    let (mut sources, request) =
+        (Sources::ask(&client, &target), BackupRequest { stale, partial, unverified });
     while let Some(Source { address, remote, status }) = sources.next().await {
-        let mut draft = NamedTempFile::new_in(folder).with_context(cannot_write)?;
-        if let Err(error) = download(&remote, BackupRequest { stale, partial }, &mut draft).await {
-            if error.is::<std::io::Error>() {
-                return Err(error.context(cannot_write()));
+        let mut bytes = 0;
+        let saved = match is_piped {
+            true => pipe(&remote, request, &mut bytes).await,
+            false => save(&remote, request, &mut bytes, &file).await,
+        };
+        match saved {
+            // Not as an `io::Error`, since other commands take a closed pipe for success.
+            Err(error) if error.is::<io::Error>() => bail!("cannot write {name}: {error}"),
+            Err(error) if is_piped && bytes > 0 => {
+                bail!(
+                    "the backup from {address} failed after {bytes} bytes, so discard the output: {error:#}"
+                )
             }
-            sources.failures.push(format!("\n  {address}: {error:#}"));
-            continue;
+            Err(error) => sources.failures.push(format!("\n  {address}: {error:#}")),
+            Ok(contents) => {
+                eprintln!("Saved and verified {name}: {}, from {}.", DecimalBytes(bytes), status.name);
+                report(contents);
+                if !contents.is_partial() && status.short_log {
+                    eprintln!(
+                        "Warning: {} keeps less of the log than its `retained_bytes` asks for, as a replica on a small \
+                         disk does. If another replica has more, take a backup from that one.",
+                        status.name
+                    );
+                }
+                return Ok(());
+            }
         }
-        let saved = draft.persist_noclobber(&file).with_context(cannot_write)?;
-        make_durable(&file).with_context(cannot_write)?;
-        let bytes = DecimalBytes(saved.metadata()?.len());
-        eprintln!("Saved and verified {}: {bytes}, from {}.", file.display(), status.name);
-        if !report_contents(&file)?.is_partial() && status.short_log {
-            eprintln!(
-                "Warning: {} keeps less of the log than its `retained_bytes` asks for, as a replica on a small \
-                 disk does. If another replica has more, take a backup from that one.",
-                status.name
-            );
-        }
-        return Ok(());
     }
     bail!("no replica gave a backup{}", sources.failures.concat())
 }
 
 /// Tells the operator which positions a backup holds.
 pub fn report_contents(file: &Path) -> Result<BackupContents> {
-    let contents = BackupContents::read(BufReader::new(File::open(file)?))?;
+    Ok(BackupContents::read(BufReader::new(File::open(file)?)).inspect(|contents| report(*contents))?)
+}
+
+fn report(contents: BackupContents) {
     let BackupContents { retained_from, first, position } = contents;
     let log = match first <= position {
         true => format!("the log's entries at positions {first} to {position}"),
@@ -85,24 +104,54 @@ pub fn report_contents(file: &Path) -> Result<BackupContents> {
             first - 1
         );
     }
+}
+
+/// Here and in [`pipe`], only a failure to write locally is an [`io::Error`].
+async fn save(
+    remote: &Remote,
+    request: BackupRequest,
+    bytes: &mut u64,
+    file: &Path,
+) -> Result<BackupContents> {
+    let folder = file.parent().filter(|folder| *folder != Path::new("")).unwrap_or(Path::new("."));
+    let mut draft = NamedTempFile::new_in(folder)?;
+    download(remote, request, bytes, |chunk| draft.write_all(chunk)).await?;
+    draft.as_file().sync_all()?;
+    let contents = BackupContents::verify(BufReader::new(draft.reopen()?)).context(NOT_SOUND)?;
+    draft.persist_noclobber(file).map_err(io::Error::from)?;
+    make_durable(file)?;
     Ok(contents)
 }
 
-/// Fills the draft and verifies it. Only a failure of the local disk is an [`std::io::Error`].
-async fn download(remote: &Remote, request: BackupRequest, draft: &mut NamedTempFile) -> Result<()> {
+/// Writes the backup to standard output, and verifies it on the way.
+async fn pipe(remote: &Remote, request: BackupRequest, bytes: &mut u64) -> Result<BackupContents> {
+    let (reader, mut copy) = io::pipe()?;
+    let verifier = tokio::task::spawn_blocking(|| BackupContents::verify(BufReader::new(reader)));
+    let write = move |chunk: &[u8]| {
+        // This fails only if the verifier has ended, and its result then says why.
+        _ = copy.write_all(chunk);
+        io::stdout().write_all(chunk)
+    };
+    download(remote, request, bytes, write).await?;
+    io::stdout().flush()?;
+    verifier.await?.context(NOT_SOUND)
+}
+
+/// `bytes` counts what has arrived, also if this fails.
+async fn download(
+    remote: &Remote,
+    request: BackupRequest,
+    bytes: &mut u64,
+    mut write: impl FnMut(&[u8]) -> io::Result<()>,
+) -> Result<()> {
     let mut chunks = remote.answer(remote.cluster().backup(request)).await?.into_inner();
-    let style = ProgressStyle::with_template("{spinner} {decimal_bytes} at {decimal_bytes_per_sec} {msg}")?;
+    let style = ProgressStyle::with_template("{spinner} {decimal_bytes} at {decimal_bytes_per_sec}")?;
     let progress = ProgressBar::no_length().with_style(style);
     while let Some(response) = remote.answer(chunks.message()).await? {
-        draft.write_all(&response.chunk)?;
-        progress.inc(response.chunk.len() as u64);
+        *bytes += response.chunk.len() as u64;
+        progress.set_position(*bytes);
+        write(&response.chunk)?;
     }
-    progress.set_message("(verifying)");
-    draft.as_file().sync_all()?;
-    verify_backup(BufReader::new(draft.reopen()?)).context("the backup is not sound")?;
-    // A replica of an earlier release does not refuse by itself.
-    let is_partial = BackupContents::read(BufReader::new(draft.reopen()?))?.is_partial();
-    ensure!(request.partial || !is_partial, "this replica is still fetching the older log");
     Ok(())
 }
 

@@ -72,6 +72,36 @@ async fn a_lone_survivor_gives_a_backup_only_when_asked_for_a_stale_one() {
     acknowledged.verify_up_to(&new, 999_999_999).await;
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn a_survivor_that_no_majority_has_confirmed_gives_a_backup_only_when_asked_for_an_unverified_one() {
+    let mut cluster = Cluster::start(3).await;
+    cluster.client_of(0).append(Append::new().put("key", "value")).await.unwrap();
+    cluster.client_of(0).get("key", Consistency::Linearizable).await.unwrap();
+    cluster.stop(0).await;
+    cluster.kill(&[1, 2]);
+    cluster.spawn(0);
+    eventually("it answers", async || cluster.status(0).await).await;
+    let file = cluster.dir().join("backup");
+    refuse(cluster.command(["backup", "--stale"]).arg(&file), "--unverified");
+    let report = report_of(cluster.command(["backup", "--stale", "--unverified"]).arg(&file));
+    assert!(report.contains("as of position 1,"), "{report}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_dash_sends_the_backup_to_standard_output_and_a_closed_pipe_is_a_failure() {
+    let cluster = Cluster::start(1).await;
+    cluster.client().append(Append::new().put("key", "x".repeat(500_000))).await.unwrap();
+    let path = cluster.dir().join("piped");
+    let mut backup = cluster.command(["backup", "-"]);
+    let report = report_of(backup.current_dir(cluster.dir()).stdout(fs::File::create(&path).unwrap()));
+    assert!(report.contains("positions 1 to 1") && !cluster.dir().join("-").exists(), "{report}");
+    let restored = Cluster::found(1, &["restore", path.to_str().unwrap(), "--open"]).started().await;
+    assert_eq!(succeed(&mut restored.command(["get", "key"])).len(), 500_000);
+
+    let (_, closed) = std::io::pipe().unwrap();
+    refuse(backup.stdout(closed), "cannot write standard output");
+}
+
 /// Runs a command that must succeed, and returns what it told the operator.
 fn report_of(command: &mut Command) -> String {
     let output = command.output().unwrap();

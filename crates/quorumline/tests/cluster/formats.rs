@@ -108,7 +108,7 @@ fn assert_has_all_of(new: &Value, old: &Value, path: &str) {
     }
 }
 
-/// In the fixtures, a value begins with "more" if another entry of its batch follows. A follower's log of format 1 or 2 cannot
+/// In the fixtures, a value begins with "more" if another entry of its batch follows. A follower's log of formats 1 to 4 cannot
 /// say where batches end, so it may join them.
 async fn check_batches(client: &Client, from: u64, may_join: bool) {
     let (mut next, mut continued) = (from, 0);
@@ -168,7 +168,7 @@ async fn check_folders(format: u32) {
         eventually("the follower serves", async || client.get("once", Consistency::Linearizable).await.ok())
             .await;
         fixture.check("killed", &cluster, &follower.address, &["log", "keys"]);
-        check_batches(&client, killed[12], format <= 2).await;
+        check_batches(&client, killed[12], format <= 4).await;
         assert!(!follower.log().contains("damaged"));
         follower.stop();
         if is_last {
@@ -243,7 +243,7 @@ async fn a_log_that_may_begin_within_an_old_batch_is_read_only_from_a_position_t
     extend_manifest(&cluster, &unmarked_to);
 
     let cluster = cluster.started().await;
-    refuse(&mut cluster.command(["read"]), &format!("Read from position {whole} to get whole batches"));
+    refuse(&mut cluster.command(["read"]), &format!("`--from {whole}` gives whole batches"));
     let lines = |arguments: &[&str]| succeed(&mut cluster.command(arguments.iter().copied())).lines().count();
     assert_eq!(lines(&["read", "--from", &(whole - 2000).to_string()]), 2001);
     assert_eq!(lines(&["tail"]), 1);

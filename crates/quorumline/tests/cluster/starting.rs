@@ -124,3 +124,23 @@ fn dev_keeps_its_data_from_one_run_to_the_next() {
             .arg(dir.path()),
     );
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_file_that_the_replica_may_not_write_is_named_and_not_called_a_failed_disk() {
+    use std::os::unix::fs::{MetadataExt, PermissionsExt};
+
+    for name in ["store/manifest", "wal/wal-00000000000000000000"] {
+        let cluster = Cluster::found(1, &["init", "--open"]);
+        let (path, mut serve) = (cluster.data(0).join(name), cluster.command_for("serve", 0));
+        fs::set_permissions(&path, fs::Permissions::from_mode(0o400)).unwrap();
+        // Root may write any file, unless it gives up that capability.
+        if path.metadata().unwrap().uid() == 0 {
+            let mut limited = std::process::Command::new("setpriv");
+            limited.args(["--bounding-set=-dac_override", "--inh-caps=-dac_override"]);
+            limited.arg(serve.get_program()).args(serve.get_args());
+            limited.envs(serve.get_envs().filter_map(|(name, value)| Some((name, value?))));
+            serve = limited;
+        }
+        refuse(&mut serve, &format!("error: cannot use {}: Permission denied", path.display()));
+    }
+}

@@ -18,7 +18,7 @@ use super::subscriptions::Subscriptions;
 pub struct Service {
     pub barriers: Arc<Barriers>,
     pub access: Access,
-    pub(super) role: Arc<dyn Role>,
+    pub role: Arc<dyn Role>,
     pub(super) appends: Arc<Appends>,
     pub(super) reads: Arc<Reads>,
     pub(super) subscriptions: Arc<Subscriptions>,

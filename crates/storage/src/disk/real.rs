@@ -26,8 +26,9 @@ impl RealDisk {
     /// [`io::ErrorKind::ResourceBusy`] if another process holds it.
     pub fn lock(path: impl AsRef<Path>) -> io::Result<Self> {
         let path = std::path::absolute(path)?;
-        create_durably(&path, &mut |parent| fs::File::open(parent)?.sync_all().map_err(failed_sync))?;
-        let folder = fs::File::open(&path)?;
+        create_durably(&path, &mut |parent| fs::File::open(parent)?.sync_all().map_err(failed_sync))
+            .map_err(explain(&path))?;
+        let folder = fs::File::open(&path).map_err(explain(&path))?;
         match folder.try_lock() {
             Ok(()) => {
                 // A volume that is mounted for us may belong to another user, who alone can change this.
@@ -134,23 +135,41 @@ fn failed_sync(error: io::Error) -> io::Error {
     io::Error::other(error)
 }
 
+/// Adds the path and its owner to a denial of access. If `path` is yet to be made, the folder above it is the cause.
+fn explain(path: &Path) -> impl FnOnce(io::Error) -> io::Error {
+    move |error| {
+        let mut denied = path.ancestors().filter(|_| error.kind() == io::ErrorKind::PermissionDenied);
+        let Some((path, found)) = denied.find_map(|path| Some((path, path.metadata().ok()?))) else {
+            return error;
+        };
+        let (path, owner, mode) = (path.display(), found.uid(), found.mode() & 0o777);
+        let message = format!(
+            "cannot use {path}: {error}. It belongs to user {owner} and has mode {mode:03o}. The user that runs \
+             Quorumline must own the data folder and be able to write all that is in it (`chown -R`, `chmod -R u+rwX`)"
+        );
+        io::Error::new(error.kind(), message)
+    }
+}
+
 impl Disk for RealDisk {
     fn create(&self, name: &str) -> io::Result<Arc<dyn File>> {
         let mut options = OpenOptions::new();
         options.read(true).write(true).create(true).truncate(true).mode(FILE_MODE);
-        Ok(Arc::new(options.open(self.path.join(name))?))
+        let path = self.path.join(name);
+        Ok(Arc::new(options.open(&path).map_err(explain(&path))?))
     }
 
     fn open(&self, name: &str) -> io::Result<Arc<dyn File>> {
-        Ok(Arc::new(OpenOptions::new().read(true).write(true).open(self.path.join(name))?))
+        let path = self.path.join(name);
+        Ok(Arc::new(OpenOptions::new().read(true).write(true).open(&path).map_err(explain(&path))?))
     }
 
     fn rename(&self, from: &str, to: &str) -> io::Result<()> {
-        fs::rename(self.path.join(from), self.path.join(to))
+        fs::rename(self.path.join(from), self.path.join(to)).map_err(explain(&self.path))
     }
 
     fn remove(&self, name: &str) -> io::Result<()> {
-        fs::remove_file(self.path.join(name))
+        fs::remove_file(self.path.join(name)).map_err(explain(&self.path))
     }
 
     fn list(&self) -> io::Result<Vec<String>> {

@@ -37,6 +37,11 @@ impl BackupContents {
         Ok(Reader::start(backup)?.1.contents())
     }
 
+    /// The same, but checks that the backup is whole.
+    pub fn verify(backup: impl Read) -> Result<Self> {
+        Ok(verified_manifest(backup)?.contents())
+    }
+
     /// Whether its source had yet to backfill some of the retained log.
     pub fn is_partial(&self) -> bool {
         self.first > self.retained_from
@@ -169,10 +174,14 @@ impl Store {
 
 /// Checks that a backup is whole, and returns where it stands.
 pub fn verify_backup(backup: impl Read) -> Result<Head> {
+    Ok(verified_manifest(backup)?.head)
+}
+
+fn verified_manifest(backup: impl Read) -> Result<Manifest> {
     let (mut reader, mut manifest) = Reader::start(backup)?;
     manifest.names_mut().try_for_each(|(_, length)| reader.read_file(length, |_| Ok(())))?;
     reader.finish()?;
-    Ok(manifest.head)
+    Ok(manifest)
 }
 
 struct Reader<R> {

@@ -3,7 +3,7 @@
 use std::io::{self, BufWriter, Write};
 use std::sync::Arc;
 
-use anyhow::ensure;
+use anyhow::{bail, ensure};
 use bytes::Bytes;
 use quorumline_api::{BackupResponse, Code, Error};
 use quorumline_replica::consensus::Checkpoint;
@@ -27,7 +27,8 @@ impl Backups {
         Self { store, turns: Arc::new(Semaphore::new(BACKUPS_MAX)) }
     }
 
-    pub fn start(&self, allows_partial: bool) -> Result<Chunks, Error> {
+    /// `verified` says why the data may not be this cluster's present data, if that is so and the caller minds.
+    pub fn start(&self, allows_partial: bool, verified: Result<(), Error>) -> Result<Chunks, Error> {
         let turn = (self.turns.clone().try_acquire_owned()).map_err(|_| {
             Error::new(Code::Busy, "this replica is taking other backups: use another replica")
         })?;
@@ -35,7 +36,7 @@ impl Backups {
         let store = self.store.clone();
         tokio::task::spawn_blocking(move || {
             let out = BufWriter::with_capacity(BACKUP_CHUNK_BYTES, ChunkWriter(&sender, &store));
-            if let Err(error) = export(&store, allows_partial, out) {
+            if let Err(error) = export(&store, allows_partial, verified, out) {
                 tracing::warn!(%error, "a backup failed");
                 let _ = sender.blocking_send(Err(Error::new(Code::Unavailable, error.to_string()).into()));
             }
@@ -46,12 +47,23 @@ impl Backups {
 }
 
 /// Judges the very instant that it writes, since a catch-up can open a gap in the log at any time.
-fn export(store: &Store, allows_partial: bool, out: impl Write) -> anyhow::Result<()> {
+fn export(
+    store: &Store,
+    allows_partial: bool,
+    verified: Result<(), Error>,
+    out: impl Write,
+) -> anyhow::Result<()> {
     let export = store.start_export()?;
     ensure!(
         Checkpoint::decode(&export.head().checkpoint)?.is_known(),
         "this replica has no data yet, because it is still copying its peers' state: use another replica"
     );
+    if let Err(Error { message, .. }) = verified {
+        bail!(
+            "{message}. If no other survives, and you know that this disk is neither old nor from a copy of the \
+             cluster, `--unverified` takes a backup of it"
+        );
+    }
     let contents = export.contents();
     ensure!(
         allows_partial || !contents.is_partial(),

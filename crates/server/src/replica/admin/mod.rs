@@ -100,11 +100,14 @@ impl Cluster for Admin {
     }
 
     async fn backup(&self, request: Request<BackupRequest>) -> Result<Response<Self::BackupStream>, Status> {
-        self.authorize(&request, request.get_ref().stale).await?;
+        let BackupRequest { stale, partial, unverified } = *request.get_ref();
+        self.authorize(&request, stale).await?;
+        // A stale backup is a stale read of every key.
+        let verified = if stale && !unverified { self.service.role.check_keeps("") } else { Ok(()) };
         let (access, caller) = (self.service.access.clone(), Caller::of(request.extensions())?);
         // A backup can outlast its caller's rights, or this replica's membership.
         let authorized =
             move |chunk| access.check(&caller, Level::Admin, "").map_err(Status::from).and(chunk);
-        Ok(Response::new(self.backups.start(request.get_ref().partial)?.map(authorized).boxed()))
+        Ok(Response::new(self.backups.start(partial, verified)?.map(authorized).boxed()))
     }
 }
