@@ -291,6 +291,13 @@ impl Scan<'_> {
         loop {
             let range = Range::from(from).limit(limit.try_into().unwrap_or(0)).prefix(self.prefix);
             let mut page = match self.client.read(range, consistency).await {
+                Err(error @ Error::Trimmed { first_position }) if from == 0 => {
+                    return Err(anyhow::Error::new(error).context(format!(
+                        "the oldest entries may be the rest of a batch, because the release that wrote them did not \
+                         record where batches end. `--from {first_position}` gives whole batches. To get the earlier \
+                         entries too, name the first position that `quorumline status` shows"
+                    )));
+                }
                 Err(Error::Trimmed { first_position }) if may_skip && (1..first_position).contains(&from) => {
                     from = first_position;
                     continue;
