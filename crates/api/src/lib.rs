@@ -1,5 +1,6 @@
 //! The gRPC API. The files in `proto/` are its definition and its documentation.
 
+mod bookmark;
 mod codec;
 pub mod limits;
 mod mark;
@@ -7,6 +8,7 @@ mod shown;
 mod status;
 mod unknown_fields;
 
+pub use bookmark::Bookmark;
 pub use generated::{error::Code, *};
 
 #[allow(clippy::too_many_lines)]

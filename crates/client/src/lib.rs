@@ -38,7 +38,7 @@ pub mod limits;
 #[doc(hidden)]
 pub mod routing;
 
-pub use quorumline_api::{Condition, Entry, GetResponse, ListResponse, Mark, ReadResponse};
+pub use quorumline_api::{Bookmark, Condition, Entry, GetResponse, ListResponse, Mark, ReadResponse};
 
 pub use self::{
     append::{Append, OrderedStream},

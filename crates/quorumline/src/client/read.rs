@@ -8,14 +8,14 @@ use std::{
 };
 
 use clap::Args;
-use quorumline_client::{Client, Consistency, Entry, Error, Event, Range, Start};
+use quorumline_client::{Bookmark, Client, Consistency, Entry, Error, Event, Range, Start};
 use serde_json::json;
 
 use super::{
     Target,
     exit::Absent,
     lag::Lag,
-    output::{AsOf, Format, entry_json, print_json},
+    output::{AsOf, Bookmarks, Format, entry_json, print_json},
     parse,
 };
 use crate::text;
@@ -43,9 +43,9 @@ pub struct ListCommand {
 
 #[derive(Args)]
 pub struct ReadCommand {
-    /// The first position [default: the first that is still kept]
+    /// The first position, or its bookmark [default: the first that is still kept]
     #[arg(long, value_name = "POSITION")]
-    from: Option<u64>,
+    from: Option<Bookmark>,
     /// The most entries to print [default: up to the end]
     #[arg(short = 'n', long)]
     limit: Option<u64>,
@@ -64,9 +64,9 @@ pub struct TailCommand {
     /// How many of the last entries to begin with
     #[arg(short = 'n', long, default_value_t = 10)]
     entries: usize,
-    /// Begin at this position instead
+    /// Begin at this position or bookmark instead
     #[arg(long, value_name = "POSITION", requires = "follow", conflicts_with = "entries")]
-    from: Option<u64>,
+    from: Option<Bookmark>,
     /// Begin with the latest entry of every key instead
     #[arg(long, requires = "follow", conflicts_with_all = ["entries", "from"])]
     snapshot: bool,
@@ -82,9 +82,8 @@ struct Reader {
     /// Take what one replica has, without asking a majority
     #[arg(long)]
     stale: bool,
-    /// Accept no answer from before this position, such as one that an earlier answer or error gave
-    #[arg(long, value_name = "POSITION", requires = "stale")]
-    at_least: Option<u64>,
+    #[command(flatten)]
+    bookmarks: Bookmarks,
     #[command(flatten)]
     format: Format,
     #[command(flatten)]
@@ -93,7 +92,22 @@ struct Reader {
 
 impl Reader {
     async fn connect(&self) -> Result<Client, Error> {
-        self.target.connect_after(self.at_least.unwrap_or(0)).await
+        self.connect_for(None).await
+    }
+
+    /// The position in `from` is only wanted, but the history in it has been seen.
+    async fn connect_for(&self, from: Option<Bookmark>) -> Result<Client, Error> {
+        let seen = self.bookmarks.at_least.unwrap_or_default();
+        match (seen.mark, from.and_then(|from| from.mark)) {
+            (Some(one), Some(other)) if one != other => {
+                Err(Error::Invalid("give a bookmark to only one of --from and --at-least".into()))
+            }
+            (one, other) => self.target.connect_after(Bookmark { mark: one.or(other), ..seen }).await,
+        }
+    }
+
+    fn format(&self, client: &Client) -> Format {
+        self.bookmarks.apply_to(self.format, client)
     }
 
     fn consistency(&self) -> Consistency {
@@ -101,7 +115,7 @@ impl Reader {
     }
 
     fn report(&self, as_of: AsOf) {
-        if self.stale || io::stdout().is_terminal() {
+        if self.stale || self.bookmarks.bookmark || io::stdout().is_terminal() {
             eprintln!("{as_of}");
         }
     }
@@ -109,9 +123,10 @@ impl Reader {
 
 impl GetCommand {
     pub async fn run(self) -> anyhow::Result<()> {
-        let found = self.reader.connect().await?.get(&self.key, self.reader.consistency()).await?;
+        let client = self.reader.connect().await?;
+        let found = client.get(&self.key, self.reader.consistency()).await?;
         let entry = found.entry.ok_or(Absent { key: self.key, position: found.position })?;
-        let as_of = AsOf { position: found.position, staleness_ms: found.staleness_ms };
+        let as_of = self.reader.format(&client).as_of(found.position, found.staleness_ms);
         if self.reader.format.json {
             return Ok(print_json(&as_of.add_to(entry_json(&entry)))?);
         }
@@ -136,10 +151,10 @@ impl ListCommand {
             let page = client
                 .list_page(self.prefix.as_deref().unwrap_or_default(), next_page, self.reader.consistency())
                 .await?;
-            self.reader.format.entries(&page.entries)?;
+            self.reader.format(&client).entries(&page.entries)?;
             is_empty &= page.entries.is_empty();
             let as_of =
-                *as_of.get_or_insert(AsOf { position: page.position, staleness_ms: page.staleness_ms });
+                *as_of.get_or_insert(self.reader.format(&client).as_of(page.position, page.staleness_ms));
             if page.next_page.is_empty() {
                 // An empty listing shows no position by itself, and a script may need one for `--at-least`.
                 if is_empty {
@@ -156,14 +171,16 @@ impl ListCommand {
 
 impl ReadCommand {
     pub async fn run(self) -> anyhow::Result<()> {
-        let client = self.reader.connect().await?;
+        let client = self.reader.connect_for(self.from).await?;
         let scan = Scan {
+            reader: &self.reader,
             client: &client,
             prefix: self.prefix.as_deref().unwrap_or_default(),
             consistency: self.reader.consistency(),
         };
-        let print = |entries: Vec<Entry>| self.reader.format.entries(&entries);
-        let end = scan.run(self.from.unwrap_or(0), self.limit.unwrap_or(u64::MAX), print).await?;
+        let print = |entries: Vec<Entry>| self.reader.format(&client).entries(&entries);
+        let end =
+            scan.run(self.from.unwrap_or_default().position, self.limit.unwrap_or(u64::MAX), print).await?;
         self.reader.report(end);
         Ok(())
     }
@@ -171,9 +188,15 @@ impl ReadCommand {
 
 impl TailCommand {
     pub async fn run(self) -> anyhow::Result<()> {
-        let client = self.reader.connect().await?;
+        let client = self.reader.connect_for(self.from).await?;
         let start = match self.from {
-            Some(position) => Start::Position(position),
+            Some(Bookmark { position, mark: None }) => Start::Position(position),
+            Some(Bookmark { position, .. }) => {
+                // The mark may lie beyond the position. Unlike a subscription, a read waits until it can be checked.
+                let check = Range::from(0).limit(1).prefix(self.prefix.as_deref().unwrap_or_default());
+                client.read(check, Consistency::Stale).await?;
+                Start::Position(position)
+            }
             None if self.snapshot => Start::Snapshot,
             None => Start::Position(self.print_last(&client).await? + 1),
         };
@@ -182,12 +205,13 @@ impl TailCommand {
         }
         let mut subscription =
             client.subscribe(start, self.prefix.as_deref().unwrap_or_default()).with_progress();
-        let (format, mut lag) = (self.reader.format, Lag::default());
+        let mut lag = Lag::default();
         loop {
             let event = tokio::select! {
                 event = subscription.next() => event?,
                 never = report_outages(&client) => match never {},
             };
+            let format = self.reader.format(&client);
             match event {
                 Event::Entries(entries) => {
                     format.entries(&entries)?;
@@ -199,7 +223,7 @@ impl TailCommand {
                 Event::SnapshotBegin => eprintln!("a snapshot of the keys follows"),
                 Event::SnapshotEnd { position } => {
                     let staleness_ms = subscription.staleness().map(|age| age.as_millis() as u64);
-                    let as_of = AsOf { position, staleness_ms };
+                    let as_of = format.as_of(position, staleness_ms);
                     if format.json {
                         print_json(&as_of.add_to(json!({ "snapshot": "end" })))?;
                     } else {
@@ -222,6 +246,7 @@ impl TailCommand {
             page => (0, page?.position),
         };
         let scan = Scan {
+            reader: &self.reader,
             client,
             prefix: self.prefix.as_deref().unwrap_or_default(),
             consistency: Consistency::Stale,
@@ -249,7 +274,7 @@ impl TailCommand {
             }
             span = span.saturating_mul(8);
         }
-        self.reader.format.entries(&last)?;
+        self.reader.format(client).entries(&last)?;
         Ok(end)
     }
 }
@@ -272,6 +297,7 @@ async fn report_outages(client: &Client) -> Infallible {
 }
 
 struct Scan<'a> {
+    reader: &'a Reader,
     client: &'a Client,
     prefix: &'a str,
     consistency: Consistency,
@@ -305,7 +331,8 @@ impl Scan<'_> {
                 page => page?,
             };
             may_skip &= page.entries.is_empty();
-            let end = *end.get_or_insert(AsOf { position: page.position, staleness_ms: page.staleness_ms });
+            let end =
+                *end.get_or_insert(self.reader.format(self.client).as_of(page.position, page.staleness_ms));
             // Entries never change, and the session keeps later pages from being any older.
             consistency = Consistency::Stale;
             page.entries.retain(|entry| entry.position <= end.position);

@@ -3,7 +3,7 @@
 use std::{path::PathBuf, time::Duration};
 
 use clap::Args;
-use quorumline_client::{Client, Config, Credentials, DEV_ADDRESSES, Error, Session};
+use quorumline_client::{Bookmark, Client, Config, Credentials, DEV_ADDRESSES, Error, Session};
 
 #[derive(Args, Clone)]
 #[command(next_help_heading = "Cluster")]
@@ -23,26 +23,26 @@ pub struct Target {
 impl Target {
     /// Fails at once if no endpoint can be reached.
     pub async fn connect(&self) -> Result<Client, Error> {
-        self.connect_after(0).await
+        self.connect_after(Bookmark::default()).await
     }
 
-    /// Connects as a session that has already seen `position`.
-    pub async fn connect_after(&self, position: u64) -> Result<Client, Error> {
-        let client = self.client(&self.endpoints, position)?;
+    /// Connects as a session that has already come as far as `seen`.
+    pub async fn connect_after(&self, seen: Bookmark) -> Result<Client, Error> {
+        let client = self.client(&self.endpoints, seen)?;
         client.channel().await?;
         Ok(client)
     }
 
     /// A client for each endpoint alone. None has connected yet.
     pub fn each(&self) -> Result<Vec<Client>, Error> {
-        self.endpoints.chunks(1).map(|endpoint| self.client(endpoint, 0)).collect()
+        self.endpoints.chunks(1).map(|endpoint| self.client(endpoint, Bookmark::default())).collect()
     }
 
-    fn client(&self, endpoints: &[String], position: u64) -> Result<Client, Error> {
+    fn client(&self, endpoints: &[String], seen: Bookmark) -> Result<Client, Error> {
         Client::new(Config {
             patience: Some(self.timeout),
             credentials: self.credentials.as_ref().map(Credentials::load).transpose()?,
-            session: Session { position, ..Session::default() },
+            session: Session { position: seen.seen(), mark: seen.mark.unwrap_or_default(), cluster: 0 },
             ..Config::new(endpoints)
         })
     }

@@ -12,7 +12,7 @@ use super::{
     Target,
     exit::{InDoubt, Unfinished, with_position},
     input,
-    output::Format,
+    output::{Bookmarks, Format},
     parse,
 };
 use crate::text;
@@ -70,6 +70,8 @@ struct Terms {
     #[command(flatten)]
     format: Format,
     #[command(flatten)]
+    bookmarks: Bookmarks,
+    #[command(flatten)]
     target: Target,
 }
 
@@ -86,6 +88,8 @@ struct BatchLine {
     // These are ignored, so that the output of `get --json` and `list --json` is valid input.
     #[serde(rename = "position")]
     _position: Option<IgnoredAny>,
+    #[serde(rename = "bookmark")]
+    _bookmark: Option<IgnoredAny>,
     #[serde(rename = "as_of")]
     _as_of: Option<IgnoredAny>,
     #[serde(rename = "staleness_ms")]
@@ -120,7 +124,8 @@ impl AppendCommand {
 
     /// After a failure it sends no more, but waits for the lines that are on their way, which may still be written.
     async fn stream_lines(&self) -> anyhow::Result<()> {
-        let mut stream = self.terms.target.connect().await?.ordered();
+        let client = self.terms.connect().await?;
+        let mut stream = client.ordered();
         let (sent, mut open) = mpsc::channel(OPEN_LINES_MAX);
         let failed = Notify::new();
         let send = async {
@@ -146,7 +151,7 @@ impl AppendCommand {
         let mut tally = Tally::default();
         let print = async {
             while let Some(answer) = open.recv().await {
-                tally.add(async { anyhow::Ok(answer?.await?) }.await, self.terms.format);
+                tally.add(async { anyhow::Ok(answer?.await?) }.await, self.terms.format(&client));
                 if tally.failure.is_some() {
                     failed.notify_one();
                 }
@@ -246,10 +251,16 @@ impl Terms {
         self.holding.into_iter().fold(append, Append::holding)
     }
 
+    fn format(&self, client: &Client) -> Format {
+        self.bookmarks.apply_to(self.format, client)
+    }
+
     async fn connect(&self) -> Result<Client, Error> {
-        self.target.connect().await.map_err(|error| match (error, self.id) {
-            (Error::Unavailable(reason), Some(id)) => Error::OutcomeUnknown { id, reason },
-            (error, _) => error,
+        self.target.connect_after(self.bookmarks.at_least.unwrap_or_default()).await.map_err(|error| {
+            match (error, self.id) {
+                (Error::Unavailable(reason), Some(id)) => Error::OutcomeUnknown { id, reason },
+                (error, _) => error,
+            }
         })
     }
 
@@ -262,7 +273,7 @@ impl Terms {
             position = client.append(self.guard(append)) => position,
             _ = tokio::signal::ctrl_c() => Err(Error::OutcomeUnknown { id, reason: "interrupted".into() }),
         };
-        self.format.written("position", with_position(client, position)?)
+        self.format(client).written("position", with_position(client, position)?)
     }
 }
 

@@ -141,6 +141,87 @@ async fn a_bare_position_is_refused_by_a_copy() {
     assert!(read.stdout != b"copy", "known issue: a copy has answered for the original's position");
 }
 
+/// What the command prints, or `None` if it fails.
+fn try_command(cluster: &Cluster, line: &str) -> Option<String> {
+    let output = cluster.command(line.split(' ').chain(["--timeout", "2s"])).output().unwrap();
+    output.status.success().then(|| String::from_utf8([output.stdout, output.stderr].concat()).unwrap())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_bookmark_of_the_command_line_is_refused_by_a_copy() {
+    let (original, copy) = twins().await;
+    let written = try_command(&original, "append -k k original --bookmark").unwrap();
+    let bookmark = written.trim();
+    assert_eq!(
+        try_command(&original, "get k --bookmark").unwrap(),
+        format!("originalas of position {written}")
+    );
+    assert!(try_command(&original, "read --bookmark").unwrap().starts_with(&format!("{bookmark}\tk\t")));
+    assert!(
+        try_command(&original, "get k --json --bookmark")
+            .unwrap()
+            .contains(&format!(r#""bookmark":"{bookmark}""#))
+    );
+
+    // The copy is first too short to compare, then level, and then ahead.
+    let uses = ["get k --stale --at-least", "list --at-least", "read --from", "append -k new v --at-least"];
+    for _ in 0..3 {
+        for line in uses.iter().chain(&["tail -f --from"]) {
+            assert_eq!(try_command(&copy, &format!("{line} {bookmark}")), None, "{line}");
+        }
+        write(&copy, "copy", 1);
+    }
+    assert_eq!(try_command(&copy, "list").unwrap(), "3\tk\tcopy\n");
+    for line in uses {
+        assert!(try_command(&original, &format!("{line} {bookmark}")).is_some(), "{line}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_bookmark_over_http_is_refused_by_a_copy() {
+    let (original, copy) = twins().await;
+    // The status, and the answer's own bookmark.
+    let ask = |cluster: &Cluster, method: &str, path: &str, bookmark: &str| {
+        let mut curl = Command::new("curl");
+        curl.args([
+            "-s",
+            "-o",
+            "/dev/null",
+            "-m",
+            "3",
+            "-w",
+            "%{http_code} %header{quorumline-bookmark}",
+            "-X",
+            method,
+        ]);
+        curl.args(["-H", &format!("Quorumline-Bookmark:{bookmark}")]);
+        let output = curl.arg(format!("http://{}/v1/{path}", cluster.address(0))).output().unwrap().stdout;
+        let (status, bookmark) = str::from_utf8(&output).unwrap().split_once(' ').unwrap();
+        (status.parse::<u16>().unwrap(), bookmark.to_owned())
+    };
+    let (_, bookmark) = ask(&original, "PUT", "keys/k", "");
+    for path in ["keys/k", "keys/absent", "keys", "log"] {
+        assert_eq!(ask(&original, "GET", path, "").1, bookmark, "{path}");
+    }
+    assert_eq!(ask(&original, "PUT", "keys/k?if_at=0", ""), (412, bookmark.clone()));
+    assert_eq!(ask(&original, "PUT", "keys/k", &bookmark[..bookmark.len() - 1]).0, 400);
+    assert_eq!(ask(&copy, "PUT", "keys/new", &bookmark).0, 503, "a copy that is too short to compare");
+
+    write(&copy, "copy", 2);
+    let in_query = ["keys/k?stale=true&min_position", "keys?min_position", "log?from", "subscribe?from"];
+    let in_header =
+        [("GET", "keys/k"), ("GET", "keys"), ("GET", "log"), ("PUT", "keys/new"), ("DELETE", "keys/k")];
+    for (cluster, status) in [(&copy, 503), (&original, 200)] {
+        for path in in_query {
+            assert_eq!(ask(cluster, "GET", &format!("{path}={bookmark}"), "").0, status, "{path}");
+        }
+        for (method, path) in in_header {
+            assert_eq!(ask(cluster, method, path, &bookmark).0, status, "{method} {path}");
+        }
+    }
+    assert_eq!(try_command(&copy, "list").unwrap(), "2\tk\tcopy\n");
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn a_listing_over_http_does_not_go_on_at_a_copy() {
     let (original, copy) = twins().await;

@@ -135,7 +135,7 @@ mod tests {
             assert_eq!(check_marks(&store, &given), Ok(()));
         }
         for own in given {
-            assert!(check_marks(&store, &[Mark { epoch: own.epoch + (1 << 32), ..own }]).is_err(), "{own}");
+            assert!(check_marks(&store, &[Mark { epoch: own.epoch + (1 << 32), ..own }]).is_err(), "{own:?}");
         }
         assert!(check_marks(&store, &[Mark { first: 40, position: 40, epoch: 1 << 32 | 2 }]).is_err());
     }

@@ -19,6 +19,7 @@ pub struct Service {
     pub barriers: Arc<Barriers>,
     pub access: Access,
     pub role: Arc<dyn Role>,
+    pub(super) position: Position,
     pub(super) appends: Arc<Appends>,
     pub(super) reads: Arc<Reads>,
     pub(super) subscriptions: Arc<Subscriptions>,
@@ -53,12 +54,22 @@ impl Service {
         ));
         let pipelines = Arc::new(Pipelines::new(
             role.clone(),
-            position,
+            position.clone(),
             barriers.clone(),
             appends.clone(),
             reads.clone(),
             shutdown.clone(),
         ));
-        Arc::new(Self { barriers, access, role, appends, reads, subscriptions, pipelines, shutdown })
+        Arc::new(Self {
+            barriers,
+            access,
+            role,
+            position,
+            appends,
+            reads,
+            subscriptions,
+            pipelines,
+            shutdown,
+        })
     }
 }

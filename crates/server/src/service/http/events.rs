@@ -10,10 +10,11 @@ use axum::response::IntoResponse;
 use axum::response::sse::{Event, Sse};
 use futures::{StreamExt, stream};
 use quorumline_api::subscribe_response::Part;
-use quorumline_api::{Code, Error, Mark, SubscribeRequest, SubscribeResponse};
+use quorumline_api::{Bookmark, Code, Error, SubscribeRequest, SubscribeResponse};
 use serde::Deserialize;
 use serde_json::json;
 
+use super::bookmarks::{self, Seen};
 use super::extract::{InQuery, NoBody};
 use super::json::{self, Refusal};
 use super::reads::with_staleness;
@@ -29,7 +30,8 @@ const RECONNECT_AFTER: Duration = Duration::from_secs(1);
 #[derive(Default, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct SubscribeOptions {
-    from: u64,
+    #[serde(deserialize_with = "bookmarks::in_query")]
+    from: Bookmark,
     prefix: String,
     snapshot: bool,
 }
@@ -37,18 +39,28 @@ pub struct SubscribeOptions {
 pub async fn subscribe(
     State(service): State<Arc<Service>>,
     caller: Caller,
+    seen: Seen,
     headers: HeaderMap,
     InQuery(SubscribeOptions { from, prefix, snapshot }): InQuery<SubscribeOptions>,
     _: NoBody,
 ) -> Result<impl IntoResponse, Refusal> {
-    let mut request = SubscribeRequest { from, prefix, snapshot, ..SubscribeRequest::default() };
+    let mut request =
+        SubscribeRequest { from: from.position, prefix, snapshot, ..SubscribeRequest::default() };
+    let mut start = from;
     if let Some(last) = headers.get("last-event-id") {
-        let last = last.to_str().ok().and_then(parse_event_id);
-        let last = last.ok_or_else(|| invalid("Last-Event-ID must be an event's ID, or a position"))?;
-        (request.from, request.marks, request.snapshot) =
-            (last.position.saturating_add(1), vec![last], false);
+        let last = last.to_str().ok().and_then(|last| last.parse().ok());
+        start = last.ok_or_else(|| invalid("Last-Event-ID must be an event's ID, or a position"))?;
+        (request.from, request.snapshot) = (start.position.saturating_add(1), false);
     }
-    let responses = match service.subscriptions.subscribe(caller, request, usize::MAX).await {
+    let seen = seen.and_history_of(start);
+    let subscribe = async {
+        seen.settle(&service).await?;
+        service
+            .subscriptions
+            .subscribe(caller, SubscribeRequest { marks: seen.marks, ..request }, usize::MAX)
+            .await
+    };
+    let responses = match subscribe.await {
         Ok(responses) => responses.left_stream(),
         // An `EventSource` gives up for good on any status but 200, and reconnects when a stream ends.
         Err(error) if is_transient(&error) && is_event_source(&headers) => {
@@ -70,20 +82,9 @@ fn is_event_source(headers: &HeaderMap) -> bool {
     accepted.any(|types| types.contains("text/event-stream"))
 }
 
-/// The position, and its mark, by which a copy of the cluster refuses a client that reconnects to it.
+/// A bookmark, by which a copy of the cluster refuses a client that reconnects to it.
 fn event_id(response: &SubscribeResponse) -> String {
-    match response.mark.filter(|mark| mark.position == response.position) {
-        Some(Mark { first, position, epoch }) => format!("{position}-{first}-{epoch:016x}"),
-        None => response.position.to_string(),
-    }
-}
-
-/// A bare position is of an epoch without a name, which passes for any other.
-fn parse_event_id(id: &str) -> Option<Mark> {
-    let (position, epoch) = id.split_once('-').unwrap_or((id, "0-0"));
-    let (first, name) = epoch.split_once('-')?;
-    let epoch = u64::from_str_radix(name, 16).ok()?;
-    Some(Mark { first: first.parse().ok()?, position: position.parse().ok()?, epoch })
+    Bookmark::new(response.position, response.mark).to_string()
 }
 
 /// Only the tail has event IDs, so a client that reconnects in mid-snapshot takes it again. The new snapshot's first

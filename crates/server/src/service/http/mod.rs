@@ -1,5 +1,6 @@
 //! The same operations over HTTP and JSON. `openapi.json` describes them.
 
+mod bookmarks;
 mod browsers;
 mod events;
 mod extract;
@@ -14,7 +15,7 @@ use std::sync::Arc;
 
 use axum::Router;
 use axum::http::header::CONTENT_TYPE;
-use axum::middleware::map_request;
+use axum::middleware::{from_fn_with_state, map_request};
 use axum::routing::{any, delete, get, post};
 
 pub use self::browsers::{Hosts, refuse_web_pages};
@@ -36,6 +37,7 @@ pub fn router(service: &Arc<Service>) -> Router {
         .route("/v1/leases/{token}/renew", post(writes::renew))
         .route("/v1/ids", post(writes::new_id))
         .route("/v1/openapi.json", get(async move |_: NoInput| description))
+        .route_layer(from_fn_with_state(service.clone(), bookmarks::exchange))
         .route_layer(map_request(unsupported::refuse_headers))
         .with_state(service.clone())
 }

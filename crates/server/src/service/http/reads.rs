@@ -2,18 +2,19 @@
 
 use std::sync::Arc;
 
-use axum::Json;
 use axum::extract::State;
 use axum::http::{StatusCode, header};
 use axum::response::{IntoResponse, Response};
+use axum::{Extension, Json};
 use base64::Engine;
 use base64::engine::general_purpose::URL_SAFE_NO_PAD;
-use quorumline_api::{Code, Condition, Consistency, Error, GetRequest, ListRequest, ReadRequest};
+use quorumline_api::{Bookmark, Code, Condition, Error, GetRequest, ListRequest, ReadRequest};
 use serde::Deserialize;
 use serde_json::{Value, json};
 
+use super::bookmarks::{self, Seen, Shown};
 use super::extract::{InPath, InQuery, NoBody};
-use super::json::{self, Refusal, Reply};
+use super::json::{self, Refusal};
 use super::preconditions::{Preconditions, etag_header};
 use crate::errors::invalid;
 use crate::port::Caller;
@@ -23,17 +24,20 @@ use crate::service::Service;
 #[serde(default, deny_unknown_fields)]
 pub struct GetOptions {
     stale: bool,
-    min_position: u64,
+    #[serde(deserialize_with = "bookmarks::in_query")]
+    min_position: Bookmark,
 }
 
 #[derive(Default, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct ReadOptions {
-    from: u64,
+    #[serde(deserialize_with = "bookmarks::in_query")]
+    from: Bookmark,
     limit: u32,
     prefix: String,
     stale: bool,
-    min_position: u64,
+    #[serde(deserialize_with = "bookmarks::in_query")]
+    min_position: Bookmark,
 }
 
 #[derive(Default, Deserialize)]
@@ -43,19 +47,21 @@ pub struct ListOptions {
     limit: u32,
     page: String,
     stale: bool,
-    min_position: u64,
+    #[serde(deserialize_with = "bookmarks::in_query")]
+    min_position: Bookmark,
 }
 
 pub async fn get(
     State(service): State<Arc<Service>>,
     caller: Caller,
+    seen: Seen,
     InPath(key): InPath<String>,
     InQuery(GetOptions { stale, min_position }): InQuery<GetOptions>,
     preconditions: Preconditions,
     _: NoBody,
 ) -> Result<Response, Refusal> {
-    let consistency = Some(Consistency { stale, min_position });
-    let response = service.reads.get(&caller, GetRequest { key, consistency, with_epochs: false }).await?;
+    let get = |consistency| service.reads.get(&caller, GetRequest { key, consistency, with_epochs: false });
+    let response = seen.and(min_position).read(&service, stale, get).await?;
     let entry = response.entry.as_ref().map(json::entry);
     let body = json!({ "entry": entry, "position": response.position });
     let body = Json(with_staleness(body, response.staleness_ms));
@@ -63,7 +69,9 @@ pub async fn get(
     let revalidate = [(header::CACHE_CONTROL, "no-cache")];
     // RFC 9110 evaluates preconditions only where the answer would otherwise be a success.
     let Some(entry) = response.entry else {
-        return Ok((StatusCode::NOT_FOUND, revalidate, body).into_response());
+        return Ok(
+            (StatusCode::NOT_FOUND, Extension(Shown(response.position)), revalidate, body).into_response()
+        );
     };
     if !preconditions.passes_if_match(entry.position) {
         let error = Error::new(Code::ConditionFailed, "the key is not where If-Match requires it to be");
@@ -80,31 +88,35 @@ pub async fn get(
 pub async fn read(
     State(service): State<Arc<Service>>,
     caller: Caller,
+    seen: Seen,
     InQuery(ReadOptions { from, limit, prefix, stale, min_position }): InQuery<ReadOptions>,
     _: NoBody,
-) -> Reply {
-    let consistency = Some(Consistency { stale, min_position });
-    let request = ReadRequest { from, limit, prefix, consistency };
-    let response = service.reads.read(&caller, request).await?;
+) -> Result<impl IntoResponse, Refusal> {
+    let read = |consistency| {
+        service.reads.read(&caller, ReadRequest { from: from.position, limit, prefix, consistency })
+    };
+    let response = seen.and(min_position).and_history_of(from).read(&service, stale, read).await?;
     let entries = json::entries(&response.entries);
     let body = json!({ "entries": entries, "position": response.position, "next": response.next });
-    Ok(Json(with_staleness(body, response.staleness_ms)))
+    Ok((Extension(Shown(response.position)), Json(with_staleness(body, response.staleness_ms))))
 }
 
 pub async fn list(
     State(service): State<Arc<Service>>,
     caller: Caller,
+    seen: Seen,
     InQuery(ListOptions { prefix, limit, page, stale, min_position }): InQuery<ListOptions>,
     _: NoBody,
-) -> Reply {
+) -> Result<impl IntoResponse, Refusal> {
     let page = URL_SAFE_NO_PAD.decode(page).map_err(|_| invalid("`page` must be a listing's `next_page`"))?;
-    let consistency = Some(Consistency { stale, min_position });
-    let request = ListRequest { prefix, limit, page: page.into(), consistency };
-    let response = service.reads.list(&caller, request).await?;
+    let list = |consistency| {
+        service.reads.list(&caller, ListRequest { prefix, limit, page: page.into(), consistency })
+    };
+    let response = seen.and(min_position).read(&service, stale, list).await?;
     let next_page = (!response.next_page.is_empty()).then(|| URL_SAFE_NO_PAD.encode(&response.next_page));
     let entries = json::entries(&response.entries);
     let body = json!({ "entries": entries, "position": response.position, "next_page": next_page });
-    Ok(Json(with_staleness(body, response.staleness_ms)))
+    Ok((Extension(Shown(response.position)), Json(with_staleness(body, response.staleness_ms))))
 }
 
 pub fn with_staleness(mut body: Value, staleness_ms: Option<u64>) -> Value {

@@ -1,0 +1,113 @@
+//! [`Bookmark`]s, by which a caller that keeps no session is still refused by a copy of the cluster.
+//!
+//! Every answer that shows a position has one in a header. A request may carry one in the same header, or wherever it names a position.
+
+use std::sync::Arc;
+
+use axum::extract::{FromRequestParts, Request, State};
+use axum::http::request::Parts;
+use axum::middleware::Next;
+use axum::response::{IntoResponse, Response};
+use quorumline_api::{Bookmark, Consistency, Error, Mark};
+use serde::{Deserialize, Deserializer};
+use tokio::time::timeout;
+
+use super::json::Refusal;
+use crate::errors;
+use crate::port::Caller;
+use crate::service::Service;
+use crate::service::marks::{check_marks, mark_at, settle_mark};
+
+const HEADER: &str = "quorumline-bookmark";
+
+/// What a request shows its caller to have seen.
+#[derive(Default)]
+pub struct Seen {
+    position: u64,
+    pub marks: Vec<Mark>,
+}
+
+impl<S: Sync> FromRequestParts<S> for Seen {
+    type Rejection = Refusal;
+
+    async fn from_request_parts(parts: &mut Parts, _: &S) -> Result<Self, Refusal> {
+        let invalid = |why| errors::invalid(format!("in the header Quorumline-Bookmark: {why}"));
+        match Vec::from_iter(parts.headers.get_all(HEADER))[..] {
+            [] => Ok(Self::default()),
+            [text] => Ok(Self::default().and(text.to_str().unwrap_or_default().parse().map_err(invalid)?)),
+            _ => Err(invalid("give only the latest").into()),
+        }
+    }
+}
+
+impl Seen {
+    pub fn and(mut self, bookmark: Bookmark) -> Self {
+        self.marks.extend(bookmark.mark);
+        Self { position: self.position.max(bookmark.seen()), ..self }
+    }
+
+    /// For a position that is wanted, and so may not have been seen yet.
+    pub fn and_history_of(self, bookmark: Bookmark) -> Self {
+        self.and(Bookmark { position: 0, ..bookmark })
+    }
+
+    /// Runs a read that waits for all that was seen. The store may reach a mark only meanwhile, so they are checked again afterwards.
+    pub async fn read<T, F: Future<Output = Result<T, Error>>>(
+        &self,
+        service: &Service,
+        stale: bool,
+        read: impl FnOnce(Option<Consistency>) -> F,
+    ) -> Result<T, Error> {
+        check_marks(service.role.store(), &self.marks)?;
+        let result = read(Some(Consistency { stale, min_position: self.position })).await;
+        check_marks(service.role.store(), &self.marks).and(result)
+    }
+
+    /// Checks the marks before something that does not wait for the store to reach them.
+    pub async fn settle(&self, service: &Service) -> Result<(), Error> {
+        let Service { role, position, barriers, .. } = service;
+        for mark in &self.marks {
+            let mut ahead = None;
+            timeout(barriers.read_timeout(), settle_mark(&**role, position, barriers, *mark, &mut ahead))
+                .await
+                .map_err(|_| {
+                    errors::unavailable("behind this bookmark, and hears nobody who could check it")
+                })??;
+        }
+        Ok(())
+    }
+}
+
+/// For a query parameter that is a position or a bookmark.
+pub fn in_query<'de, D: Deserializer<'de>>(text: D) -> Result<Bookmark, D::Error> {
+    String::deserialize(text)?.parse().map_err(serde::de::Error::custom)
+}
+
+/// The position as of which a read's answer is true, as an extension of the response.
+#[derive(Clone, Copy)]
+pub struct Shown(pub u64);
+
+/// Middleware that checks a write's bookmark before anything is written, and gives each answer its own.
+pub async fn exchange(
+    State(service): State<Arc<Service>>,
+    _: Caller,
+    seen: Seen,
+    request: Request,
+    next: Next,
+) -> Result<Response, Refusal> {
+    let is_write = !request.method().is_safe();
+    if is_write {
+        seen.settle(&service).await?;
+    }
+    let response = next.run(request).await;
+    let as_of =
+        response.headers().get("quorumline-as-of").and_then(|as_of| as_of.to_str().ok()?.parse().ok());
+    let Some(position) = response.extensions().get().map(|Shown(position)| *position).or(as_of) else {
+        return Ok(response);
+    };
+    // A write may be acknowledged ahead of the store. It is done, so it must not fail for want of a mark.
+    let ours = mark_at(service.role.store(), position).ok().flatten();
+    let mark = seen.marks.into_iter().chain(ours).max_by_key(|mark| mark.position);
+    let bookmark = Bookmark::new(position.max(seen.position), mark);
+    Ok(([(HEADER, bookmark.to_string())], response).into_response())
+}
