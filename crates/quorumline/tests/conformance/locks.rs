@@ -8,7 +8,7 @@ use tokio::time::sleep;
 
 use crate::adapter::{Adapter, Language, number, result};
 use crate::follower::Follower;
-use crate::harness::{Cluster, Flow, Proxy, eventually};
+use crate::harness::{Cluster, Flow, Proxy, eventually, succeed};
 
 const KEY: &str = "leaders/dns";
 
@@ -223,4 +223,24 @@ pub async fn a_lock_that_is_taken_away_passes_on_only_after_its_holder_has_stopp
     };
     tokio::join!(rival.ok("campaign", candidate("you", 600_000)), take_away);
     assert!(began.elapsed() >= Duration::from_millis(TTL_MS), "it passed on after {:?}", began.elapsed());
+}
+
+pub async fn acquire_waits_while_a_restored_cluster_holds_leases_back(language: Language) {
+    let original = Cluster::start(1).await;
+    let file = original.dir().join("backup").to_str().unwrap().to_owned();
+    succeed(&mut original.command(["backup", &file]));
+    let cluster = Cluster::found(1, &["restore", &file, "--open", "--hold-leases", "1h"]).started().await;
+
+    let (mut hasty, _proxy) = behind_proxy(language, &cluster, Some(3_000)).await;
+    for call in ["try_lock", "acquire"] {
+        let refusal = hasty.ask(call, candidate("me", 600_000)).await;
+        assert_eq!((&refusal["error"], &refusal["current"]), (&json!("ConditionFailed"), &json!({})));
+    }
+    let (mut first, mut second) = (language.client(&cluster).await, language.client(&cluster).await);
+    let resume = async {
+        sleep(Duration::from_secs(1)).await;
+        succeed(&mut cluster.command(["lease", "resume"]));
+    };
+    let plain = json!({ "key": "plain", "value": "", "ttl_ms": 600_000 });
+    tokio::join!(first.ok("acquire", plain), second.ok("campaign", candidate("me", 600_000)), resume);
 }

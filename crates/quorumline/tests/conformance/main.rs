@@ -65,6 +65,7 @@ mod client {
         locks::a_lock_outlasts_its_time_to_live_and_a_dead_replica,
         locks::a_leader_that_updates_its_value_stays_the_leader,
         locks::a_lock_that_is_taken_away_passes_on_only_after_its_holder_has_stopped,
+        locks::acquire_waits_while_a_restored_cluster_holds_leases_back,
         locks::candidates_take_turns_and_observers_follow,
     }
 }
