@@ -157,9 +157,9 @@ async fn a_command_does_not_outlive_a_holder_that_is_killed_or_stopped() {
 async fn killing_both_guards_ends_the_daemons_of_nested_locks_and_of_no_other_lock() {
     let cluster = &Cluster::start(1).await;
     let bystander = Holder::start(&mut cluster.command(["lock", "other", "--", "sh", "-c", STUBBORN]));
-    // It prints the IDs of the outer watchdog, the inner `lock`, the inner watchdog, and a daemon with no environment.
+    // It prints the IDs of the outer watchdog, its command, the inner watchdog, and a daemon with no environment.
     let inner = "echo $OUTER $PPID $(env -i setsid sleep 300 >/dev/null 2>&1 & echo $!); exec sleep 300";
-    let outer = format!(r#"OUTER="$PPID $$" exec {:?} lock inner -- sh -c '{inner}'"#, harness::BINARY);
+    let outer = format!(r#"OUTER="$PPID $$" {:?} lock inner -- sh -c '{inner}' & wait"#, harness::BINARY);
     let holder = Holder::start(&mut lock(cluster, &["--ttl", "5s"], &outer));
     for fault in [Signal::SIGSTOP, Signal::SIGKILL] {
         [holder.numbers[0], holder.id()].into_iter().for_each(|process| signal(process, fault));
