@@ -21,4 +21,5 @@ An outage of any length yields one tick at most, and a tick takes no more off a 
 it only sets the timer of a lease that a replica sees for the first time. Replicas that stay up are as punctual as before.
 
 `a_lease_ends_while_replicas_restart_in_turn_and_never_early` plays 969 combinations of TTL, time between restarts and moment of renewal, and requires a life of 1 to 2 × TTL.
+With real processes, the lease of 10 s above ended after 12 s, in one run on a busy machine.
 An append pays nothing. A cluster with a lease already committed several barriers a second from each replica.

@@ -24,3 +24,5 @@ Two details came from thinking about nested locks and about the order of deaths.
 their own. And a guard that is clearing up kills the sweeper last, since `pkill` may reach that guard halfway.
 
 It costs one `sh` for each `lock`. Where it cannot start, `lock` behaves as before. The PID namespace remains the recipe for a command that must die whatever is killed.
+
+Our first test of nested locks passed without any sweeper. Its inner `lock` had replaced the outer command by `exec`, so the kernel killed it.

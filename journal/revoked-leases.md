@@ -36,3 +36,5 @@ and the disk budget has paid in advance for only one delete.
 An append without leases makes one look-up in the table of leased keys for each key, where it made one or two. Nothing is added to its command or its entry. We did not time it.
 
 The simulator's `holders.rs` works out from the commands alone who may still be acting, and fails a seed that grants such a key or reserves one for nobody.
+With the reservation taken out, 6 of 40 seeds failed. With it, none of 1,600 failed a check of leases. Two of those stalled: in one the majority needed a disk that was
+too small for the keys, and in the other two replicas did not catch up in a star that lost 30% of its messages. We did not trace the second.
