@@ -47,6 +47,7 @@ targets! {
     state::commands: 2_000,
     state::rows: 20_000,
     storage::backups: 40_000,
+    storage::old_backups: 20_000,
     storage::store_files: 60_000,
     storage::transfers: 15_000,
     storage::wal_marks: 10_000,

@@ -22,24 +22,34 @@ fn store(disk: &SimDisk, slots: u64) -> Store {
     store
 }
 
-/// Mangles one of a sequence of blocks (checksum, length, payload), and frames it properly again.
-fn mangle_block(dice: &mut Dice, mut bytes: &[u8]) -> Bytes {
+/// The payloads of a sequence of blocks (checksum, length, payload).
+fn payloads_of(mut bytes: &[u8]) -> Vec<Bytes> {
     let mut payloads = Vec::new();
     while let Some(block) = bytes.get(4..8).and_then(|mut length| bytes.get(8..length.get_u32_le() as usize))
     {
         payloads.push(Bytes::copy_from_slice(block));
         bytes = &bytes[8 + block.len()..];
     }
-    if payloads.is_empty() {
-        return dice.mangle(bytes);
-    }
-    let index = dice.below(payloads.len());
-    payloads[index] = dice.mangle(&payloads[index]);
+    payloads
+}
+
+fn framed(payloads: impl IntoIterator<Item = Bytes>) -> Bytes {
     let frame = |payload: Bytes| {
         let rest = [&(8 + payload.len() as u32).to_le_bytes(), &payload[..]].concat();
         [&crc32c::crc32c(&rest).to_le_bytes(), &rest[..]].concat()
     };
     payloads.into_iter().flat_map(frame).collect()
+}
+
+/// Mangles one of a sequence of blocks, and frames it properly again.
+fn mangle_block(dice: &mut Dice, bytes: &[u8]) -> Bytes {
+    let mut payloads = payloads_of(bytes);
+    if payloads.is_empty() {
+        return dice.mangle(bytes);
+    }
+    let index = dice.below(payloads.len());
+    payloads[index] = dice.mangle(&payloads[index]);
+    framed(payloads)
 }
 
 fn rewrite_a_file(disk: &SimDisk, dice: &mut Dice, change: fn(&mut Dice, &[u8]) -> Bytes) {
@@ -113,6 +123,33 @@ pub fn backups(dice: &mut Dice) {
     _ = verify_backup(&backup[..]);
     _ = Store::import(Arc::new(SimDisk::new()), Limits::tiny(), &backup[..], 0, Bytes::new())
         .inspect(read_everything);
+}
+
+/// These reach the decoders of old manifests, and the migration.
+pub fn old_backups(dice: &mut Dice) {
+    const ORIGINALS: [&[u8]; 2] = [
+        include_bytes!("../../../crates/storage/tests/store/first-version.backup"),
+        include_bytes!("../../../crates/quorumline/tests/cluster/unmarked.backup"),
+    ];
+    let original = *dice.pick(&ORIGINALS);
+    let backup = mangle_block(dice, original);
+    _ = Store::import(
+        Arc::new(SimDisk::new()),
+        Limits::tiny(),
+        &with_final_checksum(&backup)[..],
+        0,
+        Bytes::new(),
+    )
+    .inspect(read_everything);
+}
+
+/// Replaces a backup's last block with the checksum of the others, so that an import gets past it.
+fn with_final_checksum(backup: &[u8]) -> Bytes {
+    let mut payloads = payloads_of(backup);
+    payloads.pop();
+    let mut checksum = Vec::new();
+    prost::encoding::encode_varint(crc32c::crc32c(&payloads.concat()).into(), &mut checksum);
+    framed(payloads.into_iter().chain([checksum.into()]))
 }
 
 pub fn transfers(dice: &mut Dice) {

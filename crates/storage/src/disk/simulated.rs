@@ -290,3 +290,30 @@ impl File for SimFile {
         self.inode.lock().drop_cache();
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Linux 6.12 gave these three results on ext4.
+    #[test]
+    fn a_write_over_a_failed_sync_is_lost_unless_the_cache_was_dropped_or_the_file_truncated() {
+        let rewrite_after = |cure: fn(&dyn File)| {
+            let disk = SimDisk::new();
+            let file = disk.create("file").unwrap();
+            disk.sync().and_then(|()| file.write_at(0, b"data")).unwrap();
+            disk.fail_after(0, Fault::SyncFails);
+            file.sync().unwrap_err();
+            disk.heal();
+            cure(&*file);
+            file.write_at(0, b"data").and_then(|()| file.sync()).unwrap();
+            assert_eq!(file.read_all().unwrap(), b"data");
+            let kept = disk.after_power_loss(0).open("file").unwrap().read_all().unwrap();
+            assert_eq!(disk.has_lost_a_write(), kept != b"data");
+            kept
+        };
+        assert_eq!(rewrite_after(|_| ()), [0; 4]);
+        assert_eq!(rewrite_after(|file| file.drop_cache()), b"data");
+        assert_eq!(rewrite_after(|file| file.resize(0).unwrap()), b"data");
+    }
+}
