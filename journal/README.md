@@ -184,6 +184,7 @@ or client, and T is a fault of the tests. Those without a letter were found whil
 - [W5: A replica with an empty or old disk said that existing keys were absent](bugs/w5-lost-disk-answered-too-soon.md)
 - [W6: A Python lock had two holders](bugs/w6-python-lock-outlived-its-loss.md)
 - [W7: `lock` missed processes that `/proc` hides](bugs/w7-lock-missed-hidden-processes.md)
+- [A stale backup was taken from a disk that nobody had verified](bugs/stale-backup-of-an-unverified-disk.md)
 - [Writing over bytes whose sync has failed](bugs/failed-sync.md)
 - [W8: A restore used positions and tokens again](bugs/w8-restore-reused-tokens.md)
 - [W9: Clients mixed a cluster with its copy](bugs/w9-clients-mixed-histories.md)

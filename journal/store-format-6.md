@@ -52,6 +52,10 @@ variants by their order, so its place must be kept anyway, and a disk that is to
 `no_power_loss_or_full_disk_during_the_marking_changes_an_entry` fails the disk in four ways at each step. `tests/cluster/formats.rs` starts clusters on
 folders and backups that the real binaries of formats 1 to 5 wrote. An append costs what it did.
 
+Three things were run once with real binaries, and have no test. Folders of formats 2 and 5 started and answered stale reads on a tmpfs with no free byte, and the next start finished
+their migration. A replica of 0.1.0 that was killed in the middle of a catch-up was migrated, and caught up. And 0.1.0 refused a migrated replica, follower and backup by their format. It opens the WAL
+at the same time as the store, so it still rewrote the WAL's mark, and the new release then started on that folder as before.
+
 ## Batches whose ends are unknown
 
 We had hoped that the migration would remove `unmarked_to`, the position up to which [ends are unknown](bugs/requests-from-before-the-upgrade.md). It cannot.
