@@ -12,7 +12,19 @@ PROJECT = Path(__file__).parent.parent
 
 class Setup(unittest.TestCase):
     def test_a_malformed_address_is_refused(self):
-        for address in ["", "a", "a:", ":1", "a:0", "a:65536", "a:x", "a b:1", "a,b:1", "u@a:1", "http://a:1"]:
+        for address in [
+            "",
+            "a",
+            "a:",
+            ":1",
+            "a:0",
+            "a:65536",
+            "a:x",
+            "a b:1",
+            "a,b:1",
+            "u@a:1",
+            "http://a:1",
+        ]:
             with self.subTest(address), self.assertRaises(errors.Invalid):
                 Client(["127.0.0.1:1", address])
         self.assertTrue(_is_host_and_port("[::1]:7400") and _is_host_and_port("log_1.example.:7400"))
