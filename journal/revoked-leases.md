@@ -21,6 +21,7 @@ Three siblings came out of listing every way in which a lease can end.
   in the request ID could not stand for the holder, since it changes when the client idles.
 - **A reservation takes memory.** If the delete refunded the leased key, one service could acquire and delete its way through the table's 50,000 rows, for a day. So the
   charge stays until the reservation ends. A holder's update, on the other hand, counted as a new leased key, and was refused when the table was full.
+  Our first version judged a batch by its last write of each key, and a property test then found that an update followed by a delete moved the reservation to a service with no quota left.
 - **Observers took an entry's position for the leader's token.** Once an update keeps the lease, that would show a token above the leader's own, and a system
   that trusted the observer would fence the true leader out. Asking the table of leases fails at followers, which have none. So the entry itself carries the
   token and fence: 16 bytes, only on writes of a lease's own key.

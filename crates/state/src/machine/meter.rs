@@ -17,7 +17,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use super::Machine;
 use crate::codec::Rules;
-use crate::usage::cost;
+use crate::usage::{RESERVATION, cost};
 use crate::{Amounts, Charge, Ledger, Level, Outcome, Resource, Scope, ServiceName, Write, command};
 
 /// What writes would give back, as the keys that they replace go.
@@ -71,16 +71,25 @@ impl Machine {
 
         let last_writes: BTreeMap<&[u8], &Write> =
             writes.iter().filter_map(|write| Some((write.key.as_deref()?, write))).collect();
+        let ties = BTreeSet::from_iter(
+            writes.iter().filter_map(|write| Some((write.key.as_deref()?, write.lease?))),
+        );
         let (mut added, mut refunds) = (Amounts::default(), Refunds::default());
         for (key, write) in last_writes {
             added.add(cost_of(write));
+            // A write that revokes a lease leaves its key reserved, which still counts as a leased key. The last service
+            // to update the lease pays for that, and it may be this writer, earlier in the batch.
+            let tied_to = self.leases.token_of(key);
+            let revoked = tied_to.filter(|token| {
+                rules >= Rules::V0_2 && write.lease != tied_to && self.leases.is_held_on(*token, key)
+            });
+            let takes_reservation = revoked.is_some_and(|token| ties.contains(&(key, token)));
+            if takes_reservation {
+                added.add(RESERVATION);
+            }
             let Some(charge) = ledger.latest(key)?.and_then(|latest| latest.charge) else { continue };
-            // A write that revokes a lease leaves its key reserved, which still counts as a leased key.
-            let may_revoke = |token| {
-                rules >= Rules::V0_2 && write.lease != Some(token) && self.leases.is_held_on(token, key)
-            };
             let refund =
-                cost(key, charge.bytes, self.leases.token_of(key).is_some_and(|token| !may_revoke(token)));
+                cost(key, charge.bytes, tied_to.is_some() && (revoked.is_none() || takes_reservation));
             refunds.to_cluster.add(refund);
             if Some(charge.payer) == self.usage.payer(writer) {
                 refunds.to_writer.add(refund);

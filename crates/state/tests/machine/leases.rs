@@ -239,3 +239,15 @@ fn a_new_history_grants_no_lease_for_the_longest_time_to_live_that_the_log_has_s
     log.ask("root", release(HOLD_BACK_TOKEN, true));
     assert_eq!(rival(&log), Outcome::Held { fence: Fence { began_at_micros: 200, token: 200 } });
 }
+
+#[test]
+fn a_batch_that_updates_a_lease_and_then_revokes_it_needs_quota_for_the_reservation() {
+    let mut log = Log::default();
+    log.ask("root", lock());
+    log.ask(
+        "root",
+        Operation::Append(batch([put(".rights/app", "write"), put(".quotas/default", "leased_keys 0")])),
+    );
+    let take_over = Operation::Append(batch([Write { lease: Some(1), ..put("lock", "") }, delete()]));
+    assert!(matches!(log.ask("app", take_over), Outcome::OverQuota { .. }));
+}
