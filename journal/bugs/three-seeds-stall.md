@@ -2,7 +2,7 @@
 
 [The last sweep](../../docs/simulator.md#the-last-long-run) found them. None failed a check of safety, and commits went on in each. Each may be a fault of the simulator. No fix was tried.
 
-| seed | how it ends | test, expected to fail |
+| seed | how it ends | test |
 |---|---|---|
 | 97052938 | One replica listens only to a removed member, and stays at slot 7 of 69. It resembles [97020092](../simulator.md#seeds-that-fail-for-the-simulators-own-sake). | `a_replica_that_listens_only_to_a_removed_member_catches_up` |
 | 97056643 | A lagger in a star is still at slot 112 of 2,336 after 90 s, in the symmetric mode. | `a_lagger_in_a_symmetric_star_becomes_current_under_load` |
@@ -10,3 +10,13 @@
 
 The tests replay those seeds, so one that comes to pass after a change proves nothing.
 The third has passed since [the WAL's recovery changed](failed-sync.md), which shifts every later draw. We do not count it as cured.
+
+The first two have passed since [revoked leases](../revoked-leases.md) changed the load and its outcomes. They are not cured either. At `60c0e52c` we kept each plan and drew other histories, as `Plan { seed, ..plan }`:
+
+| plan | histories | failures |
+|---|--:|---|
+| 97052938 | 273 | Seeds 55 and 289 are stuck before an idle cluster agrees, and 276 before everyone votes and answers. |
+| 97056643 | 34 | Seed 212 passes the bound on work. |
+
+We did not check that these share the causes of the originals. `no_other_history_of_the_world_with_the_removed_member_stalls` searches the first plan until it finds a failure, and is expected to fail.
+The second plan takes several seconds for each history, and has no such test.

@@ -290,16 +290,24 @@ fn does_not_stall(plan: Plan) {
     assert!(failed.is_empty(), "known issue: the seed stalls");
 }
 
+/// It stopped stalling when the rules of leases changed, which is probably chance.
 #[test]
-#[should_panic(expected = "known issue: the seed stalls")]
 fn a_replica_that_listens_only_to_a_removed_member_catches_up() {
     does_not_stall(Plan::from_seed(97_052_938));
 }
 
+/// It stopped stalling when the rules of leases changed, which is probably chance.
 #[test]
-#[should_panic(expected = "known issue: the seed stalls")]
 fn a_lagger_in_a_symmetric_star_becomes_current_under_load() {
     does_not_stall(Plan::from_seed(97_056_643));
+}
+
+/// About one in a hundred of these stalls, so this shows a stall whatever shifts the draws. It stops at the first.
+#[test]
+#[should_panic(expected = "known issue: the seed stalls")]
+fn no_other_history_of_the_world_with_the_removed_member_stalls() {
+    let variants = (0..800).map(|seed| Plan { seed, ..Plan::from_seed(97_052_938) });
+    assert!(sweep(variants, 4, 1).failed.is_empty(), "known issue: the seed stalls");
 }
 
 /// It stopped stalling when the WAL's recovery changed, which is probably chance.
