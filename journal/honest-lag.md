@@ -20,6 +20,8 @@ The 5 s are counted on the service's clock from the last status that was connect
 Followers' feeds are exempt: they measure their staleness by barriers. The cost is that, while no majority exists anywhere, each library subscription asks again about twice a second, where it used to get one heartbeat a second.
 
 A replica that trails its peers now sends their position as `peers_head`. Raising `head` itself would have been simpler, but `head` counts as seen by the session, and that replica would then refuse the client's stale reads.
+The first version took that position from the pulse, which has it only while the replica is catching up. But up to 16 MiB may wait for a store that still counts as current. It is now sent whenever a peer has reported more.
+Peers report once a second, so the figure can understate the lag by that much. The first test of this never made a store lag: a store applies in memory, so a slow disk holds it back only once that memory is full.
 
 ## A quiet prefix
 

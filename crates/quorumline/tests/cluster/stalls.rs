@@ -1,9 +1,10 @@
-//! Monitoring tells the truth while the replicas hear each other and cannot commit.
+//! Monitoring and subscribers are told the truth while disks hang or crawl.
 
 use std::fs;
+use std::path::PathBuf;
 use std::process::Command;
 
-use quorumline_client::Append;
+use quorumline_client::{Append, Start};
 
 use crate::harness::{Cluster, eventually, succeed};
 use crate::observing::{fetch_from, shows_metric};
@@ -23,12 +24,29 @@ ssize_t pwrite64(int file, const void *data, size_t size, off64_t at) {
 }
 "#;
 
-#[tokio::test(flavor = "multi_thread")]
-async fn no_replica_claims_to_serve_while_most_disks_are_frozen() {
+/// Makes each write to the store take 200 ms for as long as that file exists. The WAL stays quick.
+const SLOW_STORE: &str = r#"
+#define _GNU_SOURCE
+#include <stdio.h>
+#include <stdlib.h>
+#include <string.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+ssize_t pwrite64(int file, const void *data, size_t size, off64_t at) {
+    char link[64], path[4096] = "";
+    sprintf(link, "/proc/self/fd/%d", file);
+    readlink(link, path, sizeof path - 1);
+    if (strstr(path, "/data/store/") && !access(getenv("FROZEN"), F_OK)) usleep(200000);
+    return syscall(SYS_pwrite64, file, data, size, at);
+}
+"#;
+
+/// Three replicas, of which the last two have this C code preloaded, and the file that turns its fault on.
+async fn with_two_faulty_disks(code: &str) -> (Cluster, PathBuf) {
     let mut cluster = Cluster::found(3, &["init", "--open"]);
     let [source, library, frozen] =
         ["freezer.c", "freezer.so", "frozen"].map(|name| cluster.dir().join(name));
-    fs::write(&source, FREEZER).unwrap();
+    fs::write(&source, code).unwrap();
     succeed(Command::new("cc").args(["-shared", "-fPIC", "-o"]).args([&library, &source]));
     cluster.spawn(0);
     for index in [1, 2] {
@@ -36,22 +54,49 @@ async fn no_replica_claims_to_serve_while_most_disks_are_frozen() {
         serve.env("LD_PRELOAD", &library).env("FROZEN", &frozen);
         cluster.spawn_as(index, serve);
     }
-    let until_all_show = async |line| {
-        eventually(line, async || (0..3).all(|index| shows_metric(&cluster, index, line)).then_some(())).await
-    };
     for index in 0..3 {
         cluster.until_ready(index).await;
     }
+    (cluster, frozen)
+}
 
-    fs::write(&frozen, "").unwrap();
-    let client = cluster.client_of(0);
-    let append = tokio::spawn(async move { client.append(Append::new().value("x")).await });
-    until_all_show("serving 0").await;
-    assert!(!append.is_finished() && !shows_metric(&cluster, 0, "commit_stall_seconds 0"));
-    assert!(fetch_from(&cluster, 0, "/readyz").1.starts_with("unable to commit"));
+#[tokio::test(flavor = "multi_thread")]
+async fn no_replica_claims_to_serve_while_most_disks_are_frozen() {
+    let (cluster, frozen) = with_two_faulty_disks(FREEZER).await;
+    let until_all_show = async |line| {
+        eventually(line, async || (0..3).all(|index| shows_metric(&cluster, index, line)).then_some(())).await
+    };
 
-    fs::remove_file(&frozen).unwrap();
-    append.await.unwrap().unwrap();
-    until_all_show("serving 1").await;
-    until_all_show("commit_stall_seconds 0").await;
+    // The append comes through the healthy replica, and then through a frozen one.
+    for via in [0, 1] {
+        fs::write(&frozen, "").unwrap();
+        let client = cluster.client_of(via);
+        let append = tokio::spawn(async move { client.append(Append::new().value("x")).await });
+        until_all_show("serving 0").await;
+        assert!(!append.is_finished() && !shows_metric(&cluster, 0, "commit_stall_seconds 0"));
+        assert!(fetch_from(&cluster, 0, "/readyz").1.starts_with("unable to commit"));
+
+        fs::remove_file(&frozen).unwrap();
+        append.await.unwrap().unwrap();
+        until_all_show("serving 1").await;
+        until_all_show("commit_stall_seconds 0").await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_subscribers_lag_includes_what_its_replica_has_yet_to_apply() {
+    let (cluster, slow) = with_two_faulty_disks(SLOW_STORE).await;
+    fs::write(slow, "").unwrap();
+    let (writer, reader) = (cluster.client_of(0), cluster.client_of(1));
+    let mut subscription = reader.subscribe(Start::Position(1), "quiet/").with_progress();
+    eventually("the head is beyond all that the replica has shown", async || {
+        // The store keeps up until its memory is full. 8 MB more is too little for it to count as catching up.
+        while writer.session().position < cluster.status(1).await?.position + 8 {
+            writer.append(Append::new().value(vec![7; 1_000_000])).await.unwrap();
+        }
+        subscription.next().await.unwrap();
+        (subscription.head() > reader.session().position).then_some(())
+    })
+    .await;
+    assert!(subscription.lag() > 0);
 }

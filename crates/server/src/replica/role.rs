@@ -212,6 +212,10 @@ impl Role for ReplicaRole {
         }
     }
 
+    fn peers_position(&self) -> u64 {
+        self.engine.status().consensus.reported_position
+    }
+
     fn check_hears_the_log(&self) -> Result<(), Error> {
         match self.engine.now() > self.engine.status().connected_at + CUT_OFF_FEED_MAX {
             true => Err(errors::unavailable("not connected to a majority, so it may be missing entries")),

@@ -96,6 +96,11 @@ pub trait Role: Send + Sync {
         None
     }
 
+    /// A position that some other replica's store has reached, or 0 if the role has no peers.
+    fn peers_position(&self) -> u64 {
+        0
+    }
+
     /// Fails if the log may have grown for a while without our hearing of it, and [`Self::staleness`] does not say so.
     fn check_hears_the_log(&self) -> Result<(), Error> {
         Ok(())

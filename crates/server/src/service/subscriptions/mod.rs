@@ -262,7 +262,8 @@ impl Subscription {
         }
         response.staleness_ms = staleness_ms(&*self.all.role)();
         response.head = self.all.position.get().max(self.position);
-        response.peers_head = self.all.role.pulse().reported_position;
+        response.peers_head =
+            Some(self.all.role.peers_position()).filter(|it| *it > response.head).unwrap_or(0);
         self.caller.meter.handle_outbound(response.encoded_len());
         Ok(response)
     }
