@@ -47,15 +47,13 @@ use scheduler::Scheduler;
 use sender::{Sender, repairs_per_symbol};
 pub use train::Train;
 use wire::{Datagram, HEADER_BYTES, Report};
-pub use wire::{Malformed, packet_bytes};
+pub use wire::{Malformed, PREFIX_BYTES, packet_bytes};
 
 use crate::ledger::Ledger;
 use crate::limits::{DATAGRAM_BYTES_MIN, MESSAGE_BYTES_MAX, UNANSWERED_SYMBOLS_MAX};
 use crate::rate::{Budget, Grant, LEAD, Pacer, Sample, Tier, time_for};
 use crate::room::Room;
 
-/// The link's ID, and the stamp: the sender's clock in microseconds, which wraps.
-pub const PREFIX_BYTES: usize = 2 * size_of::<u32>();
 /// The longest that resending what one report asks for may take.
 const RESEND_TIME_MAX: Duration = Duration::from_millis(100);
 /// How much of a full link's source packets is left for pulled messages, after headers and control messages.

@@ -10,7 +10,7 @@ use super::fec::Decoder;
 use super::gaps::Gaps;
 use super::packing::Unpacker;
 use super::train::Trains;
-use super::wire::{Datagram, Malformed, Report, packet_bytes};
+use super::wire::{Datagram, Malformed, PREFIX_BYTES, Report, packet_bytes};
 use crate::ledger::Ledger;
 use crate::rate::Grant;
 
@@ -82,7 +82,7 @@ impl Receiver {
         }
         let counts = self.arrivals.of(now, stamp, is_newest);
         counts.bytes += bytes as u64;
-        let wire_bytes = (super::PREFIX_BYTES + bytes) as u64;
+        let wire_bytes = (PREFIX_BYTES + bytes) as u64;
         self.ledger.total += wire_bytes;
         match Datagram::decode(datagram)? {
             Datagram::Report(report) => {

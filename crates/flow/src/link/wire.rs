@@ -17,6 +17,8 @@ use bytes::{Buf, BufMut, Bytes, BytesMut};
 use super::train::Train;
 use crate::limits::{MISSING_SYMBOLS_MAX, UDP_PAYLOAD_BYTES_MAX, WINDOW_SYMBOLS_MAX};
 
+/// The link's ID, and the stamp: the sender's clock in microseconds, which wraps.
+pub const PREFIX_BYTES: usize = 2 * size_of::<u32>();
 pub const HEADER_BYTES: usize = 8;
 
 /// About what a datagram takes on the path, with the headers of QUIC, UDP and IP.
