@@ -79,7 +79,7 @@ pub fn tls(protocol: &str, credentials: Option<&Credentials>) -> Arc<ClientConfi
         }
     };
     config.alpn_protocols =
-        (1..10).map(|version| format!("quorumline-{protocol}/{version}").into()).collect();
+        (1..10).map(|version| format!("quorumline-{protocol}/v{version}").into()).collect();
     Arc::new(config)
 }
 
