@@ -26,6 +26,9 @@ An entry is true as of its writing; [docs](../docs) describes the present.
 - [Forks](forks.md): finding out that two logs differ, and who must stop.
 - [Copies of a cluster](copies-of-a-cluster.md): a handshake before any process is believed.
 - [Two lives of a disk](two-lives.md): a replica that fits both histories is a witness for neither.
+- [An anchor outside the volume](anchor.md): telling a data folder from a snapshot or a copy of it.
+- [Rebooted voters](rebooted-voters.md): each vote names the quorum in which it counts.
+- [A move begins a history](moves-begin-a-history.md): what replaced the lineage and the vouch counters.
 - [Whole backups](whole-backups.md): a replica that lacks part of the log refuses to give one.
 - [Epochs](epochs.md): how a follower knows that a source has its history.
 - [The hash chain](hash-chain.md): comparing results, and any two histories at any distance, with a bounded table.
@@ -142,7 +145,6 @@ or client, and T is a fault of the tests. Those without a letter were found whil
 - [A subscriber cannot begin among old entries whose batches are unmarked](bugs/requests-from-before-the-upgrade.md)
 - [An earlier restore that keeps running reaches the positions of a later one](bugs/restores-meet.md)
 - [A listing that is slower than the horizon never succeeds](bugs/slow-listing-expires.md)
-- [A volume that is rolled back to a snapshot can lose acknowledged appends](bugs/snapshot-of-a-volume.md)
 - [A short pause can leave shared uplinks overloaded for as long as the load lasts](bugs/uplinks-stay-overloaded.md)
 - [Three seeds stall for reasons that are not traced](bugs/three-seeds-stall.md)
 - [Spikes of delay stall a cluster whose wires are half full](bugs/spikes-of-delay.md)
@@ -154,7 +156,6 @@ or client, and T is a fault of the tests. Those without a letter were found whil
 - [At a replica that cannot catch up, appends that the log refused keep their credit](bugs/refusals-keep-their-credit.md)
 - [Links of under 0.5 Mbit/s carry far less of the log than their rate](bugs/very-thin-links.md)
 - [A replica behind a neighbour keeps to the pace of links that the majority does not need](bugs/behind-a-neighbour.md)
-- [A copy's disk that is far behind can pass for the original's](bugs/copy-from-far-behind.md)
 - [On a busy host, a flood holds up appends and a new feed stays slow](bugs/busy-hosts.md)
 - [A replica that fetches old slots loses ground while a fifth of all messages are lost](bugs/fetching-under-heavy-loss.md)
 - [Seen once, and not shown](bugs/suspected-by-reading.md)
@@ -164,6 +165,8 @@ or client, and T is a fault of the tests. Those without a letter were found whil
 [What the fixes cost together](cost-of-the-fixes.md) has the measurements.
 
 - [M18: Replies that nobody awaited filled a new member's link](bugs/m18-abandoned-replies.md)
+- [L12, L13, W12: A volume that was rolled back to a snapshot lost acknowledged appends](bugs/snapshot-of-a-volume.md)
+- [A copy's disk that is far behind passed for the original's](bugs/copy-from-far-behind.md)
 - [L1: An old copy of a folder voted again, and an acknowledged append was lost](bugs/l1-old-copy.md)
 - [A copy without its stamps passed for a folder that never had any](bugs/copy-without-stamps.md)
 - [A follower's copy without its stamps was not in doubt](bugs/follower-copy-without-stamps.md)

@@ -13,7 +13,7 @@ A seed's history changes with every commit, so each hazard also has tests that n
 | 4. A recorder counted twice, or a trimmed slot that acts as a fresh register | `a_backer_is_heard_of_through_a_third_replica_and_counted_once`, `a_decided_or_settled_slot_gets_no_vote`, `a_restart_takes_up_no_slot_that_was_retired` |
 | 5. A lane that forks | `each_start_opens_a_lane_of_its_own_even_if_the_disk_has_lost_the_generation`, `a_later_run_seals_a_lane_only_with_a_batch_of_its_own` |
 | 6. A very late retry | `no_id_takes_effect_twice`, `a_stranded_append_does_not_reappear_after_its_retry_was_trimmed` |
-| 7. A disk that has forgotten | `a_register_counts_only_from_a_disk_that_the_era_names`, `a_status_backs_a_slot_only_with_the_disk_that_the_era_names`, `a_disk_that_forgot_takes_a_new_id_and_run_and_keeps_them_over_a_restart`, `a_disk_that_remembers_no_other_voter_still_waits_for_objections`, `no_flipped_bit_shortens_or_changes_the_log` |
+| 7. A disk that has forgotten | `a_register_counts_only_from_a_disk_that_the_era_names`, `a_status_backs_a_slot_only_with_the_disk_that_the_era_names`, `a_disk_that_forgot_takes_a_new_id_and_run_and_keeps_them_over_a_restart`, `a_rebooted_disk_that_remembers_no_other_voter_still_waits_for_objections`, `no_flipped_bit_shortens_or_changes_the_log` |
 | 8. Snapshots that loop | `a_catch_up_that_outlasts_the_log_many_times_converges_without_starting_again`, `a_copy_that_is_old_when_it_arrives_goes_on_with_the_slots_heard_meanwhile` |
 | 9. An idle cluster | `a_retried_slot_gets_our_vote_and_once_that_is_synced_our_question`, `a_quiet_replica_asks_everyone_for_a_slot_that_it_knows_only_from_a_status`, `a_status_is_due_at_intervals_whatever_the_strategy_thinks` |
 | 10. The transport's own timeouts | `a_connection_outlives_a_long_blackout`, `a_handshake_and_a_request_finish_on_a_very_slow_path` |
@@ -98,5 +98,5 @@ Each guard was removed, and its tests were seen to fail.
 | A catch-up from nothing, at the only replica that has some entries | keeping its own log | `a_catch_up_that_starts_from_nothing_keeps_our_own_log` |
 | A catch-up aimed at the head of a peer that has died | giving up the aim | `a_catch_up_settles_for_less_when_the_only_peer_at_its_aim_dies` |
 | A catch-up over entries that a majority lacks | fetching the tail | `two_thousand_seeds_keep_every_promise` (the third seed) |
-| An old disk of a lone voter, which nobody has dialled yet | the eight graces | `a_disk_from_when_it_was_the_only_voter_hears_from_the_later_ones_before_it_votes` (7 of 10) |
+| An old disk of a lone voter, which nobody has dialled yet | its wait after a reboot | `a_disk_from_when_it_was_the_only_voter_hears_from_the_later_ones_before_it_votes` (7 of 10) |
 | A catch-up whose entries came from a dead peer's later horizon | refusing a head below it | `a_catch_up_settles_for_less_when_the_peer_that_left_out_entries_dies` |

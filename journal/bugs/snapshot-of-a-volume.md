@@ -1,4 +1,6 @@
-# A volume that is rolled back to a snapshot can lose acknowledged appends (open)
+# A volume that was rolled back to a snapshot lost acknowledged appends
+
+**Fixed** by [the anchor](../anchor.md). The argument below was made for release 0.1.0. It still holds for [a whole machine](../rebooted-voters.md) that is restored.
 
 A snapshot keeps [the stamp](l1-old-copy.md), so only a witness can show that it is old.
 

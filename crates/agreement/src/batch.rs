@@ -24,7 +24,37 @@ pub(crate) struct Header {
     /// A slot that the lane's owner opens as first proposer. Riding in the lane, the proposal is
     /// repaired and relayed like any batch.
     pub opens: Option<(SlotId, Arc<Value>)>,
+    #[serde(with = "tagged_change")]
     pub change: Option<Box<Change>>,
+}
+
+/// Encodes a change like an `Option`, with a third tag for one that is a move.
+mod tagged_change {
+    use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+    use crate::members::{Change, Move};
+
+    #[derive(Serialize, Deserialize)]
+    enum Tagged<C> {
+        None,
+        Members(C),
+        Move(C, Move),
+    }
+
+    pub fn serialize<S: Serializer>(change: &Option<Box<Change>>, serializer: S) -> Result<S::Ok, S::Error> {
+        let tagged = change.as_deref().map_or(Tagged::None, |change| {
+            change.moved.map_or(Tagged::Members(change), |moved| Tagged::Move(change, moved))
+        });
+        tagged.serialize(serializer)
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Option<Box<Change>>, D::Error> {
+        Ok(match Tagged::<Change>::deserialize(deserializer)? {
+            Tagged::None => None,
+            Tagged::Members(change) => Some(Box::new(change)),
+            Tagged::Move(change, moved) => Some(Box::new(Change { moved: Some(moved), ..change })),
+        })
+    }
 }
 
 /// A batch as it is encoded, with its pieces still in the buffer.

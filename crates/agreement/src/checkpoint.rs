@@ -10,8 +10,8 @@ use crate::checksum::Checksum;
 use crate::codec::{self, Malformed, counter};
 use crate::cut::{Cut, LogPoint};
 use crate::era::{Era, SlotId, Value};
-use crate::lineage::Lineage;
-use crate::members::{Change, MemberId, Members};
+use crate::members::{Change, MemberId, Members, Move};
+use crate::timeline::{RetiredLineage, Timeline};
 
 /// Where agreement stood after a slot. The store keeps it with the state at that slot.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -31,7 +31,7 @@ pub struct Checkpoint {
     pub(crate) checksum: Checksum,
     /// Likewise, after the checksum.
     #[serde(skip)]
-    pub(crate) lineage: Lineage,
+    pub(crate) timeline: Timeline,
 }
 
 impl Checkpoint {
@@ -39,8 +39,8 @@ impl Checkpoint {
     pub fn genesis(members: Members) -> Self {
         let last_id = members.list.iter().map(|member| member.id).max().unwrap_or(MemberId(0));
         let era = Era::new(Arc::new(members), 1, Vec::new());
-        let (cut, checksum, lineage) = Default::default();
-        Self { slot: 0, era, cut, last_id, known: true, checksum, lineage }
+        let (cut, checksum, timeline) = Default::default();
+        Self { slot: 0, era, cut, last_id, known: true, checksum, timeline }
     }
 
     /// The checkpoint of an empty store, which must be filled from one of `contacts`.
@@ -70,22 +70,23 @@ impl Checkpoint {
 
     /// The form in which it is stored and sent.
     pub fn encode(&self) -> Bytes {
-        codec::encode(&(self, self.checksum, &self.lineage))
+        codec::encode(&(self, self.checksum, RetiredLineage::default(), &self.timeline))
     }
 
-    /// The inverse of [`Self::encode`]. A checkpoint without a checksum or a lineage starts one at its own slot.
+    /// The inverse of [`Self::encode`]. A checkpoint without a checksum or a timeline starts one at its own slot.
     pub fn decode(bytes: &[u8]) -> Result<Self, Malformed> {
-        if let Ok((checkpoint, checksum, lineage)) = codec::decode(bytes) {
-            return Ok(Self { checksum, lineage, ..checkpoint });
+        if let Ok((checkpoint, checksum, _, timeline)) = codec::decode::<(_, _, RetiredLineage, _)>(bytes) {
+            return Ok(Self { checksum, timeline, ..checkpoint });
         }
         let with_fresh = |checkpoint: Self| {
             let fresh = Checksum { since: checkpoint.slot, sum: 0 };
             (checkpoint, fresh)
         };
-        let (checkpoint, checksum) =
-            codec::decode(bytes).or_else(|_| codec::decode(bytes).map(with_fresh))?;
-        let lineage = Lineage::starting_at(&checkpoint.point());
-        Ok(Self { checksum, lineage, ..checkpoint })
+        let (checkpoint, checksum) = codec::decode::<(_, RetiredLineage)>(bytes)
+            .map(|(both, _)| both)
+            .or_else(|_| codec::decode(bytes))
+            .or_else(|_| codec::decode(bytes).map(with_fresh))?;
+        Ok(Self { checksum, ..checkpoint })
     }
 
     /// The batches applied so far.
@@ -123,20 +124,28 @@ impl Checkpoint {
         self.known && id <= self.last_id && !self.is_member(id)
     }
 
-    /// Moves past the next slot, which decided `value` and brought these membership changes.
-    pub(crate) fn advance<'a>(&mut self, value: &Value, mut changes: impl Iterator<Item = &'a Change>) {
+    /// Moves past the next slot, which decided `value` and brought these membership changes. Returns the move, if it applies one.
+    pub(crate) fn advance<'a>(
+        &mut self,
+        value: &Value,
+        mut changes: impl Iterator<Item = &'a Change>,
+    ) -> Option<Move> {
         self.slot += 1;
         self.era = self.era.after(self.slot, value);
         self.cut.merge(&value.cut);
         // Only one a slot: the others were made without knowing of it.
-        if let Some(members) = changes.find_map(|change| self.members().after(change, self.last_id).ok()) {
+        let change =
+            changes.find_map(|change| Some((self.members().after(change, self.last_id).ok()?, change.moved)));
+        let moved = change.as_ref().and_then(|(_, moved)| *moved);
+        if let Some((members, _)) = change {
+            self.timeline.note_change(members.version, self.slot, &self.cut, moved);
             self.last_id = members.list.iter().fold(self.last_id, |last, member| last.max(member.id));
             let order =
                 self.era.order.iter().copied().filter(|run| members.get(run.member).is_some()).collect();
             self.era = Era::new(Arc::new(members), self.slot + 1, order);
         }
         self.cut.retain(|id| self.era.members.get(id).is_some());
-        self.lineage.follow(self.slot, &self.cut);
+        moved
     }
 }
 
@@ -148,7 +157,7 @@ mod tests {
     #[test]
     fn a_removed_member_loses_its_place_and_lane_and_its_id_is_never_given_again() {
         let mut checkpoint = Checkpoint::genesis(members(0..2));
-        let change = |base_version, ids| Change { base_version, list: members(ids).list };
+        let change = |base_version, ids| Change { base_version, list: members(ids).list, moved: None };
         let order = vec![run(2, 1), run(0, 1)];
         checkpoint.advance(&value(run(0, 1), 1), [change(0, 0..3)].iter());
         checkpoint.advance(&Value { cut: cut(run(2, 1), 1), next: Some(order.clone()) }, [].iter());

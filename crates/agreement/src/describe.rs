@@ -34,7 +34,7 @@ pub fn describe(message: &[u8]) -> String {
         }
         Ok(Message::Hello(hello)) => {
             let (slot, answer) =
-                (hello.log.map(|(point, _)| point.slot), hello.answer.map(|answer| answer.finding));
+                (hello.log.map(|log| log.point.slot), hello.answer.map(|answer| answer.finding));
             let counts = list(hello.vote_counts.iter().map(|(_, count)| {
                 format!("{}:{:?}{}", run(count.run), count.votes, if count.forgot { "!" } else { "" })
             }));
@@ -71,7 +71,7 @@ fn status(status: &Status) -> String {
     )
 }
 
-fn vote(Vote { slot: id, disk, register }: &Vote) -> String {
+fn vote(Vote { slot: id, disk, register, .. }: &Vote) -> String {
     let [first, best, prior] = [&register.first, &register.best, &register.prior].map(proposal);
     let (disk, step) = (disk.0 as u16, register.step);
     format!("{} of disk {disk}: step {step}, first {first}, best {best}, prior {prior}", slot(*id))
@@ -124,7 +124,8 @@ mod tests {
     #[test]
     fn a_question_reads_differently_from_its_answer() {
         let (slot, disk) = (SlotId { number: 5, era: Default::default() }, DiskId(2));
-        let vote = Vote { slot, disk, register: Register::opened(None) };
+        let vote =
+            Vote { slot, disk, register: Register::opened(None), quorum: crate::identity::Quorum::MAJORITY };
         let question = describe(&encode(&Message::Question { vote: vote.clone(), unheard: Vec::new() }));
         assert_eq!(question, "asks 5@0000 of disk 2: step 3, first none, best none, prior none; unheard []");
         assert!(describe(&encode(&Message::Register(vote))).starts_with("register 5@0000"));

@@ -8,6 +8,7 @@ use crate::checkpoint::Checkpoint;
 use crate::checksum::{Checksum, Comparison};
 use crate::cut::Run;
 use crate::era::{SlotId, Value};
+use crate::members::Move;
 
 #[derive(Debug)]
 pub(crate) struct AppliedSlot {
@@ -17,6 +18,7 @@ pub(crate) struct AppliedSlot {
     pub after: Checkpoint,
     pub epoch: Option<u64>,
     pub is_restart: bool,
+    pub moved: Option<Move>,
 }
 
 impl AppliedSlot {
@@ -76,14 +78,15 @@ impl History {
         let is_known = |run: &Run| self.applied.cut.count(*run) > 0 || self.applied.era.order.contains(run);
         let writers = batches.iter().map(|batch| &batch.header.run);
         let has_new_run = !writers.chain(value.next.iter().flatten()).all(is_known);
-        self.applied.advance(&value, batches.iter().filter_map(|batch| batch.header.change.as_deref()));
+        let moved =
+            self.applied.advance(&value, batches.iter().filter_map(|batch| batch.header.change.as_deref()));
         self.applied.checksum.add_slot(id.number, &value, batches.iter().map(|batch| &batch.encoded[..]));
         if self.applied.members().version != version {
             self.members_since = id.number;
         }
-        let epoch = (!is_opening).then(|| self.applied.name());
+        let epoch = (!is_opening || moved.is_some()).then(|| self.applied.name());
         let is_restart = has_new_run || self.members_since == id.number;
-        let slot = AppliedSlot { id, value, batches, after: self.applied.clone(), epoch, is_restart };
+        let slot = AppliedSlot { id, value, batches, after: self.applied.clone(), epoch, is_restart, moved };
         self.bytes += slot.memory_bytes();
         self.slots.push_back(slot);
     }

@@ -1,48 +1,160 @@
-//! Whether our disk may vote.
+//! Whether our disk may vote, and how far its votes can be trusted.
 //!
-//! A disk that was emptied, damaged or restored from an old copy has forgotten votes, and voting again in
-//! those slots could fork the log. So after each start we stay silent in every slot until a majority of the
-//! voters have compared our count of votes with what they remember. If we have forgotten any, or have no
-//! WAL at all, we take a new disk ID. Its votes count once the members name it.
+//! A disk that was emptied, damaged or put back to an earlier state has forgotten votes, and voting again in those slots could
+//! fork the log. The driver compares the disk with its anchor, a file outside the disk, and starts us with the [`DiskState`]:
 //!
-//! That majority may not know better, so evidence that the disk may be old is written down as a [`Doubt`]. No time and no
-//! restart ends it. The disk is not verified and does not vote, and it keeps its data, since an operator may yet vouch for it.
-//! It takes a new ID once a majority works without it, or a verified peer has shown that it is old.
+//! | the disk is | it votes |
+//! |---|---|
+//! | proven | at once |
+//! | rebooted | at once, but only in a larger quorum (see [`Trust`]), until it is proven again |
+//! | old or moved | never again under its ID. It is in [`Doubt`], and keeps its data until a majority works without it. |
+//! | empty | under a new ID, once the members name that |
+//!
+//! A rebooted disk is proven by a change of members that the log applies after a batch of the present run. Such a change begins
+//! an era that did not exist when this process started, so no earlier process can have voted in it or in any later one.
+//!
+//! As a further guard, peers remember [how many votes](crate::vote_counts) each disk has made. After each start we stay silent
+//! until a majority has compared our count with theirs, which takes a round trip.
 
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+use crate::checkpoint::Checkpoint;
+use crate::codec::counter;
 use crate::cut::Run;
 use crate::members::{DiskId, Members};
 use crate::vote_counts::{VoteCount, VoteCounts};
 use crate::wal::{Place, Wal};
 
-/// A lone voter's disk may be from before others joined. It knows none of them to call, so it must wait
+/// A lone voter's machine may have been restored to before others joined. It knows none of them to call, so it waits
 /// until they have missed it and called again, which takes up to two seconds and a few round trips.
-const LONE_GRACE_FACTOR: u32 = 8;
+const LONE_WAIT_MAX: Duration = Duration::from_millis(3_200);
+/// A voter may answer and yet never vote. So after the grace the quorum shrinks by one in each such part of the grace.
+const STEPS_IN_A_GRACE: u32 = 10;
 
-/// Why a disk may have forgotten votes.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+/// What the anchor says of the disk that a replica starts from.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum DiskState {
+    /// It holds all that this host has seen it sync, and the host has not rebooted since.
+    #[default]
+    Proven,
+    /// Nothing speaks against it, but the whole machine could have been restored from an image. A first start counts as this.
+    Rebooted,
+    /// It has last run on another host, or in another folder.
+    Moved,
+    /// It lacks something that this host has seen it sync.
+    Old,
+}
+
+/// Why a disk must not vote under its ID. No time and no restart ends that.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Doubt {
-    /// Its files are a copy of those that the replica wrote.
-    Copied,
-    /// A peer has remembered votes that it lacks.
-    Accused,
+    /// It may have forgotten votes, and only an operator can know.
+    Moved,
+    /// Its anchor or a peer has shown that it has.
+    Old,
+}
+
+/// What the WAL remembers of how far its own disk can be trusted.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Standing {
+    pub doubt: Option<Doubt>,
+    /// It has forgotten no vote in this slot or any later one. After a reboot no such slot is known.
+    pub proven_from: Option<u64>,
+    /// It belongs to the history after this many moves.
+    #[serde(deserialize_with = "counter::deserialize")]
+    pub moves: u64,
+    /// When an operator vouched for the last of those, if our log has yet to apply it.
+    pub vouched_at_micros: Option<u64>,
+    /// It began empty and has never had a place in a log, so it belongs to no history yet.
+    pub is_blank: bool,
+}
+
+impl Standing {
+    /// That of a new disk ID, which has had no vote to forget.
+    pub fn fresh(moves: u64) -> Self {
+        Self { doubt: None, proven_from: Some(0), moves, vouched_at_micros: None, is_blank: false }
+    }
+
+    pub fn after_start(self, disk: DiskState) -> Self {
+        match disk {
+            DiskState::Proven => self,
+            DiskState::Rebooted => Self { proven_from: None, ..self },
+            DiskState::Moved => Self { doubt: self.doubt.max(Some(Doubt::Moved)), ..self },
+            DiskState::Old => Self { doubt: Some(Doubt::Old), ..self },
+        }
+    }
+
+    pub fn after_vouch(self, at_micros: u64) -> Self {
+        let moves = self.moves + u64::from(self.vouched_at_micros.is_none());
+        Self { vouched_at_micros: Some(at_micros), ..Self::fresh(moves) }
+    }
+
+    /// Follows the moves that the log has `applied`.
+    pub fn after_applying(self, applied: &Checkpoint) -> Self {
+        match applied.timeline.moves() {
+            moves if applied.known && moves >= self.moves => {
+                Self { moves, vouched_at_micros: None, is_blank: false, ..self }
+            }
+            _ => self,
+        }
+    }
+}
+
+/// In which quorums a disk's votes count.
+///
+/// Two quorums must share a disk that remembers its vote. Two majorities of proven disks do. A quorum of all voters shares a
+/// majority with any other, and only a minority of the disks may be wrong. So the vote of a disk that is not proven counts only
+/// together with all the others. That would stop the cluster while one voter is away, so after the start's grace it counts
+/// together with all that have answered, and in the end with any majority.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Trust {
+    pub proven_from: Option<u64>,
+    /// The smallest quorum in which its votes in earlier slots count.
+    pub quorum: Quorum,
+}
+
+/// A number of voters. In each era it stands for at least a majority, and at most all.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct Quorum(u8);
+
+impl Quorum {
+    pub const MAJORITY: Self = Self(0);
+    pub const ALL: Self = Self(u8::MAX);
+
+    fn of(voters: usize, members: &Members) -> Self {
+        if voters > members.quorum() { Self(voters as u8) } else { Self::MAJORITY }
+    }
+
+    pub fn among(self, members: &Members) -> usize {
+        usize::from(self.0).min(members.voters().count()).max(members.quorum())
+    }
+}
+
+impl Trust {
+    /// The first slot from which its votes count in any majority.
+    pub fn in_majorities_from(self) -> u64 {
+        if self.quorum == Quorum::MAJORITY { 0 } else { self.proven_from.unwrap_or(u64::MAX) }
+    }
+
+    pub fn quorum_in(self, slot: u64) -> Quorum {
+        if slot >= self.in_majorities_from() { Quorum::MAJORITY } else { self.quorum }
+    }
 }
 
 #[derive(Debug)]
 pub(crate) struct Identity {
     disk: DiskId,
+    pub standing: Standing,
     may_vote: bool,
-    /// A peer that we do not believe yet says that this disk is old, so we must not begin to vote.
-    is_accused: bool,
-    doubt: Option<Doubt>,
+    quorum: Quorum,
+    is_grace_over: bool,
     /// The count of votes with which this run began, and the record that says so.
     began: (u64, Place),
-    /// When a majority had found nothing wrong with this run.
+    /// When a majority had first found nothing wrong with our count.
     confirmed_at: Option<Duration>,
-    /// How long the remaining voters then get to object.
+    /// For how long after that an unproven disk holds out for all voters.
     grace: Duration,
 }
 
@@ -52,17 +164,18 @@ pub(crate) enum Verdict {
     Sound,
     /// This disk had a run that sorts after the present one, so we must begin one after that.
     LaterRun(Run),
-    /// This disk has forgotten votes. We must take a new ID, and begin a run after this one.
-    Forgot(Run),
+    /// This disk has forgotten votes.
+    Forgot,
 }
 
 impl Identity {
     pub fn new(disk: DiskId, grace: Duration) -> Self {
         Self {
             disk,
+            standing: Standing::fresh(0),
             may_vote: false,
-            is_accused: false,
-            doubt: None,
+            quorum: Quorum::ALL,
+            is_grace_over: false,
             began: (0, Place::default()),
             confirmed_at: None,
             grace,
@@ -75,19 +188,19 @@ impl Identity {
 
     /// Whether we may change our registers. Whether they count is up to each era's members.
     pub fn may_vote(&self) -> bool {
-        self.may_vote
+        self.may_vote && self.standing.doubt.is_none()
     }
 
-    pub fn set_accused(&mut self, is_accused: bool) {
-        self.is_accused = is_accused;
+    pub fn trust(&self) -> Trust {
+        Trust { proven_from: self.standing.proven_from, quorum: self.quorum }
     }
 
-    pub fn doubt(&self) -> Option<Doubt> {
-        self.doubt
+    pub fn restart_grace(&mut self, now: Duration) {
+        self.confirmed_at = self.confirmed_at.map(|_| now);
     }
 
-    pub fn set_doubt(&mut self, doubt: Option<Doubt>) {
-        self.doubt = doubt;
+    pub fn is_grace_over(&self) -> bool {
+        self.is_grace_over
     }
 
     pub fn replace_disk(&mut self, disk: DiskId) {
@@ -96,45 +209,58 @@ impl Identity {
 
     /// A run has begun with this many votes on the disk, as the record at `place` says.
     pub fn begin_run(&mut self, votes: u64, place: Place) {
-        (self.began, self.confirmed_at) = ((votes, place), None);
+        self.began = (votes, place);
     }
 
     /// Our own count. There is none until the run's generation is synced: if a crash let the next run take
     /// that generation again, an honest disk could look like an old one.
     pub fn vote_count(&self, run: Run, synced_votes: u64, wal: &Wal) -> Option<VoteCount> {
-        wal.is_synced(self.began.1).then(|| self.unsynced_vote_count(run, synced_votes))
+        wal.is_synced(self.began.1).then(|| VoteCount::new(run, self.began.0..synced_votes.max(self.began.0)))
     }
 
-    /// The same, for a hello. That may leave at once, since nobody remembers it.
-    pub fn unsynced_vote_count(&self, run: Run, synced_votes: u64) -> VoteCount {
-        VoteCount::new(run, self.began.0..synced_votes.max(self.began.0))
+    /// Whether a peer's count of our disk has votes that the disk lacked when the present `run` began.
+    pub fn is_outdated_by(&self, run: Run, count: &VoteCount) -> bool {
+        count.forgot || (count.run != run && count.votes.end > self.began.0)
     }
 
     /// Compares our `own` count with what the others remember, and lets us vote once enough of them agree.
+    /// `lost` voters have said that their disks are lost or in doubt.
     pub fn check(
         &mut self,
         now: Duration,
         own: VoteCount,
         counts: &mut VoteCounts,
         members: &Members,
+        lost: usize,
     ) -> Verdict {
         let run = own.run;
         counts.merge(self.disk, own, self.disk);
         let known = counts.get(self.disk).expect("it was just merged");
         if known.forgot {
-            return Verdict::Forgot(known.run.max(run));
+            return Verdict::Forgot;
         }
         if known.run != run {
             return Verdict::LaterRun(known.run);
         }
-        let witnesses = members.voters().filter(|(_, disk)| known.witnesses.contains(disk)).count();
-        if !self.may_vote && !self.is_accused && self.doubt.is_none() && witnesses >= members.quorum() {
-            let graces = match members.voters().count() {
-                1 => LONE_GRACE_FACTOR,
-                voters => u32::from(witnesses < voters),
-            };
-            self.may_vote = now >= *self.confirmed_at.get_or_insert(now) + self.grace * graces;
+        let answered = members.voters().filter(|(_, disk)| known.witnesses.contains(disk)).count();
+        if answered >= members.quorum() {
+            self.confirmed_at.get_or_insert(now);
+        }
+        if let Some(waited) = self.confirmed_at.map(|at| now - at) {
+            let may_have_joiners = members.voters().count() == 1 && self.standing.proven_from.is_none();
+            self.may_vote |= !may_have_joiners || waited >= self.grace.min(LONE_WAIT_MAX);
+            self.is_grace_over = waited >= self.grace;
+            // Lost disks are part of the minority that may be wrong, so the rest are as good as all.
+            let rest =
+                if lost == 0 { Quorum::ALL } else { Quorum::of(members.voters().count() - lost, members) };
+            self.quorum = rest.min(self.quorum_after(waited, answered, members));
         }
         Verdict::Sound
+    }
+
+    fn quorum_after(&self, waited: Duration, answered: usize, members: &Members) -> Quorum {
+        let Some(overdue) = waited.checked_sub(self.grace) else { return Quorum::ALL };
+        let steps = overdue.as_nanos().checked_div((self.grace / STEPS_IN_A_GRACE).as_nanos());
+        Quorum::of((answered as u128).saturating_sub(steps.unwrap_or(u128::MAX)) as usize, members)
     }
 }

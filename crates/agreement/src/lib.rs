@@ -18,7 +18,7 @@
 //! | module | owns |
 //! |---|---|
 //! | [`slot`] | the paper's register and proposer, for one slot |
-//! | `members`, `cut`, `era`, `checksum`, `lineage`, `checkpoint` | who votes, what a slot decides, and how slots are named |
+//! | `members`, `cut`, `era`, `checksum`, `timeline`, `checkpoint` | who votes, what a slot decides, and how slots are named |
 //! | `batch` | commands, packed for the wire and the disk |
 //! | `spans`, `backers`, `vote_counts` | compact summaries of votes, which replicas gossip |
 //! | `wal` | the records that are written ahead, and which of them are synced |
@@ -26,7 +26,7 @@
 //! | `rolls` | who has been removed in slots that we have yet to apply |
 //! | `message`, `peers` | what replicas say to each other, and what each peer said last |
 //! | `recorder` | our registers, which nobody sees before they are synced |
-//! | `identity` | whether our disk may vote |
+//! | `identity` | whether our disk may vote, and in which quorums |
 //! | `tally` | which registers a slot's proposer may count |
 //! | `history`, `store`, `retirement` | applied slots, how far the store has taken them, and when they may go |
 //! | `shelves` | the slots that a replica which is behind keeps in its WAL alone |
@@ -51,7 +51,6 @@ mod history;
 mod identity;
 mod lane;
 pub mod limits;
-mod lineage;
 mod members;
 mod message;
 mod peers;
@@ -66,13 +65,13 @@ mod store;
 mod tally;
 #[cfg(test)]
 mod testing;
+mod timeline;
 mod vote_counts;
-mod vouching;
 mod wal;
 
 pub use agreement::{
-    Agreement, Applied, Busy, Command, DiskRoom, Heard, LanePart, Moves, Opening, Start, Tip, VotedBatches,
-    Votes,
+    Agreement, Applied, Busy, Command, DiskRoom, Heard, LanePart, Moves, Opening, Proof, Start, Tip,
+    VotedBatches, Votes,
 };
 pub use checkpoint::Checkpoint;
 pub use codec::Malformed;
@@ -80,9 +79,9 @@ pub use cut::{Cut, Prefix, Run};
 pub use describe::{describe, status_shown, votes_shown};
 pub use era::{Era, EraId, SlotId};
 pub use forks::Fork;
-pub use identity::Doubt;
+pub use identity::{DiskState, Doubt};
 pub use lane::{HeldBatch, Lane, Lanes};
-pub use members::{ChangeRefused, ChangeTerms, DiskId, Member, MemberId, Members};
+pub use members::{ChangeRefused, ChangeTerms, DiskId, Member, MemberId, Members, Move};
 pub use message::{Coverage, Status};
 pub use shelves::Read;
-pub use wal::{Recorded, Write, doubt_record, genesis_record, vouch_record};
+pub use wal::{Recorded, Write, doubt_after, genesis_record, vouch_record};

@@ -57,10 +57,8 @@ pub const PEERS_MAX: usize = 2 * MEMBERS_MAX;
 pub const LANES_MAX: usize = 16 * MEMBERS_MAX;
 /// Disks whose counts of votes we remember.
 pub const VOTE_COUNTS_MAX: usize = 3 * MEMBERS_MAX;
-/// How many runs of each member a checkpoint lists, and how many earlier runs of each disk its count of votes does.
-pub const LINEAGE_RUNS_MAX: usize = 64;
-/// How many of a disk's latest runs a hello shows.
-pub const HELLO_RUNS_MAX: usize = 4;
+/// How many of the latest changes of members a checkpoint lists.
+pub const TIMELINE_CHANGES_MAX: usize = 64;
 /// Messages waiting for one peer's next transmit.
 pub const OUTBOX_MESSAGES_MAX: usize = 4096;
 /// No honest counter comes near this, so adding to one that passed the check can't overflow.

@@ -96,6 +96,18 @@ impl Members {
 pub(crate) struct Change {
     pub base_version: u64,
     pub list: Vec<Member>,
+    /// A batch's header encodes this, in a way that leaves other changes as release 0.1.0 wrote them.
+    #[serde(skip)]
+    pub moved: Option<Move>,
+}
+
+/// The beginning of a new history, after an operator has vouched for a majority of the disks.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Move {
+    /// Names the history. It is random, and never 0.
+    pub id: u64,
+    /// When the operator vouched, in microseconds since 1970.
+    pub at_micros: u64,
 }
 
 /// What the caller adds to the evidence on which a change of members is checked.
@@ -160,7 +172,9 @@ mod tests {
 
     #[test]
     fn a_change_must_be_fresh_and_name_a_few_distinct_members_and_a_voter() {
-        let after = |base_version, list| members(0..1).after(&Change { base_version, list }, MemberId(0));
+        let after = |base_version, list| {
+            members(0..1).after(&Change { base_version, list, moved: None }, MemberId(0))
+        };
         assert_eq!(after(1, members(0..2).list), Err(ChangeRefused::Stale { version: 0 }));
         assert!(after(0, members(0..MEMBERS_MAX as u32).list).is_ok());
         assert_eq!(after(0, members(0..=MEMBERS_MAX as u32).list), Err(ChangeRefused::TooMany));

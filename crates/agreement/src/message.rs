@@ -13,16 +13,15 @@ use crate::checksum::{Checksum, Comparison};
 use crate::codec::{self, Malformed, counter};
 use crate::cut::{LogPoint, Prefix, Run};
 use crate::era::{EraId, SlotId, Value};
-use crate::limits::{
-    ASKED_GAPS_MAX, HELLO_RUNS_MAX, LANES_MAX, MEMBERS_MAX, PEERS_MAX, SPANS_MAX, VOTE_COUNTS_MAX,
-};
+use crate::identity::{Quorum, Trust};
+use crate::limits::{ASKED_GAPS_MAX, LANES_MAX, MEMBERS_MAX, PEERS_MAX, SPANS_MAX, VOTE_COUNTS_MAX};
 use crate::members::{DiskId, MemberId};
 use crate::results::ResultsHash;
 use crate::rolls::Roll;
 use crate::slot::{OPENING, Register, Step};
 use crate::spans::Spans;
+use crate::timeline::{Side, Timeline};
 use crate::vote_counts::VoteCount;
-use crate::vouching::Vouching;
 
 /// A million rounds, each of which fails to decide with a chance of at most a half.
 const STEP_MAX: Step = 4 << 20;
@@ -84,33 +83,39 @@ pub(crate) struct Hello {
     pub number: u64,
     pub disk: DiskId,
     /// How far it has applied the log, unless its store is empty.
-    pub log: Option<(LogPoint, Checksum)>,
-    /// What it remembers of its own disk and of the voters', one count for each run.
+    pub log: Option<LogEnd>,
+    pub side: Side,
+    /// Its disk is old or moved. It supports nobody, and its counts of votes may be another cluster's.
+    pub is_in_doubt: bool,
+    pub is_proven: bool,
+    /// How many votes it remembers of each voter's disk.
     pub vote_counts: Vec<(DiskId, VoteCount)>,
     pub is_verified: bool,
     /// The disks that have found nothing wrong with it or with its supporters. It may be too far behind to know which of them vote.
     pub supporters: Vec<DiskId>,
-    /// The peers whose hellos it has checked, and does not support.
-    pub doubted: Vec<MemberId>,
     /// The sender and the peers that it is working with, and whether they include a majority of its voters.
     pub allies: Vec<MemberId>,
     pub has_majority: bool,
     pub answer: Option<Answer>,
     pub wants_answer: bool,
-    /// The sender's files are a copy, and nobody has vouched for them.
-    pub is_copy: bool,
-    /// Part of the answer: since the receiver's process began to call, a majority has been voting without it.
-    pub is_receiver_spare: bool,
     /// The disks that vote, as far as the sender has applied the log.
     pub voters: Vec<DiskId>,
-    pub vouching: Vouching,
 }
 
 impl Hello {
-    /// Whether the sender wants our help to start, and has run after a move that our disk has missed.
-    pub fn is_from_missed_move(&self, ours: Vouching) -> bool {
-        !self.is_verified && ours.has_missed(self.vouching)
+    pub fn count_of(&self, disk: DiskId) -> Option<&VoteCount> {
+        self.vote_counts.iter().find(|(of, _)| *of == disk).map(|(_, count)| count)
     }
+}
+
+/// The end of an applied log.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct LogEnd {
+    pub point: LogPoint,
+    pub checksum: Checksum,
+    /// The version of its members.
+    pub version: u64,
+    pub timeline: Timeline,
 }
 
 /// What the sender made of the last hello that it had from the receiver.
@@ -130,23 +135,13 @@ pub(crate) struct Finding {
     pub differs: bool,
     /// The other's log is no longer than its own, so it could compare them.
     pub is_compared: bool,
-    /// Whether the other should give up its data, because its checksum is out of reach.
-    pub unprovable: Unprovable,
-    /// It has found nothing wrong, and neither says that the other's disk is old.
+    /// It has found nothing wrong, both are in one history, and neither disk is in doubt.
     pub supports: bool,
-    /// Besides, the other has no slot that it lacks, and says of no disk that it is old.
-    pub vouches: bool,
-}
-
-/// Why a peer will not take a disk's word for a log that it cannot check.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) enum Unprovable {
-    #[default]
-    No,
-    /// The peer remembers votes that the disk lacks.
-    OldDisk,
-    /// The peer has never heard of the disk. That may also be because the peer was cut off.
-    UnknownDisk,
+    /// The other is in doubt or in another history, and a majority works here without it. So it should give up its disk's ID, and
+    /// its data too unless that `is_compared`.
+    pub is_spare: bool,
+    /// It has never heard of the other's disk, and cannot check its log. That may also be because it was cut off itself.
+    pub is_unknown: bool,
 }
 
 /// One disk's synced register for one slot.
@@ -155,6 +150,8 @@ pub(crate) struct Vote {
     pub slot: SlotId,
     pub disk: DiskId,
     pub register: Register<Arc<Value>>,
+    /// The smallest quorum in which it counts.
+    pub quorum: Quorum,
 }
 
 /// Where the sender stands in the log.
@@ -169,6 +166,8 @@ pub struct Status {
     pub(crate) votes: Option<Range<u64>>,
     /// Whether its votes count.
     pub voting: bool,
+    pub(crate) trust: Trust,
+    pub(crate) side: Side,
     /// The last slot that it has applied.
     #[serde(deserialize_with = "counter::deserialize")]
     pub applied: u64,
@@ -226,7 +225,6 @@ pub(crate) struct Report {
     /// Its WAL has worked since it applied this slot.
     pub synced_slot: u64,
     pub vote_counts: Vec<(DiskId, VoteCount)>,
-    pub vouching: Vouching,
 }
 
 /// How much of the retained log a store has synced.
@@ -251,11 +249,11 @@ impl<'a> Message<'a> {
             }
             Self::Report(report) => report.vote_counts.len() <= VOTE_COUNTS_MAX,
             Self::Hello(hello) => {
-                hello.vote_counts.len() <= (VOTE_COUNTS_MAX + 1) * HELLO_RUNS_MAX
-                    && hello.supporters.len().max(hello.allies.len()).max(hello.doubted.len())
-                        <= PEERS_MAX + 1
+                hello.vote_counts.len() <= VOTE_COUNTS_MAX
+                    && hello.side.moves() <= crate::limits::COUNTER_MAX
+                    && hello.supporters.len().max(hello.allies.len()) <= PEERS_MAX + 1
                     && hello.voters.len() <= MEMBERS_MAX
-                    && hello.log.as_ref().is_none_or(|(point, _)| point.cut.prefixes().count() <= MEMBERS_MAX)
+                    && hello.log.as_ref().is_none_or(|log| log.point.cut.prefixes().count() <= MEMBERS_MAX)
             }
             Self::Kept(kept) => kept.voters.len() <= MEMBERS_MAX && kept.prefixes.len() <= LANES_MAX,
             Self::Register(vote) => is_step(vote),
@@ -292,7 +290,12 @@ mod tests {
 
     fn vote(step: usize) -> Vote {
         let register = Register { step: step as Step, ..Register::default() };
-        Vote { slot: SlotId { number: 1, era: EraId(0) }, disk: DiskId(1), register }
+        Vote {
+            slot: SlotId { number: 1, era: EraId(0) },
+            disk: DiskId(1),
+            register,
+            quorum: Quorum::MAJORITY,
+        }
     }
 
     fn is_taken(message: Message) -> bool {

@@ -12,6 +12,7 @@ use std::time::Duration;
 use crate::codec::encode;
 use crate::cut::Prefix;
 use crate::era::{Era, EraId, SlotId, Value};
+use crate::identity::Quorum;
 use crate::lane::Lanes;
 use crate::limits::SLOTS_MAX;
 use crate::members::{DiskId, MemberId};
@@ -51,6 +52,7 @@ pub(crate) struct Slot {
 struct Heard {
     disk: DiskId,
     register: ValueRegister,
+    quorum: Quorum,
     held: bool,
 }
 
@@ -143,19 +145,22 @@ impl Recorder {
     }
 
     /// Takes another disk's register. If it is a hedge and we `must_vote`, we too will vote in the slot. Returns whether it is news.
-    pub fn hear(&mut self, now: Duration, Vote { slot: id, disk, register }: Vote, must_vote: bool) -> bool {
+    pub fn hear(&mut self, now: Duration, vote: Vote, must_vote: bool) -> bool {
+        let Vote { slot: id, disk, register, quorum } = vote;
         if let Some(value) = register.backed() {
             self.hear_opening(now, id, value.clone());
         }
         let slot = self.slot(now, id);
         slot.must_vote |= must_vote && register.step == OPENING && register.first.is_none();
-        let is_newer =
-            |old: &Heard| (register.step, &register.best) > (old.register.step, &old.register.best);
+        // The same register is news again once it counts in a smaller quorum.
+        let is_newer = |old: &Heard| {
+            (register.step, &register.best, old.quorum) > (old.register.step, &old.register.best, quorum)
+        };
         let is_news = slot.heard.iter().all(|old| old.disk != disk || is_newer(old));
         match slot.heard.iter_mut().find(|heard| heard.disk == disk) {
-            Some(old) if is_newer(old) => *old = Heard { disk, register, held: false },
+            Some(old) if is_newer(old) => *old = Heard { disk, register, quorum, held: false },
             Some(_) => {}
-            None => slot.heard.push(Heard { disk, register, held: false }),
+            None => slot.heard.push(Heard { disk, register, quorum, held: false }),
         }
         self.undelivered.insert(id);
         is_news
@@ -318,14 +323,17 @@ impl Slot {
         self.place
     }
 
-    /// The latest register of another disk, if we hold every cut that it names.
-    pub fn delivered(&self, disk: DiskId) -> Option<&ValueRegister> {
-        self.heard.iter().find(|heard| heard.disk == disk && heard.held).map(|heard| &heard.register)
+    /// The latest register of another disk and the quorum that it needs, if we hold every cut that it names.
+    pub fn delivered(&self, disk: DiskId) -> Option<(&ValueRegister, Quorum)> {
+        self.heard
+            .iter()
+            .find(|heard| heard.disk == disk && heard.held)
+            .map(|heard| (&heard.register, heard.quorum))
     }
 
     /// The same for every other disk.
-    pub fn all_delivered(&self) -> impl Iterator<Item = (DiskId, &ValueRegister)> {
-        self.heard.iter().filter(|heard| heard.held).map(|heard| (heard.disk, &heard.register))
+    pub fn all_delivered(&self) -> impl Iterator<Item = (DiskId, &ValueRegister, Quorum)> {
+        self.heard.iter().filter(|heard| heard.held).map(|heard| (heard.disk, &heard.register, heard.quorum))
     }
 
     pub fn has_heard_a_register(&self) -> bool {

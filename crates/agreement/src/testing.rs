@@ -6,8 +6,10 @@ use std::time::Duration;
 use crate::batch::{Batch, Header};
 use crate::cut::{Cut, Prefix, Run};
 use crate::era::Value;
+use crate::identity::{Quorum, Trust};
 use crate::members::{DiskId, Member, MemberId, Members};
 use crate::message::{Holding, Status};
+use crate::timeline::Side;
 
 pub const fn ms(count: u64) -> Duration {
     Duration::from_millis(count)
@@ -60,6 +62,8 @@ pub fn status(member: u32, applied: u64) -> Status {
         disk: DiskId(member.into()),
         votes: None,
         voting: true,
+        trust: Trust { proven_from: Some(0), quorum: Quorum::ALL },
+        side: Side::After { moves: 0, id: Some(0) },
         applied,
         history_from: 1,
         lanes: Vec::new(),

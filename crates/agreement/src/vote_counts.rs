@@ -1,5 +1,5 @@
-//! Finds old disks. A disk that was put back to an earlier state looks healthy to its own replica,
-//! so the others remember how many votes each disk had made, and pass that on.
+//! A second guard against old disks, for those that the anchor cannot show: it was put back together with the disk.
+//! Every replica remembers how many votes each disk has made, and passes that on.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -7,7 +7,7 @@ use std::ops::Range;
 use serde::{Deserialize, Serialize};
 
 use crate::cut::Run;
-use crate::limits::{LINEAGE_RUNS_MAX, VOTE_COUNTS_MAX};
+use crate::limits::VOTE_COUNTS_MAX;
 use crate::members::{DiskId, MemberId};
 
 /// How far a disk had come in the latest run that we know of.
@@ -20,105 +20,24 @@ pub(crate) struct VoteCount {
     pub forgot: bool,
     /// The disks whose replicas have compared this run with what they remember.
     pub witnesses: Vec<DiskId>,
-    /// The runs before this one, oldest first. Without them, a disk from a copy of the cluster could hide
-    /// the votes that it lacks behind as many that it made there. They are encoded as further counts of the same disk.
-    #[serde(skip)]
-    pub earlier: Vec<(Run, Range<u64>)>,
-}
-
-/// Two accounts of one disk, of which a peer's would show that the disk in ours lacks votes, or the reverse.
-#[derive(Clone, Copy, Debug)]
-pub(crate) struct Dispute {
-    /// Together they show a run that found fewer votes than an earlier one had made. Otherwise the peer only knows
-    /// of a later run with more votes.
-    pub has_lost_votes: bool,
-    /// Which accounts have votes from after the point at which they part.
-    pub ours_has_more: bool,
-    pub theirs_has_more: bool,
-    /// The disk has voted again after losing votes. Otherwise both accounts may be of the same lost votes.
-    pub has_two_lives: bool,
-}
-
-impl Dispute {
-    /// The disk has voted in two separate lives.
-    pub fn is_split(&self) -> bool {
-        self.ours_has_more && self.theirs_has_more && self.has_two_lives
-    }
-}
-
-/// The count of votes found by the first of these runs that found fewer than the run before it had made.
-fn first_loss(runs: &[(Run, Range<u64>)]) -> Option<u64> {
-    runs.windows(2).find(|pair| pair[0].1.end > pair[1].1.start).map(|pair| pair[1].1.start)
-}
-
-/// Whether one of these runs has voted although it found fewer votes than an earlier one had made.
-fn have_two_lives(runs: &[(Run, Range<u64>)]) -> bool {
-    let mut made = 0;
-    let mut voted = runs.iter().map(|(_, votes)| votes).filter(|votes| !votes.is_empty());
-    voted.any(|votes| votes.start < std::mem::replace(&mut made, votes.end))
 }
 
 impl VoteCount {
     pub fn new(run: Run, votes: Range<u64>) -> Self {
-        Self { run, votes, forgot: false, witnesses: Vec::new(), earlier: Vec::new() }
+        Self { run, votes, forgot: false, witnesses: Vec::new() }
     }
 
-    /// All that a list of counts says of one disk.
-    pub fn find(disk: DiskId, counts: &[(DiskId, Self)]) -> Option<Self> {
-        let counts = counts.iter().filter(|(of, _)| *of == disk).map(|(_, count)| count.clone());
-        counts.reduce(|mut all, count| {
-            all.merge(count);
-            all
-        })
-    }
-
-    /// One count for each of the `latest` runs, to be encoded.
-    pub fn by_run(&self, latest: usize) -> impl Iterator<Item = Self> + '_ {
-        let older = (self.earlier.len() + 1).saturating_sub(latest);
-        self.runs().skip(older).map(|(run, votes)| Self { forgot: self.forgot, ..Self::new(run, votes) })
-    }
-
-    fn runs(&self) -> impl Iterator<Item = (Run, Range<u64>)> + '_ {
-        self.earlier.iter().cloned().chain([(self.run, self.votes.clone())])
-    }
-
-    /// The runs of both accounts, in order, each with the most votes that either knows of.
-    fn runs_with(&self, other: &Self) -> Vec<(Run, Range<u64>)> {
-        let mut runs: Vec<_> = self.runs().chain(other.runs()).collect();
-        runs.sort_by_key(|(run, votes)| (*run, std::cmp::Reverse(votes.end)));
-        runs.dedup_by_key(|(run, _)| *run);
-        runs
-    }
-
-    /// Compares a peer's account of the same disk with ours, unless we already know that the disk has forgotten votes.
-    pub fn dispute(&self, theirs: &Self) -> Option<Dispute> {
-        let runs = self.runs_with(theirs);
-        let parting = first_loss(&runs);
-        let has_lost_votes = parting.is_some() || theirs.forgot;
-        let is_overtaken = theirs.run > self.run && theirs.votes.end > self.votes.end;
-        ((has_lost_votes || is_overtaken) && !self.forgot).then(|| Dispute {
-            has_lost_votes,
-            has_two_lives: have_two_lives(&runs),
-            ours_has_more: parting.is_some_and(|votes| self.votes.end > votes),
-            // A witness may also have heard of the old disk's new run, so the lost votes need not be in its latest.
-            theirs_has_more: parting
-                .is_none_or(|parting| theirs.runs().any(|(_, votes)| votes.end > parting)),
-        })
+    /// Whether these are two runs of one disk, of which the later found fewer votes than the earlier had made.
+    pub fn overlaps(&self, other: &Self) -> bool {
+        let (earlier, later) = if self.run < other.run { (self, other) } else { (other, self) };
+        earlier.run != later.run && earlier.votes.end > later.votes.start
     }
 
     pub fn merge(&mut self, mut other: Self) {
         if other.run > self.run {
             std::mem::swap(self, &mut other);
         }
-        self.forgot |= other.forgot;
-        if other.run != self.run || !other.earlier.is_empty() {
-            let runs = self.runs_with(&other);
-            self.forgot |= first_loss(&runs).is_some();
-            // A run that made no vote says nothing that the next does not.
-            let voted = runs.windows(2).filter(|pair| pair[0].1 != (pair[1].1.start..pair[1].1.start));
-            self.earlier = voted.map(|pair| pair[0].clone()).collect();
-            self.earlier.drain(..self.earlier.len().saturating_sub(LINEAGE_RUNS_MAX));
-        }
+        self.forgot |= other.forgot || self.overlaps(&other);
         if other.run == self.run {
             self.votes.end = self.votes.end.max(other.votes.end);
             other.witnesses.into_iter().for_each(|witness| self.witness(witness));
@@ -137,8 +56,6 @@ pub(crate) struct VoteCounts {
     counts: BTreeMap<DiskId, VoteCount>,
     /// There is news that is not in the WAL.
     unwritten: bool,
-    /// Some of that news is of earlier runs.
-    has_new_runs: bool,
     /// There is news that a starting replica is waiting for.
     untold: bool,
 }
@@ -163,7 +80,6 @@ impl VoteCounts {
         let before = self.get(disk).map(summary);
 
         let count = self.counts.entry(disk).or_insert_with(|| VoteCount::new(heard.run, heard.votes.clone()));
-        self.has_new_runs |= heard.run > count.run;
         count.merge(heard);
         count.witness(witness);
         self.unwritten |= before != Some(summary(count));
@@ -193,31 +109,18 @@ impl VoteCounts {
         self.unwritten
     }
 
-    fn to_list(&self, waiting: impl Fn(Run) -> bool) -> Vec<(DiskId, VoteCount)> {
+    pub fn to_list(&self, waiting: impl Fn(Run) -> bool) -> Vec<(DiskId, VoteCount)> {
         let witnesses =
             |count: &VoteCount| if waiting(count.run) { count.witnesses.clone() } else { Vec::new() };
         self.counts
             .iter()
-            .map(|(disk, count)| {
-                (*disk, VoteCount { witnesses: witnesses(count), earlier: Vec::new(), ..count.clone() })
-            })
+            .map(|(disk, count)| (*disk, VoteCount { witnesses: witnesses(count), ..count.clone() }))
             .collect()
     }
 
     pub fn take_record(&mut self) -> Vec<(DiskId, VoteCount)> {
         self.unwritten = false;
-        if self.has_new_runs { self.take_whole_record() } else { self.to_list(|_| false) }
-    }
-
-    /// A record that makes all earlier ones unnecessary.
-    pub fn take_whole_record(&mut self) -> Vec<(DiskId, VoteCount)> {
-        (self.unwritten, self.has_new_runs) = (false, false);
-        self.by_run(usize::MAX).collect()
-    }
-
-    /// A count for each of the `latest` runs of each disk.
-    pub fn by_run(&self, latest: usize) -> impl Iterator<Item = (DiskId, VoteCount)> + '_ {
-        self.counts.iter().flat_map(move |(disk, count)| count.by_run(latest).map(|count| (*disk, count)))
+        self.to_list(|_| false)
     }
 }
 
@@ -270,16 +173,6 @@ mod tests {
         (0..1000).for_each(|witness| _ = news(2, witness));
         assert_eq!(counts.to_list(|_| true)[0].1.witnesses.len(), VOTE_COUNTS_MAX);
         assert!(counts.take_record()[0].1.witnesses.is_empty());
-    }
-
-    #[test]
-    fn two_witnesses_to_the_same_lost_votes_are_not_from_two_lives() {
-        let ours = VoteCount::new(run(1, 1), 0..9);
-        for (votes_since, is_split) in [(0, false), (1, true)] {
-            let mut theirs = ours.clone();
-            theirs.merge(VoteCount::new(run(1, 2), 4..4 + votes_since));
-            assert_eq!(ours.dispute(&theirs).unwrap().is_split(), is_split);
-        }
     }
 
     #[test]

@@ -12,12 +12,11 @@ use crate::batch::EncodedBatch;
 use crate::codec::{counter, decode, encode, encode_at};
 use crate::cut::{LogPoint, Run};
 use crate::era::{SlotId, Value};
-use crate::identity::Doubt;
+use crate::identity::{Doubt, Standing};
 use crate::limits::UNWRITTEN_BYTES_MAX;
 use crate::members::DiskId;
 use crate::slot::{Register, Step};
 use crate::vote_counts::VoteCount;
-use crate::vouching::Vouching;
 
 /// What the disk adds to each record. For a vote or a barrier that is a tenth more.
 const FRAME_BYTES: u64 = 8;
@@ -44,16 +43,32 @@ pub(crate) enum Record<'a> {
     },
     /// A base that voids every record before it. The disk has forgotten votes, so its WAL may be another cluster's.
     FreshBase(Base),
-    /// Whether the disk is in doubt from here on.
-    Doubt(Option<Doubt>),
-    /// An operator has vouched for the disk, which ends any doubt.
-    Vouched,
-    Vouching(Vouching),
+    /// Only release 0.1.0 wrote these three: the disk's doubt, an operator's word that ended it, and a count of such words.
+    RetiredDoubt(Option<Doubt>),
+    RetiredVouch,
+    RetiredVouchCount(u64, bool),
     /// The slots and batches between these points need not be in memory.
     Shelf {
         after: LogPoint,
         through: LogPoint,
     },
+    /// How far the disk can be trusted from here on.
+    Standing(Standing),
+    /// An operator has vouched for the disk. The next start turns this into a standing.
+    Vouched {
+        at_micros: u64,
+    },
+}
+
+impl Record<'_> {
+    /// The disk's doubt after this record, if it was `before`.
+    pub fn doubt_after(&self, before: Option<Doubt>) -> Option<Doubt> {
+        match self {
+            Self::Standing(Standing { doubt, .. }) | Self::RetiredDoubt(doubt) => *doubt,
+            Self::FreshBase(_) | Self::Vouched { .. } | Self::RetiredVouch => None,
+            _ => before,
+        }
+    }
 }
 
 /// What must outlive the records around it. It is written again before they are deleted.
@@ -72,14 +87,14 @@ pub fn genesis_record(disk: DiskId) -> Bytes {
     encode(&Record::Base(Base { disk, generation: 0, votes: 0, retired: LogPoint::default() }))
 }
 
-/// The record to append before a start if the files are a copy.
-pub fn doubt_record(doubt: Option<Doubt>) -> Bytes {
-    encode(&Record::Doubt(doubt))
+/// The disk's doubt after this record, if it was `before`. Fold it over a WAL.
+pub fn doubt_after(before: Option<Doubt>, record: &Bytes) -> Option<Doubt> {
+    decode(record).map_or(before, |record: Record| record.doubt_after(before))
 }
 
-/// The record to append if an operator vouches for the files.
-pub fn vouch_record() -> Bytes {
-    encode(&Record::Vouched)
+/// The record to append if an operator vouches for the disk at this time, in microseconds since 1970.
+pub fn vouch_record(at_micros: u64) -> Bytes {
+    encode(&Record::Vouched { at_micros })
 }
 
 /// For a checker: what a record does for a restart.
@@ -180,17 +195,8 @@ impl Wal {
         self.urgent |= !self.unwritten.is_empty();
     }
 
-    pub fn add_doubt(&mut self, doubt: Option<Doubt>) {
-        self.urgent = true;
-        self.add(doubt_record(doubt));
-    }
-
-    /// A disk that has heard of no move needs no record.
-    pub fn add_vouching(&mut self, vouching: Vouching) {
-        if vouching != Vouching::default() {
-            self.urgent = true;
-            self.add(encode(&Record::Vouching(vouching)));
-        }
+    pub fn add_standing(&mut self, standing: Standing) {
+        self.add_urgent(&Record::Standing(standing));
     }
 
     /// Lets the records numbered below `number` be deleted, once everything added so far is synced.

@@ -4,14 +4,12 @@
 //! includes everything acknowledged before `t`, so a copy that has reached it was *current at* `t`. That
 //! compares no two hosts' clocks, and holds however long the chain of sources, even if it is a circle.
 
-use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
 use quorumline_state::limits::{KEY_BYTES_MAX, VALUE_BYTES_MAX};
 use quorumline_state::{Entry, Epoch, Jump, RIGHTS_PREFIX};
 use quorumline_storage::disk::Disk;
-use quorumline_storage::stamp;
 use quorumline_storage::store::{self, Limits, Rebuild, Store};
 
 use crate::history::{self, Barrier, Standing};
@@ -63,7 +61,6 @@ impl Follower {
             current_at: None,
             current_at_uptime: None,
             moves: None,
-            is_stamped: false,
         };
         Self::over(Store::create(disk, limits, 0, note.encode())?)
     }
@@ -113,24 +110,6 @@ impl Follower {
     /// It is saved with whatever is handed over next.
     pub fn set_moves(&mut self, moves: Option<u64>) {
         self.note.moves = moves;
-    }
-
-    /// Whether its folder is a copy of the one that was [stamped](stamp), even one that leaves out the stamps.
-    pub fn is_copied(&self, disk: &dyn Disk) -> io::Result<bool> {
-        Ok((self.note.is_stamped && !stamp::exists(disk)?) || stamp::is_copy(disk)?)
-    }
-
-    /// Whether its folder would be taken for a copy if it had no stamp.
-    pub fn is_stamped(&self) -> bool {
-        self.note.is_stamped
-    }
-
-    /// Say so only once a stamp is synced. It is saved by the next checkpoint, and no later than any new entry.
-    pub fn set_stamped(&mut self, is_stamped: bool) -> Result<(), Error> {
-        if std::mem::replace(&mut self.note.is_stamped, is_stamped) != is_stamped {
-            self.store.extend(&[], &[], self.position, self.note.encode())?;
-        }
-        Ok(())
     }
 
     /// `None` until the copy has once caught up. It should not be read before then: it would lack keys

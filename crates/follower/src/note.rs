@@ -7,9 +7,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::Prefixes;
 
-const STAMPED: &[u8] = b"follower 4\n";
-/// It has the same layout, and claims no stamp.
-const UNSTAMPED: &[u8] = b"follower 3\n";
+const LATEST: &[u8] = b"follower 4\n";
+/// It has the same layout.
+const SAME_LAYOUT: &[u8] = b"follower 3\n";
 /// It does not say when it was current by any clock but the wall clock, so the copy may be of any age.
 const BEFORE_BOOTS: &[u8] = b"follower 2\n";
 /// Such a copy may stand within a request, and the entries that it lacks do not say where theirs end. So it is read
@@ -27,9 +27,6 @@ pub struct Note {
     pub current_at_uptime: Option<Uptime>,
     /// See [`Moves::taken`](crate::Moves::taken).
     pub moves: Option<u64>,
-    /// The folder has had a synced stamp, so without one it is a copy. The version says this.
-    #[serde(skip)]
-    pub is_stamped: bool,
 }
 
 /// A reading of the clock that counts from the machine's boot.
@@ -42,27 +39,16 @@ pub struct Uptime {
 
 impl Note {
     pub fn encode(&self) -> Bytes {
-        let version = if self.is_stamped { STAMPED } else { UNSTAMPED };
-        postcard::to_extend(self, version.to_vec()).expect("a vector has room").into()
+        postcard::to_extend(self, LATEST.to_vec()).expect("a vector has room").into()
     }
 
     pub fn decode(bytes: &[u8]) -> Option<Self> {
-        if let Some(bytes) = bytes.strip_prefix(STAMPED) {
-            return Some(Self { is_stamped: true, ..postcard::from_bytes(bytes).ok()? });
-        }
-        if let Some(bytes) = bytes.strip_prefix(UNSTAMPED) {
+        if let Some(bytes) = bytes.strip_prefix(LATEST).or(bytes.strip_prefix(SAME_LAYOUT)) {
             return postcard::from_bytes(bytes).ok();
         }
         let older = |magic| {
             let (prefixes, cluster, current_at) = postcard::from_bytes(bytes.strip_prefix(magic)?).ok()?;
-            Some(Self {
-                prefixes,
-                cluster,
-                current_at,
-                current_at_uptime: None,
-                moves: None,
-                is_stamped: false,
-            })
+            Some(Self { prefixes, cluster, current_at, current_at_uptime: None, moves: None })
         };
         older(BEFORE_BOOTS).or_else(|| Some(Self { current_at: None, ..older(BEFORE_WHOLE_REQUESTS)? }))
     }

@@ -15,9 +15,9 @@ use bytes::Bytes;
 pub use quorumline_agreement::limits::{self, COMMAND_BYTES_MAX, LANE_BYTES_MAX};
 use quorumline_agreement::{Agreement, Heard, Moves};
 pub use quorumline_agreement::{
-    Applied, Busy, ChangeRefused, ChangeTerms, Checkpoint, Command, Coverage, DiskId, DiskRoom, Doubt, Fork,
-    LanePart, Malformed, Member, MemberId, Members, Read, Recorded, Run, VotedBatches, Votes, Write,
-    doubt_record, genesis_record, slot, votes_shown, vouch_record,
+    Applied, Busy, ChangeRefused, ChangeTerms, Checkpoint, Command, Coverage, DiskId, DiskRoom, DiskState,
+    Doubt, Fork, LanePart, Malformed, Member, MemberId, Members, Move, Proof, Read, Recorded, Run,
+    VotedBatches, Votes, Write, doubt_after, genesis_record, slot, votes_shown, vouch_record,
 };
 pub use quorumline_flow::Class;
 use quorumline_flow::{Allowance, Control, Ledger, Room};
@@ -41,6 +41,8 @@ pub struct Start {
     pub first_record: u64,
     /// The WAL.
     pub records: Vec<Bytes>,
+    /// The [verdict](crate::Anchor::verdict) on that WAL.
+    pub disk: DiskState,
 }
 
 /// Messages for one peer. Any of them may be lost.
@@ -83,7 +85,7 @@ impl Consensus {
         now: Duration,
         read_from: impl FnMut(u64) -> Result<Vec<Bytes>, E>,
     ) -> Result<Self, E> {
-        let Start { me, settings, seed, checkpoint, first_record, records } = start;
+        let Start { me, settings, seed, checkpoint, first_record, records, disk } = start;
         let Settings { start_grace, history_bytes, .. } = settings;
         let start = quorumline_agreement::Start {
             me,
@@ -91,6 +93,7 @@ impl Consensus {
             checkpoint,
             first_record,
             records,
+            disk,
             start_grace,
             roll_wait: limits::ROLL_WAIT,
             history_bytes,

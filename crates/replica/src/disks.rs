@@ -4,13 +4,11 @@
 //! cannot fill the memory. The driver runs each [`Job`] with the functions here, on whichever thread it likes.
 
 use std::collections::VecDeque;
-use std::io;
 
-use crate::consensus::{Applied, Checkpoint, Doubt, LanePart, Malformed, MemberId, Write, doubt_record};
+use crate::consensus::{Applied, Checkpoint, LanePart, Malformed, MemberId, Write};
 use bytes::Bytes;
-use quorumline_state::{Answer, Machine, Parting};
+use quorumline_state::{Answer, History, Machine, Parting};
 use quorumline_storage::store::{self, Backfill, CatchUp, Store};
-use quorumline_storage::wal::{Recovered, Wal};
 
 use crate::limits::{ITEM_OVERHEAD_BYTES, UNAPPLIED_BYTES_MAX, UNSYNCED_BYTES_MAX};
 
@@ -59,7 +57,8 @@ pub struct SlotAnswers {
 
 /// What the state machine must be told of a slot besides its commands.
 pub fn parting(slot: &Applied) -> Option<Parting> {
-    slot.epoch.map(|checksum| Parting { checksum, is_restart: slot.is_restart, history: None })
+    let history = slot.moved.map(|moved| History { id: moved.id, began_at_micros: moved.at_micros });
+    slot.epoch.map(|checksum| Parting { checksum, is_restart: slot.is_restart, history })
 }
 
 pub fn apply(store: &Store, slot: &Applied) -> Result<SlotAnswers, store::Error> {
@@ -92,19 +91,6 @@ pub fn catch_up(store: &Store, Copying { sources, is_afresh }: &Copying) -> Resu
 /// A transfer that fetches the retained log that a catch-up has skipped.
 pub fn backfill(store: &Store, peers: &[MemberId]) -> Backfill {
     Backfill::new(store.clone(), peers.iter().map(|peer| peer.0).collect())
-}
-
-/// Puts a WAL that has just been opened in doubt if its files are a copy, and then stamps them. Call it before every start.
-/// It says whether the next start could tell a copy.
-pub fn doubt_if_copied(wal: &mut Wal, recovered: &mut Recovered) -> io::Result<bool> {
-    // An empty WAL takes a new disk ID in any case.
-    if wal.is_copy()? && !recovered.records.is_empty() {
-        let record = doubt_record(Some(Doubt::Copied));
-        let is_whole = recovered.first_record + recovered.records.len() as u64 == wal.end();
-        wal.append(std::slice::from_ref(&record))?;
-        recovered.records.extend(is_whole.then_some(record));
-    }
-    wal.stamp()
 }
 
 /// Where the store stands, in the terms of the consensus.

@@ -17,6 +17,7 @@
 //! | `outcomes` | the outcomes that replicas send each other, so that one that lags can answer its clients |
 //! | `lag` | what a replica whose store is behind refuses |
 //! | `disks` | how much work the WAL and the store have been given, and the jobs for the store |
+//! | `anchor` | whether the data folder is the one that last ran here, as the driver must find out before a start |
 //! | `space` | what this replica's disk can pay for, and what a majority's can |
 //! | `screen` | what is refused before it is replicated, and what an append costs |
 //! | `transfers` | when the store copies a peer's state, or fetches the old log |
@@ -25,6 +26,7 @@
 //! | `versions` | when the replica advertises its release, and whether the cluster version may be raised |
 
 mod ahead;
+mod anchor;
 mod barriers;
 pub mod consensus;
 mod disks;
@@ -41,9 +43,8 @@ mod transfers;
 mod versions;
 mod waiters;
 
-pub use disks::{
-    Copying, Job, SlotAnswers, apply, backfill, catch_up, doubt_if_copied, parting, stored_checkpoint,
-};
+pub use anchor::{Anchor, AnchorPlace};
+pub use disks::{Copying, Job, SlotAnswers, apply, backfill, catch_up, parting, stored_checkpoint};
 pub use lag::Lag;
 pub use quorumline_flow::Urgency;
 pub use repair::Repair;

@@ -4,7 +4,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use crate::consensus::{DiskId, MemberId, Members, Status};
+use crate::consensus::{DiskId, Doubt, MemberId, Members, Proof, Status};
 use quorumline_flow::{Ledger, LinkStats};
 
 use crate::lag::Lag;
@@ -81,6 +81,8 @@ impl ReplicaStatus {
         self.obstacle()
             .or((self.repair == Repair::Log).then_some("fetching the older log"))
             .or(self.awaits_check_of_store().then_some(Lag::REASON))
+            .or((self.consensus.proof != Proof::Given)
+                .then_some("waiting for the other voters after a reboot or a first start"))
     }
 
     /// Whether reads must wait until a source has accepted the Store. Peers that cannot write give no rows, so on stalled
@@ -94,9 +96,14 @@ impl ReplicaStatus {
             (self.draining, "shutting down"),
             (self.consensus.removed, "removed from the cluster"),
             (
-                self.consensus.doubt.is_some(),
+                self.consensus.doubt == Some(Doubt::Moved),
                 "in doubt until a majority works without it, or `quorumline vouch` is run: see its log",
             ),
+            (
+                self.consensus.doubt == Some(Doubt::Old),
+                "in doubt until a majority works without it: its data folder is old",
+            ),
+            (self.consensus.is_moving, "waiting for a majority of folders that were vouched for"),
             (self.consensus.missed_a_move, "its peers were moved while it was away: see its log"),
             (self.space.is_out_of_room || self.state_lacks_room, "out of disk space"),
             // An empty Store does not know who the voters are.

@@ -22,6 +22,8 @@ pub struct Config {
     pub name: String,
     pub data_dir: PathBuf,
     pub tls_dir: PathBuf,
+    /// Where the data folder's anchor is kept, if not in the host's default place.
+    pub anchor_dir: Option<PathBuf>,
     #[serde(default)]
     pub listen: Listen,
     /// Where this replica sends for a peer, by name, if not to the address that the peer advertises.
@@ -84,7 +86,7 @@ impl Default for Memory {
 }
 
 /// Departures from the default [`Settings`]. They tune speed, except that a shorter `start_grace_ms` widens
-/// the window in which an old disk goes unnoticed.
+/// the window in which a machine that was restored from an image goes unnoticed.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Consensus {
@@ -92,6 +94,11 @@ pub struct Consensus {
     pub slot_spacing_ms: Option<Milliseconds>,
     pub hedging_delay_ms: Option<Milliseconds>,
     pub start_grace_ms: Option<Milliseconds>,
+    /// Makes that grace endless. No minority of restored machines can then lose an entry. It is off because the cluster then stops
+    /// whenever a majority is down or rebooted while one voter stays away. Turn it on where machines are restored from images, and
+    /// an outage is better than a loss. See journal/rebooted-voters.md.
+    #[serde(default)]
+    pub wait_for_all_voters: bool,
     pub history_bytes: Option<usize>,
 }
 
@@ -122,7 +129,11 @@ impl Consensus {
             mode: self.mode.unwrap_or(default.mode),
             slot_spacing: or(self.slot_spacing_ms, default.slot_spacing),
             hedging_delay: or(self.hedging_delay_ms, default.hedging_delay),
-            start_grace: or(self.start_grace_ms, default.start_grace),
+            start_grace: if self.wait_for_all_voters {
+                Duration::MAX
+            } else {
+                or(self.start_grace_ms, default.start_grace)
+            },
             history_bytes: self.history_bytes.unwrap_or(default.history_bytes),
         }
     }
@@ -196,6 +207,7 @@ impl Config {
             Self::parse(&text).with_context(|| format!("bad configuration in {}", path.display()))?;
         let folder = path.parent().unwrap_or(Path::new(""));
         config.data_dir = folder.join(&config.data_dir);
+        config.anchor_dir = config.anchor_dir.map(|path| folder.join(path));
         config.tls_dir = folder.join(&config.tls_dir);
         Ok(config)
     }

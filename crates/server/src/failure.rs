@@ -53,7 +53,8 @@ pub enum Failure {
 #[error(
     "this replica's log has forked: {0}. It has stopped, and will not start on this data again. Its clients \
      may have seen entries that the cluster does not have. Move its data folder away and keep it, because \
-     a fork means a folder from another copy of the cluster, a bug, faulty hardware or an attack. \
+     it may hold acknowledged appends that the others lack. A fork means a machine that was restored from an image, \
+     a folder from another copy of the cluster, a bug, faulty hardware or an attack. \
      Then run `quorumline rejoin` and start it"
 )]
 pub struct Forked(pub String);

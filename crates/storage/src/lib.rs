@@ -2,6 +2,5 @@
 
 pub mod budget;
 pub mod disk;
-pub mod stamp;
 pub mod store;
 pub mod wal;

@@ -1,4 +1,4 @@
-//! What can be tuned. No promise depends on it, though a longer `start_grace` catches more old disks.
+//! What can be tuned. No promise depends on it, though a longer `start_grace` guards better against machines that are restored from images.
 
 use std::time::Duration;
 
@@ -24,8 +24,8 @@ pub struct Settings {
     pub slot_spacing: Duration,
     /// The least silence from the first proposer before we hedge. Jitter lengthens it.
     pub hedging_delay: Duration,
-    /// After a majority has vouched for our disk, how long the rest get to say that it is old. A lone
-    /// voter waits eight times as long.
+    /// After a reboot or a first start, if no majority of the voters is proven: how long to wait for all of them, before going on
+    /// with those that answer. The default keeps the whole stall under 10 s, and [`Duration::MAX`] waits for ever.
     pub start_grace: Duration,
     /// How much of the applied slots we keep in memory for peers that lag.
     pub history_bytes: usize,
@@ -37,7 +37,7 @@ impl Default for Settings {
             mode: Mode::Hedged,
             slot_spacing: Duration::from_millis(4),
             hedging_delay: Duration::from_millis(20),
-            start_grace: Duration::from_millis(400),
+            start_grace: Duration::from_secs(7),
             history_bytes: 96 << 20,
         }
     }

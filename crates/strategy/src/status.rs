@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use quorumline_agreement::{Doubt, MemberId};
+use quorumline_agreement::{Doubt, MemberId, Proof};
 
 use crate::peers::Peer;
 
@@ -25,6 +25,10 @@ pub struct Status {
     pub verified: bool,
     /// Why its disk may be old. It waits until a majority works without it, or an operator vouches for it.
     pub doubt: Option<Doubt>,
+    /// Whether its disk has been proven since its machine last rebooted.
+    pub proof: Proof,
+    /// An operator has vouched for it, and the log has yet to begin the new history.
+    pub is_moving: bool,
     /// It hears no majority, and will not complete one with peers that an operator has vouched for while it was away.
     pub missed_a_move: bool,
     /// How often an operator has vouched for a move, as far as it has heard.

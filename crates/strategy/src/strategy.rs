@@ -228,7 +228,8 @@ impl Strategy {
         moves.await_voters(voters, now.saturating_sub(patience));
         moves.set_retry_delay(retry_delay);
         let occasion = Some((moves.run(), moves.members().version));
-        if moves.lacks_vote() && situation.current && situation.connected && self.asked_for_vote != occasion {
+        if moves.wants_change() && situation.current && situation.connected && self.asked_for_vote != occasion
+        {
             self.asked_for_vote = occasion;
             moves.ask_for_vote();
         }
@@ -380,6 +381,8 @@ impl Strategy {
             members_are_durable: agreement.are_members_durable(),
             verified: agreement.is_verified(),
             doubt: agreement.doubt(),
+            proof: agreement.proof(),
+            is_moving: agreement.is_moving(),
             missed_a_move: !connected && agreement.has_missed_a_move(),
             moves_vouched: agreement.moves_vouched(),
             speaks_to: agreement.peers().filter(|id| agreement.speaks_to(*id)).collect(),

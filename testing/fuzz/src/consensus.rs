@@ -52,7 +52,11 @@ impl<'a> Cluster<'a> {
 
     fn start(&mut self, id: u32, checkpoint: Checkpoint, records: Vec<Bytes>) -> Option<Consensus> {
         let (me, settings, seed) = (MemberId(id), self.settings.clone(), self.dice.world.random());
-        Consensus::start(Start { me, settings, seed, checkpoint, first_record: 0, records }, self.now).ok()
+        Consensus::start(
+            Start { me, settings, seed, checkpoint, first_record: 0, disk: Default::default(), records },
+            self.now,
+        )
+        .ok()
     }
 
     /// Gives each replica this many turns. A tenth of the messages are lost, and a share mangled.

@@ -132,6 +132,11 @@ fn an_old_copy_that_meets_no_witness() {
     keeps_every_promise("old-copy.toml");
 }
 
+#[test]
+fn a_moved_volume_and_a_reboot_while_a_voter_is_away() {
+    keeps_every_promise("machines.toml");
+}
+
 /// If the checker missed a few of the bytes that the store counts for each entry, it would find these logs too short.
 #[test]
 fn logs_of_small_entries_are_trimmed_to_their_retention() {
@@ -140,12 +145,12 @@ fn logs_of_small_entries_are_trimmed_to_their_retention() {
 }
 
 #[test]
-fn the_scenarios_cover_all_thirteen_kinds_of_fault() {
+fn the_scenarios_cover_all_fifteen_kinds_of_fault() {
     let scenarios =
         std::fs::read_dir(folder()).unwrap().map(|file| Scenario::read(&file.unwrap().path()).unwrap());
     let kinds: BTreeSet<_> =
         scenarios.flat_map(|scenario| scenario.faults).map(|fault| fault.kind as u8).collect();
-    assert_eq!(kinds.len(), 13);
+    assert_eq!(kinds.len(), 15);
 }
 
 #[test]

@@ -6,14 +6,13 @@ use std::sync::Arc;
 use quorumline_replica::consensus::{
     Checkpoint, DiskId, Malformed, MemberId, Members, Start, genesis_record, vouch_record,
 };
-use quorumline_replica::doubt_if_copied;
+use quorumline_replica::{Anchor, AnchorPlace};
 use quorumline_storage::disk::{Disk, SimDisk};
 use quorumline_storage::store::{self, Store};
 use quorumline_storage::wal::{OpenError, Wal};
 use rand::RngExt;
 
 use crate::env::{Env, ProcessId};
-use crate::plan::PutBack;
 use crate::process::{Exit, Process, Replica};
 use crate::reference::Reference;
 use crate::strategies;
@@ -29,13 +28,6 @@ pub struct Disks {
 impl Disks {
     pub fn copy(&self) -> Self {
         Self { wal: self.wal.copy(), store: self.store.copy() }
-    }
-
-    pub fn put_back(self, how: PutBack) -> Self {
-        match how {
-            PutBack::Snapshot => self,
-            PutBack::CopiedFiles => Self { wal: self.wal.copy_files(), store: self.store.copy_files() },
-        }
     }
 }
 
@@ -72,6 +64,9 @@ impl Log {
 pub struct Host {
     id: MemberId,
     pub disks: Disks,
+    /// The machine's own disk, which holds the anchor.
+    pub anchors: SimDisk,
+    boot: u64,
     /// What limits them, if anything does.
     volume: Option<Volume>,
     pub process: Option<Process>,
@@ -99,6 +94,8 @@ impl Host {
         Self {
             id,
             disks,
+            anchors: SimDisk::new(),
+            boot: 0,
             volume: None,
             process: None,
             held_down: false,
@@ -157,7 +154,7 @@ impl Host {
     pub fn start(&mut self, env: &mut Env, reference: &Reference) -> Result<(), Exit> {
         let segment_bytes = env.plan.wal_segment_bytes;
         let open_wal = || self.without_budget(|| Wal::open(self.mount(&self.disks.wal), segment_bytes));
-        let (mut wal, mut recovered) = match open_wal() {
+        let (mut wal, recovered) = match open_wal() {
             Err(OpenError::Damaged { file, problem }) => {
                 assert!(self.corrupted, "replica {} takes a crash for damage: {file} {problem}", self.id);
                 Wal::discard(&self.disks.wal)?;
@@ -168,7 +165,10 @@ impl Host {
             opened => opened,
         }
         .map_err(|error| Exit::Disk(error.to_string()))?;
-        doubt_if_copied(&mut wal, &mut recovered)?;
+        let mut anchor = self.open_anchor(env, &wal)?;
+        if wal.settle()? {
+            anchor.handle_synced(wal.end())?;
+        }
 
         let store = self.open_store(env)?;
         wal.pay_from(store.budget());
@@ -182,7 +182,12 @@ impl Host {
         env.note(
             self.id,
             "starts",
-            format_args!("at slot {} with {} records", checkpoint.slot(), recovered.records.len()),
+            format_args!(
+                "at slot {} with {} records, {:?}",
+                checkpoint.slot(),
+                recovered.records.len(),
+                anchor.verdict()
+            ),
         );
         let mut wal_contents = witness::WalContents::default();
         wal_contents.add(recovered.first_record, &recovered.records);
@@ -193,6 +198,7 @@ impl Host {
             checkpoint,
             first_record: recovered.first_record,
             records: recovered.records,
+            disk: anchor.verdict(),
         };
         witness::check_start_without_room(start.clone());
         // A server gets only the first part of a long WAL at once.
@@ -205,7 +211,8 @@ impl Host {
             replica.consensus_mut().set_stand_in(stand_in);
         }
         self.starts += 1;
-        let process = Process::new(env, ProcessId { host: self.id, start: self.starts }, replica, wal, store);
+        let process =
+            Process::new(env, ProcessId { host: self.id, start: self.starts }, replica, wal, store, anchor);
         self.process.insert(process).wal_contents = wal_contents;
         Ok(())
     }
@@ -226,11 +233,41 @@ impl Host {
         Ok(store)
     }
 
-    /// What `quorumline vouch` does to a stopped replica's folder.
-    pub fn vouch(&self, env: &Env) {
+    fn open_anchor(&self, env: &mut Env, wal: &Wal) -> std::io::Result<Anchor> {
+        let disk = Some(Arc::new(self.anchors.clone()) as _);
+        let place = AnchorPlace { disk, is_lasting: true, knows_other_folder: false, boot: Some(self.boot) };
+        // The note has no budget, so a full volume refuses it as a real one would.
+        let folder = self.volume().map(|volume| volume.mount_refusing(&self.disks.wal));
+        Anchor::open(
+            place,
+            folder.unwrap_or_else(|| self.mount(&self.disks.wal)),
+            wal.end(),
+            env.rng.random(),
+        )
+    }
+
+    /// Boots another machine, or an image of this one, with these anchors.
+    pub fn replace_machine(&mut self, anchors: SimDisk) {
+        (self.anchors, self.boot) = (anchors, self.boot + 1);
+    }
+
+    /// The kernel writes the anchor back, as it does within half a minute and at every clean shutdown.
+    pub fn write_anchor_back(&self) {
+        self.anchors.heal();
+        for name in self.anchors.list().expect("listing works") {
+            _ = self.anchors.open(&name).and_then(|file| file.sync());
+        }
+    }
+
+    /// What `quorumline vouch --accept-data-loss` does to a stopped replica's folder. The clock is set to just after 1970, since
+    /// the checks visit every position.
+    pub fn vouch(&self, env: &mut Env) {
+        self.disks.wal.heal();
         let (mut wal, _) =
             Wal::open(self.mount(&self.disks.wal), env.plan.wal_segment_bytes).expect("its WAL is sound");
-        wal.append(&[vouch_record()]).and_then(|_| wal.stamp()).expect("its disk works");
+        let mut anchor = self.open_anchor(env, &wal).expect("its disk works");
+        wal.append(&[vouch_record(env.rng.random_range(0..1_000))]).expect("its disk works");
+        anchor.handle_synced(wal.end()).expect("its disk works");
     }
 
     pub fn log(&self) -> Log {
@@ -256,6 +293,10 @@ impl Host {
                 store: store.after_power_loss(env.rng.random()),
             },
         };
+        match how {
+            Stop::Kill => self.anchors = self.anchors.copy(),
+            Stop::PowerLoss => self.replace_machine(self.anchors.after_power_loss(env.rng.random())),
+        }
         // Only now, so that no destructor gets to tidy the disk.
         self.process = None;
     }

@@ -29,9 +29,9 @@ struct Args {
     /// How many seeds to run at once [default: one for each core].
     #[arg(long)]
     threads: Option<NonZero<usize>>,
-    /// Puts old disks back often, as copied files, with no witness required and no grace.
+    /// Rolls volumes back and moves them in every seed, with no grace.
     #[arg(long)]
-    copied_files: bool,
+    old_disks: bool,
     /// Upgrades replicas to a made-up next release amid the faults, rolls some back, and raises the cluster version.
     #[arg(long)]
     mixed_releases: bool,
@@ -54,8 +54,8 @@ fn main() -> ExitCode {
             ExitCode::from(2)
         });
     }
-    let plan = |seed| match args.copied_files {
-        true => Plan::from_seed(seed).with_copied_files(),
+    let plan = |seed| match args.old_disks {
+        true => Plan::from_seed(seed).with_old_disks(),
         false => Plan::from_seed(seed),
     };
     let plan = |seed| args.shape.map_or_else(|| plan(seed), |shape| Plan { shape, ..plan(seed) });
@@ -86,7 +86,7 @@ fn main() -> ExitCode {
     let Some(first) = sweep.failed.first() else { return ExitCode::SUCCESS };
     let shape = args.shape.map(|shape| format!(" --shape {shape:?}").to_lowercase());
     let options = [
-        args.copied_files.then_some(" --copied-files"),
+        args.old_disks.then_some(" --old-disks"),
         args.mixed_releases.then_some(" --mixed-releases"),
         args.full_load.then_some(" --full-load"),
         shape.as_deref(),

@@ -8,8 +8,8 @@ use rand::RngExt;
 
 use crate::env::Pick;
 use crate::host::{Disks, Stop};
-use crate::plan::{Fault, MOMENTS, PutBack};
-use crate::promise::{Backup, Progress};
+use crate::plan::{Fault, MOMENTS};
+use crate::promise::Backup;
 use crate::world::World;
 
 /// The nemesis adds no member beyond this, or the cluster's first size.
@@ -64,6 +64,8 @@ impl World {
             Fault::DiskError => self.fail_disk(id),
             Fault::Wipe => self.wipe(id),
             Fault::Rollback => self.roll_back(id),
+            Fault::MoveVolume => self.move_volume(id),
+            Fault::MoveMajority => self.move_majority(),
             Fault::Corrupt => self.corrupt(id),
             Fault::Members => self.change_members(id),
             Fault::Crowd => self.crowd(id),
@@ -159,27 +161,25 @@ impl World {
 
     /// Rolls back some replica whose backup is old enough, or else takes a backup of this one.
     fn roll_back(&mut self, id: MemberId) {
-        let how = self.env.plan.put_back;
-        let is_covered = |id: &MemberId| self.promise.covers_rollback(&self.reference, *id, how);
-        if let Some(id) = self.env.rng.pick_from(self.hosts.keys().copied().filter(is_covered)) {
-            let backup = self.promise.backups.remove(&id).expect("it is covered");
-            let mut others =
-                self.hosts.keys().filter(|other| **other != id && self.promise.is_whole(**other));
-            if how == PutBack::CopiedFiles {
-                if self.promise.informed(&backup).is_empty() {
-                    self.env.note(id, "is put back with no witness", format_args!(""));
-                }
-            } else if others.any(|other| !backup.outdated_at.contains(other)) {
-                self.env.note(
-                    id,
-                    "is known to be old by only some",
-                    format_args!("{:?}", backup.outdated_at),
-                );
-                let is_fixed = !self.env.plan.faults.contains(&Fault::Members);
-                self.promise.handle_old_disk(id, &backup, is_fixed.then(|| self.reference.members()));
+        let is_covered = |id: &MemberId| {
+            let votes = self.process(*id).and_then(|process| process.status(&self.env).votes);
+            self.promise.backups.get(id).is_some_and(|backup| {
+                votes > Some(backup.votes)
+                    && self.promise.covers_loss(&self.reference, *id, Some(backup.slot))
+            })
+        };
+        let covered: Vec<_> = self.hosts.keys().copied().filter(is_covered).collect();
+        if let Some(id) = self.env.rng.pick_from(covered) {
+            let Backup { disks, anchors, disk, slot, .. } =
+                self.promise.backups.remove(&id).expect("it is covered");
+            if self.env.plan.restores_images() {
+                self.replace_disks(id, "is restored from an image", disks, None);
+                self.hosts.get_mut(&id).expect("a victim exists").replace_machine(anchors);
+                self.witness.may_rename.insert(disk);
+            } else {
+                self.replace_disks(id, "is rolled back", disks, Some(disk));
+                self.hosts[&id].write_anchor_back();
             }
-            let Backup { disks, disk, slot, .. } = backup;
-            self.replace_disks(id, "is rolled back", disks.put_back(how), Some(disk));
             self.promise.losses.entry(id).and_modify(|loss| loss.back_at = Some(slot));
             return;
         }
@@ -188,18 +188,18 @@ impl World {
             && let Some(votes) = process.status(&self.env).votes
             && let Some(disk) = process.voting_disk(&self.env)
             && !self.promise.backups.contains_key(&id)
+            // A restored machine may learn of it at any later time, so only a fixed minority is restored.
+            && (!self.env.plan.restores_images() || 2 * id.0 < self.env.plan.replicas)
         {
             self.env.note(id, "is backed up", format_args!("at {votes} votes"));
-            process.watched = true;
-            let taken = Progress { of: process.id, votes };
             self.promise.backups.insert(
                 id,
                 Backup {
                     disks: host.disks.copy(),
-                    taken,
+                    anchors: host.anchors.copy(),
+                    votes,
                     slot: process.store.status().durable_slot,
                     disk,
-                    outdated_at: Default::default(),
                 },
             );
         }

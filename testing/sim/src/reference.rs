@@ -5,6 +5,7 @@
 //! only, conditions, fencing, one holder for each lock) is checked here a second time, from the log alone.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
 
 use bytes::Bytes;
 use quorumline_replica::consensus::{Applied, Checkpoint, Members};
@@ -84,6 +85,13 @@ impl Reference {
         self.slots[slot as usize].position
     }
 
+    /// The entries at these positions. Each move leaves a gap.
+    pub fn entries(&self, positions: RangeInclusive<u64>) -> &[Entry] {
+        let log =
+            &self.ledger.log[self.ledger.log.partition_point(|entry| entry.position < *positions.start())..];
+        &log[..log.partition_point(|entry| entry.position <= *positions.end())]
+    }
+
     pub fn epoch_name_at(&self, position: u64) -> u64 {
         self.epoch_names[position as usize]
     }
@@ -149,7 +157,8 @@ impl Reference {
         let answers = commands.iter().map(|command| self.apply(command)).collect();
         self.machine.end_slot(parting);
         let position = self.machine.position();
-        self.epoch_names.resize(position as usize + 1, self.machine.epochs(position, position)[0].name);
+        let names = (self.epoch_names.len() as u64..=position).map(|at| self.machine.epochs(at, at)[0].name);
+        self.epoch_names.extend(names);
         if checkpoint.members() != self.members() {
             self.memberships.push((checkpoint.slot(), checkpoint.members().clone()));
         }
@@ -183,8 +192,7 @@ impl Reference {
         }
         let Answer { request, outcome } = answer.as_ref()?;
         if let (Some(batch), Outcome::Written { first }) = (batch, outcome) {
-            let entries =
-                self.ledger.log[*first as usize - 1..].iter().map(|entry| (&entry.key, &entry.value));
+            let entries = self.entries(*first..=u64::MAX).iter().map(|entry| (&entry.key, &entry.value));
             let writes = batch.writes.iter().map(|write| (&write.key, &write.value));
             assert!(entries.take(writes.len()).eq(writes), "a batch is not where its answer says");
         }
@@ -243,7 +251,8 @@ impl Reference {
             |entry: &Entry| [&entry.key, &entry.value].into_iter().flatten().map(Bytes::len).sum::<usize>();
         let payer =
             |entry: &Entry| if entry.key.is_some() && entry.value.is_some() { PAYER_BYTES } else { 0 };
-        let kept = self.ledger.log[first as usize - 1..]
+        let kept = self
+            .entries(first..=u64::MAX)
             .iter()
             .map(|entry| size(entry) + FRAME_BYTES + payer(entry) + entry.fence.map_or(0, |_| FENCE_BYTES));
         kept.sum::<usize>() as u64
@@ -251,18 +260,16 @@ impl Reference {
 
     pub fn check_log(&self, store: &Store, from: u64) -> Result<(), store::Error> {
         if let Some(page) = answered(store.read(from, usize::MAX, usize::MAX))? {
-            let end = if page.more { from as usize - 1 + page.entries.len() } else { page.position as usize };
-            assert!(
-                page.entries == self.ledger.log[from as usize - 1..end],
-                "a store's log is wrong after {from}"
-            );
+            let all = self.entries(from..=page.position);
+            let end = if page.more { page.entries.len() } else { all.len() };
+            assert!(page.entries == all[..end], "a store's log is wrong after {from}");
         }
         Ok(())
     }
 
     pub fn check_key(&self, store: &Store, key: &[u8]) -> Result<(), store::Error> {
         if let Some(found) = answered(store.get(key))? {
-            let mut earlier = self.ledger.log[..found.position as usize].iter().rev();
+            let mut earlier = self.entries(0..=found.position).iter().rev();
             let latest =
                 earlier.find(|entry| entry.key.as_deref() == Some(key)).filter(|entry| entry.value.is_some());
             assert!(found.entry.as_ref() == latest, "a key is wrong as of {}", found.position);
@@ -271,7 +278,7 @@ impl Reference {
     }
 
     pub fn keys_at(&self, position: u64) -> BTreeMap<&Bytes, &Entry> {
-        let log = &self.ledger.log[..position as usize];
+        let log = self.entries(0..=position);
         let mut keys: BTreeMap<_, _> =
             log.iter().filter_map(|entry| Some((entry.key.as_ref()?, entry))).collect();
         keys.retain(|_, entry| entry.value.is_some());

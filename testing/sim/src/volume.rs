@@ -62,6 +62,11 @@ impl Volume {
         result
     }
 
+    /// One of its folders, in which a write that does not fit fails.
+    pub fn mount_refusing(&self, folder: &SimDisk) -> Arc<dyn Disk> {
+        Self { may_refuse: Arc::new(true.into()), ..self.clone() }.mount(folder)
+    }
+
     /// One of its folders, as the replica sees it.
     pub fn mount(&self, folder: &SimDisk) -> Arc<dyn Disk> {
         Arc::new(Mounted(self.clone(), folder.clone()))
@@ -94,10 +99,6 @@ impl Disk for Mounted<SimDisk> {
 
     fn sync(&self) -> io::Result<()> {
         self.1.sync()
-    }
-
-    fn born(&self, name: &str) -> io::Result<Option<u128>> {
-        self.1.born(name)
     }
 }
 

@@ -17,6 +17,8 @@ use crate::process::Process;
 pub struct Witness {
     /// Disks that have forgotten votes, and so must never vote again.
     pub forgetful: BTreeSet<DiskId>,
+    /// Disks that may go on voting for a while, and may give up their IDs at any time.
+    pub may_rename: BTreeSet<DiskId>,
     /// What each stopped replica had synced, unless its WAL has been tampered with since.
     left: BTreeMap<MemberId, Votes>,
     /// What each running replica had synced when we last looked.
@@ -152,7 +154,9 @@ impl Witness {
         let Some(before) = self.left.remove(&id) else { return };
         // A replica that learns that it has forgotten may write a new ID at any moment.
         assert!(
-            now.disk == before.disk || self.forgetful.contains(&before.disk),
+            now.disk == before.disk
+                || self.forgetful.contains(&before.disk)
+                || self.may_rename.contains(&before.disk),
             "replica {id} has lost its ID"
         );
         self.owed.insert(id, Votes { disk: now.disk, ..before });

@@ -49,7 +49,9 @@ fn two_thousand_seeds_keep_every_promise() {
         "installs a snapshot",
         "is ambushed",
         "is fed by a follower",
-        "is known to be old by only some",
+        "is left behind by a move",
+        "is moved",
+        "is moved and vouched for",
         "is rolled back",
         "is whole again",
         "is wiped",
@@ -72,9 +74,15 @@ fn laggers_that_are_needed_vote_and_become_current_under_load() {
 }
 
 #[test]
-fn copied_files_need_no_witness_and_no_grace() {
-    let tally = keeps_every_promise((2_000..2_200).map(Plan::from_seed).map(Plan::with_copied_files));
-    assert!(tally["is put back with no witness"] >= 20, "{tally:?}");
+fn old_and_moved_volumes_need_no_witness_and_no_grace() {
+    let tally = keeps_every_promise((2_000..2_200).map(Plan::from_seed).map(Plan::with_old_disks));
+    assert!(tally["is rolled back"] >= 50 && tally["is moved"] >= 50, "{tally:?}");
+}
+
+#[test]
+fn machines_that_are_restored_from_images_lose_nothing_if_the_wait_is_endless() {
+    let tally = keeps_every_promise((6_000..6_200).map(Plan::from_seed));
+    assert!(tally["is restored from an image"] >= 50, "{tally:?}");
 }
 
 #[test]
@@ -313,5 +321,5 @@ fn no_other_history_of_the_world_with_the_removed_member_stalls() {
 /// It stopped stalling when the WAL's recovery changed, which is probably chance.
 #[test]
 fn three_small_full_disks_delete_their_keys_in_time() {
-    does_not_stall(Plan::from_seed(98_008_384).with_copied_files());
+    does_not_stall(Plan::from_seed(98_008_384).with_old_disks());
 }

@@ -2,13 +2,12 @@
 
 use bytes::Bytes;
 
-use super::Agreement;
+use super::{Agreement, Proof};
 use crate::codec::encode;
 use crate::forks::Knowledge;
-use crate::identity::Doubt;
-use crate::limits::{HELLO_RUNS_MAX, PEERS_MAX};
+use crate::limits::{PEERS_MAX, VOTE_COUNTS_MAX};
 use crate::members::{DiskId, MemberId};
-use crate::message::{Hello, Message};
+use crate::message::{Hello, LogEnd, Message, Status};
 use crate::vote_counts::VoteCount;
 
 impl Agreement {
@@ -17,20 +16,15 @@ impl Agreement {
         self.handshakes.is_verified() && self.doubt().is_none()
     }
 
-    /// Whether our disk is old or unknown, and too far behind for a peer to check its log. The caller must then stop,
+    /// Whether our disk is in doubt, unknown or from before a move, and no peer can check its log. The caller must then stop,
     /// give up the WAL and the store, in that order, and start again.
     pub fn is_unprovable(&self) -> bool {
-        self.handshakes.is_unprovable(self.recorder.votes() > 0, self.members())
+        self.handshakes.is_unprovable(self.recorder.votes() > 0, self.members()) && !self.has_majority()
     }
 
     /// Whether we refuse to help a peer start, because an operator has vouched for its cluster while we were away.
     pub fn has_missed_a_move(&self) -> bool {
-        self.handshakes.hears_of_missed_move(self.vouching)
-    }
-
-    /// How often an operator has vouched for a move of the cluster, as far as our disk has heard.
-    pub fn moves_vouched(&self) -> u64 {
-        self.vouching.moves()
+        self.handshakes.hears_of_missed_move()
     }
 
     /// There is a connection to this peer, after a time without one.
@@ -68,84 +62,86 @@ impl Agreement {
     }
 
     pub(super) fn handle_hello(&mut self, from: MemberId, hello: &Hello) {
-        let own_disk = self.identity.disk();
-        let peers = self.claims().filter(|status| status.voting).map(|status| status.disk);
-        let voting = peers.chain(self.may_vote().then_some(own_disk)).collect();
-        let own = (own_disk, self.own_runs());
-        let has_waited = self.handshakes.has_waited_for(self.now, from, hello.process);
+        let count = |status: &Status| Some((status.disk, VoteCount::new(status.run, status.votes.clone()?)));
+        let own = self.own_vote_count().filter(|_| self.may_vote()).map(|count| (self.disk(), count));
+        let is_accused = !hello.is_in_doubt
+            && self.doubt().is_none()
+            && self.side().fits(hello.side)
+            && hello
+                .count_of(self.disk())
+                .is_some_and(|count| self.identity.is_outdated_by(self.run(), count));
+        // The sender may be a clone, so our anchor outweighs it, unless we are still starting and it is proven too.
+        let is_slandered =
+            is_accused && self.proof() == Proof::Given && (self.may_vote() || !hello.is_proven);
         let knowledge = Knowledge {
             history: &self.history,
+            side: self.side(),
             counts: &self.vote_counts,
-            own,
-            voting,
-            has_waited,
-            is_copy: self.doubt() == Some(Doubt::Copied),
-            vouching: self.vouching,
+            voting: self.claims().filter(|status| status.voting).filter_map(count).chain(own).collect(),
+            is_informed: self.applied().known && self.may_vote(),
+            is_slandered: is_slandered && (!hello.is_proven || self.has_majority_without(from)),
             has_majority_without_sender: self.has_majority_without(from),
+            has_waited: self.handshakes.has_waited_for(self.now, from, hello.process),
+            is_in_doubt: self.doubt().is_some(),
         };
-        let judgement = knowledge.judge(from, hello);
+        let judgement = knowledge.judge(hello);
         self.handshakes.handle_hello(self.now, from, hello.clone(), judgement);
-        // A copy may be from another cluster, and so may a peer whose log differs. Their word holds only while they repeat it.
-        if judgement.may_be_old && !hello.is_copy && !self.handshakes.has_other_log(from) {
-            self.note_accusation();
+        match is_accused && !is_slandered {
+            true if self.handshakes.has_same_log(from) => self.note_old_disk(),
+            // One of us is from a clone of the cluster. Its word holds only while it repeats it.
+            true => self.identity.restart_grace(self.now),
+            false => {}
         }
-        let is_believed =
-            hello.is_verified && self.handshakes.listens_to(from) && !self.is_said_to_be_removed(from);
-        if is_believed {
-            self.set_vouching(self.vouching.after_hearing(hello.vouching));
-        }
-        // Reports carry only the latest run of each disk, which may not show what this peer holds against ours.
-        if is_believed && !judgement.finding.supports {
-            self.hear_vote_counts(
-                VoteCount::find(own_disk, &hello.vote_counts).map(|count| (own_disk, count)),
-            );
-        }
+    }
+
+    /// Ourselves and the peers that we are working with.
+    fn allies(&self) -> Vec<MemberId> {
+        let heard = self.claims().map(|status| status.run.member).filter(|id| self.listens_to(*id));
+        let mut allies: Vec<_> = heard.chain([self.me()]).collect();
+        allies.sort();
+        allies
+    }
+
+    fn has_majority(&self) -> bool {
+        let allies = self.allies();
+        let allied_voters = self.members().voters().filter(|(id, _)| allies.contains(id)).count();
+        self.is_verified() && allied_voters >= self.members().quorum()
     }
 
     /// The part of a hello that is the same for every peer.
     pub(super) fn hello(&self) -> Hello {
-        let (applied, disk, own_runs) = (self.applied(), self.identity.disk(), self.own_runs());
+        let applied = self.applied();
         let is_voter =
             |disk: DiskId| !applied.known || self.members().voters().any(|(_, voter)| voter == disk);
-        let theirs = self.vote_counts.by_run(HELLO_RUNS_MAX).filter(|(of, _)| *of != disk && is_voter(*of));
-        let heard = self.claims().map(|status| status.run.member).filter(|id| self.listens_to(*id));
-        let mut allies: Vec<_> = heard.chain([self.me()]).collect();
-        allies.sort();
-        let allied_voters = self.members().voters().filter(|(id, _)| allies.contains(id)).count();
-        let vouching = self.handshakes.vouching(self.vouching);
-        let mut supporters = Vec::from_iter(self.handshakes.supporters(self.now, disk, vouching));
+        let mut vote_counts = self.vote_counts.to_list(|_| false);
+        vote_counts.retain(|(disk, _)| is_voter(*disk));
+        vote_counts.truncate(VOTE_COUNTS_MAX);
+        let mut supporters = Vec::from_iter(self.handshakes.supporters(self.disk()));
         supporters.sort_by_key(|disk| !is_voter(*disk));
         supporters.truncate(PEERS_MAX);
+        let log = applied.known.then(|| LogEnd {
+            point: applied.point(),
+            checksum: applied.checksum,
+            version: applied.members().version,
+            timeline: applied.timeline.end(),
+        });
         Hello {
             process: 0,
             number: 0,
-            disk,
-            log: applied.known.then(|| (applied.point(), applied.checksum)),
-            vote_counts: theirs.chain(own_runs.by_run(HELLO_RUNS_MAX).map(|count| (disk, count))).collect(),
+            disk: self.disk(),
+            log,
+            side: self.side(),
+            is_in_doubt: self.doubt().is_some(),
+            is_proven: self.proof() == Proof::Given,
+            vote_counts,
             is_verified: false,
             supporters,
-            doubted: self.handshakes.doubted(),
-            allies,
-            // This can make a peer stop, which must not be the way to silence a witness that our disk is old.
-            has_majority: self.is_verified()
-                && !self.handshakes.is_accused(self.now, disk)
-                && allied_voters >= self.members().quorum(),
+            allies: self.allies(),
+            // This can make a peer stop, which must not be a way for a restored machine to silence a witness.
+            has_majority: self.has_majority() && self.proof() == Proof::Given,
             answer: None,
             wants_answer: false,
-            is_copy: self.doubt() == Some(Doubt::Copied),
-            is_receiver_spare: false,
             voters: self.members().voters().map(|(_, disk)| disk).collect(),
-            vouching,
         }
-    }
-
-    /// Our disk's count of votes in this run, and in the earlier ones that we remember.
-    fn own_runs(&self) -> VoteCount {
-        let mut runs = self.identity.unsynced_vote_count(self.run(), self.recorder.synced_votes());
-        // A later run is one that this disk has forgotten and a peer has told us of. Its votes are not ours.
-        let known =
-            self.vote_counts.get(self.identity.disk()).into_iter().flat_map(|it| it.by_run(usize::MAX));
-        known.filter(|count| count.run <= self.run()).for_each(|count| runs.merge(count));
-        runs
     }
 }

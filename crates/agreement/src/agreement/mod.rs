@@ -12,7 +12,8 @@
 //! | `disk` | what we do when the disk has little room |
 //! | `kept` | voting without batches that a majority of the others has synced |
 //! | `shelving` | keeping slots in the WAL alone while the store copies a peer |
-//! | `membership` | changes of members, and of our own run and disk |
+//! | `membership` | changes of members |
+//! | `own_disk` | our own run and disk: new IDs, the proof after a reboot, and moves |
 //! | `moves`, `view` | all that a strategy can do, and all that it can see |
 //! | `overdue` | what we do ourselves when the strategy has not |
 
@@ -23,6 +24,7 @@ mod kept;
 mod membership;
 mod moves;
 mod overdue;
+mod own_disk;
 mod pipeline;
 mod receive;
 mod send;
@@ -39,6 +41,7 @@ use std::time::Duration;
 use bytes::Bytes;
 pub use disk::DiskRoom;
 pub use moves::{Moves, Opening};
+pub use own_disk::Proof;
 pub use pipeline::Tip;
 use rand_chacha::ChaCha8Rng;
 pub use receive::Heard;
@@ -51,12 +54,14 @@ use crate::batch::{self, Batch, Header};
 use crate::checkpoint::Checkpoint;
 use crate::codec::encode;
 use crate::cut::Run;
+use crate::era::{SlotId, Value};
 use crate::gate::Gate;
 use crate::handshake::Handshakes;
 use crate::history::History;
 use crate::identity::Identity;
 use crate::lane::{Lanes, OwnLane};
 use crate::limits::{COMMAND_BYTES_MAX, LANE_BYTES_MAX, STATUS_LIFETIME};
+use crate::members::Move;
 use crate::message::{Coverage, Message, Vote};
 use crate::peers::Peers;
 use crate::recorder::Recorder;
@@ -64,13 +69,13 @@ use crate::results::ResultsHash;
 use crate::retirement::{self, Retirement};
 use crate::rolls::Rolls;
 use crate::shelves::Shelves;
+use crate::slot::Register;
 use crate::store::StoreProgress;
 use crate::tally::Tally;
 use crate::vote_counts::VoteCounts;
-use crate::vouching::Vouching;
 use crate::wal::{Base, Place, Record, Wal, Write};
 
-/// Too much of our lane is unapplied. The command was not taken; offer it again later.
+/// Too much of our lane is unapplied, or the log has yet to begin a new history. The command was not taken; offer it again later.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("too many commands are waiting to be applied")]
 pub struct Busy;
@@ -88,6 +93,8 @@ pub struct Applied {
     pub epoch: Option<u64>,
     /// A run that is new to the log writes in the slot or joins the hedging order, or the members change.
     pub is_restart: bool,
+    /// The new history that begins after the commands, if the slot has applied a move.
+    pub moved: Option<Move>,
 }
 
 /// What one slot takes from one lane.
@@ -127,7 +134,6 @@ pub struct Agreement {
     replayed_slot: u64,
     identity: Identity,
     vote_counts: VoteCounts,
-    vouching: Vouching,
     own: OwnLane,
     lanes: Lanes,
     recorder: Recorder,
@@ -152,7 +158,7 @@ impl Agreement {
     /// replica sees it at least once, and more often if it had to be sent again.
     pub fn submit(&mut self, ticket: u64, command: Bytes) -> Result<(), Busy> {
         assert!(command.len() <= COMMAND_BYTES_MAX, "the caller must refuse oversized commands");
-        if self.own.unapplied_bytes() + command.len() > LANE_BYTES_MAX {
+        if self.own.unapplied_bytes() + command.len() > LANE_BYTES_MAX || self.is_moving() {
             return Err(Busy);
         }
         self.own.submit(ticket, command);
@@ -166,6 +172,7 @@ impl Agreement {
         self.lanes.set_kept_elsewhere(self.kept_by_majority());
         self.deliver();
         self.run_pipeline();
+        self.follow_moves();
         // This comes before anything is sent, so that nothing from after a removal reaches its subject.
         self.review_peers();
         strategy(&mut Moves::new(self));
@@ -201,10 +208,14 @@ impl Agreement {
             self.announcer.note_news();
             // A vote that backs the first proposer goes in the status, more cheaply.
             if register.backed().is_none() {
-                let vote = Vote { slot, disk: self.identity.disk(), register };
+                let vote = self.own_vote(slot, register);
                 self.peers.broadcast(&encode(&Message::Register(vote)));
             }
         }
+    }
+
+    fn own_vote(&self, slot: SlotId, register: Register<Arc<Value>>) -> Vote {
+        Vote { slot, disk: self.disk(), register, quorum: self.identity.trust().quorum_in(slot.number) }
     }
 
     /// The next slot for the store. Take it only when the store has room.
@@ -230,6 +241,7 @@ impl Agreement {
             checkpoint: slot.after.clone(),
             epoch: slot.epoch,
             is_restart: slot.is_restart,
+            moved: slot.moved,
         })
     }
 
@@ -311,11 +323,8 @@ impl Agreement {
         let oldest =
             self.lanes.oldest_record(&retired.cut, staying, &mut self.wal, rewrite_after_bytes, room);
         let base = self.write_base();
-        if self.doubt().is_some() {
-            self.wal.add_doubt(self.doubt());
-        }
-        self.wal.add_vouching(self.vouching);
-        self.wal.add_urgent(&Record::VoteCounts(self.vote_counts.take_whole_record()));
+        self.wal.add_standing(self.identity.standing);
+        self.wal.add_urgent(&Record::VoteCounts(self.vote_counts.take_record()));
         self.wal.release_before(oldest.unwrap_or(base.number));
     }
 

@@ -12,7 +12,7 @@ use crate::cut::{Cut, Run};
 use crate::era::{SlotId, Value};
 use crate::limits::{ASKED_GAPS_MAX, MEMBERS_MAX, OPEN_SLOTS_MAX, OVERDUE_BATCHES_MAX};
 use crate::members::MemberId;
-use crate::message::{Message, Vote};
+use crate::message::Message;
 use crate::slot::{Proposal, ROUND_ONE};
 use crate::tally::Ballot;
 
@@ -148,9 +148,15 @@ impl<'a> Moves<'a> {
         let slot = this.recorder.get(id).expect("the pipeline holds only known slots");
         if slot.synced.step > 0 {
             // Every era of the pipeline has the members that the tip's has.
-            let ballot =
-                Ballot { id, slot, era: &this.tip.era, own_disk: this.identity.disk(), peers: &this.peers };
-            let vote = Vote { slot: id, disk: ballot.own_disk, register: slot.synced.clone() };
+            let ballot = Ballot {
+                id,
+                slot,
+                era: &this.tip.era,
+                own_disk: this.disk(),
+                own_trust: this.identity.trust(),
+                peers: &this.peers,
+            };
+            let vote = this.own_vote(id, slot.synced.clone());
             let question = Message::Question { vote, unheard: this.tally.unheard(&ballot) };
             this.peers.broadcast(&encode(&question));
         }
@@ -188,7 +194,7 @@ impl<'a> Moves<'a> {
         self.0.ask_everyone_for_batches(&self.0.debts(), count.min(OVERDUE_BATCHES_MAX));
     }
 
-    /// If we [lack a vote](Agreement::lacks_vote), asks for members that name our disk.
+    /// If we [want a change](Agreement::wants_change), asks for members that name our disk.
     pub fn ask_for_vote(&mut self) {
         self.0.ask_for_vote();
     }

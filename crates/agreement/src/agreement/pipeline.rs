@@ -114,8 +114,14 @@ impl Agreement {
 
     fn run_proposer(&mut self, id: SlotId) {
         let slot = self.recorder.get(id).expect("the caller has found the slot undecided");
-        let ballot =
-            Ballot { id, slot, era: &self.tip.era, own_disk: self.identity.disk(), peers: &self.peers };
+        let ballot = Ballot {
+            id,
+            slot,
+            era: &self.tip.era,
+            own_disk: self.disk(),
+            own_trust: self.identity.trust(),
+            peers: &self.peers,
+        };
         match self.tally.next_move(&ballot, || self.rng.next_u64()) {
             Move::Record(step, proposal) if self.can_vote() => {
                 self.recorder.vote(self.now, id, &mut self.wal, |register| register.record(step, proposal));
@@ -163,6 +169,9 @@ impl Agreement {
                 self.wal.add(encode(&Record::Decided { slot: id, value: value.clone() }));
             }
             self.history.push(value, batches);
+            if self.history.members_since() == id.number {
+                self.handle_new_members();
+            }
             self.announcer.note_news();
         }
         if self.history.applied().slot > before

@@ -56,6 +56,9 @@ impl Agreement {
             return Ok(Heard::Ignored);
         }
         let decoded = Message::decode(message)?;
+        if let Message::Status(status) = &decoded {
+            self.handshakes.handle_side(from, status.side);
+        }
         match &decoded {
             _ if from == self.me() => return Err(Malformed::OutOfRange),
             Message::Status(status) if status.run.member != from => return Err(Malformed::OutOfRange),
@@ -113,7 +116,6 @@ impl Agreement {
             }
             Message::Status(status) => return self.handle_status(Arc::new(status)),
             Message::Report(mut report) => {
-                self.set_vouching(self.vouching.after_hearing(report.vouching));
                 self.hear_vote_counts(std::mem::take(&mut report.vote_counts));
                 self.peers.get_mut(from).expect("it was just heard").report = report;
             }
@@ -245,10 +247,16 @@ impl Agreement {
         let voters = || self.history.applied().members().voters();
         let is_heard =
             |disk| disk == vote.disk || voters().any(|it| it.1 == disk && !unheard.contains(&it.0));
-        let theirs = slot.all_delivered().filter(|(disk, _)| !is_heard(*disk));
-        let ours = (slot.synced.step > 0).then_some((self.identity.disk(), &slot.synced));
-        for (disk, register) in theirs.chain(ours) {
-            self.peers.send(from, &Message::Register(Vote { slot: id, disk, register: register.clone() }));
+        let theirs = slot.all_delivered().filter(|(disk, ..)| !is_heard(*disk));
+        let theirs = theirs.map(|(disk, register, quorum)| Vote {
+            slot: id,
+            disk,
+            register: register.clone(),
+            quorum,
+        });
+        let ours = (slot.synced.step > 0).then(|| self.own_vote(id, slot.synced.clone()));
+        for vote in theirs.chain(ours) {
+            self.peers.send(from, &Message::Register(vote));
         }
         // A replica that lags asks nothing of its own in this slot. So it must also ask the voters that have been heard,
         // who may be the only way to the rest, and it hands each answer back as it comes.

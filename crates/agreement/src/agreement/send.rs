@@ -120,6 +120,8 @@ impl Agreement {
             disk: self.identity.disk(),
             votes: self.own_vote_count().map(|count| count.votes),
             voting: self.is_voter(),
+            trust: self.identity.trust(),
+            side: self.side(),
             applied: applied.slot,
             history_from: self.history.first_number(),
             lanes: holdings.collect(),
@@ -135,13 +137,14 @@ impl Agreement {
 
     fn send_report(&mut self) {
         self.write_new_vote_counts();
-        let own = self.identity.may_vote().then(|| self.run());
-        let is_known_to_vote = |run: Run| {
-            self.peers
-                .status(run.member)
-                .map_or(Some(run) == own, |status| status.run == run && status.voting)
+        // A run needs to know its witnesses until it votes and is proven.
+        let own = (self.may_vote() && self.identity.trust().proven_from.is_some()).then(|| self.run());
+        let is_settled = |run: Run| {
+            let says_so =
+                |status: &Status| status.run == run && status.voting && status.trust.proven_from.is_some();
+            self.peers.status(run.member).map_or(Some(run) == own, says_so)
         };
-        let vote_counts = self.vote_counts.take_report(|run| !is_known_to_vote(run));
+        let vote_counts = self.vote_counts.take_report(|run| !is_settled(run));
         let (durable, coverage) = (self.store.durable().clone(), self.store.coverage(self.is_behind()));
         let report = Report {
             durable,
@@ -149,7 +152,6 @@ impl Agreement {
             results: self.store.results.latest(),
             synced_slot: self.synced_slot(),
             vote_counts,
-            vouching: self.vouching,
         };
         self.peers.broadcast(&encode_at(self.wal.cluster_version, &Message::Report(report)));
     }

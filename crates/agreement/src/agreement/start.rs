@@ -16,7 +16,7 @@ use crate::cut::Run;
 use crate::gate::Gate;
 use crate::handshake::Handshakes;
 use crate::history::History;
-use crate::identity::Identity;
+use crate::identity::{DiskState, Identity, Standing};
 use crate::lane::OwnLane;
 use crate::members::{DiskId, MemberId};
 use crate::retirement::Retirement;
@@ -37,7 +37,9 @@ pub struct Start {
     pub first_record: u64,
     /// The WAL. If it is empty we take a new disk ID, and vote again once the members name that.
     pub records: Vec<Bytes>,
-    /// After a majority has found nothing wrong with our disk, how long the rest get to say that it is old.
+    /// What the anchor says of that WAL.
+    pub disk: DiskState,
+    /// For how long a rebooted disk holds out for all voters, once a majority has answered it.
     pub start_grace: Duration,
     /// This is [`ROLL_WAIT`](crate::limits::ROLL_WAIT), or zero in a test that plays a few peers by hand.
     pub roll_wait: Duration,
@@ -58,14 +60,25 @@ impl Agreement {
         now: Duration,
         mut read_from: impl FnMut(u64) -> Result<Vec<Bytes>, E>,
     ) -> Result<Self, E> {
-        let Start { me, seed, checkpoint, first_record, records, start_grace, roll_wait, history_bytes } =
-            start;
+        let Start {
+            me,
+            seed,
+            checkpoint,
+            first_record,
+            records,
+            disk: state,
+            start_grace,
+            roll_wait,
+            history_bytes,
+        } = start;
         let mut rng = ChaCha8Rng::from_seed(seed);
-        let (mut base, mut void_before) = (None, first_record);
+        let (mut base, mut void_before, mut vouched_at) = (None, first_record, None);
         let end = visit(first_record, &records, &mut read_from, |record, _, place| {
             match record {
                 Record::Base(latest) => base = Some(latest),
                 Record::FreshBase(latest) => (base, void_before) = (Some(latest), place.number),
+                Record::Vouched { at_micros } => vouched_at = Some(at_micros),
+                Record::Standing(_) => vouched_at = None,
                 _ => {}
             }
             Ok(())
@@ -84,7 +97,6 @@ impl Agreement {
             replayed_slot: 0,
             identity: Identity::new(disk, start_grace),
             vote_counts: Default::default(),
-            vouching: Default::default(),
             own: OwnLane::new(run),
             lanes: Default::default(),
             recorder: Default::default(),
@@ -98,7 +110,7 @@ impl Agreement {
             gate: Gate::new(now),
             rolls: Rolls::new(roll_wait),
             peers: Default::default(),
-            handshakes: Handshakes::new(now, xxh3_64(&seed), start_grace),
+            handshakes: Handshakes::new(now, xxh3_64(&seed)),
             announcer: Default::default(),
             backstop: Backstop::new(now),
         };
@@ -111,7 +123,17 @@ impl Agreement {
         })?;
         agreement.begin_run_after(run);
         agreement.run_pipeline();
+        agreement.settle_standing(base.map(|_| state), vouched_at);
         Ok(agreement)
+    }
+
+    /// Adds the anchor's verdict, and an operator's word since the last run, to what the WAL remembers. An empty WAL has no
+    /// `state`: its new disk ID has had no vote to forget.
+    fn settle_standing(&mut self, state: Option<DiskState>, vouched_at: Option<u64>) {
+        let is_blank = state.is_none() || self.identity.standing.is_blank;
+        let found = Standing { is_blank, ..self.identity.standing }.after_applying(self.applied());
+        let vouched = vouched_at.map_or(found, |at| found.after_vouch(at));
+        self.set_standing(state.map_or(vouched, |state| vouched.after_start(state)));
     }
 
     pub(super) fn replay(&mut self, record: Record, bytes: &[u8], place: Place) -> Result<(), Malformed> {
@@ -140,12 +162,12 @@ impl Agreement {
             }
             Record::Decided { .. } => {}
             Record::VoteCounts(counts) => self.hear_vote_counts(counts),
-            Record::Doubt(doubt) => self.identity.set_doubt(doubt),
-            Record::Vouched => {
-                self.identity.set_doubt(None);
-                self.vouching = self.vouching.vouched();
+            Record::Standing(standing) => self.identity.standing = standing,
+            // The operator's word settles which disks are the latest, whatever we remember of them.
+            Record::Vouched { .. } => self.vote_counts = Default::default(),
+            Record::RetiredDoubt(_) | Record::RetiredVouch | Record::RetiredVouchCount(..) => {
+                self.identity.standing.doubt = record.doubt_after(self.doubt());
             }
-            Record::Vouching(vouching) => self.vouching = vouching,
             Record::Shelf { after, through } if through.slot > retired => {
                 self.shelves.push(after, through);
                 self.stow_all_but(&[], false);

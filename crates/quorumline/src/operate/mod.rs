@@ -41,14 +41,18 @@ pub enum Command {
         #[arg(long, value_name = "FILE")]
         config: PathBuf,
     },
-    /// Vouch that a data folder which was copied here is its replica's latest, and that no other copy of it will run.
+    /// Vouch that a data folder which was moved here is its replica's latest, and that no other copy of it will run.
     ///
-    /// Stop the replica first. It is needed only if a majority of the folders was moved by copying. Vouching for an old
-    /// folder can lose acknowledged appends. For staging, use `backup` and `restore`.
+    /// It is needed only if no majority is left where it was. Run it for a majority of the replicas, or better for all: on the
+    /// new host, as the user that runs the replica, and while that is stopped. They then begin a new history, in which
+    /// positions go on from the time in microseconds. For staging, use `backup` and `restore`.
     Vouch {
         /// The replica's configuration.
         #[arg(long, value_name = "FILE")]
         config: PathBuf,
+        /// Vouch even for a folder that is known to be old. Appends that were acknowledged since may be lost.
+        #[arg(long)]
+        accept_data_loss: bool,
     },
     /// List, add, remove or replace members.
     Member(member::Arguments),
@@ -126,8 +130,8 @@ pub fn run(command: Command) -> Result<()> {
             eprintln!("Ready. Start the replica as usual: it catches up, and then votes again by itself.");
             Ok(())
         }
-        Command::Vouch { config } => {
-            DataFolder::vouch(&Config::load(&config)?, &config)?;
+        Command::Vouch { config, accept_data_loss } => {
+            DataFolder::vouch(&Config::load(&config)?, &config, accept_data_loss)?;
             eprintln!(
                 "Ready. Delete the folder that this one was copied from, and start the replica as usual."
             );

@@ -6,7 +6,7 @@ use std::process::Command;
 
 use quorumline_client::{Append, Consistency};
 
-use crate::harness::{Cluster, eventually, pass_for_snapshot, succeed};
+use crate::harness::{Cluster, eventually, refuse, succeed};
 
 const IN_DOUBT: &str = "in doubt";
 
@@ -52,10 +52,13 @@ async fn an_old_copy_cannot_help_to_forget_an_append_even_if_it_is_written_over_
     copy(&backup, &cluster.data(1));
     [1, 2].into_iter().for_each(|index| cluster.spawn(index));
     expect_no_answer(&cluster).await;
-    // The first start has stamped the files anew.
+    // The first start has renewed the anchor.
     cluster.kill(&[1]);
     cluster.spawn(1);
     until_in_doubt(&cluster, 1).await;
+    cluster.kill(&[1]);
+    refuse(&mut cluster.command_for("vouch", 1), "is old");
+    cluster.spawn(1);
 
     cluster.spawn(0);
     cluster.until_ready(1).await;
@@ -118,6 +121,7 @@ async fn a_staging_copy_and_a_replica_that_was_away_do_not_replace_the_log() {
     let swap = |cluster: &Cluster, index, away: &str, next: &str| {
         fs::rename(cluster.data(index), cluster.folder(index).join(away)).unwrap();
         copy(&cluster.folder(index).join(next), &cluster.data(index));
+        cluster.move_to_another_host(index);
     };
     for (value, away, next) in [("staging", "original", "original"), ("true", "staging", "original")] {
         for index in [0, 1] {
@@ -129,7 +133,7 @@ async fn a_staging_copy_and_a_replica_that_was_away_do_not_replace_the_log() {
         cluster.kill(&[0, 1]);
     }
 
-    // The original was moved too. With this word, replica 2 would start with any peer, so only the stamp stands in the way.
+    // The original was moved too. With this word, replica 2 would start with any peer, so only the anchor stands in the way.
     cluster.vouch(2);
     swap(&cluster, 1, "true", "staging");
     [1, 2].into_iter().for_each(|index| cluster.spawn(index));
@@ -139,7 +143,7 @@ async fn a_staging_copy_and_a_replica_that_was_away_do_not_replace_the_log() {
     assert_eq!(cluster.until_ended(1).await.code(), Some(65));
 }
 
-/// Hazard: these are the very files that ran in staging, so their stamps are true.
+/// Hazard: these are the very files that ran in staging, with their own anchors.
 #[tokio::test(flavor = "multi_thread")]
 async fn a_vouched_volume_from_staging_and_a_replica_that_was_away_do_not_replace_the_log() {
     let mut cluster = Cluster::start(3).await;
@@ -180,13 +184,13 @@ async fn a_vouched_volume_from_staging_and_a_replica_that_was_away_do_not_replac
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn an_old_copy_cannot_help_to_forget_an_append_though_its_stamps_are_deleted() {
+async fn an_old_copy_cannot_help_to_forget_an_append_though_its_note_is_deleted() {
     let mut cluster = Cluster::start(3).await;
     put(&cluster, 0, "old").await;
     cluster.kill(&[1, 2]);
     let backup = cluster.folder(1).join("backup");
     copy(&cluster.data(1), &backup);
-    delete_stamps(&backup);
+    delete_note(&backup);
     cluster.spawn(1);
     put(&cluster, 0, "acknowledged").await;
     cluster.kill(&[0, 1]);
@@ -203,27 +207,106 @@ async fn an_old_copy_cannot_help_to_forget_an_append_though_its_stamps_are_delet
     assert_eq!(get(&cluster, 1).await, "acknowledged");
 }
 
-/// Other tests rely on this, and could pass idly if their snapshots were in doubt.
+/// Other tests rely on this, and could pass idly if their clones were in doubt.
 #[tokio::test(flavor = "multi_thread")]
-async fn a_copy_whose_stamps_are_named_for_their_new_births_passes_for_a_snapshot() {
+async fn a_clone_of_the_whole_machine_passes_for_a_reboot() {
     let mut cluster = Cluster::start(1).await;
     put(&cluster, 0, "kept").await;
     cluster.kill(&[0]);
-    let original = cluster.folder(0).join("original");
-    fs::rename(cluster.data(0), &original).unwrap();
-    copy(&original, &cluster.data(0));
-    pass_for_snapshot(&cluster.data(0));
-    cluster = cluster.started().await;
-    assert_eq!(get(&cluster, 0).await, "kept");
-    assert!(!cluster.log(0).contains(IN_DOUBT));
-}
-
-fn delete_stamps(data: &Path) {
-    succeed(Command::new("find").arg(data).args(["-name", "born-*", "-delete"]));
+    let clone = cluster.snapshot().started().await;
+    assert_eq!(get(&clone, 0).await, "kept");
+    assert!(!clone.log(0).contains(IN_DOUBT));
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn no_doubt_follows_a_founding_by_copying_a_rejoin_or_a_vouch_for_a_folder_without_stamps() {
+async fn a_founding_folder_that_is_deployed_again_does_not_found_the_cluster_again() {
+    let mut cluster = Cluster::found(3, &["init", "--open"]).with("consensus", "start_grace_ms", 0);
+    let founding = cluster.folder(1).join("founding");
+    copy(&cluster.data(1), &founding);
+    [0, 1].into_iter().for_each(|index| cluster.spawn(index));
+    put(&cluster, 0, "acknowledged").await;
+    cluster.kill(&[0, 1]);
+
+    fs::remove_dir_all(cluster.data(1)).unwrap();
+    fs::rename(founding, cluster.data(1)).unwrap();
+    [1, 2].into_iter().for_each(|index| cluster.spawn(index));
+    expect_no_answer(&cluster).await;
+    cluster.spawn(0);
+    assert_eq!(get(&cluster, 1).await, "acknowledged");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_cluster_that_is_rolled_back_whole_needs_an_operator_to_accept_the_loss_and_reuses_no_position() {
+    let mut cluster = Cluster::start(3).await;
+    put(&cluster, 0, "old").await;
+    cluster.kill(&[0, 1, 2]);
+    (0..3).for_each(|index| copy(&cluster.data(index), &cluster.folder(index).join("snapshot")));
+    cluster = cluster.started().await;
+    let lost = cluster.client().append(Append::new().put("key", "lost")).await.unwrap();
+    cluster.kill(&[0, 1, 2]);
+    for index in 0..3 {
+        fs::remove_dir_all(cluster.data(index)).unwrap();
+        fs::rename(cluster.folder(index).join("snapshot"), cluster.data(index)).unwrap();
+        refuse(&mut cluster.command_for("vouch", index), "--accept-data-loss");
+        cluster.spawn(index);
+    }
+    expect_no_answer(&cluster).await;
+
+    cluster.kill(&[0, 1, 2]);
+    for index in 0..3 {
+        succeed(cluster.command_for("vouch", index).arg("--accept-data-loss"));
+        cluster.spawn(index);
+    }
+    assert!(cluster.client().append(Append::new().put("other", "")).await.unwrap() > lost + 1_000_000);
+    assert_eq!(get(&cluster, 2).await, "old");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_restart_waits_for_nobody_and_a_reboot_for_all_voters_or_for_the_grace() {
+    let mut cluster =
+        Cluster::found(3, &["init", "--open"]).with("consensus", "wait_for_all_voters", true).started().await;
+    put(&cluster, 0, "first").await;
+    cluster.kill(&[0, 1, 2]);
+    [0, 1].into_iter().for_each(|index| cluster.spawn(index));
+    put(&cluster, 0, "kept").await;
+
+    cluster.kill(&[1]);
+    cluster.reboot(1);
+    cluster.spawn(1);
+    expect_no_answer(&cluster).await;
+    cluster.kill(&[1]);
+    cluster.configure(1, "consensus", "wait_for_all_voters", false);
+    cluster.spawn(1);
+    assert_eq!(get(&cluster, 1).await, "kept");
+    cluster.until_logged(1, "going on without all voters").await;
+    cluster.until_ready(1).await;
+    assert!(!cluster.log(1).contains(IN_DOUBT));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_replica_that_runs_on_while_the_majority_is_moved_joins_the_new_history() {
+    let mut cluster = Cluster::start(3).await;
+    put(&cluster, 0, "before").await;
+    cluster.kill(&[0, 1]);
+    for index in [0, 1] {
+        cluster.move_to_another_host(index);
+        cluster.vouch(index);
+        cluster.spawn(index);
+    }
+    assert_eq!(get(&cluster, 0).await, "before");
+    put(&cluster, 0, "after").await;
+    assert_eq!(get(&cluster, 2).await, "after");
+    cluster.until_ready(2).await;
+    cluster.kill(&[0]);
+    put(&cluster, 2, "later").await;
+}
+
+fn delete_note(data: &Path) {
+    fs::remove_file(data.join("wal/last-start")).unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn no_doubt_follows_a_founding_by_copying_a_rejoin_or_an_upgrade_from_a_release_without_anchors() {
     let mut cluster = Cluster::found(3, &["init", "--open"]);
     for index in 0..3 {
         let made = cluster.folder(index).join("made");
@@ -241,8 +324,8 @@ async fn no_doubt_follows_a_founding_by_copying_a_rejoin_or_a_vouch_for_a_folder
     cluster = cluster.started().await;
     cluster.kill(&[0, 1, 2]);
     for index in 0..3 {
-        delete_stamps(&cluster.data(index));
-        cluster.vouch(index);
+        delete_note(&cluster.data(index));
+        fs::remove_dir_all(cluster.anchors(index)).unwrap();
     }
     cluster = cluster.started().await;
     assert_eq!(get(&cluster, 2).await, "kept");

@@ -9,7 +9,7 @@ use tokio::time::{sleep, timeout};
 
 use crate::harness::{Cluster, eventually};
 
-/// More than the 64 runs of a member that the log and the counts of votes remember.
+/// More than the 64 runs of a member that release 0.1.0 remembered.
 const RESTARTS: usize = 68;
 
 async fn put(cluster: &Cluster, index: usize, key: &'static str, value: &'static str) {
@@ -55,7 +55,7 @@ async fn running() -> Cluster {
 }
 
 /// Without replica 4, replicas 0 and 1 write in more runs than are remembered. Then all restart, which drops their checksums.
-async fn outrun_the_lineage(cluster: &mut Cluster) {
+async fn restart_often(cluster: &mut Cluster) {
     start(cluster, &[0, 1, 2, 3]).await;
     for index in [0, 1].repeat(RESTARTS) {
         put(cluster, index, "other", "").await;
@@ -93,7 +93,7 @@ async fn a_copys_volume_from_before_the_runs_that_are_remembered_answers_no_read
     until_it_has(&copy, 4, 2, "the copy's").await;
     stop(&mut copy, &[4, 0, 1]).await;
 
-    outrun_the_lineage(&mut cluster).await;
+    restart_often(&mut cluster).await;
     fs::remove_dir_all(cluster.data(4)).unwrap();
     fs::rename(copy.data(4), cluster.data(4)).unwrap();
     expect_no_read_of(&mut cluster, 4, (2, "the copy's")).await;
@@ -103,7 +103,7 @@ async fn a_copys_volume_from_before_the_runs_that_are_remembered_answers_no_read
 async fn a_voter_from_before_the_runs_that_are_remembered_makes_a_majority() {
     let mut cluster = running().await;
     stop(&mut cluster, &[0, 1, 2, 3, 4]).await;
-    outrun_the_lineage(&mut cluster).await;
+    restart_often(&mut cluster).await;
     cluster.kill(&[0, 1]);
     start(&mut cluster, &[4]).await;
     put(&cluster, 4, "k", "new").await;
@@ -120,9 +120,9 @@ async fn the_store_of_a_copy_that_only_settled_its_open_slots_answers_no_read() 
     stop(&mut cluster, &[0, 1]).await;
 
     let mut copy = cluster.snapshot();
-    start(&mut copy, &[0, 2, 3]).await;
-    until_it_has(&copy, 0, 2, "open").await;
-    stop(&mut copy, &[0, 2, 3]).await;
+    start(&mut copy, &[1, 2, 3]).await;
+    until_it_has(&copy, 1, 2, "open").await;
+    stop(&mut copy, &[1, 2, 3]).await;
 
     // Each start decides a few empty slots. So the original's first new run writes later than the copy's last slot.
     for _ in 0..10 {
@@ -141,7 +141,7 @@ async fn the_store_of_a_copy_that_only_settled_its_open_slots_answers_no_read() 
     start(&mut cluster, &[1, 2, 3, 4]).await;
 
     fs::remove_dir_all(cluster.data(0).join("store")).unwrap();
-    fs::rename(copy.data(0).join("store"), cluster.data(0).join("store")).unwrap();
+    fs::rename(copy.data(1).join("store"), cluster.data(0).join("store")).unwrap();
     expect_no_read_of(&mut cluster, 0, (2, "open")).await;
 }
 

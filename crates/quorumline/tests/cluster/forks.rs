@@ -27,6 +27,7 @@ async fn a_forked_replica_stops_raises_the_alert_and_returns_only_with_empty_dat
     for index in 0..3 {
         fs::remove_dir_all(cluster.data(index)).unwrap();
         fs::rename(pristine(&cluster, index), cluster.data(index)).unwrap();
+        fs::remove_dir_all(cluster.anchors(index)).unwrap();
     }
     fs::remove_dir_all(cluster.data(0).join("store")).unwrap();
     fs::rename(forked_store, cluster.data(0).join("store")).unwrap();
@@ -45,6 +46,11 @@ async fn a_forked_replica_stops_raises_the_alert_and_returns_only_with_empty_dat
         eventually("the alert's metric is raised", is_raised).await;
         cluster.client_of(index).append(Append::new().value("still serving")).await.unwrap();
     }
+
+    let backup = cluster.data(0).join("forked.backup");
+    let restored = Cluster::found(1, &["restore", backup.to_str().unwrap(), "--open"]).started().await;
+    let read = restored.client().get("key", Consistency::Linearizable).await.unwrap();
+    assert_eq!(read.entry.unwrap().value, "forked");
 
     // It needs no peer to remind it.
     [1, 2].into_iter().for_each(|index| cluster.pause(index));
@@ -86,17 +92,17 @@ async fn with_staging_copy(copy_writes: usize, original_writes: usize) -> Cluste
     write(&cluster, "shared", 1).await;
     for index in 0..3 {
         cluster.stop(index).await;
-        succeed(
-            Command::new("cp").arg("-r").arg(cluster.data(index)).arg(cluster.folder(index).join("original")),
-        );
+        let staging = cluster.folder(index).join("staging");
+        succeed(Command::new("cp").arg("-r").arg(cluster.data(index)).arg(&staging));
+        cluster.configure_data(index, &staging);
+        cluster.vouch(index);
     }
     cluster = cluster.started().await;
     write(&cluster, "B", copy_writes).await;
     for index in 0..3 {
         cluster.stop(index).await;
     }
-    swap_data(&cluster, &[0, 1, 2], "staging", "original");
-    (0..3).for_each(|index| cluster.vouch(index));
+    (0..3).for_each(|index| cluster.configure_data(index, &cluster.data(index)));
     cluster = cluster.started().await;
     write(&cluster, "A", original_writes).await;
     cluster
@@ -193,7 +199,7 @@ async fn a_store_that_nobody_can_check_is_set_aside_and_copied_again() {
 }
 
 /// An idle copy decides a few empty slots, and timing decides how many. If they reach the slot of the original's first
-/// write, the lineage proves the fork. If not, nobody can check the store.
+/// write, the timeline proves the fork. If not, nobody can check the store.
 #[tokio::test(flavor = "multi_thread")]
 async fn the_store_of_a_staging_copy_that_wrote_nothing_is_never_used_without_its_wal() {
     let mut cluster = with_staging_copy(0, 21).await;

@@ -15,7 +15,7 @@ use serde_json::Value;
 use tempfile::TempDir;
 
 use crate::follower::Follower;
-use crate::harness::{Cluster, eventually, pass_for_snapshot, refuse, succeed};
+use crate::harness::{Cluster, eventually, refuse, succeed};
 
 struct Fixture(TempDir);
 
@@ -52,7 +52,6 @@ impl Fixture {
             succeed(cluster.command_for("recertify", index).arg("--cluster").arg(cluster.dir()));
             fs::remove_dir_all(cluster.data(index)).unwrap();
             fs::rename(self.path(&format!("r{index}")), cluster.data(index)).unwrap();
-            pass_for_snapshot(&cluster.data(index));
             for other in (0..3).filter(|other| *other != index) {
                 cluster.configure(other, "routes", &format!("r{index}"), cluster.address(index));
             }

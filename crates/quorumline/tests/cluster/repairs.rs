@@ -7,7 +7,7 @@ use quorumline_api::StatusResponse;
 use quorumline_client::{Append, Consistency, Range};
 
 use crate::catching_up::{CAUGHT_UP, ENTRIES, check_log_alone, with_a_long_gap};
-use crate::harness::{Cluster, eventually, pass_for_snapshot, succeed};
+use crate::harness::{Cluster, eventually, succeed};
 use crate::observing::fetch_from;
 
 const STALE_READ: &str = "/v1/keys/key?stale=true";
@@ -53,9 +53,9 @@ async fn an_old_disk_answers_no_read_before_it_has_caught_up() {
     fs::remove_dir_all(cluster.data(2)).unwrap();
     fs::rename(copy, cluster.data(2)).unwrap();
     // Only its peer can tell that it is old.
-    pass_for_snapshot(&cluster.data(2));
+    cluster.pass_for_whole_machine(2);
     cluster.spawn(2);
-    let hears_peer = |status: &StatusResponse| !status.replicas[0].silent;
+    let hears_peer = |status: &StatusResponse| status.obstacle.contains("is old");
     eventually("it hears its peer", async || cluster.status(2).await.filter(hears_peer)).await;
     for _ in 0..20 {
         assert_eq!(fetch_from(&cluster, 2, STALE_READ).0, 503);

@@ -124,7 +124,7 @@ async fn a_follower_that_has_followed_a_staging_copy_stops() {
     cluster.stop(0).await;
     fs::remove_dir_all(cluster.data(0)).unwrap();
     fs::rename(original, cluster.data(0)).unwrap();
-    cluster.vouch(0);
+    cluster.pass_for_whole_machine(0);
     cluster = cluster.started().await;
     for (key, value) in [("a/k", "original"), ("c/k", "original"), ("a/same", "staging")] {
         put(&cluster.client(), key, value).await;

@@ -34,7 +34,7 @@ async fn a_follower_refuses_a_replicas_folder_and_another_programs_manifest() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_follower_that_has_lost_its_stamps_is_in_doubt_at_every_start_until_it_is_confirmed() {
+async fn a_follower_that_has_lost_its_note_is_in_doubt_at_every_start_until_it_is_confirmed() {
     let cluster = Cluster::found(1, &["init", "--open"]).started().await;
     let mut follower = Follower::start(&cluster, "edge", &cluster.addresses(), &[]);
     put(&cluster.client(), "k", "kept").await;
@@ -42,7 +42,7 @@ async fn a_follower_that_has_lost_its_stamps_is_in_doubt_at_every_start_until_it
     eventually("it knows that it is current", async || follower.curl("/v1/keys/k?stale=true").find("kept"))
         .await;
     follower.stop();
-    succeed(Command::new("find").arg(follower.folder.join("data")).args(["-name", "born-*", "-delete"]));
+    succeed(Command::new("find").arg(follower.folder.join("data")).args(["-name", "last-start", "-delete"]));
 
     let cut_off = format!("--sources={}", fresh_address());
     let sources = std::mem::replace(&mut follower.arguments[1], cut_off.clone());

@@ -26,7 +26,7 @@ async fn swap(mut cluster: Cluster) -> Cluster {
     for (from, to) in [(&cluster.data(0), &spare), (&other, &cluster.data(0)), (&spare, &other)] {
         fs::rename(from, to).unwrap();
     }
-    cluster.vouch(0);
+    cluster.pass_for_whole_machine(0);
     cluster.started().await
 }
 
@@ -169,7 +169,7 @@ async fn a_follower_leaves_a_source_of_another_history_for_one_of_its_own() {
         let mut follower = Follower::start(&cluster, "edge", &cluster.addresses(), &[]);
         assert_eq!(value_at(follower.client()).await, "original");
         follower.stop();
-        copy.vouch(0);
+        copy.pass_for_whole_machine(0);
         copy = copy.started().await;
 
         cluster.pause(0);
@@ -220,8 +220,12 @@ async fn a_follower_on_a_copied_folder_answers_nothing_until_a_source_has_confir
         .await;
     follower.stop();
     let [data, source] = ["data", "source"].map(|name| follower.folder.join(name));
-    fs::rename(&data, &source).unwrap();
-    succeed(Command::new("cp").arg("-a").arg(source).arg(data));
+    succeed(Command::new("cp").arg("-a").arg(&data).arg(&source));
+    follower.spawn();
+    follower.until_status("it answers", |_| true).await;
+    follower.stop();
+    fs::remove_dir_all(&data).unwrap();
+    fs::rename(source, data).unwrap();
 
     let cut_off = format!("--sources={}", fresh_address());
     let sources = std::mem::replace(&mut follower.arguments[1], cut_off.clone());
@@ -243,7 +247,7 @@ async fn a_follower_on_a_copied_folder_answers_nothing_until_a_source_has_confir
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_followers_copied_folder_shows_though_its_stamps_are_deleted() {
+async fn a_followers_copied_folder_shows_though_its_note_is_deleted() {
     let cluster = plain().started().await;
     let mut follower = Follower::start(&cluster, "edge", &cluster.addresses(), &[]);
     write(&cluster, "copied", 0, 0).await;
@@ -252,16 +256,13 @@ async fn a_followers_copied_folder_shows_though_its_stamps_are_deleted() {
     let [data, source] = ["data", "source"].map(|name| follower.folder.join(name));
     fs::rename(&data, &source).unwrap();
     succeed(Command::new("cp").arg("-a").arg(source).arg(&data));
-    succeed(Command::new("find").arg(data).args(["-name", "born-*", "-delete"]));
+    succeed(Command::new("find").arg(data).args(["-name", "last-start", "-delete"]));
 
     follower.arguments[1] = format!("--sources={}", fresh_address());
     follower.spawn();
     follower.until_status("it answers", |_| true).await;
     let answer = follower.curl("/v1/keys/k?stale=true");
-    assert!(
-        answer.contains("in doubt"),
-        "known issue: a follower's copy without its stamps answers {answer}"
-    );
+    assert!(answer.contains("in doubt"), "a follower's copy without its note answers {answer}");
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -304,7 +305,7 @@ async fn a_follower_of_two_equal_logs_acknowledges_only_what_its_own_history_wil
     let mut original = plain().started().await;
     put(&original.client(), "k", "shared").await;
     original.stop(0).await;
-    let copy = original.vouched_copy().started().await;
+    let copy = original.snapshot().started().await;
     let link = Proxy::to(copy.address(0)).await;
     let follower =
         Follower::start(&original, "edge", &[link.address.clone(), original.address(0).into()], &[]);

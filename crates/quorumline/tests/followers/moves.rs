@@ -11,10 +11,12 @@ async fn followed() -> (Cluster, Follower) {
     (cluster, follower)
 }
 
-async fn move_the_third(cluster: &mut Cluster) {
-    cluster.stop(2).await;
-    cluster.vouch(2);
-    cluster.spawn(2);
+async fn move_the_majority(cluster: &mut Cluster) {
+    cluster.kill(&[0, 2]);
+    for index in [0, 2] {
+        cluster.vouch(index);
+        cluster.spawn(index);
+    }
     put(&cluster.client_of(0), "k", "after").await;
 }
 
@@ -28,10 +30,11 @@ async fn goes_along(follower: &Follower) -> bool {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_follower_stays_with_a_replica_that_hears_of_a_move_while_it_is_connected() {
+async fn a_follower_that_runs_on_through_a_move_goes_along_with_its_sources() {
     let (mut cluster, mut follower) = followed().await;
-    move_the_third(&mut cluster).await;
-    assert!(goes_along(&follower).await, "it refuses the replica that it has followed all along");
+    move_the_majority(&mut cluster).await;
+    cluster.spawn(1);
+    eventually("it goes along", async || follower.curl("/v1/keys/k?stale=true").find("\"after\"")).await;
 
     follower.stop();
     follower.spawn();
@@ -43,7 +46,7 @@ async fn a_follower_stays_with_a_replica_that_hears_of_a_move_while_it_is_connec
 async fn a_follower_that_was_away_during_a_move_goes_on_with_half_of_its_sources() {
     let (mut cluster, mut follower) = followed().await;
     follower.stop();
-    move_the_third(&mut cluster).await;
+    move_the_majority(&mut cluster).await;
     follower.spawn();
     assert!(goes_along(&follower).await, "known issue: it refuses its own cluster");
 }

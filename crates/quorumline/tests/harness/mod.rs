@@ -14,7 +14,7 @@ use std::net::Ipv4Addr;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, ExitStatus, Output, Stdio};
 use std::sync::atomic::{AtomicU16, Ordering::Relaxed};
-use std::time::{Duration, Instant, UNIX_EPOCH};
+use std::time::{Duration, Instant};
 
 use nix::sys::signal::{Signal, kill};
 use nix::sys::wait::{Id, WaitPidFlag, waitid};
@@ -28,6 +28,7 @@ pub use load::{Acknowledged, Load};
 pub use proxy::{Flow, Proxy};
 
 pub const BINARY: &str = env!("CARGO_BIN_EXE_quorumline");
+pub const ANCHOR_DIR: &str = "QUORUMLINE_ANCHOR_DIR";
 pub const PATIENCE: Duration = Duration::from_secs(120);
 
 /// Polls until `check` gives something.
@@ -52,6 +53,7 @@ pub fn fresh_address() -> String {
 pub fn quorumline<'a>(arguments: impl IntoIterator<Item = &'a str>) -> Command {
     let mut command = Command::new(BINARY);
     command.args(arguments).env_remove("QUORUMLINE_ENDPOINTS").env_remove("QUORUMLINE_CREDENTIALS");
+    command.env(ANCHOR_DIR, Path::new(env!("CARGO_TARGET_TMPDIR")).join("anchors"));
     command
 }
 
@@ -60,21 +62,6 @@ pub fn succeed(command: &mut Command) -> String {
     let Output { status, stdout, stderr } = command.output().unwrap();
     assert!(status.success(), "{command:?} failed: {}", String::from_utf8_lossy(&stderr));
     String::from_utf8(stdout).unwrap()
-}
-
-/// A volume's snapshot keeps its stamps true. No copy can keep a birth time, so this names a copy's stamps for their new ones.
-pub fn pass_for_snapshot(data: &Path) {
-    let stamps: Vec<_> = fs::read_dir(data.join("wal")).unwrap().map(Result::unwrap).collect();
-    for stamp in stamps {
-        let name = stamp.file_name().into_string().unwrap();
-        if let Some(claim) = name.strip_prefix("born-").filter(|claim| *claim != "draft")
-            && let Ok(born) = stamp.metadata().unwrap().created()
-        {
-            let born = born.duration_since(UNIX_EPOCH).unwrap().as_nanos();
-            let rest = claim.trim_start_matches(|digit: char| digit.is_ascii_digit());
-            fs::rename(stamp.path(), stamp.path().with_file_name(format!("born-{born}{rest}"))).unwrap();
-        }
-    }
 }
 
 /// Runs a command that must fail with an error that contains `expected`.
@@ -105,6 +92,7 @@ struct Replica {
     /// For clients over TCP, and for peers over UDP.
     address: String,
     process: Option<Child>,
+    boot: u32,
 }
 
 impl Cluster {
@@ -128,13 +116,18 @@ impl Cluster {
             command.args(["--member", &cluster.plan_replica(&format!("r{index}")).1]);
         }
         succeed(&mut command);
+        for index in 0..size {
+            let text = fs::read_to_string(cluster.config(index)).unwrap();
+            fs::write(cluster.config(index), format!("anchor_dir = {:?}\n{text}", cluster.anchors(index)))
+                .unwrap();
+        }
         cluster
     }
 
     /// Makes a place for one more replica: its index, and the argument that names it to the binary.
     pub fn plan_replica(&mut self, name: &str) -> (usize, String) {
         let address = fresh_address();
-        self.replicas.push(Replica { name: name.into(), address: address.clone(), process: None });
+        self.replicas.push(Replica { name: name.into(), address: address.clone(), process: None, boot: 0 });
         (self.replicas.len() - 1, format!("{name}={address},{address}"))
     }
 
@@ -211,6 +204,32 @@ impl Cluster {
         self.folder(index).join("data")
     }
 
+    /// The folder for anchors on a founder's machine.
+    pub fn anchors(&self, index: usize) -> PathBuf {
+        self.dir().join(format!("anchors-{index}"))
+    }
+
+    /// The replica's next start is in another boot of its machine.
+    pub fn reboot(&mut self, index: usize) {
+        self.replicas[index].boot += 1;
+    }
+
+    /// A stopped founder's next start is on a machine that has no anchor for its folder. Merely deleting the anchor would count as a
+    /// reboot wherever the tests run in a container, so this makes it another folder's.
+    pub fn move_to_another_host(&self, index: usize) {
+        for anchor in Vec::from_iter(fs::read_dir(self.anchors(index)).unwrap().map(Result::unwrap)) {
+            let name = anchor.file_name().into_string().unwrap().replacen('.', ".on.another.host.", 1);
+            fs::rename(anchor.path(), self.anchors(index).join(name)).unwrap();
+        }
+    }
+
+    /// Whatever folder a stopped founder has now, it came with its own anchor, as in an image of the whole machine. That looks
+    /// rebooted, and so does a folder with neither note nor anchor.
+    pub fn pass_for_whole_machine(&self, index: usize) {
+        _ = fs::remove_file(self.data(index).join("wal/last-start"));
+        _ = fs::remove_dir_all(self.anchors(index));
+    }
+
     pub fn log(&self, index: usize) -> String {
         fs::read_to_string(self.folder(index).join("log")).unwrap_or_default()
     }
@@ -252,6 +271,9 @@ impl Cluster {
     pub fn command_for(&self, verb: &str, index: usize) -> Command {
         let mut command = quorumline([verb, "--config"]);
         command.arg(self.config(index));
+        if self.replicas[index].boot > 0 {
+            command.env("QUORUMLINE_BOOT", self.replicas[index].boot.to_string());
+        }
         command
     }
 
@@ -267,10 +289,10 @@ impl Cluster {
         copy
     }
 
-    /// The same, of any size, but like a snapshot of the volumes it needs no `vouch`, and bears no mark of one.
+    /// The same, of any size, on clones of the whole machines. It looks rebooted, so it needs no `vouch` and begins no new history.
     pub fn snapshot(&self) -> Cluster {
         let copy = self.copy();
-        (0..copy.replicas.len()).for_each(|index| pass_for_snapshot(&copy.data(index)));
+        (0..copy.size()).for_each(|index| copy.pass_for_whole_machine(index));
         copy
     }
 

@@ -97,6 +97,7 @@ fn voter_among(others: &str) -> (Consensus, Space) {
         seed: [0; 32],
         checkpoint: Checkpoint::genesis(members),
         first_record: 0,
+        disk: Default::default(),
         records: vec![genesis_record(DiskId(0))],
     };
     let (consensus, budget) = (Consensus::start(start, Duration::ZERO).unwrap(), Budget::default());
@@ -225,6 +226,7 @@ fn a_store_that_is_behind_gives_credit_for_values_only_if_the_keys_would_leave_i
             seed: [0; 32],
             checkpoint: Checkpoint::unknown(Members { version: 0, list: Vec::new() }),
             first_record: 0,
+            disk: Default::default(),
             records: Vec::new(),
         };
         let (consensus, budget) = (Consensus::start(start, Duration::ZERO).unwrap(), Budget::default());
@@ -264,6 +266,7 @@ fn emptied(seed: u8) -> (Consensus, Space) {
         seed: [seed; 32],
         checkpoint: Checkpoint::unknown(Members { version: 0, list: Vec::new() }),
         first_record: 0,
+        disk: Default::default(),
         records: Vec::new(),
     };
     let budget = Budget::default();
@@ -397,7 +400,10 @@ fn the_last_resort_leaves_room_to_vote_in_the_open_slots_and_to_name_the_emptied
             _ => (Checkpoint::genesis(members.clone()), vec![genesis_record(DiskId(id.into()))]),
         };
         let (me, settings, seed) = (MemberId(id), Settings::default(), [id as u8; 32]);
-        Consensus::start(Start { me, settings, seed, checkpoint, first_record: 0, records }, Duration::ZERO)
+        Consensus::start(
+            Start { me, settings, seed, checkpoint, first_record: 0, disk: Default::default(), records },
+            Duration::ZERO,
+        )
     };
     let (mut all, mut now) = (Vec::from_iter((0..7).map(|id| start(id).unwrap())), Duration::ZERO);
     while !all[0].agreement().is_peer_waiting_for_vote() {

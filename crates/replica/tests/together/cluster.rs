@@ -68,6 +68,7 @@ impl Cluster {
             seed: [self.starts; 32],
             checkpoint: checkpoint.clone(),
             first_record: 0,
+            disk: Default::default(),
             records: wal.clone(),
         };
         let replica = Consensus::start(start, self.now).unwrap();

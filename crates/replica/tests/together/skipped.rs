@@ -24,6 +24,7 @@ impl Lone {
             seed: [1; 32],
             checkpoint: Checkpoint::genesis(founders([1])),
             first_record: 0,
+            disk: Default::default(),
             records: vec![genesis_record(DiskId(1))],
         };
         Lone {

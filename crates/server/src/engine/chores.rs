@@ -18,7 +18,7 @@ use crate::limits::{
 use crate::setup::{DataFolder, Renewal, TlsFolder};
 
 /// Syncs the Store little and often, which is what lets the WAL forget.
-pub fn checkpoint(shared: &Shared, folder: &DataFolder) -> Result<(), Failure> {
+pub fn checkpoint(shared: &Shared) -> Result<(), Failure> {
     shared.mailbox.post_stored(shared.store.status());
     let (mut started, mut noted) = (Instant::now(), shared.store.whole_under()?);
     while shared.halt.sleep(CHORE_INTERVAL) {
@@ -28,10 +28,10 @@ pub fn checkpoint(shared: &Shared, folder: &DataFolder) -> Result<(), Failure> {
         }
         if started.elapsed() >= CHECKPOINT_INTERVAL || shared.store.wants_checkpoint() {
             started = Instant::now();
-            shared.store.checkpoint()?;
+            let (slot, is_repaired) = (shared.store.checkpoint()?, shared.status().repair == Repair::Done);
+            shared.update_anchor(|anchor| anchor.handle_stored(slot, is_repaired))?;
             shared.mailbox.post_stored(shared.store.status());
             shared.metrics.checkpoint_seconds.observe(started.elapsed().as_secs_f64());
-            folder.note_reached(&shared.store, shared.status().repair == Repair::Done);
         }
     }
     Ok(())

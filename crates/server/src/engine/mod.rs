@@ -40,7 +40,7 @@ pub use quorumline_replica::ReplicaStatus;
 use quorumline_replica::consensus::{
     ChangeRefused, ChangeTerms, Checkpoint, DiskId, Malformed, Member, MemberId, Start,
 };
-use quorumline_replica::{Pulse, Reply, stored_checkpoint};
+use quorumline_replica::{Anchor, Pulse, Reply, stored_checkpoint};
 use quorumline_storage::store::Store;
 use quorumline_storage::wal::Wal;
 use quorumline_transport::{LinkStats, Transport};
@@ -161,7 +161,7 @@ impl Engine {
     ) -> Result<Engine> {
         let membership = folder.membership().clone();
         let (me, epoch) = (membership.member, Instant::now());
-        let (store, mut wal, recovered) = folder.open(config)?;
+        let (store, mut wal, recovered, mut anchor) = folder.open(config)?;
         let start = Start {
             me,
             settings: config.consensus.settings(),
@@ -169,6 +169,7 @@ impl Engine {
             checkpoint: starting_checkpoint(&store, config)?,
             first_record: recovered.first_record,
             records: recovered.records,
+            disk: anchor.verdict(),
         };
         let read_from = |number| anyhow::Ok(wal.read_from(number).map_err(Failure::from)?);
         let mut replica =
@@ -184,19 +185,10 @@ impl Engine {
         if !is_settled && replica.members().quorum() == 1 {
             return Err(Failure::from(io::Error::from(io::ErrorKind::StorageFull)).into());
         }
-        if folder.has_gone_back(&store).map_err(Failure::from)? {
-            replica.handle_store_gone_back();
+        if is_settled {
+            anchor.handle_synced(wal.end()).map_err(Failure::from)?;
         }
-        if folder.is_removed() {
-            replica.handle_removal_remembered();
-        }
-        if let Some(disk) = store.whole_under().map_err(Failure::from)?.map(DiskId).or(whole_under) {
-            replica.handle_whole_under(disk);
-        }
-
-        if let Some(doubt) = replica.status().consensus.doubt {
-            status::log_doubt(Some(doubt));
-        }
+        report_findings(&mut replica, &folder, &store, &mut anchor, whole_under)?;
 
         let (mailbox, metrics) = (Arc::new(Mailbox::default()), Metrics::default());
         let (inbox, dropped) = (mailbox.clone(), metrics.bursts_dropped.clone());
@@ -215,6 +207,7 @@ impl Engine {
             epoch,
             mailbox,
             store,
+            anchor: Mutex::new(anchor),
             disk_calls: DiskCalls::default(),
             memory,
             transport,
@@ -254,8 +247,7 @@ impl Engine {
         self.spawn("wal-reader", move |shared| wal_reader::run(shared, &reader, &to_read));
         self.spawn("wal", move |shared| wal_writer::run(shared, wal, &to_write));
         self.spawn("apply", move |shared| applier::run(shared, &to_apply, &listener));
-        let noted_in = folder.clone();
-        self.spawn("checkpoint", move |shared| chores::checkpoint(shared, &noted_in));
+        self.spawn("checkpoint", chores::checkpoint);
         self.spawn("maintain", chores::maintain);
         self.spawn("space", move |shared| chores::watch_space(shared, &folder));
         self.spawn("backfill", move |shared| chores::backfill(shared, &to_backfill));
@@ -300,9 +292,34 @@ impl Engine {
         replica.abandon_calls("stopping");
         self.shared.answer(replica);
         self.shared.halt.take_failure().map_or(Ok(()), Err)?;
-        self.shared.store.checkpoint()?;
-        Ok(())
+        let slot = self.shared.store.checkpoint()?;
+        Ok(self.shared.update_anchor(|anchor| anchor.handle_stored(slot, false))?)
     }
+}
+
+/// Tells the replica how far its store can be trusted, and the operator if its votes cannot be.
+fn report_findings(
+    replica: &mut Replica,
+    folder: &DataFolder,
+    store: &Store,
+    anchor: &mut Anchor,
+    whole_under: Option<DiskId>,
+) -> Result<(), Failure> {
+    if DataFolder::has_gone_back(store, anchor)? {
+        replica.handle_store_gone_back();
+    }
+    anchor.handle_stored(store.status().durable_slot, false)?;
+    if folder.is_removed() {
+        replica.handle_removal_remembered();
+    }
+    if let Some(disk) = store.whole_under()?.map(DiskId).or(whole_under) {
+        replica.handle_whole_under(disk);
+    }
+
+    if let Some(doubt) = replica.status().consensus.doubt {
+        status::log_doubt(Some(doubt));
+    }
+    Ok(())
 }
 
 fn starting_checkpoint(store: &Store, config: &Config) -> Result<Checkpoint> {

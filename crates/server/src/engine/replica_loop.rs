@@ -177,6 +177,10 @@ fn check_history(replica: &Replica) -> Result<(), Failure> {
     let Some(fork) = replica.consensus().fork() else { return Ok(()) };
     let names: Vec<_> = fork.majority.iter().map(|id| replica.status().name_of(*id)).collect();
     let (slot, names) = (fork.slot, names.join(", "));
-    let evidence = format!("by slot {slot} it differs from the log that a majority ({names}) agree on");
+    let mut evidence = format!("by slot {slot} it differs from the log that a majority ({names}) agree on");
+    let [ours, theirs] = fork.moves;
+    if ours != theirs {
+        evidence += &format!(". It has been through {ours} vouched moves, and theirs through {theirs}");
+    }
     Err(Failure::Forked(Forked(evidence)))
 }

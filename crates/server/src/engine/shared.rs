@@ -5,7 +5,7 @@ use std::sync::atomic::AtomicBool;
 use std::time::{Duration, Instant};
 
 use parking_lot::{Mutex, MutexGuard};
-use quorumline_replica::{Pulse, ReplicaStatus};
+use quorumline_replica::{Anchor, Pulse, ReplicaStatus};
 use quorumline_storage::store::Store;
 use quorumline_transport::Transport;
 use tokio_util::sync::CancellationToken;
@@ -30,6 +30,7 @@ pub struct Shared {
     pub replica: Mutex<Replica>,
     pub mailbox: Arc<Mailbox>,
     pub store: Store,
+    pub anchor: Mutex<Anchor>,
     pub disk_calls: DiskCalls,
     pub memory: Memory,
     pub transport: Transport,
@@ -46,6 +47,19 @@ pub struct Shared {
 }
 
 impl Shared {
+    /// Tells the anchor of a sync.
+    pub fn update_anchor(
+        &self,
+        update: impl FnOnce(&mut Anchor) -> std::io::Result<()>,
+    ) -> std::io::Result<()> {
+        let mut anchor = self.anchor.lock();
+        self.disk_calls.watch(|| update(&mut anchor))?;
+        if let Some(error) = anchor.take_problem() {
+            tracing::warn!(%error, "cannot write the data folder's anchor, so the next start will count as a reboot");
+        }
+        Ok(())
+    }
+
     /// Read it after locking the replica, so that the replica never sees time go backward.
     pub fn now(&self) -> Duration {
         self.epoch.elapsed()

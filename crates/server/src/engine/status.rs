@@ -1,13 +1,16 @@
 //! Logs what changes in the replica's status.
 
 use quorumline_replica::ReplicaStatus;
-use quorumline_replica::consensus::Doubt;
+use quorumline_replica::consensus::{Doubt, Proof};
 use tracing::{error, info, warn};
 
 /// Logs the changes that an operator would ask about afterwards.
 pub fn log_changes(old: &ReplicaStatus, new: &ReplicaStatus) {
     if old.consensus.doubt != new.consensus.doubt {
         log_doubt(new.consensus.doubt);
+    }
+    if new.consensus.proof == Proof::Waived && old.consensus.proof != Proof::Waived {
+        log_waived_proof(new);
     }
     if new.consensus.missed_a_move && !old.consensus.missed_a_move {
         error!(
@@ -58,22 +61,31 @@ pub fn log_changes(old: &ReplicaStatus, new: &ReplicaStatus) {
     }
 }
 
-pub fn log_doubt(doubt: Option<Doubt>) {
-    let evidence = match doubt {
-        None => {
-            return info!(
-                "giving up the vote of the disk that was in doubt; this replica asks for a new one"
-            );
-        }
-        Some(Doubt::Copied) => "this data folder is a copy, so it may be old",
-        Some(Doubt::Accused) => {
-            "a peer remembers votes that this data folder lacks, so it is old or the peer is from a copy"
-        }
-    };
+fn log_waived_proof(status: &ReplicaStatus) {
+    let is_heard =
+        |id| id == status.me || status.consensus.peers.iter().any(|peer| peer.id == id && !peer.late);
+    let absent = status.members.voters().filter(|(id, _)| !is_heard(*id)).map(|(id, _)| status.name_of(id));
     error!(
-        "{evidence}. The replica neither votes nor answers until a majority works without it, and then returns by itself. If \
-         a majority of the folders is in doubt, the cluster waits for an operator. If this folder was only moved, and no other \
-         copy of it has run since or ever will, stop the replica and run `quorumline vouch --config FILE`. Never vouch for an \
-         old copy or for staging: use `quorumline backup` and `quorumline restore`, which make a new cluster"
+        absent = absent.collect::<Vec<_>>().join(","),
+        "going on without all voters after a reboot or a first start, since `start_grace_ms` has passed. That is safe unless a \
+         machine that is now voting was restored from an image, or was given a founding folder that has run elsewhere. If one \
+         was, appends that only the absent voters hold are missing from the log, and those voters will stop and keep their data"
     );
+}
+
+pub fn log_doubt(doubt: Option<Doubt>) {
+    match doubt {
+        None => info!("giving up the vote of the disk that was in doubt; this replica asks for a new one"),
+        Some(Doubt::Moved) => error!(
+            "this data folder is in doubt: it has last run on another host or at another path, or its anchor is gone. The \
+             replica neither votes nor answers until a majority works without it, and then returns by itself. If a majority of \
+             the folders was moved, and no other copy of them has run since or ever will, stop their replicas and run \
+             `quorumline vouch --config FILE` for each. For staging, use `quorumline backup` and `quorumline restore` instead"
+        ),
+        Some(Doubt::Old) => error!(
+            "this data folder is in doubt: it is old, since its anchor or a peer has seen this replica come further. The \
+             replica neither votes nor answers until a majority works without it, and then returns by itself. If a majority of \
+             the folders is old, bring back the latest ones, or see `quorumline vouch --help` and `quorumline restore --help`"
+        ),
+    }
 }

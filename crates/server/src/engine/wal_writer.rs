@@ -18,6 +18,7 @@ pub fn run(shared: &Shared, mut wal: Wal, writes: &Receiver<Write>) -> Result<()
             return Ok(());
         }
     }
+    shared.update_anchor(|anchor| anchor.handle_synced(wal.end()))?;
     shared.is_wal_settled.store(true, SeqCst);
     loop {
         let first = match writes.recv_timeout(CHECKPOINT_INTERVAL) {
@@ -44,6 +45,7 @@ pub fn run(shared: &Shared, mut wal: Wal, writes: &Receiver<Write>) -> Result<()
                 return Ok(());
             }
         }
+        shared.update_anchor(|anchor| anchor.handle_synced(end))?;
         shared.mailbox.post_synced(end);
         shared.metrics.wal_sync_seconds.observe(started.elapsed().as_secs_f64());
         shared.disk_calls.watch(|| wal.trim(keep_from))?;

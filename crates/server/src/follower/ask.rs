@@ -36,6 +36,7 @@ pub async fn ask(
             }
             handle.moves.lock().handle_barrier(handle.clock.now());
             handle.is_confirmed.fetch_or(Epoch::at(&barrier.epochs, position).is_some(), Relaxed);
+            handle.admitted_position.fetch_max(barrier.position, Relaxed);
             Ok(Some(barrier))
         }
         // In one history, a barrier comes after all that was known when it was asked for.

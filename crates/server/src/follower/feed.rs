@@ -79,7 +79,6 @@ async fn follow(
         let event = {
             let mut next = std::pin::pin!(feed.next());
             loop {
-                follower.set_stamped(handle.is_stamped.load(Relaxed))?;
                 tokio::select! {
                     event = &mut next => break event,
                     Some((asked_at, barrier)) = barriers.next() => {

@@ -2,7 +2,7 @@
 
 use std::ops::Deref;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -48,12 +48,12 @@ pub struct Shared {
     /// Where the latest part of the log came from.
     pub(super) fed_by: Mutex<Option<FedBy>>,
     pub(super) barrier_wait: Mutex<Duration>,
+    /// The furthest barrier that has agreed with the copy.
+    pub(super) admitted_position: AtomicU64,
     /// Some barrier since the start has agreed with the copy.
     pub(super) is_confirmed: AtomicBool,
     /// The folder was a copy at the start.
     is_copy: bool,
-    /// What the follower should note. It changes if a confirmed copy can get no stamp.
-    pub(super) is_stamped: AtomicBool,
     /// Some barrier has not agreed.
     pub(super) doubt: Notify,
     /// The log that the copy is bound to have, and when that barrier was asked for: see [`super::course`].
@@ -134,9 +134,9 @@ impl Handle {
             current_at: Mutex::new(follower.current_at()),
             fed_by: Mutex::default(),
             barrier_wait: Mutex::default(),
+            admitted_position: AtomicU64::new(0),
             is_confirmed: AtomicBool::new(false),
             is_copy,
-            is_stamped: AtomicBool::new(follower.is_stamped()),
             doubt: Notify::new(),
             course: watch::Sender::new(course.map(|course| (Instant::now(), Arc::new(course)))),
             saved_course: Arc::new(SavedCourse { disk, position, has_failed: false }.into()),

@@ -29,6 +29,7 @@ use anyhow::{Context, Result, anyhow, ensure};
 use quorumline_client::{Config, Session, Upstream};
 use quorumline_follower::limits::PREFIXES_MAX;
 use quorumline_follower::{Error, Follower, Prefixes};
+use quorumline_replica::Anchor;
 use quorumline_storage::disk::{RealDisk, make_durable};
 use quorumline_storage::store::{self, Limits, Store};
 use quorumline_transport::QuicStream;
@@ -48,7 +49,7 @@ use crate::limits::{
 use crate::memory::Memory;
 use crate::process::{listen, raise_file_limit, runtime};
 use crate::service::{self, Endpoint, Position, Service};
-use crate::setup::TlsFolder;
+use crate::setup::{TlsFolder, find_anchor};
 use crate::space;
 
 pub struct Options {
@@ -76,12 +77,12 @@ pub fn run(options: &Options) -> Result<()> {
     // They were probably copied here. They may also lie on a file system that takes no sync.
     options.credentials.iter().for_each(|folder| _ = make_durable(folder));
     raise_file_limit();
-    let (mut disk, mut is_damaged) = (None, false);
+    let (mut disk, mut anchors, mut is_damaged) = (None, None, false);
     loop {
         let open = || {
             let held = disk.take().map_or_else(|| RealDisk::lock(&options.data_dir).map(Arc::new), Ok)?;
             let open = if is_damaged { Follower::create } else { Follower::open };
-            let mut follower =
+            let follower =
                 match open(disk.insert(held.clone()).clone(), Limits::new(options.retained_bytes), &prefixes)
                 {
                     Err(Error::Store(store::Error::OutOfRoom)) => {
@@ -90,8 +91,11 @@ pub fn run(options: &Options) -> Result<()> {
                     opened => opened.with_context(|| format!("cannot use {}", options.data_dir.display())),
                 }?;
             space::watch(follower.store(), &options.data_dir, &*held, 0)?;
-            let (is_copy, course) = (doubt::check(&mut follower, &*held)?, course::load(&*held)?);
-            Ok((follower, Folder { disk: held, is_copy, course }))
+            let place =
+                anchors.take().map_or_else(|| find_anchor("follower", &options.data_dir, None), Ok)?;
+            let doubted = doubt::check(anchors.insert(place).clone(), held.clone(), follower.cluster() == 0)?;
+            let course = course::load(&*held)?;
+            Ok((follower, Folder { disk: held, is_copy: doubted.is_some(), course }, doubted))
         };
         let outcome = runtime()?.block_on(serve(options, open));
         match outcome.as_ref().map_err(|error| error.downcast_ref()) {
@@ -104,11 +108,15 @@ pub fn run(options: &Options) -> Result<()> {
     }
 }
 
-async fn serve(options: &Options, open: impl FnMut() -> Result<(Follower, Folder)>) -> Result<()> {
+async fn serve(
+    options: &Options,
+    open: impl FnMut() -> Result<(Follower, Folder, Option<Anchor>)>,
+) -> Result<()> {
     let (mut terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
     let signalled = async { tokio::select!(_ = terminate.recv() => (), _ = interrupt.recv() => ()) };
     tokio::pin!(signalled);
-    let Some((mut follower, found)) = space::once_there_is_room(signalled.as_mut(), open).await? else {
+    let Some((mut follower, found, doubted)) = space::once_there_is_room(signalled.as_mut(), open).await?
+    else {
         return Ok(());
     };
     let folder = || options.credentials.clone().map(TlsFolder);
@@ -128,10 +136,9 @@ async fn serve(options: &Options, open: impl FnMut() -> Result<(Follower, Folder
     let (started_at, uptime) = clock.started();
     follower.handle_start(started_at, uptime);
     feed::tell_time(&mut follower, clock)?;
-    let copy = found.is_copy.then(|| found.disk.clone());
     let handle = Handle::new(&follower, upstream, options.sources.clone(), found, clock);
-    if let Some(disk) = copy {
-        tokio::spawn(doubt::stamp_once_confirmed(disk, handle.clone()));
+    if let Some(anchor) = doubted {
+        tokio::spawn(doubt::renew_once_confirmed(anchor, handle.clone()));
     }
     let position = Position::default();
     let tls = folder().map(credentials::for_clients).transpose()?;

@@ -76,8 +76,10 @@ impl Role for FollowerRole {
             serving: self.is_serving(),
             expected_wait: expected_wait.unwrap_or_default(),
             reported_position: match self.only_forwards() {
-                true if self.follower.is_out_of_room() => self.follower.upstream.position().max(known),
                 // The highest that any source has shown may be of another history.
+                true if self.follower.is_out_of_room() => {
+                    self.follower.admitted_position.load(Relaxed).max(known)
+                }
                 true => known,
                 false => 0,
             },

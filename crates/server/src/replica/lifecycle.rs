@@ -135,6 +135,10 @@ async fn serve(config: &Config, folder: Arc<DataFolder>, mut last_failure: Optio
             timeout(DRAIN_TIME_MAX, serving).await.unwrap_or(Ok(()))
         }
     };
-    tokio::task::block_in_place(|| engine.stop())?;
+    let mut stopped = tokio::task::block_in_place(|| engine.stop());
+    if let Err(Failure::Forked(forked)) = &mut stopped {
+        tokio::task::block_in_place(|| folder.save_forked_log(handle.store(), forked));
+    }
+    stopped?;
     served.inspect(|()| info!("stopped"))
 }

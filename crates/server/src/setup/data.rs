@@ -9,24 +9,28 @@
 //! | any part in an unknown format | refuse                                                          |
 //! | a damaged identity            | set both parts aside, since they may be anyone's                |
 //! | a damaged or missing WAL      | set it aside. The consensus takes a new disk ID, and does not vote until the log names it |
-//! | a copy of the WAL's files     | put it in doubt. It has no vote until a majority works without it, or `vouch` is run |
+//! | a WAL that is old or moved    | the [`Anchor`] says so. It has no vote until a majority works without it, or `vouch` is run |
 //! | a damaged or missing Store    | set it aside. The consensus finds itself behind and catches up  |
 //! | a Store that has gone back    | count it as lost, so that it is not read until it has caught up |
 //!
 //! Only [`DataFolder::found`] ever makes a voter out of an empty folder.
 
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
+use std::time::SystemTime;
 use std::{fs, io, thread};
 
 use anyhow::{Context, Result, bail, ensure};
-use quorumline_replica::consensus::{Checkpoint, Members, genesis_record, vouch_record};
-use quorumline_replica::doubt_if_copied;
+use quorumline_replica::consensus::{
+    Checkpoint, DiskState, Doubt, Members, doubt_after, genesis_record, vouch_record,
+};
+use quorumline_replica::{Anchor, AnchorPlace};
 use quorumline_storage::disk::{Disk, RealDisk, make_durable};
 use quorumline_storage::store::{self, Limits, Store};
 use quorumline_storage::wal::{self, Recovered, Wal};
 
-use super::identity::{self, Membership, Unreadable};
+use super::find_anchor;
+use super::identity::{self, Membership, Unreadable, random_bytes};
 use super::restore::Backup;
 use super::tls::TlsFolder;
 use crate::config::Config;
@@ -35,23 +39,21 @@ use crate::space;
 
 const IDENTITY: &str = "identity";
 const FORKED: &str = "forked";
+const FORKED_BACKUP: &str = "forked.backup";
 const WAL: &str = "wal";
 const STORE: &str = "store";
-/// A slot that the Store has synced. It lies outside the Store's folder, so that an old copy of that shows.
-const REACHED: &str = "reached";
 /// An empty file, which says that other voters hold the log too. A damaged Store cannot say so, and the configuration may be out of date.
 const REPLICATED: &str = "replicated";
 /// An empty file, which says that peers have told this member of its removal. They never send it the slot that removed it.
 const REMOVED: &str = "removed";
-
-pub(crate) const NO_BIRTH_TIMES: &str = "the data folder's file system keeps no stable birth times, or has no room for one \
-    more file, so an old copy of this folder could not be told from the folder itself. Never put a copy back";
 
 /// A data folder that this process holds.
 pub struct DataFolder {
     path: PathBuf,
     root: RealDisk,
     membership: Membership,
+    /// Found and locked at the first need. `init` and `rejoin` may run on another host, and have none.
+    anchor_place: OnceLock<AnchorPlace>,
 }
 
 impl DataFolder {
@@ -101,15 +103,46 @@ impl DataFolder {
     }
 
     /// Takes an operator's word that this folder has every vote that its replica has made, and that no other copy of it will run.
-    pub fn vouch(config: &Config, config_path: &Path) -> Result<()> {
+    ///
+    /// For a folder that is known to lack votes, the operator must also say that `accepts_loss`.
+    pub fn vouch(config: &Config, config_path: &Path, accepts_loss: bool) -> Result<()> {
         let folder = Self::claim(config, config_path)?;
         // The operator may delete the original next.
         folder.parts().try_for_each(|part| make_durable(&folder.path.join(part)))?;
-        let (mut wal, recovered) = Wal::open(folder.part(WAL)?, wal::SEGMENT_BYTES)?;
-        if !recovered.records.is_empty() {
-            wal.append(&[vouch_record()])?;
+        let disk = folder.part(WAL)?;
+        let (mut wal, recovered) = Wal::open(disk.clone(), wal::SEGMENT_BYTES)?;
+        let path = folder.path.display();
+        ensure!(
+            wal.end() > 0,
+            "{path} holds no votes, so there is nothing to vouch for. Start the replica as it is"
+        );
+        let mut anchor = folder.open_anchor(config, disk, &wal)?;
+        let (mut doubt, mut next, mut records) = (None, recovered.first_record, recovered.records);
+        while !records.is_empty() {
+            (doubt, next) = (records.iter().fold(doubt, doubt_after), next + records.len() as u64);
+            records = wal.read_from(next)?;
         }
-        Ok(wal.stamp().map(drop)?)
+        ensure!(
+            accepts_loss || (doubt != Some(Doubt::Old) && anchor.verdict() != DiskState::Old),
+            "{path} is old: this host or a peer has seen its replica come further, so it may lack acknowledged appends. \
+             Bring back the latest folder, or start the other replicas, which then repair this one. If nothing newer is left, \
+             add --accept-data-loss"
+        );
+        wal.append(&[vouch_record(SystemTime::UNIX_EPOCH.elapsed()?.as_micros().try_into()?)])?;
+        Ok(anchor.handle_synced(wal.end())?)
+    }
+
+    fn open_anchor(&self, config: &Config, wal_folder: Arc<dyn Disk>, wal: &Wal) -> Result<Anchor> {
+        let place = match self.anchor_place.get() {
+            Some(place) => place,
+            None => {
+                let owner = format!("{}-{}", self.membership.cluster, self.membership.member);
+                let found = find_anchor(&owner, &self.path, config.anchor_dir.as_deref())?;
+                self.anchor_place.get_or_init(|| found)
+            }
+        };
+        Anchor::open(place.clone(), wal_folder, wal.end(), u64::from_le_bytes(random_bytes()))
+            .context("cannot open the data folder's anchor")
     }
 
     /// Makes a founding member's folder, with an empty log or with a backup's.
@@ -142,7 +175,7 @@ impl DataFolder {
         let (name, id) = (&config.name, config.me().id);
         ensure!(membership.member.0 == id, "the certificate is for {membership}, but {name} is member {id}");
         let root = RealDisk::lock(&config.data_dir).context("cannot take hold of the data folder")?;
-        Ok(DataFolder { path: config.data_dir.clone(), root, membership })
+        Ok(DataFolder { path: config.data_dir.clone(), root, membership, anchor_place: OnceLock::new() })
     }
 
     pub fn membership(&self) -> &Membership {
@@ -150,49 +183,30 @@ impl DataFolder {
     }
 
     /// Recovers both parts, side by side.
-    pub fn open(&self, config: &Config) -> Result<(Store, Wal, Recovered)> {
+    pub fn open(&self, config: &Config) -> Result<(Store, Wal, Recovered, Anchor)> {
         let (store, wal) = thread::scope(|scope| {
             let store = scope.spawn(|| self.open_store(config));
             let wal = self.open_wal(config);
             (store.join().expect("recovery does not panic"), wal)
         });
-        let (mut wal, mut recovered) = wal?;
+        let (mut wal, recovered, anchor) = wal?;
         let store = store?;
-        if !doubt_if_copied(&mut wal, &mut recovered).map_err(Failure::from)? {
-            tracing::warn!("{NO_BIRTH_TIMES}");
-        }
         wal.pay_from(store.budget());
         let reserved_bytes = config.storage.reserved_bytes.unwrap_or(0);
         space::watch(&store, &self.path, &self.root, reserved_bytes).map_err(Failure::from)?;
-        Ok((store, wal, recovered))
+        Ok((store, wal, recovered, anchor))
     }
 
     /// Whether the Store is short of a slot that it had synced, which no crash can bring about. It then no longer counts as whole.
-    pub fn has_gone_back(&self, store: &Store) -> io::Result<bool> {
-        let has_gone_back = store.status().durable_slot < self.reached();
+    pub fn has_gone_back(store: &Store, anchor: &Anchor) -> io::Result<bool> {
+        let has_gone_back = store.status().durable_slot < anchor.store_slot();
         if has_gone_back {
             tracing::warn!(
                 "the Store lacks slots that it had synced, so no read is answered until it has caught up"
             );
             store.forget_whole()?;
         }
-        self.note_reached(store, false);
         Ok(has_gone_back)
-    }
-
-    fn reached(&self) -> u64 {
-        let bytes = self.root.open(REACHED).and_then(|file| file.read_all()).unwrap_or_default();
-        bytes.try_into().map_or(0, u64::from_le_bytes)
-    }
-
-    /// The note may lag, so it is not synced, and a failure is left to the next call. It goes back only for a Store that
-    /// `is_repaired`, since it may have been of another log.
-    pub fn note_reached(&self, store: &Store, is_repaired: bool) {
-        let (slot, noted) = (store.status().durable_slot, self.reached());
-        if slot > noted || (slot < noted && is_repaired) {
-            let file = self.root.open(REACHED).or_else(|_| self.root.create(REACHED));
-            _ = file.and_then(|file| file.write_at(0, &slot.to_le_bytes()));
-        }
     }
 
     /// Whether other voters held the log when the replica last served. Otherwise its damaged parts may be all that is left.
@@ -221,17 +235,22 @@ impl DataFolder {
         }
     }
 
-    fn open_wal(&self, config: &Config) -> Result<(Wal, Recovered)> {
-        let open = || Wal::open(self.part(WAL)?, wal::SEGMENT_BYTES);
+    fn open_wal(&self, config: &Config) -> Result<(Wal, Recovered, Anchor)> {
+        let open = || {
+            let disk = self.part(WAL)?;
+            Wal::open(disk.clone(), wal::SEGMENT_BYTES).map(|opened| (disk, opened))
+        };
         let mut opened = open();
         if let Err(damage @ wal::OpenError::Damaged { .. }) = &opened {
             self.set_aside(config, WAL, &damage.to_string())?;
             opened = open();
         }
-        opened.map_err(|error| match error {
+        let (disk, (wal, recovered)) = opened.map_err(|error| match error {
             wal::OpenError::Io(error) => Failure::from(error).into(),
-            other => other.into(),
-        })
+            other => anyhow::Error::from(other),
+        })?;
+        let anchor = self.open_anchor(config, disk, &wal)?;
+        Ok((wal, recovered, anchor))
     }
 
     fn open_store(&self, config: &Config) -> Result<Store> {
@@ -284,6 +303,25 @@ impl DataFolder {
         mark.write_at(0, evidence.as_bytes())?;
         mark.sync()?;
         self.root.sync()
+    }
+
+    /// Saves a forked replica's log in a form that an operator can read, and adds to the evidence where that log ends.
+    pub fn save_forked_log(&self, store: &Store, Forked(evidence): &mut Forked) {
+        evidence.push_str(&format!(". Its log ends at position {}", store.head().position));
+        let path = self.path.join(FORKED_BACKUP);
+        let save = || {
+            self.root.create(FORKED_BACKUP)?;
+            let mut file = io::BufWriter::new(fs::File::options().write(true).open(&path)?);
+            store.export(&mut file)?;
+            anyhow::Ok(file.into_inner()?.sync_all()?)
+        };
+        match save() {
+            Ok(()) => evidence.push_str(&format!(", and {} is a backup of it", path.display())),
+            Err(error) => {
+                tracing::warn!(%error, "cannot write a backup of the forked log");
+                _ = self.root.remove(FORKED_BACKUP);
+            }
+        }
     }
 
     pub fn set_store_aside(&self, config: &Config, why: &str) -> Result<()> {

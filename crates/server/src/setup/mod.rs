@@ -7,12 +7,12 @@
 //!     config.toml
 //!     tls/
 //!     data/identity      whose data this is
-//!     data/reached       a slot that the store has synced, which tells it from an old copy
-//!     data/wal/          votes and recent batches, and the stamp that tells them from a copy
+//!     data/wal/          votes and recent batches, and the note that ties them to their anchor
 //!     data/store/        the applied log and the keyed state
 //! ```
 
 mod address;
+mod anchors;
 mod cluster;
 mod data;
 mod identity;
@@ -20,9 +20,9 @@ mod restore;
 mod tls;
 
 pub use address::check_new_addresses;
+pub(crate) use anchors::find_anchor;
 pub use cluster::{ClusterFolder, Founding};
 pub use data::DataFolder;
-pub(crate) use data::NO_BIRTH_TIMES;
 pub use identity::Membership;
 pub(crate) use identity::random_bytes;
 pub use restore::Backup;

@@ -77,14 +77,9 @@ pub(super) struct Contents {
     /// What failed syncs have left unwritten. Each range starts right at the length that was synced before, which is the
     /// worst case: on a real disk the rest of a block that was already in use is spared.
     unwritten: Vec<Range<usize>>,
-    pub born: u128,
 }
 
 impl Contents {
-    pub fn new(born: u128) -> Self {
-        Self { born, ..Self::default() }
-    }
-
     pub fn visible(&self) -> &[u8] {
         &self.visible
     }
@@ -147,7 +142,7 @@ impl Contents {
             change.apply_torn(Arc::make_mut(&mut durable), kept, rng);
         }
         zero(&mut durable, &self.unwritten);
-        Self { visible: Arc::clone(&durable), durable, ..Self::new(self.born) }
+        Self { visible: Arc::clone(&durable), durable, ..Self::default() }
     }
 
     pub fn flip_bit(&mut self, bit: u64) {

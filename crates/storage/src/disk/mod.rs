@@ -41,10 +41,6 @@ pub trait Disk: Debug + Send + Sync {
     fn list(&self) -> io::Result<Vec<String>>;
     /// Makes every creation, rename and removal so far durable.
     fn sync(&self) -> io::Result<()>;
-    /// When the file was made, if the file system keeps that for good. No program can set it, and a rename keeps it.
-    fn born(&self, _name: &str) -> io::Result<Option<u128>> {
-        Ok(None)
-    }
 }
 
 /// An open file. It has no cursor, so threads can share it.

@@ -6,7 +6,6 @@ use std::io;
 use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt, OpenOptionsExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::time::UNIX_EPOCH;
 
 use super::{Disk, File};
 
@@ -184,17 +183,6 @@ impl Disk for RealDisk {
 
     fn sync(&self) -> io::Result<()> {
         self.folder.sync_all().map_err(failed_sync)
-    }
-
-    fn born(&self, name: &str) -> io::Result<Option<u128>> {
-        // A FUSE server may make the time up, and make up another at the next mount.
-        #[cfg(target_os = "linux")]
-        if nix::sys::statfs::fstatfs(&self.folder)?.filesystem_type() == nix::sys::statfs::FUSE_SUPER_MAGIC {
-            return Ok(None);
-        }
-        let born = fs::metadata(self.path.join(name))?.created().ok();
-        let since_epoch = born.and_then(|born| born.duration_since(UNIX_EPOCH).ok());
-        Ok(since_epoch.map(|time| time.as_nanos()).filter(|nanoseconds| *nanoseconds > 0))
     }
 }
 

@@ -42,7 +42,6 @@ struct Folder {
     /// The fault, and how many operations succeed before it starts.
     fault: Option<(Fault, u64)>,
     /// Counts the files that have been made, and serves as their times of birth.
-    births: u128,
     has_lost_a_write: bool,
 }
 
@@ -98,20 +97,8 @@ impl SimDisk {
                 .map(|(gone, come)| (gone.clone(), come.as_ref().map(|(name, inode)| copy((name, inode)))))
                 .collect(),
             fault: None,
-            births: folder.births,
             has_lost_a_write: folder.has_lost_a_write,
         })))
-    }
-
-    /// The same, but made file by file, as by `cp`, so that each file is born anew. [`Self::copy`] is like a volume's snapshot.
-    pub fn copy_files(&self) -> Self {
-        let copy = self.copy();
-        let folder = &mut *copy.0.lock();
-        for inode in folder.names.values().chain(folder.durable_names.values()) {
-            folder.births += 1;
-            inode.lock().born = folder.births;
-        }
-        copy.clone()
     }
 
     /// An independent, healthy disk as a power loss leaves it: `seed` picks what unsynced data is kept.
@@ -129,12 +116,7 @@ impl SimDisk {
             let contents = inode.lock().after_power_loss(&mut rng);
             *inode = Arc::new(Mutex::new(contents));
         }
-        Self(Arc::new(Mutex::new(Folder {
-            durable_names: names.clone(),
-            names,
-            births: folder.births,
-            ..Folder::default()
-        })))
+        Self(Arc::new(Mutex::new(Folder { durable_names: names.clone(), names, ..Folder::default() })))
     }
 
     /// Damages a file, synced or not. Does nothing if the file or the bit does not exist.
@@ -173,8 +155,7 @@ impl Disk for SimDisk {
         if matches!(folder.operate()?, Some(Fault::Full | Fault::Refuses)) {
             return Err(io::ErrorKind::StorageFull.into());
         }
-        folder.births += 1;
-        let inode = Arc::new(Mutex::new(Contents::new(folder.births)));
+        let inode = Arc::new(Mutex::new(Contents::default()));
         folder.names.insert(name.into(), Arc::clone(&inode));
         folder.unsynced.push((None, Some((name.into(), Arc::clone(&inode)))));
         Ok(Arc::new(SimFile { disk: self.clone(), inode }))
@@ -212,10 +193,6 @@ impl Disk for SimDisk {
         folder.durable_names = folder.names.clone();
         folder.unsynced.clear();
         Ok(())
-    }
-
-    fn born(&self, name: &str) -> io::Result<Option<u128>> {
-        Ok(Some(self.0.lock().names.get(name).ok_or(io::ErrorKind::NotFound)?.lock().born))
     }
 }
 

@@ -10,7 +10,6 @@
 //! - Records are appended only where the file ends, so never over bytes whose sync may have failed.
 //! - A segment gets its name only once its head and first group are synced.
 //! - A segment is deleted only once a synced mark says that it is not needed.
-//! - The newest head says that the folder has stamps only once one is synced, so a log that says so and has none is a copy.
 
 mod reader;
 mod recovery;
@@ -24,7 +23,6 @@ use bytes::Bytes;
 
 use crate::budget::{Budget, Spender};
 use crate::disk::Disk;
-use crate::stamp::{self, Tracker};
 pub use reader::Reader;
 use recovery::Unsettled;
 pub use recovery::{OpenError, Recovered};
@@ -51,10 +49,6 @@ pub struct Wal {
     /// The mark last synced.
     mark: Mark,
     keep_from: u64,
-    tracker: Option<Tracker>,
-    /// What the newest head should say of the stamps, and what it says. They differ while a full disk refuses the change.
-    is_stamped: bool,
-    says_stamped: bool,
     /// What recovery has yet to write, because the disk was full.
     unsettled: Option<Unsettled>,
     failed: bool,
@@ -74,34 +68,6 @@ impl Wal {
     /// The next few records from `number` on, or none at the end. This gives those that [`Recovered`] leaves out.
     pub fn read_from(&self, number: u64) -> io::Result<Vec<Bytes>> {
         if number < self.end() { self.reader().read_segment(number..self.end()) } else { Ok(Vec::new()) }
-    }
-
-    /// Whether its files are a copy of those that were last [stamped](Self::stamp).
-    pub fn is_copy(&self) -> io::Result<bool> {
-        let has_lost_stamps = self.says_stamped && !stamp::exists(&*self.disk)?;
-        Ok(has_lost_stamps || Tracker::is_copy(&*self.disk, self.end())?)
-    }
-
-    /// Makes its files the originals, and says whether a copy of them would show.
-    pub fn stamp(&mut self) -> io::Result<bool> {
-        self.tracker = Tracker::renew(&*self.disk, self.end())?;
-        self.is_stamped = stamp::exists(&*self.disk)?;
-        // An original may leave its head to the next append. A copy that got no stamp stays a copy until that is written.
-        if !self.settle_head().inspect_err(|_| self.failed = true)? && !self.is_stamped {
-            return Err(io::ErrorKind::StorageFull.into());
-        }
-        Ok(self.tracker.is_some())
-    }
-
-    /// Makes the newest head say whether there are stamps, unless the disk is too full even to overwrite it.
-    fn settle_head(&mut self) -> io::Result<bool> {
-        if let Some(newest) = self.newest.as_ref().filter(|_| self.says_stamped != self.is_stamped) {
-            if self.budget.unless_full(&self.disk, 0, newest.sync_head(self.is_stamped))?.is_none() {
-                return Ok(false);
-            }
-            self.says_stamped = self.is_stamped;
-        }
-        Ok(true)
     }
 
     /// From now on [`Self::try_append`] pays from this budget.
@@ -172,9 +138,6 @@ impl Wal {
     }
 
     fn write_group(&mut self, records: &[Bytes]) -> io::Result<bool> {
-        if !self.settle_head()? {
-            return Ok(false);
-        }
         let start = self.end();
         let frames = segment::encode_frames(start, records);
         let mark = Mark { end: start + records.len() as u64, keep_from: self.keep_from };
@@ -187,12 +150,11 @@ impl Wal {
                 }
             }
             newest => {
-                let created = Segment::create(&*self.disk, start, mark, &frames, self.is_stamped);
+                let created = Segment::create(&*self.disk, start, mark, &frames);
                 let Some(segment) = self.budget.unless_full(&self.disk, frames.len(), created)? else {
                     return Segment::remove_draft(&*self.disk).map(|()| false);
                 };
                 self.starts.push_back(start);
-                self.says_stamped = self.is_stamped;
                 self.bytes += segment::FRAMES_OFFSET as u64;
                 // The closed segment now claims records that it lacks, and so reveals the loss of the new one.
                 if let Some(mut closed) = newest.replace(segment) {
@@ -203,9 +165,6 @@ impl Wal {
         self.bytes += frames.len() as u64;
         self.budget.set_wal_bytes(self.bytes);
         self.mark = mark;
-        if let Some(tracker) = &mut self.tracker {
-            tracker.advance(&*self.disk, mark.end)?;
-        }
         Ok(true)
     }
 }

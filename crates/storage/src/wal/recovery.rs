@@ -86,11 +86,11 @@ impl Wal {
         // A killed process may have left names that only look durable.
         disk.sync()?;
         let starts = segment::list(&*disk)?;
-        let (newest, unsettled, mark, records, says_stamped) = if starts.is_empty() {
+        let (newest, unsettled, mark, records) = if starts.is_empty() {
             Default::default()
         } else {
-            let (newest, unsettled, mark, records, says_stamped) = recover(&*disk, &starts)?;
-            (Some(newest), Some(unsettled), mark, records, says_stamped)
+            let (newest, unsettled, mark, records) = recover(&*disk, &starts)?;
+            (Some(newest), Some(unsettled), mark, records)
         };
         let keep_from = mark.keep_from;
         let mut wal = Self {
@@ -102,9 +102,6 @@ impl Wal {
             newest,
             mark,
             keep_from,
-            tracker: None,
-            is_stamped: says_stamped,
-            says_stamped,
             unsettled,
             failed: false,
         };
@@ -138,13 +135,7 @@ impl Wal {
         let (Some(unsettled), Some(newest)) = (&mut self.unsettled, &mut self.newest) else { return Ok(()) };
         unsettled.mark_closed(self.mark)?;
         if !unsettled.frames.is_empty() {
-            match Segment::create(
-                &*self.disk,
-                unsettled.start,
-                self.mark,
-                &unsettled.frames,
-                self.says_stamped,
-            ) {
+            match Segment::create(&*self.disk, unsettled.start, self.mark, &unsettled.frames) {
                 Ok(segment) => {
                     let old = std::mem::replace(newest, segment);
                     // If the old segment had no marked record, the new one has taken its name.
@@ -189,11 +180,7 @@ impl Wal {
     }
 }
 
-/// The last part says whether the newest head claims stamps.
-fn recover(
-    disk: &dyn Disk,
-    starts: &[u64],
-) -> Result<(Segment, Unsettled, Mark, Vec<Bytes>, bool), OpenError> {
+fn recover(disk: &dyn Disk, starts: &[u64]) -> Result<(Segment, Unsettled, Mark, Vec<Bytes>), OpenError> {
     let (&newest_start, closed) = starts.split_last().expect("there is a segment");
     let newest = read(disk, newest_start)?;
     let (mark, turn) = Mark::decode_latest(&newest)
@@ -234,7 +221,7 @@ fn recover(
 
     let settled = Mark { end: mark.end + unmarked.len() as u64, ..mark };
     hold(newest_start, whole);
-    Ok((segment, unsettled, settled, records, segment::decode_version(&newest) == Some(segment::VERSION)))
+    Ok((segment, unsettled, settled, records))
 }
 
 /// The size of a segment that holds just these records.
@@ -246,7 +233,7 @@ fn read(disk: &dyn Disk, start: u64) -> Result<Bytes, OpenError> {
     let file = segment::name(start);
     let bytes = disk.open(&file)?.read_all()?;
     match segment::decode_version(&bytes) {
-        Some(segment::UNSTAMPED_VERSION | segment::VERSION) => Ok(bytes.into()),
+        Some(segment::FIRST_VERSION | segment::VERSION) => Ok(bytes.into()),
         Some(version) => Err(OpenError::UnknownVersion { file, version }),
         None => Err(damaged(start, "has a broken head".into())),
     }

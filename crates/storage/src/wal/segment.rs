@@ -6,7 +6,7 @@
 //! frames: length (4) | crc32c (4) | record           the sum covers the record's number too
 //! ```
 //!
-//! The two versions have the same layout. The later one says that the folder has [stamps](crate::stamp).
+//! The two versions have the same layout.
 
 use std::io;
 use std::sync::Arc;
@@ -17,7 +17,7 @@ use crc32c::{crc32c, crc32c_append};
 use crate::disk::{Disk, File};
 
 pub const VERSION: u32 = 2;
-pub const UNSTAMPED_VERSION: u32 = 1;
+pub const FIRST_VERSION: u32 = 1;
 const MAGIC: &[u8; 8] = b"qlinewal";
 const HEAD_BYTES: usize = 16;
 const MARK_BYTES: usize = 20;
@@ -79,9 +79,8 @@ fn without_sum(bytes: &[u8]) -> Option<&[u8]> {
     (crc32c(fields) == u32::from_le_bytes(*sum)).then_some(fields)
 }
 
-fn encode_head(is_stamped: bool) -> Vec<u8> {
-    let version = if is_stamped { VERSION } else { UNSTAMPED_VERSION };
-    with_sum([&MAGIC[..], &version.to_le_bytes()].concat())
+fn encode_head() -> Vec<u8> {
+    with_sum([&MAGIC[..], &VERSION.to_le_bytes()].concat())
 }
 
 /// The version that a segment declares, unless its head is damaged.
@@ -129,14 +128,8 @@ pub struct Segment {
 
 impl Segment {
     /// Makes a segment durable with its first group, whole or not at all.
-    pub fn create(
-        disk: &dyn Disk,
-        start: u64,
-        mark: Mark,
-        frames: &[u8],
-        is_stamped: bool,
-    ) -> io::Result<Self> {
-        let head = encode_head(is_stamped);
+    pub fn create(disk: &dyn Disk, start: u64, mark: Mark, frames: &[u8]) -> io::Result<Self> {
+        let head = encode_head();
         let mut segment = Self::resume(disk.create(DRAFT)?, 0, 0);
         segment.append(&[&head, &mark.encode(), &mark.encode(), frames].concat())?;
         disk.rename(DRAFT, &name(start))?;
@@ -183,12 +176,6 @@ impl Segment {
 
     pub fn drop_cache(&self) {
         self.file.drop_cache();
-    }
-
-    /// Overwrites the head, and syncs. It shares the marks' sector, so no crash tears it.
-    pub fn sync_head(&self, is_stamped: bool) -> io::Result<()> {
-        self.file.write_at(0, &encode_head(is_stamped))?;
-        self.file.sync()
     }
 
     /// Overwrites the older mark, and syncs.

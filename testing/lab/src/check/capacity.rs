@@ -114,7 +114,7 @@ pub fn can_catch_up(history: &History, site: Site, at: Micros) -> bool {
     let is_missed = |due: Micros| {
         history.faults.iter().any(|Fault { from, to, strike }| {
             let is_struck = strike.sites.contains(&site) || strike.links.iter().any(|link| link.1 == site);
-            let loses_data = matches!(strike.effect, Wipe | Replace | Rollback { .. } | Corrupt);
+            let loses_data = matches!(strike.effect, Wipe | Replace | MoveVolume | Rollback { .. } | Corrupt);
             is_struck && due < *to && (due >= *from || loses_data)
         })
     };

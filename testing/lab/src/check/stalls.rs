@@ -17,6 +17,8 @@ use crate::measure::{absence, seconds};
 use crate::scenario::{Effect, Site, Strike};
 
 const GAP_MAX: Micros = 2 * SECOND;
+/// For how long a rebooted replica may hold out for voters that are away: the default of `start_grace_ms`.
+const REBOOT_GRACE: Micros = 7 * SECOND;
 const GAP_FLOORS_MAX: f64 = 5.0;
 /// A link that loses more than this share of its packets is not sound.
 const LOSS_MAX: f64 = 0.1;
@@ -215,7 +217,10 @@ fn in_effect(fault: &Fault) -> Range<Micros> {
 fn away(history: &History, fault: &Fault) -> Range<Micros> {
     use Effect::*;
     let span = absence(fault);
-    if !matches!(fault.strike.effect, Wipe | Replace | Rollback { .. } | Corrupt) {
+    if fault.strike.effect == Reboot {
+        return span.start..span.end + REBOOT_GRACE;
+    }
+    if !matches!(fault.strike.effect, Wipe | Replace | MoveVolume | Rollback { .. } | Corrupt) {
         return span;
     }
     let rejoined = |site: &Site| {

@@ -50,7 +50,7 @@ impl Disks {
             let needs_fuse = may_strike_disk(scenario, site, false);
             ensure!(
                 !(needs_fuse && may_strike_disk(scenario, site, true)),
-                "`copied_files` may strike {name}, which another fault puts behind FUSE, where a copy does not show"
+                "`copied_files` may strike {name}, which another fault puts behind FUSE"
             );
             let disk = needs_fuse.then(mount).transpose()?;
             mounted.extend(disk.as_ref().map(|_| name.as_str()));
@@ -88,8 +88,10 @@ impl Disks {
 
 fn may_strike_disk(scenario: &Scenario, site: Site, copied_files: bool) -> bool {
     use FaultKind::*;
-    let mut faults =
-        scenario.faults.iter().filter(|f| matches!(f.kind, PowerLoss | Rollback | Corrupt | SlowDisk));
+    let mut faults = scenario
+        .faults
+        .iter()
+        .filter(|f| matches!(f.kind, PowerLoss | Reboot | Rollback | Corrupt | SlowDisk));
     // With this site as "@first", since it may turn out to be.
     faults.any(|fault| {
         fault.copied_files == copied_files && fault.strike(&scenario.network, site).sites.contains(&site)

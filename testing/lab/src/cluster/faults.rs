@@ -113,10 +113,15 @@ impl<S: System> Cluster<S> {
             replica.match_pauses();
         } else if effect.kills() {
             replica.kills += 1;
-            if effect == Effect::PowerLoss {
+            if effect.cuts_power() {
                 replica.cut_power(self.setting.network.address(site, Port::Client)).await?;
             }
             replica.kill().await;
+            match effect {
+                Effect::Reboot => self.system.reboot(site),
+                Effect::MoveVolume => self.system.move_volume(site)?,
+                _ => {}
+            }
             if effect == Effect::Corrupt && replica.lost != Lost::Nothing {
                 return Ok(());
             }
@@ -139,7 +144,7 @@ impl<S: System> Cluster<S> {
             replica.match_pauses();
         } else if effect.kills() {
             replica.kills -= 1;
-            if effect == Effect::PowerLoss {
+            if effect.cuts_power() {
                 replica.restore_power();
             }
             if replica.kills == 0 {
@@ -158,7 +163,7 @@ impl<S: System> Cluster<S> {
 /// Does to a dead replica's disk what the fault calls for.
 fn damage(setting: &Setting, site: Site, effect: Effect, snapshot: Option<Past>, seed: u64) -> Result<()> {
     match effect {
-        Effect::PowerLoss => faulty_disk(setting, site)?.power_loss(seed),
+        Effect::PowerLoss | Effect::Reboot => faulty_disk(setting, site)?.power_loss(seed),
         Effect::Corrupt => faulty_disk(setting, site)?.corrupt(seed).map(drop),
         Effect::Rollback { .. } => match snapshot.context("there is no snapshot to roll back to")? {
             Past::Volume(snapshot) => faulty_disk(setting, site)?.roll_back(snapshot),

@@ -35,7 +35,7 @@ use self::subnet::Subnet;
 pub use self::subnet::{Port, listen};
 pub use self::tally::{Lateness, Tally};
 use self::wires::Wires;
-use crate::scenario::{self, Effect, Follower, Scenario, Site, Strike};
+use crate::scenario::{self, Follower, Scenario, Site, Strike};
 
 /// The relays run until this is dropped.
 pub struct Network {
@@ -105,9 +105,8 @@ impl Network {
             let conditions = self.wires.layout.conditions(strikes, from, to);
             self.wires.lock(from, to).link.set_conditions(self.wires.now(), conditions);
         }
-        let is_off = |site| {
-            strikes.iter().any(|strike| strike.effect == Effect::PowerLoss && strike.sites.contains(&site))
-        };
+        let is_off =
+            |site| strikes.iter().any(|strike| strike.effect.cuts_power() && strike.sites.contains(&site));
         let powered: Vec<bool> = (0..self.wires.layout.sites.len()).map(|site| !is_off(site)).collect();
         self.wires.powered.send_if_modified(|before| std::mem::replace(before, powered.clone()) != powered);
     }

@@ -9,6 +9,7 @@ use tokio::time::timeout;
 
 use super::socket::Socket;
 use super::*;
+use crate::scenario::Effect;
 
 const ONE_WAY: Duration = Duration::from_millis(30);
 

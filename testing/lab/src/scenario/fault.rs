@@ -46,6 +46,8 @@ pub enum FaultKind {
     Pause,
     Kill,
     PowerLoss,
+    Reboot,
+    MoveVolume,
     Wipe,
     Replace,
     Rollback,
@@ -65,6 +67,8 @@ pub enum Effect {
     Pause,
     Kill,
     PowerLoss,
+    Reboot,
+    MoveVolume,
     Wipe,
     Replace,
     Rollback { age_s: f64 },
@@ -94,10 +98,15 @@ impl FaultKind {
 }
 
 impl Effect {
+    /// Whether the machine goes dark, and its disk loses what was not synced.
+    pub fn cuts_power(self) -> bool {
+        matches!(self, Effect::PowerLoss | Effect::Reboot)
+    }
+
     /// Whether the replica's process ends when the fault begins, and starts again when it is over.
     pub fn kills(self) -> bool {
         use Effect::*;
-        matches!(self, Kill | PowerLoss | Wipe | Replace | Rollback { .. } | Corrupt)
+        matches!(self, Kill | PowerLoss | Reboot | MoveVolume | Wipe | Replace | Rollback { .. } | Corrupt)
     }
 }
 
@@ -116,6 +125,8 @@ impl Fault {
             FaultKind::Pause => Effect::Pause,
             FaultKind::Kill => Effect::Kill,
             FaultKind::PowerLoss => Effect::PowerLoss,
+            FaultKind::Reboot => Effect::Reboot,
+            FaultKind::MoveVolume => Effect::MoveVolume,
             FaultKind::Wipe => Effect::Wipe,
             FaultKind::Replace => Effect::Replace,
             FaultKind::Rollback => Effect::Rollback { age_s: number(self.age_s) },
@@ -183,6 +194,8 @@ impl fmt::Display for Effect {
             Effect::Pause => write!(f, "pause"),
             Effect::Kill => write!(f, "kill"),
             Effect::PowerLoss => write!(f, "power_loss"),
+            Effect::Reboot => write!(f, "reboot"),
+            Effect::MoveVolume => write!(f, "move_volume"),
             Effect::Wipe => write!(f, "wipe"),
             Effect::Replace => write!(f, "replace"),
             Effect::Rollback { age_s } => write!(f, "rollback {age_s} s"),

@@ -68,6 +68,14 @@ pub trait System: Sized + Send + Sync + 'static {
     /// Does whatever an operator would once a new cluster serves.
     fn take_places(&self) -> impl Future<Output = Result<()>> + Send;
 
+    /// Has the stopped replica's next start see another boot of its machine, if the system looks at that.
+    fn reboot(&self, _site: Site) {}
+
+    /// Takes away what the stopped replica keeps on its machine, outside its data folder.
+    fn move_volume(&self, _site: Site) -> Result<()> {
+        Ok(())
+    }
+
     /// Does what the system's guide says for a lost disk, short of starting the replica.
     fn replace_disk(&self, site: Site) -> impl Future<Output = Result<()>> + Send;
 

@@ -28,18 +28,18 @@ impl Site {
         );
 
         let first = store.status().first;
-        let log = reference.ledger.log[first as usize - 1..position as usize].iter();
+        let log = reference.entries(first..=position).iter();
         let read = whole(store.read(first, usize::MAX, usize::MAX))?;
         // An entry is continued if the same command made a later one that the follower keeps.
         let is_continued = |position: u64| {
-            let pairs = reference.ledger.log[position as usize - 1..].windows(2);
+            let pairs = reference.entries(position..=u64::MAX).windows(2);
             pairs.take_while(|pair| pair[0].continued).any(|pair| is_kept(&&pair[1]))
         };
         let log = log
             .filter(is_kept)
             .map(|entry| Entry { continued: is_continued(entry.position), ..entry.clone() });
         assert!(!read.more && read.entries.into_iter().eq(log), "follower {name} has a wrong log");
-        let last = reference.ledger.log[..position as usize].iter().rfind(is_kept);
+        let last = reference.entries(0..=position).iter().rfind(is_kept);
         assert!(
             last.is_none_or(|last| !is_continued(last.position)),
             "follower {name} has part of a request"

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use quorumline_follower::{Error, Follower, Prefixes};
 use quorumline_replica::consensus::MemberId;
-use quorumline_state::{Entry, Epoch};
+use quorumline_state::{Entry, Epoch, Jump};
 use quorumline_storage::store::{Page, ReadError, Store};
 
 use crate::env::{Env, Pick};
@@ -14,7 +14,13 @@ pub enum Cursor {
     Snapshot { position: u64, after: Bytes },
 }
 
-pub enum Message {
+pub struct Message {
+    /// All of the source's.
+    jumps: Vec<Jump>,
+    body: Body,
+}
+
+enum Body {
     Tail { epochs: Vec<Epoch>, entries: Vec<Entry>, position: u64 },
     Snapshot(Vec<Epoch>, Page),
 }
@@ -28,19 +34,20 @@ impl Message {
         let list = |after, at| {
             let mut page = prefixes.list(source, after, at, count_max, usize::MAX, || true).ok()?;
             page.entries.iter_mut().for_each(|entry| entry.continued = false);
-            Some(Self::Snapshot(epochs(page.position).filter(|epochs| !epochs.is_empty())?, page))
+            Some(Body::Snapshot(epochs(page.position).filter(|epochs| !epochs.is_empty())?, page))
         };
-        match cursor {
+        let body = match cursor {
             Cursor::Snapshot { position, after } => list(Some(after), Some(*position)),
             Cursor::Tail => match read_whole(prefixes, source, from + 1, count_max) {
                 Ok((page, next)) => match epochs(next - 1)? {
                     epochs if Epoch::at(&epochs, from).is_none() => list(None, None),
-                    epochs => Some(Self::Tail { epochs, entries: page.entries, position: next - 1 }),
+                    epochs => Some(Body::Tail { epochs, entries: page.entries, position: next - 1 }),
                 },
                 Err(ReadError::Trimmed { .. }) => list(None, None),
                 Err(_) => None,
             },
-        }
+        }?;
+        Some(Self { jumps: source.with_machine(|machine| machine.histories().jumps().to_vec()).ok()?, body })
     }
 
     pub fn deliver(
@@ -50,11 +57,13 @@ impl Message {
         to: &mut Follower,
         cursor: &mut Cursor,
     ) -> Result<(), Error> {
-        let (epochs, Page { position, entries, more, last_key }) = match self {
-            Self::Tail { epochs, entries, position } => {
+        let (Body::Tail { position, .. } | Body::Snapshot(_, Page { position, .. })) = self.body;
+        to.expect_jumps(self.jumps.into_iter().filter(|jump| jump.gap.end <= position + 1).collect());
+        let (epochs, Page { position, entries, more, last_key }) = match self.body {
+            Body::Tail { epochs, entries, position } => {
                 return to.handle_entries(&epochs, &entries, position);
             }
-            Self::Snapshot(epochs, page) => (epochs, page),
+            Body::Snapshot(epochs, page) => (epochs, page),
         };
         if let Cursor::Tail = cursor {
             to.handle_snapshot_begin();

@@ -105,9 +105,6 @@ impl Faults {
                         .note(env.now, || format!("FAULT BEGINS: {}", strike.describe(&scenario.network)));
                     for &site in strike.sites.iter().filter(|_| strike.effect.kills()) {
                         kill(env, &mut hosts[site], strike.effect, played.snapshots.get(site));
-                        if fault.copied_files {
-                            hosts[site].disks.mark_as_copied();
-                        }
                         self.replacing.extend((strike.effect == Effect::Replace).then_some((site, None)));
                     }
                     (played.in_force, played.snapshots) = (Some((env.micros(), strike)), Vec::new());
@@ -228,9 +225,14 @@ impl Faults {
 
 /// Ends a host's process, and does to its disks what the fault calls for.
 fn kill(env: &mut Env, host: &mut Host, effect: Effect, snapshot: Option<&Disks>) {
-    host.stop(env, if effect == Effect::PowerLoss { PortState::Dark } else { PortState::Closed });
+    host.stop(env, if effect.cuts_power() { PortState::Dark } else { PortState::Closed });
     match effect {
         Effect::PowerLoss => host.disks.lose_unsynced(),
+        Effect::MoveVolume => host.replace_machine(),
+        Effect::Reboot => {
+            host.disks.lose_unsynced();
+            host.reboot();
+        }
         Effect::Wipe | Effect::Replace => host.disks = Disks::default(),
         Effect::Rollback { .. } => host.disks = snapshot.expect("a rollback is prepared").copy(),
         Effect::Corrupt => {

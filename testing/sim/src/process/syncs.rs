@@ -35,6 +35,7 @@ impl Process {
         }
         assert_eq!(self.wal.end(), end, "the WAL and the consensus number records differently");
         env.trace(Detail::Messages, self.id.host, format_args!("syncs its WAL: {keep_from}..{end}"));
+        self.anchor.handle_synced(end)?;
         self.replica.handle_synced(self.clock(env), end);
         self.wal_contents.add(first_number, &records);
         self.wal_contents.trim(keep_from);

@@ -6,6 +6,7 @@ mod full_disks;
 mod holes;
 #[cfg(test)]
 mod lossy;
+mod machines;
 mod minority;
 mod phases;
 mod retention;
@@ -49,6 +50,8 @@ pub struct World {
     chaotic: bool,
     loaded: bool,
     wal_bytes_max: u64,
+    /// How often an operator has moved the cluster.
+    moves: u64,
 }
 
 impl World {
@@ -86,6 +89,7 @@ impl World {
             chaotic: true,
             loaded: true,
             wal_bytes_max: 0,
+            moves: 0,
         }
     }
 
@@ -98,6 +102,10 @@ impl World {
         let host = self.hosts.get_mut(&id).expect("the host exists");
         if let Some(process) = &host.process {
             self.witness.handle_stop(&self.env, process);
+        }
+        // A volume that is put back to within what its anchor has lost in a power loss is as good as a restored machine.
+        if self.promise.backups.contains_key(&id) || self.env.plan.has_twin {
+            host.write_anchor_back();
         }
         host.stop(&mut self.env, how);
         let down = if self.chaotic { self.env.a_while() / 2 } else { self.env.plan.pace() };
@@ -115,9 +123,7 @@ impl World {
     fn handle(&mut self, event: Event) {
         match event {
             Event::Packet { from, to, messages, progress } => {
-                if let Some(process) = self.hosts.get_mut(&to).and_then(|host| host.process.as_mut())
-                    && !self.promise.forbids_packet(from, process)
-                {
+                if let Some(process) = self.hosts.get_mut(&to).and_then(|host| host.process.as_mut()) {
                     process.handle_packet(&mut self.env, from, messages, progress);
                 }
             }
@@ -179,7 +185,11 @@ impl World {
         }
         let has_alert = process.replica.consensus().agreement().diverged().next().is_some();
         assert!(self.env.plan.has_twin || !has_alert, "replica {} raises a false alert of a fork", id.host);
-        if process.replica.consensus().agreement().doubt().is_some() && self.promise.is_whole(id.host) {
+        let agreement = process.replica.consensus().agreement();
+        if agreement.doubt().is_some()
+            && self.promise.is_whole(id.host)
+            && !self.witness.may_rename.contains(&agreement.disk())
+        {
             twin::handle_honest_doubt(&mut self.intruders, &mut self.witness, &mut self.env, process);
         }
         self.witness.handle_members(process.replica.members());
@@ -252,7 +262,7 @@ impl World {
         let result = host.start(&mut self.env, &self.reference);
         drop(release);
         if let Some(process) = &mut host.process {
-            process.watched = self.env.plan.has_twin || self.promise.backups.contains_key(&id);
+            process.watched = self.env.plan.has_twin;
             process.tell_stored();
             self.witness.check_start(process);
             if !twin::holds_twins_wal(&self.intruders, process) {
@@ -317,6 +327,9 @@ impl World {
             loss.latent.take_if(|name| !host.disks.store.list().expect("listing works").contains(name));
             let Some(process) = &host.process else { return true };
             let status = process.status(&self.env);
+            if process.replica.consensus().agreement().moves_vouched() < self.moves {
+                return true;
+            }
             if status.voting && !std::mem::replace(&mut loss.seen_voting, true) {
                 loss.needs_slot = loss.needs_slot.max(status.applied_slot);
             }
@@ -329,7 +342,6 @@ impl World {
             }
             !is_whole
         });
-        self.promise.old_disks.retain(|id, _| self.promise.losses.contains_key(id));
         self.promise.unfilled.retain(|&id, slot| {
             let log = self.hosts[&id].log();
             self.promise.losses.contains_key(&id) || !log.holes.is_empty() || log.durable_slot < *slot

@@ -71,6 +71,7 @@ impl Cluster {
             seed: [(id as usize + records.len() * 100) as u8; 32],
             checkpoint: checkpoint.clone(),
             first_record: 0,
+            disk: Default::default(),
             records: records.clone(),
         };
         let replica = Consensus::start(start, self.now).unwrap();

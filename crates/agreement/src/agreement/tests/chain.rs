@@ -2,7 +2,6 @@
 
 use super::handshake::replica;
 use super::*;
-use crate::limits::STATUS_LIFETIME;
 
 fn one_of_seven(id: u32) -> Agreement {
     replica(id, Checkpoint::genesis(members(0..7)))
@@ -49,12 +48,10 @@ fn a_hello_from_before_the_links_failed_does_not_keep_a_chain_from_being_verifie
 }
 
 #[test]
-fn a_peer_that_cannot_hear_us_is_counted_on_the_word_of_another_once_it_has_had_time_to_answer() {
+fn a_peer_that_cannot_hear_us_is_counted_on_the_word_of_another() {
     let mut replicas = [0, 1, 2, 3].map(one_of_seven);
     greet(&mut replicas, ms(3_000), |_, _| false);
     let works = |from, to| is_neighbour(from, to) || [(0, 2), (3, 1)].contains(&(from, to));
-    greet(&mut replicas, STATUS_LIFETIME, works);
-    assert!(!replicas.iter().any(Agreement::is_verified));
     greet(&mut replicas, ms(500), works);
     assert!(replicas.iter().all(Agreement::is_verified));
 }

@@ -72,10 +72,7 @@ fn replicas_that_fit_both_histories_cannot_verify_a_disk_against_a_peer_that_rem
     for (seed, votes_in_copy) in (0..).zip([[0, 0], [2, 0], [0, 2], [2, 2]].repeat(2)) {
         let mut replicas = cluster(votes_in_copy, false);
         talk(&mut replicas, seed, |_, _, _| false, is_copy_kept_out);
-        // If the witness's disk has voted in both clusters too, nobody can tell which of the two is the copy's.
-        assert_eq!(replicas[3].is_voter(), votes_in_copy[1] == 0, "{votes_in_copy:?}");
-        talk(&mut replicas[1..], seed, |_, _, _| false, |_| {});
-        assert!(replicas[1..].iter().all(Agreement::is_voter), "the operator has stopped the copy's replica");
+        assert!(replicas[1..].iter().all(Agreement::is_voter), "{votes_in_copy:?}");
     }
 }
 
@@ -91,14 +88,15 @@ fn a_copys_disk_does_not_hold_back_a_majority_that_knows_better_or_that_cannot_h
 }
 
 #[test]
-fn a_disk_that_was_verified_before_a_witness_reached_it_neither_votes_nor_stops_the_witness() {
+fn a_disk_that_was_verified_before_a_witness_reached_it_completes_no_majority_while_it_hears_that() {
     let mut replicas = cluster([0, 0], false);
     replicas[0].identity = crate::identity::Identity::new(DiskId(0), GRACE);
+    replicas[0].identity.standing.proven_from = None;
     replicas[0].begin_run_after(run(COPY, 3));
     // The witness has another log, and reaches only the copy's disk.
     replicas[3].history = History::new(written_by([run(4, 1)]));
     replicas[0].history = History::new(written_by([run(4, 2)]));
     let is_cut = |from, to, now| [from, to].contains(&WITNESS) && (from + to != WITNESS || now < ms(100));
-    talk(&mut replicas, 0, is_cut, |replicas| assert!(!replicas[0].may_vote()));
+    talk(&mut replicas, 0, is_cut, |replicas| assert_eq!(replicas[0].identity.trust().quorum, Quorum::ALL));
     assert!(replicas[0].is_verified() && replicas[0].diverged().eq([MemberId(WITNESS)]));
 }

@@ -3,7 +3,7 @@
 use super::*;
 use crate::checksum::{Checksum, Comparison};
 use crate::codec::Malformed;
-use crate::message::{Answer, Hello};
+use crate::message::{Answer, Hello, LogEnd};
 
 /// The status of a peer whose checksum at slot 5 is not ours.
 fn differing(member: u32, since: u64) -> Status {
@@ -15,7 +15,7 @@ fn differing(member: u32, since: u64) -> Status {
 fn differing_hello(agreement: &Agreement, has_noticed: bool) -> Message<'static> {
     let process = xxhash_rust::xxh3::xxh3_64(&[0; 32]);
     Message::Hello(Box::new(Hello {
-        log: Some((after(5).point(), Checksum { since: 0, sum: 7 })),
+        log: agreement.hello().log.map(|log| LogEnd { checksum: Checksum { since: 0, sum: 7 }, ..log }),
         allies: vec![MemberId(1), MemberId(2)],
         answer: Some(Answer { process, finding: Default::default(), has_diverged: has_noticed }),
         ..agreement.hello()

@@ -1,7 +1,10 @@
 //! Whom a replica believes after a start. The simulator's twins draw the rest.
 
+use std::borrow::BorrowMut;
+
 use super::*;
-use crate::limits::{LINEAGE_RUNS_MAX, VOTE_COUNTS_MAX};
+use crate::limits::{TIMELINE_CHANGES_MAX, VOTE_COUNTS_MAX};
+use crate::members::Change;
 use crate::message::{Finding, Hello};
 
 /// One of five founders, just started on this store.
@@ -14,10 +17,13 @@ pub fn replica(me: u32, checkpoint: Checkpoint) -> Agreement {
     agreement
 }
 
-/// The log after each of these runs has written one slot.
+/// The log after each of these runs has asked for a change of members, as one does after a reboot.
 pub fn written_by(runs: impl IntoIterator<Item = Run>) -> Checkpoint {
     let mut checkpoint = Checkpoint::genesis(members(0..5));
-    runs.into_iter().for_each(|run| checkpoint.advance(&value(run, 1), [].iter()));
+    for (base_version, run) in (0..).zip(runs) {
+        checkpoint
+            .advance(&value(run, 1), [Change { base_version, list: members(0..5).list, moved: None }].iter());
+    }
     checkpoint
 }
 
@@ -30,12 +36,19 @@ fn exchange(replicas: &mut [Agreement], times: usize) {
     exchange_over(replicas, times, |_, _| true);
 }
 
-pub fn exchange_over(replicas: &mut [Agreement], times: usize, is_linked: impl Fn(u32, u32) -> bool) {
+/// Returns the records that each replica has synced meanwhile.
+pub fn exchange_over(
+    replicas: &mut [impl BorrowMut<Agreement>],
+    times: usize,
+    is_linked: impl Fn(u32, u32) -> bool,
+) -> Vec<Vec<Bytes>> {
+    let mut replicas: Vec<&mut Agreement> = replicas.iter_mut().map(BorrowMut::borrow_mut).collect();
+    let mut synced = vec![Vec::new(); replicas.len()];
     for _ in 0..times {
         for index in 0..replicas.len() {
             let sender = &mut replicas[index];
             sender.tick(sender.now + ms(50), |_| {});
-            sender.sync();
+            synced[index].extend(sender.sync());
             let (from, hellos) = (sender.me(), sender.take_hellos());
             let rest = sender.take_messages().into_iter();
             let rest = rest.flat_map(|(to, messages)| messages.into_iter().map(move |message| (to, message)));
@@ -46,11 +59,12 @@ pub fn exchange_over(replicas: &mut [Agreement], times: usize, is_linked: impl F
             }
         }
     }
+    synced
 }
 
-/// Members 1 to 3, voting, after member 4 has restarted and written more often than the lineage remembers.
+/// Members 1 to 3, voting, after member 4 has rebooted and been proven more often than the timeline remembers.
 fn majority_far_ahead() -> Vec<Agreement> {
-    let log = written_by((1..2 * LINEAGE_RUNS_MAX as u64).map(|generation| run(4, generation)));
+    let log = written_by((1..2 * TIMELINE_CHANGES_MAX as u64).map(|generation| run(4, generation)));
     let mut replicas: Vec<_> = (1..4).map(|id| replica(id, log.clone())).collect();
     talk(&mut replicas);
     talk(&mut replicas);
@@ -69,30 +83,7 @@ fn a_minority_is_not_verified_and_sends_nothing_but_hellos() {
 }
 
 #[test]
-fn a_witness_to_an_old_disk_gets_a_whole_grace_after_the_handshake_of_a_bare_majority() {
-    // The replica that is ahead must wait for one grace to be verified, and all then wait for another. Each exchange takes 50 ms.
-    let log = |slots| written_by((1..=slots).map(|generation| run(4, generation)));
-    for is_old in [false, true] {
-        let mut replicas = vec![replica(0, log(2)), replica(1, log(1)), replica(2, log(1))];
-        exchange(&mut replicas, 16);
-        assert!(replicas.iter().all(Agreement::is_verified));
-        assert!(!replicas.iter().any(Agreement::may_vote));
-        if is_old {
-            let mut witness = replica(3, log(2));
-            witness.hear_vote_counts([(DiskId(0), VoteCount::new(run(0, 0), 0..9))]);
-            replicas.push(witness);
-        }
-        let mut has_voted = false;
-        for _ in 0..20 {
-            exchange(&mut replicas, 1);
-            has_voted |= replicas[0].is_voter();
-        }
-        assert_eq!(has_voted, !is_old);
-    }
-}
-
-#[test]
-fn a_replica_from_before_the_lineage_returns_and_keeps_its_data_unless_its_disk_has_forgotten_votes() {
+fn a_replica_from_before_the_timeline_returns_and_keeps_its_data_unless_its_disk_has_forgotten_votes() {
     for has_forgotten in [false, true] {
         let mut replicas = majority_far_ahead();
         if has_forgotten {
@@ -100,42 +91,44 @@ fn a_replica_from_before_the_lineage_returns_and_keeps_its_data_unless_its_disk_
             talk(&mut replicas);
         }
         replicas.push(replica(0, written_by([run(4, 1)])));
-        talk(&mut replicas);
+        (0..3).for_each(|_| talk(&mut replicas));
         assert_eq!((replicas[3].is_verified(), replicas[3].is_unprovable()), (!has_forgotten, has_forgotten));
         assert!(replicas.iter().all(|replica| replica.diverged().next().is_none()));
     }
 }
 
-/// Whether member 0, which has forgotten no vote, is verified on this log.
+/// Whether member 0 is verified on a copy's volume with this log. The volume is put into member 0's machine, or comes with the
+/// machine on which it was vouched for.
 fn passes_far_behind(log: Checkpoint) -> bool {
-    let mut replicas = majority_far_ahead();
-    replicas.push(replica(0, log));
-    (0..10).for_each(|_| talk(&mut replicas));
-    replicas[3].is_verified()
+    let ways = [(DiskState::Moved, None), (DiskState::Proven, Some(crate::vouch_record(1)))];
+    ways.into_iter().any(|(disk, word)| {
+        let records = [genesis_record(DiskId(0))].into_iter().chain(word).collect();
+        let mut replicas = majority_far_ahead();
+        replicas.push(Agreement::start(Start { disk, ..starting(log.clone(), 0, records) }, NOW).unwrap());
+        (0..10).for_each(|_| talk(&mut replicas));
+        replicas[3].is_verified() || !(replicas[3].is_unprovable() || replicas[3].fork().is_some())
+    })
 }
 
 #[test]
-#[should_panic(expected = "known issue: a copy's log passes")]
 fn a_copy_from_before_the_runs_that_are_remembered_does_not_pass() {
     let parting_at = |last| {
         written_by((1..last).map(|generation| run(4, generation)).chain([Run { nonce: 7, ..run(4, last) }]))
     };
-    assert!(!passes_far_behind(parting_at(LINEAGE_RUNS_MAX as u64 + 2)));
-    assert!(!passes_far_behind(parting_at(2)), "known issue: a copy's log passes");
+    assert!(!passes_far_behind(parting_at(TIMELINE_CHANGES_MAX as u64 + 2)));
+    assert!(!passes_far_behind(parting_at(2)));
 }
 
 /// The same runs have written to both logs, but the copy's last slot has one more batch.
 #[test]
-#[should_panic(expected = "known issue: a copy's log passes")]
 fn a_copy_that_only_settled_its_open_slots_does_not_pass_from_far_behind() {
     let ending_at = |last| {
         let mut log = written_by((1..last).map(|generation| run(4, generation)));
         log.advance(&value(run(4, last), 2), [].iter());
         log
     };
-    let latest = 2 * LINEAGE_RUNS_MAX as u64 - 1;
-    assert!(!passes_far_behind(ending_at(latest)));
-    assert!(!passes_far_behind(ending_at(latest - 1)), "known issue: a copy's log passes");
+    let latest = 2 * TIMELINE_CHANGES_MAX as u64 - 1;
+    assert!([latest, latest - 1, 2].into_iter().all(|last| !passes_far_behind(ending_at(last))));
 }
 
 #[test]
@@ -159,7 +152,7 @@ fn an_old_disk_drops_what_it_has_not_applied_and_a_restart_does_not_bring_that_b
     agreement.hear_vote_counts([(DiskId(2), VoteCount::new(run(2, 1), 0..9))]);
     let mut records = agreement.sync();
     agreement.hear_vote_counts([(DiskId(0), VoteCount { forgot: true, ..VoteCount::new(run(0, 0), 0..9) })]);
-    agreement.check_identity();
+    agreement.take_new_disk_id(0);
     assert!(agreement.lanes.holds(&cut(LANE, 1)));
     records.extend(agreement.sync());
     for agreement in [agreement, start(after(1), 0, records)] {
@@ -169,8 +162,8 @@ fn an_old_disk_drops_what_it_has_not_applied_and_a_restart_does_not_bring_that_b
 }
 
 #[test]
-fn a_log_that_only_fits_the_lineage_is_enough_only_for_a_known_disk_that_has_forgotten_nothing() {
-    let latest = 2 * LINEAGE_RUNS_MAX as u64 - 1;
+fn a_log_that_only_fits_the_timeline_is_enough_only_for_a_known_disk_that_has_forgotten_nothing() {
+    let latest = 2 * TIMELINE_CHANGES_MAX as u64 - 1;
     for (slot, has_forgotten, has_wal, is_unprovable) in [
         (latest - 1, false, true, false),
         (latest - 1, true, true, true),
@@ -186,18 +179,9 @@ fn a_log_that_only_fits_the_lineage_is_enough_only_for_a_known_disk_that_has_for
         let log = written_by((1..=slot).map(|generation| run(4, generation)));
         let without_wal = Agreement::start(starting(log.clone(), 0, Vec::new()), NOW).unwrap();
         replicas.push(if has_wal { replica(0, log) } else { without_wal });
-        talk(&mut replicas);
+        (0..3).for_each(|_| talk(&mut replicas));
         assert_eq!((replicas[3].is_unprovable(), replicas[3].is_verified()), (is_unprovable, !is_unprovable));
     }
-}
-
-#[test]
-fn a_run_that_we_have_only_been_told_of_is_no_part_of_our_disks_own_account() {
-    let mut agreement = replica(0, written_by([]));
-    let forgotten = run(0, agreement.run().generation + 1);
-    agreement.hear_vote_counts([(DiskId(0), VoteCount::new(forgotten, 0..9))]);
-    let account = VoteCount::find(DiskId(0), &agreement.hello().vote_counts).unwrap();
-    assert_eq!((account.run, account.votes.end), (agreement.run(), 0));
 }
 
 #[test]
@@ -210,24 +194,11 @@ fn a_hello_that_left_before_the_connection_is_sent_again_at_once() {
 }
 
 #[test]
-fn an_unproven_log_that_contradicts_a_voting_disk_gets_no_support_and_is_then_refused() {
-    let mut replicas = majority_far_ahead();
-    let voter = replicas[0].run();
-    replicas[1].hear_vote_counts([(DiskId(1), VoteCount::new(voter, 0..9))]);
-    let earlier = written_by((1..2 * LINEAGE_RUNS_MAX as u64 - 1).map(|generation| run(4, generation)));
-    let mut twin = replica(0, earlier);
-    twin.hear_vote_counts([(DiskId(1), VoteCount::new(run(1, voter.generation + 1), 0..0))]);
-    let (judge, hello) = (&mut replicas[1], twin.hello());
-    let mut answer_after = |number, wait| {
-        judge.now += wait;
-        judge.receive(1, &Message::Status(Status { run: voter, number: 1_000 + number, ..status(1, 0) }));
-        judge.handle_hello(MemberId(0), &Hello { number, ..hello.clone() });
-        let (_, hello) = judge.take_hellos().into_iter().find(|(to, _)| *to == MemberId(0)).unwrap();
-        let Ok(Message::Hello(hello)) = Message::decode(&hello) else { panic!("it is no hello") };
-        hello.answer.map(|answer| (answer.finding.supports, answer.finding.differs))
-    };
-    assert_eq!(answer_after(1, ms(0)), Some((false, false)));
-    assert_eq!(answer_after(2, ms(2_000)), Some((false, true)));
+fn a_voter_refuses_a_starting_peer_that_contradicts_its_proven_disk_and_keeps_its_vote() {
+    let judge = &mut majority_far_ahead().remove(0);
+    let mut clone = replica(0, written_by([]));
+    clone.hear_vote_counts([(DiskId(1), VoteCount::new(run(1, 9), 0..9))]);
+    assert!(finding_on(judge, clone.hello()).differs && judge.is_voter());
 }
 
 /// The finding in the next hello that `judge` sends to member 0, after this one from it.
@@ -248,10 +219,9 @@ fn a_suspicion_ends_once_others_have_verified_the_process_and_a_proven_differenc
         let judge = &mut majority_far_ahead().remove(0);
         let first = Hello { number: 1, ..suspect.hello() };
         assert!(finding_on(judge, first.clone()).differs);
-        // It takes a new disk ID, which drops the evidence. Then others verify it, and it copies their state.
-        let renamed = Hello { number: 2, disk: DiskId(77), vote_counts: Vec::new(), ..first };
-        assert!(finding_on(judge, renamed.clone()).differs);
-        let verified = Hello { number: 3, is_verified: true, log: judge.hello().log, ..renamed };
+        // Others verify it, and it copies their state.
+        let verified =
+            Hello { number: 3, is_verified: true, log: judge.hello().log, vote_counts: Vec::new(), ..first };
         assert_eq!(finding_on(judge, verified).differs, is_proven);
         assert_eq!(judge.listens_to(MemberId(0)), !is_proven);
     }
@@ -264,7 +234,7 @@ fn a_disk_that_has_voted_is_given_up_as_unknown_only_on_the_word_of_a_majority()
     {
         let mut replicas = majority_far_ahead();
         replicas.truncate(heard);
-        let log = written_by((1..2 * LINEAGE_RUNS_MAX as u64 - 1).map(|generation| run(4, generation)));
+        let log = written_by((1..2 * TIMELINE_CHANGES_MAX as u64 - 1).map(|generation| run(4, generation)));
         let mut joiner = Agreement::start(starting(log, 0, Vec::new()), NOW).unwrap();
         if has_voted {
             joiner.hedge_in(joiner.applied().next_slot());

@@ -19,27 +19,19 @@ fn votes_after(agreement: &mut Agreement, time: Duration) -> bool {
 }
 
 #[test]
-fn it_votes_once_all_have_confirmed_its_disk_or_a_majority_has_and_the_rest_had_their_time() {
+fn a_proven_disk_votes_as_soon_as_a_majority_has_compared_its_count() {
     let mut agreement = founder(5);
     confirm(&mut agreement, &[1, 99]);
     assert!(!votes_after(&mut agreement, 9 * GRACE), "a stranger's word is no voter's");
     confirm(&mut agreement, &[2]);
-    assert!(!votes_after(&mut agreement, GRACE / 2));
-    agreement.begin_run_after(agreement.run());
-    confirm(&mut agreement, &[1, 2]);
-    assert!(!votes_after(&mut agreement, GRACE / 2), "each run waits anew");
-    assert!(votes_after(&mut agreement, GRACE / 2));
-
-    let mut agreement = founder(5);
-    confirm(&mut agreement, &[1, 2, 3, 4]);
     assert!(agreement.is_voter());
 }
 
 #[test]
-fn a_disk_that_remembers_no_other_voter_still_waits_for_objections() {
-    let mut agreement = founder(1);
+fn a_rebooted_disk_that_remembers_no_other_voter_still_waits_for_objections() {
+    let mut agreement = super::reboots::boot(0, 1, &[], DiskState::Rebooted, Duration::MAX).agreement;
     agreement.sync();
-    for (now, votes) in [(NOW, false), (8 * GRACE - ms(1), false), (8 * GRACE, true)] {
+    for (now, votes) in [(NOW, false), (ms(3_199), false), (ms(3_200), true)] {
         agreement.tick(now, |_| {});
         assert_eq!(agreement.is_voter(), votes, "after {now:?}");
     }
@@ -73,7 +65,10 @@ fn a_disk_that_forgot_takes_a_new_id_and_run_and_keeps_them_over_a_restart() {
     let forgot = VoteCount { forgot: true, ..VoteCount::new(run(0, 8), 0..3) };
     agreement.vote_counts.merge(DiskId(0), forgot, DiskId(1));
     confirm(&mut agreement, &[]);
-    assert!(agreement.identity.disk() != DiskId(0) && agreement.run().generation == 9);
+    assert!(agreement.doubt().is_some() && !agreement.may_vote());
+    let before = agreement.run();
+    agreement.take_new_disk_id(0);
+    assert!(agreement.identity.disk() != DiskId(0) && agreement.run() > before);
     assert!(!agreement.may_vote());
     assert_eq!(start(after(0), 2, agreement.sync()).identity.disk(), agreement.identity.disk());
 }

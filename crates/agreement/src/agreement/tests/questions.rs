@@ -11,7 +11,7 @@ fn it_asks_for_a_vote_through_a_voter_that_has_been_heard_and_hands_the_answer_b
     let mut agreement = voter(7, &[1]);
     agreement.hear(Status { history_from: FAR, ..status(1, FAR) });
     let slot = agreement.applied().era.slot(FAR + 1);
-    let [theirs, last] = [1, 33].map(|disk| Vote { slot, disk: DiskId(disk), register: hedger() });
+    let [theirs, last] = [1, 33].map(|disk| Vote { slot, ..vote(disk, hedger()) });
     let question = Message::Question { vote: theirs, unheard: (3..7).map(MemberId).collect() };
     agreement.receive(1, &question);
     assert_eq!(agreement.outbox(2), [encode(&question)]);
@@ -29,7 +29,7 @@ fn it_asks_for_a_vote_through_a_voter_that_has_been_heard_and_hands_the_answer_b
 fn a_question_that_comes_round_again_is_passed_on_only_once_in_a_retry_delay() {
     let mut agreement = voter(7, &[1]);
     agreement.hear(Status { history_from: FAR, ..status(1, FAR) });
-    let vote = Vote { slot: agreement.applied().era.slot(FAR + 1), disk: DiskId(1), register: hedger() };
+    let vote = Vote { slot: agreement.applied().era.slot(FAR + 1), ..vote(1, hedger()) };
     let question = Message::Question { vote, unheard: vec![MemberId(6)] };
     for _ in 0..3 {
         (0..100).for_each(|round| _ = agreement.receive(1 + round % 4, &question));

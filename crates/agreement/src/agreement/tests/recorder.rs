@@ -68,7 +68,10 @@ fn a_late_copy_does_not_replace_a_disks_newer_register() {
     agreement.keep(&batch(LANE, 0), None);
     [5, 6, 5].into_iter().for_each(|step| agreement.hear_register(1, at_step(step)));
     agreement.deliver();
-    assert_eq!(agreement.recorder.get(first_slot()).unwrap().delivered(DiskId(1)), Some(&at_step(6)));
+    assert_eq!(
+        agreement.recorder.get(first_slot()).unwrap().delivered(DiskId(1)),
+        Some((&at_step(6), Quorum::MAJORITY))
+    );
 }
 
 #[test]

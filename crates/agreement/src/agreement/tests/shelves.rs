@@ -256,7 +256,7 @@ fn a_peer_that_comes_to_a_stowed_slot_gets_our_vote_and_its_batches_even_after_a
 fn no_vote_is_cast_in_a_slot_whose_register_is_stowed() {
     let mut copying = Copying::beside(3);
     let (slot, votes) = (copying.slot(100), copying.agreement.recorder.votes());
-    let vote = Vote { slot, disk: DiskId(4), register: hedger() };
+    let vote = Vote { slot, ..vote(4, hedger()) };
     copying.agreement.receive(4, &Message::Register(vote.clone()));
     copying.agreement.receive(4, &Message::Question { vote, unheard: Vec::new() });
     copying.agreement.handle_restored(copying.after(99));

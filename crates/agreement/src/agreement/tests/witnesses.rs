@@ -2,7 +2,7 @@
 
 use super::handshake::{replica, talk, written_by};
 use super::*;
-use crate::message::{Answer, Finding, Hello, Unprovable};
+use crate::message::{Answer, Finding, Hello};
 
 /// Gives `to` a hello from member `from`, whose log is the same, with this finding.
 fn answer(to: &mut Agreement, from: u32, is_verified: bool, finding: Finding) {
@@ -24,13 +24,8 @@ fn suspect(is_objector_verified: bool, findings: &[Finding], wait: Duration) -> 
     suspect
 }
 
-const COMPARED: Finding = Finding {
-    differs: false,
-    is_compared: true,
-    unprovable: Unprovable::No,
-    supports: false,
-    vouches: false,
-};
+const COMPARED: Finding =
+    Finding { differs: false, is_compared: true, supports: false, is_spare: false, is_unknown: false };
 
 #[test]
 fn a_verified_peer_that_differs_gets_time_to_tell_our_supporters_but_cannot_keep_a_majority_from_starting() {
@@ -41,18 +36,23 @@ fn a_verified_peer_that_differs_gets_time_to_tell_our_supporters_but_cannot_keep
 }
 
 #[test]
-fn one_peer_that_differs_cannot_keep_an_old_disk_from_hearing_a_majority_that_has_checked_its_log() {
-    let listens = |checked, wait| suspect(true, &[COMPARED; 3][..checked], ms(wait)).listens_to(MemberId(1));
-    assert_eq!([listens(3, 1_000), listens(2, 2_000), listens(3, 2_000)], [false, false, true]);
+fn one_peer_that_differs_cannot_keep_an_old_disk_from_joining_a_majority_that_has_checked_its_log() {
+    let mut old = suspect(true, &[], ms(200));
+    old.note_old_disk();
+    old.review_peers();
+    answer(&mut old, 1, true, Finding { is_spare: true, ..COMPARED });
+    old.check_identity();
+    assert!(old.doubt().is_none() && old.disk() != DiskId(0));
 }
 
 #[test]
 fn a_witness_that_has_heard_the_old_disks_new_run_still_keeps_it_from_voting() {
-    let (mut old, mut witness) = (replica(0, written_by([])), replica(1, written_by([])));
+    let (old, mut witness) = (replica(0, written_by([])), replica(1, written_by([])));
     witness.hear_vote_counts([(DiskId(0), VoteCount::new(run(0, 0), 0..9))]);
     witness.hear_vote_counts([(DiskId(0), old.own_vote_count().unwrap())]);
-    old.handle_hello(MemberId(1), &witness.hello());
-    assert!(old.handshakes.is_accused(old.now, DiskId(0)) && old.diverged().next().is_none());
+    let mut replicas = [old, witness];
+    talk(&mut replicas);
+    assert!(replicas[0].doubt().is_some() && replicas[0].diverged().next().is_none());
 }
 
 #[test]

@@ -302,6 +302,7 @@ fn start_with(id: u32, checkpoint: Checkpoint, seed: u8, history_bytes: usize) -
         seed: [seed; 32],
         checkpoint,
         first_record: 0,
+        disk: Default::default(),
         records: vec![genesis_record(DiskId(id.into()))],
         start_grace: Duration::ZERO,
         roll_wait: Duration::ZERO,

@@ -10,6 +10,7 @@ use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
@@ -59,6 +60,8 @@ pub struct Quorumline {
     follower_cpus: Option<String>,
     /// The same at every replica, but for addresses and paths.
     config: Table,
+    /// How often each site has rebooted.
+    boots: Vec<AtomicU64>,
 }
 
 impl System for Quorumline {
@@ -79,6 +82,7 @@ impl System for Quorumline {
             settings,
             follower_cpus,
             config: Table::new(),
+            boots: setting.sites().map(|_| AtomicU64::new(0)).collect(),
         };
 
         let mut init = Command::new(&system.binary);
@@ -121,6 +125,7 @@ impl System for Quorumline {
             .arg(self.folder().join("followers").join(follower.name()));
         command.args(["--listen", &self.setting.network.follower_address(follower).to_string()]);
         command.args(["--sources", &self.setting.sources(follower)?.join(",")]);
+        command.env("QUORUMLINE_ANCHOR_DIR", self.setting.disks.root().join("anchors-of-followers"));
         command.args(["--prefix", &follower.tier.prefix]);
         Ok(command)
     }
@@ -149,6 +154,19 @@ impl System for Quorumline {
     }
 
     async fn take_places(&self) -> Result<()> {
+        Ok(())
+    }
+
+    fn reboot(&self, site: Site) {
+        self.boots[site].fetch_add(1, Relaxed);
+    }
+
+    /// Makes the anchor another folder's. A deleted one would count as a reboot if the lab runs in memory or in a container.
+    fn move_volume(&self, site: Site) -> Result<()> {
+        for anchor in fs::read_dir(self.anchors(site))?.collect::<Result<Vec<_>, _>>()? {
+            let name = anchor.file_name().to_string_lossy().replacen('.', ".x.x.x.", 1);
+            fs::rename(anchor.path(), self.anchors(site).join(name))?;
+        }
         Ok(())
     }
 
@@ -274,6 +292,8 @@ impl Quorumline {
     fn operate(&self, verb: &str, site: Site) -> Command {
         let mut command = Command::new(self.binary_of(self.setting.name(site)));
         command.args([verb, "--config"]).arg(self.config_path(site));
+        command.env("QUORUMLINE_ANCHOR_DIR", self.anchors(site));
+        command.env("QUORUMLINE_BOOT", self.boots[site].load(Relaxed).to_string());
         command
     }
 
@@ -288,6 +308,10 @@ impl Quorumline {
 
     fn folder(&self) -> PathBuf {
         self.setting.disks.root().join("cluster")
+    }
+
+    fn anchors(&self, site: Site) -> PathBuf {
+        self.setting.disks.root().join(format!("anchors-{site}"))
     }
 
     fn config_path(&self, site: Site) -> PathBuf {

@@ -21,10 +21,9 @@ use std::time::Duration;
 use quorumline_lab::scenario::Site;
 use quorumline_network::Time;
 use quorumline_replica::consensus::{
-    Checkpoint, DiskId, Doubt, Malformed, Member, MemberId, Members, Settings, Start, doubt_record,
-    genesis_record,
+    Checkpoint, DiskId, Malformed, Member, MemberId, Members, Settings, Start, genesis_record,
 };
-use quorumline_replica::{Replica, stored_checkpoint};
+use quorumline_replica::{Anchor, AnchorPlace, Replica, stored_checkpoint};
 use quorumline_storage::store::{self, Limits, Store};
 use quorumline_storage::wal::{self, OpenError, Wal};
 use rand::RngExt;
@@ -53,15 +52,6 @@ pub struct Disks {
 impl Disks {
     pub fn copy(&self) -> Disks {
         Disks { wal: self.wal.copy(), store: self.store.copy() }
-    }
-
-    /// These disks have no birth times, so this writes what a real start would on finding that its files are a copy.
-    pub fn mark_as_copied(&self) {
-        if let Ok((mut wal, recovered)) = Wal::open(self.wal.clone(), wal::SEGMENT_BYTES)
-            && !recovered.records.is_empty()
-        {
-            wal.append(&[doubt_record(Some(Doubt::Copied))]).expect("a disk in memory works");
-        }
     }
 
     pub fn used_bytes(&self) -> usize {
@@ -105,6 +95,9 @@ pub struct Host {
     /// The members that its configuration names.
     pub contacts: Members,
     pub disks: Disks,
+    /// The machine's own disk, which holds the anchor.
+    anchors: Arc<SparseDisk>,
+    boot: u64,
     pub process: Option<Process>,
     pub is_paused: bool,
     /// What a slow disk adds to each sync.
@@ -135,6 +128,8 @@ impl Host {
                 member: founder.id,
                 contacts: members.clone(),
                 disks,
+                anchors: Arc::default(),
+                boot: 0,
                 process: None,
                 is_paused: false,
                 sync_delay: Duration::ZERO,
@@ -142,6 +137,8 @@ impl Host {
                 settings: settings.clone(),
                 starts_at: None,
             };
+            // A scenario is about a cluster in service, so its founders skip the proof that a first start needs.
+            host.open_anchor(&wal, 0).renew().expect("a new disk works");
             host.start(env);
             host
         };
@@ -170,6 +167,21 @@ impl Host {
         }
         self.starts_at = None;
         env.set_port(self.site, port);
+    }
+
+    fn open_anchor(&self, wal: &Wal, random: u64) -> Anchor {
+        let disk = Some(self.anchors.clone() as _);
+        let place = AnchorPlace { disk, is_lasting: true, knows_other_folder: false, boot: Some(self.boot) };
+        Anchor::open(place, self.disks.wal.clone(), wal.end(), random).expect("the disk does not fail")
+    }
+
+    pub fn reboot(&mut self) {
+        self.boot += 1;
+    }
+
+    /// Attaches the disks to a machine that has never seen them.
+    pub fn replace_machine(&mut self) {
+        self.anchors = Arc::default();
     }
 
     pub fn set_paused(&mut self, env: &mut Env, is_paused: bool) {
@@ -243,10 +255,14 @@ impl Host {
         disk_bytes.inspect(|bytes| store.fit_retention(*bytes));
         store.budget().watch(Box::new(move || Some(disk_bytes?.saturating_sub(used_bytes()))), 0);
         wal.pay_from(store.budget());
+        let seed: [u8; 32] = env.rng.random();
+        let random = u64::from_le_bytes(*seed.first_chunk().expect("a seed is longer"));
+        let anchor = self.open_anchor(&wal, random);
         let start = Start {
             me: self.member,
             settings: self.settings.clone(),
-            seed: env.rng.random(),
+            seed,
+            disk: anchor.verdict(),
             checkpoint: stored_checkpoint(&store).expect("a checkpoint decodes"),
             first_record: recovered.first_record,
             records: recovered.records,
@@ -254,6 +270,6 @@ impl Host {
         let read_from = |number| Ok::<_, Malformed>(wal.read_from(number).expect("it was just checked"));
         let replica = Replica::start_in_parts(start, store.budget().clone(), Duration::ZERO, read_from)
             .expect("the WAL's records decode");
-        Process::new(env.now, self.site, replica, wal, store, self.was_corrupted)
+        Process::new(env.now, self.site, replica, wal, anchor, store, self.was_corrupted)
     }
 }

@@ -6,7 +6,7 @@ use std::time::Duration;
 use quorumline_lab::scenario::Site;
 use quorumline_network::Time;
 use quorumline_replica::consensus::{MemberId, Write};
-use quorumline_replica::{Job, Replica, apply, backfill, catch_up, stored_checkpoint};
+use quorumline_replica::{Anchor, Job, Replica, apply, backfill, catch_up, stored_checkpoint};
 use quorumline_storage::store::{self, Store};
 use quorumline_storage::wal::Wal;
 use rand::RngExt;
@@ -43,6 +43,7 @@ pub struct Process {
     pub replica: Replica<Token>,
     pub store: Store,
     wal: Wal,
+    anchor: Anchor,
     /// The group of writes that is being synced, and when that will end.
     syncing: Option<(Time, Vec<Write>)>,
     /// The writes that wait for a sync, each with the time at which the disk will have taken it.
@@ -67,6 +68,7 @@ impl Process {
         site: Site,
         mut replica: Replica<Token>,
         wal: Wal,
+        anchor: Anchor,
         store: Store,
         scrubs: bool,
     ) -> Process {
@@ -77,6 +79,7 @@ impl Process {
             replica,
             store,
             wal,
+            anchor,
             syncing: None,
             queued_writes: VecDeque::new(),
             disk_idle_at: now,
@@ -184,6 +187,7 @@ impl Process {
         let keep_from = group.last().expect("a group is never empty").keep_from;
         let records: Vec<_> = group.into_iter().flat_map(|write| write.records).collect();
         self.wal.append(&records).and_then(|_| self.wal.trim(keep_from)).expect("the disk does not fail");
+        self.anchor.handle_synced(self.wal.end()).expect("the disk does not fail");
     }
 
     fn read_socket(&mut self, env: &mut Env) {

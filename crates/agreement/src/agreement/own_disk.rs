@@ -1,0 +1,211 @@
+//! Our own run and disk: when we begin a new run, take a new disk ID, and ask the log to name, prove or move us.
+
+use rand::Rng;
+
+use super::Agreement;
+use crate::cut::Run;
+use crate::identity::{Doubt, Standing, Verdict};
+use crate::members::{Change, DiskId, MemberId, Members, Move};
+use crate::retirement::Retirement;
+use crate::timeline::Side;
+use crate::vote_counts::VoteCount;
+use crate::wal::Record;
+
+/// How far a disk has come in showing that it has forgotten no vote.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Proof {
+    /// Its votes count in any majority.
+    #[default]
+    Given,
+    /// Its machine has rebooted. It waits for a majority of proven voters, or for all voters.
+    Awaited,
+    /// That wait has run out with no such majority in sight, so it goes on with the voters that answer.
+    Waived,
+}
+
+impl Agreement {
+    /// Why our disk must not vote under its present ID, if there is evidence that it may be old.
+    pub fn doubt(&self) -> Option<Doubt> {
+        self.identity.standing.doubt
+    }
+
+    /// Whether our disk has been proven since its machine last rebooted.
+    pub fn proof(&self) -> Proof {
+        let proven_voters =
+            || self.claims().filter(|status| status.voting && status.trust.proven_from.is_some()).count();
+        match self.identity.standing.proven_from {
+            Some(_) => Proof::Given,
+            None if !self.identity.is_grace_over()
+                || self.members().quorum() == 1
+                || proven_voters() >= self.members().quorum() =>
+            {
+                Proof::Awaited
+            }
+            None => Proof::Waived,
+        }
+    }
+
+    /// Whether an operator has vouched for our disk, and the log has yet to begin the new history.
+    pub fn is_moving(&self) -> bool {
+        self.identity.standing.vouched_at_micros.is_some()
+    }
+
+    /// After how many moves of the cluster the history that our disk belongs to begins.
+    pub fn moves_vouched(&self) -> u64 {
+        self.side().moves()
+    }
+
+    /// Whether we need a change of members: to name our disk, to prove it, or to begin a new history.
+    pub fn wants_change(&self) -> bool {
+        let is_unsettled = self.identity.standing.proven_from.is_none() || self.is_moving();
+        self.lacks_vote() || (self.is_voter() && is_unsettled)
+    }
+
+    pub(super) fn side(&self) -> Side {
+        let applied = self.history.applied();
+        match self.identity.standing.after_applying(applied) {
+            Standing { moves, vouched_at_micros: Some(_), .. } => Side::Moving { moves },
+            Standing { is_blank: true, .. } => Side::Any,
+            Standing { moves, .. } => {
+                Side::After { moves, id: applied.timeline.id_after(moves).filter(|_| applied.known) }
+            }
+        }
+    }
+
+    pub(super) fn set_standing(&mut self, standing: Standing) {
+        if std::mem::replace(&mut self.identity.standing, standing) != standing {
+            self.wal.add_standing(standing);
+        }
+    }
+
+    /// The slot that was just applied has changed the members. If it covers a batch of this run, that proves our disk.
+    pub(super) fn handle_new_members(&mut self) {
+        let (applied, standing) = (self.history.applied(), self.identity.standing);
+        let is_after_our_start = applied.cut.of(self.me()).is_some_and(|prefix| prefix.run == self.run());
+        if standing.proven_from.is_none() && is_after_our_start {
+            self.set_standing(Standing { proven_from: Some(applied.slot + 1), ..standing });
+        }
+    }
+
+    pub(super) fn own_vote_count(&self) -> Option<VoteCount> {
+        self.identity.vote_count(self.run(), self.recorder.synced_votes(), &self.wal)
+    }
+
+    pub(super) fn hear_vote_counts(&mut self, counts: impl IntoIterator<Item = (DiskId, VoteCount)>) {
+        counts
+            .into_iter()
+            .for_each(|(disk, count)| self.vote_counts.merge(disk, count, self.identity.disk()));
+    }
+
+    pub(super) fn check_identity(&mut self) {
+        if let Some(applied) = self.history.applied().cut.of(self.me()) {
+            self.supersede(applied.run);
+        }
+        if let Some(side) = self.handshakes.side_to_rejoin() {
+            self.take_new_disk_id(side.moves());
+        }
+        if let Some(own) = self.own_vote_count().filter(|_| self.doubt().is_none()) {
+            let reported = (!self.identity.may_vote()).then(|| self.members_on_reported_disks());
+            let members = reported.as_ref().unwrap_or(self.history.applied().members());
+            let lost = self.lost_voters();
+            match self.identity.check(self.now, own, &mut self.vote_counts, members, lost) {
+                Verdict::Sound => {}
+                Verdict::LaterRun(run) => self.supersede(run),
+                Verdict::Forgot => self.note_old_disk(),
+            }
+        }
+        // Only the count of a member's latest run is sure to be kept, and a disk votes only once its count has witnesses.
+        if let Some(run) = self.vote_counts.latest_run(self.me()) {
+            self.supersede(run);
+        }
+        self.vote_counts.trim(|id| self.history.applied().is_member(id));
+    }
+
+    /// How many voters have told us that the disk that our members name for them will not vote again.
+    fn lost_voters(&self) -> usize {
+        let is_lost = |(id, disk): &(MemberId, DiskId)| {
+            // One that is ahead of us may be on a disk that later members name.
+            let status = self.peers.status(*id).filter(|status| status.applied <= self.applied().slot);
+            self.handshakes.is_in_doubt(*id)
+                || status.is_some_and(|status| status.disk != *disk && !status.voting)
+        };
+        self.members().voters().filter(is_lost).count()
+    }
+
+    /// Writes down a move that the log has applied.
+    pub(super) fn follow_moves(&mut self) {
+        self.set_standing(self.identity.standing.after_applying(self.applied()));
+    }
+
+    /// A peer remembers votes that our disk lacks. It may be gone by the time that a majority answers, and so may this process.
+    pub(super) fn note_old_disk(&mut self) {
+        self.set_standing(Standing { doubt: Some(Doubt::Old), ..self.identity.standing });
+    }
+
+    /// Joins the history after this many moves, as a disk that has never voted.
+    pub(super) fn take_new_disk_id(&mut self, moves: u64) {
+        self.identity.replace_disk(DiskId(self.rng.next_u64()));
+        self.discard_unapplied();
+        self.set_standing(Standing::fresh(moves));
+        self.begin_run_after(self.run());
+    }
+
+    /// Our members, with each voter on the disk that it votes with now. We would count the same disks after catching up,
+    /// and may have no room for that.
+    fn members_on_reported_disks(&self) -> Members {
+        let mut members = self.members().clone();
+        for member in &mut members.list {
+            let status = self.peers.status(member.id).filter(|status| status.voting);
+            member.disk = member.disk.map(|named| status.map_or(named, |status| status.disk));
+        }
+        members
+    }
+
+    /// An old disk may also be from a copy of the cluster. Peers check the slots that it has applied, but nobody can check its
+    /// other batches, its registers or what it has heard of other disks. No promise rests on those any more, so we drop them.
+    fn discard_unapplied(&mut self) {
+        let applied = self.history.applied();
+        self.lanes.keep_only(&applied.cut);
+        self.recorder.discard_slots();
+        (self.tally, self.vote_counts, self.shelves) = Default::default();
+        if self.retirement.retired().slot > applied.slot {
+            self.retirement = Retirement::new(self.store.durable().clone(), self.retirement.history_bytes());
+        }
+        self.wal.add_urgent(&Record::FreshBase(self.base()));
+    }
+
+    /// If `run` is one of our own that sorts after the present one, its lane seals ours. We then begin a
+    /// run that sorts after it.
+    pub(super) fn supersede(&mut self, run: Run) {
+        if run.member == self.me() && run > self.run() {
+            self.begin_run_after(run);
+        }
+    }
+
+    pub(super) fn begin_run_after(&mut self, earlier: Run) {
+        self.own.restart(Run { generation: earlier.generation + 1, nonce: self.rng.next_u64(), ..earlier });
+        let place = self.write_base();
+        self.identity.begin_run(self.recorder.votes(), place);
+    }
+
+    /// Asks, through our lane, for members that name our disk. After a reboot or a move they are the present ones.
+    pub(super) fn ask_for_vote(&mut self) {
+        if !self.wants_change() || self.own.has_change() {
+            return;
+        }
+        let Members { version, mut list } = self.members().clone();
+        for member in list.iter_mut().filter(|member| member.id == self.me()) {
+            member.disk = Some(self.identity.disk());
+        }
+        // The founding history has the ID 0.
+        let to_move = |at_micros| Move { id: self.run().nonce.max(1), at_micros };
+        let moved = self.identity.standing.vouched_at_micros.map(to_move);
+        // A second request could be applied no sooner than the first, and would only pile up while there is no majority.
+        let (change, applied) =
+            (Change { base_version: version, list, moved }, self.applied().cut.count(self.run()));
+        let lane = self.lanes.get(self.run());
+        if !lane.is_some_and(|lane| lane.from(applied).any(|(_, held)| held.change() == Some(&change))) {
+            self.own.submit_change(change);
+        }
+    }
+}

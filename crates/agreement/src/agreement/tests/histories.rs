@@ -1,0 +1,144 @@
+//! A majority of five is moved, and an operator vouches for it.
+
+use super::reboots::{Machine, boot, work};
+use super::*;
+use crate::identity::DiskState::{Moved, Proven};
+use crate::wal::vouch_record;
+
+fn founders() -> Vec<Machine> {
+    let mut machines: Vec<_> = (0..5).map(|id| boot(id, 5, &[], Proven, GRACE)).collect();
+    machines[0].append("shared");
+    work(&mut machines, ms(1_000));
+    machines
+}
+
+fn restarted(machine: &Machine) -> Machine {
+    boot(machine.agreement.me().0, 5, &machine.wal, Proven, GRACE)
+}
+
+fn moved(machine: &Machine) -> Machine {
+    boot(machine.agreement.me().0, 5, &machine.wal, Moved, GRACE)
+}
+
+fn vouched(machine: &Machine) -> Machine {
+    boot(machine.agreement.me().0, 5, &[&machine.wal[..], &[vouch_record(77)]].concat(), Proven, GRACE)
+}
+
+/// Copies of the first three founders, which have appended something of their own.
+fn staging(founders: &[Machine]) -> Vec<Machine> {
+    let mut staging: Vec<_> = founders[..3].iter().map(vouched).collect();
+    work(&mut staging, ms(2_000));
+    staging[0].append("staging");
+    work(&mut staging, ms(1_000));
+    assert!(staging.iter().all(|machine| machine.log() == ["shared", "staging"]));
+    staging
+}
+
+fn is_anyone_voting(machines: &mut [Machine]) -> bool {
+    work(machines, ms(20_000));
+    machines.iter().any(|machine| machine.agreement.may_vote())
+}
+
+#[test]
+fn a_majority_that_is_vouched_for_begins_one_history_before_it_takes_an_append() {
+    let founders = founders();
+    let mut machines: Vec<_> =
+        founders[..2].iter().map(vouched).chain(founders[2..].iter().map(moved)).collect();
+    assert!(!is_anyone_voting(&mut machines));
+    assert!(machines[0].agreement.submit(0, "early".into()).is_err());
+    // A second word for one move counts no more than the first.
+    [0, 2].into_iter().for_each(|index| machines[index] = vouched(&machines[index]));
+    work(&mut machines, ms(20_000));
+    for Machine { agreement, .. } in &mut machines {
+        let moves: Vec<_> =
+            std::iter::from_fn(|| agreement.poll_applied()).filter_map(|slot| slot.moved).collect();
+        assert!(matches!(moves[..], [crate::Move { at_micros: 77, .. }]) && agreement.is_voter());
+    }
+}
+
+/// Had it given up its ID, the three that were vouched for would be no majority.
+#[test]
+fn late_statuses_of_stopped_processes_do_not_make_a_vouched_disk_give_up() {
+    let mut machines = founders();
+    let stopped = Vec::from_iter(machines.drain(1..3));
+    machines[0] = vouched(&machines[0]);
+    for number in 1_000..1_005 {
+        let late = Status { run: stopped[0].agreement.run(), number, ..status(1, 1) };
+        machines[1..].iter_mut().for_each(|stayed| stayed.agreement.hear(late.clone()));
+        work(&mut machines, ms(1_000));
+        assert!(machines[0].agreement.is_moving() && !machines[0].agreement.is_unprovable());
+    }
+}
+
+#[test]
+fn a_minority_that_is_vouched_for_only_rejoins() {
+    let mut machines = founders();
+    machines[0] = vouched(&machines[0]);
+    work(&mut machines, ms(10_000));
+    assert!(machines[0].agreement.is_voter() && machines[0].agreement.disk() != DiskId(0));
+    assert!(machines.iter().all(|machine| machine.agreement.moves_vouched() == 0));
+}
+
+/// Member 4 has been away since the copy. The volumes come with their machines, or are put into the original's.
+#[test]
+fn volumes_from_staging_make_no_majority_with_a_replica_that_was_away() {
+    for attach in [restarted, moved] {
+        let founders = founders();
+        let staging = staging(&founders);
+        let mut machines = [attach(&staging[0]), attach(&staging[1]), restarted(&founders[4])];
+        assert!(!is_anyone_voting(&mut machines) && machines[2].log() == ["shared"]);
+    }
+}
+
+#[test]
+fn a_vouched_folder_that_never_ran_does_not_join_staging_to_a_replica_that_was_away() {
+    let founders = founders();
+    let mut machines = [restarted(&staging(&founders)[0]), vouched(&founders[3]), restarted(&founders[4])];
+    assert!(!is_anyone_voting(&mut machines) && machines[2].agreement.has_missed_a_move());
+    machines[2] = vouched(&machines[2]);
+    assert!(is_anyone_voting(&mut machines) && machines[2].log() == ["shared", "staging"]);
+    assert!(machines.iter().all(|it| it.agreement.moves_vouched() == 1 && !it.agreement.is_moving()));
+}
+
+/// If the copy was a staging cluster and the original went on, these three hold the same bytes and hear the same messages.
+/// There they must not commit.
+#[test]
+#[should_panic(expected = "known issue: a connected majority waits for an operator")]
+fn a_replica_that_was_away_during_a_move_completes_a_majority() {
+    let founders = founders();
+    let moved = staging(&founders);
+    let mut machines = [&moved[0], &moved[1], &founders[4]].map(restarted);
+    assert!(is_anyone_voting(&mut machines), "known issue: a connected majority waits for an operator");
+}
+
+#[test]
+fn a_replica_that_missed_a_move_joins_a_majority_that_works_without_it_under_a_new_id() {
+    let mut founders = founders();
+    let mut machines = staging(&founders);
+    machines.push(restarted(&founders[3]));
+    work(&mut machines, ms(20_000));
+    assert!(machines[3].agreement.is_voter() && machines[3].agreement.disk() != DiskId(3));
+    // This process has been working in the old history, so it must start again.
+    machines.push(founders.remove(4));
+    work(&mut machines, ms(5_000));
+    assert!(machines[4].agreement.is_unprovable() && machines[4].log() == ["shared"]);
+}
+
+#[test]
+fn a_majority_that_was_never_moved_stops_a_machine_from_staging_and_keeps_its_votes() {
+    let mut machines = founders();
+    machines[0] = restarted(&staging(&machines)[0]);
+    work(&mut machines, ms(5_000));
+    assert!(machines[0].agreement.fork().is_some_and(|fork| fork.moves == [1, 0]));
+    assert!(machines[1..].iter().all(|it| it.agreement.is_voter() && it.log() == ["shared"]));
+}
+
+#[test]
+fn two_copies_that_were_both_vouched_for_do_not_mix() {
+    let founders = founders();
+    let mut other: Vec<_> = founders[2..].iter().map(vouched).collect();
+    other[0] = vouched(&other[0]);
+    work(&mut other, ms(2_000));
+    let staging = staging(&founders);
+    assert!(!is_anyone_voting(&mut [&staging[0], &staging[1], &other[2]].map(restarted)));
+}

@@ -1,0 +1,397 @@
+//! No process is believed until its history has been shown to be the cluster's. Until then it sends and is sent only
+//! [`Hello`]s, which [`crate::forks`] checks and which change nothing else.
+//!
+//! A process starts unverified, and stays so while its disk is in doubt. Otherwise it is **verified** as soon as one of these holds:
+//!
+//! - A majority of the voters *support* it: they have found nothing wrong. This is how a whole cluster starts.
+//! - A verified peer supports it, and no verified peer differs from it. If that peer is too far behind to check its whole log, it
+//!   first waits for [`OBJECTION_WAIT`].
+//!
+//! We listen to a peer once both are verified, both are on one [`Side`], and one of us has compared the two logs. Only a hello says which process
+//! sent it, so a sender must also hold back: it speaks once the peer has answered a hello of this very process.
+//!
+//! Two replicas that differ ignore each other. Neither can tell which is wrong, and if either stopped on that evidence, one
+//! faulty replica could stop all the others. So a replica stops only when a majority agrees against it.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use crate::forks::Judgement;
+use crate::limits::STATUS_LIFETIME;
+use crate::members::{DiskId, Member, MemberId, Members};
+use crate::message::{Answer, Finding, Hello};
+use crate::timeline::Side;
+
+/// An unanswered hello is sent again after this long. Each loss delays a start by as much.
+const HELLO_INTERVAL: Duration = Duration::from_millis(100);
+/// Where the evidence for our log is thin, the other voters get this long after our start to bring more.
+const OBJECTION_WAIT: Duration = Duration::from_secs(2);
+
+/// One peer's word that a majority works without us must last this long. It may rest on late statuses of processes that have stopped.
+const SECOND_HAND_WAIT: Duration = Duration::from_secs(10);
+
+/// Our handshake with the latest process of one peer.
+#[derive(Debug, Default)]
+struct Handshake {
+    /// Its latest hello, with an `answer` only if that is to this process of ours.
+    hello: Option<Hello>,
+    /// When its first hello came, and its latest.
+    met_at: Duration,
+    heard_at: Duration,
+    /// Since when each of its hellos has said that a majority works without us.
+    spare_since: Option<Duration>,
+    ours: Judgement,
+    /// One of us has compared the logs.
+    is_compared: bool,
+    /// Some process of this peer has accepted ours, so none can take our messages for those of an earlier one.
+    knows_us: bool,
+    owes_hello: bool,
+    /// What our last hello said, and when it left.
+    sent: Option<(Option<Answer>, bool, Duration)>,
+}
+
+impl Handshake {
+    fn theirs(&self) -> Finding {
+        self.hello.as_ref().and_then(|hello| hello.answer).map(|answer| answer.finding).unwrap_or_default()
+    }
+
+    fn has_diverged(&self) -> bool {
+        self.ours.finding.differs || self.theirs().differs
+    }
+
+    fn is_verified(&self) -> bool {
+        self.hello.as_ref().is_some_and(|hello| hello.is_verified)
+    }
+
+    fn side(&self) -> Option<Side> {
+        self.hello.as_ref().map(|hello| hello.side)
+    }
+
+    /// Whether nothing shows it to be in another history than ours.
+    fn fits(&self, ours: Side) -> bool {
+        !self.has_diverged() && self.side().is_some_and(|theirs| theirs.fits(ours))
+    }
+
+    fn is_open(&self, ours: Side) -> bool {
+        self.is_compared && self.fits(ours) && self.is_verified()
+    }
+
+    fn supports(&self, ours: Side) -> bool {
+        self.theirs().supports && self.is_compared && self.fits(ours)
+    }
+
+    fn answer(&self) -> Option<Answer> {
+        let process = self.hello.as_ref()?.process;
+        Some(Answer { process, finding: self.ours.finding, has_diverged: self.has_diverged() })
+    }
+
+    /// Its hello, if the peer knows that we differ. We wait for that before we stop, since the peer raises the alert.
+    fn objection(&self) -> Option<&Hello> {
+        let hello = self.hello.as_ref().filter(|_| self.has_diverged())?;
+        hello.answer?.has_diverged.then_some(hello)
+    }
+}
+
+#[derive(Debug)]
+pub(crate) struct Handshakes {
+    /// Names this process. Our run cannot, since a process may begin several.
+    process: u64,
+    hellos: u64,
+    started_at: Duration,
+    is_verified: bool,
+    side: Side,
+    is_in_doubt: bool,
+    peers: BTreeMap<MemberId, Handshake>,
+    /// Tests of other parts count every peer as met.
+    #[cfg(test)]
+    pub is_waived: bool,
+}
+
+impl Handshakes {
+    pub fn new(now: Duration, process: u64) -> Self {
+        Self {
+            process,
+            hellos: 0,
+            started_at: now,
+            is_verified: false,
+            side: Side::Any,
+            is_in_doubt: false,
+            peers: BTreeMap::new(),
+            #[cfg(test)]
+            is_waived: false,
+        }
+    }
+
+    #[cfg(test)]
+    fn is_waived_for(&self, id: MemberId) -> bool {
+        self.is_waived && !self.has_diverged(id)
+    }
+
+    #[cfg(not(test))]
+    fn is_waived_for(&self, _: MemberId) -> bool {
+        false
+    }
+
+    pub fn is_verified(&self) -> bool {
+        self.is_verified
+    }
+
+    pub fn listens_to(&self, id: MemberId) -> bool {
+        (self.is_verified && self.peers.get(&id).is_some_and(|peer| peer.is_open(self.side)))
+            || self.is_waived_for(id)
+    }
+
+    pub fn speaks_to(&self, id: MemberId) -> bool {
+        let is_welcome = self.peers.get(&id).is_some_and(|peer| peer.knows_us && peer.fits(self.side));
+        (self.is_verified && is_welcome) || self.is_waived_for(id)
+    }
+
+    /// Whether we may tell this sender, with which we have no handshake, that it is removed.
+    pub fn may_notify(&self, id: MemberId) -> bool {
+        self.is_verified || self.is_waived_for(id)
+    }
+
+    /// Whether whichever of us is further on has seen the other's log, and has found no difference.
+    pub fn has_same_log(&self, id: MemberId) -> bool {
+        let has_answered = |peer: &Handshake| peer.hello.as_ref().is_some_and(|hello| hello.answer.is_some());
+        self.peers
+            .get(&id)
+            .is_some_and(|peer| (peer.is_compared || has_answered(peer)) && !peer.has_diverged())
+    }
+
+    pub fn is_in_doubt(&self, id: MemberId) -> bool {
+        self.peers.get(&id).and_then(|peer| peer.hello.as_ref()).is_some_and(|hello| hello.is_in_doubt)
+    }
+
+    pub fn has_diverged(&self, id: MemberId) -> bool {
+        self.peers.get(&id).is_some_and(Handshake::has_diverged)
+    }
+
+    /// The peers that say that a majority works without us, while our disk is in doubt or of another history than theirs.
+    ///
+    /// That majority must say so itself, in answers to this very process, or else one of it must go on saying so.
+    fn dismissals(&self) -> impl Iterator<Item = &Handshake> {
+        let peers = self.peers.values().filter(|peer| peer.theirs().is_spare && !peer.has_diverged());
+        let peers = peers.filter(|peer| self.is_in_doubt || !peer.fits(self.side));
+        peers.clone().filter(move |peer| {
+            let voters = peer.hello.as_ref().map_or(&[][..], |hello| &hello.voters);
+            let hellos = peers.clone().filter_map(|other| other.hello.as_ref());
+            2 * hellos.filter(|hello| voters.contains(&hello.disk)).count() > voters.len()
+                || peer.spare_since.is_some_and(|since| peer.heard_at >= since + SECOND_HAND_WAIT)
+        })
+    }
+
+    /// The history that we should join with our store and under a new disk ID, since a peer there has checked our log.
+    pub fn side_to_rejoin(&self) -> Option<Side> {
+        self.dismissals().find(|peer| !self.is_verified && peer.theirs().is_compared)?.side()
+    }
+
+    pub fn hears_of_missed_move(&self) -> bool {
+        let hellos = self.peers.values().filter_map(|peer| peer.hello.as_ref());
+        hellos.filter(|hello| !hello.is_in_doubt).any(|hello| self.side.has_missed(hello.side))
+    }
+
+    /// The peers that have just answered this process, and still count all of these members as voters.
+    pub fn keeping(&self, now: Duration, members: &Members) -> impl Iterator<Item = MemberId> {
+        let keeps_all = |hello: &Hello| {
+            let is_kept = |member: &Member| member.disk.is_some_and(|disk| hello.voters.contains(&disk));
+            hello.answer.is_some() && members.list.iter().all(is_kept)
+        };
+        let heard = self
+            .peers
+            .iter()
+            .filter(move |(_, peer)| now <= peer.heard_at + STATUS_LIFETIME && !peer.has_diverged());
+        heard.filter(move |(_, peer)| peer.hello.as_ref().is_some_and(keeps_all)).map(|(id, _)| *id)
+    }
+
+    pub fn diverged(&self) -> impl Iterator<Item = MemberId> + '_ {
+        self.peers.iter().filter(|(_, peer)| peer.has_diverged()).map(|(id, _)| *id)
+    }
+
+    /// Whether we can take part only after giving up our data.
+    ///
+    /// A disk votes once a majority has heard of it, so only a majority that has not shows that no promise rests on its votes.
+    pub fn is_unprovable(&self, has_voted: bool, members: &Members) -> bool {
+        let strangers =
+            self.peers.iter().filter(|(_, peer)| peer.theirs().is_unknown && !peer.has_diverged());
+        let mut strangers = strangers.map(|(id, _)| *id).filter(|_| !self.is_verified);
+        let is_voter = |id: &MemberId| members.voters().any(|(voter, _)| voter == *id);
+        let is_unknown = match has_voted {
+            true => strangers.filter(is_voter).count() >= members.quorum(),
+            false => strangers.next().is_some(),
+        };
+        is_unknown || (self.dismissals().next().is_some() && self.side_to_rejoin().is_none())
+    }
+
+    /// Any hello that left before there was a connection is lost, so the next must not wait for [`HELLO_INTERVAL`].
+    pub fn handle_connected(&mut self, id: MemberId) {
+        if self.peers.get(&id).is_some_and(|peer| self.is_unfinished(id, peer)) {
+            let peer = self.peers.get_mut(&id).expect("it was just found");
+            (peer.owes_hello, peer.sent) = (true, None);
+        }
+    }
+
+    /// Keeps a handshake with each of these peers, and with no other.
+    pub fn follow_peers(&mut self, ids: impl Iterator<Item = MemberId> + Clone) {
+        if !self.peers.keys().copied().eq(ids.clone()) {
+            self.peers = ids.map(|id| (id, self.peers.remove(&id).unwrap_or_default())).collect();
+        }
+    }
+
+    /// Whether every status that still counts came after the first hello of this process.
+    pub fn has_waited_for(&self, now: Duration, id: MemberId, process: u64) -> bool {
+        self.peers.get(&id).is_some_and(|peer| {
+            peer.hello.as_ref().is_some_and(|hello| hello.process == process)
+                && now > peer.met_at + STATUS_LIFETIME
+        })
+    }
+
+    pub fn handle_hello(&mut self, now: Duration, from: MemberId, mut hello: Hello, ours: Judgement) {
+        let peer = self.peers.entry(from).or_default();
+        match &peer.hello {
+            Some(last) if last.process != hello.process => {
+                *peer = Handshake { knows_us: peer.knows_us, ..Handshake::default() }
+            }
+            Some(last) if last.number >= hello.number => return,
+            _ => {}
+        }
+        hello.answer.take_if(|answer| answer.process != self.process);
+        peer.owes_hello |= hello.wants_answer || hello.answer.is_none();
+        // We may no longer have the checksum that showed a difference.
+        if !peer.ours.logs_differ {
+            peer.ours = ours;
+        }
+        if peer.hello.is_none() {
+            peer.met_at = now;
+        }
+        (peer.hello, peer.heard_at) = (Some(hello), now);
+        peer.spare_since = peer.theirs().is_spare.then(|| peer.spare_since.unwrap_or(now));
+        peer.is_compared |= peer.ours.finding.is_compared || peer.theirs().is_compared;
+        let has_answered = peer.hello.as_ref().is_some_and(|hello| hello.answer.is_some());
+        peer.knows_us |= has_answered && peer.is_compared && !peer.has_diverged();
+    }
+
+    /// This peer's applied log has been found to differ from ours.
+    pub fn handle_difference(&mut self, id: MemberId) {
+        let finding = Finding { differs: true, is_compared: true, ..Finding::default() };
+        self.peers.entry(id).or_default().ours = Judgement { finding, logs_differ: true };
+    }
+
+    /// Hellos stop once a handshake is done, but a replica that is moving or empty settles in a history only afterwards.
+    pub fn handle_side(&mut self, id: MemberId, side: Side) {
+        if let Some(hello) = self.peers.get_mut(&id).and_then(|peer| peer.hello.as_mut())
+            // The status may be a late one from an earlier process, so only a hello can make two sides fit again.
+            && hello.side.fits(self.side)
+        {
+            hello.side = side;
+        }
+    }
+
+    /// Takes note of where we stand, and checks whether we are verified.
+    pub fn review(
+        &mut self,
+        now: Duration,
+        own_disk: DiskId,
+        side: Side,
+        is_in_doubt: bool,
+        members: &Members,
+    ) {
+        (self.side, self.is_in_doubt) = (side, is_in_doubt);
+        self.is_verified =
+            !is_in_doubt && (self.is_verified || self.has_enough_support(now, own_disk, members));
+    }
+
+    fn has_enough_support(&self, now: Duration, own_disk: DiskId, members: &Members) -> bool {
+        // No majority needs a disk that has no vote, so it can wait until some peer has come far enough to check its log.
+        // But a peer that has yet to apply our removal still counts us among its voters, and may need us for that very slot.
+        let mut hellos = self.peers.values().filter_map(|peer| peer.hello.as_ref());
+        let is_voter = members.voters().any(|(_, disk)| disk == own_disk)
+            || hellos.any(|hello| hello.voters.contains(&own_disk) && hello.supporters.contains(&own_disk));
+        if !is_voter && !self.peers.values().any(|peer| peer.theirs().is_compared) {
+            return false;
+        }
+        let supporters = self.supporters(own_disk);
+        let has_majority =
+            members.voters().filter(|(_, disk)| supporters.contains(disk)).count() >= members.quorum();
+        let has_waited = now >= self.started_at + OBJECTION_WAIT;
+        // Our supporters may only lack the evidence, and will soon hear what the peer that differs knows.
+        if self.peers.values().any(|peer| peer.has_diverged() && peer.is_verified()) {
+            return has_majority && has_waited;
+        }
+        let speaks_for_us = |peer: &Handshake| {
+            peer.is_verified() && peer.supports(self.side) && (has_waited || peer.theirs().is_compared)
+        };
+        has_majority || self.peers.values().any(speaks_for_us)
+    }
+
+    /// Our disk, and those of the peers that support us. A majority may lack some of its links, so their supporters count too,
+    /// unless we differ from those.
+    pub fn supporters(&self, own_disk: DiskId) -> BTreeSet<DiskId> {
+        let hellos = self
+            .peers
+            .values()
+            .filter(|peer| peer.supports(self.side))
+            .filter_map(|peer| peer.hello.as_ref());
+        let mut disks: BTreeSet<_> =
+            hellos.flat_map(|hello| hello.supporters.iter().copied().chain([hello.disk])).collect();
+        for peer in self.peers.values().filter(|peer| !peer.fits(self.side)) {
+            peer.hello.as_ref().inspect(|hello| _ = disks.remove(&hello.disk));
+        }
+        disks.insert(own_disk);
+        disks
+    }
+
+    /// Whether a peer is waiting for something that our last hello to it did not say.
+    pub fn has_news(&self) -> bool {
+        self.peers.iter().any(|(id, peer)| self.is_unfinished(*id, peer) && self.has_news_for(peer))
+    }
+
+    fn is_unfinished(&self, id: MemberId, peer: &Handshake) -> bool {
+        let believes_us_unverified = peer.sent.is_some_and(|(_, is_verified, _)| !is_verified);
+        (peer.owes_hello || believes_us_unverified || self.wants_answer(peer)) && !self.is_waived_for(id)
+    }
+
+    fn wants_answer(&self, peer: &Handshake) -> bool {
+        !(self.is_verified && peer.knows_us && peer.is_open(self.side))
+    }
+
+    fn has_news_for(&self, peer: &Handshake) -> bool {
+        peer.sent
+            .is_none_or(|(answer, is_verified, _)| (answer, is_verified) != (peer.answer(), self.is_verified))
+    }
+
+    /// The peers that are due a hello, because we have news for them or the last one may have been lost.
+    pub fn due(&self, now: Duration) -> Vec<MemberId> {
+        let is_due = |peer: &Handshake| {
+            self.has_news_for(peer) || peer.sent.is_some_and(|(.., at)| now >= at + HELLO_INTERVAL)
+        };
+        let peers = self.peers.iter().filter(|(id, peer)| self.is_unfinished(**id, peer));
+        peers.filter(|(_, peer)| is_due(peer)).map(|(id, _)| *id).collect()
+    }
+
+    /// Completes a hello for a peer that is [due](Self::due) one.
+    pub fn address(&mut self, now: Duration, to: MemberId, hello: Hello) -> Hello {
+        self.hellos += 1;
+        let wants_answer = self.wants_answer(&self.peers[&to]);
+        let peer = self.peers.get_mut(&to).expect("it is due a hello");
+        let (answer, is_verified) = (peer.answer(), self.is_verified);
+        (peer.owes_hello, peer.sent) = (false, Some((answer, is_verified, now)));
+        let (process, number) = (self.process, self.hellos);
+        Hello { process, number, is_verified, answer, wants_answer, ..hello }
+    }
+
+    /// A majority of the voters that agree with each other and not with us, if there is one, and its history.
+    ///
+    /// A copy of the cluster may have changed its members, so that too few of its voters exist here. So a process that
+    /// has found nobody to verify it also yields to one voter that has a majority of its own members behind it.
+    pub fn majority_against_us(&self, now: Duration, members: &Members) -> Option<(Vec<MemberId>, Side)> {
+        let objection = |id: MemberId| self.peers.get(&id)?.objection();
+        let is_alone = !self.is_verified && now >= self.started_at + OBJECTION_WAIT;
+        members.voters().filter_map(|(id, _)| objection(id)).find_map(|hello| {
+            let alike = members.voters().map(|(id, _)| id).filter(|id| hello.allies.contains(id));
+            let majority: Vec<_> = alike.filter(|id| objection(*id).is_some()).collect();
+            let by_its_members = (is_alone && hello.has_majority).then(|| hello.allies.clone());
+            Some(((majority.len() >= members.quorum()).then_some(majority).or(by_its_members)?, hello.side))
+        })
+    }
+}

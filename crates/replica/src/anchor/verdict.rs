@@ -1,0 +1,90 @@
+//! What a folder's note and its host's anchor say about the folder. This is a pure table.
+
+use serde::{Deserialize, Serialize};
+
+use crate::consensus::DiskState;
+
+/// Names one start of a folder.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StartId {
+    /// Exceeds that of every earlier start that the folder or its anchor knew of.
+    pub count: u64,
+    pub random: u64,
+}
+
+/// What the folder remembers of its latest start.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Note {
+    pub start: StartId,
+    /// The start and the WAL's end that the anchor named just before, if the folder matched it. The note is written first, so a
+    /// crash can leave the anchor at those.
+    pub previous: Option<(StartId, u64)>,
+    /// The anchor was put where it outlives a reboot and a container.
+    pub has_lasting_anchor: bool,
+}
+
+/// What the anchor remembers of the folder.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Record {
+    pub boot: Option<u64>,
+    pub start: StartId,
+    /// The number of WAL records that were synced.
+    pub wal_end: u64,
+    /// The last slot that the store had synced.
+    pub store_slot: u64,
+}
+
+/// What a start finds in place of either file.
+#[derive(Clone, Copy, Debug)]
+pub enum Found<T> {
+    Nothing,
+    /// An empty or damaged file. An anchor that cannot be kept current is emptied.
+    Unreadable,
+    Whole(T),
+}
+
+impl<T> Found<T> {
+    pub fn whole(self) -> Option<T> {
+        if let Self::Whole(content) = self { Some(content) } else { None }
+    }
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct Evidence {
+    pub note: Found<Note>,
+    pub anchor: Found<Record>,
+    pub wal_end: u64,
+    /// The present boot, if the system tells one from another.
+    pub boot: Option<u64>,
+    /// This host has an anchor for another folder of the same replica, so its anchors have not been wiped.
+    pub knows_other_folder: bool,
+}
+
+impl Evidence {
+    pub fn verdict(&self) -> DiskState {
+        use Found::{Nothing, Unreadable, Whole};
+        match (self.note, self.anchor) {
+            (Whole(note), Whole(anchor)) => self.compare(note, anchor),
+            // The folder is from before its first start here, like the one that `init` wrote.
+            (Nothing, Whole(_)) => DiskState::Old,
+            // A first start, or the first after an upgrade. The same folder may have been deployed elsewhere before.
+            (Nothing, Nothing | Unreadable) => DiskState::Rebooted,
+            (Whole(note), Nothing) if note.has_lasting_anchor || self.knows_other_folder => DiskState::Moved,
+            // An honest restart can lose such an anchor, and must not need an operator.
+            (Whole(_), Nothing | Unreadable) => DiskState::Rebooted,
+            (Unreadable, Whole(anchor)) if self.wal_end < anchor.wal_end => DiskState::Old,
+            (Unreadable, _) => DiskState::Moved,
+        }
+    }
+
+    fn compare(&self, note: Note, anchor: Record) -> DiskState {
+        match note.start == anchor.start || note.previous == Some((anchor.start, anchor.wal_end)) {
+            // It has run elsewhere since, and has come back.
+            false if note.start.count > anchor.start.count => DiskState::Moved,
+            false => DiskState::Old,
+            true if self.wal_end < anchor.wal_end => DiskState::Old,
+            true if self.boot.is_some() && self.boot == anchor.boot => DiskState::Proven,
+            true => DiskState::Rebooted,
+        }
+    }
+}

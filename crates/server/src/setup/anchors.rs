@@ -1,0 +1,188 @@
+//! Where this host keeps the [anchors](quorumline_replica::Anchor) of its data folders.
+//!
+//! Each anchor has a folder of its own, named `OWNER.PATH.DEVICE.INODE` for the replica and for where its data lies. A data
+//! folder keeps its anchor as long as it keeps either its path, as across a remount, or its inode, as across a rename. A copy
+//! at another path has neither, so it gets an anchor of its own and cannot disturb the original's.
+
+use std::os::unix::ffi::OsStrExt;
+use std::os::unix::fs::{DirBuilderExt, MetadataExt};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::{env, fs, io};
+
+use anyhow::{Context, Result};
+use nix::unistd::geteuid;
+use quorumline_replica::AnchorPlace;
+use quorumline_storage::disk::{self, RealDisk};
+use tracing::warn;
+use xxhash_rust::xxh3::xxh3_64;
+
+/// Stands in for `anchor_dir` where the configuration has none.
+const DIR_VARIABLE: &str = "QUORUMLINE_ANCHOR_DIR";
+/// Any change of its value counts as a reboot, for tests and drills. It cannot hide a real one.
+const BOOT_VARIABLE: &str = "QUORUMLINE_BOOT";
+
+/// A folder that may hold anchors.
+struct Root {
+    path: PathBuf,
+    /// It lies where any user can write, and where the system deletes old files.
+    is_temporary: bool,
+}
+
+/// Finds or makes the place for the anchor of the folder `data`, and locks it. `chosen` is the operator's folder for anchors.
+pub fn find_anchor(owner: &str, data: &Path, chosen: Option<&Path>) -> Result<AnchorPlace> {
+    let from_environment = env::var_os(DIR_VARIABLE).filter(|path| !path.is_empty()).map(PathBuf::from);
+    let chosen = chosen.map(Path::to_owned).or(from_environment);
+    let roots = chosen.clone().map_or_else(default_roots, |path| vec![Root { path, is_temporary: false }]);
+    let name = Name::of(owner, data)?;
+    let known: Vec<_> = roots.iter().flat_map(|root| root.anchors_of(&name.owner)).collect();
+    let ours = known.iter().filter_map(|(root, path)| Some((name.likeness(path)?, *root, path)));
+    let ours =
+        ours.max_by_key(|(likeness, _, path)| (*likeness, path.metadata().and_then(|it| it.modified()).ok()));
+
+    let locked = match ours {
+        // Were we to run without an anchor that exists, it would later prove an old state of the folder.
+        Some((_, root, path)) => Some((root, adopt(path, &root.path.join(name.to_string()))?)),
+        None => match first_that_works(&roots, &name) {
+            Ok(locked) => Some(locked),
+            Err(error) if chosen.is_none() || disk::is_full(&error) => None,
+            Err(error) => {
+                let path = roots[0].path.display();
+                return Err(error).context(format!(
+                    "cannot keep an anchor in {path}: check `anchor_dir` and {DIR_VARIABLE}"
+                ));
+            }
+        },
+    };
+    let is_lasting = locked.as_ref().is_some_and(|(root, _)| root.is_lasting());
+    if ours.is_none() && !is_lasting {
+        warn!(
+            anchors = locked.as_ref().map(|(root, _)| root.path.display().to_string()),
+            "the data folder's anchor will not outlive this container or boot, and without it an old or copied volume looks \
+             like a reboot. Set `anchor_dir` or {DIR_VARIABLE} to a lasting folder of the host, outside the data's volume"
+        );
+    }
+    Ok(AnchorPlace {
+        disk: locked.map(|(_, disk)| Arc::new(disk) as _),
+        is_lasting,
+        knows_other_folder: known.len() > usize::from(ours.is_some()),
+        boot: boot(),
+    })
+}
+
+/// Best first. Root and the systemd unit get the first, other users the second, and containers with a read-only root the last.
+fn default_roots() -> Vec<Root> {
+    let state_home = env::var_os("XDG_STATE_HOME").map(PathBuf::from);
+    let homes = [state_home, env::home_dir().map(|home| home.join(".local/state"))];
+    let homes = homes.into_iter().flatten().filter(|path| path.is_absolute());
+    let lasting =
+        ["/var/lib".into()].into_iter().chain(homes).map(|path| (path.join("quorumline-anchors"), false));
+    let temporary = ["/var/tmp", "/dev/shm"]
+        .map(|path| (format!("{path}/quorumline-anchors-{}", geteuid()).into(), true));
+    let mut roots: Vec<_> = lasting.chain(temporary).collect();
+    roots.dedup();
+    roots.into_iter().map(|(path, is_temporary)| Root { path, is_temporary }).collect()
+}
+
+fn first_that_works<'a>(roots: &'a [Root], name: &Name) -> io::Result<(&'a Root, RealDisk)> {
+    let mut outcome = Err(io::ErrorKind::NotFound.into());
+    for root in roots {
+        outcome = outcome.or_else(|_| root.create(name).map(|disk| (root, disk)));
+    }
+    outcome
+}
+
+/// Locks an existing anchor, under the name of where its data lies now.
+fn adopt(path: &Path, renamed: &Path) -> Result<RealDisk> {
+    let lock = || {
+        if path != renamed {
+            let _held = RealDisk::lock(path)?;
+            fs::rename(path, renamed)?;
+        }
+        RealDisk::lock(renamed)
+    };
+    lock().with_context(|| format!("cannot take hold of the data folder's anchor in {}", path.display()))
+}
+
+impl Root {
+    /// Another user could have made a temporary folder first, and could then forge our anchors.
+    fn is_safe(&self) -> bool {
+        let is_ours = |folder: fs::Metadata| folder.is_dir() && folder.uid() == geteuid().as_raw();
+        !self.is_temporary || self.path.symlink_metadata().is_ok_and(is_ours)
+    }
+
+    fn anchors_of(&self, owner: &str) -> Vec<(&Self, PathBuf)> {
+        let entries = fs::read_dir(&self.path).into_iter().filter(|_| self.is_safe()).flatten().flatten();
+        let prefix = format!("{owner}.");
+        let ours = entries.filter(|entry| entry.file_name().as_bytes().starts_with(prefix.as_bytes()));
+        ours.map(|entry| (self, entry.path())).collect()
+    }
+
+    fn create(&self, name: &Name) -> io::Result<RealDisk> {
+        fs::DirBuilder::new().recursive(true).mode(0o700).create(&self.path)?;
+        if !self.is_safe() {
+            return Err(io::ErrorKind::PermissionDenied.into());
+        }
+        RealDisk::lock(self.path.join(name.to_string()))
+    }
+
+    fn is_lasting(&self) -> bool {
+        let is_in_container =
+            ["/.dockerenv", "/run/.containerenv"].iter().any(|mark| Path::new(mark).exists())
+                || env::var_os("KUBERNETES_SERVICE_HOST").is_some();
+        let device = |path: &Path| path.metadata().ok().map(|metadata| metadata.dev());
+        let is_in_image = is_in_container && device(&self.path) == device(Path::new("/"));
+        !(self.is_temporary || is_in_image || is_volatile(&self.path))
+    }
+}
+
+#[cfg(target_os = "linux")]
+fn is_volatile(path: &Path) -> bool {
+    use nix::sys::statfs::{OVERLAYFS_SUPER_MAGIC, TMPFS_MAGIC, statfs};
+    statfs(path).is_ok_and(|it| [TMPFS_MAGIC, OVERLAYFS_SUPER_MAGIC].contains(&it.filesystem_type()))
+}
+
+#[cfg(not(target_os = "linux"))]
+fn is_volatile(_: &Path) -> bool {
+    false
+}
+
+/// Without one, every start counts as a reboot.
+fn boot() -> Option<u64> {
+    let id = fs::read("/proc/sys/kernel/random/boot_id").ok().filter(|id| !id.is_empty())?;
+    Some(xxh3_64(&[&id, env::var_os(BOOT_VARIABLE).unwrap_or_default().as_bytes()].concat()))
+}
+
+/// The name of an anchor's folder.
+struct Name {
+    owner: String,
+    /// A hash of the data folder's path, its device and its inode.
+    place: [String; 3],
+}
+
+impl Name {
+    fn of(owner: &str, data: &Path) -> io::Result<Self> {
+        let (path, folder) = (data.canonicalize()?, data.metadata()?);
+        let place = [xxh3_64(path.as_os_str().as_bytes()), folder.dev(), folder.ino()];
+        let owner = owner.replace(|c: char| !c.is_ascii_alphanumeric(), "-");
+        Ok(Self { owner, place: place.map(|number| format!("{number:x}")) })
+    }
+
+    /// How sure it is that this anchor of the same owner is our folder's, or `None` if it is another's. A reboot may number the
+    /// devices anew.
+    fn likeness(&self, anchor: &Path) -> Option<u8> {
+        let mut theirs = anchor.file_name()?.to_str()?.split('.').skip(1);
+        match self.place.each_ref().map(|ours| theirs.next() == Some(ours)) {
+            [true, _, true] => Some(2),
+            [_, true, true] => Some(1),
+            [true, ..] => Some(0),
+            _ => None,
+        }
+    }
+}
+
+impl std::fmt::Display for Name {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter) -> std::fmt::Result {
+        write!(formatter, "{}.{}", self.owner, self.place.join("."))
+    }
+}

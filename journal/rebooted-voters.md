@@ -1,0 +1,37 @@
+# What a rebooted voter's word is worth
+
+**Problem.** After a reboot [the anchor](anchor.md) proves nothing: a machine that was restored from an image has an anchor that fits its old data. Release 0.1.0 gave the peers 400 ms to
+object, after every restart. That was too short to be safe, and needless after a mere crash.
+
+**Decision.** Each vote says the smallest quorum in which it counts. A proven disk asks for a majority, and a rebooted one for all voters. The tally tries each size that
+is asked for, with the unchanged proposer. After `start_grace_ms` a rebooted disk asks only for the voters that have answered it, and then for one fewer in each tenth of the grace, since a voter may answer and never vote.
+A voter that says that its own disk is lost is not waited for: it is part of the minority that may be wrong.
+
+A model of one slot among seven, 100,000 seeds a row:
+
+| rule | wrong disks | forks |
+|---|--:|--:|
+| Trust the disk | 1 | 12,056 |
+| Read four proven peers, and then count as proven | 1 | 6 |
+| Four proven, or any five | 1; 2 | 0; 5,100 |
+| Four proven, or any six | 2; 3 | 0; 2,106 |
+| Four proven, or all seven | 3; 4 | 0; 1,356 |
+
+**How a disk is proven again.** The plan was a new disk ID, as for a lost disk. But the replica must keep its old ID until the new one is named, or an honest reboot would count as a loss. After a
+second reboot it would need three, since the second may be named at any time, and so on without bound. The log already names a fresh random identity at each start: the *run*.
+Nobody votes in an era of members that are not yet decided. So any change of members that is applied after a batch of the present run begins slots in which no earlier process can have voted. The replica asks for a change
+that changes nothing, and one such change proves all who have asked by then. No disk ID changes.
+
+**Also rejected.**
+
+- *Let the handshake wait for all, and then vote as usual.* That rests on the peers' counts. A replica acknowledges before it has synced the counts that it heard, so a power loss of all, with one machine restored, would lose the last appends.
+- *Let each tally keep the timer.* The end of a chain cannot see who has answered, and a slot may have been open for hours when the rebooted voter arrives. The voter knows both.
+
+**How long to wait.** Any four must commit, so the wait has a bound: 7 s. The first choice was 10 s, half of the clients' patience, but the independent check allows a sound majority no gap of 10 s, and a start takes several round trips more. Among seven, voters that answer and never vote add at most 2.1 s. `wait_for_all_voters` makes it endless.
+That loses nothing with any minority of restored machines (seeds 6,000 to 6,499), but six healthy replicas then stand still if three have rebooted and the seventh is away, so it is off.
+A lone voter knows nobody to wait for, and keeps its 3.2 s for members that joined later, now only after a reboot.
+
+**What it costs.** A restart within one boot saves 400 ms, or 3.2 s for a lone voter. An append pays nothing but 7 bytes in each status. A reboot costs one change of members, which voids the slots that are open: their
+appends wait for one more round trip to a majority. A first start counts as a reboot, so a cluster that is founded without some members waits for 7 s once.
+
+**The limit** is `a_restored_machine_can_lose_an_append_if_every_witness_stays_away_for_the_whole_grace`. No protocol can cure it: the four hold the same bytes as if the machine had lost power before it voted.
