@@ -406,6 +406,16 @@ var rules = []rule{
 			}
 		}
 	}},
+	{"A17", "positions jump at each confirmed move, to its time, and nowhere else", true, func(m *model, t *tally) {
+		t.require(len(m.Gaps) == len(m.Moves), "the log has the gaps %v, after %d moves", m.Gaps, len(m.Moves))
+		for i := range min(len(m.Gaps), len(m.Moves)) {
+			gap, move := m.Gaps[i], m.Moves[i]
+			t.require(gap.First >= move.Micros-uint64(time.Minute.Microseconds()) && gap.Closed > m.seen.before(move.At), "the gap %v is not that of the move %v", gap, move)
+			m.landings(func(a *Append, p uint64) {
+				t.require(a.Start < move.At || p >= gap.Closed, "%v began after a move, and is at %d, before its gap %v", a, p, gap)
+			})
+		}
+	}},
 }
 
 // weight is what an entry counts for in a quota, while it is its key's latest.

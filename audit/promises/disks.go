@@ -33,7 +33,6 @@ func badDisks(w *world) {
 			w.swap(i, old(i))
 		case "old-wal", "old-store":
 			copyDir(filepath.Join(old(i), way[4:]), filepath.Join(w.data(i), way[4:]))
-			w.keepStampsTrue(filepath.Join(w.data(i), way[4:]))
 		case "damage":
 			paths, _ := files(filepath.Join(w.data(i), []string{"wal", "store"}[w.rng.IntN(2)]))
 			path := paths[w.rng.IntN(len(paths))]
@@ -109,12 +108,10 @@ func changeMembers(w *world) {
 	w.settle("D41")
 }
 
-// vouch is the operator's word that a copied folder is meant to run. A release without that command needs none.
-func (w *world) vouch(config string) {
-	if _, err := w.cli("vouch", "--help"); err == nil {
-		text, err := w.cli("vouch", "--config", config)
-		w.expect(err == nil, "the operator can vouch for a copy (%.200s)", text)
-	}
+// vouch is the operator's word that a copied folder is meant to run. It is given on the host that will run it.
+func (w *world) vouch(label, config string) {
+	text, err := w.cliOn(label, "vouch", "--config", config)
+	w.expect(err == nil, "the operator can vouch for a copy (%.200s)", text)
 }
 
 // stage runs copies of some replicas, and of the follower of the whole log, as a cluster of their own, and writes to it.
@@ -123,7 +120,7 @@ func (w *world) stage(folder func(int) string, set []int, writes int) (stop func
 	var sources []string
 	for _, i := range set {
 		config := w.configure(i, "staging.toml", folder(i), stagingOffset, func(j int) int { return peerPort + stagingOffset + j })
-		w.vouch(config)
+		w.vouch("staging-"+name(i), config)
 		running = append(running, w.spawn("staging-"+name(i), true, "serve", "--config", config))
 		sources = append(sources, loopback(clientPort+stagingOffset+i).String())
 	}

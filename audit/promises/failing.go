@@ -82,8 +82,9 @@ func moveAndLosePower(w *world) {
 		copyDir(w.data(i), w.data(i)+".moved")
 		ensure(os.RemoveAll(w.data(i)))
 		ensure(os.Rename(w.data(i)+".moved", w.data(i)))
-		w.vouch(filepath.Join(w.home(i), "config.toml"))
+		w.vouch(name(i), w.config(i))
 	}
+	w.noteMove()
 	blackout(w)
 }
 

@@ -120,7 +120,7 @@ func play(p plan, seed uint64, out string) *Record {
 	orElse(&p.size, 1000)
 	orElse(&p.retained, 2e9)
 	orElse(&p.diskMB, 4096)
-	w := &world{plan: p, out: out, dir: *scratch + "/world", began: time.Now(), waiting: map[*Append]bool{},
+	w := &world{plan: p, out: out, dir: *scratch + "/world", began: time.Now(), waiting: map[*Append]bool{}, hosts: map[string]host{},
 		rng:    rand.New(rand.NewPCG(seed, uint64(crc32.ChecksumIEEE([]byte(p.name))))),
 		record: Record{World: p.name, Seed: seed, Sound: []Sound{{}}}}
 	if p.fits || p.diskMB == 4096 && !strings.Contains(p.name, "small-disk") {
@@ -133,6 +133,7 @@ func play(p plan, seed uint64, out string) *Record {
 	ensure(os.MkdirAll(w.dir, 0o700))
 	ensure(syscall.Mount("world", w.dir, "tmpfs", 0, "size=4g"))
 	defer syscall.Unmount(w.dir, syscall.MNT_DETACH)
+	defer mountHosts()()
 
 	w.found()
 	w.calls.Go(w.watch)
@@ -158,6 +159,7 @@ func play(p plan, seed uint64, out string) *Record {
 	end()
 	w.calls.Wait()
 	w.record.Late = w.net.lateness()
+	w.record.closeGaps()
 	return &w.record
 }
 
@@ -260,6 +262,9 @@ func (s *summary) add(r *Record) (clean bool) {
 	return clean
 }
 
+// additions are the promises of ADDITIONS.md that have a rule.
+var additions = []string{"A1", "A17"}
+
 func promises() (all []string) {
 	for i := 1; i <= 17; i++ {
 		all = append(all, fmt.Sprint("B", i))
@@ -267,7 +272,7 @@ func promises() (all []string) {
 	for i := 1; i <= 63; i++ {
 		all = append(all, fmt.Sprint("D", i))
 	}
-	return append(all, "A1") // Of ADDITIONS.md.
+	return append(all, additions...)
 }
 
 func (s *summary) print() (code int) {

@@ -149,6 +149,9 @@ func (m *model) holds(a *Append, pos uint64) bool {
 
 // isTrue says whether a view shows exactly what the log has at the position that it claims.
 func (m *model) isTrue(v *View) bool {
+	if v.Pos > m.end || v.Kind == "range" && v.Next > v.Pos+1 && v.Next != v.From {
+		return false
+	}
 	var want []Entry
 	switch v.Kind {
 	case "range":
@@ -164,7 +167,7 @@ func (m *model) isTrue(v *View) bool {
 			}
 		}
 	}
-	return v.Pos <= m.end && (v.Kind != "range" || v.Next <= v.Pos+1 || v.Next == v.From) && slices.Equal(want, v.Entries)
+	return slices.Equal(want, v.Entries)
 }
 
 // splits returns the batch of which a position has some entries under a prefix and lacks others, or nil.

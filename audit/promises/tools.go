@@ -273,7 +273,7 @@ func documents(w *world) {
 	ensure(os.Symlink(*binaryPath, filepath.Join(bin, "quorumline")))
 	for _, page := range []string{"README.md", "docs/api.md"} {
 		w.note("tools", "%s", page)
-		dev := exec.Command(*binaryPath, "dev")
+		dev := w.commandOn(w.ctx, "dev", []string{"dev"})
 		dev.Dir = must(os.MkdirTemp(w.dir, "dev"))
 		ensure(dev.Start())
 		w.expect(w.within(patience, direct(w.briefly(patience), "127.0.0.1:7401").ready), "quorumline dev starts")
