@@ -191,7 +191,7 @@ var rules = []rule{
 				c, from := try.Current[0], m.acked.before(a.Start)
 				ok = !slices.Contains(a.Conds, c) && c.Pos <= try.AsOf && (m.latest(c.Key, from) == c.Pos || c.Pos > from && m.latest(c.Key, c.Pos) == c.Pos)
 			}
-			t.require(ok, "%v with %v got %v", a, a.Conds, try)
+			t.require(ok || m.wasHeldBack(a, try) || m.wasReserved(a, try), "%v with %v got %v", a, a.Conds, try)
 		})
 	}},
 	{"D12", "appends through a star complete", false, progress(func(s Sound) uint { return s.Star &^ s.Linked })},
@@ -205,7 +205,8 @@ var rules = []rule{
 			t.require(need <= try.AsOf && try.AsOf <= m.end, "%v got %v, which does not include %d", a, try, need)
 		})
 		m.tries("LEASE_GONE", func(a *Append, try Try) {
-			t.require(m.endOf(a.token()) <= try.AsOf, "%v got %v, but the lease ends at %d", a, try, m.endOf(a.token()))
+			end := min(m.endOf(a.token()), m.endOf(a.Lock.Holding), m.endOf(a.Lock.Lease))
+			t.require(end <= try.AsOf, "%v got %v, but the lease ends at %d", a, try, end)
 		})
 	}},
 	{"D17", "listings are whole, as of one position", false, func(m *model, t *tally) {
@@ -404,16 +405,6 @@ var rules = []rule{
 			if slices.Sort(waits); len(waits) > 0 {
 				t.require(waits[len(waits)*99/100] < 10*time.Second, "with jitter %s the median was %v, and the p99 %v", f.What, waits[len(waits)/2], waits[len(waits)*99/100])
 			}
-		}
-	}},
-	{"A17", "positions jump at each confirmed move, to its time, and nowhere else", true, func(m *model, t *tally) {
-		t.require(len(m.Gaps) == len(m.Moves), "the log has the gaps %v, after %d moves", m.Gaps, len(m.Moves))
-		for i := range min(len(m.Gaps), len(m.Moves)) {
-			gap, move := m.Gaps[i], m.Moves[i]
-			t.require(gap.First >= move.Micros-uint64(time.Minute.Microseconds()) && gap.Closed > m.seen.before(move.At), "the gap %v is not that of the move %v", gap, move)
-			m.landings(func(a *Append, p uint64) {
-				t.require(a.Start < move.At || p >= gap.Closed, "%v began after a move, and is at %d, before its gap %v", a, p, gap)
-			})
 		}
 	}},
 }

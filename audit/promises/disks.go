@@ -51,20 +51,22 @@ func badDisks(w *world) {
 	w.settle("D26")
 }
 
+// member repeats a change of members until it succeeds. If it never does, the world ends.
+func (w *world) member(args ...string) bool {
+	var text string
+	ok := w.within(30*time.Second, func() bool {
+		var err error
+		text, err = w.cli(append(append([]string{"member"}, args...), w.endpoints())...)
+		return err == nil
+	})
+	w.ruined = w.ruined || !ok
+	return w.probe("D41", ok, "member %s succeeds (%.200s)", args[0], text)
+}
+
 func changeMembers(w *world) {
 	w.settle("D30")
 	some, _ := w.split(2, 2)
 	i, stop := some[0], w.misbehave(some[1:])
-	change := func(args ...string) bool {
-		var text string
-		ok := w.within(30*time.Second, func() bool {
-			var err error
-			text, err = w.cli(append(append([]string{"member"}, args...), w.endpoints())...)
-			return err == nil
-		})
-		w.ruined = w.ruined || !ok
-		return w.probe("D41", ok, "member %s succeeds (%.200s)", args[0], text)
-	}
 	folder := "--cluster=" + filepath.Join(w.dir, "nodes")
 	switch {
 	case w.node(spare).member:
@@ -72,7 +74,7 @@ func changeMembers(w *world) {
 		if w.coin() {
 			w.net.both([]int{spare}, others(), cut)
 		}
-		if change("remove", name(spare)) {
+		if w.member("remove", name(spare)) {
 			w.hold(2, 2)
 			w.change([]int{spare}, func(n *node) { n.member = false })
 			w.net.both([]int{spare}, others(), mend)
@@ -86,7 +88,7 @@ func changeMembers(w *world) {
 	case w.coin():
 		w.note("add-member", "%v", spare)
 		ensure(os.RemoveAll(w.home(spare)))
-		if change("add", memberSpec(spare), folder, "--open") {
+		if w.member("add", memberSpec(spare), folder, "--open") {
 			w.install(spare)
 		}
 		stop()
@@ -94,7 +96,7 @@ func changeMembers(w *world) {
 		w.note("replace-member", "%v", i)
 		w.kill(i)
 		ensure(os.RemoveAll(w.home(i)))
-		if change("replace", name(i), memberSpec(i), folder, "--open") {
+		if w.member("replace", name(i), memberSpec(i), folder, "--open") {
 			w.install(i)
 			w.start(i)
 		}

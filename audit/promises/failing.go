@@ -22,40 +22,43 @@ func mustRun(args ...string) {
 	}
 }
 
-func (w *world) format(i int) {
-	mustRun("mkfs.ext4", "-q", "-m0", "-b4096", "-I256", w.disk(i)+".img", fmt.Sprint(w.diskMB, "M"))
-	w.attach(i, "rw")
+// format mounts a new ext4 at a folder, beside which its image lies.
+func format(dir string, megabytes int) {
+	ensure(os.MkdirAll(dir, 0o700))
+	mustRun("mkfs.ext4", "-q", "-m0", "-b4096", "-I256", dir+".img", fmt.Sprint(megabytes, "M"))
+	attach(dir)
 }
 
-func (w *world) attach(i int, mode string) {
-	mustRun("mount", "-n", "-o", "loop,commit=60,errors=remount-ro,"+mode, w.disk(i)+".img", w.disk(i))
+func attach(dir string) {
+	mustRun("mount", "-n", "-o", "loop,commit=60,errors=remount-ro,rw", dir+".img", dir)
 }
 
 // unplug stops a file system at once, with no flush of its data or its journal.
-func (w *world) unplug(i int) {
+func unplug(dir string) {
 	const shutDown = 0x8004587d
-	f, noFlush := must(os.Open(w.disk(i))), uint32(2)
+	f, noFlush := must(os.Open(dir)), uint32(2)
 	defer f.Close()
 	if errno := ioctl(f.Fd(), shutDown, unsafe.Pointer(&noFlush)); errno != 0 {
 		panic(errno)
 	}
 }
 
-func (w *world) reattach(i int, mode string) {
+func (w *world) detach(dir string) {
 	// A child that is being started may hold one of our descriptors for a moment.
-	if !w.within(patience, func() bool { return syscall.Unmount(w.disk(i), 0) == nil }) {
-		panic("cannot unmount " + w.disk(i))
+	if !w.within(patience, func() bool { return syscall.Unmount(dir, 0) == nil }) {
+		panic("cannot unmount " + dir)
 	}
-	w.attach(i, mode)
 }
+
+func (w *world) reattach(dir string) { w.detach(dir); attach(dir) }
 
 func (w *world) powerOff(set ...int) {
 	w.kill(set...)
 	for _, i := range set {
-		w.unplug(i)
+		unplug(w.disk(i))
 	}
 	for _, i := range set {
-		w.reattach(i, "rw")
+		w.reattach(w.disk(i))
 	}
 }
 
@@ -113,7 +116,7 @@ func disksDie(w *world) {
 	for _, i := range some {
 		if w.coin() {
 			w.note("dead-disk", "%v", i)
-			w.unplug(i)
+			unplug(w.disk(i))
 		} else {
 			w.note("read-only", "%v", i)
 			ensure(syscall.Mount("", w.disk(i), "", syscall.MS_REMOUNT, "abort"))
@@ -123,13 +126,13 @@ func disksDie(w *world) {
 		code := w.node(i).process.exits(patience)
 		w.probe("D28", code == 1, "%s exits with 1 when its disk fails (%d)", name(i), code)
 		w.kill(i)
-		w.reattach(i, "rw")
+		w.reattach(w.disk(i))
 		ensure(syscall.Mount("", w.disk(i), "", syscall.MS_REMOUNT|syscall.MS_RDONLY, ""))
 		w.launch(true, []int{i})
 		code = w.node(i).process.exits(patience)
 		w.probe("D28", code == 1, "%s exits with 1 on a read-only disk (%d)", name(i), code)
 		w.kill(i)
-		w.reattach(i, "rw")
+		w.reattach(w.disk(i))
 	}
 	w.prove()
 	w.settle("D30")
@@ -365,8 +368,8 @@ func backUpAndLosePower(w *world) {
 	w.hold(5, 5)
 	losePower := func(after string) {
 		w.note("power-loss", "after %s", after)
-		w.unplug(spare)
-		w.reattach(spare, "rw")
+		unplug(w.disk(spare))
+		w.reattach(w.disk(spare))
 	}
 	b := w.backUpTo(filepath.Join(w.disk(spare), "backup"))
 	if !w.probe("D45", b.end > 0, "a sound cluster gives a backup") {

@@ -51,7 +51,10 @@ func (r *Record) closeGaps() {
 		last = pos
 	}
 	for _, a := range r.Appends {
-		renumber(&a.Holding, &a.Renew, &a.Release)
+		renumber(&a.Holding, &a.Renew, &a.Release, &a.Lock.Holding, &a.Lock.Lease)
+		for i := 0; a.Header != nil && i < len(a.Header.Tags); i++ {
+			renumber(&a.Header.Tags[i])
+		}
 		for i := range a.Writes {
 			renumber(&a.Writes[i].Lease)
 		}
@@ -64,6 +67,9 @@ func (r *Record) closeGaps() {
 				renumber(&try.Current[j].Pos)
 			}
 		}
+	}
+	for i := range r.Claims {
+		renumber(&r.Claims[i].Pos)
 	}
 	for _, v := range r.Views {
 		renumber(&v.From, &v.Next, &v.Pos, &v.Seen)

@@ -20,7 +20,7 @@ func (s *summary) playApart(p plan, seed uint64, mu *sync.Mutex) {
 	dir := must(os.MkdirTemp(*scratch, p.name))
 	part, began := filepath.Join(dir, "summary.json"), time.Now()
 	child := exec.Command("unshare", "--net", "--mount", "sh", "-c", `ip link set lo up && exec "$@"`, "sh", must(os.Executable()),
-		"--binary", *binaryPath, "--scratch", dir, "--part", part, "--worlds", "^"+p.name+"$", "--seed", fmt.Sprint(seed), "--out", *outDir,
+		"--binary", *binaryPath, "--previous", *previous, "--scratch", dir, "--part", part, "--worlds", "^"+p.name+"$", "--seed", fmt.Sprint(seed), "--out", *outDir,
 		fmt.Sprint("--keep=", *keepAll), fmt.Sprint("--verbose=", *verbose))
 	child.SysProcAttr = ownShare
 	text, err := child.CombinedOutput()

@@ -21,6 +21,7 @@ import (
 
 var (
 	binaryPath = flag.String("binary", "", "the quorumline binary (set by `run`)")
+	previous   = flag.String("previous", "", "the binary of release 0.1.0, without which the upgrade worlds are left out")
 	scratch    = flag.String("scratch", "", "an empty folder (set by `run`)")
 	seed       = flag.Uint64("seed", 1, "fixes the faults, but not the timing")
 	minutes    = flag.Float64("minutes", 0, "begin worlds for so long, going round with further seeds; by default each is played once")
@@ -35,30 +36,60 @@ var (
 
 // plan describes a world: a fresh cluster, its load and its faults.
 type plan struct {
-	name      string
-	rate      float64 // Appends a second.
-	size      int     // Their mean size.
-	large     bool    // A few have up to 1 MiB.
-	thin      bool    // It has no followers, since those may lag without limit on thin links.
-	volumes   bool    // Its old disks and copies are snapshots of volumes, and not copies of files.
-	quic      bool    // UDP always reaches its followers' sources.
-	ext4      bool    // Its replicas' disks are ext4, and so can lose power.
-	meddled   bool    // Its replicas' calls to their disks can be failed or held.
-	unsynced  bool    // Nobody syncs the new folders after they were copied to their disks.
-	tls       bool
-	retained  int
-	fits      bool // Its disks are small, but the retained log fits them.
-	diskMB    int
-	consensus string
-	first     episode
-	episodes  []episode // Played once each, in random order.
+	name       string
+	rate       float64 // Appends a second.
+	size       int     // Their mean size.
+	large      bool    // A few have up to 1 MiB.
+	thin       bool    // It has no followers, since those may lag without limit on thin links.
+	volumes    bool    // Its old disks and copies are snapshots of volumes, and not copies of files.
+	quic       bool    // UDP always reaches its followers' sources.
+	ext4       bool    // Its replicas' disks are ext4, and so can lose power.
+	meddled    bool    // Its replicas' calls to their disks can be failed or held.
+	unsynced   bool    // Nobody syncs the new folders after they were copied to their disks.
+	machines   bool    // Its hosts' own disks, which hold the anchors, are ext4 too.
+	fleeting   bool    // Its hosts keep their anchors in memory, as a container without a mount does.
+	honest     bool    // No disk of it is ever old, moved or lost, so no replica may be in doubt.
+	allClients bool    // Its load also has guarded locks, HTTP conditions and watchers of the lag.
+	previous   bool    // It begins on the previous release.
+	unborn     []int   // These founders do not start until an episode says so.
+	tls        bool
+	retained   int
+	fits       bool // Its disks are small, but the retained log fits them.
+	diskMB     int
+	consensus  string
+	first      episode
+	episodes   []episode // Played once each, in random order.
 }
 
 const shortHistory = "history_bytes = 4000000" // So that a few seconds' absence needs a snapshot.
 
+const endlessWait = "wait_for_all_voters = true"
+
+// onMachines gives a world volumes and hosts that can be snapshotted and lose power.
+func onMachines(p plan) plan {
+	p.machines, p.ext4, p.thin, p.allClients, p.fits = true, true, true, true, true
+	p.rate, p.retained, p.diskMB = 150, 16e6, 400
+	return p
+}
+
 // The longest come first, so that a run of several at once ends soon.
 var plans = []plan{
 	{name: "long-symmetric", rate: 200, retained: 16e6, consensus: shortHistory + "\nmode = \"symmetric\"", first: longAbsence},
+	onMachines(plan{name: "old-volumes", episodes: oldVolumes("rolled-back", "rebooted", "new-host", "renamed", "overlaid")}),
+	onMachines(plan{name: "old-volumes-twice", consensus: shortHistory, episodes: oldVolumes("rolled-back-twice", "new-host-twice", "there-and-back", "power-lost-in-doubt", "founding-folder")}),
+	onMachines(plan{name: "stale-sources", episodes: []episode{staleSource(false), staleSource(true), staleSource(false)}}),
+	onMachines(plan{name: "founded-twice", unborn: []int{4, 5, 6}, first: foundedTwice}),
+	onMachines(plan{name: "restored-machines", episodes: []episode{restoredMachines(3), restoredMachines(3), restoredMachines(1)}}),
+	onMachines(plan{name: "endless-wait", consensus: endlessWait, episodes: []episode{restoredMachines(14), restoredMachines(14), killAllSeven, soundFourRestart, rollingReboot}}),
+	onMachines(plan{name: "reboots", honest: true, consensus: shortHistory, episodes: []episode{honestTrouble, honestTrouble, honestTrouble, rebootBlackout, rebootBlackout, rollingReboot}}),
+	{name: "containers", fleeting: true, honest: true, allClients: true, rate: 150, first: containers},
+	{name: "moves", allClients: true, rate: 150, episodes: []episode{moveMajority(false), moveMajority(true), moveEachInTurn, needlessVouch, allRolledBack}},
+	{name: "removed-members", ext4: true, thin: true, allClients: true, rate: 150, diskMB: 400, retained: 16e6, fits: true, episodes: []episode{removeAndLosePower, removeAndLosePower, removedBesideLaggards, removedBesideLaggards}},
+	{name: "guarded-locks", allClients: true, honest: true, rate: 150, episodes: []episode{minorityFails, minorityFails, minorityFails, killAllSeven, soundFourRestart, majorityShifts, noMajority, partialLinks, rollingRestart, briefsFaults}},
+	{name: "histories", allClients: true, rate: 100, episodes: []episode{bookmarksAtACopy, lockCommands}},
+	{name: "upgrade", previous: true, rate: 300, retained: 16e6, consensus: shortHistory, first: upgrade(false), episodes: []episode{killAllSeven, majorityShifts, badDisks}},
+	{name: "upgrade-in-repair", previous: true, rate: 300, first: upgrade(true), episodes: []episode{soundFourRestart, takeBackup}},
+	{name: "upgrade-old-volume", previous: true, volumes: true, rate: 150, first: snapshotFromBeforeTheUpgrade},
 	{name: "power-loss", ext4: true, thin: true, rate: 300, retained: 16e6, diskMB: 400, fits: true, consensus: shortHistory, episodes: []episode{blackout, blackout, blackout, blackout,
 		powerFlickers, powerFlickers, disksDie, disksDie}},
 	{name: "power-loss-after-founding", ext4: true, unsynced: true, thin: true, rate: 100, retained: 16e6, diskMB: 400, fits: true, first: blackout},
@@ -133,10 +164,15 @@ func play(p plan, seed uint64, out string) *Record {
 	ensure(os.MkdirAll(w.dir, 0o700))
 	ensure(syscall.Mount("world", w.dir, "tmpfs", 0, "size=4g"))
 	defer syscall.Unmount(w.dir, syscall.MNT_DETACH)
-	defer mountHosts()()
+	defer w.mountHosts()()
 
+	w.onPrevious.Store(p.previous)
+	w.change(p.unborn, func(n *node) { n.away = true })
 	w.found()
 	w.calls.Go(w.watch)
+	if p.honest {
+		w.watchObstacles()
+	}
 	w.settle("D30")
 	w.startLoad()
 	w.hold(3, 5)
@@ -263,7 +299,7 @@ func (s *summary) add(r *Record) (clean bool) {
 }
 
 // additions are the promises of ADDITIONS.md that have a rule.
-var additions = []string{"A1", "A17"}
+var additions = strings.Fields("A1 A14 A15 A16 A17 A18 A19 A20 A21 A22 A23 A24 A25 A26")
 
 func promises() (all []string) {
 	for i := 1; i <= 17; i++ {
@@ -338,7 +374,9 @@ func main() {
 		s.add(loadRecord(*rejudge))
 		os.Exit(s.print())
 	}
-	chosen := slices.DeleteFunc(plans, func(p plan) bool { return !regexp.MustCompile(*only).MatchString(p.name) })
+	chosen := slices.DeleteFunc(plans, func(p plan) bool {
+		return !regexp.MustCompile(*only).MatchString(p.name) || p.previous && *previous == ""
+	})
 	var group sync.WaitGroup
 	var mu sync.Mutex
 	began, busy := time.Now(), make(chan struct{}, max(1, *jobs))

@@ -190,8 +190,8 @@ func (m *model) splitsLeaseEnd(pos uint64) bool {
 		at := m.latest(e.Key, e.Pos-1)
 		if s, ok := m.sources[m.entry(at).at(0)]; !ok || !e.Del {
 			return 0
-		} else if s.TTL == 0 {
-			return s.Writes[s.index].Lease
+		} else if s.TTL == 0 && s.Lock.TTL == 0 {
+			return max(s.Writes[s.index].Lease, s.Lock.Lease)
 		}
 		return at
 	}
