@@ -16,7 +16,7 @@ const BEFORE_BOOTS: &[u8] = b"follower 2\n";
 /// only once it has passed another barrier, which lies beyond all of those.
 const BEFORE_WHOLE_REQUESTS: &[u8] = b"follower 1\n";
 
-#[derive(Serialize, Deserialize)]
+#[derive(Debug, Serialize, Deserialize)]
 pub struct Note {
     pub prefixes: Prefixes,
     /// Whose log this is a copy of; 0 until a source has said.
@@ -51,5 +51,15 @@ impl Note {
             Some(Self { prefixes, cluster, current_at, current_at_uptime: None, moves: None })
         };
         older(BEFORE_BOOTS).or_else(|| Some(Self { current_at: None, ..older(BEFORE_WHOLE_REQUESTS)? }))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn golden_note() {
+        quorumline_golden::check("follower-note", |page, _| page.add_samples(Note::encode));
     }
 }

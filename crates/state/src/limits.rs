@@ -8,9 +8,10 @@ pub const VALUE_BYTES_MAX: usize = 1 << 20;
 pub const BATCH_BYTES_MAX: usize = 4 << 20;
 pub const BATCH_WRITES_MAX: usize = 1000;
 pub const BATCH_CONDITIONS_MAX: usize = 1000;
-pub const SERVICE_NAME_BYTES_MAX: usize = 64;
+pub const SERVICE_NAME_BYTES_MAX: usize =
+    quorumline_version::same_at_every_version!(constants.service_name_bytes_max);
 /// The text of one service's rights.
-pub const RIGHTS_BYTES_MAX: usize = 4 << 10;
+pub const RIGHTS_BYTES_MAX: usize = quorumline_version::same_at_every_version!(constants.rights_bytes_max);
 /// The text of one quota.
 pub const QUOTA_BYTES_MAX: usize = 256;
 pub const LEASE_TTL_MS_MIN: u64 = 1000;

@@ -24,8 +24,13 @@ use crate::{Invalid, Limits, ServiceName};
 pub const QUOTAS_PREFIX: &str = ".quotas/";
 
 /// Twice the 8 GB of live state that a cluster is designed for.
-const CLUSTER_LIVE_BYTES_DEFAULT: u64 = 16_000_000_000;
-const SERVICE_DEFAULT: Amounts = Amounts([1_000_000_000, 2500, 64]);
+const CLUSTER_LIVE_BYTES_DEFAULT: u64 =
+    quorumline_version::same_at_every_version!(constants.cluster_live_bytes);
+const SERVICE_DEFAULT: Amounts = Amounts([
+    quorumline_version::same_at_every_version!(constants.service_quota[0]),
+    quorumline_version::same_at_every_version!(constants.service_quota[1]),
+    quorumline_version::same_at_every_version!(constants.service_quota[2]),
+]);
 
 /// Something that a service can use up.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

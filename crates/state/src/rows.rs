@@ -63,3 +63,15 @@ pub(crate) fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, Malformed> 
 pub(crate) fn decode_prefix<T: DeserializeOwned>(bytes: &[u8]) -> Result<(T, &[u8]), Malformed> {
     postcard::take_from_bytes(bytes).map_err(|_| Malformed::Garbled)
 }
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn golden_keys_and_outcomes() {
+        quorumline_golden::check("rows", |page, _| {
+            page.add_samples::<super::Row, _>(super::encode);
+            page.add_samples::<crate::Outcome, _>(super::encode);
+            page.add_samples::<crate::Jump, _>(super::encode);
+        });
+    }
+}

@@ -17,7 +17,7 @@ use crate::rows::{self, Dirty, Row};
 use crate::{Amounts, ServiceName, rights};
 
 /// Roughly what a key takes on disk beyond its name and value, so that empty values are not free.
-const KEY_OVERHEAD_BYTES: usize = 64;
+const KEY_OVERHEAD_BYTES: usize = quorumline_version::same_at_every_version!(constants.key_overhead_bytes);
 
 /// A service's number, which is shorter to store than its name. Once no key is charged to a number,
 /// another service may get it.

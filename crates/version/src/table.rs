@@ -15,7 +15,7 @@ pub struct Formats {
     pub consensus: u8,
     /// The rows in which the state machine is saved.
     pub rows: u64,
-    /// The store's files, and backups.
+    /// The store's files, and backups. Its manifest also names the cluster version, from version 3 on.
     pub store: u32,
     /// The framing of the WAL's files.
     pub wal: u32,
@@ -23,6 +23,27 @@ pub struct Formats {
     pub transfer: u32,
     /// The layout of a replica's data folder.
     pub data_folder: u32,
+    pub constants: Constants,
+}
+
+/// The numbers that decide outcomes when a command is applied. Two releases that differed in one would fork the log.
+/// The sizes of the state machine's tables do too, but those are fixed at a cluster's founding, and saved with its state.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Constants {
+    pub service_name_bytes_max: usize,
+    pub rights_bytes_max: usize,
+    /// Outcomes are remembered, and forgotten, in pages of this many sequence numbers.
+    pub page_sequences: u64,
+    /// What an empty page counts for, in outcomes.
+    pub page_weight: usize,
+    /// How many services may hold keys, as a multiple of those that may have rights.
+    pub payers_per_service_max: usize,
+    /// What a key is charged beyond its name and value.
+    pub key_overhead_bytes: usize,
+    /// The cluster's quota, unless an operator has set one.
+    pub cluster_live_bytes: u64,
+    /// Likewise each service's: its live bytes, its leased keys, and the services that it may grant rights to.
+    pub service_quota: [u64; 3],
 }
 
 const V2: Formats = Formats {
@@ -30,10 +51,20 @@ const V2: Formats = Formats {
     command: 5,
     consensus: 5,
     rows: 2,
-    store: 5,
+    store: 6,
     wal: 2,
     transfer: 5,
     data_folder: 1,
+    constants: Constants {
+        service_name_bytes_max: 64,
+        rights_bytes_max: 4 << 10,
+        page_sequences: 64,
+        page_weight: 8,
+        payers_per_service_max: 4,
+        key_overhead_bytes: 64,
+        cluster_live_bytes: 16_000_000_000,
+        service_quota: [1_000_000_000, 2500, 64],
+    },
 };
 
 /// One row for each cluster version, oldest first. A row never changes once it has been released.
@@ -64,16 +95,16 @@ impl ClusterVersion {
     }
 }
 
-/// The number of a format that is the same at every supported version, so that its writer needs no cluster version.
-/// It stops compiling when a new row of [`TABLE`] changes that format.
+/// A number from [`TABLE`] that no supported version changes, so that its user needs no cluster version.
+/// It stops compiling when a new row does change it.
 #[macro_export]
-macro_rules! sole_format {
-    ($column:ident) => {
+macro_rules! same_at_every_version {
+    ($($column:tt)+) => {
         const {
-            let number = $crate::ClusterVersion::OLDEST.formats().$column;
+            let number = $crate::ClusterVersion::OLDEST.formats().$($column)+;
             assert!(
-                $crate::TABLE[$crate::TABLE.len() - 1].$column == number,
-                "this format now depends on the cluster version, so its writer must be given that"
+                $crate::TABLE[$crate::TABLE.len() - 1].$($column)+ == number,
+                "this number now depends on the cluster version, so its user must be given that"
             );
             number
         }
@@ -112,17 +143,16 @@ mod tests {
     fn the_table_has_a_row_for_each_version_and_no_format_goes_back() {
         assert!(TABLE.iter().all(|row| row.version.formats() == row));
         assert_eq!(ClusterVersion::NEWEST.formats().version, ClusterVersion::NEWEST);
-        let numbers = |&Formats {
-                           version: _,
-                           command,
-                           consensus,
-                           rows,
-                           store,
-                           wal,
-                           transfer,
-                           data_folder,
-                       }| {
-            [command, consensus.into(), rows, store.into(), wal.into(), transfer.into(), data_folder.into()]
+        let numbers = |it: &Formats| {
+            [
+                it.command as u32,
+                it.consensus.into(),
+                it.rows as u32,
+                it.store,
+                it.wal,
+                it.transfer,
+                it.data_folder,
+            ]
         };
         for (earlier, later) in TABLE.iter().zip(&TABLE[1..]) {
             assert!(numbers(earlier).iter().zip(numbers(later)).all(|(earlier, later)| *earlier <= later));

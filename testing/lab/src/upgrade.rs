@@ -6,6 +6,7 @@ use crate::report::Report;
 use crate::scenario::{Fault, Scenario, Tier};
 
 #[derive(Clone, Debug, clap::Args)]
+#[group(skip)]
 pub struct Upgrade {
     /// Play the scenario's faults this many times over, so that they last for the whole upgrade
     #[arg(long, value_name = "COUNT", default_value_t = 2, value_parser = clap::value_parser!(u32).range(1..100))]

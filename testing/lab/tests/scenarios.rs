@@ -107,6 +107,19 @@ fn every_entry_reaches_followers_across_lossy_links() {
 }
 
 #[test]
+fn an_upgrade_and_a_rollback_of_every_replica_and_follower() {
+    let out = tempfile::tempdir().unwrap().keep();
+    let run = lab("upgrade", "upgrade.toml", &out).args(["--gap-max", "inf"]).output().unwrap();
+    assert!(run.status.success(), "see {}: {run:?}", out.display());
+    let log = std::fs::read_to_string(out.join("logs/ams.log")).unwrap();
+    let runs = log.lines().filter(|line| line.starts_with("--- the lab runs"));
+    assert!(runs.map(|line| line.contains("next-release")).eq([false, true, false, true]));
+    assert!(log.contains("the cluster version was raised"));
+    porcupine_agrees(&out);
+    std::fs::remove_dir_all(out).unwrap();
+}
+
+#[test]
 fn wiped_disks() {
     keeps_every_promise("wipe.toml");
 }

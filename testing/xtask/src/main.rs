@@ -36,6 +36,8 @@ enum Task {
     Stubs,
     /// Record the Rust router's decisions again, and show where the Go and Python routers differ from them.
     Recordings,
+    /// Record the golden bytes of each format again. See docs/versions.md for when that is allowed.
+    Golden,
     /// Fuzz the decoders, guided by coverage.
     Fuzz(fuzz::Arguments),
     /// Run the deterministic simulator: many seeds, or a replay of one.
@@ -66,6 +68,7 @@ fn main() -> Result<()> {
         Task::Setup => setup::install_missing(),
         Task::Stubs => ports::generate_stubs(),
         Task::Recordings => ports::record_and_replay(),
+        Task::Golden => test::record_golden_bytes(),
         Task::Fuzz(arguments) => fuzz::fuzz(arguments),
         Task::Mutants { arguments } => {
             run(cargo("run --release --package quorumline-mutants --").args(arguments))

@@ -38,3 +38,15 @@ fn nextest(tier: &str) -> Command {
     command.env("QUORUMLINE_IS_BUILT", "1");
     command
 }
+
+/// Runs the tests with `golden` in their names, in each package that has some, and has them write their files.
+pub fn record_golden_bytes() -> Result<()> {
+    let mut command = cargo("test --quiet --tests --package quorumline-golden");
+    for folder in std::fs::read_dir("crates")? {
+        let folder = folder?;
+        if std::fs::read_to_string(folder.path().join("Cargo.toml"))?.contains("quorumline-golden") {
+            command.arg(format!("--package=quorumline-{}", folder.file_name().display()));
+        }
+    }
+    run(command.arg("golden").env("QUORUMLINE_RECORD", "1"))
+}

@@ -9,7 +9,7 @@ use crate::cycles;
 
 const FILE_LINES_MAX: usize = 600;
 /// The simulator runs these, and a seed must replay exactly.
-const DETERMINISTIC: [&str; 8] = [
+const DETERMINISTIC: [&str; 9] = [
     "crates/agreement/src",
     "crates/strategy/src",
     "crates/flow/src",
@@ -17,6 +17,7 @@ const DETERMINISTIC: [&str; 8] = [
     "crates/replica/src",
     "crates/state/src",
     "crates/storage/src",
+    "crates/version/src",
     "testing/network/src",
 ];
 const NONDETERMINISTIC: [&str; 6] = ["Instant", "SystemTime", "HashMap", "HashSet", "ThreadRng", "getrandom"];

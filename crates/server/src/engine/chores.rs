@@ -20,6 +20,7 @@ use crate::setup::{DataFolder, Renewal, TlsFolder};
 /// Syncs the Store little and often, which is what lets the WAL forget.
 pub fn checkpoint(shared: &Shared) -> Result<(), Failure> {
     shared.mailbox.post_stored(shared.store.status());
+    let mut version = shared.store.status().cluster_version;
     let (mut started, mut noted) = (Instant::now(), shared.store.whole_under()?);
     while shared.halt.sleep(CHORE_INTERVAL) {
         // If this fails, as on a full disk, we try again. Without the note a restart is only more careful.
@@ -30,7 +31,11 @@ pub fn checkpoint(shared: &Shared) -> Result<(), Failure> {
             started = Instant::now();
             let (slot, is_repaired) = (shared.store.checkpoint()?, shared.status().repair == Repair::Done);
             shared.update_anchor(|anchor| anchor.handle_stored(slot, is_repaired))?;
-            shared.mailbox.post_stored(shared.store.status());
+            let stored = shared.store.status();
+            if std::mem::replace(&mut version, stored.cluster_version) < version {
+                tracing::info!(%version, "the cluster version was raised");
+            }
+            shared.mailbox.post_stored(stored);
             shared.metrics.checkpoint_seconds.observe(started.elapsed().as_secs_f64());
         }
     }

@@ -121,7 +121,8 @@ async fn serve(config: &Config, folder: Arc<DataFolder>, mut last_failure: Optio
             warn!(%address, "`access.open` is set: anyone who reaches this port has every right");
         }
         let (name, position) = (&config.name, handle.store().head().position);
-        info!(name, cluster = handle.cluster_name(), %address, position, took = ?started.elapsed(), "started");
+        let (release, version) = (quorumline_version::release(), handle.store().versions().cluster.0);
+        info!(name, cluster = handle.cluster_name(), release, version, %address, position, took = ?started.elapsed(), "started");
         service::serve(service, endpoint, routes, draining.clone()).await;
         anyhow::Ok(())
     };

@@ -5,7 +5,7 @@ use std::fmt;
 use quorumline_replica::consensus::MemberId;
 
 /// The version of the data folder's layout.
-pub const VERSION: u32 = 1;
+pub const VERSION: u32 = quorumline_version::same_at_every_version!(data_folder);
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Membership {

@@ -6,7 +6,7 @@ use super::Machine;
 use crate::rows::{self, Change, Row};
 use crate::{Limits, Malformed};
 
-const VERSION: u64 = quorumline_version::sole_format!(rows);
+const VERSION: u64 = quorumline_version::same_at_every_version!(rows);
 /// Releases up to 0.1.0 wrote this for a log without gaps.
 const DENSE_VERSION: u64 = 1;
 

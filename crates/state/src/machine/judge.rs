@@ -8,7 +8,8 @@ use crate::{Batch, Ledger, Level, Operation, Outcome, Request, Rights, ServiceNa
 
 /// A service that has lost its rights is still charged for its keys, so more services can hold keys than
 /// can have rights: this many times more.
-const PAYERS_PER_SERVICE_MAX: usize = 4;
+const PAYERS_PER_SERVICE_MAX: usize =
+    quorumline_version::same_at_every_version!(constants.payers_per_service_max);
 
 impl Machine {
     /// The refusal that the request meets in the present state, if any.

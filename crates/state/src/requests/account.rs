@@ -13,9 +13,9 @@ use super::{ClientId, RequestId, RequestKey};
 use crate::rows::{self, Dirty, Row};
 use crate::{Malformed, Outcome, ServiceName};
 
-const PAGE_SEQUENCES: u64 = 64;
+const PAGE_SEQUENCES: u64 = quorumline_version::same_at_every_version!(constants.page_sequences);
 /// The memory of an empty page and its index entries, counted in outcomes.
-const PAGE_WEIGHT: usize = 8;
+const PAGE_WEIGHT: usize = quorumline_version::same_at_every_version!(constants.page_weight);
 
 type PageId = (ClientId, u64);
 

@@ -2,6 +2,7 @@
 
 mod chain;
 mod edges;
+mod golden;
 mod leases;
 mod quotas;
 mod random;

@@ -159,7 +159,8 @@ impl Store {
         let folder = Folder::new(disk)?;
         let publish = || {
             let rows = RowTable::new(machine.rows(), slot).rewrite().write(&folder)?;
-            let files = Files::empty(Head { slot, position: 0, checkpoint: checkpoint.clone() }, rows);
+            let mut files = Files::empty(Head { slot, position: 0, checkpoint: checkpoint.clone() }, rows);
+            files.cluster_version = machine.cluster_version();
             files.publish(&folder).map(|()| files)
         };
         let files = match publish() {
@@ -188,7 +189,6 @@ impl Store {
         folder.remove_all_but(|number| listed.contains(&number))?;
         let rows = files.rows.read(files.head.slot)?;
         let machine = rows.machine()?;
-        files.cluster_version = machine.cluster_version();
         if machine.position() != files.head.position {
             return Err(files.rows.file.damaged("it does not belong with this log"));
         }

@@ -16,7 +16,7 @@ use crc32c::{crc32c, crc32c_append};
 
 use crate::disk::{Disk, File};
 
-pub const VERSION: u32 = 2;
+pub const VERSION: u32 = quorumline_version::same_at_every_version!(wal);
 pub const FIRST_VERSION: u32 = 1;
 const MAGIC: &[u8; 8] = b"qlinewal";
 const HEAD_BYTES: usize = 16;

@@ -2,13 +2,13 @@
 //!
 //! Every replica and follower is rolled to the next release, back to this one, and to the next again. Then the cluster
 //! version is raised. All of that must be over while the load still runs.
+//!
+//! The history does not list these restarts as faults, because the checks would then make allowances for them.
 
 use anyhow::{Result, ensure};
 use tokio::time::sleep;
 
 use super::{Run, SAMPLE_PERIOD};
-use crate::history::{self, Event};
-use crate::scenario::{Effect, Strike};
 use crate::system::{Release, System};
 
 /// How long the load must go on after the raise, so that the new formats are tried too.
@@ -21,11 +21,14 @@ impl<S: System> Run<S> {
             return Ok(None);
         }
         let scenario = &self.cluster.setting.scenario;
-        let mut ended_at_s = Vec::new();
+        let (mut ended_at_s, mut restarts) = (Vec::new(), Vec::new());
         let steps = async {
             self.sleep_until(0.0).await;
             for release in [Release::Next, Release::This, Release::Next] {
-                tokio::try_join!(self.roll_replicas(release), self.cluster.roll_followers(release))?;
+                tokio::try_join!(
+                    self.roll_replicas(release, &mut restarts),
+                    self.cluster.roll_followers(release)
+                )?;
                 ended_at_s.push(self.clock.now() / 1_000_000);
             }
             self.cluster.system.raise_version().await?;
@@ -41,13 +44,17 @@ impl<S: System> Run<S> {
         let (replicas, followers) = (scenario.network.sites.len(), scenario.followers().count());
         Ok(Some(format!(
             "{replicas} replicas and {followers} followers were upgraded by second {}, rolled back by {} and upgraded again \
-             by {}. The cluster version was raised at {}. Each restart of a replica is shown as a kill, but was a SIGTERM.",
-            ended_at_s[0], ended_at_s[1], ended_at_s[2], ended_at_s[3],
+             by {}. The cluster version was raised at {}. Replicas were restarted at: {}.",
+            ended_at_s[0],
+            ended_at_s[1],
+            ended_at_s[2],
+            ended_at_s[3],
+            restarts.join(", "),
         )))
     }
 
     /// One at a time, each once the one before is ready. A replica that a fault holds waits for its turn until that ends.
-    async fn roll_replicas(&self, release: Release) -> Result<()> {
+    async fn roll_replicas(&self, release: Release, restarts: &mut Vec<String>) -> Result<()> {
         let mut left = Vec::from_iter(self.cluster.setting.sites());
         while !left.is_empty() {
             let running = self.cluster.running();
@@ -55,10 +62,13 @@ impl<S: System> Run<S> {
                 sleep(SAMPLE_PERIOD).await;
                 continue;
             };
-            let (site, from) = (left.remove(index), self.clock.now());
+            let site = left.remove(index);
+            restarts.push(format!(
+                "{:.1} {}",
+                self.clock.now() as f64 / 1e6,
+                self.cluster.setting.name(site)
+            ));
             self.cluster.restart_as(site, release).await?;
-            let strike = Strike { effect: Effect::Kill, sites: vec![site], links: Vec::new() };
-            self.recorder.record(Event::Fault(history::Fault { from, to: self.clock.now(), strike }));
         }
         Ok(())
     }

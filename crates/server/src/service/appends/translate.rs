@@ -171,3 +171,62 @@ impl Question {
         Err(Error::new(code, message))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+    use proptest::{collection::vec, option, sample::select};
+    use quorumline_state::{Command, Machine, MemoryLedger};
+
+    use super::*;
+
+    fn append() -> impl Strategy<Value = AppendRequest> {
+        let key = || r"(|k|\.rights/|\.quotas/|\.quotas/cluster|\.quotas/services/)(|a|\PC{0,2})";
+        let value = || r"(|read|audit|live_bytes|watchers)(| 5| \PC{0,3})".prop_map(Bytes::from);
+        let number = || select(&[0, 0, 0, 0, 1, 127, 128, u64::MAX][..]);
+        let write = (key(), value(), prop::bool::weighted(0.1), number())
+            .prop_map(|(key, value, delete, lease)| api::Write { key, value, delete, lease });
+        let condition = (key(), number()).prop_map(|(key, position)| api::Condition { key, position });
+        let batch =
+            (vec(write, 0..3), vec(condition, 0..2), number()).prop_map(|(writes, conditions, holding)| {
+                AppendRequest { writes, conditions, holding, ..Default::default() }
+            });
+        let lease = prop_oneof![
+            (key(), value(), 0..3000u64, any::<bool>()).prop_map(|(key, value, ttl_ms, guarded)| {
+                Lease::Acquire(api::Acquire { key, value, ttl_ms, guarded })
+            }),
+            number().prop_map(Lease::Renew),
+            number().prop_map(Lease::Release),
+        ];
+        let on_lease = (option::of(lease), any::<bool>()).prop_map(|(lease, force)| AppendRequest {
+            lease,
+            force,
+            ..Default::default()
+        });
+        (prop_oneof![3 => batch, 1 => on_lease], [(); 4].map(|()| number())).prop_map(
+            |(append, [client, born, sequence, after])| AppendRequest {
+                id: Some(api::RequestId { client, born, sequence }),
+                after,
+                ..append
+            },
+        )
+    }
+
+    proptest! {
+        #![proptest_config(ProptestConfig::with_cases(3000))]
+
+        /// A command that does not apply would stop every replica.
+        #[test]
+        fn whatever_a_caller_sends_is_refused_or_becomes_a_command_that_applies(
+            append in append(),
+            names in vec(r"[a-z.]{0,65}|\PC", 0..9),
+        ) {
+            let mut names = names.iter().filter_map(|name| ServiceName::parse(name.as_bytes()));
+            if let Ok((request, _)) = request(names.next().unwrap_or_else(ServiceName::root), append) {
+                let command = Command::Request(Request { forwarders: names.collect(), ..request });
+                prop_assert!(Machine::default().apply(&command.encode(), &mut MemoryLedger::default()).is_ok());
+                prop_assert_eq!(Command::decode(&command.encode()), Ok(command));
+            }
+        }
+    }
+}

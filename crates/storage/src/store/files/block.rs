@@ -33,7 +33,7 @@ impl Block {
     }
 
     pub fn decode<T: DeserializeOwned>(&self) -> Option<T> {
-        postcard::from_bytes(self.payload()).ok()
+        whole(self.payload())
     }
 
     /// Like [`Block::encode`], with a format version first.
@@ -46,7 +46,7 @@ impl Block {
         let mut payload = self.payload();
         match payload.try_get_u32_le().map_err(|_| Unreadable::Garbled)? {
             found if found != version => Err(Unreadable::Version(found)),
-            _ => postcard::from_bytes(payload).map_err(|_| Unreadable::Garbled),
+            _ => whole(payload).ok_or(Unreadable::Garbled),
         }
     }
 
@@ -81,6 +81,12 @@ impl Block {
 pub(in crate::store) enum Unreadable {
     Version(u32),
     Garbled,
+}
+
+/// Bytes to spare are an error, since they may be a field that this release would ignore.
+fn whole<T: DeserializeOwned>(bytes: &[u8]) -> Option<T> {
+    let (value, rest) = postcard::take_from_bytes(bytes).ok()?;
+    rest.is_empty().then_some(value)
 }
 
 fn plain(value: &impl Serialize) -> Vec<u8> {

@@ -7,6 +7,8 @@ use std::io::ErrorKind;
 use std::ops::Range;
 use std::sync::Arc;
 
+use quorumline_version::ClusterVersion;
+
 use super::block::{Block, Unreadable};
 use super::folder::Folder;
 use super::segment::{Extent, Rest, Segment};
@@ -19,10 +21,10 @@ use crate::store::{BackupContents, Head, Limits};
 
 const NAME: &str = "manifest";
 const DRAFT_NAME: &str = "manifest.new";
-/// Covers the formats of all of the store's files. A new layout should be a required feature, and leave this number alone.
-const FORMAT: u32 = 6;
-/// The [required features](schema) that this release can read.
-const FEATURES: &[&str] = &[];
+/// Covers the formats of all of the store's files. A new layout belongs to a new cluster version, and leaves this number alone.
+const FORMAT: u32 = quorumline_version::same_at_every_version!(store);
+/// With a number after it, the [required feature](schema) that stands for every layout of that cluster version.
+const VERSION_FEATURE: &str = "cluster version ";
 
 pub(super) type Segments = Vec<(String, Extent, Rest)>;
 /// Where each run's root lies, which is at its end.
@@ -31,6 +33,7 @@ pub(super) type Runs = Vec<(String, Range<u64>)>;
 /// [`Files`], with names in place of open files.
 pub(in crate::store) struct Manifest {
     pub head: Head,
+    pub cluster_version: ClusterVersion,
     pub bounds: Bounds,
     pub log: Segments,
     pub thinned: Segments,
@@ -51,6 +54,7 @@ impl Manifest {
         let staged = |staged: &Staged| (staged.stage.clone(), segments(&staged.segments), runs(&staged.runs));
         Self {
             head: files.head.clone(),
+            cluster_version: files.cluster_version,
             bounds: files.bounds,
             log: segments(&files.log),
             thinned: segments(&files.thinned),
@@ -94,18 +98,24 @@ impl Manifest {
     }
 
     pub fn encode(&self) -> Block {
-        Block::new(&[&FORMAT.to_le_bytes(), &schema::encode(self)])
+        let version = self.cluster_version;
+        let feature = (version > ClusterVersion::FIRST).then(|| format!("{VERSION_FEATURE}{version}"));
+        Block::new(&[&FORMAT.to_le_bytes(), &schema::encode_required(feature), &schema::encode(self)])
     }
 
     /// Every format begins with its number, under the checksum. So no release takes a later format for damage.
     pub fn decode(block: &Block, file: &str) -> Result<Self> {
         let decoded = match block.payload().split_first_chunk() {
             Some((format, bytes)) if *format == FORMAT.to_le_bytes() => {
-                let mut required = schema::required_features(bytes).into_iter().flatten();
-                if let Some(feature) = required.find(|feature| !FEATURES.contains(&feature.as_str())) {
-                    return Err(Error::UnknownFeature { file: file.to_owned(), feature });
+                let mut cluster_version = ClusterVersion::FIRST;
+                for feature in schema::required_features(bytes).into_iter().flatten() {
+                    match feature.strip_prefix(VERSION_FEATURE).and_then(|number| number.parse().ok()) {
+                        Some(number) => cluster_version = cluster_version.max(ClusterVersion(number)),
+                        None => return Err(Error::UnknownFeature { file: file.to_owned(), feature }),
+                    }
                 }
-                schema::decode(bytes).ok_or(Unreadable::Garbled)
+                cluster_version.check()?;
+                schema::decode(bytes).map(|it| Self { cluster_version, ..it }).ok_or(Unreadable::Garbled)
             }
             Some((format, bytes)) => decode_old_manifest(u32::from_le_bytes(*format), bytes),
             None => Err(Unreadable::Garbled),
@@ -152,7 +162,7 @@ impl Manifest {
         });
         Ok(Files {
             head: self.head,
-            cluster_version: Default::default(),
+            cluster_version: self.cluster_version,
             bounds: self.bounds,
             log: segments(self.log)?,
             thinned: segments(self.thinned)?,

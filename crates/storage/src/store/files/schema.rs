@@ -123,6 +123,11 @@ pub fn required_features(bytes: &[u8]) -> Option<Vec<String>> {
     Some(Requirements::decode(bytes).ok()?.required_features)
 }
 
+/// Protobuf messages can be joined, so these bytes go before those of [`encode`].
+pub fn encode_required(features: impl IntoIterator<Item = String>) -> Vec<u8> {
+    Requirements { required_features: Vec::from_iter(features) }.encode_to_vec()
+}
+
 pub fn encode(manifest: &Manifest) -> Vec<u8> {
     let staged = manifest.staged.as_ref().map(|(stage, segments, runs)| StoredStage {
         base_slot: stage.base_slot,
@@ -163,6 +168,7 @@ pub fn decode(bytes: &[u8]) -> Option<Manifest> {
         staged_history = stored.history.map(|StoredHistory { position, epoch }| History { position, epoch });
     }
     Some(Manifest {
+        cluster_version: quorumline_version::ClusterVersion::FIRST,
         head: Head { slot: stored.slot, position: stored.position, checkpoint: stored.checkpoint },
         bounds: load_bounds(stored.bounds?),
         log: load_segments(stored.log)?,

@@ -61,6 +61,7 @@ pub(in crate::store) fn decode_old_manifest(format: u32, bytes: &[u8]) -> Result
     };
     let ((slot, position, checkpoint), (first, horizon, deletes_from)) = (common.head, common.bounds);
     Ok(Manifest {
+        cluster_version: quorumline_version::ClusterVersion::FIRST,
         head: Head { slot, position, checkpoint },
         bounds: Bounds { first, horizon, deletes_from },
         log: segments(common.log, &rests),

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use crate::store::Head;
 use crate::store::files::{Block, Bounds, History, Unreadable};
 
-const VERSION: u32 = 5;
+const VERSION: u32 = quorumline_version::same_at_every_version!(transfer);
 /// No log comes near this many slots or positions.
 const COUNT_MAX: u64 = 1 << 56;
 
@@ -110,4 +110,18 @@ pub(super) fn decode<T: DeserializeOwned>(mut bytes: Bytes) -> Option<T> {
         );
     }
     decoded.ok()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::super::history::{Held, Shown};
+    use super::*;
+
+    #[test]
+    fn golden_transfers() {
+        quorumline_golden::check("transfers", |page, _| {
+            page.add_samples::<(Ask, Held), _>(encode);
+            page.add_samples::<(Reply, Shown), _>(encode);
+        });
+    }
 }

@@ -41,10 +41,8 @@ fn build_target(target: [&str; 2]) -> Result<PathBuf> {
 
 /// Cargo does not tell a program its profile, but puts it in a folder of that name.
 fn profile() -> &'static str {
-    let is_in_sim = |path: PathBuf| path.iter().rev().take(3).any(|folder| folder == "sim");
-    match std::env::current_exe().is_ok_and(is_in_sim) {
-        true => "sim",
-        false if cfg!(debug_assertions) => "dev",
-        false => "release",
-    }
+    let program = std::env::current_exe().unwrap_or_default();
+    let is_ours = |profile: &&str| program.iter().rev().take(3).any(|folder| folder == *profile);
+    let usual = if cfg!(debug_assertions) { "dev" } else { "release" };
+    ["sim", "checked"].into_iter().find(is_ours).unwrap_or(usual)
 }

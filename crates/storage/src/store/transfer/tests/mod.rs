@@ -65,7 +65,7 @@ fn log_of(store: &Store) -> Vec<Range<u64>> {
 }
 
 fn ask_of(request: &Request) -> Ask {
-    wire::decode(request.bytes.clone()).unwrap()
+    wire::decode::<(Ask, Held)>(request.bytes.clone()).unwrap().0
 }
 
 fn positions_of(request: &Request) -> Range<u64> {

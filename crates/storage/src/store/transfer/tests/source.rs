@@ -1,7 +1,7 @@
 use super::*;
 
 fn reply(source: &Store, ask: Ask) -> Reply {
-    wire::decode(source.serve(&wire::encode(&(ask, Held::default())), u64::MAX)).unwrap()
+    wire::decode::<(Reply, Shown)>(source.serve(&wire::encode(&(ask, Held::default())), u64::MAX)).unwrap().0
 }
 
 /// How far the reply goes, unless it is a refusal.
