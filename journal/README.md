@@ -33,6 +33,7 @@ An entry is true as of its writing; [docs](../docs) describes the present.
 - [Epochs](epochs.md): how a follower knows that a source has its history.
 - [The hash chain](hash-chain.md): comparing results, and any two histories at any distance, with a bounded table.
 - [Removed members](removed-members.md): a certificate outlives its membership.
+- [The cluster version](cluster-version.md): upgrades and rollbacks without an outage, and why messages are not protobuf.
 - [WAL and store](wal-and-store.md): two things on disk, and only one is waited for.
 
 ## The network and overload
@@ -99,6 +100,7 @@ An entry is true as of its writing; [docs](../docs) describes the present.
 
 ## How we know
 
+- [Rehearsing an upgrade](rehearsing-an-upgrade.md): a made-up next release, and golden bytes for what it cannot show.
 - [Hazards](hazards.md): each guard, and the tests that failed without it.
 - [The simulator](simulator.md): its choices, and the bugs that it found.
 - [The scenario player](player.md): the whole system on a virtual clock, and how it compares with the lab.
@@ -299,6 +301,7 @@ or client, and T is a fault of the tests. Those without a letter were found whil
 - [A follower acknowledged an append at a copy whose log it could not yet tell from the original's](bugs/two-equal-logs.md)
 - [A batch that no slot covered kept a WAL from being freed](bugs/uncovered-batch-pinned-the-wal.md)
 - [Undecided slots fill every WAL, and no store can then apply them](bugs/undecided-slots-fill-every-wal.md)
+- [An unknown command was skipped](bugs/unknown-commands-were-skipped.md)
 - [A vouched folder that had never run joined staging's volumes to a replica that was away](bugs/vouched-folder-that-never-ran.md)
 - [Vouched volumes from staging replaced the log beside a replica that was away](bugs/vouched-staging-volumes.md)
 - [A lasting flood, or one under many names, still held up everyone](bugs/work-outgrew-the-window.md)
