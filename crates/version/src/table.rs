@@ -23,6 +23,8 @@ pub struct Formats {
     pub transfer: u32,
     /// The layout of a replica's data folder.
     pub data_folder: u32,
+    /// The anchor that a host keeps for each data folder, and the folder's note of it.
+    pub anchor: u8,
     pub constants: Constants,
 }
 
@@ -55,6 +57,7 @@ const V2: Formats = Formats {
     wal: 2,
     transfer: 5,
     data_folder: 1,
+    anchor: 1,
     constants: Constants {
         service_name_bytes_max: 64,
         rights_bytes_max: 4 << 10,
@@ -152,6 +155,7 @@ mod tests {
                 it.wal,
                 it.transfer,
                 it.data_folder,
+                it.anchor.into(),
             ]
         };
         for (earlier, later) in TABLE.iter().zip(&TABLE[1..]) {

@@ -28,7 +28,7 @@ const ANCHOR: &str = "anchor";
 const NOTE: &str = "last-start";
 /// Each file is this long, whatever it says. It is within one sector, so no crash tears it, and overwriting it needs no room.
 const FILE_BYTES: usize = 128;
-const FORMAT: u8 = 1;
+const FORMAT: u8 = quorumline_version::same_at_every_version!(anchor);
 /// Release 0.1.0 told copies by files with such names.
 const RETIRED_STAMP_PREFIX: &str = "born-";
 

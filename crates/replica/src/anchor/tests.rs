@@ -192,3 +192,11 @@ fn the_stores_slot_goes_back_only_after_a_repair() {
         assert_eq!(host.open(&folder).store_slot(), expected);
     }
 }
+
+#[test]
+fn golden_anchor() {
+    quorumline_golden::check("anchor", |page, _| {
+        page.add_samples::<super::Record, _>(super::encode);
+        page.add_samples::<super::Note, _>(super::encode);
+    });
+}
