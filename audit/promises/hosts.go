@@ -33,7 +33,7 @@ var hostsDir = sync.OnceValue(func() string {
 func (w *world) mountHosts() (unmount func()) {
 	source := filepath.Join(*scratch, "hosts")
 	ensure(os.MkdirAll(source, 0o700))
-	w.lasting = exec.Command("sh", "-c", `mkfs.ext4 -q "$0" 16M && mount -n -o loop "$0" "$1"`, filepath.Join(source, "image"), hostsDir()).Run() == nil
+	w.lasting = exec.Command("sh", "-c", `mkfs.ext4 -q "$0" 512M && mount -n -o loop "$0" "$1"`, filepath.Join(source, "image"), hostsDir()).Run() == nil
 	if !w.lasting {
 		ensure(syscall.Mount(source, hostsDir(), "", syscall.MS_BIND, ""))
 	}
