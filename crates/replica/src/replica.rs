@@ -572,7 +572,7 @@ impl<T> Replica<T> {
             me: previous.me,
             members,
             next_member_id: self.consensus.next_member_id(),
-            connected_at: if consensus.connected { now } else { previous.connected_at },
+            connected_at: if consensus.has_quorum { now } else { previous.connected_at },
             waiting_since: previous.next_waiting_since(now, &consensus, has_open_slots),
             consensus,
             catching_up: self.transfers.is_catching_up(),

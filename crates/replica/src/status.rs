@@ -20,7 +20,7 @@ pub struct ReplicaStatus {
     /// The lowest ID that no member has ever had.
     pub next_member_id: MemberId,
     pub consensus: Status,
-    /// When it last heard a majority, directly or through a peer.
+    /// When it last heard a majority whose votes count, directly or through a peer.
     pub connected_at: Duration,
     /// Since when its own commands or open slots have been waiting with no slot decided, if any are waiting.
     pub waiting_since: Option<Duration>,

@@ -59,8 +59,17 @@ fn is_heard(agreement: &Agreement, peers: &Peers) -> bool {
 
 /// Whether we hear a majority of the voters that leaves out `absent`, or hear a peer that does.
 pub(crate) fn hears_majority_without(absent: Option<MemberId>, agreement: &Agreement, peers: &Peers) -> bool {
+    hears_majority_of(|id| Some(id) != absent, agreement, peers)
+}
+
+/// The same, among the voters that `count`.
+pub(crate) fn hears_majority_of(
+    count: impl Fn(MemberId) -> bool,
+    agreement: &Agreement,
+    peers: &Peers,
+) -> bool {
     let members = agreement.members();
-    let voters = || members.voters().map(|(id, _)| id).filter(|id| Some(*id) != absent);
+    let voters = || members.voters().map(|(id, _)| id).filter(|id| count(*id));
     let is_responsive =
         |id: &MemberId| peers.get(*id).map_or(*id == agreement.me(), |peer| !peer.is_suspected());
     voters().filter(is_responsive).count() >= members.quorum()

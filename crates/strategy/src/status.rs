@@ -15,6 +15,8 @@ pub struct Status {
     pub votes: Option<u64>,
     /// It hears a majority, or a peer that does.
     pub connected: bool,
+    /// That holds even without the voters that have lost their votes or await their proof, so the log cannot grow unheard.
+    pub has_quorum: bool,
     /// It is not catching up.
     pub current: bool,
     /// It is no longer a member: the log says so, or a peer does and it hears no majority.

@@ -17,7 +17,7 @@ use crate::peers::{Pace, Peers};
 use crate::proposer::{Evidence, Proposer};
 use crate::retry::Retry;
 use crate::settings::Settings;
-use crate::situation::Situation;
+use crate::situation::{Situation, hears_majority_of};
 use crate::status::{PeerStatus, Status};
 
 /// A call that comes this late means that we were not running.
@@ -376,6 +376,7 @@ impl Strategy {
             voting: agreement.is_voter(),
             votes: agreement.synced_votes(),
             connected,
+            has_quorum: hears_majority_of(|id| !agreement.is_known_not_to_count(id), agreement, &self.peers),
             current,
             removed,
             members_are_durable: agreement.are_members_durable(),

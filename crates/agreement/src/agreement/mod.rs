@@ -341,8 +341,9 @@ impl Agreement {
         }
     }
 
+    /// A WAL with no room for batches keeps what is left for votes, however often the peers restart.
     fn write_new_vote_counts(&mut self) {
-        if self.vote_counts.is_unwritten() && !self.is_wal_frozen() {
+        if self.vote_counts.is_unwritten() && !self.is_wal_frozen() && self.disk_room.wal_bytes > 0 {
             self.wal.add_urgent(&Record::VoteCounts(self.vote_counts.take_record()));
         }
     }

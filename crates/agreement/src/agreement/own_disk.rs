@@ -4,7 +4,7 @@ use rand::Rng;
 
 use super::Agreement;
 use crate::cut::Run;
-use crate::identity::{Doubt, Standing, Verdict};
+use crate::identity::{Doubt, Standing, Trust, Verdict};
 use crate::members::{Change, DiskId, MemberId, Members, Move};
 use crate::retirement::Retirement;
 use crate::timeline::Side;
@@ -42,6 +42,17 @@ impl Agreement {
                 Proof::Awaited
             }
             None => Proof::Waived,
+        }
+    }
+
+    /// Whether this member, which may be ourselves, has just said that its votes do not count in a bare majority.
+    pub fn is_known_not_to_count(&self, id: MemberId) -> bool {
+        let counts = |is_voting: bool, trust: Trust| is_voting && trust.in_majorities_from() < u64::MAX;
+        match id == self.me() {
+            true => !counts(self.is_voter(), self.identity.trust()),
+            false => {
+                self.claims().any(|status| status.run.member == id && !counts(status.voting, status.trust))
+            }
         }
     }
 

@@ -37,6 +37,23 @@ async fn a_replica_that_is_cut_off_sends_what_it_has_and_never_says_that_there_i
     assert!(events(&cluster, "", "").take(2).map(|(name, _)| name).eq(["tail1", "tail1"]));
 }
 
+/// The third may have acknowledged appends together with the second, before that lost its disk or was restored from an image.
+#[tokio::test]
+async fn a_peer_whose_vote_does_not_count_is_no_reason_to_say_that_there_is_no_more() {
+    for has_rebooted in [false, true] {
+        let cluster = Cluster::found(3, &["init", "--open"]).with("consensus", "wait_for_all_voters", true);
+        let mut cluster = cluster.started().await;
+        let open = events(&cluster, "prefix=quiet/", "");
+        cluster.kill(&[1, 2]);
+        match has_rebooted {
+            true => cluster.reboot(1),
+            false => std::fs::remove_dir_all(cluster.data(1).join("wal")).unwrap(),
+        }
+        cluster.spawn(1);
+        assert_eq!(open.take(30).last().unwrap().0, "error", "rebooted: {has_rebooted}");
+    }
+}
+
 #[tokio::test]
 async fn an_event_source_is_told_to_come_back_to_a_replica_that_is_starting() {
     let mut cluster = Cluster::found(3, &["init", "--open"]);

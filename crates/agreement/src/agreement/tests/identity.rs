@@ -119,6 +119,15 @@ fn a_peers_count_of_votes_goes_to_the_disk_with_our_next_write() {
 }
 
 #[test]
+fn counts_of_votes_do_not_take_the_room_that_is_left_for_votes() {
+    let mut agreement = voter(3, &[]);
+    agreement.handle_disk_room(crate::DiskRoom { wal_bytes: 0, ..Default::default() });
+    agreement.hear(Status { votes: Some(0..7), ..status(1, 0) });
+    agreement.hedge_in(first_slot());
+    assert_eq!(agreement.sync().len(), 1);
+}
+
+#[test]
 fn a_tick_forgets_the_counts_of_votes_that_are_too_many() {
     let mut agreement = voter(3, &[]);
     for id in 10..100 {
