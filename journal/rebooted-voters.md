@@ -34,4 +34,7 @@ A lone voter knows nobody to wait for, and keeps its 3.2 s for members that join
 **What it costs.** A restart within one boot saves 400 ms, or 3.2 s for a lone voter. An append pays nothing but 7 bytes in each status. A reboot costs one change of members, which voids the slots that are open: their
 appends wait for one more round trip to a majority. A first start counts as a reboot, so a cluster that is founded without some members waits for 7 s once.
 
+**Found afterwards.** A replica told subscribers that it had no more to send whenever it heard a majority of processes. Some of those may be rebooted, and then it can lack acknowledged appends for the whole grace.
+Subscriptions and `/readyz` now count only the votes that count. And in seed 8046 a full WAL spent the room that is left for votes on the counts of its restarting peers, so it no longer writes them.
+
 **The limit** is `a_restored_machine_can_lose_an_append_if_every_witness_stays_away_for_the_whole_grace`. No protocol can cure it: the four hold the same bytes as if the machine had lost power before it voted.

@@ -83,6 +83,7 @@ impl ReplicaStatus {
             .or(self.awaits_check_of_store().then_some(Lag::REASON))
             .or((self.consensus.proof != Proof::Given)
                 .then_some("waiting for the other voters after a reboot or a first start"))
+            .or((!self.consensus.has_quorum).then_some("not connected to a majority whose votes count"))
     }
 
     /// Whether reads must wait until a source has accepted the Store. Peers that cannot write give no rows, so on stalled

@@ -41,6 +41,8 @@ pub struct Strategy {
     peers: Peers,
     situation: Situation,
     connected_at: Option<Duration>,
+    /// When we last heard a majority whose votes count.
+    had_quorum_at: Option<Duration>,
     /// When a majority last heard us.
     heard_at: Duration,
     /// While we are cut off, the round trip to a majority before that.
@@ -275,6 +277,9 @@ impl Strategy {
         if self.situation.connected {
             // A replica that hears a majority needs nobody's word, so one faulty peer cannot depose it.
             (self.connected_at, self.is_told_removed) = (Some(now), false);
+            if hears_majority_of(|id| !agreement.is_known_not_to_count(id), agreement, &self.peers) {
+                self.had_quorum_at = Some(now);
+            }
         }
         let next_to = agreement.delivered().filter(|_| agreement.has_slot_for_store());
         let is_far_behind = catch_up::stays_far_behind(agreement, &self.peers);
@@ -376,7 +381,7 @@ impl Strategy {
             voting: agreement.is_voter(),
             votes: agreement.synced_votes(),
             connected,
-            has_quorum: hears_majority_of(|id| !agreement.is_known_not_to_count(id), agreement, &self.peers),
+            has_quorum: self.had_quorum_at.is_some_and(|at| now <= at + HICCUP),
             current,
             removed,
             members_are_durable: agreement.are_members_durable(),

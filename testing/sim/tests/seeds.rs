@@ -314,7 +314,9 @@ fn a_lagger_in_a_symmetric_star_becomes_current_under_load() {
 #[test]
 #[should_panic(expected = "known issue: the seed stalls")]
 fn no_other_history_of_the_world_with_the_removed_member_stalls() {
-    let variants = (0..800).map(|seed| Plan { seed, ..Plan::from_seed(97_052_938) });
+    let mut world = Plan::from_seed(97_052_938);
+    world.faults.retain(|fault| ![Fault::MoveVolume, Fault::MoveMajority].contains(fault));
+    let variants = (0..800).map(|seed| Plan { seed, ..world.clone() });
     assert!(sweep(variants, 4, 1).failed.is_empty(), "known issue: the seed stalls");
 }
 

@@ -40,7 +40,8 @@ fn one_peer_that_differs_cannot_keep_an_old_disk_from_joining_a_majority_that_ha
     let mut old = suspect(true, &[], ms(200));
     old.note_old_disk();
     old.review_peers();
-    answer(&mut old, 1, true, Finding { is_spare: true, ..COMPARED });
+    old.now += ms(1_000);
+    (1..4).for_each(|from| answer(&mut old, from, true, Finding { is_spare: true, ..COMPARED }));
     old.check_identity();
     assert!(old.doubt().is_none() && old.disk() != DiskId(0));
 }
