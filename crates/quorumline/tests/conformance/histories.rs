@@ -113,6 +113,23 @@ pub async fn a_copy_that_is_too_short_to_check_writes_nothing(language: Language
     assert!(succeed(&mut copy.command(["read"])).is_empty(), "the copy has written the append");
 }
 
+/// Its mark is from a replica that had merged the epoch, and it now meets one that has not.
+pub async fn a_session_with_a_merged_epoch_is_at_home_only_in_its_series(language: Language) {
+    let (original, copy) = twins().await;
+    write(&copy, "copy", 1);
+    let mut client = language.client(&original).await;
+    client.put("k", "original").await;
+    let mut session = client.ok("session", json!({})).await;
+    session["mark"]["epoch"] = (session["mark"]["epoch"].as_u64().unwrap() >> 32 << 32).into();
+
+    let mut heir = language.connect(json!({ "addresses": original.addresses(), "session": session })).await;
+    assert_eq!(heir.get("k").await[2], "original");
+    let mut heir = language
+        .connect(json!({ "addresses": copy.addresses(), "session": session, "patience_ms": 700 }))
+        .await;
+    assert_eq!(heir.ask("get", json!({ "key": "k" })).await["error"], "Unavailable");
+}
+
 /// The status of a subscription over HTTP, and the ID of its first event.
 fn first_event(cluster: &Cluster, header: &str) -> (String, Option<String>) {
     let mut socket = TcpStream::connect(cluster.address(0)).unwrap();

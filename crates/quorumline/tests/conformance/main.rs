@@ -51,6 +51,7 @@ mod client {
         histories::a_session_and_a_subscription_refuse_a_copy_of_the_cluster,
         histories::a_copy_that_is_connected_already_is_refused_too,
         histories::a_copy_that_is_too_short_to_check_writes_nothing,
+        histories::a_session_with_a_merged_epoch_is_at_home_only_in_its_series,
         sessions::every_answer_and_error_advances_the_session,
         sessions::the_bounds_of_the_log_advance_the_session,
         sessions::a_stale_read_does_not_contradict_a_failed_condition,

@@ -15,6 +15,7 @@ mod outages;
 mod process;
 mod rights;
 mod transports;
+mod unchecked;
 
 use quorumline_client::Consistency::{Linearizable, Stale};
 use quorumline_client::{Append, Client, Entry, Error, Event, Range, Start, Subscription};

@@ -236,3 +236,33 @@ fn a_page_that_finds_a_hole_behind_a_gap_is_an_error_and_not_empty() {
     let page = away.read(end + 1, 10, usize::MAX);
     assert!(matches!(page, Err(ReadError::NotBackfilled)), "{page:?}");
 }
+
+/// Unlike a restore's, this jump comes while the store is in use, and lies within a segment.
+#[test]
+fn a_log_with_the_jump_of_a_move_is_read_reopened_and_copied() {
+    let roomy = Limits { retained_bytes: 1 << 30, ..limits() };
+    let (disk, mut log) = (SimDisk::new(), Vec::new());
+    let create = |disk: &SimDisk| Store::create(Arc::new(disk.clone()), roomy, 0, checkpoint(0)).unwrap();
+    let store = create(&disk);
+    write_some(&store, &mut log);
+    let history = Some(quorumline_state::History { id: 1, began_at_micros: 1 << 40 });
+    store
+        .apply(31, Some(quorumline_state::Parting { history, ..Default::default() }), checkpoint(31), [])
+        .unwrap();
+    assert_eq!((store.head().position, positions_from(&store, 31).unwrap()), ((1 << 40) - 1, vec![]));
+    write_some(&store, &mut log);
+    assert_eq!((log[30], positions_from(&store, 1).unwrap()), (1 << 40, log.clone()));
+    store.checkpoint().unwrap();
+
+    let store = Store::open(Arc::new(disk.after_power_loss(0)), roomy).unwrap();
+    assert_eq!((store.status().missing, positions_from(&store, 31).unwrap()), (0, log[30..].to_vec()));
+    assert!(matches!(positions_from(&store, 32), Err(ReadError::Trimmed { first }) if first == 1 << 40));
+    for replicated_to in [0, u64::MAX] {
+        let (away, mut network) = (create(&SimDisk::new()), Network::new([store.clone()], 0));
+        write_some(&away, &mut Vec::new());
+        network.replicated_to = replicated_to;
+        network.run(CatchUp::new(away.clone(), vec![0])).unwrap();
+        network.run(Backfill::new(away.clone(), vec![0])).unwrap();
+        assert_eq!((away.status().missing, positions_from(&away, 1).unwrap()), (0, log.clone()));
+    }
+}

@@ -12,7 +12,7 @@ use quorumline_version::ClusterVersion;
 use super::block::{Block, Unreadable};
 use super::folder::Folder;
 use super::segment::{Extent, Rest, Segment};
-use super::{Bounds, Files, History, Stage, Staged, schema};
+use super::{Bounds, Files, LogName, Stage, Staged, schema};
 use crate::store::error::{Error, Result};
 use crate::store::index::Run;
 use crate::store::migrate::decode_old_manifest;
@@ -40,7 +40,7 @@ pub(in crate::store) struct Manifest {
     pub runs: Runs,
     pub rows: (String, u64),
     pub staged: Option<(Stage, Segments, Runs)>,
-    pub staged_history: Option<History>,
+    pub staged_history: Option<LogName>,
     pub unmarked_to: u64,
     pub is_migrating: bool,
 }

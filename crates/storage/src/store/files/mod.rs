@@ -71,7 +71,7 @@ pub(super) struct Stage {
 
 /// A history of the log, as far as a position: the name of its epoch there.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(super) struct History {
+pub(super) struct LogName {
     pub position: u64,
     pub epoch: u64,
 }
@@ -81,7 +81,7 @@ pub(super) struct History {
 pub(super) struct Staged {
     pub stage: Stage,
     /// The entries are right for any log that has this history. An earlier release did not note it.
-    pub history: Option<History>,
+    pub history: Option<LogName>,
     pub segments: Vec<Arc<Segment>>,
     pub runs: Vec<Run>,
 }

@@ -12,7 +12,7 @@ use prost::Message;
 
 use super::manifest::{Manifest, Runs, Segments};
 use super::segment::{Extent, Rest};
-use super::{Bounds, History, Stage};
+use super::{Bounds, LogName, Stage};
 use crate::store::Head;
 
 /// The one field that is read before the others, whose meaning may depend on it.
@@ -137,7 +137,7 @@ pub fn encode(manifest: &Manifest) -> Vec<u8> {
         deletes_needed_from: stage.deletes_needed_from,
         segments: store_segments(segments),
         runs: store_runs(runs),
-        history: manifest.staged_history.map(|History { position, epoch }| StoredHistory { position, epoch }),
+        history: manifest.staged_history.map(|LogName { position, epoch }| StoredHistory { position, epoch }),
     });
     let stored = StoredManifest {
         slot: manifest.head.slot,
@@ -165,7 +165,7 @@ pub fn decode(bytes: &[u8]) -> Option<Manifest> {
         let bounds = load_bounds(stored.bounds?);
         let stage = Stage { base_slot, positions: start..end, bounds, deletes_needed_from };
         staged = Some((stage, load_segments(stored.segments)?, load_runs(stored.runs)));
-        staged_history = stored.history.map(|StoredHistory { position, epoch }| History { position, epoch });
+        staged_history = stored.history.map(|StoredHistory { position, epoch }| LogName { position, epoch });
     }
     Some(Manifest {
         cluster_version: quorumline_version::ClusterVersion::FIRST,

@@ -22,7 +22,7 @@ use super::wire::Reply;
 use super::{Progress, Request, Transfer};
 use crate::budget::Spender;
 use crate::store::error::{Error, Result};
-use crate::store::files::{History, Segment};
+use crate::store::files::{LogName, Segment};
 use crate::store::{Store, files};
 
 /// Going to another hole leaves requests behind. It waits while this many times the usual number are open.
@@ -161,7 +161,7 @@ impl Transfer for Backfill {
 
     fn handle_response(&mut self, id: u64, response: Option<Bytes>) -> Result<()> {
         self.received_bytes += response.as_ref().map_or(0, |bytes| bytes.len() as u64);
-        let is_ours = |theirs: History| {
+        let is_ours = |theirs: LogName| {
             let epochs = self.store.with_machine(|machine| machine.epochs(theirs.position, theirs.position));
             epochs.is_ok_and(|epochs| theirs.is_among(&epochs))
         };

@@ -16,7 +16,7 @@ use super::Request;
 use super::peers::Peers;
 use super::wire::{Ask, Entries, Reply};
 use crate::store::Limits;
-use crate::store::files::{Block, Bounds, Frame, History};
+use crate::store::files::{Block, Bounds, Frame, LogName};
 
 /// One reply's worth of entries.
 pub(super) struct Piece {
@@ -26,7 +26,7 @@ pub(super) struct Piece {
     pub bounds: Bounds,
     pub log_bytes: u64,
     pub unmarked_to: u64,
-    pub history: History,
+    pub history: LogName,
 }
 
 impl Piece {

@@ -12,14 +12,14 @@ use serde::{Deserialize, Serialize};
 use super::wire::Reply;
 use crate::store::Store;
 use crate::store::error::Result;
-use crate::store::files::History;
+use crate::store::files::LogName;
 
 /// What goes with every request.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub(super) struct Held {
     /// That of the store which a catch-up adds to. The source must have it too.
-    pub base: History,
-    pub history: History,
+    pub base: LogName,
+    pub history: LogName,
 }
 
 /// What goes with every reply.
@@ -28,7 +28,7 @@ pub(super) enum Shown {
     /// The source has the history that the request named.
     Same,
     /// Its log ends before that, with this history.
-    Shorter(History),
+    Shorter(LogName),
     /// It has another, or has forgotten which.
     Other,
     /// Its log differs from that of the store which the catch-up adds to.
@@ -37,7 +37,7 @@ pub(super) enum Shown {
     UnknownBase,
 }
 
-impl History {
+impl LogName {
     /// Whether a log with these epochs is known to have this history.
     pub(super) fn is_among(self, epochs: &[Epoch]) -> bool {
         Verdict::of(Epoch::name_at(epochs, self.position), Some(self.epoch)) == Verdict::Same
@@ -49,10 +49,10 @@ impl Held {
     /// `is_ours` judges a shorter one.
     pub fn admit(
         &mut self,
-        named: History,
+        named: LogName,
         shown: Shown,
         reply: &Reply,
-        is_ours: impl FnOnce(History) -> bool,
+        is_ours: impl FnOnce(LogName) -> bool,
     ) -> bool {
         match (shown, reply.history().filter(|longer| longer.position > named.position)) {
             (Shown::Same, None) => true,
@@ -79,23 +79,23 @@ impl Store {
     }
 
     /// If the epoch at this position is forgotten or yet to come, the head's history stands in.
-    pub(super) fn history_to(&self, position: u64) -> Result<History> {
+    pub(super) fn history_to(&self, position: u64) -> Result<LogName> {
         self.with_machine(|machine| {
             let at =
-                |position| machine.epoch_at(position).map(|epoch| History { position, epoch: epoch.name });
+                |position| machine.epoch_at(position).map(|epoch| LogName { position, epoch: epoch.name });
             at(position.min(machine.position())).or_else(|| at(machine.position())).unwrap_or_default()
         })
     }
 
     /// The history of a reply that depends on our log up to `position`, for a receiver that has `held`.
-    pub(super) fn lengthen(&self, held: History, position: u64) -> Result<History> {
+    pub(super) fn lengthen(&self, held: LogName, position: u64) -> Result<LogName> {
         if position <= held.position { Ok(held) } else { self.history_to(position) }
     }
 
     pub(super) fn show(&self, Held { base, history }: Held) -> Result<Shown> {
         let head = self.history_to(u64::MAX)?;
         let [base, history] = self.with_machine(|machine| {
-            let compare = |theirs: History| machine.compare(theirs.position, Some(theirs.epoch));
+            let compare = |theirs: LogName| machine.compare(theirs.position, Some(theirs.epoch));
             [base, history].map(|theirs| (theirs.position <= head.position).then(|| compare(theirs)))
         })?;
         Ok(match (base, history) {

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use super::Request;
 use super::history::{Held, Shown};
 use super::wire::{self, Ask, Reply};
-use crate::store::files::History;
+use crate::store::files::LogName;
 
 /// Entries are fetched from at most this many peers at once, to spread the load on them and their links.
 const SOURCES_MAX: usize = 3;
@@ -18,7 +18,7 @@ struct Owed {
     /// Another peer has had to be asked the same.
     is_late: bool,
     /// The history that it was asked for, unless we have given that up.
-    named: Option<History>,
+    named: Option<LogName>,
 }
 
 pub(super) struct Response {
@@ -100,7 +100,7 @@ impl Peers {
         &mut self,
         id: u64,
         response: Option<Bytes>,
-        is_ours: impl FnOnce(History) -> bool,
+        is_ours: impl FnOnce(LogName) -> bool,
     ) -> Option<Response> {
         let Owed { peer, named, .. } = self.owed.remove(&id)?;
         let answer = response.and_then(wire::decode::<(Reply, Shown)>).zip(named);
@@ -113,7 +113,7 @@ impl Peers {
 
     /// Nothing that was received is kept, so any history will do.
     pub fn forget_history(&mut self) {
-        self.held.history = History::default();
+        self.held.history = LogName::default();
         self.owed.values_mut().for_each(|owed| owed.named = None);
     }
 

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use super::history::{Held, Shown};
 use super::wire::{self, Ask, Entries, Reply, Rows};
 use crate::store::error::{ReadError, Result};
-use crate::store::files::History;
+use crate::store::files::LogName;
 use crate::store::read::Density;
 use crate::store::{Store, rows};
 
@@ -62,7 +62,7 @@ impl Store {
         after: Option<Bytes>,
         slot_min: u64,
         replicated_to: u64,
-        held: History,
+        held: LogName,
     ) -> Result<Reply> {
         let (table, head, ()) = self.sync_rows(|_| ())?;
         if head.slot < slot_min {
@@ -101,7 +101,7 @@ impl Store {
         &self,
         positions: Range<u64>,
         latest_at: Option<u64>,
-        held: History,
+        held: LogName,
     ) -> Result<Reply, ReadError> {
         // Short of `latest_at`, we could send a key whose delete the receiver thinks it has no need of.
         if positions.is_empty() || latest_at > Some(self.memory()?.head.position) {

@@ -11,7 +11,7 @@ use super::fetch::{Fetch, Piece};
 use crate::budget::{Purpose, Spender};
 use crate::store::error::{Error, Result};
 use crate::store::files::{
-    self, Bounds, Files, Folder, Frame, History, Segment, SegmentWriter, Stage, Staged, kind,
+    self, Bounds, Files, Folder, Frame, LogName, Segment, SegmentWriter, Stage, Staged, kind,
 };
 use crate::store::index::{self, Memtable};
 use crate::store::memory::Memory;
@@ -58,7 +58,7 @@ impl Staging {
 
     /// What is staged is right for any log with this history. The disk may have been in a copy of the cluster since the
     /// store last moved, and nothing else on it need show that.
-    pub fn history(&self) -> History {
+    pub fn history(&self) -> LogName {
         self.staged.history.unwrap_or_default()
     }
 
@@ -237,5 +237,5 @@ impl Staging {
 fn nothing(base_slot: u64, start: u64) -> Staged {
     let deletes_needed_from = (start > 1).then_some(start);
     let stage = Stage { base_slot, positions: start..start, bounds: Bounds::NONE, deletes_needed_from };
-    Staged { stage, history: Some(History::default()), segments: Vec::new(), runs: Vec::new() }
+    Staged { stage, history: Some(LogName::default()), segments: Vec::new(), runs: Vec::new() }
 }

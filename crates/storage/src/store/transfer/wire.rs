@@ -9,7 +9,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::store::Head;
-use crate::store::files::{Block, Bounds, History, Unreadable};
+use crate::store::files::{Block, Bounds, LogName, Unreadable};
 
 const VERSION: u32 = quorumline_version::same_at_every_version!(transfer);
 /// No log comes near this many slots or positions.
@@ -54,7 +54,7 @@ pub(super) struct Rows {
     /// On the last page, the [digest](crate::store::rows::digest) of all live rows.
     pub digest: Option<u64>,
     /// The source's history as far as the head, or the request's if that is longer.
-    pub history: History,
+    pub history: LogName,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -71,11 +71,11 @@ pub(super) struct Entries {
     /// How far the source's log is unmarked, if that reaches these positions.
     pub unmarked_to: u64,
     /// As much of the source's history as has decided what it sent and left out, or the request's if that is longer.
-    pub history: History,
+    pub history: LogName,
 }
 
 impl Reply {
-    pub fn history(&self) -> Option<History> {
+    pub fn history(&self) -> Option<LogName> {
         match self {
             Self::Rows(Rows { history, .. }) | Self::Entries(Entries { history, .. }) => Some(*history),
             _ => None,
