@@ -190,13 +190,7 @@ impl TailCommand {
     pub async fn run(self) -> anyhow::Result<()> {
         let client = self.reader.connect_for(self.from).await?;
         let start = match self.from {
-            Some(Bookmark { position, mark: None }) => Start::Position(position),
-            Some(Bookmark { position, .. }) => {
-                // The mark may lie beyond the position. Unlike a subscription, a read waits until it can be checked.
-                let check = Range::from(0).limit(1).prefix(self.prefix.as_deref().unwrap_or_default());
-                client.read(check, Consistency::Stale).await?;
-                Start::Position(position)
-            }
+            Some(from) => Start::Position(from.position),
             None if self.snapshot => Start::Snapshot,
             None => Start::Position(self.print_last(&client).await? + 1),
         };

@@ -140,6 +140,18 @@ fn first_event(cluster: &Cluster, header: &str) -> (String, Option<String>) {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_copy_that_ends_before_a_sessions_epoch_feeds_none_of_its_subscriptions() {
+    let (mut original, copy) = twins().await;
+    write(&copy, "copy", 1);
+    write(&original, "original", 3);
+    original.stop(0).await;
+    let original = original.started().await;
+    let bookmark = succeed(&mut original.command(["append", "in a later epoch", "--bookmark"]));
+    let header = format!("Quorumline-Bookmark: {}\r\n", bookmark.trim());
+    assert_eq!([&original, &copy].map(|cluster| first_event(cluster, &header).0), ["200", "503"]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn server_sent_events_do_not_resume_at_a_copy() {
     let (original, copy) = twins().await;
     write(&original, "original", 1);

@@ -2,13 +2,13 @@
 //!
 //! A store that has reached a mark's position refuses it unless it has the same epoch there, and that includes having forgotten
 //! which it had. One that has not reached it may well be of the same history. A read then waits for the position in any case.
-//! An append cannot be taken back, so it waits until its mark has been checked.
+//! An append or a subscription does not, so it waits until its mark has been checked.
 
 use quorumline_api::answer::Response;
 use quorumline_api::{Answer, Error, Mark};
 use quorumline_state::{Machine, Verdict};
 use quorumline_storage::store::Store;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use super::barrier::Barriers;
 use super::position::Position;
@@ -91,6 +91,24 @@ pub async fn settle_mark(
         check_against(ours, &theirs)?;
     }
     check_marks(store, [&theirs])
+}
+
+/// Likewise, for a call that should rather go elsewhere than wait for longer than a read does.
+pub async fn settle_marks(
+    role: &dyn Role,
+    stored: &Position,
+    barriers: &Barriers,
+    marks: &[Mark],
+) -> Result<(), Error> {
+    let cut_off = |_| {
+        errors::unavailable("behind this session, and not hearing from anyone who could check its history")
+    };
+    for mark in marks {
+        timeout(barriers.read_timeout(), settle_mark(role, stored, barriers, *mark, &mut None))
+            .await
+            .map_err(cut_off)??;
+    }
+    Ok(())
 }
 
 /// Checks the marks that came with these appends, and withholds the outcomes that may be of another history.

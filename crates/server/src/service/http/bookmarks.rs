@@ -10,13 +10,12 @@ use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
 use quorumline_api::{Bookmark, Consistency, Error, Mark};
 use serde::{Deserialize, Deserializer};
-use tokio::time::timeout;
 
 use super::json::Refusal;
 use crate::errors;
 use crate::port::Caller;
 use crate::service::Service;
-use crate::service::marks::{check_marks, mark_at, settle_mark};
+use crate::service::marks::{check_marks, mark_at, settle_marks};
 
 const HEADER: &str = "quorumline-bookmark";
 
@@ -62,20 +61,6 @@ impl Seen {
         let result = read(Some(Consistency { stale, min_position: self.position })).await;
         check_marks(service.role.store(), &self.marks).and(result)
     }
-
-    /// Checks the marks before something that does not wait for the store to reach them.
-    pub async fn settle(&self, service: &Service) -> Result<(), Error> {
-        let Service { role, position, barriers, .. } = service;
-        for mark in &self.marks {
-            let mut ahead = None;
-            timeout(barriers.read_timeout(), settle_mark(&**role, position, barriers, *mark, &mut ahead))
-                .await
-                .map_err(|_| {
-                    errors::unavailable("behind this bookmark, and hears nobody who could check it")
-                })??;
-        }
-        Ok(())
-    }
 }
 
 /// For a query parameter that is a position or a bookmark.
@@ -95,9 +80,8 @@ pub async fn exchange(
     request: Request,
     next: Next,
 ) -> Result<Response, Refusal> {
-    let is_write = !request.method().is_safe();
-    if is_write {
-        seen.settle(&service).await?;
+    if !request.method().is_safe() {
+        settle_marks(&*service.role, &service.position, &service.barriers, &seen.marks).await?;
     }
     let response = next.run(request).await;
     let as_of =

@@ -52,15 +52,8 @@ pub async fn subscribe(
         start = last.ok_or_else(|| invalid("Last-Event-ID must be an event's ID, or a position"))?;
         (request.from, request.snapshot) = (start.position.saturating_add(1), false);
     }
-    let seen = seen.and_history_of(start);
-    let subscribe = async {
-        seen.settle(&service).await?;
-        service
-            .subscriptions
-            .subscribe(caller, SubscribeRequest { marks: seen.marks, ..request }, usize::MAX)
-            .await
-    };
-    let responses = match subscribe.await {
+    request.marks = seen.and_history_of(start).marks;
+    let responses = match service.subscriptions.subscribe(caller, request, usize::MAX).await {
         Ok(responses) => responses.left_stream(),
         // An `EventSource` gives up for good on any status but 200, and reconnects when a stream ends.
         Err(error) if is_transient(&error) && is_event_source(&headers) => {

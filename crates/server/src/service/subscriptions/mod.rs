@@ -35,7 +35,7 @@ use self::feeds::{Feed, Feeds, Next};
 use self::pacing::Pacing;
 use super::access::Access;
 use super::barrier::Barriers;
-use super::marks::{check_marks, mark_at};
+use super::marks::{check_marks, mark_at, settle_marks};
 use super::pages::{NextPage, check_length, list_keys, read_log, sendable};
 use super::position::Position;
 use super::role::{Role, epochs, epochs_of_tail, gaps, staleness_ms, with_machine};
@@ -172,6 +172,8 @@ impl Subscriptions {
         if position > self.position.get() {
             return Err(errors::future_position(from, self.position.get()));
         }
+        // The session may be further on than the subscription, and than the whole log of a copy.
+        settle_marks(&*self.role, &self.position, &self.barriers, &marks).await?;
         let gap_end = with_machine(self.role.store(), |machine| machine.histories().end_of_gap(position))?;
         if let Some(first) = gap_end.filter(|_| !snapshot) {
             return Err(errors::unreadable(ReadError::Trimmed { first }));
