@@ -32,6 +32,7 @@ An entry is true as of its writing; [docs](../docs) describes the present.
 - [Whole backups](whole-backups.md): a replica that lacks part of the log refuses to give one.
 - [Epochs](epochs.md): how a follower knows that a source has its history.
 - [The hash chain](hash-chain.md): comparing results, and any two histories at any distance, with a bounded table.
+- [Histories and bookmarks](bookmarks.md): jumps in positions, how readers cross them, and a history for scripts.
 - [Removed members](removed-members.md): a certificate outlives its membership.
 - [The cluster version](cluster-version.md): upgrades and rollbacks without an outage, and why messages are not protobuf.
 - [WAL and store](wal-and-store.md): two things on disk, and only one is waited for.
@@ -133,8 +134,6 @@ or client, and T is a fault of the tests. Those without a letter were found whil
 - [F8: A small disk that the majority needs stops deletes](bugs/f8-a-small-disk-that-is-needed.md)
 - [T3: Four tests that miss their bounds did not run](bugs/t3-missed-bounds-were-hidden.md)
 - [A replica that was away during a `vouch` cannot be the fourth of a restart](bugs/away-during-a-vouch.md)
-- [A copy of the cluster answers for a bare position of the original](bugs/bare-positions.md)
-- [A follower that stands before the parting goes with a copy of the cluster](bugs/follower-before-the-parting.md)
 - [A follower that starts with half of its sources forwards only once it has caught up](bugs/follower-with-half-its-sources.md)
 - [A lagger that hears only laggers stalls a star or a chain](bugs/chain-of-laggers.md)
 - [A chain is slow after a restart, and a lagger passes on no outcomes](bugs/chains-are-slow.md)
@@ -244,6 +243,8 @@ or client, and T is a fault of the tests. Those without a letter were found whil
 - [F8: A replica waited for room beside its own damaged store](bugs/f8-waiting-beside-a-damaged-store.md)
 - [F9: A trim that raced a catch-up made a sound store report damage](bugs/f9-trim-raced-a-catch-up.md)
 - [A backfill takes nothing from a peer whose epoch it has forgotten](bugs/backfill-from-far-behind.md)
+- [A copy of the cluster answers for a bare position of the original](bugs/bare-positions.md)
+- [A follower that stands before the parting goes with a copy of the cluster](bugs/follower-before-the-parting.md)
 - [E1: A follower hung once its source had forgotten its epoch](bugs/e1-forgotten-epoch.md)
 - [E2: Without its name servers, a follower stopped serving stale reads](bugs/e2-lookups-on-the-stores-threads.md)
 - [E3: A follower stayed with a source that always said BUSY](bugs/e3-busy-source.md)

@@ -9,7 +9,7 @@
 | [Epochs](epochs.md) | 87,500, which is six minutes at peak in the symmetric mode | A store and a session passed, and a backfill waited for ever. |
 
 An epoch without a name passed for any other, too. And all three covered commands, so a replica that made another *result* of a command was never found.
-We showed that on real processes, with one state machine that had no room for rights: it went on serving a log whose positions were off by one.
+We showed that on real processes, with one state machine that had no room for rights: it refused an append that its peers wrote, and nobody noticed.
 
 ## What "at any distance" can mean
 

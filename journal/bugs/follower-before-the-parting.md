@@ -1,4 +1,6 @@
-# A follower that stands before the parting goes with a copy of the cluster (open)
+# A follower that stands before the parting goes with a copy of the cluster
+
+**Fixed as far as it can be.** The sources now vote on [a history, and not a count](../bookmarks.md#followers). What has no cure, below, is a limit of the fault model. The rest is from before that.
 
 **How it showed.** A follower had a cluster and a vouched copy of it as sources, and nothing from after the copy was made. It reached the copy first, read from it and forwarded to it.
 
@@ -22,7 +24,7 @@ to whoever hears only from it, and for a follower that is empty or has just been
 
 Demanding an operator's word at each follower would stop the vouched case. We did not build that: it would stop every follower at every true move, against both promises, to guard against an operator who has already vouched that no other copy will run.
 
-`a_follower_that_stands_before_the_parting_does_not_go_with_the_copy` is expected to fail.
+`a_follower_that_stands_before_the_parting_and_reaches_only_a_clone_takes_it_for_a_restart` shows it.
 
 **Attacked.** On real processes, the fix stopped a follower of a sound majority for good. One of its two sources was down, a third replica was vouched for, and it refused the source that it had followed all along.
 Now a count is taken from one replica alone if that has passed a barrier over the same connection before, since a process does not change its cluster. A follower's word is not enough for that.

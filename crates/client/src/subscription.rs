@@ -139,7 +139,7 @@ impl Subscription {
         self.cluster_version
     }
 
-    /// For a follower: the count of the cluster's moves that came with the latest event.
+    /// For a follower: when the history of the latest event's source began.
     pub fn moves(&self) -> u64 {
         self.moves
     }

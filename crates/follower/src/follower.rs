@@ -55,13 +55,8 @@ impl Follower {
 
     /// Makes an empty copy in place of any on this disk. It is the cure for a damaged one.
     pub fn create(disk: Arc<dyn Disk>, limits: Limits, prefixes: &Prefixes) -> Result<Self, Error> {
-        let note = Note {
-            prefixes: with_rights(prefixes),
-            cluster: 0,
-            current_at: None,
-            current_at_uptime: None,
-            moves: None,
-        };
+        let note =
+            Note { prefixes: with_rights(prefixes), cluster: 0, current_at: None, current_at_uptime: None };
         Self::over(Store::create(disk, limits, 0, note.encode())?)
     }
 
@@ -102,14 +97,10 @@ impl Follower {
         self.note.cluster
     }
 
-    /// The count of the cluster's [moves](crate::Moves) that the copy has gone along with.
-    pub fn moves(&self) -> Option<u64> {
-        self.note.moves
-    }
-
-    /// It is saved with whatever is handed over next.
-    pub fn set_moves(&mut self, moves: Option<u64>) {
-        self.note.moves = moves;
+    /// When the copy's history began, for [`Moves`](crate::Moves). `None` if it has never had a source.
+    pub fn history(&self) -> Option<u64> {
+        let began_at = self.store.with_machine(|machine| machine.history().began_at_micros);
+        (self.note.cluster != 0).then(|| began_at.unwrap_or(0))
     }
 
     /// `None` until the copy has once caught up. It should not be read before then: it would lack keys

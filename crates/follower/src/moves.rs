@@ -1,9 +1,14 @@
-//! Whether a follower goes along with a move of the cluster's folders.
+//! Whether a follower goes along with a move of the cluster.
 //!
-//! An operator's `vouch` raises the cluster's count of moves. A staging copy that was vouched for has a higher count than its
-//! original too, and epochs cannot show a follower that stands before their parting which is which. But after a true move
-//! every source comes to have the higher count. So a follower takes nothing that has it, until all its sources do, or most
-//! do and no other has passed a barrier for a while, or until the count rises at a replica that is known to be of its own cluster.
+//! A move that an operator has confirmed begins a new history. So does a staging copy that was passed off as a move, and epochs
+//! cannot show a follower that stands before the jump which of the two it has met. But after a true move every source comes to
+//! have the new history. So a follower takes nothing of a new history until one of these holds:
+//!
+//! - all of its sources have it;
+//! - most do, and no source of the old history has passed a barrier for a while;
+//! - it begins at a replica that is known to be of the follower's own cluster.
+//!
+//! Histories are named here by the time at which they began, which is later for each successor.
 
 use std::time::Duration;
 
@@ -12,42 +17,56 @@ use crate::limits::MOVE_WAIT_MIN;
 pub struct Moves {
     /// `None` until a source has said. A new copy has no history to stay with.
     taken: Option<u64>,
+    /// The one that was taken before. A source that is no further on needs no vote, since its epochs show whether it is ours.
+    earlier: u64,
     /// What each source said last.
     claims: Vec<u64>,
-    /// When a source's count was first refused, if no source has passed a barrier since.
+    /// When a source's history was first refused, if no source has passed a barrier since.
     refused_at: Option<Duration>,
 }
 
 impl Moves {
-    pub fn new(taken: Option<u64>, sources: usize) -> Self {
-        Self { taken, claims: vec![0; sources], refused_at: None }
+    /// `held` is the copy's own history.
+    pub fn new(held: Option<u64>, sources: usize) -> Self {
+        Self { taken: held, earlier: held.unwrap_or(0), claims: vec![0; sources], refused_at: None }
     }
 
-    /// The count that the copy has gone along with.
+    /// The history that the copy has gone along with, though it may not have reached the jump yet.
     pub fn taken(&self) -> Option<u64> {
         self.taken
     }
 
-    /// Whether the copy may take what comes with this count.
-    pub fn admits(&mut self, moves: u64) -> bool {
-        moves <= *self.taken.get_or_insert(moves)
+    /// Whether the copy may take what comes from a source of this history.
+    pub fn admits(&mut self, history: u64) -> bool {
+        self.taken.get_or_insert(history);
+        !self.is_refused(history)
     }
 
-    pub fn handle_claim(&mut self, now: Duration, source: usize, moves: u64) {
-        self.claims[source] = moves;
-        if self.admits(moves) {
+    fn is_refused(&self, history: u64) -> bool {
+        history > self.earlier && Some(history) != self.taken
+    }
+
+    pub fn handle_claim(&mut self, now: Duration, source: usize, history: u64) {
+        self.claims[source] = history;
+        if self.admits(history) {
             return;
         }
-        let mut claims = self.claims.clone();
-        claims.sort_unstable();
-        let lower_max = if self.has_waited(now) { (claims.len() - 1) / 2 } else { 0 };
-        self.taken = self.taken.max(Some(claims[lower_max]));
+        let needed = if self.has_waited(now) { self.claims.len() / 2 + 1 } else { self.claims.len() };
+        if self.claims_of(history) >= needed {
+            self.take(history);
+        }
         self.refused_at = self.is_pending().then(|| self.refused_at.unwrap_or(now));
     }
 
-    /// A replica has this count now, and has been running since it passed a barrier that the copy admitted.
-    pub fn handle_own_count(&mut self, moves: u64) {
-        self.taken = self.taken.max(Some(moves));
+    fn claims_of(&self, history: u64) -> usize {
+        self.claims.iter().filter(|claim| **claim == history).count()
+    }
+
+    /// Goes along without a vote. That is right for a replica that has been running since it passed a barrier which the copy admitted.
+    pub fn take(&mut self, history: u64) {
+        if self.is_refused(history) {
+            self.earlier = self.taken.replace(history).unwrap_or(0).max(self.earlier);
+        }
     }
 
     /// A source that the copy admits has passed a barrier, so the cluster that it knows is alive.
@@ -55,15 +74,16 @@ impl Moves {
         self.refused_at = self.is_pending().then_some(now);
     }
 
-    /// Whether some source has a count that the copy does not admit.
+    /// Whether some source has a history that the copy does not admit.
     pub fn is_pending(&self) -> bool {
-        self.claims.iter().max().copied() > self.taken.or(Some(0))
+        self.claims.iter().any(|claim| self.is_refused(*claim))
     }
 
-    /// The count that the copy waits to go along with, if it has long had no other source, or else 0. Followers that are
+    /// The history that the copy waits to go along with, if it has long had no other source, or else 0. Followers that are
     /// each other's sources count that as a claim, or each would wait for the other for ever.
     pub fn awaited(&self, now: Duration) -> u64 {
-        self.claims.iter().max().copied().filter(|_| self.has_waited(now)).unwrap_or(0)
+        let refused = self.claims.iter().copied().filter(|claim| self.is_refused(*claim));
+        refused.max_by_key(|claim| self.claims_of(*claim)).filter(|_| self.has_waited(now)).unwrap_or(0)
     }
 
     fn has_waited(&self, now: Duration) -> bool {
@@ -81,7 +101,7 @@ mod tests {
             let mut moves = Moves::new(Some(1), sources);
             for source in 0..needed {
                 assert!(moves.admits(1) && !moves.admits(2));
-                moves.handle_claim(MOVE_WAIT_MIN * source as u32, source, 2 + source as u64);
+                moves.handle_claim(MOVE_WAIT_MIN * source as u32, source, 2);
             }
             assert_eq!(moves.taken(), Some(2));
         }
@@ -97,6 +117,18 @@ mod tests {
         }
         moves.handle_claim(MOVE_WAIT_MIN * 4, 2, 1);
         assert_eq!(moves.taken(), Some(1));
+    }
+
+    #[test]
+    fn sources_that_have_moved_apart_do_not_count_for_each_other() {
+        let mut moves = Moves::new(Some(0), 3);
+        [5, 9, 9]
+            .into_iter()
+            .enumerate()
+            .for_each(|(source, it)| moves.handle_claim(Duration::ZERO, source, it));
+        assert!(!moves.admits(5) && !moves.admits(9));
+        moves.handle_claim(MOVE_WAIT_MIN, 2, 9);
+        assert_eq!([0, 5, 9].map(|history| moves.admits(history)), [true, false, true]);
     }
 
     #[test]

@@ -7,9 +7,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::Prefixes;
 
-const LATEST: &[u8] = b"follower 4\n";
-/// It has the same layout.
-const SAME_LAYOUT: &[u8] = b"follower 3\n";
+const LATEST: &[u8] = b"follower 5\n";
+/// These end with one more field, which is no longer read.
+const LONGER: [&[u8]; 2] = [b"follower 4\n", b"follower 3\n"];
 /// It does not say when it was current by any clock but the wall clock, so the copy may be of any age.
 const BEFORE_BOOTS: &[u8] = b"follower 2\n";
 /// Such a copy may stand within a request, and the entries that it lacks do not say where theirs end. So it is read
@@ -25,8 +25,6 @@ pub struct Note {
     pub current_at: Option<Duration>,
     /// The same moment, by a clock that cannot be set.
     pub current_at_uptime: Option<Uptime>,
-    /// See [`Moves::taken`](crate::Moves::taken).
-    pub moves: Option<u64>,
 }
 
 /// A reading of the clock that counts from the machine's boot.
@@ -43,12 +41,12 @@ impl Note {
     }
 
     pub fn decode(bytes: &[u8]) -> Option<Self> {
-        if let Some(bytes) = bytes.strip_prefix(LATEST).or(bytes.strip_prefix(SAME_LAYOUT)) {
+        if let Some(bytes) = [LATEST].iter().chain(&LONGER).find_map(|magic| bytes.strip_prefix(*magic)) {
             return postcard::from_bytes(bytes).ok();
         }
         let older = |magic| {
             let (prefixes, cluster, current_at) = postcard::from_bytes(bytes.strip_prefix(magic)?).ok()?;
-            Some(Self { prefixes, cluster, current_at, current_at_uptime: None, moves: None })
+            Some(Self { prefixes, cluster, current_at, current_at_uptime: None })
         };
         older(BEFORE_BOOTS).or_else(|| Some(Self { current_at: None, ..older(BEFORE_WHOLE_REQUESTS)? }))
     }

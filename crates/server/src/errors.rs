@@ -41,8 +41,9 @@ pub fn future_position(wanted: u64, position: u64) -> Error {
 }
 
 pub fn dropped_position(position: u64) -> Error {
-    let message =
-        format!("position {position} is of a history that a restore from a backup has dropped; start afresh");
+    let message = format!(
+        "position {position} is of another history: this log skipped it at a restore or a move; start afresh"
+    );
     Error::new(Code::WrongCluster, message)
 }
 

@@ -483,9 +483,9 @@ type GetResponse struct {
 	StalenessMs *uint64 `protobuf:"varint,3,opt,name=staleness_ms,json=stalenessMs,proto3,oneof" json:"staleness_ms,omitempty"`
 	// If asked for: the epochs from `min_position` up to `position`, as far back as they are remembered.
 	Epochs []*Epoch `protobuf:"bytes,4,rep,name=epochs,proto3" json:"epochs,omitempty"`
-	// With `epochs`: how often an operator has vouched for a move of the cluster's folders, as far as this node has gone along.
+	// With `epochs`: the latest move or restore that this node has gone along with, by its `began_at_micros`; 0 for none.
 	Moves uint64 `protobuf:"varint,5,opt,name=moves,proto3" json:"moves,omitempty"`
-	// With `epochs`, from a follower that has no source left but those with a higher count than `moves`: that count.
+	// With `epochs`, from a follower that has no source left but those that have had a later move: that one.
 	AwaitedMoves  uint64 `protobuf:"varint,6,opt,name=awaited_moves,json=awaitedMoves,proto3" json:"awaited_moves,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

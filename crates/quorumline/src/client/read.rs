@@ -190,7 +190,13 @@ impl TailCommand {
     pub async fn run(self) -> anyhow::Result<()> {
         let client = self.reader.connect_for(self.from).await?;
         let start = match self.from {
-            Some(from) => Start::Position(from.position),
+            Some(Bookmark { position, mark: None }) => Start::Position(position),
+            Some(Bookmark { position, .. }) => {
+                // A subscription would wait for ever for a replica of this history, whereas a read fails and says why.
+                let check = Range::from(0).limit(1).prefix(self.prefix.as_deref().unwrap_or_default());
+                client.read(check, Consistency::Stale).await?;
+                Start::Position(position)
+            }
             None if self.snapshot => Start::Snapshot,
             None => Start::Position(self.print_last(&client).await? + 1),
         };

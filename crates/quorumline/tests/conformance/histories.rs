@@ -161,13 +161,28 @@ async fn server_sent_events_do_not_resume_at_a_copy() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "known issue: a copy has answered for the original's position")]
 async fn a_bare_position_is_refused_by_a_copy() {
-    let (original, copy) = twins().await;
+    let mut original = Cluster::found(1, &["init", "--open"]).started().await;
+    write(&original, "shared", 1);
+    original.stop(0).await;
+    let (copy, original) = (original.vouched_copy().started().await, original.started().await);
+    for (writer, other) in [(&original, &copy), (&copy, &original)] {
+        let position: u64 = try_command(writer, "append -k k own").unwrap().trim().parse().unwrap();
+        for line in [format!("get k --stale --at-least {position}"), format!("read --from {}", position + 1)]
+        {
+            assert!(try_command(writer, &line).is_some(), "{line}");
+            assert_eq!(try_command(other, &line), None, "{line}");
+        }
+    }
+}
+
+/// The limit that `docs/guarantees.md` states. A clone of whole machines does not know that it is one, so it does not jump.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_clone_cannot_tell_a_bare_position_from_one_of_its_own() {
+    let (original, clone) = twins().await;
     write(&original, "original", 1);
-    write(&copy, "copy", 1);
-    let read = copy.command(["get", "k", "--stale", "--at-least", "1", "--timeout", "2s"]).output().unwrap();
-    assert!(read.stdout != b"copy", "known issue: a copy has answered for the original's position");
+    write(&clone, "clone", 1);
+    assert!(try_command(&clone, "get k --stale --at-least 1").unwrap().starts_with("clone"));
 }
 
 /// What the command prints, or `None` if it fails.

@@ -7,7 +7,7 @@ use super::harness::{Flow, Proxy, fresh_address, succeed};
 use super::*;
 
 /// A cluster of one, which runs as the staging copy. The original's folder is put away.
-async fn staging(cluster: Cluster) -> Cluster {
+pub async fn staging(cluster: Cluster) -> Cluster {
     let mut cluster = cluster.started().await;
     put(&cluster.client(), "k", "shared").await;
     cluster.stop(0).await;
@@ -15,12 +15,12 @@ async fn staging(cluster: Cluster) -> Cluster {
     cluster.started().await
 }
 
-fn plain() -> Cluster {
+pub fn plain() -> Cluster {
     Cluster::found(1, &["init", "--open"])
 }
 
 /// Puts the running history away, and runs the other at its address.
-async fn swap(mut cluster: Cluster) -> Cluster {
+pub async fn swap(mut cluster: Cluster) -> Cluster {
     cluster.stop(0).await;
     let [other, spare] = ["other", "spare"].map(|name| cluster.folder(0).join(name));
     for (from, to) in [(&cluster.data(0), &spare), (&other, &cluster.data(0)), (&spare, &other)] {
@@ -31,7 +31,7 @@ async fn swap(mut cluster: Cluster) -> Cluster {
 }
 
 /// Sets `k`, and then writes this many entries that are the same in both histories.
-async fn write(cluster: &Cluster, value: &str, more: usize, bytes: usize) {
+pub async fn write(cluster: &Cluster, value: &str, more: usize, bytes: usize) {
     let client = cluster.client();
     put(&client, "k", value).await;
     for _ in 0..more {
@@ -49,13 +49,13 @@ async fn trim_past(cluster: &Cluster, position: u64) -> u64 {
     .await
 }
 
-async fn value_at(client: Client) -> String {
+pub async fn value_at(client: Client) -> String {
     let found = eventually("a read is answered", async || client.get("k", Linearizable).await.ok()).await;
     String::from_utf8(found.entry.unwrap().value.into()).unwrap()
 }
 
 /// The follower must stop, say why, and answer no linearizable read first.
-async fn expect_to_stop(follower: &mut Follower) {
+pub async fn expect_to_stop(follower: &mut Follower) {
     let client = follower.client();
     tokio::select! {
         value = value_at(client) => panic!("a linearizable read gave {value:?}"),
@@ -396,19 +396,6 @@ async fn followers_that_are_among_each_others_sources_go_along_with_a_move() {
 }
 
 /// All its sources are the copy's, as after a true move.
-#[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "known issue: it goes with the copy")]
-async fn a_follower_that_stands_before_the_parting_does_not_go_with_the_copy() {
-    let cluster = swap(staging(plain()).await).await;
-    let mut follower = Follower::start(&cluster, "edge", &cluster.addresses(), &[]);
-    assert_eq!(value_at(follower.client()).await, "shared");
-    follower.stop();
-    write(&cluster, "original", 0, 0).await;
-    let _copy = swap(cluster).await;
-    follower.spawn();
-    assert_eq!(value_at(follower.client()).await, "original", "known issue: it goes with the copy");
-}
-
 /// A follower that has once been current, and is stopped. Its link carries 640 kB/s at most.
 async fn with_a_slow_link(cluster: &Cluster) -> (Follower, Proxy) {
     let mut follower = Follower::start(cluster, "hub", &cluster.addresses(), &[]);

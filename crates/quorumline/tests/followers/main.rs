@@ -12,6 +12,7 @@ mod folders;
 mod histories;
 mod moves;
 mod outages;
+mod partings;
 mod process;
 mod rights;
 mod transports;

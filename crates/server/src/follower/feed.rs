@@ -83,7 +83,6 @@ async fn follow(
                     event = &mut next => break event,
                     Some((asked_at, barrier)) = barriers.next() => {
                         follower.handle_source(handle.upstream.cluster())?;
-                        follower.set_moves(handle.moves.lock().taken());
                         tell_time(follower, handle.clock)?;
                         follower.handle_barrier(asked_at, barrier)?;
                         *handle.current_at.lock() = follower.current_at();
@@ -99,7 +98,6 @@ async fn follow(
         {
             return Ok(None);
         }
-        follower.set_moves(handle.moves.lock().taken());
         match event.map(|event| handle_event(follower, handle, &feed, event)) {
             Ok(Err(difference @ Error::OtherHistory { .. })) => {
                 let source = feed.fed_by().expect("it has just been fed").address;

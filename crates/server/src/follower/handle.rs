@@ -127,7 +127,7 @@ impl Handle {
             prefixes: follower.prefixes().clone(),
             upstream,
             proofs: sources.iter().map(|_| Proof::default()).collect(),
-            moves: Mutex::new(Moves::new(follower.moves(), sources.len())),
+            moves: Mutex::new(Moves::new(follower.history(), sources.len())),
             sources,
             clock,
             draining: CancellationToken::new(),

@@ -1,4 +1,4 @@
-//! Asks the sources for their counts of [moves](quorumline_follower::Moves), and shuns one that is ahead of most.
+//! Asks the sources for their histories, and shuns one that has [moved](quorumline_follower::Moves) without most of the others.
 
 use std::convert::Infallible;
 
@@ -10,9 +10,9 @@ use tracing::warn;
 use super::handle::Handle;
 use crate::limits::{MOVED_SHUN_TIME, SOURCE_CHECK_INTERVAL};
 
-/// Whether the follower may take what has come with this count. `source` is `None` if it is not known.
-pub async fn admit(handle: &Handle, source: Option<usize>, moves: u64) -> bool {
-    let admits = || handle.moves.lock().admits(moves);
+/// Whether the follower may take what has come from a source of this history. `source` is `None` if it is not known.
+pub async fn admit(handle: &Handle, source: Option<usize>, history: u64) -> bool {
+    let admits = || handle.moves.lock().admits(history);
     let Some(source) = source else {
         if admits() {
             return true;
@@ -21,7 +21,7 @@ pub async fn admit(handle: &Handle, source: Option<usize>, moves: u64) -> bool {
         handle.doubt.notify_waiters();
         return false;
     };
-    handle.moves.lock().handle_claim(handle.clock.now(), source, moves);
+    handle.moves.lock().handle_claim(handle.clock.now(), source, history);
     if !admits() {
         ask_sources(handle).await;
     }
@@ -59,9 +59,10 @@ async fn ask_sources(handle: &Handle) {
         let mut moves = handle.moves.lock();
         // Only a follower reports a staleness, and one of those may have changed sides.
         if is_same_process && found.staleness_ms.is_none() {
-            moves.handle_own_count(found.moves);
+            moves.take(found.moves);
         }
-        moves.handle_claim(handle.clock.now(), source, found.moves.max(found.awaited_moves));
+        let claim = if found.awaited_moves == 0 { found.moves } else { found.awaited_moves };
+        moves.handle_claim(handle.clock.now(), source, claim);
     };
     join_all(
         (0..handle.sources.len()).filter(|source| handle.upstream.connection(*source).is_some()).map(ask),

@@ -139,11 +139,11 @@ impl Role for FollowerRole {
         }
     }
 
-    fn moves(&self) -> u64 {
-        self.follower.moves.lock().taken().unwrap_or(0)
+    fn history(&self) -> Result<u64, Error> {
+        Ok(self.follower.moves.lock().taken().unwrap_or(0))
     }
 
-    fn awaited_moves(&self) -> u64 {
+    fn awaited_history(&self) -> u64 {
         self.follower.moves.lock().awaited(self.follower.clock.now())
     }
 

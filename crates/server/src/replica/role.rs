@@ -196,10 +196,6 @@ impl Role for ReplicaRole {
         self.engine.status().consensus.verified
     }
 
-    fn moves(&self) -> u64 {
-        self.engine.status().consensus.moves_vouched
-    }
-
     fn check_keeps(&self, _prefix: &str) -> Result<(), Error> {
         self.check_is_member()?;
         // In this order, since a disk may be verified and found old between the two looks.

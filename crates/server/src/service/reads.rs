@@ -70,7 +70,7 @@ impl Reads {
         }
         let from = request.consistency.unwrap_or_default().min_position;
         let epochs = epochs(self.role.store(), from, response.position)?;
-        let (moves, awaited_moves) = (self.role.moves(), self.role.awaited_moves());
+        let (moves, awaited_moves) = (self.role.history()?, self.role.awaited_history());
         Ok(GetResponse { staleness_ms, epochs, moves, awaited_moves, ..response })
     }
 
@@ -86,11 +86,12 @@ impl Reads {
         let held = |machine: &Machine| (machine.position(), machine.epochs(min_position, machine.position()));
         let (stored, held) = with_machine(self.role.store(), held).ok()?;
         let epochs = held.iter().chain(ahead.epochs.iter().filter(|epoch| epoch.first > stored));
+        let moves = self.role.history().ok()?;
         (ahead.position >= min_position.max(stored) && !held.is_empty()).then(|| GetResponse {
             position: ahead.position,
             epochs: epochs.map(|epoch| Epoch { first: epoch.first, name: epoch.name }).collect(),
             staleness_ms: staleness_ms(&*self.role)(),
-            moves: self.role.moves(),
+            moves,
             ..GetResponse::default()
         })
     }

@@ -83,11 +83,13 @@ pub trait Role: Send + Sync {
         Ok(())
     }
 
-    /// How often an operator has vouched for a move of the cluster, in the history that the store holds.
-    fn moves(&self) -> u64;
+    /// When the history that the role is part of began. Followers [vote](quorumline_follower::Moves) on it.
+    fn history(&self) -> Result<u64, Error> {
+        with_machine(self.store(), |machine| machine.history().began_at_micros)
+    }
 
-    /// A higher count, if the role has no source left but those that have it. Otherwise 0.
-    fn awaited_moves(&self) -> u64 {
+    /// The same for a later history, if the role has no source left but those that have it. Otherwise 0.
+    fn awaited_history(&self) -> u64 {
         0
     }
 

@@ -277,7 +277,7 @@ impl Subscription {
         response.epochs = epochs(self.all.role.store(), after, response.position)?;
         let first = if response.part() == Part::Tail { after + 1 } else { 0 };
         response.gaps = gaps(self.all.role.store(), first..=response.position)?;
-        response.moves = self.all.role.moves();
+        response.moves = self.all.role.history()?;
         response.cluster_version = self.all.role.store().versions().cluster.0;
         Ok(())
     }
