@@ -18,5 +18,6 @@ The first two have passed since [revoked leases](../revoked-leases.md) changed t
 | 97052938 | 273 | Seeds 55 and 289 are stuck before an idle cluster agrees, and 276 before everyone votes and answers. |
 | 97056643 | 34 | Seed 212 passes the bound on work. |
 
-We did not check that these share the causes of the originals. `no_other_history_of_the_world_with_the_removed_member_stalls` searches the first plan until it finds a failure, and is expected to fail.
+We did not check that these share the causes of the originals.
+Since [the anchor](../anchor.md) replaced most of the handshake, 800 histories of the first plan pass, with and without moved volumes. Nobody traced why. `no_other_history_of_the_world_with_the_removed_member_stalls` plays 300 of them.
 The second plan takes several seconds for each history, and has no such test.
