@@ -32,6 +32,12 @@ pub enum Malformed {
     Conflict,
 }
 
+impl From<codec::Garbled> for Malformed {
+    fn from(_: codec::Garbled) -> Self {
+        Self::Garbled
+    }
+}
+
 /// Encodes a type that is the same at every supported cluster version. It uses the oldest one's format, which all peers read.
 pub(crate) fn encode(value: &impl Serialize) -> Bytes {
     let buffer = buffer_after(ClusterVersion::OLDEST.formats().consensus);
@@ -62,7 +68,7 @@ pub(crate) fn decode<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<T, Malfo
         true => ClusterVersion::FIRST,
         false => Formats::find(|formats| formats.consensus == *format).ok_or(Malformed::Version(*format))?,
     };
-    codec::decode(version, rest).map_err(|_| Malformed::Garbled)
+    Ok(codec::decode(version, rest)?)
 }
 
 /// A counter that is refused, when decoded, if adding to it could overflow.

@@ -4,9 +4,13 @@ use std::time::Duration;
 
 use quorumline_agreement::limits::{LANES_MAX, PEERS_MAX};
 use quorumline_agreement::{Malformed, MemberId, Prefix};
+use quorumline_version::{ClusterVersion, codec};
 use serde::{Deserialize, Serialize};
 
-#[derive(Debug, Serialize, Deserialize)]
+const HEARTBEAT: u8 = 0;
+const MEASUREMENTS: u8 = 1;
+
+#[derive(Debug)]
 pub(crate) enum Message {
     Heartbeat(Heartbeat),
     Measurements(Measurements),
@@ -72,12 +76,19 @@ impl Measurements {
 }
 
 impl Message {
-    pub fn encode(&self) -> Vec<u8> {
-        postcard::to_allocvec(self).expect("writing to memory")
+    pub fn encode(&self, version: ClusterVersion) -> Vec<u8> {
+        match self {
+            Self::Heartbeat(heartbeat) => codec::encode_message(HEARTBEAT, version, heartbeat),
+            Self::Measurements(measurements) => codec::encode_message(MEASUREMENTS, version, measurements),
+        }
     }
 
     pub fn decode(bytes: &[u8]) -> Result<Self, Malformed> {
-        let message = postcard::from_bytes(bytes).map_err(|_| Malformed::Garbled)?;
+        let message = match codec::split_message(bytes)? {
+            (HEARTBEAT, version, body) => Self::Heartbeat(codec::decode(version, body)?),
+            (MEASUREMENTS, version, body) => Self::Measurements(codec::decode(version, body)?),
+            _ => return Err(Malformed::Garbled),
+        };
         let in_range = match &message {
             Self::Heartbeat(beat) => beat.relay.len() <= LANES_MAX && beat.suspects.len() <= PEERS_MAX,
             Self::Measurements(measured) => measured.links.len() <= PEERS_MAX,

@@ -319,7 +319,8 @@ impl Strategy {
     pub fn take_messages(&mut self, agreement: &Agreement) -> (Option<Vec<u8>>, BTreeMap<MemberId, Vec<u8>>) {
         let (now, working) = (self.clock.time, self.is_working(agreement));
         let measurements = self.meters.settle(now).then(|| {
-            Message::Measurements(self.meters.measurements(now, &self.peers, &self.supplies)).encode()
+            Message::Measurements(self.meters.measurements(now, &self.peers, &self.supplies))
+                .encode(agreement.cluster_version())
         });
         let suspects: Vec<_> =
             self.peers.all().filter(|(_, peer)| peer.is_suspected()).map(|(id, _)| id).collect();
@@ -336,7 +337,7 @@ impl Strategy {
                 unsent: self.supplies.first_unsent(to, agreement.run()),
                 relay: self.fetcher.relays(to, agreement.lanes()),
             };
-            heartbeats.insert(to, Message::Heartbeat(heartbeat).encode());
+            heartbeats.insert(to, Message::Heartbeat(heartbeat).encode(agreement.cluster_version()));
         }
         self.peers.handle_sent(now, working);
         (measurements, heartbeats)

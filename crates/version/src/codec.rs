@@ -10,6 +10,7 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::number::ClusterVersion;
 use crate::rehearsal;
+use crate::table::supported;
 
 // Serde has no way to pass an argument to a field. This is set only for the length of one call below.
 thread_local!(static VERSION: Cell<Option<ClusterVersion>> = const { Cell::new(None) });
@@ -47,6 +48,26 @@ pub fn decode_prefix<'a, T: Deserialize<'a>>(
         },
         false => postcard::take_from_bytes(bytes).map_err(|_| Garbled),
     })
+}
+
+/// The two bits of a message's first byte that hold its cluster version, modulo 4. No release supports more versions than that.
+const VERSION_BITS: u8 = 0x30;
+
+fn version_bits(version: ClusterVersion) -> u8 {
+    ((version.0 - ClusterVersion::FIRST.0) << VERSION_BITS.trailing_zeros()) as u8 & VERSION_BITS
+}
+
+/// Encodes a message that is sent but never stored. Its first byte holds both its `kind` and the version.
+pub fn encode_message(kind: u8, version: ClusterVersion, body: &impl Serialize) -> Vec<u8> {
+    assert_eq!(kind & VERSION_BITS, 0, "the kind leaves room for the version");
+    encode(version, body, vec![kind | version_bits(version)])
+}
+
+/// The kind, the version and the body of such a message.
+pub fn split_message(bytes: &[u8]) -> Result<(u8, ClusterVersion, &[u8]), Garbled> {
+    let (first, body) = bytes.split_first().ok_or(Garbled)?;
+    let version = supported().newest_first().find(|version| version_bits(*version) == first & VERSION_BITS);
+    Ok((first & !VERSION_BITS, version.ok_or(Garbled)?, body))
 }
 
 fn at<T>(version: ClusterVersion, work: impl FnOnce() -> T) -> T {
@@ -106,6 +127,13 @@ mod tests {
         assert_eq!(new_bytes.len(), old_bytes.len() + 1);
         assert_eq!(decode(NEW, &new_bytes), Ok(after));
         assert_eq!(decode::<Before>(NEW, &new_bytes), Err(Garbled));
+    }
+
+    #[test]
+    fn a_message_names_its_version_without_a_byte_more_and_a_later_one_is_refused() {
+        let message = encode_message(0xc1, ClusterVersion::NEWEST, &7u8);
+        assert_eq!(split_message(&message), Ok((0xc1, ClusterVersion::NEWEST, &[7][..])));
+        assert_eq!(split_message(&encode_message(0xc1, rehearsal::NEXT, &7u8)), Err(Garbled));
     }
 
     #[test]

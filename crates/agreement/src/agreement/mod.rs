@@ -255,6 +255,11 @@ impl Agreement {
         self.store.handle_durable(slot, &self.history);
     }
 
+    /// The cluster version at which to write messages.
+    pub fn cluster_version(&self) -> quorumline_version::ClusterVersion {
+        self.wal.cluster_version
+    }
+
     /// The store has synced this cluster version, so messages and records may use its formats.
     pub fn handle_cluster_version(&mut self, version: quorumline_version::ClusterVersion) {
         self.wal.cluster_version = version;

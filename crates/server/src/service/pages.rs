@@ -93,9 +93,6 @@ pub struct NextPage {
 }
 
 impl NextPage {
-    /// Set beside the position if an epoch follows. An earlier release named none.
-    const HAS_EPOCH: u64 = 1 << 63;
-
     /// The history that the earlier pages were of.
     pub fn mark(&self) -> Mark {
         Mark { first: self.position, position: self.position, epoch: self.epoch }
@@ -103,7 +100,7 @@ impl NextPage {
 
     fn encode(&self) -> Bytes {
         let mut token = Vec::new();
-        token.put_u64(self.position | Self::HAS_EPOCH);
+        token.put_u64(self.position);
         token.put_u64(self.epoch);
         token.put_slice(&self.after);
         token.into()
@@ -113,10 +110,7 @@ impl NextPage {
         if token.is_empty() {
             return Ok(None);
         }
-        let start = token.try_get_u64().and_then(|position| match position & Self::HAS_EPOCH {
-            0 => Ok((position, Epoch::START.name)),
-            _ => Ok((position & !Self::HAS_EPOCH, token.try_get_u64()?)),
-        });
+        let start = token.try_get_u64().and_then(|position| Ok((position, token.try_get_u64()?)));
         let start = start.ok().filter(|_| token.len() <= KEY_BYTES_MAX);
         let (position, epoch) =
             start.ok_or_else(|| errors::invalid("`page` must be a listing's `next_page`"))?;

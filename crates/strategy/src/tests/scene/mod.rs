@@ -283,7 +283,7 @@ impl Scene {
         for (id, arrival, heartbeat) in self.at(now).heartbeats() {
             let status = Heard::Status(Arc::new(self.scripts[&id].status.clone()));
             strategy.handle_heard(arrival.time, MemberId(id), status, &[], self.us());
-            let message = Message::Heartbeat(heartbeat).encode();
+            let message = Message::Heartbeat(heartbeat).encode(Default::default());
             strategy.handle_message(arrival.time, MemberId(id), &message, self.us()).unwrap();
         }
         let (now, mut sends) = (self.now, false);
