@@ -33,7 +33,7 @@ A subscription now settles its marks as an append does (`a_copy_that_ends_before
 ## Followers
 
 A follower goes along with a move once its sources agree on it. They used to report a *count* of moves, so a copy that had been vouched for once agreed with an original that had truly moved once, and the follower took whichever was nearer.
-They now report which history they have, and only equal ones count. `a_follower_that_stands_before_the_parting_does_not_go_with_the_copy` now plays that. Its old scenario, a lone source that is swapped for a clone, has no cure,
+They now report which history they have, and only equal ones count. `a_follower_that_stands_before_the_parting_does_not_go_with_the_copy` now plays that. Our first version of it passed with counts too, because the follower met the copy before its other sources had connected, and shunned it for that. Its old scenario, a lone source that is swapped for a clone, has no cure,
 and is `a_follower_that_stands_before_the_parting_and_reaches_only_a_clone_takes_it_for_a_restart`. `a_move_is_taken_only_from_more_than_half_of_the_sources` gave its sources different counts, and now gives them one history.
 
 The count was also a field of the follower's note. The store's own history replaces it.

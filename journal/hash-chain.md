@@ -86,7 +86,9 @@ Old names, sessions and followers' folders therefore stay valid, and need no wil
 | A store that a majority refutes stops its replica, which before waited for ever in silence | `a_copys_store_from_before_the_epochs_that_are_remembered_keeps_no_key_of_its_own` |
 | The unknown never passes | `a_store_from_before_all_that_its_source_remembers_must_be_replaced`, `a_mark_that_cannot_be_checked_is_refused` |
 
-The third test once expected the catch-up to replace such a store. It now expects the store to fail, and answer no read: after a rollback the majority may be the side that is wrong, so a known fork deletes nothing.
+The third test once expected the catch-up to replace such a store. It now expects the catch-up to fail, and the store to stay unaccepted and whole: after a rollback the majority may be the side that is wrong, so a known fork deletes nothing.
+We first failed the store too, and the replica then could not write its backup of the forked log.
+`a_store_that_is_far_behind_with_other_results_stops_its_replica_and_is_kept` shows the same on real processes.
 Merging also made a source's list of recently named histories needless, and that is gone.
 
 In every seed with a twin, the simulator checks that the two logs differ in at most 8 epochs of one series, which is the argument's second step.

@@ -71,11 +71,6 @@ impl Upstream {
         *self.0.shared.driver.source.lock()
     }
 
-    /// The highest position that a source has reported.
-    pub fn position(&self) -> u64 {
-        self.0.shared.driver.position.load(Relaxed)
-    }
-
     /// For people: why there is no source.
     pub fn trouble(&self) -> String {
         self.0.trouble()

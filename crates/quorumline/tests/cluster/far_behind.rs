@@ -76,10 +76,7 @@ async fn expect_no_read_of(cluster: &mut Cluster, index: usize, foreign: (u64, &
     eventually("the replica votes or is refused", is_judged).await;
     let foreign = Some((foreign.0, foreign.1.into()));
     assert_ne!(read(cluster, index, Consistency::Linearizable).await, foreign);
-    assert!(
-        read(cluster, index, Consistency::Stale).await != foreign,
-        "known issue: a stale read gives the copy's entry"
-    );
+    assert!(read(cluster, index, Consistency::Stale).await != foreign, "a stale read gives the copy's entry");
 }
 
 /// Every member that wrote or voted in the copy has restarted 64 times since, or is the one that comes back.

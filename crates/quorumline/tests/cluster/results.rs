@@ -26,3 +26,28 @@ async fn a_replica_that_computes_another_result_stops_and_the_others_go_on() {
     assert_eq!(client.append(Append::new().put("k", "later")).await.unwrap(), 3);
     assert!((0..2).all(|index| !cluster.log(index).contains("log has forked")));
 }
+
+/// What it has decided is a prefix of the others' log, so the handshake lets it pass. Only its catch-up can find the difference.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_store_that_is_far_behind_with_other_results_stops_its_replica_and_is_kept() {
+    let mut cluster = Cluster::found(3, &["init", "--open"]).forgetful().started().await;
+    cluster.client_of(2).append(Append::new().put("k", "shared")).await.unwrap();
+    cluster.stop(2).await;
+    let path = cluster.data(2).join("store");
+    let store = Store::open(Arc::new(RealDisk::lock(&path).unwrap()), Limits::new(1 << 30)).unwrap();
+    store.begin_history(quorumline_state::History { id: 1, began_at_micros: 1 }, 5, None).unwrap();
+    drop(store);
+    for _ in 0..20 {
+        cluster.client_of(0).append(Append::new().put("k", vec![0; 100_000])).await.unwrap();
+    }
+    // A restart drops the slots that they kept for it.
+    for index in [0, 1] {
+        cluster.stop(index).await;
+    }
+    (0..3).for_each(|index| cluster.spawn(index));
+
+    eventually("it stops", async || cluster.log(2).find("is no part of the log that a majority")).await;
+    eventually("it has saved its log", async || cluster.log(2).find("forked.backup is a backup")).await;
+    assert!(path.join("manifest").exists());
+    cluster.client_of(0).append(Append::new().put("k", "later")).await.unwrap();
+}

@@ -19,6 +19,19 @@ async fn a_follower_that_stands_before_the_parting_does_not_go_with_the_copy() {
     cluster.vouch(0);
     let original = cluster.started().await;
     write(&original, "original", 0, 0).await;
+
+    // With one source of each it cannot choose. The fourth refusal comes after it has asked both again.
+    follower.arguments[1] = format!("--sources={},{}", copy.address(0), original.address(0));
+    follower.spawn();
+    let has_chosen = eventually("it has decided", async || {
+        let answer = follower.curl("/v1/keys/k?stale=true");
+        let has_chosen = answer.contains("\"copy\"") || answer.contains("\"original\"");
+        (has_chosen || follower.log().matches("may be a staging copy").count() >= 4).then_some(has_chosen)
+    })
+    .await;
+    assert!(!has_chosen, "it takes the two moves for one");
+    follower.stop();
+
     let far = || Proxy::delayed(original.address(0), std::time::Duration::from_millis(50));
     let links = [far().await, far().await];
     follower.arguments[1] =

@@ -8,8 +8,8 @@ use quorumline_version::TooOld;
 
 pub(super) type Result<T, E = Error> = std::result::Result<T, E>;
 
-/// The store cannot go on. Once one call has failed, all do, until it is opened or created again. The one exception is
-/// [`Error::OutOfRoom`].
+/// The store cannot go on. Once one call has failed, all do, until it is opened or created again. The exceptions are
+/// [`Error::OutOfRoom`], and a catch-up's two verdicts on the log.
 #[derive(Clone, Debug, thiserror::Error)]
 pub enum Error {
     #[error("there is no store in this folder")]

@@ -214,7 +214,8 @@ fn a_copys_store_from_before_the_epochs_that_are_remembered_keeps_no_key_of_its_
 
     let failure = refused(catch_up(), &[&ours, &ours]);
     assert!(matches!(failure, Some(crate::store::Error::OtherHistory { position: 6 })), "{failure:?}");
-    assert!(receiver.get(b"staging").is_err(), "a copy's key outlives the catch-up");
+    assert!(!receiver.is_accepted(), "a copy's key would be shown");
+    assert_eq!(receiver.export(&mut Vec::new()).unwrap().position, 6);
 }
 
 #[test]
