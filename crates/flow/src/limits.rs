@@ -23,13 +23,10 @@ pub const WINDOW_SYMBOLS_MAX: usize = 64;
 pub const HISTORY_SYMBOLS: usize = 256;
 /// Repairs that a receiver keeps while it lacks the others that would solve them.
 pub const EQUATIONS_MAX: usize = 64;
-/// Symbols that a sender keeps to send again, and for how long they are asked for, beyond the time that they may be late.
-pub const RESEND_SYMBOLS_MAX: usize = 2048;
-pub const RESEND_AGE_MAX: Duration = Duration::from_secs(1);
-/// Symbols that one report may ask for.
-pub const MISSING_SYMBOLS_MAX: usize = 400;
+/// Runs of missing symbols that one report may ask for.
+pub const MISSING_RUNS_MAX: usize = 200;
 /// A receiver still takes a symbol that so many have overtaken, and keeps the other pieces of its message.
-/// A sender keeps as many while its packets come late.
+/// A sender keeps at most as many that no report has acknowledged.
 pub const LATE_SYMBOLS_MAX: usize = 8192;
 /// What all of a replica's links keep together, of symbols to send again and of messages that lack pieces.
 /// Beyond it, the link that keeps the most forgets its oldest.
@@ -55,7 +52,7 @@ pub const BULK_WINDOW_BYTES_MAX: u32 = 16 << 20;
 // The largest message fits even if it starts in a symbol's last byte and each header takes 16 bytes.
 const _: () = assert!((PIECES_MAX - 1) * (DATAGRAM_BYTES_MIN - 16) >= MESSAGE_BYTES_MAX);
 // A report fits one datagram, and names a symbol by its distance from the end in 16 bits.
-const _: () = assert!(64 + 2 * MISSING_SYMBOLS_MAX <= DATAGRAM_BYTES_MIN && LATE_SYMBOLS_MAX < 1 << 15);
+const _: () = assert!(80 + 4 * MISSING_RUNS_MAX <= DATAGRAM_BYTES_MIN && LATE_SYMBOLS_MAX < 1 << 15);
 // A repair is of use only while the receiver still has the symbols that it covers.
 const _: () = assert!(2 * WINDOW_SYMBOLS_MAX <= HISTORY_SYMBOLS);
 

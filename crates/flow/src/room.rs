@@ -30,6 +30,10 @@ pub struct Room {
     pub prepaid_bytes: usize,
     /// We have used up a low spare rate, so whatever else we save goes to a backlog or a catch-up.
     pub is_rationed: bool,
+    /// How much more the link, the uplink and the peer's downlink would all carry, with a margin for bursts.
+    pub idle_bytes_per_s: f64,
+    /// Each message that the link pulled before this time has arrived, or the link has given up on it.
+    pub in_flight_from: Duration,
     /// The peer has lately reported on it. Otherwise its rates are what they were when the reports ended.
     pub is_heard: bool,
     /// The round trip of its late packets, while many come far too late. Heartbeats measure only the early ones.
@@ -48,6 +52,8 @@ impl Default for Room {
             spare_bytes: 1 << 20,
             prepaid_bytes: 0,
             is_rationed: false,
+            idle_bytes_per_s: bytes_per_s,
+            in_flight_from: Duration::MAX,
             is_heard: true,
             late_round_trip: Duration::ZERO,
         }
@@ -71,7 +77,8 @@ impl Room {
     /// The least time between two statuses while the link is full or rationed. Each makes up for those before it.
     pub fn status_spacing(&self) -> Duration {
         let least = if self.is_rationed { STATUS_SPACING_RATIONED } else { Duration::ZERO };
-        time_for(BYTES_PER_STATUS, self.bytes_per_s).clamp(least, LANE_WAIT_MAX)
+        time_for(crate::knob!("BPS", 2 * BYTES_PER_STATUS) as usize, self.bytes_per_s)
+            .clamp(least, LANE_WAIT_MAX)
     }
 
     fn lane_bytes(&self) -> usize {

@@ -132,6 +132,9 @@ impl Consensus {
                 match heard {
                     Heard::Batch { is_new: true, .. } => account = &mut self.ledger.first_copies,
                     Heard::Batch { is_new: false, .. } => account = &mut self.ledger.second_copies,
+                    Heard::Request(run) => {
+                        self.agreement.strike_requested(from, run, self.strategy.under_way(from, run))
+                    }
                     _ => {}
                 }
                 self.strategy.handle_heard(now, from, heard, &onward, &self.agreement);
@@ -167,7 +170,7 @@ impl Consensus {
     }
 
     /// The next batch of this class for a peer.
-    pub fn poll_batch(&mut self, to: MemberId, class: Class) -> Option<Bytes> {
+    pub fn poll_batch(&mut self, now: Duration, to: MemberId, class: Class) -> Option<Bytes> {
         if !self.agreement.speaks_to(to) {
             return None;
         }
@@ -180,11 +183,9 @@ impl Consensus {
                 }
                 Class::Relay => None,
             };
-            let parcel = match (requested, class) {
-                (Some((run, index)), _) => self.strategy.answer_request(to, run, index, &self.agreement),
-                (None, Class::Lane) => Some(self.strategy.poll_own_batch(to)?),
-                (None, Class::Relay) => Some(self.strategy.poll_relayed_batch(to, &self.agreement)?),
-                (None, Class::Repair | Class::CatchUp) => return None,
+            let parcel = match requested {
+                Some((run, index)) => self.strategy.answer_request(now, to, run, index),
+                None => Some(self.strategy.poll_pushed_batch(now, to, class)?),
             };
             let Some(Parcel { run, index, onward }) = parcel else { continue };
             if let Some(batch) = self.agreement.lanes().get(run).and_then(|lane| lane.get(index)) {
@@ -193,12 +194,20 @@ impl Consensus {
         }
     }
 
+    /// This peer no longer needs us to deliver any batch that was polled for it before the returned time.
+    pub fn needed_from(&self, to: MemberId) -> Duration {
+        self.strategy.needed_from(to)
+    }
+
     /// All that there is to send, for a test that has no links to pull it: each peer's batches, and then its messages.
     pub fn take_transmits(&mut self) -> Vec<Transmit> {
         let mut messages = BTreeMap::<_, Vec<_>>::new();
         for to in self.agreement.peers().collect::<Vec<_>>() {
             for class in Class::ALL {
-                messages.entry(to).or_default().extend(std::iter::from_fn(|| self.poll_batch(to, class)));
+                messages
+                    .entry(to)
+                    .or_default()
+                    .extend(std::iter::from_fn(|| self.poll_batch(self.now, to, class)));
             }
         }
         for (to, control) in self.control.drain(..) {

@@ -378,9 +378,10 @@ impl<T> Replica<T> {
                 control.insert(to, Control { messages: [ours, messages].concat(), status });
             }
         }
+        self.links.set_needed_from(|to| self.consensus.needed_from(to));
         let ahead = &mut self.waiters.ahead;
         self.transmits.extend(self.links.transmit(now, control, |to, class| {
-            let mut batch = || self.consensus.poll_batch(to, class);
+            let mut batch = || self.consensus.poll_batch(now, to, class);
             match class {
                 Class::Lane => Some(ahead.shorten(to, batch()?)),
                 Class::CatchUp => ahead.poll_piece(to).or_else(batch),

@@ -36,8 +36,22 @@ pub(crate) struct Heartbeat {
     pub detour: Duration,
     /// The first batch of that lane which has yet to leave for the receiver, if any is waiting.
     pub unsent: Option<u64>,
-    /// The lanes that the receiver should pass on as they arrive, each from this count on.
-    pub relay: Vec<Prefix>,
+    /// For each lane, the first batch that the sender has under way to the receiver, or will send next.
+    pub owed: Vec<Prefix>,
+    /// The lanes that the receiver should pass on as they arrive.
+    pub relay: Vec<RelayOrder>,
+    /// Another peer supplies the sender with the receiver's lane, so the receiver should not.
+    pub declines_lane: bool,
+    /// The sender's budget for hedges is ample, so the receiver may send it the end of a lane whose owner both have lost.
+    pub welcomes_hedges: bool,
+}
+
+/// Names the receiver as a supplier of a lane, from this count on.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct RelayOrder {
+    pub from: Prefix,
+    /// The lane's owner goes on sending it too.
+    pub is_hedge: bool,
 }
 
 /// A time on the clock of one process.
@@ -67,6 +81,8 @@ pub(crate) struct LinkMeasurement {
     /// How long a batch waits at the sender for room on the link.
     #[serde(with = "micros")]
     pub wait: Duration,
+    /// How much more the link would carry, in kilobytes a second.
+    pub idle_kb_per_s: u32,
 }
 
 impl Measurements {
@@ -90,7 +106,9 @@ impl Message {
             _ => return Err(Malformed::Garbled),
         };
         let in_range = match &message {
-            Self::Heartbeat(beat) => beat.relay.len() <= LANES_MAX && beat.suspects.len() <= PEERS_MAX,
+            Self::Heartbeat(beat) => {
+                beat.relay.len().max(beat.owed.len()) <= LANES_MAX && beat.suspects.len() <= PEERS_MAX
+            }
             Self::Measurements(measured) => measured.links.len() <= PEERS_MAX,
         };
         in_range.then_some(message).ok_or(Malformed::OutOfRange)
@@ -102,7 +120,7 @@ pub fn describe(message: &[u8]) -> String {
     match Message::decode(message) {
         Ok(Message::Heartbeat(Heartbeat { working, current, suspects, relay, .. })) => {
             let suspects: Vec<_> = suspects.iter().map(|id| id.0).collect();
-            let relay: Vec<_> = relay.iter().map(|lane| (lane.run.member.0, lane.count)).collect();
+            let relay: Vec<_> = relay.iter().map(|lane| (lane.from.run.member.0, lane.from.count)).collect();
             format!("heartbeat: working {working}, current {current}, suspects {suspects:?}, relay {relay:?}")
         }
         Ok(Message::Measurements(measured)) => {

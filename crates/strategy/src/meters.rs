@@ -68,7 +68,12 @@ impl Meters {
         let micros = |duration: Duration| u32::try_from(duration.as_micros()).unwrap_or(u32::MAX);
         let members = peers.responsive().filter(|(_, peer)| peer.is_member);
         let links = members.filter_map(|(to, peer)| {
-            Some(LinkMeasurement { to, round_trip: peer.reported_round_trips()?[1], wait: supplies.wait(to) })
+            Some(LinkMeasurement {
+                to,
+                round_trip: peer.reported_round_trips()?[1],
+                wait: supplies.wait(to),
+                idle_kb_per_s: (supplies.idle_bytes_per_s(to) / 1e3) as u32,
+            })
         });
         // A sync that hangs counts before it returns.
         let hanging = self.syncing.front().map_or(Duration::ZERO, |(_, began)| now.saturating_sub(*began));

@@ -138,7 +138,12 @@ impl Evidence<'_> {
     }
 
     fn opening_cut(&self, agreement: &Agreement) -> Cut {
-        self.spread.limit(self.situation.now, agreement, self.peers)
+        let cut = self.spread.limit(self.situation.now, agreement, self.peers);
+        let held = |prefix| Prefix { count: self.peers.held_by_majority(prefix, agreement), ..prefix };
+        let is_meshed = self.peers.responsive().count() + 1 >= agreement.members().quorum();
+        let k = quorumline_flow::knob!("HELD", 1);
+        let when = k == 2.0 || (k == 1.0 && agreement.tip().era.first().is_none());
+        if when && self.situation.is_frugal && is_meshed { cut.prefixes().map(held).collect() } else { cut }
     }
 
     /// Whether there is no reason to wait for this first proposer until a batch is overdue.
@@ -157,8 +162,10 @@ impl Evidence<'_> {
             let is_blocked = peers.majority_suspects(first.member) && self.is_silent(first, agreement);
             return (is_gone || is_blocked) && is_replaceable();
         }
-        let seems_down =
-            is_gone || self.is_silent(first, agreement) || self.is_losing_batches(first, agreement);
+        let seems_down = is_gone
+            || self.is_silent(first, agreement)
+            || (self.is_losing_batches(first, agreement)
+                && !(self.situation.is_frugal && !quorumline_flow::knob!("LOSING")));
         self.hedging_delay.is_zero() || (seems_down && is_replaceable())
     }
 

@@ -10,8 +10,6 @@ use crate::situation::Situation;
 
 /// For how many retry delays a peer's claim to be ahead may keep us from helping ourselves.
 const CLAIM_DELAY_FACTOR: u32 = 2;
-/// How many batches of each lane we ask every peer for. All may answer, so these are few.
-const STUCK_BATCHES_MAX: u64 = 16;
 
 #[derive(Debug, Default)]
 pub(crate) struct Retry {
@@ -24,8 +22,6 @@ pub(crate) struct Retry {
     attempts: usize,
     /// Our last applied slot, and when we first heard that a peer had applied the next.
     trailing: Option<(u64, Duration)>,
-    /// Our last applied slot while we know of a later one, and since when we have waited without asking everyone.
-    stuck: Option<(u64, Duration)>,
 }
 
 impl Retry {
@@ -38,7 +34,6 @@ impl Retry {
         if self.trailing.is_some_and(has_waited) || only_deaf_peers_have(applied + 1, moves, peers) {
             moves.give_up_on_claims();
         }
-        self.ask_everyone_if_stuck(moves, peers, situation);
 
         let first_undecided = moves.tip().undecided.first().map_or(moves.tip().number, |slot| slot.number);
         if first_undecided <= situation.furthest_applied {
@@ -64,27 +59,6 @@ impl Retry {
         for slot in slow {
             self.retried_at = now;
             moves.retry_slot(slot);
-        }
-    }
-
-    /// Missing batches are asked of one peer after another, so a minority's deadlines would add up. Each half a retry
-    /// delay in which we apply nothing, we therefore ask all peers for the few that we need first. But if we
-    /// are catching up, or most links to us are full, no minority is to blame, and six copies would crowd out the one we need.
-    fn ask_everyone_if_stuck(&mut self, moves: &mut Moves, peers: &Peers, situation: &Situation) {
-        let (now, applied) = (situation.now, moves.applied().slot());
-        let is_waiting = situation.furthest_applied > applied || moves.tip().number > applied + 1;
-        self.stuck.take_if(|(slot, _)| *slot != applied || !is_waiting);
-        if !is_waiting {
-            return;
-        }
-        let (_, since) = self.stuck.get_or_insert((applied, now));
-        let has_room = || {
-            let full = peers.up().filter(|(_, peer)| peer.is_full_towards(moves.me())).count();
-            full < moves.members().quorum() && !moves.is_behind() && !situation.is_catching_up
-        };
-        if now > *since + situation.pace.retry_delay / 2 && has_room() {
-            *since = now;
-            moves.ask_everyone_for_batches(STUCK_BATCHES_MAX);
         }
     }
 

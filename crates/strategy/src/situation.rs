@@ -25,6 +25,7 @@ pub(crate) struct Situation {
     pub pace: Pace,
     /// The least time between two transmissions that carry news.
     pub spacing: Duration,
+    pub is_frugal: bool,
 }
 
 impl Situation {
@@ -42,6 +43,7 @@ impl Situation {
             is_catching_up: furthest_applied > applied + ASKED_SLOTS_MAX as u64,
             furthest_applied,
             pace,
+            is_frugal: false,
             // On a very slow network the window of open slots must still span a few round trips.
             spacing: settings.slot_spacing.max(pace.floor / (OPEN_SLOTS_MAX as u32 / 4)),
         }

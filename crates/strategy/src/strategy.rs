@@ -5,12 +5,12 @@ use std::time::Duration;
 
 use quorumline_agreement::limits::FLUSH_BYTES_MAX;
 use quorumline_agreement::{Agreement, EraId, Heard, Malformed, MemberId, Moves, Prefix, Run};
-use quorumline_flow::{Allowance, Room};
+use quorumline_flow::{Allowance, Class, Room};
 
 use crate::cadence::Cadence;
 use crate::catch_up;
 use crate::lanes::{Arrivals, Fetcher, Parcel, Spread, Supplies};
-use crate::message::{Heartbeat, Message, Stamp};
+use crate::message::{Heartbeat, Message, RelayOrder, Stamp};
 use crate::meters::Meters;
 use crate::order::Ordering;
 use crate::peers::{Pace, Peers};
@@ -45,8 +45,6 @@ pub struct Strategy {
     had_quorum_at: Option<Duration>,
     /// When a majority last heard us.
     heard_at: Duration,
-    /// While we are cut off, the round trip to a majority before that.
-    floor_before_cut: Option<Duration>,
     /// A peer has said that we are removed, and we have not heard a majority since.
     is_told_removed: bool,
     meters: Meters,
@@ -85,14 +83,18 @@ impl Strategy {
         match heard {
             Heard::Ignored => {}
             Heard::Removed => self.is_told_removed = true,
-            Heard::Other => self.peers.handle_heard(now, from, None),
+            Heard::Other | Heard::Request(_) => self.peers.handle_heard(now, from, None),
             Heard::Status(status) => self.peers.handle_heard(now, from, Some(status)),
             Heard::Batch { run, index, is_new } => {
                 self.peers.handle_heard(now, from, None);
                 self.arrivals.handle_batch(now, from, run, index, is_new);
                 let held = agreement.lanes().get(run).and_then(|lane| lane.get(index));
-                if let Some(held) = held.filter(|_| run.member == from) {
-                    onward.iter().for_each(|to| self.supplies.pass_on(*to, run, index, held.message().len()));
+                if let Some(bytes) = held.map(|held| held.message().len()) {
+                    let onward = if run.member == from { onward.to_vec() } else { Vec::new() };
+                    self.supplies.pass_on(now, from, &Parcel { run, index, onward }, bytes, is_new);
+                    if is_new {
+                        self.fetcher.handle_first_copy(run, bytes);
+                    }
                 }
             }
         }
@@ -111,9 +113,9 @@ impl Strategy {
             Message::Measurements(measurements) => self.peers.handle_measurements(from, measurements),
             Message::Heartbeat(heartbeat) => {
                 if self.peers.handle_heartbeat(self.clock, from, &heartbeat) {
-                    let orphaned = self.orphaned_lanes(from, &heartbeat, agreement);
-                    let relays: Vec<_> = heartbeat.relay.iter().copied().chain(orphaned).collect();
-                    self.supplies.set_relays(from, &relays);
+                    let relays =
+                        [heartbeat.relay.clone(), self.orphaned_lanes(from, &heartbeat, agreement)].concat();
+                    self.supplies.set_relays(now, from, &relays, agreement.lanes(), &self.peers);
                 }
                 if heartbeat.working {
                     self.cadence.note_work(now);
@@ -123,10 +125,15 @@ impl Strategy {
         Ok(())
     }
 
-    /// The lanes whose owners both we and this peer have just lost, as far as the peer has them. We relay
-    /// the rest unasked: links that break take the packets in flight, which leaves each of us with a
-    /// different end of such a lane, and nothing commits until most have the longest.
-    fn orphaned_lanes(&self, from: MemberId, heartbeat: &Heartbeat, agreement: &Agreement) -> Vec<Prefix> {
+    /// The relays that a peer which welcomes hedges asks for without naming them: the lanes whose owners we both have just
+    /// lost. Links that break take the packets in flight, which leaves each of us with a different end of such a lane,
+    /// and nothing commits until most have the longest.
+    fn orphaned_lanes(
+        &self,
+        from: MemberId,
+        heartbeat: &Heartbeat,
+        agreement: &Agreement,
+    ) -> Vec<RelayOrder> {
         let is_orphaned = |&Prefix { run, .. }: &Prefix| {
             let lost_at = self.peers.get(run.member).and_then(|owner| owner.suspected_since());
             // A handover cannot wait for the peer to say so, since it must hedge in the same slot as we did.
@@ -134,10 +141,12 @@ impl Strategy {
                 agreement.applied().era().first() == Some(run) && self.ordering.first() != Some(run.member);
             (is_passed_over || heartbeat.suspects.contains(&run.member))
                 && lost_at.is_some_and(|at| self.clock.time < at + self.situation.pace.retry_delay)
-                && heartbeat.relay.iter().all(|asked| asked.run != run)
+                && heartbeat.relay.iter().all(|asked| asked.from.run != run)
         };
-        let status = self.peers.get(from).and_then(|peer| peer.status.as_ref());
-        status.into_iter().flat_map(|status| status.held_lanes()).filter(is_orphaned).collect()
+        let status =
+            self.peers.get(from).and_then(|peer| peer.status.as_ref()).filter(|_| heartbeat.welcomes_hedges);
+        let orphaned = status.into_iter().flat_map(|status| status.held_lanes()).filter(is_orphaned);
+        orphaned.map(|from| RelayOrder { from, is_hedge: true }).collect()
     }
 
     /// An earlier process knew that this member was removed. Like a peer's word, that holds until we hear a majority.
@@ -181,28 +190,25 @@ impl Strategy {
         (allowance.after(agreement.queued_bytes()).at_least(least), is_tight)
     }
 
-    /// How to send a batch that this peer has asked for, unless it is on its way there already.
-    pub fn answer_request(
-        &mut self,
-        to: MemberId,
-        run: Run,
-        index: u64,
-        agreement: &Agreement,
-    ) -> Option<Parcel> {
-        if run != agreement.run() || index < agreement.lanes().applied_somewhere().count(run) {
-            return Some(Parcel::direct(run, index));
-        }
-        self.supplies.repair(to, (run, index), &self.peers, &self.situation)
+    /// The batches of this lane that we are already delivering to this peer, in order. A request for them adds nothing.
+    pub fn under_way(&self, to: MemberId, run: Run) -> impl Iterator<Item = u64> + Clone + use<> {
+        self.supplies.under_way(to, run).into_iter()
     }
 
-    /// The next batch of our own lane for this peer.
-    pub fn poll_own_batch(&mut self, to: MemberId) -> Option<Parcel> {
-        self.supplies.poll_own(to)
+    /// Notes that the link takes a batch that this peer has asked for.
+    pub fn answer_request(&mut self, now: Duration, to: MemberId, run: Run, index: u64) -> Option<Parcel> {
+        self.supplies.handle_answered(now, to, Parcel::direct(run, index));
+        Some(Parcel::direct(run, index))
     }
 
-    /// The next batch of another lane that we pass on to this peer.
-    pub fn poll_relayed_batch(&mut self, to: MemberId, agreement: &Agreement) -> Option<Parcel> {
-        self.supplies.poll_relayed(self.clock.time, to, agreement.lanes(), &self.peers)
+    /// The next batch of this class that the peer gets without asking for it.
+    pub fn poll_pushed_batch(&mut self, now: Duration, to: MemberId, class: Class) -> Option<Parcel> {
+        self.supplies.poll(now, to, class)
+    }
+
+    /// This peer no longer needs us to deliver any batch that its link took before the returned time.
+    pub fn needed_from(&self, to: MemberId) -> Duration {
+        self.supplies.needed_from(to)
     }
 
     /// Makes this tick's moves, and returns whether to send to the peers now.
@@ -249,21 +255,8 @@ impl Strategy {
         let has_news = extends_lane || moves.has_news();
         let sends = self.cadence.take_turn(&self.situation, has_news);
         if sends && extends_lane {
-            let covered = opening.is_some().then(|| moves.tip().covered.clone());
             moves.extend_lane(opening);
-            for (to, run, index) in
-                covered.iter().flat_map(|cut| self.spread.lacking(cut, moves, &self.peers))
-            {
-                if let Some(held) = moves.lanes().get(run).and_then(|lane| lane.get(index)) {
-                    self.supplies.pass_on(to, run, index, held.message().len());
-                }
-            }
             self.cadence.expect_more(&self.situation);
-        }
-        if self.is_cut_off() {
-            self.floor_before_cut.get_or_insert(self.situation.pace.floor);
-        } else if let Some(floor) = self.floor_before_cut.take() {
-            self.supplies.rewind(floor, moves, &self.peers, &self.situation);
         }
         self.supplies.tick(moves, &self.peers, &self.situation);
         sends
@@ -274,6 +267,7 @@ impl Strategy {
         self.peers.tick(now, agreement, self.settings.hedging_delay);
 
         self.situation = Situation::assess(now, agreement, &self.peers, &self.settings);
+        self.situation.is_frugal = !self.fetcher.has_ample_budget();
         if self.situation.connected {
             // A replica that hears a majority needs nobody's word, so one faulty peer cannot depose it.
             (self.connected_at, self.is_told_removed) = (Some(now), false);
@@ -324,7 +318,7 @@ impl Strategy {
         });
         let suspects: Vec<_> =
             self.peers.all().filter(|(_, peer)| peer.is_suspected()).map(|(id, _)| id).collect();
-        let mut heartbeats = BTreeMap::new();
+        let (mut heartbeats, mut owed) = (BTreeMap::new(), self.supplies.owed());
         for (to, peer) in self.peers.all() {
             let heartbeat = Heartbeat {
                 sent: self.clock,
@@ -335,7 +329,10 @@ impl Strategy {
                 suspects: suspects.clone(),
                 detour: self.supplies.detour(now, to),
                 unsent: self.supplies.first_unsent(to, agreement.run()),
+                owed: owed.remove(&to).unwrap_or_default(),
                 relay: self.fetcher.relays(to, agreement.lanes()),
+                welcomes_hedges: self.fetcher.has_ample_budget(),
+                declines_lane: peer.run().is_some_and(|run| self.fetcher.has_replaced_owner(run)),
             };
             heartbeats.insert(to, Message::Heartbeat(heartbeat).encode(agreement.cluster_version()));
         }

@@ -30,6 +30,8 @@ pub enum Heard {
         /// Whether we lacked it.
         is_new: bool,
     },
+    /// A request for batches of this lane.
+    Request(Run),
     /// The sender's latest status.
     Status(Arc<Status>),
     /// The sender says that the log has removed us.
@@ -131,9 +133,11 @@ impl Agreement {
             Message::Decided { slot, value } if self.is_open(slot) => self.decide(slot, value),
             Message::Question { vote, unheard } => self.handle_question(from, vote, unheard),
             Message::WantDecided { from: first } => self.tell_decided(from, first, ASKED_SLOTS_MAX),
-            Message::WantBatches { run, gaps } => self.handle_request(from, Asker::Strategy, run, gaps),
+            Message::WantBatches { run, gaps } => {
+                return self.handle_request(from, Asker::Strategy, run, gaps);
+            }
             Message::WantOverdueBatches { run, gaps } => {
-                self.handle_request(from, Asker::Backstop, run, gaps)
+                return self.handle_request(from, Asker::Backstop, run, gaps);
             }
             Message::LaterRun(run) => self.supersede(run),
             Message::Register(_) | Message::Decided { .. } | Message::Removed | Message::Hello(_) => {}
@@ -142,10 +146,11 @@ impl Agreement {
     }
 
     /// Only a member may read values.
-    fn handle_request(&mut self, from: MemberId, asker: Asker, run: Run, gaps: Vec<Range<u64>>) {
+    fn handle_request(&mut self, from: MemberId, asker: Asker, run: Run, gaps: Vec<Range<u64>>) -> Heard {
         if self.history.applied().is_member(from) {
             self.peers.get_mut(from).expect("it was just heard").requests.replace(asker, run, gaps);
         }
+        Heard::Request(run)
     }
 
     /// Whether a message gives a second, different content to something that can have only one.

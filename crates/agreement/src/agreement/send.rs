@@ -101,6 +101,14 @@ impl Agreement {
         self.peers.get_mut(to)?.requests.poll_within(&self.lanes, wanted)
     }
 
+    /// Takes batches that are already on their way out of what this peer's strategy has asked for. `indexes` must be in
+    /// order. The backstop's requests are answered regardless.
+    pub fn strike_requested(&mut self, to: MemberId, run: Run, indexes: impl Iterator<Item = u64> + Clone) {
+        if let Some(peer) = self.peers.get_mut(to) {
+            peer.requests.strike(run, indexes);
+        }
+    }
+
     /// Whether batches that this peer has asked for have yet to be sent.
     pub fn has_requests_from(&self, id: MemberId) -> bool {
         self.peers.get(id).is_some_and(|peer| !peer.requests.is_empty())

@@ -30,6 +30,19 @@ impl Requests {
         }
     }
 
+    /// Takes these batches, which are in order, out of the strategy's request for this lane.
+    pub fn strike(&mut self, run: Run, indexes: impl Iterator<Item = u64> + Clone) {
+        let request = self.0.iter_mut().find(|(asker, lane, _)| (*asker, *lane) == (Asker::Strategy, run));
+        let Some((.., gaps)) = request else { return };
+        for Range { mut start, end } in std::mem::take(gaps) {
+            for index in indexes.clone().take_while(|index| *index < end) {
+                gaps.extend((start < index).then_some(start..index));
+                start = start.max(index + 1);
+            }
+            gaps.extend((start < end).then_some(start..end));
+        }
+    }
+
     /// The next batch to send, from within the `applied` cut or from beyond it. The lanes take turns, so that one
     /// long request does not hold up short ones.
     pub fn poll(&mut self, lanes: &Lanes, applied: &Cut, is_applied: bool) -> Option<(Run, u64)> {

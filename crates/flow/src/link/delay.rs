@@ -14,6 +14,8 @@ use crate::rate::CREEP_PER_S;
 
 /// A full packet takes this long at 0.5 Mbit/s.
 const LEAP_MICROS: i64 = 25_000;
+/// A wire that delivers less than this, which is 0.1 Mbit/s, is taken to be idle and not thin.
+const THIN_BYTES_PER_S_MIN: f64 = 12e3;
 /// How many times the jitter that span is, and its longest.
 const SPAN_JITTERS: i64 = 8;
 const SPAN_MICROS_MAX: i64 = 1_000_000;
@@ -23,6 +25,9 @@ pub struct Delay {
     /// The stamp of the newest datagram, and when it arrived.
     newest: Option<(u32, Duration)>,
     micros: i64,
+    /// When the delay last leapt, and how much has arrived since.
+    leapt_at: Option<Duration>,
+    bytes_since_leap: usize,
     /// The least in the present span and in the one before, and when the present one began.
     least_micros: [Option<i64>; 2],
     span_began: Duration,
@@ -34,7 +39,7 @@ pub struct Delay {
 
 impl Delay {
     /// Returns false if a later datagram has overtaken this one.
-    pub fn handle_datagram(&mut self, arrived_at: Duration, stamp: u32) -> bool {
+    pub fn handle_datagram(&mut self, arrived_at: Duration, stamp: u32, bytes: usize) -> bool {
         if let Some((last_stamp, last_arrived_at)) = self.newest {
             let sent_apart = i64::from(stamp.wrapping_sub(last_stamp) as i32);
             let arrived_apart = arrived_at.saturating_sub(last_arrived_at).as_micros() as i64;
@@ -45,11 +50,27 @@ impl Delay {
                 return false;
             }
             let step = arrived_apart - sent_apart;
-            self.micros = self.micros.wrapping_add(if step > LEAP_MICROS { 0 } else { step });
+            self.bytes_since_leap = self.bytes_since_leap.saturating_add(bytes);
+            if step <= LEAP_MICROS || self.is_thin_wire(arrived_at, step, bytes) {
+                self.micros = self.micros.wrapping_add(step);
+            }
+            if step > LEAP_MICROS {
+                (self.leapt_at, self.bytes_since_leap) = (Some(arrived_at), 0);
+            }
         }
         self.newest = Some((stamp, arrived_at));
         self.least_micros[0] = Some(self.least_micros[0].map_or(self.micros, |least| least.min(self.micros)));
         true
+    }
+
+    /// Whether a leap is the time that this packet took on a very thin wire. Such a wire has been busy ever since the last
+    /// leap, so what has arrived since then gives its rate.
+    fn is_thin_wire(&self, now: Duration, step: i64, bytes: usize) -> bool {
+        let Some(leapt_at) = self.leapt_at else { return false };
+        let bytes_per_s = self.bytes_since_leap as f64 / now.saturating_sub(leapt_at).as_secs_f64();
+        bytes_per_s >= THIN_BYTES_PER_S_MIN
+            && step as f64 / 1e6 <= bytes as f64 / bytes_per_s + 1e-3
+            && !crate::knob!("NOY")
     }
 
     /// The queue that the newest datagram met, if it has arrived since this time.

@@ -8,9 +8,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
 
-use crate::limits::{
-    LATE_SYMBOLS_MAX, LATENESS_MAX, MISSING_SYMBOLS_MAX, RESEND_AGE_MAX, RESEND_SYMBOLS_MAX,
-};
+use crate::limits::{LATE_SYMBOLS_MAX, LATENESS_MAX, MISSING_RUNS_MAX};
 
 /// Repairs that keep up leave fewer symbols missing than this, and none for this long.
 const OVERWHELMED_SYMBOLS: usize = 4;
@@ -29,10 +27,10 @@ const PERIOD: Duration = Duration::from_millis(1500);
 #[derive(Default)]
 pub struct Gaps {
     missing: Runs,
+    /// Those of them that the sender has not withdrawn. The rest are still welcome, but we do not ask for them.
+    wanted: Runs,
     /// Those whose original has not come, even if a repair or a copy has.
     overtaken: Runs,
-    /// Earlier ones are still welcome, but we do not ask for them.
-    first_wanted: u64,
     /// The end of those that a report has named.
     reported_end: u64,
     /// The latest that an original was in the present period and in the one before, and when the present one ends.
@@ -47,16 +45,20 @@ pub struct Gaps {
 
 impl Gaps {
     /// A symbol has arrived that should have come after these.
-    pub fn handle_skipped(&mut self, now: Duration, skipped: Range<u64>, is_wanted: bool) {
-        for runs in [&mut self.missing, &mut self.overtaken] {
+    pub fn handle_skipped(&mut self, now: Duration, skipped: Range<u64>) {
+        for runs in [&mut self.missing, &mut self.wanted, &mut self.overtaken] {
             runs.push(now, skipped.clone());
         }
-        let kept = if self.late_share(now) > 0.0 { LATE_SYMBOLS_MAX } else { RESEND_SYMBOLS_MAX };
-        let resendable = if is_wanted { kept as u64 } else { 0 };
-        let age_max = RESEND_AGE_MAX + self.reordering(now);
-        let too_old = self.missing.from(self.first_wanted).take_while(|(_, since)| now > *since + age_max);
-        let aged = too_old.last().map_or(self.first_wanted, |(run, _)| run.end);
-        self.first_wanted = aged.max(skipped.end.saturating_sub(resendable));
+    }
+
+    /// The sender will not send these again.
+    pub fn handle_withdrawn(&mut self, withdrawn: Range<u64>) {
+        self.wanted.remove_all(withdrawn);
+    }
+
+    /// The first symbol that we still ask for.
+    pub fn first_wanted(&self) -> Option<u64> {
+        self.wanted.from(0).next().map(|(run, _)| run.start)
     }
 
     /// A symbol has arrived as it was first sent.
@@ -88,6 +90,7 @@ impl Gaps {
 
     /// Returns whether the symbol was missing.
     pub fn fill(&mut self, number: u64) -> bool {
+        self.wanted.remove(number);
         self.missing.remove(number).is_some()
     }
 
@@ -96,14 +99,17 @@ impl Gaps {
         self.is_overwhelmed(now) && self.overdue(now, self.reported_end).next().is_some()
     }
 
-    /// The symbols before `end` to ask for, oldest first.
-    pub fn report(&mut self, now: Duration, end: u64) -> Vec<u64> {
+    /// The runs of symbols before `end` to ask for, oldest first.
+    pub fn report(&mut self, now: Duration, end: u64) -> Vec<Range<u64>> {
         let mut wanted = Vec::new();
         if self.is_overwhelmed(now) {
-            wanted.extend(self.overdue(now, 0).take_while(|number| *number < end));
+            let runs = self.overdue(now, 0).take_while(|run| run.start < end).take(MISSING_RUNS_MAX);
+            wanted.extend(runs.map(|run| run.start..run.end.min(end)));
         }
-        wanted.drain(..wanted.len().saturating_sub(MISSING_SYMBOLS_MAX));
-        self.reported_end = wanted.last().map_or(self.reported_end, |last| last + 1);
+        // A report that is full has no room for news, so there is no haste with the next.
+        let is_full = wanted.len() == MISSING_RUNS_MAX;
+        self.reported_end =
+            wanted.last().map_or(self.reported_end, |last| if is_full { end } else { last.end });
         wanted
     }
 
@@ -127,16 +133,16 @@ impl Gaps {
     }
 
     fn is_overwhelmed(&self, now: Duration) -> bool {
-        let oldest = self.missing.from(self.first_wanted).next();
-        self.overdue(now, 0).nth(OVERWHELMED_SYMBOLS - 1).is_some()
+        let oldest = self.wanted.from(0).next();
+        self.overdue(now, 0).flatten().nth(OVERWHELMED_SYMBOLS - 1).is_some()
             || oldest.is_some_and(|(_, since)| now > since + self.reordering(now) + REPAIR_WAIT)
     }
 
     /// The missing symbols, from the `first` on, that reordering does not explain.
-    fn overdue(&self, now: Duration, first: u64) -> impl Iterator<Item = u64> {
+    fn overdue(&self, now: Duration, first: u64) -> impl Iterator<Item = Range<u64>> {
         let wait = self.reordering(now);
-        let runs = self.missing.from(first.max(self.first_wanted));
-        runs.take_while(move |(_, since)| now.saturating_sub(*since) >= wait).flat_map(|(run, _)| run)
+        let runs = self.wanted.from(first);
+        runs.take_while(move |(_, since)| now.saturating_sub(*since) >= wait).map(|(run, _)| run)
     }
 }
 
@@ -162,11 +168,19 @@ impl Runs {
 
     /// Returns when it was skipped, if it was here.
     fn remove(&mut self, number: u64) -> Option<Duration> {
-        let (&end, &(start, since)) = self.0.range(number + 1..).next().filter(|(_, run)| run.0 <= number)?;
-        self.0.remove(&end);
-        self.insert(start..number, since);
-        self.insert(number + 1..end, since);
+        let (_, since) = self.from(number).next().filter(|(run, _)| run.start == number)?;
+        self.remove_all(number..number + 1);
         Some(since)
+    }
+
+    fn remove_all(&mut self, range: Range<u64>) {
+        while let Some((&end, &(start, since))) =
+            self.0.range(range.start + 1..).next().filter(|(_, run)| run.0 < range.end)
+        {
+            self.0.remove(&end);
+            self.insert(start..range.start, since);
+            self.insert(range.end..end, since);
+        }
     }
 
     fn from(&self, first: u64) -> impl Iterator<Item = (Range<u64>, Duration)> {

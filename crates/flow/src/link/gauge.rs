@@ -11,7 +11,7 @@ use crate::rate::Sample;
 const SPAN_MICROS_MIN: u64 = 200_000;
 const SPAN_SYMBOLS_MIN: u64 = 32;
 /// A longer run of lost symbols is one event, which says nothing of the next symbol's chances.
-const RUN_SYMBOLS_MAX: usize = 3;
+const RUN_SYMBOLS_MAX: u64 = 3;
 const TRANSMITS_MAX: usize = 4096;
 /// A new link is protected as if it were this lossy, until it proves better.
 const LOSS_AT_FIRST: f64 = 0.01;
@@ -30,6 +30,10 @@ pub struct Gauge {
     /// The link had a queue until about this symbol, so it may have dropped earlier ones because it was full.
     queued_end: u64,
     loss: f64,
+    /// What is left of [`LOSS_AT_FIRST`].
+    assumed_loss: f64,
+    /// What was sent before this time may have met the queue that the end of a spike has filled.
+    bunched_until: Duration,
 }
 
 impl Default for Gauge {
@@ -40,7 +44,9 @@ impl Default for Gauge {
             span: None,
             spans: [0.0; 3],
             queued_end: 0,
-            loss: LOSS_AT_FIRST,
+            loss: 0.0,
+            assumed_loss: LOSS_AT_FIRST,
+            bunched_until: Duration::ZERO,
         }
     }
 }
@@ -48,6 +54,11 @@ impl Default for Gauge {
 impl Gauge {
     /// The smoothed share of symbols that are lost at random. Repairs would only add to what a full link drops.
     pub fn loss(&self) -> f64 {
+        self.loss.max(self.assumed_loss)
+    }
+
+    /// The same, without what we assume of a new link.
+    pub fn measured_loss(&self) -> f64 {
         self.loss
     }
 
@@ -85,11 +96,10 @@ impl Gauge {
 
     /// The repairs were too few. Waiting for spans to show it would take seconds.
     pub fn handle_missing(&mut self, Report { end, missing, .. }: &Report) {
-        let missing = &missing[missing.partition_point(|number| *number < self.queued_end)..];
-        let runs = missing.chunk_by(|number, next| number + 1 == *next);
-        let scattered: usize = runs.map(|run| run.len().min(RUN_SYMBOLS_MAX)).sum();
+        let missing = &missing[missing.partition_point(|run| run.start < self.queued_end)..];
+        let scattered: u64 = missing.iter().map(|run| RUN_SYMBOLS_MAX.min(run.end - run.start)).sum();
         if scattered > RUN_SYMBOLS_MAX {
-            let among = (end - missing[0]).max(SPAN_SYMBOLS_MIN / 2).max(scattered as u64);
+            let among = (end - missing[0].start).max(SPAN_SYMBOLS_MIN / 2).max(scattered);
             self.loss = self.loss.max(scattered as f64 / among as f64);
         }
     }
@@ -106,6 +116,8 @@ impl Gauge {
         self.count_loss(&report, self.sent_bytes[0].1);
         let (last, first_sent_at) = self.last.replace((report.clone(), sent_at))?;
         let [sent, arrived, bytes, micros] = since(&last, &report).filter(|[.., micros]| *micros > 0)?;
+        let (queue_s, hidden_s) =
+            (report.queue_micros.max(0) as f64 / 1e6, f64::from(report.hidden_micros) / 1e6);
         let sample = Sample {
             first_sent_at,
             last_sent_at: sent_at,
@@ -113,14 +125,28 @@ impl Gauge {
             sent_bytes: bytes as f64 * sent.max(1) as f64 / arrived.max(1) as f64,
             bytes: bytes as f64,
             seconds: micros as f64 / 1e6,
-            queue_s: report.queue_micros.max(0) as f64 / 1e6,
+            queue_s: (queue_s - hidden_s).max(0.0),
+            hidden_s: hidden_s.min(queue_s),
             loss: self.spans.into_iter().fold(1.0, f64::min),
         };
         // When a long delay ends, all that was in flight arrives at once. What is lost then says nothing of the link.
-        let is_bunched =
-            sent_at - first_sent_at > Duration::from_micros(micros.saturating_add(SPAN_MICROS_MIN));
-        if is_bunched {
+        let sent_over = sent_at - first_sent_at;
+        if sent_over
+            > Duration::from_micros(micros)
+                .saturating_add(Duration::from_secs_f64(crate::knob!("BUNCH", 0.06)))
+        {
+            self.bunched_until = sent_at + Duration::from_secs_f64(crate::knob!("AFTER", 0.15));
+        }
+        if first_sent_at < self.bunched_until {
             (self.queued_end, self.span) = (report.end + 1, None);
+            return None;
+        }
+        // When a long delay begins, nothing arrives for a while. That says nothing of the link's rate.
+        if sample.seconds
+            > sent_over.as_secs_f64()
+                + (queue_s - last.queue_micros.max(0) as f64 / 1e6).max(0.0)
+                + crate::knob!("STALL", 0.2)
+        {
             return None;
         }
         Some(sample)
@@ -141,6 +167,7 @@ impl Gauge {
                 if report.end - sent < self.queued_end { self.loss } else { 4.0 * self.loss + 0.05 };
             // A span that should have lost several symbols and lost under half of them shows that the loss has ended.
             let has_ended = self.loss * sent as f64 > 4.0 && loss < self.loss / 2.0;
+            self.assumed_loss -= self.assumed_loss / 8.0;
             self.loss += (loss.min(believed) - self.loss) / if has_ended { 2.0 } else { 8.0 };
         }
         self.span = Some((report.clone(), sent_bytes));

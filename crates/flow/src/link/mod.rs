@@ -45,6 +45,7 @@ use receiver::Receiver;
 pub use scheduler::Class;
 use scheduler::Scheduler;
 use sender::{Sender, repairs_per_symbol};
+use sent::Proof;
 pub use train::Train;
 use wire::{Datagram, HEADER_BYTES, Report};
 pub use wire::{Malformed, PREFIX_BYTES, packet_bytes};
@@ -54,12 +55,14 @@ use crate::limits::{DATAGRAM_BYTES_MIN, MESSAGE_BYTES_MAX, UNANSWERED_SYMBOLS_MA
 use crate::rate::{Budget, Grant, LEAD, Pacer, Sample, Tier, time_for};
 use crate::room::Room;
 
-/// The longest that resending what one report asks for may take.
-const RESEND_TIME_MAX: Duration = Duration::from_millis(100);
+/// The link's ID, and the stamp: the sender's clock in microseconds, which wraps.
+pub const PREFIX_BYTES: usize = 2 * size_of::<u32>();
+/// How long the link may be kept busy with packets that go again only for the sake of their control messages.
+const CONTROL_RESEND_TIME_MAX: Duration = Duration::from_millis(100);
 /// How much of a full link's source packets is left for pulled messages, after headers and control messages.
 const PULLED_SHARE: f64 = 0.85;
-/// The fewest repairs, one for 32 symbols, keep up with this much loss.
-const LIGHT_LOSS_MAX: f64 = 0.02;
+/// On a link with no idle capacity, less random loss than this is left to resending.
+const LOSS_NEGLIGIBLE: f64 = 0.0005;
 /// The most repairs, two for each symbol, stand in for this share of late packets.
 const LATE_SHARE_MAX: f64 = 0.62;
 /// The round trip is the least of so many reports. A spike lets few through, and a delay that lasts soon fills them all.
@@ -139,6 +142,8 @@ pub struct Link {
     /// When we last sent a status.
     status_at: Duration,
     transmitted_at: Duration,
+    uplink_idle_bytes_per_s: f64,
+    is_uplink_busy: bool,
     stats: LinkStats,
 }
 
@@ -162,6 +167,8 @@ impl Link {
             scheduler: Scheduler::default(),
             answered: (0, now),
             transmitted_at: now,
+            uplink_idle_bytes_per_s: f64::INFINITY,
+            is_uplink_busy: false,
             stats: LinkStats::default(),
         }
     }
@@ -214,6 +221,7 @@ impl Link {
             self.receiver = Receiver::new(self.started);
             (self.gauge, self.policer) = Default::default();
             self.answered = (self.sender.end(), now);
+            self.sender.sent.handle_settled(u64::MAX);
         }
         let report = self.receiver.handle_datagram(arrived_at, stamp, datagram, messages)?;
         self.stats.packets_recovered += self.receiver.take_recovered();
@@ -233,8 +241,9 @@ impl Link {
         if self.pacer.estimate.is_overflowing() || sample.is_some_and(|sample| sample.shows_queue()) {
             self.gauge.handle_queueing(report);
         }
-        self.gauge.handle_missing(report);
-        self.sender.set_asked_late(self.gauge.late_share() > 0.0);
+        if !self.is_rationed(now) || crate::knob!("JUMP") {
+            self.gauge.handle_missing(report);
+        }
         if sample.is_some_and(|sample| sample.shows_queue()) {
             self.policer.handle_queue();
         }
@@ -243,17 +252,32 @@ impl Link {
         if self.policer.limit().is_some() {
             self.gauge.handle_policed();
         }
-        let (patience, loss) = (round_trip + self.busy_for(now), self.loss_to_repair(now));
-        // What a link has dropped on becoming far too thin is better sent another way, which the protocol will find.
-        let resend_bytes_max = RESEND_TIME_MAX.as_secs_f64() * self.capacity_bytes_per_s();
-        if ((report.missing.len() * DATAGRAM_BYTES_MIN) as f64) < resend_bytes_max {
-            report.missing.iter().for_each(|number| self.sender.resend(now, *number, patience, loss));
-        }
+        self.handle_missing(now, report, round_trip);
         let train = self.train.take_if(|stamp| report.stamp.wrapping_sub(*stamp) as i32 > 0);
         let train = train.map(|stamp| {
             if report.train.stamp == stamp { report.train } else { Train { stamp, ..Train::default() } }
         });
         Feedback { is_afresh, is_first: !std::mem::replace(&mut self.has_answered, true), sample, train }
+    }
+
+    fn handle_missing(&mut self, now: Duration, report: &Report, round_trip: Duration) {
+        self.sender.sent.handle_settled(report.settled);
+        let proof = Proof {
+            arrived_until: now.saturating_sub(round_trip),
+            control_bytes_max: (CONTROL_RESEND_TIME_MAX.as_secs_f64() * self.capacity_bytes_per_s()) as usize,
+        };
+        report.missing.iter().for_each(|run| self.sender.sent.handle_missing(now, run.clone(), proof));
+    }
+
+    /// See [`crate::Links::set_needed_from`].
+    pub fn set_needed_from(&mut self, time: Duration) {
+        self.sender.sent.needed_from = time;
+    }
+
+    /// Says how much of the uplink is idle, in bytes a second.
+    pub fn set_uplink_idle(&mut self, (bytes_per_s, is_busy): (f64, bool)) {
+        self.is_uplink_busy = is_busy;
+        self.uplink_idle_bytes_per_s = bytes_per_s;
     }
 
     /// Leaves the status out if the link is full and has just had one. On a thin link statuses would crowd out the lane.
@@ -286,11 +310,13 @@ impl Link {
         self.stats.control_bytes_sent += control_bytes as u64;
         let Some(payload_bytes) = self.payload_bytes else { return Vec::new() };
         let (mut budget, mut resent) = (uplink.min(self.pacer.budget(now, LEAD)), Vec::new());
+        let (loss, leaves_at) = (self.loss_to_repair(now), now + LEAD + self.pacer.busy_for(now));
+        let resend_loss =
+            loss.filter(|_| self.idle_bytes_per_s() > 0.0 || crate::knob!("COPIES")).unwrap_or(0.0);
         while budget.of(Tier::Needed) > 0
-            && let Some(datagram) = self.sender.poll_resend()
+            && let Some(copies) = self.sender.poll_resend(leaves_at, resend_loss)
         {
-            budget.spend(packet_bytes(&datagram));
-            resent.push(datagram);
+            resent.extend(copies.inspect(|datagram| budget.spend(packet_bytes(datagram))));
         }
         let mut messages = self.scheduler.pull(budget, |class| {
             let message = (!is_trickling).then(|| source(class))??;
@@ -301,19 +327,21 @@ impl Link {
         messages.append(&mut control);
         messages.retain(|message| message.len() <= MESSAGE_BYTES_MAX);
 
-        let loss = self.loss_to_repair(now);
-        let mut payloads = self.sender.send(now, &messages, payload_bytes, loss);
+        let mut payloads = self.sender.send(now, &messages, has_pulled, payload_bytes, loss);
         // Sent alone, a small message is charged for its repairs too, each of which may fill a datagram.
         let alone_bytes = payloads.iter().map(|payload| packet_bytes(payload)).sum();
         let charged_bytes = if has_pulled { control_bytes } else { alone_bytes };
         self.scheduler.handle_control(now, charged_bytes, self.capacity_bytes_per_s());
         let has_room = !is_trickling
+            && loss.is_some()
             && self.scheduler.lack().is_none()
             && budget.of(Tier::Extra).min(uplink.of(Tier::Spare)) > 0;
-        payloads.extend(self.sender.poll_repair(now, loss, has_room));
+        payloads.extend(self.sender.poll_repair(now, loss.unwrap_or(0.0), has_room));
+        payloads.extend(self.sender.poll_withdrawn());
         self.transmitted_at = if messages.is_empty() { self.transmitted_at } else { now };
         resent.append(&mut payloads);
-        let report = self.receiver.poll_report(now, grant);
+        let report =
+            self.receiver.poll_report(now, grant, crate::knob!("RSHARE", 0.04) * self.capacity_bytes_per_s());
         self.pacer.handle_sent(now, resent.iter().chain(&report).map(|payload| packet_bytes(payload)).sum());
         let mut payloads = self.scheduler.pace(now, resent, self.capacity_bytes_per_s());
         // Last, since only the last packet of a batch that the kernel takes in one call may be short.
@@ -359,7 +387,7 @@ impl Link {
             self.pacer.room_at(tier).max(uplink).max(self.scheduler.next_release().unwrap_or_default())
         };
         let pull = self.scheduler.lack().map(room_at);
-        let resend = (self.sender.resend_bytes() > 0).then(|| room_at(Tier::Needed));
+        let resend = (self.sender.sent.lost_bytes() > 0).then(|| room_at(Tier::Needed));
         let due = [
             pull,
             resend,
@@ -370,18 +398,30 @@ impl Link {
         due.into_iter().flatten().min().filter(|_| self.is_connected())
     }
 
-    /// Error correction adds to the load, so there is none while we send more than the peer's downlink has room for.
-    /// While the link is rationed, a light loss gets only the fewest repairs, which mend it a little later.
-    /// A link with room to spare repairs what is only late as well, since one such symbol holds up the whole lane.
-    fn loss_to_repair(&self, now: Duration) -> f64 {
-        let is_light = self.gauge.loss() < LIGHT_LOSS_MAX;
-        if self.pacer.is_past_grant(now) || (is_light && self.pacer.is_rationed(now)) {
-            0.0
+    /// Error correction follows the measured random loss. A link without such loss gets the fewest repairs if it has idle
+    /// capacity, and otherwise none. A link with room to spare repairs what is only late as well, since one such symbol
+    /// holds up the whole lane. Repairs add to the load, so they are the fewest while the peer's downlink overflows.
+    fn loss_to_repair(&self, now: Duration) -> Option<f64> {
+        let loss = if self.is_rationed(now) { self.gauge.measured_loss() } else { self.gauge.loss() };
+        if loss < crate::knob!("NEGL", LOSS_NEGLIGIBLE) && self.is_rationed(now) && !crate::knob!("NOLEAN") {
+            None
+        } else if self.pacer.is_past_grant(now) && !(crate::knob!("FEC") && loss < 0.02) {
+            Some(0.0)
         } else if self.gauge.late_share() < LATE_SHARE_MAX && self.has_room_to_spare() {
-            self.gauge.loss().max(self.gauge.late_share())
+            Some(loss.max(self.gauge.late_share()))
         } else {
-            self.gauge.loss()
+            Some(loss)
         }
+    }
+
+    /// What the link, the uplink and the peer's downlink all have left.
+    fn idle_bytes_per_s(&self) -> f64 {
+        self.pacer.estimate.idle_bytes_per_s().min(self.uplink_idle_bytes_per_s)
+    }
+
+    fn is_rationed(&self, now: Duration) -> bool {
+        ((self.is_uplink_busy || self.pacer.estimate.is_busy()) && !crate::knob!("NOLEAN"))
+            || self.pacer.is_rationed(now)
     }
 
     fn has_room_to_spare(&self) -> bool {
@@ -393,7 +433,7 @@ impl Link {
     }
 
     fn busy_for(&self, now: Duration) -> Duration {
-        self.pacer.busy_for(now) + time_for(self.sender.resend_bytes(), self.capacity_bytes_per_s())
+        self.pacer.busy_for(now) + time_for(self.sender.sent.lost_bytes(), self.capacity_bytes_per_s())
     }
 
     /// How much of what the link carries is left for pulled messages.
@@ -415,19 +455,21 @@ impl Link {
             prepaid_bytes: 0,
             is_heard: self.is_heard(now),
             late_round_trip: round_trip.filter(|_| self.gauge.late_share() > 0.0).unwrap_or_default(),
-            is_rationed: self.pacer.is_rationed(now),
+            is_rationed: self.is_rationed(now),
+            idle_bytes_per_s: self.idle_bytes_per_s(),
+            in_flight_from: self.sender.sent.oldest_sent_at().unwrap_or(Duration::MAX),
         }
     }
 
     /// The memory of what waits for a late symbol, or for a late request for one.
     pub fn kept_bytes(&self) -> usize {
-        self.sender.kept_bytes() + self.receiver.kept_bytes()
+        self.sender.sent.kept_bytes() + self.receiver.kept_bytes()
     }
 
     /// Frees some of that, in the direction that keeps more. It can cost a message, as a loss can.
     pub fn forget_oldest(&mut self) {
-        if self.sender.kept_bytes() > self.receiver.kept_bytes() {
-            self.sender.forget_oldest();
+        if self.sender.sent.kept_bytes() > self.receiver.kept_bytes() {
+            self.sender.sent.forget_oldest();
         } else {
             self.receiver.forget_oldest();
         }

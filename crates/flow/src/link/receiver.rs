@@ -12,22 +12,23 @@ use super::packing::Unpacker;
 use super::train::Trains;
 use super::wire::{Datagram, Malformed, PREFIX_BYTES, Report, packet_bytes};
 use crate::ledger::Ledger;
-use crate::rate::Grant;
+use crate::rate::{Grant, time_for};
 
 const REPORT_SPACING: Duration = Duration::from_millis(30);
 /// While there are new symbols to ask for.
 const REPORT_SPACING_URGENT: Duration = Duration::from_millis(8);
+/// However thin the way back is, since the sender steers by the reports.
+const REPORT_SPACING_MAX: Duration = Duration::from_millis(120);
 
-/// A run of lost symbols that is longer than both of these is an outage.
-const OUTAGE_MIN: Duration = Duration::from_millis(100);
-const OUTAGE_SYMBOLS_MIN: u64 = 64;
+/// A sender that we have not heard for this long has fallen silent.
+const SILENCE: Duration = Duration::from_millis(100);
 
 pub struct Receiver {
     decoder: Decoder,
     delay: Delay,
     trains: Trains,
-    /// One past the highest symbol, and that symbol's stamp.
-    end: (u64, u32),
+    /// One past the highest symbol.
+    end: u64,
     /// The stamp of the newest transmit and when its last packet arrived, and the same of the one before.
     newest: (u32, Duration),
     earlier: (u32, Duration),
@@ -37,6 +38,8 @@ pub struct Receiver {
     arrivals: Arrivals,
     reported: Duration,
     next_report: Duration,
+    /// When the last report will have left, at the reports' share of the link.
+    paid_until: Duration,
     /// Only symbols ask for a report, so an idle link falls silent.
     owes_report: bool,
     recovered: u64,
@@ -49,7 +52,7 @@ impl Receiver {
             decoder: Decoder::default(),
             delay: Delay::default(),
             trains: Trains::default(),
-            end: (0, 0),
+            end: 0,
             newest: (0, now),
             earlier: (0, now),
             gaps: Gaps::default(),
@@ -58,6 +61,7 @@ impl Receiver {
             arrivals: Arrivals::default(),
             reported: now,
             next_report: now,
+            paid_until: now,
             owes_report: false,
             recovered: 0,
             ledger: Ledger::default(),
@@ -73,7 +77,7 @@ impl Receiver {
         messages: &mut Vec<Bytes>,
     ) -> Result<Option<Report>, Malformed> {
         let bytes = packet_bytes(&datagram);
-        let is_newest = self.delay.handle_datagram(now, stamp);
+        let is_newest = self.delay.handle_datagram(now, stamp, bytes);
         if is_newest {
             if stamp != self.newest.0 {
                 self.earlier = self.newest;
@@ -105,16 +109,21 @@ impl Receiver {
                 self.gaps.handle_original(now, number);
                 self.handle_symbol(number, symbol, messages)?;
             }
-            Datagram::Resent { number, symbol } if number < self.end.0 => {
+            Datagram::Resent { number, symbol } if number < self.end => {
+                self.owes_report = true;
                 if !self.handle_symbol(number, symbol, messages)? {
                     self.ledger.second_copies += wire_bytes;
                 }
             }
             Datagram::Resent { .. } => {}
+            Datagram::Withdrawn(runs) => {
+                self.owes_report = true;
+                runs.into_iter().for_each(|run| self.gaps.handle_withdrawn(run));
+            }
         }
         while let Some((number, symbol)) = self.decoder.poll_recovered() {
             (self.recovered, self.owes_report) = (self.recovered + 1, true);
-            if number >= self.end.0 {
+            if number >= self.end {
                 self.arrivals.of(now, self.newest.0, false).end = number + 1;
             }
             self.advance(now, number);
@@ -128,12 +137,8 @@ impl Receiver {
     }
 
     fn advance(&mut self, now: Duration, number: u64) {
-        if number >= self.end.0 {
-            let (end, end_stamp) = std::mem::replace(&mut self.end, (number + 1, self.newest.0));
-            // After an outage, the protocol knows better what is still needed and who is nearest.
-            let took = Duration::from_micros(self.newest.0.wrapping_sub(end_stamp).into());
-            let is_outage = took > OUTAGE_MIN && number - end > OUTAGE_SYMBOLS_MIN;
-            self.gaps.handle_skipped(now, end..number, !is_outage);
+        if number >= self.end {
+            self.gaps.handle_skipped(now, std::mem::replace(&mut self.end, number + 1)..number);
         }
     }
 
@@ -154,41 +159,43 @@ impl Receiver {
 
     /// The queue that the newest datagram met, unless the sender has fallen silent.
     pub fn newest_queue(&self, now: Duration) -> Option<Duration> {
-        let micros = self.delay.newest_queue_micros(now.saturating_sub(OUTAGE_MIN))?;
+        let micros = self.delay.newest_queue_micros(now.saturating_sub(SILENCE))?;
         Some(Duration::from_micros(micros.max(0) as u64).saturating_sub(self.gaps.deep_jitter(now)))
     }
 
     /// When [`Self::poll_report`] will have something.
     pub fn next_report(&self) -> Option<Duration> {
-        self.owes_report.then_some(self.next_report)
+        self.owes_report.then_some(self.next_report.max(self.paid_until))
     }
 
-    /// A datagram for the peer's sender, if one is due.
-    pub fn poll_report(&mut self, now: Duration, grant: Grant) -> Option<Bytes> {
+    /// A datagram for the peer's sender, if one is due. Reports take at most this rate.
+    pub fn poll_report(&mut self, now: Duration, grant: Grant, bytes_per_s: f64) -> Option<Bytes> {
         self.next_report().filter(|due| *due <= now)?;
         let reordering = self.gaps.reordering(now);
         let counts = self.arrivals.settle(now.saturating_sub(reordering));
         self.owes_report = self.arrivals.has_unsettled_symbols();
         (self.reported, self.next_report) = (now, now + REPORT_SPACING);
         // When the sender pauses, nothing overtakes its last packets, and they trickle in as if from a queue.
-        let hidden = grant.hidden_queue + self.gaps.deep_jitter(now);
-        let queue_micros = (self.delay.take_queue_micros(now) - hidden.as_micros() as i64).max(0);
-        Some(
-            Datagram::Report(Report {
-                queue_micros,
-                missing: self.gaps.report(now, counts.end),
-                grant_bytes_per_s: grant.bytes_per_s as u32,
-                spare_grant_bytes_per_s: grant.spare_bytes_per_s as u32,
-                train: self.trains.latest(reordering),
-                late_percent: (100.0 * self.gaps.late_share(now)) as u8,
-                end: counts.end,
-                symbols: counts.symbols,
-                bytes: counts.bytes,
-                micros: counts.arrived_at.saturating_sub(self.started).as_micros() as u64,
-                stamp: counts.stamp,
-            })
-            .encode(),
-        )
+        let jitter = self.gaps.deep_jitter(now);
+        let queue_micros = (self.delay.take_queue_micros(now) - jitter.as_micros() as i64).max(0);
+        let report = Datagram::Report(Report {
+            queue_micros,
+            hidden_micros: u16::try_from(grant.hidden_queue.as_micros()).unwrap_or(u16::MAX),
+            settled: self.gaps.first_wanted().map_or(counts.end, |first| first.min(counts.end)),
+            missing: self.gaps.report(now, counts.end),
+            grant_bytes_per_s: grant.bytes_per_s as u32,
+            spare_grant_bytes_per_s: grant.spare_bytes_per_s as u32,
+            train: self.trains.latest(reordering),
+            late_percent: (100.0 * self.gaps.late_share(now)) as u8,
+            end: counts.end,
+            symbols: counts.symbols,
+            bytes: counts.bytes,
+            micros: counts.arrived_at.saturating_sub(self.started).as_micros() as u64,
+            stamp: counts.stamp,
+        })
+        .encode();
+        self.paid_until = now + time_for(packet_bytes(&report), bytes_per_s).min(REPORT_SPACING_MAX);
+        Some(report)
     }
 
     /// The memory of the messages that lack pieces.

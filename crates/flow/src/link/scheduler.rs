@@ -14,7 +14,7 @@ use crate::limits::TURN_BYTES;
 use crate::rate::{Budget, LEAD, Tier, time_for};
 
 /// Control messages may take this share of the capacity, and run this far ahead of it.
-const CONTROL_SHARE: f64 = 0.6;
+const CONTROL_SHARE: f64 = 0.25;
 const CONTROL_LEAD: Duration = Duration::from_millis(50);
 /// Each class gets at least this share of what the others send.
 const CLASS_SHARE_MIN: f64 = 1.0 / 16.0;
@@ -67,7 +67,8 @@ impl Scheduler {
 
     /// Counts what control messages have cost against their share of this capacity.
     pub fn handle_control(&mut self, now: Duration, bytes: usize, bytes_per_s: f64) {
-        self.control_until = self.control_until.max(now) + time_for(bytes, CONTROL_SHARE * bytes_per_s);
+        self.control_until = self.control_until.max(now)
+            + time_for(bytes, crate::knob!("CSHARE", CONTROL_SHARE) * bytes_per_s);
     }
 
     /// Pulls as many messages as the budget allows, up to one turn.

@@ -4,9 +4,8 @@
 //! lossier link, which keeps the equations ahead of the losses. And one follows any symbol within a
 //! few milliseconds, which bounds the wait for a repair when symbols are few or have stopped.
 //!
-//! What a report names as missing is sent again, when the link has room.
+//! What a report proves lost is sent again when the link has room; see [`Sent`].
 
-use std::collections::VecDeque;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -15,7 +14,7 @@ use super::fec::Encoder;
 use super::packing::pack;
 use super::sent::Sent;
 use super::wire::{Datagram, HEADER_BYTES};
-use crate::limits::{DATAGRAM_BYTES_MIN, KEPT_OVERHEAD_BYTES, RESEND_SYMBOLS_MAX};
+use crate::limits::DATAGRAM_BYTES_MIN;
 
 /// The longest that a symbol goes without a repair: where loss has been seen, and where not.
 const REPAIR_DELAY: Duration = Duration::from_millis(6);
@@ -31,10 +30,7 @@ const COPIES_MAX: f64 = 5.0;
 #[derive(Default)]
 pub struct Sender {
     encoder: Encoder,
-    sent: Sent,
-    /// What the last reports asked for.
-    resends: VecDeque<Bytes>,
-    resend_bytes: usize,
+    pub sent: Sent,
     /// The fraction of a repair that the symbols since the last one have earned.
     repair_credit: f64,
     /// The end of the symbols that a repair has followed.
@@ -45,25 +41,27 @@ pub struct Sender {
 }
 
 impl Sender {
-    /// Returns datagrams of at most `datagram_bytes`, protected against this much `loss`.
+    /// Returns datagrams of at most `datagram_bytes`, protected against this much `loss`. With `None` they earn no repairs.
     pub fn send(
         &mut self,
         now: Duration,
         messages: &[Bytes],
+        has_pulled: bool,
         datagram_bytes: usize,
-        loss: f64,
+        loss: Option<f64>,
     ) -> Vec<Bytes> {
         assert!(datagram_bytes >= DATAGRAM_BYTES_MIN, "a message would need too many pieces");
+        let (credit, loss) = (loss.map_or(0.0, repairs_per_symbol), loss.unwrap_or(0.0));
         let mut datagrams = Vec::new();
         for symbol in pack(messages, datagram_bytes - HEADER_BYTES) {
             let number = self.encoder.push(now, symbol.clone());
-            self.sent.push(now, symbol.clone());
+            self.sent.push(now, symbol.clone(), has_pulled);
             datagrams.push(Datagram::Source { number, symbol }.encode());
             self.tail_repairs = tail_repairs(loss);
             if number == self.repaired_end {
                 self.next_repair = Some(now + repair_delay(loss));
             }
-            self.repair_credit += repairs_per_symbol(loss);
+            self.repair_credit += credit;
             while self.repair_credit >= 1.0 {
                 datagrams.push(self.repair(now, loss));
             }
@@ -78,49 +76,28 @@ impl Sender {
         has_room.then(|| self.repair(now, loss))
     }
 
-    pub fn set_asked_late(&mut self, is_asked_late: bool) {
-        self.sent.is_asked_late = is_asked_late;
-    }
-
     pub fn next_repair(&self) -> Option<Duration> {
         self.next_repair
     }
 
-    pub fn poll_resend(&mut self) -> Option<Bytes> {
-        self.resends.pop_front().inspect(|datagram| self.resend_bytes -= datagram.len())
+    /// The next lost symbol, in enough copies for this much `loss`. They will have left by `leaves_at`.
+    pub fn poll_resend(
+        &mut self,
+        leaves_at: Duration,
+        loss: f64,
+    ) -> Option<impl Iterator<Item = Bytes> + use<>> {
+        let (number, symbol) = self.sent.poll_lost(leaves_at)?;
+        Some(std::iter::repeat_n(Datagram::Resent { number, symbol }.encode(), copies(loss)))
     }
 
-    pub fn resend_bytes(&self) -> usize {
-        self.resend_bytes
-    }
-
-    /// The memory of the symbols that may be asked for, and of those that have been.
-    pub fn kept_bytes(&self) -> usize {
-        self.sent.kept_bytes() + self.resend_bytes + self.resends.len() * KEPT_OVERHEAD_BYTES
-    }
-
-    /// Forgets one symbol. Those that have been asked for are the last to go.
-    pub fn forget_oldest(&mut self) {
-        match self.sent.kept_bytes() {
-            0 => drop(self.poll_resend()),
-            _ => self.sent.forget_oldest(),
-        }
+    pub fn poll_withdrawn(&mut self) -> Option<Bytes> {
+        let runs = self.sent.take_withdrawn();
+        (!runs.is_empty()).then(|| Datagram::Withdrawn(runs).encode())
     }
 
     /// The number that the next symbol will get.
     pub fn end(&self) -> u64 {
         self.encoder.end()
-    }
-
-    /// Queues a symbol again, unless the last copy may have been on its way for less than `patience`.
-    pub fn resend(&mut self, now: Duration, number: u64, patience: Duration, loss: f64) {
-        if self.resends.len() < RESEND_SYMBOLS_MAX
-            && let Some(symbol) = self.sent.resend(now, number, patience + REPAIR_DELAY)
-        {
-            let datagram = Datagram::Resent { number, symbol }.encode();
-            self.resend_bytes += datagram.len() * copies(loss);
-            self.resends.extend(std::iter::repeat_n(datagram, copies(loss)));
-        }
     }
 
     fn repair(&mut self, now: Duration, loss: f64) -> Bytes {

@@ -1,13 +1,24 @@
-//! The latest symbols, which a report may ask for again.
+//! The symbols that no report has acknowledged, and which of them to send again.
+//!
+//! A symbol is *lost* when a report lacks it although a packet that left after its last copy has arrived. Silence proves
+//! nothing, so a spike of delay causes no resending. A lost symbol waits here for room on the link, however many there are.
+//! If nobody needs it by then it is *withdrawn*, which tells the receiver to stop asking.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
+use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
 
-use crate::limits::{
-    KEPT_OVERHEAD_BYTES, LATE_SYMBOLS_MAX, LATENESS_MAX, RESEND_AGE_MAX, RESEND_SYMBOLS_MAX,
-};
+use crate::limits::{KEPT_OVERHEAD_BYTES, LATE_SYMBOLS_MAX, LATENESS_MAX, MISSING_RUNS_MAX};
+
+/// A symbol that is not acknowledged within this time is forgotten.
+const AGE_MAX: Duration = LATENESS_MAX.saturating_mul(4);
+
+/// Later control messages make up for those that are this much older than the newest packet that has arrived.
+const CONTROL_AGE_MAX: Duration = Duration::from_secs(1);
+/// A longer run of needless batches is not sent again for the sake of the control messages between them.
+const CONTROL_RUN_SYMBOLS_MAX: u64 = 64;
 
 #[derive(Default)]
 pub struct Sent {
@@ -15,45 +26,138 @@ pub struct Sent {
     /// The number of the oldest.
     first: u64,
     kept_bytes: usize,
-    /// The peer waits for late symbols, so it asks for a lost one only after many more have been sent.
-    pub is_asked_late: bool,
+    /// The lost symbols, each with why it goes again, and their bytes for each reason.
+    lost: BTreeMap<u64, Reason>,
+    lost_bytes: [usize; 2],
+    /// No message that was pulled before this time is needed any more.
+    pub needed_from: Duration,
+    withdrawn: Vec<Range<u64>>,
 }
 
 struct Symbol {
     bytes: Bytes,
     sent_at: Duration,
-    resent_at: Option<Duration>,
+    /// When it was last resent or withdrawn.
+    answered_at: Option<Duration>,
+    /// It was sent along with pulled messages, and not only with control messages.
+    has_pulled: bool,
+}
+
+impl Symbol {
+    fn is_needed(&self, needed_from: Duration) -> bool {
+        self.has_pulled && self.sent_at >= needed_from && !crate::knob!("NOREL")
+    }
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Reason {
+    Pulled,
+    Control,
+}
+
+/// What one report proves, beyond the symbols that it lacks.
+#[derive(Clone, Copy)]
+pub struct Proof {
+    /// A packet that left at this time has arrived.
+    pub arrived_until: Duration,
+    /// How much may wait to be sent again only for the sake of its control messages.
+    pub control_bytes_max: usize,
 }
 
 impl Sent {
-    pub fn push(&mut self, now: Duration, bytes: Bytes) {
-        let symbols_max = if self.is_asked_late { LATE_SYMBOLS_MAX } else { RESEND_SYMBOLS_MAX };
-        while self.symbols.len() >= symbols_max
-            || self.symbols.front().is_some_and(|oldest| now > oldest.sent_at + RESEND_AGE_MAX + LATENESS_MAX)
+    pub fn push(&mut self, now: Duration, bytes: Bytes, has_pulled: bool) {
+        while self.symbols.len() >= LATE_SYMBOLS_MAX
+            || self.oldest_sent_at().is_some_and(|at| now > at + AGE_MAX)
         {
             self.forget_oldest();
         }
         self.kept_bytes += bytes.len() + KEPT_OVERHEAD_BYTES;
-        self.symbols.push_back(Symbol { bytes, sent_at: now, resent_at: None });
+        self.symbols.push_back(Symbol { bytes, sent_at: now, answered_at: None, has_pulled });
     }
 
     pub fn kept_bytes(&self) -> usize {
         self.kept_bytes
     }
 
+    pub fn lost_bytes(&self) -> usize {
+        self.lost_bytes.iter().sum()
+    }
+
+    pub fn oldest_sent_at(&self) -> Option<Duration> {
+        self.symbols.front().map(|oldest| oldest.sent_at)
+    }
+
     pub fn forget_oldest(&mut self) {
         if let Some(oldest) = self.symbols.pop_front() {
             self.kept_bytes -= oldest.bytes.len() + KEPT_OVERHEAD_BYTES;
+            if let Some(reason) = self.lost.remove(&self.first) {
+                self.lost_bytes[reason as usize] -= oldest.bytes.len();
+            }
             self.first += 1;
         }
     }
 
-    /// The symbol, unless it is forgotten or the last copy may still be on its way.
-    pub fn resend(&mut self, now: Duration, number: u64, round_trip: Duration) -> Option<Bytes> {
-        let symbol = self.symbols.get_mut(number.checked_sub(self.first)? as usize)?;
-        symbol.resent_at.is_none_or(|at| now > at + round_trip).then(|| {
-            symbol.resent_at = Some(now);
-            symbol.bytes.clone()
-        })
+    /// The receiver wants no symbol before this one.
+    pub fn handle_settled(&mut self, number: u64) {
+        while self.first < number && !self.symbols.is_empty() {
+            self.forget_oldest();
+        }
+    }
+
+    /// A report lacks these symbols.
+    pub fn handle_missing(&mut self, now: Duration, run: Range<u64>, proof: Proof) {
+        self.withdraw(run.start..run.end.min(self.first));
+        for number in run.start.max(self.first)..run.end {
+            let Some(symbol) = self.symbols.get_mut((number - self.first) as usize) else { return };
+            if symbol.answered_at.is_some_and(|at| at >= proof.arrived_until)
+                || self.lost.contains_key(&number)
+            {
+                continue;
+            }
+            let is_worth_its_control = symbol.sent_at + CONTROL_AGE_MAX > proof.arrived_until
+                && (!symbol.has_pulled || run.end - run.start <= CONTROL_RUN_SYMBOLS_MAX)
+                && self.lost_bytes[Reason::Control as usize] < proof.control_bytes_max;
+            let reason = match symbol.is_needed(self.needed_from) {
+                true => Reason::Pulled,
+                false if is_worth_its_control => Reason::Control,
+                false => {
+                    symbol.answered_at = Some(now);
+                    self.withdraw(number..number + 1);
+                    continue;
+                }
+            };
+            self.lost.insert(number, reason);
+            self.lost_bytes[reason as usize] += symbol.bytes.len();
+        }
+    }
+
+    /// The oldest lost symbol that is still needed, with its number. It will have left by `leaves_at`.
+    pub fn poll_lost(&mut self, leaves_at: Duration) -> Option<(u64, Bytes)> {
+        loop {
+            let (number, reason) = self.lost.pop_first()?;
+            let symbol = &mut self.symbols[(number - self.first) as usize];
+            symbol.answered_at = Some(leaves_at);
+            self.lost_bytes[reason as usize] -= symbol.bytes.len();
+            if reason == Reason::Control || symbol.is_needed(self.needed_from) {
+                return Some((number, symbol.bytes.clone()));
+            }
+            self.withdraw(number..number + 1);
+        }
+    }
+
+    /// The runs of symbols that have been withdrawn since the last call, in order.
+    pub fn take_withdrawn(&mut self) -> Vec<Range<u64>> {
+        std::mem::take(&mut self.withdrawn)
+    }
+
+    /// A run that is out of order or does not fit is left out. A later report will ask for it again.
+    fn withdraw(&mut self, run: Range<u64>) {
+        let is_full = self.withdrawn.len() == MISSING_RUNS_MAX;
+        match self.withdrawn.last_mut() {
+            _ if run.is_empty() => {}
+            Some(last) if last.end == run.start => last.end = run.end,
+            Some(last) if last.end > run.start || is_full => {}
+            _ => self.withdrawn.push(run),
+        }
     }
 }

@@ -3,19 +3,23 @@
 //! ```text
 //! source  0, 0, number: u48, symbol
 //! resent  0, 1, number: u48, symbol
+//! withdrawn 0, 2, end: u48, runs
 //! repair  count: 1..=64, row, first: u48, combination
 //! padding 254, 0, 0: u48, zeros
 //! report  255, late percent, end: u48, symbols: u64, bytes: u64, micros: u64, queue: i64, stamp, grants: [u32; 2],
-//!         the train's stamp, bytes, micros and wait: u32, (end - missing: u16)*
+//!         the train's stamp, bytes, micros and wait: u32, hidden: u16, end - settled: u16, runs
+//! runs    (end - first: u16, length: u16)*
 //! ```
 //!
 //! Sources and repairs have headers of one size, so that full ones make packets of one size, which
 //! the kernel takes in a single call.
 
+use std::ops::Range;
+
 use bytes::{Buf, BufMut, Bytes, BytesMut};
 
 use super::train::Train;
-use crate::limits::{MISSING_SYMBOLS_MAX, UDP_PAYLOAD_BYTES_MAX, WINDOW_SYMBOLS_MAX};
+use crate::limits::{MISSING_RUNS_MAX, UDP_PAYLOAD_BYTES_MAX, WINDOW_SYMBOLS_MAX};
 
 /// The link's ID, and the stamp: the sender's clock in microseconds, which wraps.
 pub const PREFIX_BYTES: usize = 2 * size_of::<u32>();
@@ -27,7 +31,8 @@ pub fn packet_bytes(datagram: &[u8]) -> usize {
 }
 
 /// A report without its header and its missing symbols.
-const REPORT_BYTES: usize = 60;
+const REPORT_BYTES: usize = 64;
+const RUN_BYTES: usize = 4;
 const SOURCE: u8 = 0;
 const PADDING: u8 = 254;
 const REPORT: u8 = 255;
@@ -48,6 +53,8 @@ pub enum Datagram {
         number: u64,
         symbol: Bytes,
     },
+    /// Runs of symbols that a report asked for, and that will not be sent again. They are in order.
+    Withdrawn(Vec<Range<u64>>),
     Repair(Repair),
     Report(Report),
     /// This many bytes after the header, which only measure the link.
@@ -78,14 +85,18 @@ pub struct Report {
     pub stamp: u32,
     /// How much longer the least one-way delay since the last report was than the least lately.
     pub queue_micros: i64,
+    /// How much of that may be the queue of the receiver's downlink, for which its grants answer.
+    pub hidden_micros: u16,
     /// The rates up to which the receiver's downlink has room for repairs and relays, and for what can wait.
     pub grant_bytes_per_s: u32,
     pub spare_grant_bytes_per_s: u32,
     pub train: Train,
     /// How many symbols in a hundred come so late that a repair would be much sooner.
     pub late_percent: u8,
-    /// The symbols before `end` that the repairs have failed to rebuild, oldest first.
-    pub missing: Vec<u64>,
+    /// Every symbol before this one has arrived, was rebuilt or has been given up.
+    pub settled: u64,
+    /// The runs of symbols before `end` that the repairs have failed to rebuild, oldest first.
+    pub missing: Vec<Range<u64>>,
 }
 
 impl Datagram {
@@ -93,6 +104,11 @@ impl Datagram {
         match self {
             Datagram::Source { number, symbol } => join(SOURCE, 0, *number, symbol),
             Datagram::Resent { number, symbol } => join(SOURCE, 1, *number, symbol),
+            Datagram::Withdrawn(runs) => {
+                let (end, mut body) = (runs.last().map_or(0, |run| run.end), Vec::new());
+                put_runs(&mut body, end, runs);
+                join(SOURCE, 2, end, &body)
+            }
             Datagram::Repair(repair) => join(repair.count, repair.row, repair.first, &repair.combination),
             Datagram::Padding(bytes) => join(PADDING, 0, 0, &vec![0; *bytes]),
             Datagram::Report(report) => {
@@ -110,7 +126,9 @@ impl Datagram {
                 ]
                 .into_iter()
                 .for_each(|word| body.put_u32(word));
-                report.missing.iter().for_each(|number| body.put_u16((report.end - number) as u16));
+                body.put_u16(report.hidden_micros);
+                body.put_u16((report.end - report.settled) as u16);
+                put_runs(&mut body, report.end, &report.missing);
                 join(REPORT, report.late_percent, report.end, &body)
             }
         }
@@ -123,9 +141,10 @@ impl Datagram {
         let (kind, row, number) = (bytes.get_u8(), bytes.get_u8(), bytes.get_uint(6));
         match kind {
             SOURCE if row == 0 => Ok(Datagram::Source { number, symbol: bytes }),
+            SOURCE if row == 2 => Ok(Datagram::Withdrawn(get_runs(bytes, number))),
             SOURCE => Ok(Datagram::Resent { number, symbol: bytes }),
             PADDING => Ok(Datagram::Padding(bytes.len())),
-            REPORT if (REPORT_BYTES..=REPORT_BYTES + 2 * MISSING_SYMBOLS_MAX).contains(&bytes.len()) => {
+            REPORT if (REPORT_BYTES..=REPORT_BYTES + RUN_BYTES * MISSING_RUNS_MAX).contains(&bytes.len()) => {
                 Ok(Datagram::Report(Report {
                     end: number,
                     late_percent: row,
@@ -142,8 +161,9 @@ impl Datagram {
                         micros: bytes.get_u32(),
                         wait_micros: bytes.get_u32(),
                     },
-                    missing: std::iter::from_fn(|| number.checked_sub(bytes.try_get_u16().ok()?.into()))
-                        .collect(),
+                    hidden_micros: bytes.get_u16(),
+                    settled: number.saturating_sub(bytes.get_u16().into()),
+                    missing: get_runs(bytes, number),
                 }))
             }
             count if usize::from(count) <= WINDOW_SYMBOLS_MAX => {
@@ -152,6 +172,24 @@ impl Datagram {
             _ => Err(Malformed("datagram header")),
         }
     }
+}
+
+fn put_runs(body: &mut Vec<u8>, end: u64, runs: &[Range<u64>]) {
+    for run in runs {
+        body.put_u16((end - run.start) as u16);
+        body.put_u16((run.end - run.start) as u16);
+    }
+}
+
+/// Stops at a run that is empty, out of order or beyond the `end`, so one datagram never names a symbol twice.
+fn get_runs(mut bytes: Bytes, end: u64) -> Vec<Range<u64>> {
+    let mut last_end = 0;
+    let next = || {
+        let start = end.checked_sub(bytes.try_get_u16().ok()?.into()).filter(|start| *start >= last_end)?;
+        last_end = start + u64::from(bytes.try_get_u16().ok()?);
+        (start < last_end && last_end <= end).then_some(start..last_end)
+    };
+    std::iter::from_fn(next).collect()
 }
 
 fn join(kind: u8, row: u8, number: u64, body: &[u8]) -> Bytes {

@@ -64,6 +64,8 @@ pub struct Sample {
     pub seconds: f64,
     /// The standing queue that they met.
     pub queue_s: f64,
+    /// The further queue that the receiver takes for its downlink's.
+    pub hidden_s: f64,
     /// The loss that has lasted for longer than an outage would explain.
     pub loss: f64,
 }
@@ -117,7 +119,11 @@ impl Default for Estimate {
 impl Estimate {
     /// A probe only gives a lower bound for an uplink, so there what can wait may go beyond it to find the rest.
     pub fn of_uplink() -> Self {
-        Self { spare_share_max: f64::INFINITY, ..Self::default() }
+        Self {
+            spare_share_max: f64::INFINITY,
+            capacity: Rate { is_uplink: true, ..Rate::new(BYTES_PER_S_UNPROBED) },
+            ..Self::default()
+        }
     }
 
     pub fn handle_probed(&mut self, bytes_per_s: f64) {
@@ -136,6 +142,12 @@ impl Estimate {
     }
 
     pub fn capacity_bytes_per_s(&self) -> f64 {
+        if crate::knob!("ORACLE") && (self.spare_share_max.is_infinite() || crate::knob!("OL")) {
+            return crate::knob!("ORACLE", 0) * 125e3;
+        }
+        if crate::knob!("OL") && self.spare_share_max.is_finite() {
+            return 1e7;
+        }
         self.capacity.bytes_per_s.min(self.limit)
     }
 
@@ -151,6 +163,15 @@ impl Estimate {
     pub fn handle_grant(&mut self, bytes_per_s: f64, spare_bytes_per_s: f64) {
         self.grant = bytes_per_s.max(BYTES_PER_S.start);
         self.spare_grant = spare_bytes_per_s.clamp(BYTES_PER_S.start, self.grant);
+    }
+
+    /// How much more we could send and still leave a margin for bursts.
+    pub fn idle_bytes_per_s(&self) -> f64 {
+        ((crate::knob!("BUSY", 0.8) * self.capacity_bytes_per_s()).min(self.grant) - self.peak).max(0.0)
+    }
+
+    pub fn is_busy(&self) -> bool {
+        self.peak > (crate::knob!("RAT", 0.65) * self.capacity_bytes_per_s()).min(self.grant)
     }
 
     /// Whether we have lately sent at more than half of the rate that the wire is known to carry.
@@ -195,6 +216,11 @@ impl Estimate {
         if !sample.shows_queue() {
             self.probed = self.probed.max(BACKOFF * carried);
         }
+        if (crate::knob!("ORACLE") && self.spare_share_max.is_infinite())
+            || (crate::knob!("OL") && self.spare_share_max.is_finite())
+        {
+            return [Duration::ZERO, pauses[1]];
+        }
         pauses
     }
 }
@@ -214,6 +240,9 @@ struct Rate {
     queued_samples: u32,
     /// What was delivered since the queue began to stand.
     busy: Average,
+    /// The mean of what the wire delivered before the latest cuts.
+    knee: f64,
+    is_uplink: bool,
 }
 
 impl Rate {
@@ -228,6 +257,8 @@ impl Rate {
             queue_s: 0.0,
             queued_samples: 0,
             busy: Average::default(),
+            knee: 0.0,
+            is_uplink: false,
         }
     }
 
@@ -273,6 +304,15 @@ impl Rate {
                 let delivered = self.busy.delivered_bytes_per_s();
                 let share = (delivered / self.busy.sent_bytes_per_s()).min(1.0);
                 let fitting = (BACKOFF * delivered).max(BACKOFF.sqrt() * share * self.bytes_per_s.min(peak));
+                let is_near = (0.8..1.25).contains(&(delivered / self.knee)) && !is_lossy && !is_overflowing;
+                self.knee = if is_near {
+                    0.75 * self.knee + 0.25 * delivered
+                } else if (self.is_uplink || crate::knob!("ALLKNEE")) && !crate::knob!("NOKNEE") {
+                    delivered
+                } else {
+                    0.0
+                };
+                let fitting = if is_near { crate::knob!("KCUT", 0.97) * self.knee } else { fitting };
                 // Loss without any queue may well be random, and no cut ends that. The way back up would take seconds.
                 // A wire that drops so much for want of room has a full queue all the time, so one sample proves nothing.
                 let needed = if sample.loss.max(1.0 - share) > LOSS_TIGHT { LASTING_SAMPLES } else { 1 };
@@ -284,7 +324,15 @@ impl Rate {
         }
         if !is_stale && !is_standing {
             let is_limit_gone = carried > 1.3 * self.last_cut && !sample.shows_queue();
-            let grown = self.bytes_per_s * (1.0 + sample.seconds / GROWTH_TIME_S);
+            let grown = self.bytes_per_s
+                * (1.0
+                    + sample.seconds
+                        / GROWTH_TIME_S
+                        / if (1.0..1.08).contains(&(self.bytes_per_s / self.knee)) {
+                            crate::knob!("KNEE", 8)
+                        } else {
+                            1.0
+                        });
             self.bytes_per_s =
                 grown.max(if is_limit_gone { 2.0 * carried } else { 0.0 }).min(BYTES_PER_S.end);
         }

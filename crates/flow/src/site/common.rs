@@ -63,8 +63,11 @@ impl<P: Copy + Ord> Common<P> {
         let at_that_time = witnesses.filter_map(|link| at(&link.samples, last_sent_at));
         let least =
             |figure: fn(&Sample) -> f64| at_that_time.clone().map(figure).fold(f64::INFINITY, f64::min);
-        let (queue_s, loss, dropped) =
-            (least(|sample| sample.queue_s), least(|sample| sample.loss), least(dropped));
+        let (queue_s, loss, dropped) = (
+            least(|sample| sample.queue_s + crate::knob!("RAW", 1) * sample.hidden_s),
+            least(|sample| sample.loss),
+            least(dropped),
+        );
 
         let sent = std::iter::from_fn(|| self.sent.pop_front_if(|(at, _)| *at <= last_sent_at));
         let sent_bytes = sent.map(|(_, bytes)| bytes as f64).sum::<f64>();
@@ -72,9 +75,11 @@ impl<P: Copy + Ord> Common<P> {
         let sent_seconds = (last_sent_at - first_sent_at).as_secs_f64();
         let seconds = (sent_seconds + queue_s - earlier_queue_s).max(sent_seconds / 2.0);
         let bytes = sent_bytes * (1.0 - dropped);
-        let judged = Sample { first_sent_at, last_sent_at, sent_bytes, bytes, seconds, queue_s, loss };
+        let judged =
+            Sample { first_sent_at, last_sent_at, sent_bytes, bytes, seconds, queue_s, hidden_s: 0.0, loss };
         push(&mut self.judged, judged);
-        Some(judged)
+        // The first covers all the time since our start, and would outweigh those that follow.
+        (self.judged.len() > 1).then_some(judged)
     }
 
     /// The link's next sample as it was reported.

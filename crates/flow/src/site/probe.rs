@@ -124,6 +124,13 @@ impl Probe {
         self.is_settled
     }
 
+    /// Traffic now fills most of the uplink as we know it. That measures it better than padding, and would wait for any.
+    pub fn handle_busy(&mut self) {
+        if self.is_settled {
+            self.measurements = 0;
+        }
+    }
+
     /// How much padding to send now on each of so many links, in datagrams with this stamp.
     pub fn poll_train(&mut self, now: Duration, stamp: u32, links: usize) -> Option<usize> {
         let is_due =

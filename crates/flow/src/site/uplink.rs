@@ -76,6 +76,12 @@ impl<P: Copy + Ord> Uplink<P> {
         }
     }
 
+    pub fn idle_bytes_per_s(&self) -> (f64, bool) {
+        self.pacer().map_or((f64::INFINITY, false), |pacer| {
+            (pacer.estimate.idle_bytes_per_s(), pacer.estimate.is_busy())
+        })
+    }
+
     fn share_bytes_per_s(&self) -> f64 {
         self.pacer.estimate.capacity_bytes_per_s() / self.sharers.unwrap_or(1) as f64
     }

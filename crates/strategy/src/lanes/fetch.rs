@@ -11,8 +11,10 @@ use std::time::Duration;
 use quorumline_agreement::{Lane, Lanes, MemberId, Moves, Prefix, Run};
 
 use super::arrivals::Arrivals;
+use super::budget::Budget;
 use super::relay::Relay;
-use super::requests::Requests;
+use super::requests::{Requests, Wanted};
+use crate::message::RelayOrder;
 use crate::peers::{Peer, Peers};
 use crate::situation::Situation;
 
@@ -20,6 +22,7 @@ use crate::situation::Situation;
 pub(crate) struct Fetcher {
     lanes: BTreeMap<Run, Fetch>,
     applying: bool,
+    budget: Budget,
 }
 
 #[derive(Debug, Default)]
@@ -32,9 +35,22 @@ struct Fetch {
     /// Since when we have lacked something below this index. Later batches may still be on their way.
     wanted: Option<(Duration, u64)>,
     requests: Requests,
+    /// The mean size of its latest batches, which is what a hedge costs for each.
+    batch_bytes: f64,
+    /// The end of the lane when the relay was last paid for.
+    paid_end: u64,
+    /// The first batch that we lack, and since when we have waited for it without an unpaid hedge.
+    stuck: (u64, Duration),
 }
 
 impl Fetcher {
+    /// A batch that we lacked has arrived.
+    pub fn handle_first_copy(&mut self, run: Run, bytes: usize) {
+        self.budget.handle_first_copy(bytes);
+        let mean = &mut self.lanes.entry(run).or_default().batch_bytes;
+        *mean += (bytes as f64 - *mean) / if *mean == 0.0 { 1.0 } else { 16.0 };
+    }
+
     /// Asks for what we need to vote, and what we need to apply. If our store must copy a peer, that is only what is recent.
     pub fn tick(&mut self, situation: &Situation, moves: &mut Moves, arrivals: &Arrivals, peers: &Peers) {
         let Situation { now, is_catching_up, .. } = *situation;
@@ -53,6 +69,7 @@ impl Fetcher {
         if std::mem::replace(&mut self.applying, applied.is_some()) != self.applying {
             self.lanes.values_mut().for_each(|fetch| fetch.filled = 0);
         }
+        self.budget.tick(now, own.member, peers);
         let doubling_max = peers.all().count().div_ceil(3);
         for (run, lane) in lanes.iter().filter(|(run, _)| *run != own) {
             let start = applied.map_or_else(|| moves.first_recent_batch(run), |applied| applied.count(run));
@@ -69,29 +86,71 @@ impl Fetcher {
             let unsent = peers.get(run.member).and_then(|owner| owner.unsent(run));
             let sent = unsent.filter(|index| *index >= lane.first_missing()).unwrap_or(u64::MAX);
             let overdue = fetch.overdue(now, (detour, sent), run, lane, peers);
+            let mut purse = self.budget.for_batches_of(fetch.batch_bytes);
+            let is_lost = |owner: &&Peer| {
+                !owner.is_up() || (situation.connected && peers.majority_suspects(run.member))
+            };
+            let owner = peers.get(run.member).filter(|owner| owner.run() == Some(run) && !is_lost(owner));
+            let was_hedging = fetch.relay.is_active() && !fetch.relay.has_replaced_owner();
+            let has_budget = owner.is_none() || purse.batches() > if was_hedging { 0 } else { 64 };
             fetch.relay.update(
                 now,
                 (run, lane),
                 arrivals.of(run),
                 overdue.is_some(),
-                may_double,
+                (may_double, has_budget),
                 (own.member, peers),
             );
             if is_catching_up && fetch.relay.is_doubling() {
                 fetch.relay = Relay::default();
             }
+            let grown = lane.end().saturating_sub(std::mem::replace(&mut fetch.paid_end, lane.end()));
+            if owner.is_some() && fetch.relay.is_active() && !fetch.relay.has_replaced_owner() {
+                purse.spend(if was_hedging { grown } else { 32 });
+            }
             let end = lane.end().max(lane.decided()).max(overdue.unwrap_or(0)).min(sent);
             let due = fetch.due(now, detour, lane, start..end, peers);
-            let asked = fetch.requests.tick(now, (run, lane), due, is_catching_up, (own.member, peers));
+            let is_supplier = |id| id != run.member || (owner.is_some() && !fetch.relay.has_replaced_owner());
+            let suppliers = peers
+                .up()
+                .filter(|(id, _)| is_supplier(*id) && !(situation.connected && peers.majority_suspects(*id)));
+            let owed_from = if due.is_empty() {
+                0
+            } else {
+                suppliers.filter_map(|(_, peer)| peer.owed_from(run)).min().unwrap_or(u64::MAX)
+            };
+            let first_owed =
+                lane.gaps(owed_from.clamp(due.start, due.end)..due.end).next().map(|gap| gap.start);
+            if Some(fetch.stuck.0) != first_owed {
+                fetch.stuck = (first_owed.unwrap_or(u64::MAX), now);
+            }
+            let is_stuck =
+                now > fetch.stuck.1 + situation.pace.retry_delay.mul_f64(quorumline_flow::knob!("STUCK", 2));
+            let owed_from = if is_stuck { fetch.stuck.0 + 16 } else { owed_from };
+            let wanted = Wanted { due, owed_from, is_catching_up };
+            let asked = fetch.requests.tick(now, (run, lane), wanted, &mut purse, (own.member, peers));
             requests.extend(asked.into_iter().map(|(peer, gaps)| (peer, run, gaps)));
         }
         requests.into_iter().for_each(|(peer, run, gaps)| moves.ask_for_batches(peer, run, gaps));
     }
 
     /// The lanes that we want `peer` to pass on.
-    pub fn relays(&self, peer: MemberId, lanes: &Lanes) -> Vec<Prefix> {
-        let asked = self.lanes.iter().filter(|(_, fetch)| fetch.relay.asks(peer));
-        asked.filter_map(|(&run, _)| Some(Prefix { run, count: lanes.get(run)?.first_missing() })).collect()
+    pub fn relays(&self, peer: MemberId, lanes: &Lanes) -> Vec<RelayOrder> {
+        let order = |(&run, fetch): (_, &Fetch)| {
+            let from = Prefix { run, count: lanes.get(run)?.first_missing() };
+            Some(RelayOrder { from, is_hedge: !fetch.relay.has_replaced_owner() })
+        };
+        self.lanes.iter().filter(|(_, fetch)| fetch.relay.asks(peer)).filter_map(order).collect()
+    }
+
+    /// Whether the links to us have so much idle capacity that second copies cost nothing.
+    pub fn has_ample_budget(&self) -> bool {
+        self.budget.is_ample()
+    }
+
+    /// Whether a relay supplies this lane in place of its owner.
+    pub fn has_replaced_owner(&self, run: Run) -> bool {
+        self.lanes.get(&run).is_some_and(|fetch| fetch.relay.has_replaced_owner())
     }
 }
 

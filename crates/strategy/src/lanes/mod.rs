@@ -1,8 +1,10 @@
 //! Gets every lane to every replica, when its owner's own link is not enough.
 
 mod arrivals;
+mod budget;
 mod fetch;
 mod lost;
+mod outbox;
 mod queue;
 mod relay;
 mod requests;

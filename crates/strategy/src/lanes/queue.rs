@@ -1,16 +1,15 @@
 //! The batches that wait for one link. It holds only their names, so a batch that is dropped meanwhile is not sent.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
-use quorumline_agreement::{Cut, MemberId, Run};
+use quorumline_agreement::{MemberId, Run};
 
 /// The peer must ask for any batches that do not fit.
-const BATCHES_MAX: usize = 16 << 10;
-/// How far into a queue a search goes, which bounds what a heartbeat costs.
-const SEARCHED_MAX: usize = 128;
+pub(super) const BATCHES_MAX: usize = 16 << 10;
 
 /// A batch to send, by its name.
-#[derive(Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Parcel {
     /// Its lane.
     pub run: Run,
@@ -26,10 +25,17 @@ impl Parcel {
     }
 }
 
+/// A batch that waits for the link.
+#[derive(Debug)]
+pub(super) struct Queued {
+    pub parcel: Parcel,
+    pub bytes: usize,
+    pub since: Duration,
+}
+
 #[derive(Debug, Default)]
 pub(super) struct Queue {
-    /// Each with its size.
-    parcels: VecDeque<(Parcel, usize)>,
+    batches: VecDeque<Queued>,
     bytes: usize,
 }
 
@@ -38,28 +44,31 @@ impl Queue {
         self.bytes
     }
 
-    pub fn first_few(&self) -> impl Iterator<Item = &Parcel> {
-        self.parcels.iter().take(SEARCHED_MAX).map(|(parcel, _)| parcel)
+    pub fn iter(&self) -> impl Iterator<Item = &Parcel> + Clone {
+        self.batches.iter().map(|queued| &queued.parcel)
     }
 
-    pub fn push(&mut self, parcel: Parcel, bytes: usize) {
-        if self.parcels.len() == BATCHES_MAX {
+    pub fn push(&mut self, queued: Queued) {
+        if self.batches.len() == BATCHES_MAX {
             self.pop();
         }
-        self.bytes += bytes;
-        self.parcels.push_back((parcel, bytes));
+        self.bytes += queued.bytes;
+        self.batches.push_back(queued);
     }
 
-    pub fn pop(&mut self) -> Option<Parcel> {
-        let (parcel, bytes) = self.parcels.pop_front()?;
-        self.bytes -= bytes;
-        Some(parcel)
+    pub fn pop(&mut self) -> Option<Queued> {
+        self.batches.pop_front().inspect(|queued| self.bytes -= queued.bytes)
     }
 
-    /// No decision waits for a batch that some replica has applied. The peer can ask for it at the spare rate.
-    pub fn drop_applied(&mut self, applied: &Cut) {
-        while self.parcels.front().is_some_and(|(parcel, _)| parcel.index < applied.count(parcel.run)) {
+    pub fn drop_while(&mut self, is_needless: impl Fn(&Queued) -> bool) {
+        while self.batches.front().is_some_and(&is_needless) {
             self.pop();
         }
+    }
+
+    /// Drops the batches of this lane, unless other peers wait for them too.
+    pub fn cancel(&mut self, run: Run) {
+        self.batches.retain(|queued| queued.parcel.run != run || !queued.parcel.onward.is_empty());
+        self.bytes = self.batches.iter().map(|queued| queued.bytes).sum();
     }
 }

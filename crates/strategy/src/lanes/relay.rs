@@ -30,6 +30,8 @@ pub(super) struct Relay {
     needed_at: Duration,
     /// The owner is sending us this lane as well.
     doubles: bool,
+    /// The source has taken the owner's place, so the owner is told to stop.
+    is_sole: bool,
 }
 
 impl Relay {
@@ -41,6 +43,14 @@ impl Relay {
         self.source.is_some() && self.doubles
     }
 
+    pub fn is_active(&self) -> bool {
+        self.source.is_some()
+    }
+
+    pub fn has_replaced_owner(&self) -> bool {
+        self.source.is_some() && self.is_sole
+    }
+
     /// `trailing`: some peer has had batches for a while that we still lack.
     pub fn update(
         &mut self,
@@ -48,7 +58,7 @@ impl Relay {
         (run, lane): (Run, &Lane),
         arrival: Arrival,
         trailing: bool,
-        may_double: bool,
+        (may_double, has_budget): (bool, bool),
         (me, peers): (MemberId, &Peers),
     ) {
         let owner = peers.get(run.member).filter(|owner| owner.run() == Some(run));
@@ -59,12 +69,20 @@ impl Relay {
         });
         self.doubles = owner
             .is_some_and(|owner| owner.suspected_since().is_none_or(|since| now < since + SILENCE_LASTS));
+        let is_far = owner.is_some_and(|owner| owner.distance() > peers.pace().retry_delay.into());
+        let is_unfit = !self.doubles || is_far;
+        self.is_sole = is_unfit && (self.is_sole || !has_budget) && !quorumline_flow::knob!("NOONE");
+        self.doubles &= !self.is_sole;
+        if !has_budget && !self.is_sole {
+            (self.source, self.previous, self.settled_at) = (None, None, now);
+            return;
+        }
         let kept_until = match now < arrival.relayed_at + DIRECT_PROOF {
             true => self.needed_at.max(arrival.direct_gap_at) + DIRECT_PROOF,
             false => self.needed_at,
         };
         // In a quiet lane the last relayed batch stays unconfirmed, but relaying it costs nothing.
-        if silent || trailing || (self.source.is_some() && slow) {
+        if silent || trailing || (self.source.is_some() && (slow || self.is_sole)) {
             self.needed_at = now;
         } else if now > kept_until {
             (self.source, self.previous, self.settled_at) = (None, None, now);
@@ -84,7 +102,10 @@ impl Relay {
         }
         let others = || peers.responsive().filter(|(id, _)| *id != run.member);
         let source = others().find(|(id, _)| Some(*id) == self.source).map(|(_, peer)| peer);
-        let choice = if trailing && self.previous.is_none() && (now >= self.settled_at || silent) {
+        let choice = if trailing
+            && self.previous.is_none()
+            && (now >= self.settled_at || (silent && has_budget))
+        {
             // A peer passes nothing on into a full link, however far ahead it is.
             let ahead = others().filter(|(_, peer)| {
                 peer.held(run) > lane.first_missing() && (source.is_none() || !peer.is_full_towards(me))
@@ -96,8 +117,10 @@ impl Relay {
             None
         };
         if let Some((id, peer)) = choice.filter(|(id, _)| Some(*id) != self.source) {
-            self.previous = self.source.replace(id);
-            self.settled_at = now + peer.answer_time();
+            self.previous = self.source.replace(id).filter(|_| has_budget);
+            self.settled_at = now
+                + peer.answer_time()
+                + if has_budget { Duration::ZERO } else { 2 * peers.pace().retry_delay };
         }
     }
 }

@@ -15,6 +15,7 @@ use std::time::Duration;
 use quorumline_agreement::limits::{ASKED_BATCHES_MAX, ASKED_GAPS_MAX};
 use quorumline_agreement::{Lane, MemberId, Run};
 
+use super::budget::Purse;
 use crate::peers::{Peer, Peers};
 
 /// A peer's first window. More missing batches than this are an absence, and not a loss.
@@ -24,6 +25,15 @@ const WINDOW_AT_FIRST: u64 = 64;
 const FAILURES_BORNE: u32 = 2;
 
 type Gaps = Vec<Range<u64>>;
+
+/// What we want of one lane.
+pub(super) struct Wanted {
+    /// The batches among which a gap is worth asking for.
+    pub due: Range<u64>,
+    /// A supplier will deliver the batches from this one on, so asking for them is a hedge.
+    pub owed_from: u64,
+    pub is_catching_up: bool,
+}
 
 #[derive(Debug, Default)]
 pub(super) struct Requests {
@@ -41,6 +51,7 @@ struct Source {
 #[derive(Debug)]
 struct Request {
     asked_at: Duration,
+    repeated_at: Duration,
     batches: u64,
     /// What it has yet to bring, and when the first of that last changed.
     gaps: Gaps,
@@ -53,14 +64,30 @@ impl Requests {
         &mut self,
         now: Duration,
         (run, lane): (Run, &Lane),
-        due: Range<u64>,
-        is_catching_up: bool,
+        Wanted { due, owed_from, is_catching_up }: Wanted,
+        purse: &mut Purse,
         (me, peers): (MemberId, &Peers),
     ) -> BTreeMap<MemberId, Gaps> {
         let mut asked = BTreeMap::new();
         for (id, source) in &mut self.sources {
-            if source.has_expired(now, lane, due.start, is_catching_up, peers.get(*id)) {
+            let peer = peers.get(*id);
+            if !source.is_overdue(now, lane, due.start, is_catching_up, peer) {
+                continue;
+            }
+            let request = source.request.as_mut().expect("it is overdue");
+            let first = request.gaps[0].start;
+            let may_deliver = first < owed_from
+                && peer.is_some_and(|peer| peer.is_up() && peer.held(run) > first)
+                && now
+                    < request.asked_at + peers.pace().retry_delay.mul_f64(quorumline_flow::knob!("HOLD", 4));
+            let cost = if may_deliver { count(&request.gaps).min(WINDOW_AT_FIRST) } else { 0 };
+            if cost <= purse.batches() {
+                purse.spend(cost);
+                source.end_request(now, peer);
                 asked.insert(*id, Gaps::new());
+            } else {
+                request.repeated_at = now;
+                asked.insert(*id, request.gaps.clone());
             }
         }
         if due.is_empty() && self.pending().next().is_none() {
@@ -70,7 +97,7 @@ impl Requests {
             // The newest batches may be at their owner alone, which must not keep the others from sending the older ones.
             let to_apply = due.start..lane.applied_somewhere().clamp(due.start, due.end);
             let choose = |range: &Range<u64>| {
-                let gaps = self.unasked(lane, range);
+                let gaps = affordable(self.unasked(lane, range), owed_from, purse.batches());
                 Some((self.best_source(run, &gaps, (me, peers))?, gaps))
             };
             let Some((id, gaps)) = choose(&due).or_else(|| choose(&to_apply)) else { break };
@@ -81,8 +108,14 @@ impl Requests {
                 true => clip_from_end(gaps, source.window),
                 false => clip(gaps, source.window),
             };
-            let request =
-                Request { asked_at: now, batches: count(&gaps), gaps: gaps.clone(), progress_at: now };
+            purse.spend(gaps.iter().map(|gap| gap.end.saturating_sub(gap.start.max(owed_from))).sum());
+            let request = Request {
+                asked_at: now,
+                repeated_at: now,
+                batches: count(&gaps),
+                gaps: gaps.clone(),
+                progress_at: now,
+            };
             source.request = Some(request);
             asked.insert(id, gaps);
         }
@@ -102,12 +135,12 @@ impl Requests {
     }
 
     /// The gaps that no request covers. Those that keep us from voting come before those that only keep us from applying.
-    fn unasked(&self, lane: &Lane, due: &Range<u64>) -> Gaps {
+    fn unasked(&self, lane: &Lane, due: &Range<u64>) -> impl Iterator<Item = Range<u64>> {
         let mut covered: Gaps = self.pending().flat_map(|request| request.gaps.iter().cloned()).collect();
         covered.sort_by_key(|gap| gap.start);
         let excused = lane.applied_somewhere().clamp(due.start, due.end);
         let missing = lane.gaps(excused..due.end).chain(lane.gaps(due.start..excused));
-        missing.flat_map(|gap| without(gap, &covered)).take(ASKED_GAPS_MAX).collect()
+        missing.flat_map(move |gap| without(gap, &covered))
     }
 
     fn best_source(&self, run: Run, gaps: &Gaps, (me, peers): (MemberId, &Peers)) -> Option<MemberId> {
@@ -140,7 +173,7 @@ impl Source {
     ///
     /// A catch-up's batches come at the link's spare rate, with pauses, and our requests for the lanes take turns. So
     /// a peer that we hear has no deadline for the next of those, and a retry delay more for the last.
-    fn has_expired(
+    fn is_overdue(
         &mut self,
         now: Duration,
         lane: &Lane,
@@ -164,22 +197,41 @@ impl Source {
             true => request.asked_at + 2 * retry_delay + answer_time,
             false => request.progress_at.min(request.asked_at + retry_delay) + answer_time,
         };
-        let is_answered = request.gaps.is_empty();
-        if !is_answered && now < deadline {
+        let is_overdue = now >= deadline.max(request.repeated_at + answer_time);
+        if request.gaps.is_empty() {
+            self.end_request(now, peer);
             return false;
         }
+        is_overdue
+    }
+
+    fn end_request(&mut self, now: Duration, peer: Option<&Peer>) {
+        let Some(request) = self.request.take() else { return };
+        let is_answered = request.gaps.is_empty();
+        let (answer_time, retry_delay) =
+            peer.map_or_else(Default::default, |peer| (peer.answer_time(), peer.pace().retry_delay));
         let speed_up = (answer_time + retry_delay / 2).div_duration_f64(now - request.asked_at).min(2.0);
         let fitting = ((request.batches - count(&request.gaps)) as f64 * speed_up) as u64;
         // A request that was smaller than the window says nothing against the window, unless it was slow.
         let window = if is_answered && speed_up >= 1.0 { self.window.max(fitting) } else { fitting };
         let window = window.clamp(self.window.div_ceil(2), ASKED_BATCHES_MAX);
         *self = Self { window, failures: if is_answered { 0 } else { self.failures + 1 }, request: None };
-        !is_answered
     }
 }
 
 fn count(gaps: &Gaps) -> u64 {
     gaps.iter().map(|gap| gap.end - gap.start).sum()
+}
+
+/// The gaps for one request: all their batches before `owed_from`, and at most `hedges` of the rest.
+fn affordable(gaps: impl Iterator<Item = Range<u64>>, owed_from: u64, mut hedges: u64) -> Gaps {
+    let take = |gap: Range<u64>| {
+        let free_end = owed_from.clamp(gap.start, gap.end);
+        let hedged = hedges.min(gap.end - free_end);
+        hedges -= hedged;
+        Some(gap.start..free_end + hedged).filter(|gap| !gap.is_empty())
+    };
+    gaps.filter_map(take).take(ASKED_GAPS_MAX).collect()
 }
 
 /// The first `batches` of the gaps.

@@ -5,9 +5,6 @@
 //! several peers trail in its lane, we name only what most of them say that they hold. That costs the lane a
 //! trip, and the others nothing.
 //!
-//! A bare majority may leave out all of some site's neighbours, and that site would then wait for a far vote. So when the
-//! owner's links are full, we send what we name to the peers that still lack it.
-//!
 //! We would rather not count the owner among those holders, since its vote may be slow too. But it may be the
 //! others that are slow. So a batch that has waited for a retry delay needs only a majority with its owner.
 
@@ -30,6 +27,13 @@ pub(crate) struct Spread {
 impl Spread {
     pub fn tick(&mut self, now: Duration, agreement: &Agreement, peers: &Peers) {
         self.distrusted_until.retain(|_, until| now < *until);
+        // An owner that returns from a cut makes up for it on each link after that link's round trip, so it reaches us
+        // well before its far peers.
+        for (_, owner) in peers.responsive().filter(|(_, owner)| now < owner.absent_at + DISTRUST) {
+            if let Some(run) = owner.run() {
+                self.distrusted_until.entry(run).or_insert(owner.absent_at + DISTRUST);
+            }
+        }
         // Peers also trail by chance, after two losses at once. Then the owner looks well.
         let is_ailing = |run: Run| {
             peers.get(run.member).is_some_and(|owner| !owner.is_current() || is_full(owner, peers))
@@ -46,25 +50,6 @@ impl Spread {
                 self.distrusted_until.insert(run, now + DISTRUST);
             }
         }
-    }
-
-    /// The batches of thin lanes that our opening has added to the `covered` ones, each with a peer that lacks it.
-    pub fn lacking(&self, covered: &Cut, agreement: &Agreement, peers: &Peers) -> Vec<(MemberId, Run, u64)> {
-        let is_thin = |run: &&Run| peers.get(run.member).is_some_and(|owner| is_full(owner, peers));
-        let mut lacking = Vec::new();
-        for &run in self.distrusted_until.keys().filter(is_thin) {
-            // A cut that seals the lane counts more batches than there are.
-            let end = agreement
-                .lanes()
-                .get(run)
-                .map_or(0, |lane| lane.held())
-                .min(agreement.tip().covered.count(run));
-            for (id, peer) in peers.responsive().filter(|(id, peer)| *id != run.member && peer.is_current()) {
-                let named = covered.count(run).max(peer.held(run))..end;
-                lacking.extend(named.map(|index| (id, run, index)));
-            }
-        }
-        lacking
     }
 
     /// The part of what we could propose that we can expect the recorders to hold.

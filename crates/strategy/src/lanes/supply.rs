@@ -1,15 +1,17 @@
 //! The batches that each peer should get from us without asking for them one by one: our own lane, and the parts
 //! of other lanes that we pass on. Its link pulls them when it has room.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use quorumline_agreement::limits::BATCH_BYTES_MAX;
 use quorumline_agreement::{Agreement, Lanes, MemberId, Prefix, Run};
-use quorumline_flow::{Allowance, Room, WAIT_NORMAL};
+use quorumline_flow::{Allowance, Class, Room, WAIT_NORMAL, knob};
 
-use super::queue::{Parcel, Queue};
+use super::outbox::Outbox;
+use super::queue::{Parcel, Queue, Queued};
 use super::routes::{self, Route};
+use crate::message::RelayOrder;
 use crate::peers::Peers;
 use crate::situation::Situation;
 
@@ -26,8 +28,7 @@ const WITHHOLD_AFTER: Duration = Duration::from_millis(100);
 #[derive(Debug, Default)]
 struct Supply {
     room: Room,
-    /// Our own batches, and those that their owners have asked us to pass on.
-    queue: Queue,
+    outbox: Outbox,
     /// Nobody hears the peer, so we leave its link to its site's clients.
     is_withheld: bool,
     /// The longest detour that a batch for it has lately been given, and until when that batch may be on its way.
@@ -36,11 +37,17 @@ struct Supply {
     was_thin_at: Option<Duration>,
     /// It was, and already had a wait before this tick's batches.
     was_waiting: bool,
-    /// Each lane that the peer has asked us to relay, as far as it has it or we have sent it.
-    relays: VecDeque<Prefix>,
+    /// The lanes that the peer has asked us to relay.
+    relays: Vec<RelayOrder>,
+    /// The peer has named another supplier for our lane.
+    is_declined: bool,
 }
 
 impl Supply {
+    fn queue_for(&mut self, order: RelayOrder) -> &mut Queue {
+        if order.is_hedge { &mut self.outbox.hedged } else { &mut self.outbox.sole }
+    }
+
     fn is_thin(&self) -> bool {
         self.was_waiting || self.own_wait() > WAIT_LONG
     }
@@ -51,7 +58,7 @@ impl Supply {
 
     /// What is left of the link behind the batches that wait for it.
     fn room(&self) -> Room {
-        self.room.behind(if self.is_withheld { 0 } else { self.queue.bytes() })
+        self.room.behind(if self.is_withheld { 0 } else { self.outbox.sole.bytes() })
     }
 
     fn wait(&self) -> Duration {
@@ -73,9 +80,13 @@ struct Crowding {
 }
 
 impl Crowding {
-    fn tick(&mut self, now: Duration, median_wait: Duration) {
+    fn tick(&mut self, now: Duration, median_wait: Duration, have_peers_room: bool) {
         self.waiting_since = (median_wait > WAIT_NORMAL).then(|| self.waiting_since.unwrap_or(now));
-        let has_lasted = |since: Duration| now > since + CROWDED_AFTER || now < self.remembered_until;
+        let has_lasted = |since: Duration| {
+            now > since
+                + if have_peers_room { CROWDED_AFTER } else { Duration::from_secs_f64(knob!("CROWD", 0.5)) }
+                || now < self.remembered_until
+        };
         self.is_crowded = self.waiting_since.is_some_and(has_lasted);
         if self.is_crowded {
             self.remembered_until = now + THIN_MEMORY;
@@ -90,10 +101,6 @@ pub(crate) struct Supplies {
     routed: Option<Prefix>,
     median_wait: Duration,
     crowding: Crowding,
-    /// The batches of our lane that a peer was asked to repair for all, and until when we count on that.
-    repaired: BTreeMap<u64, Duration>,
-    /// The batches of our lane below this index have been queued again, and until this time a request for one adds nothing.
-    rewound: (u64, Duration),
 }
 
 impl Supplies {
@@ -103,17 +110,46 @@ impl Supplies {
         }
     }
 
-    pub fn set_relays(&mut self, to: MemberId, wanted: &[Prefix]) {
-        let Some(Supply { relays, .. }) = self.supplies.get_mut(&to) else { return };
-        let resume = |prefix: &Prefix| {
-            relays.iter().filter(|old| old.run == prefix.run).fold(*prefix, |a, b| a.max(*b))
-        };
-        *relays = wanted.iter().map(resume).collect();
+    /// Starts the relays that the peer has newly asked for with their latest batches, and cancels those that it has ended.
+    pub fn set_relays(
+        &mut self,
+        now: Duration,
+        to: MemberId,
+        wanted: &[RelayOrder],
+        lanes: &Lanes,
+        peers: &Peers,
+    ) {
+        let Some((supply, peer)) = self.supplies.get_mut(&to).zip(peers.get(to)) else { return };
+        let before = std::mem::replace(&mut supply.relays, wanted.to_vec());
+        let lacks = |orders: &[RelayOrder], run| orders.iter().all(|order| order.from.run != run);
+        for &ended in before.iter().filter(|order| lacks(wanted, order.from.run)) {
+            supply.queue_for(ended).cancel(ended.from.run);
+        }
+        let oldest = now.saturating_sub(peer.round_trip() + RELAY_BACKLOG);
+        for &order in wanted.iter().filter(|order| lacks(&before, order.from.run)) {
+            let Prefix { run, count } = order.from;
+            let under_way = supply.outbox.under_way(run);
+            for (index, held) in lanes.get(run).into_iter().flat_map(|lane| lane.from(count)) {
+                if held.arrived_at() >= oldest && under_way.binary_search(&index).is_err() {
+                    let (parcel, bytes) = (Parcel::direct(run, index), held.message().len());
+                    supply.queue_for(order).push(Queued { parcel, bytes, since: now });
+                }
+            }
+        }
     }
 
-    pub fn pass_on(&mut self, to: MemberId, run: Run, index: u64, bytes: usize) {
-        if let Some(supply) = self.supplies.get_mut(&to) {
-            supply.queue.push(Parcel::direct(run, index), bytes);
+    /// Queues another replica's batch for the peers that its owner has named, and, if it `is_new` to us, for those that
+    /// have asked us to relay its lane.
+    pub fn pass_on(&mut self, now: Duration, from: MemberId, batch: &Parcel, bytes: usize, is_new: bool) {
+        let Parcel { run, index, .. } = *batch;
+        for (to, supply) in self.supplies.iter_mut().filter(|(to, _)| **to != from) {
+            let order = supply.relays.iter().find(|order| order.from.run == run && order.from.count <= index);
+            let queue = match order.copied() {
+                _ if batch.onward.contains(to) => &mut supply.outbox.sole,
+                Some(order) if is_new => supply.queue_for(order),
+                _ => continue,
+            };
+            queue.push(Queued { parcel: Parcel::direct(run, index), bytes, since: now });
         }
     }
 
@@ -123,7 +159,26 @@ impl Supplies {
         self.supplies.retain(|id, _| peers.get(*id).is_some_and(|peer| peer.is_member));
         for (id, peer) in peers.all().filter(|(_, peer)| peer.is_member) {
             let supply = self.supplies.entry(id).or_default();
-            supply.queue.drop_applied(agreement.lanes().applied_somewhere());
+            let is_declined = peer.declines_our_lane();
+            if is_declined && !supply.is_declined {
+                supply.outbox.sole.cancel(agreement.run());
+            }
+            supply.is_declined = is_declined;
+            let is_withheld = supply.is_withheld
+                || (knob!("LAG", 0) == 1.0 && !peer.is_current() && supply.was_thin_at.is_some())
+                || (knob!("LAG", 0) == 2.0
+                    && peer.applied() + 256 < agreement.applied().slot()
+                    && supply.was_thin_at.is_some());
+            let owed = Duration::from_secs_f64(if supply.is_thin() {
+                knob!("OWEDTHIN", 1)
+            } else {
+                knob!("OWED", 1)
+            });
+            supply.outbox.tick(supply.room.in_flight_from, |Parcel { run, index, onward }, since| {
+                let is_applied = *index < agreement.lanes().applied_somewhere().count(*run);
+                let has_it = onward.is_empty() && *index < peer.applied_of(*run);
+                has_it || (is_applied && (is_withheld || now >= since + owed))
+            });
             supply.was_waiting = supply.was_thin_at.is_some() && supply.own_wait() > WAIT_NORMAL;
             supply.was_thin_at = if supply.is_thin() {
                 Some(now)
@@ -136,7 +191,7 @@ impl Supplies {
         let mut waits: Vec<_> = self.supplies.values().map(Supply::wait).collect();
         waits.sort();
         self.median_wait = waits.get(waits.len().saturating_sub(1) / 2).copied().unwrap_or_default();
-        self.crowding.tick(now, self.median_wait);
+        self.crowding.tick(now, self.median_wait, !peers.are_most_links_full());
 
         let Prefix { run, .. } = agreement.own_lane();
         let first =
@@ -154,35 +209,10 @@ impl Supplies {
             for direct in routes.iter().filter(|route| route.via.is_none()) {
                 let helped = routes.iter().filter(|route| route.via.is_some_and(|via| via.peer == direct.to));
                 let parcel = Parcel { run, index, onward: helped.map(|route| route.to).collect() };
-                self.supplies.get_mut(&direct.to).expect("each route has a supply").queue.push(parcel, bytes);
+                let supply = self.supplies.get_mut(&direct.to).expect("each route has a supply");
+                supply.outbox.sole.push(Queued { parcel, bytes, since: now });
             }
         }
-    }
-
-    /// We have been cut off, so what we sent meanwhile was probably lost. We send each peer all that it has not
-    /// confirmed again, without waiting to be asked, since nothing that follows it in the lane can commit before.
-    pub fn rewind(
-        &mut self,
-        floor_before: Duration,
-        agreement: &Agreement,
-        peers: &Peers,
-        situation: &Situation,
-    ) {
-        let Some(Prefix { run, count }) = self.routed else { return };
-        // On thin links it is our own queue that has cut us off, and a second copy would only lengthen it.
-        let is_thin = self.supplies.values().any(|supply| supply.was_thin_at.is_some());
-        // If even the nearest peer that hears us is now farther than a majority was, our batches are only delayed.
-        let mut hearing = peers.responsive().filter(|(_, peer)| !peer.suspects(run.member));
-        let was_lost = hearing.any(|(_, peer)| peer.distance() <= floor_before.into());
-        let Some(lane) = agreement.lanes().get(run).filter(|_| was_lost && !is_thin) else { return };
-        for (id, supply) in &mut self.supplies {
-            let first = peers.get(*id).map_or(0, |peer| peer.held(run)).max(lane.applied_somewhere());
-            supply.queue = Queue::default();
-            for (index, held) in lane.from(first).take_while(|(index, _)| *index < count) {
-                supply.queue.push(Parcel::direct(run, index), held.message().len());
-            }
-        }
-        self.rewound = (count, situation.now + situation.pace.retry_delay);
     }
 
     fn routes(&self, me: MemberId, peers: &Peers) -> Vec<Route> {
@@ -192,7 +222,7 @@ impl Supplies {
             is_thin: supply.is_thin(),
             via: None,
         };
-        let mut routes: Vec<_> = self.supplies.iter().map(route).collect();
+        let mut routes: Vec<_> = self.supplies.iter().filter(|(_, it)| !it.is_declined).map(route).collect();
         routes::choose(me, &mut routes, self.crowding.is_crowded, peers);
         routes
     }
@@ -200,6 +230,34 @@ impl Supplies {
     /// How long a batch that we pass on to this peer would wait for the link.
     pub fn wait(&self, to: MemberId) -> Duration {
         self.supplies.get(&to).map_or(Duration::ZERO, Supply::wait)
+    }
+
+    /// How much more our link to this peer would carry.
+    pub fn idle_bytes_per_s(&self, to: MemberId) -> f64 {
+        self.supplies.get(&to).map_or(0.0, |supply| supply.room.idle_bytes_per_s)
+    }
+
+    /// For each peer, the first batch of each lane that we will deliver without being asked, directly or through a helper.
+    pub fn owed(&self) -> BTreeMap<MemberId, Vec<Prefix>> {
+        let own = |supply: &Supply| Vec::from_iter(self.routed.filter(|_| !supply.is_declined));
+        let mut owed: BTreeMap<_, _> = self.supplies.iter().map(|(id, supply)| (*id, own(supply))).collect();
+        for (id, supply) in &self.supplies {
+            let mut last: Option<&Parcel> = None;
+            for parcel @ Parcel { run, index, onward } in supply.outbox.first_owed() {
+                let follows = |last: &Parcel| last.run == *run && last.index < *index && onward.is_empty();
+                if last.replace(parcel).is_some_and(follows) {
+                    continue;
+                }
+                for to in onward.iter().chain([id]) {
+                    let Some(firsts) = owed.get_mut(to) else { continue };
+                    match firsts.iter_mut().find(|first| first.run == *run) {
+                        Some(first) => first.count = first.count.min(*index),
+                        None => firsts.push(Prefix { run: *run, count: *index }),
+                    }
+                }
+            }
+        }
+        owed
     }
 
     /// How much later than we send it this peer may get our next status, if its link is full.
@@ -212,7 +270,7 @@ impl Supplies {
     pub fn first_unsent(&self, to: MemberId, run: Run) -> Option<u64> {
         let first = |(&id, supply): (_, &Supply)| {
             let is_for_it = |batch: &&Parcel| batch.run == run && (id == to || batch.onward.contains(&to));
-            supply.queue.first_few().find(is_for_it).map(|batch| batch.index)
+            supply.outbox.first_unsent().find(is_for_it).map(|batch| batch.index)
         };
         self.supplies.iter().filter(|(_, supply)| supply.wait() > WAIT_NORMAL / 3).filter_map(first).min()
     }
@@ -243,54 +301,30 @@ impl Supplies {
         Allowance::of(routes.into_iter().map(room).collect(), agreement.members().quorum().saturating_sub(1))
     }
 
-    /// The message with which to answer a request for a batch of our lane, if any. Links that have just become thin
-    /// have all lost much the same. So each such batch crosses one of them, and that peer passes it on.
-    pub fn repair(
-        &mut self,
-        to: MemberId,
-        (run, index): (Run, u64),
-        peers: &Peers,
-        situation: &Situation,
-    ) -> Option<Parcel> {
-        if index < self.rewound.0 && situation.now < self.rewound.1 {
-            return None;
-        }
-        if !self.supplies.get(&to).is_some_and(Supply::is_thin) {
-            return Some(Parcel::direct(run, index));
-        }
-        self.repaired.retain(|_, until| situation.now < *until);
-        if self.repaired.contains_key(&index) {
-            return None;
-        }
-        self.repaired.insert(index, situation.now + situation.pace.retry_delay / 2);
-        let lacking = peers.up().filter(|(id, peer)| *id != to && peer.held(run) <= index);
-        Some(Parcel { run, index, onward: lacking.map(|(id, _)| id).collect() })
+    /// The batches of this lane that are unsent or in flight on the link to this peer, in order.
+    pub fn under_way(&self, to: MemberId, run: Run) -> Vec<u64> {
+        self.supplies
+            .get(&to)
+            .filter(|_| !knob!("NOONE"))
+            .map_or_else(Vec::new, |supply| supply.outbox.under_way(run))
     }
 
-    pub fn poll_own(&mut self, to: MemberId) -> Option<Parcel> {
-        self.supplies.get_mut(&to).filter(|supply| !supply.is_withheld)?.queue.pop()
+    /// See [`Outbox::needed_from`].
+    pub fn needed_from(&self, to: MemberId) -> Duration {
+        self.supplies.get(&to).map_or(Duration::MAX, |supply| supply.outbox.needed_from())
     }
 
-    /// The relayed lanes take turns.
-    pub fn poll_relayed(
-        &mut self,
-        now: Duration,
-        to: MemberId,
-        lanes: &Lanes,
-        peers: &Peers,
-    ) -> Option<Parcel> {
-        // Links that wait together may share an uplink, where a relay on one would take from our lane on the rest.
-        let has_room = self.median_wait <= WAIT_NORMAL;
-        let Supply { relays, .. } =
-            self.supplies.get_mut(&to).filter(|supply| has_room && !supply.is_withheld)?;
-        (0..relays.len()).find_map(|_| {
-            let oldest = now.saturating_sub(peers.get(to)?.round_trip() + RELAY_BACKLOG);
-            relays.rotate_left(1);
-            let relay = relays.back_mut()?;
-            lanes.get(relay.run)?.from(relay.count).find_map(|(index, held)| {
-                relay.count = index + 1;
-                (held.arrived_at() >= oldest).then(|| Parcel::direct(relay.run, index))
-            })
-        })
+    /// The link has taken a batch that this peer asked for.
+    pub fn handle_answered(&mut self, now: Duration, to: MemberId, parcel: Parcel) {
+        if let Some(supply) = self.supplies.get_mut(&to) {
+            supply.outbox.handle_answered(now, parcel);
+        }
+    }
+
+    /// The next unsent batch of this class for a peer.
+    pub fn poll(&mut self, now: Duration, to: MemberId, class: Class) -> Option<Parcel> {
+        // Links that wait together may share an uplink, where a hedge on one would take from our lane on the rest.
+        let has_room = class != Class::Relay || self.median_wait <= WAIT_NORMAL;
+        self.supplies.get_mut(&to).filter(|supply| has_room && !supply.is_withheld)?.outbox.poll(now, class)
     }
 }

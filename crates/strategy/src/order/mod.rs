@@ -84,7 +84,9 @@ impl Ordering {
             return;
         }
         // A first proposer must hold every lane, and so waits for full links. Votes and outcomes overtake their queues.
-        let full = |link: &LinkMeasurement| link.round_trip + 2 * link.wait.saturating_sub(WAIT_NORMAL);
+        let normal = WAIT_NORMAL
+            * if peers.are_most_links_full() { quorumline_flow::knob!("ORD", 8) as u32 } else { 1 };
+        let full = |link: &LinkMeasurement| link.round_trip + 2 * link.wait.saturating_sub(normal);
         let (map, unqueued) =
             (map(agreement, peers, own, full), map(agreement, peers, own, |link| link.round_trip));
         let wanted = match mode {

@@ -39,6 +39,8 @@ pub(crate) struct Peer {
     is_up: bool,
     /// When a majority last suspected it, or it was last behind.
     pub unfit_at: Duration,
+    /// When a majority last suspected it, after a silence of over a retry delay.
+    pub absent_at: Duration,
 }
 
 impl Peer {
@@ -63,6 +65,21 @@ impl Peer {
     /// The first batch of this lane that the peer says it will send us, and has not sent yet.
     pub fn unsent(&self, run: Run) -> Option<u64> {
         self.heartbeat.as_ref().filter(|_| !self.is_suspected() && self.run() == Some(run))?.0.unsent
+    }
+
+    /// The first batch of this lane that the peer says it will deliver without being asked.
+    pub fn owed_from(&self, run: Run) -> Option<u64> {
+        self.heartbeat.as_ref()?.0.owed.iter().find(|first| first.run == run).map(|first| first.count)
+    }
+
+    /// Whether it says that another peer supplies it with our lane.
+    pub fn declines_our_lane(&self) -> bool {
+        !self.is_suspected() && self.heartbeat.as_ref().is_some_and(|(heartbeat, _)| heartbeat.declines_lane)
+    }
+
+    /// How many batches of this lane it says that it has applied.
+    pub fn applied_of(&self, run: Run) -> u64 {
+        self.status.as_ref().map_or(0, |status| status.applied_of(run))
     }
 
     pub fn is_up(&self) -> bool {
@@ -188,6 +205,12 @@ impl Peers {
         self.get(id).is_some_and(|peer| peer.is_suspected()) && 2 * suspecting >= others.count()
     }
 
+    /// Whether over two thirds of the peers' links have no idle capacity. Each such link has a wait now and then by chance.
+    pub fn are_most_links_full(&self) -> bool {
+        let links = self.up().flat_map(|(_, peer)| &peer.measurements.links);
+        3 * links.clone().filter(|link| link.idle_kb_per_s == 0).count() > 2 * links.count()
+    }
+
     /// How much of a prefix that we hold is held by a majority, going by what the responsive peers say.
     pub fn held_by_majority(&self, Prefix { run, count }: Prefix, agreement: &Agreement) -> u64 {
         let mut held: Vec<_> = self.responsive().map(|(_, peer)| peer.held(run)).chain([count]).collect();
@@ -249,7 +272,13 @@ impl Peers {
 
         let is_unfit = |(id, peer): &(MemberId, &Peer)| !peer.is_current() || self.majority_suspects(*id);
         for id in self.all().filter(is_unfit).map(|(id, _)| id).collect::<Vec<_>>() {
-            self.peers.get_mut(&id).expect("it was just listed").unfit_at = now;
+            let is_absent =
+                self.majority_suspects(id) && self.responsive().count() + 1 >= agreement.members().quorum();
+            let peer = self.peers.get_mut(&id).expect("it was just listed");
+            peer.unfit_at = now;
+            if is_absent && peer.status.is_some() && now > peer.heard_at() + self.pace.retry_delay {
+                peer.absent_at = now;
+            }
         }
     }
 

@@ -1,0 +1,104 @@
+//! The batches that we supply over one link. Each is *unsent* while it waits for the link, then *in flight* until the link
+//! says that it has arrived or was given up. The link resends lost packets, so a batch in flight is never sent again.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use quorumline_agreement::Run;
+use quorumline_flow::Class;
+
+use super::queue::{BATCHES_MAX, Parcel, Queue, Queued};
+
+/// How far into a queue a search goes, which bounds what a heartbeat costs.
+const SEARCHED_MAX: usize = 128;
+
+#[derive(Debug, Default)]
+pub(super) struct Outbox {
+    /// The unsent batches of which we are the only supplier, and those that the peer expects from their owner too.
+    pub sole: Queue,
+    pub hedged: Queue,
+    /// In the order in which they were sent. The first `needless` of them are not worth resending.
+    flights: VecDeque<Flight>,
+    needless: usize,
+}
+
+#[derive(Debug)]
+struct Flight {
+    parcel: Parcel,
+    queued_at: Duration,
+    sent_at: Duration,
+    is_requested: bool,
+}
+
+impl Outbox {
+    /// The next unsent batch of this class.
+    pub fn poll(&mut self, now: Duration, class: Class) -> Option<Parcel> {
+        let Queued { parcel, since, .. } = match class {
+            Class::Lane => self.sole.pop(),
+            Class::Relay => self.hedged.pop(),
+            Class::Repair | Class::CatchUp => None,
+        }?;
+        self.add_flight(Flight {
+            parcel: parcel.clone(),
+            queued_at: since,
+            sent_at: now,
+            is_requested: false,
+        });
+        Some(parcel)
+    }
+
+    /// The link has taken a batch that the peer asked for.
+    pub fn handle_answered(&mut self, now: Duration, parcel: Parcel) {
+        self.add_flight(Flight { parcel, queued_at: now, sent_at: now, is_requested: true });
+    }
+
+    /// Forgets what the link has settled, which is all that it took before `in_flight_from`, and gives up on the oldest
+    /// batches for as long as they are needless. That is judged by a batch and the time at which it was queued.
+    pub fn tick(&mut self, in_flight_from: Duration, is_needless: impl Fn(&Parcel, Duration) -> bool) {
+        while self.flights.front().is_some_and(|flight| flight.sent_at < in_flight_from) {
+            self.forget_flight();
+        }
+        while self.flights.get(self.needless).is_some_and(|it| is_needless(&it.parcel, it.queued_at)) {
+            self.needless += 1;
+        }
+        for queue in [&mut self.sole, &mut self.hedged] {
+            queue.drop_while(|queued| is_needless(&queued.parcel, queued.since));
+        }
+    }
+
+    /// When the link took the oldest batch that it must resend if it is lost.
+    pub fn needed_from(&self) -> Duration {
+        self.flights.get(self.needless).map_or(Duration::MAX, |flight| flight.sent_at)
+    }
+
+    pub fn first_unsent(&self) -> impl Iterator<Item = &Parcel> {
+        self.sole.iter().take(SEARCHED_MAX)
+    }
+
+    /// The oldest batches that we will deliver without being asked.
+    pub fn first_owed(&self) -> impl Iterator<Item = &Parcel> {
+        let flights = self.flights.iter().filter(|flight| !flight.is_requested).take(SEARCHED_MAX);
+        flights.map(|flight| &flight.parcel).chain(self.first_unsent())
+    }
+
+    /// The batches of this lane that a request would only double, in order.
+    pub fn under_way(&self, run: Run) -> Vec<u64> {
+        let parcels =
+            self.flights.range(self.needless..).map(|flight| &flight.parcel).chain(self.sole.iter());
+        let mut indexes: Vec<_> = parcels.filter(|it| it.run == run).map(|it| it.index).collect();
+        indexes.sort();
+        indexes
+    }
+
+    fn add_flight(&mut self, flight: Flight) {
+        if self.flights.len() == BATCHES_MAX {
+            self.forget_flight();
+        }
+        self.flights.push_back(flight);
+    }
+
+    fn forget_flight(&mut self) {
+        self.flights.pop_front();
+        self.needless = self.needless.saturating_sub(1);
+    }
+}
