@@ -49,6 +49,8 @@ An entry is true as of its writing; [docs](../docs) describes the present.
 - [Around thin links](around-thin-links.md): the owner routes each batch.
 - [Outcomes ahead of values](outcomes-ahead-of-values.md): a replica that lags still answers, so clients stay at home.
 - [Peer links](peer-links.md): QUIC without its congestion control and timeouts.
+- [One supplier for each batch](one-supplier.md): second copies kept full wires full, and what each rule against them gains.
+- [Estimates on full wires](estimates-on-full-wires.md): what the estimates misread once the waste was gone.
 - [Full links](full-links.md): why the cluster stopped when it should have slowed.
 - [A lane that is nearly empty](least-lane.md): no link's wait can shut appends out.
 - [Admission](admission.md): how much to let into a lane.
@@ -142,20 +144,16 @@ or client, and T is a fault of the tests. Those without a letter were found whil
 - [Transfers from machines whose clocks disagree fill a link's queue](bugs/lulls-need-clocks.md)
 - [A transfer crawls for a minute after its path has grown a second longer](bugs/longer-path-reopens-slowly.md)
 - [Long keys with short values take over twice their size on disk](bugs/long-keys-outgrow-the-bound.md)
-- [Appends are refused when most packets are seconds late](bugs/most-packets-seconds-late.md)
 - [A subscriber cannot begin among old entries whose batches are unmarked](bugs/requests-from-before-the-upgrade.md)
 - [An earlier restore that keeps running reaches the positions of a later one](bugs/restores-meet.md)
 - [A listing that is slower than the horizon never succeeds](bugs/slow-listing-expires.md)
-- [A short pause can leave shared uplinks overloaded for as long as the load lasts](bugs/uplinks-stay-overloaded.md)
 - [Three seeds stall for reasons that are not traced](bugs/three-seeds-stall.md)
-- [Spikes of delay stall a cluster whose wires are half full](bugs/spikes-of-delay.md)
 - [Heavy loss under jitter cut good links to nothing](bugs/busy-after-heavy-loss.md)
 - [Replicas stay behind for minutes when the log takes half of their downlink](bugs/laggers-stay-behind.md)
 - [A catch-up crawls under deep jitter](bugs/streams-under-deep-jitter.md)
 - [Two old stores wait for each other if the one that must go first retains most](bugs/longest-log-must-go-first.md)
 - [A crowded replica deletes its store, and then answers no stale read](bugs/discard-stops-stale-reads.md)
 - [At a replica that cannot catch up, appends that the log refused keep their credit](bugs/refusals-keep-their-credit.md)
-- [Links of under 0.5 Mbit/s carry far less of the log than their rate](bugs/very-thin-links.md)
 - [A replica behind a neighbour keeps to the pace of links that the majority does not need](bugs/behind-a-neighbour.md)
 - [On a busy host, a flood holds up appends and a new feed stays slow](bugs/busy-hosts.md)
 - [A replica that fetches old slots loses ground while a fifth of all messages are lost](bugs/fetching-under-heavy-loss.md)
@@ -165,6 +163,8 @@ or client, and T is a fault of the tests. Those without a letter were found whil
 
 [What the fixes cost together](cost-of-the-fixes.md) has the measurements.
 
+- [Spikes of delay stall a cluster whose wires are half full](bugs/spikes-of-delay.md)
+- [Links of under 0.5 Mbit/s carry far less of the log than their rate](bugs/very-thin-links.md)
 - [M18: Replies that nobody awaited filled a new member's link](bugs/m18-abandoned-replies.md)
 - [L12, L13, W12: A volume that was rolled back to a snapshot lost acknowledged appends](bugs/snapshot-of-a-volume.md)
 - [A copy's disk that is far behind passed for the original's](bugs/copy-from-far-behind.md)
@@ -306,3 +306,5 @@ or client, and T is a fault of the tests. Those without a letter were found whil
 - [A vouched folder that had never run joined staging's volumes to a replica that was away](bugs/vouched-folder-that-never-ran.md)
 - [Vouched volumes from staging replaced the log beside a replica that was away](bugs/vouched-staging-volumes.md)
 - [A lasting flood, or one under many names, still held up everyone](bugs/work-outgrew-the-window.md)
+- [Appends are refused when most packets are seconds late](bugs/most-packets-seconds-late.md)
+- [A short pause can leave shared uplinks overloaded for as long as the load lasts](bugs/uplinks-stay-overloaded.md)

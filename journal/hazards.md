@@ -57,7 +57,7 @@ Each guard was removed, and its tests were seen to fail.
 | Damage to a WAL mark and to the group that it covers | the check of both marks | `a_cluster_of_one_keeps_its_damaged_data_and_says_to_restore` |
 | A change of members that counts on a dead replica | counting only prompt peers | `unwise_changes_are_refused` |
 | A transfer's timeout on a merely slow network | the doubling | `patience_outgrows_any_slow_network_and_shrinks_again` |
-| Full links that stay full | relays and repairs yielding, and asking the holder first (all at once) | `a_burst_that_overflows_every_link_is_soon_forgotten` |
+| Full links that stay full | one supplier for each batch, and a budget for hedges | `wires_that_are_four_fifths_full_carry_every_append_through_a_pause`, `a_burst_that_overflows_every_link_is_soon_forgotten` |
 | Two reserved-priority values in one slot | the first place belongs to a run, not a member | `two_thousand_seeds_keep_every_promise` (forks, 4 of the first 80 seeds) |
 | Equal priorities with different values | breaking ties by the value | `a_hedged_slot_agrees_and_never_sticks`, `a_symmetric_slot_agrees_and_never_sticks` |
 | A register shown before it is synced | waiting for the sync | `two_thousand_seeds_keep_every_promise` (stuck, 7 of 59) |

@@ -14,7 +14,7 @@ of 1 Gbit/s took up to 10 s to carry 300 kB/s again, and appends were refused. T
 
 **What is left.** Over 65% of loss still cuts a good link to 1 Mbit/s, so its replica falls behind. If the majority needs it just as the loss ends, nothing is answered for up to 3 s, in about one seed of three.
 `a_majority_that_needs_a_replica_just_after_heavy_loss_does_not_stall` is expected to fail. A link could take its old rate back at once when a loss ends that its cuts had not ended. That was not tried.
-`a_burst_that_overflows_every_link_is_soon_forgotten` still fails too.
+`a_burst_that_overflows_every_link_is_soon_forgotten` failed too, until each batch had [one supplier](../one-supplier.md).
 
 **Attacked.** The cases of M5 and M12 still pass on real processes. In the player, links fell at once to 0.8, 0.4 and 0.15 Mbit/s: all links, those of a busy site, and those of a site that the majority needed. The verdicts were those of `9ee8435` in all nine.
 Both versions break the promise of progress when all links fall to 0.15, with 8 and 9 of 430 appends unanswered, and there the longest gap rose from 3.3 to 6.2 s. At a busy site with 0.15, 31 of 6,506 appends went unanswered, against none.

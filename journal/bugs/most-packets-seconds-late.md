@@ -1,8 +1,8 @@
-# Appends are refused when most packets are seconds late (open)
+# Appends are refused when most packets are seconds late
 
 **How it showed.** In the simulator, with three sites at 2,000 appends a second, 90% of packets overtaken by 2 s and 1% lost. It is what is left of [M5](m5-deep-jitter.md).
 
-**Causes.** There are three, and the last is open.
+**Causes.** There were three.
 
 - The probe timed the tenth of each train that came early, and took an unlimited uplink for one of 180 kB/s. A round of trains that are all mostly missing now says nothing.
   `trains_that_are_mostly_still_on_their_way_do_not_make_the_uplink_seem_thin`
@@ -12,6 +12,6 @@
 
 With the first two fixed, a scenario like the test's leaves 1,338 of 19,782 appends unanswered, where it left 14,151.
 
-**Test.** `appends_are_not_refused_when_most_packets_are_seconds_late` is expected to fail.
+**Test.** `appends_are_not_refused_when_most_packets_are_seconds_late` passes since each batch has [one supplier](../one-supplier.md) and links resend all that they lose.
 
 **What was tried.** Keeping lost symbols for longer cured a lateness of 1 s. A receiver that kept more than 256 symbols for its repairs could use late ones too, which was not tried.

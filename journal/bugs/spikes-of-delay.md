@@ -1,4 +1,4 @@
-# Spikes of delay stall a cluster whose wires are half full (open)
+# Spikes of delay stall a cluster whose wires are half full
 
 **How it showed.** [The check of the promises](../../audit/promises/RESULTS.md) saw nothing commit for 35 and for 30 s in `shared-wires`, both times while its relay stuttered by a third to half a second.
 [A later run](../../audit/promises/RESULTS.md#d4c6884) committed almost nothing for six minutes, until its load ended. Its relay shared a process with the retrying clients, so the stall may have kept the spikes going.
@@ -17,7 +17,7 @@ These runs have three sites, each of which needs 4.4 Mbit/s each way:
 **Causes.** What a spike has held arrives at once, and overflows the downlink's queue of 100 ms. The senders did not slow down, so each spike tore a hole in every lane. A request for the missing batches takes one to two
 seconds there, and its answers fell into the next spike. Holes stayed for 8 s, and every step of a slot waited for the batches behind them. Also, the report that spanned the start of a spike showed almost nothing delivered, and could cut a rate of 730 kB/s to 16.
 
-**Tests.** `a_majority_commits_through_spikes_of_delay_on_wires_that_are_half_full` and `commits_go_on_through_spikes_of_delay_on_wires_that_are_half_full` are expected to fail.
+**Tests.** `a_majority_commits_through_spikes_of_delay_on_wires_that_are_half_full` passes since each batch has [one supplier](../one-supplier.md), which has the later figures. So does `commits_go_on_through_spikes_of_delay_on_wires_that_are_half_full`.
 
 **A fix that was undone.** In `7f459f1`, a link that had lost such a burst sent no batches while its reports were 90 ms overdue, until it had had no spike for 10 s. A report that spanned the start of a spike was no sample.
 In four patterns of 20 s, the longest gaps fell from 4 to 8 s to 1.4 to 3.3. But of 2,131 appends, 272 to 396 went unanswered, against 9 to 68: a link that holds back is idle for up to two thirds of the time, so admission refuses.

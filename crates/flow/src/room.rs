@@ -8,8 +8,8 @@ use crate::rate::time_for;
 pub const WAIT_NORMAL: Duration = Duration::from_millis(30);
 /// How long a lane may wait for the links to a majority before admission holds appends back.
 const LANE_WAIT_MAX: Duration = Duration::from_millis(100);
-/// A full link takes one status for each time that it could carry this much, which gives statuses about 4% of it.
-const BYTES_PER_STATUS: usize = 8000;
+/// A full link takes one status for each time that it could carry this much, which gives statuses about 2% of it.
+const BYTES_PER_STATUS: usize = 16_000;
 /// A link that is rationed leaves this long between statuses. Six such links free about 3 Mbit/s of a downlink.
 const STATUS_SPACING_RATIONED: Duration = Duration::from_millis(11);
 
@@ -28,7 +28,7 @@ pub struct Room {
     pub spare_bytes: usize,
     /// How much of the lane's next batches the peer has been sent ahead of them. That much costs no time.
     pub prepaid_bytes: usize,
-    /// We have used up a low spare rate, so whatever else we save goes to a backlog or a catch-up.
+    /// The link, the uplink or the peer's downlink is busy, so whatever we save on statuses goes to batches.
     pub is_rationed: bool,
     /// How much more the link, the uplink and the peer's downlink would all carry, with a margin for bursts.
     pub idle_bytes_per_s: f64,
@@ -77,8 +77,7 @@ impl Room {
     /// The least time between two statuses while the link is full or rationed. Each makes up for those before it.
     pub fn status_spacing(&self) -> Duration {
         let least = if self.is_rationed { STATUS_SPACING_RATIONED } else { Duration::ZERO };
-        time_for(crate::knob!("BPS", 2 * BYTES_PER_STATUS) as usize, self.bytes_per_s)
-            .clamp(least, LANE_WAIT_MAX)
+        time_for(BYTES_PER_STATUS, self.bytes_per_s).clamp(least, LANE_WAIT_MAX)
     }
 
     fn lane_bytes(&self) -> usize {

@@ -183,19 +183,21 @@ impl Consensus {
                 }
                 Class::Relay => None,
             };
-            let parcel = match requested {
-                Some((run, index)) => self.strategy.answer_request(now, to, run, index),
-                None => Some(self.strategy.poll_pushed_batch(now, to, class)?),
+            let Parcel { run, index, onward } = match requested {
+                Some((run, index)) => {
+                    self.strategy.handle_answered(now, to, run, index);
+                    Parcel { run, index, onward: Vec::new() }
+                }
+                None => self.strategy.poll_pushed_batch(now, to, class)?,
             };
-            let Some(Parcel { run, index, onward }) = parcel else { continue };
             if let Some(batch) = self.agreement.lanes().get(run).and_then(|lane| lane.get(index)) {
                 return Some(envelope::seal_batch(batch.message(), &onward));
             }
         }
     }
 
-    /// This peer no longer needs us to deliver any batch that was polled for it before the returned time.
-    pub fn needed_from(&self, to: MemberId) -> Duration {
+    /// When the link took the oldest batch that we still owe this peer, and that it must therefore resend if it is lost.
+    pub fn needed_from(&self, to: MemberId) -> Option<Duration> {
         self.strategy.needed_from(to)
     }
 

@@ -81,8 +81,23 @@ pub(crate) struct LinkMeasurement {
     /// How long a batch waits at the sender for room on the link.
     #[serde(with = "micros")]
     pub wait: Duration,
-    /// How much more the link would carry, in kilobytes a second.
+    pub headroom: Headroom,
+}
+
+/// What a link has left, which takes the sender's uplink and the receiver's downlink into account.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Headroom {
+    /// How much more it would carry, in kilobytes a second.
     pub idle_kb_per_s: u32,
+    /// It is so full that the sender saves on statuses and error correction.
+    pub is_busy: bool,
+}
+
+impl Default for Headroom {
+    /// A link that nobody has measured holds nothing back.
+    fn default() -> Self {
+        Self { idle_kb_per_s: u32::MAX, is_busy: false }
+    }
 }
 
 impl Measurements {

@@ -72,7 +72,7 @@ impl Meters {
                 to,
                 round_trip: peer.reported_round_trips()?[1],
                 wait: supplies.wait(to),
-                idle_kb_per_s: (supplies.idle_bytes_per_s(to) / 1e3) as u32,
+                headroom: supplies.headroom(to),
             })
         });
         // A sync that hangs counts before it returns.

@@ -84,7 +84,7 @@ impl Proposer {
         if now < tip_since + spacing * SYMMETRIC_SPACING_FACTOR {
             return;
         }
-        let (cut, next_order) = (evidence.opening_cut(moves), evidence.ordering.next_order(moves.tip()));
+        let (cut, next_order) = (evidence.cut_as_equal(moves), evidence.ordering.next_order(moves.tip()));
         let is_wanted = moves.lanes().oldest_beyond(&moves.tip().covered, &cut).is_some()
             || (connected && next_order.is_some());
         // Proposing the same cut each time that it seems to be losing would open slots without end.
@@ -138,12 +138,18 @@ impl Evidence<'_> {
     }
 
     fn opening_cut(&self, agreement: &Agreement) -> Cut {
-        let cut = self.spread.limit(self.situation.now, agreement, self.peers);
-        let held = |prefix| Prefix { count: self.peers.held_by_majority(prefix, agreement), ..prefix };
-        let is_meshed = self.peers.responsive().count() + 1 >= agreement.members().quorum();
-        let k = quorumline_flow::knob!("HELD", 1);
-        let when = k == 2.0 || (k == 1.0 && agreement.tip().era.first().is_none());
-        if when && self.situation.is_frugal && is_meshed { cut.prefixes().map(held).collect() } else { cut }
+        self.spread.limit(self.situation.now, agreement, self.peers)
+    }
+
+    /// What to propose as one of equals. Each step of such a slot waits for every batch that any proposal names. On full
+    /// wires no hedge brings those sooner, so we name only what a majority holds, if we hear enough peers to know that.
+    fn cut_as_equal(&self, agreement: &Agreement) -> Cut {
+        let hears_majority = self.peers.responsive().count() + 1 >= agreement.members().quorum();
+        if !self.situation.has_idle_links && hears_majority {
+            self.widely_held(agreement)
+        } else {
+            self.opening_cut(agreement)
+        }
     }
 
     /// Whether there is no reason to wait for this first proposer until a batch is overdue.
@@ -162,15 +168,17 @@ impl Evidence<'_> {
             let is_blocked = peers.majority_suspects(first.member) && self.is_silent(first, agreement);
             return (is_gone || is_blocked) && is_replaceable();
         }
-        let seems_down = is_gone
-            || self.is_silent(first, agreement)
-            || (self.is_losing_batches(first, agreement)
-                && !(self.situation.is_frugal && !quorumline_flow::knob!("LOSING")));
+        let seems_down =
+            is_gone || self.is_silent(first, agreement) || self.is_losing_batches(first, agreement);
         self.hedging_delay.is_zero() || (seems_down && is_replaceable())
     }
 
-    /// The first proposer talks, but its links drop its batches, and no repair has come in time.
+    /// The first proposer talks, but its links drop its batches, and no repair has come in time. If the links to us are
+    /// full, they drop everyone's, and its heir would do no better.
     fn is_losing_batches(&self, first: Run, agreement: &Agreement) -> bool {
+        if !self.situation.has_idle_links {
+            return false;
+        }
         let direct_end = self.arrivals.of(first).direct_end;
         let Some(lane) = agreement.lanes().get(first).filter(|lane| direct_end > lane.first_missing()) else {
             return false;

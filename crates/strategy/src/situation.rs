@@ -25,7 +25,10 @@ pub(crate) struct Situation {
     pub pace: Pace,
     /// The least time between two transmissions that carry news.
     pub spacing: Duration,
-    pub is_frugal: bool,
+    /// How much more the median link to us would carry, which takes the uplinks and our downlink into account.
+    pub idle_bytes_per_s: f64,
+    /// At least half of the links to us are not busy, so second copies of batches delay nothing.
+    pub has_idle_links: bool,
 }
 
 impl Situation {
@@ -33,6 +36,7 @@ impl Situation {
         let pace = *peers.pace();
         let furthest_applied = peers.up().map(|(_, peer)| peer.applied()).max().unwrap_or(0);
         let applied = agreement.applied().slot();
+        let headroom = peers.inbound_headroom();
         Self {
             now,
             connected: hears_majority_without(None, agreement, peers),
@@ -43,7 +47,8 @@ impl Situation {
             is_catching_up: furthest_applied > applied + ASKED_SLOTS_MAX as u64,
             furthest_applied,
             pace,
-            is_frugal: false,
+            has_idle_links: !headroom.is_busy,
+            idle_bytes_per_s: 1e3 * f64::from(headroom.idle_kb_per_s),
             // On a very slow network the window of open slots must still span a few round trips.
             spacing: settings.slot_spacing.max(pace.floor / (OPEN_SLOTS_MAX as u32 / 4)),
         }

@@ -134,6 +134,14 @@ impl Strategy {
         heartbeat: &Heartbeat,
         agreement: &Agreement,
     ) -> Vec<RelayOrder> {
+        // If either of us has lost a majority, it is more likely a spike, after which the owners' own copies will come.
+        let heard = agreement.members().voters().filter(|(id, _)| !heartbeat.suspects.contains(id));
+        if !heartbeat.welcomes_hedges
+            || !self.situation.connected
+            || heard.count() < agreement.members().quorum()
+        {
+            return Vec::new();
+        }
         let is_orphaned = |&Prefix { run, .. }: &Prefix| {
             let lost_at = self.peers.get(run.member).and_then(|owner| owner.suspected_since());
             // A handover cannot wait for the peer to say so, since it must hedge in the same slot as we did.
@@ -143,8 +151,7 @@ impl Strategy {
                 && lost_at.is_some_and(|at| self.clock.time < at + self.situation.pace.retry_delay)
                 && heartbeat.relay.iter().all(|asked| asked.from.run != run)
         };
-        let status =
-            self.peers.get(from).and_then(|peer| peer.status.as_ref()).filter(|_| heartbeat.welcomes_hedges);
+        let status = self.peers.get(from).and_then(|peer| peer.status.as_ref());
         let orphaned = status.into_iter().flat_map(|status| status.held_lanes()).filter(is_orphaned);
         orphaned.map(|from| RelayOrder { from, is_hedge: true }).collect()
     }
@@ -196,9 +203,8 @@ impl Strategy {
     }
 
     /// Notes that the link takes a batch that this peer has asked for.
-    pub fn answer_request(&mut self, now: Duration, to: MemberId, run: Run, index: u64) -> Option<Parcel> {
+    pub fn handle_answered(&mut self, now: Duration, to: MemberId, run: Run, index: u64) {
         self.supplies.handle_answered(now, to, Parcel::direct(run, index));
-        Some(Parcel::direct(run, index))
     }
 
     /// The next batch of this class that the peer gets without asking for it.
@@ -206,8 +212,8 @@ impl Strategy {
         self.supplies.poll(now, to, class)
     }
 
-    /// This peer no longer needs us to deliver any batch that its link took before the returned time.
-    pub fn needed_from(&self, to: MemberId) -> Duration {
+    /// When the link took the oldest batch that we still owe this peer, and that it must therefore resend if it is lost.
+    pub fn needed_from(&self, to: MemberId) -> Option<Duration> {
         self.supplies.needed_from(to)
     }
 
@@ -255,7 +261,13 @@ impl Strategy {
         let has_news = extends_lane || moves.has_news();
         let sends = self.cadence.take_turn(&self.situation, has_news);
         if sends && extends_lane {
+            let covered = opening.is_some().then(|| moves.tip().covered.clone());
             moves.extend_lane(opening);
+            for (to, run, index) in
+                covered.iter().flat_map(|cut| self.spread.lacking(cut, moves, &self.peers))
+            {
+                self.supplies.offer(self.situation.now, to, (run, index), moves.lanes(), &self.peers);
+            }
             self.cadence.expect_more(&self.situation);
         }
         self.supplies.tick(moves, &self.peers, &self.situation);
@@ -267,7 +279,6 @@ impl Strategy {
         self.peers.tick(now, agreement, self.settings.hedging_delay);
 
         self.situation = Situation::assess(now, agreement, &self.peers, &self.settings);
-        self.situation.is_frugal = !self.fetcher.has_ample_budget();
         if self.situation.connected {
             // A replica that hears a majority needs nobody's word, so one faulty peer cannot depose it.
             (self.connected_at, self.is_told_removed) = (Some(now), false);
@@ -331,7 +342,7 @@ impl Strategy {
                 unsent: self.supplies.first_unsent(to, agreement.run()),
                 owed: owed.remove(&to).unwrap_or_default(),
                 relay: self.fetcher.relays(to, agreement.lanes()),
-                welcomes_hedges: self.fetcher.has_ample_budget(),
+                welcomes_hedges: self.situation.has_idle_links && self.fetcher.has_budget(),
                 declines_lane: peer.run().is_some_and(|run| self.fetcher.has_replaced_owner(run)),
             };
             heartbeats.insert(to, Message::Heartbeat(heartbeat).encode(agreement.cluster_version()));

@@ -159,7 +159,7 @@ impl Player {
             15 => moves.hedge_before_tip(),
             16 => moves.expect_handover(),
             17 => moves.propose_within(&self.any_cut(moves), self.any_order(moves)),
-            18 => moves.ask_everyone_for_batches(self.rng.pick(&[0, 1, u64::MAX])),
+            18 => moves.ask_for_batches(peer, run, Vec::from_iter(Some(0..self.rng.pick(&[0, 1, u64::MAX])))),
             _ => moves.set_retry_delay(self.rng.pick(&[Duration::ZERO, self.pause, Duration::MAX])),
         }
     }

@@ -140,13 +140,20 @@ fn no_disk_from_a_copy_of_the_cluster_passes_for_ours_or_costs_a_vote() {
 
 #[test]
 fn no_disk_from_a_copy_that_only_settled_its_open_slots_passes_for_ours() {
-    let tally = keeps_every_promise((7_500..7_600).map(Plan::from_seed));
-    for what in [
+    let mut unseen = vec![
         "starts on a twin's disk that has only settled the open slots",
         "gives up data that nobody can check",
-    ] {
-        assert!(tally.contains_key(what), "never: a replica {what}; {tally:?}");
+    ];
+    // About one seed in a thousand shows the first of these, so we go on through such seeds until one has.
+    let further = (2..20).flat_map(|series| (75..80).map(move |hundred| series * 10_000 + hundred * 100));
+    for first in [7_500].into_iter().chain(further) {
+        let tally = keeps_every_promise((first..first + 100).map(Plan::from_seed));
+        unseen.retain(|what| !tally.contains_key(what));
+        if unseen.is_empty() {
+            return;
+        }
     }
+    panic!("never: a replica {unseen:?}");
 }
 
 #[test]
@@ -295,7 +302,7 @@ fn batches_get_through_heavy_loss_and_jitter() {
 /// These replay whole seeds, since their causes are not traced. A change of the code can make one pass by chance.
 fn does_not_stall(plan: Plan) {
     let failed = sweep([as_found(plan)].into_iter(), 1, 1).failed;
-    assert!(failed.is_empty(), "known issue: the seed stalls");
+    assert!(failed.is_empty(), "a seed stalls");
 }
 
 /// It stopped stalling when the rules of leases changed, which is probably chance.

@@ -10,7 +10,7 @@ use super::Agreement;
 use crate::codec::encode;
 use crate::cut::{Cut, Run};
 use crate::era::{SlotId, Value};
-use crate::limits::{ASKED_GAPS_MAX, MEMBERS_MAX, OPEN_SLOTS_MAX, OVERDUE_BATCHES_MAX};
+use crate::limits::{ASKED_GAPS_MAX, MEMBERS_MAX, OPEN_SLOTS_MAX};
 use crate::members::MemberId;
 use crate::message::Message;
 use crate::slot::{Proposal, ROUND_ONE};
@@ -187,11 +187,6 @@ impl<'a> Moves<'a> {
     pub fn ask_for_batches(&mut self, peer: MemberId, run: Run, mut gaps: Vec<Range<u64>>) {
         gaps.truncate(ASKED_GAPS_MAX);
         self.0.peers.send(peer, &Message::WantBatches { run, gaps });
-    }
-
-    /// Asks every peer for the first batches of each lane that keep us from voting or from applying, up to `count` of each.
-    pub fn ask_everyone_for_batches(&mut self, count: u64) {
-        self.0.ask_everyone_for_batches(&self.0.debts(), count.min(OVERDUE_BATCHES_MAX));
     }
 
     /// If we [want a change](Agreement::wants_change), asks for members that name our disk.

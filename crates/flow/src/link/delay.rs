@@ -2,7 +2,8 @@
 //!
 //! The two clocks differ by an unknown offset, so only changes in the one-way delay mean anything. A queue
 //! grows by at most one packet's time from each packet to the next. A greater leap is a new path or a stall,
-//! and is left out. Each report gives the least delay since the last one, which neither jitter nor a short
+//! and is left out, unless the wire is so thin that the packet itself took that long.
+//! Each report gives the least delay since the last one, which neither jitter nor a short
 //! burst can raise: it is the *standing* queue of CoDel (RFC 8289).
 //!
 //! Heavy jitter can raise it after all, when reports have few packets between them. A queue keeps packets in order
@@ -68,9 +69,7 @@ impl Delay {
     fn is_thin_wire(&self, now: Duration, step: i64, bytes: usize) -> bool {
         let Some(leapt_at) = self.leapt_at else { return false };
         let bytes_per_s = self.bytes_since_leap as f64 / now.saturating_sub(leapt_at).as_secs_f64();
-        bytes_per_s >= THIN_BYTES_PER_S_MIN
-            && step as f64 / 1e6 <= bytes as f64 / bytes_per_s + 1e-3
-            && !crate::knob!("NOY")
+        bytes_per_s >= THIN_BYTES_PER_S_MIN && step as f64 / 1e6 <= bytes as f64 / bytes_per_s + 1e-3
     }
 
     /// The queue that the newest datagram met, if it has arrived since this time.

@@ -199,7 +199,7 @@ mod tests {
             let (mut gaps, is_late) = (Gaps::default(), |number| number % 10 < late_of_ten);
             for now in 0..8000 {
                 if is_late(now) {
-                    gaps.handle_skipped(ms(now), now..now + 1, true);
+                    gaps.handle_skipped(ms(now), now..now + 1);
                 } else {
                     gaps.handle_original(ms(now), now);
                 }
@@ -215,7 +215,7 @@ mod tests {
     fn a_stall_is_soon_forgotten_though_the_link_goes_on_reordering() {
         let (mut gaps, ms) = (Gaps::default(), Duration::from_millis);
         for (turn, late_ms) in (0..).zip([90].into_iter().chain([50; 40])) {
-            gaps.handle_skipped(ms(100 * turn), turn..turn + 1, true);
+            gaps.handle_skipped(ms(100 * turn), turn..turn + 1);
             gaps.handle_original(ms(100 * turn + late_ms), turn);
         }
         assert_eq!([4100, 8000].map(|now| gaps.reordering(ms(now))), [ms(50), ms(0)]);

@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use super::policer::Totals;
+use super::sent::is_scattered;
 use super::wire::Report;
 use crate::rate::Sample;
 
@@ -12,6 +13,12 @@ const SPAN_MICROS_MIN: u64 = 200_000;
 const SPAN_SYMBOLS_MIN: u64 = 32;
 /// A longer run of lost symbols is one event, which says nothing of the next symbol's chances.
 const RUN_SYMBOLS_MAX: u64 = 3;
+/// Packets that arrive in this much less time than they were sent in were held up together. They fill a queue, which may
+/// go on dropping packets for the second time.
+const BUNCHING_MIN: Duration = Duration::from_millis(60);
+const BUNCH_DRAIN_TIME: Duration = Duration::from_millis(150);
+/// Packets that take this much longer to arrive than their sending and the queue explain have met a new delay.
+const STALL_MIN_S: f64 = 0.2;
 const TRANSMITS_MAX: usize = 4096;
 /// A new link is protected as if it were this lossy, until it proves better.
 const LOSS_AT_FIRST: f64 = 0.01;
@@ -29,6 +36,8 @@ pub struct Gauge {
     spans: [f64; 3],
     /// The link had a queue until about this symbol, so it may have dropped earlier ones because it was full.
     queued_end: u64,
+    /// The end of the last long run of lost symbols.
+    burst_end: u64,
     loss: f64,
     /// What is left of [`LOSS_AT_FIRST`].
     assumed_loss: f64,
@@ -44,6 +53,7 @@ impl Default for Gauge {
             span: None,
             spans: [0.0; 3],
             queued_end: 0,
+            burst_end: 0,
             loss: 0.0,
             assumed_loss: LOSS_AT_FIRST,
             bunched_until: Duration::ZERO,
@@ -96,7 +106,12 @@ impl Gauge {
 
     /// The repairs were too few. Waiting for spans to show it would take seconds.
     pub fn handle_missing(&mut self, Report { end, missing, .. }: &Report) {
-        let missing = &missing[missing.partition_point(|run| run.start < self.queued_end)..];
+        // What an outage or a full queue took falls into many short runs as it is resent, and those prove nothing.
+        if let Some(burst) = missing.iter().rfind(|run| !is_scattered(run)) {
+            self.burst_end = self.burst_end.max(burst.end);
+        }
+        let missing =
+            &missing[missing.partition_point(|run| run.start < self.queued_end.max(self.burst_end))..];
         let scattered: u64 = missing.iter().map(|run| RUN_SYMBOLS_MAX.min(run.end - run.start)).sum();
         if scattered > RUN_SYMBOLS_MAX {
             let among = (end - missing[0].start).max(SPAN_SYMBOLS_MIN / 2).max(scattered);
@@ -131,25 +146,20 @@ impl Gauge {
         };
         // When a long delay ends, all that was in flight arrives at once. What is lost then says nothing of the link.
         let sent_over = sent_at - first_sent_at;
-        if sent_over
-            > Duration::from_micros(micros)
-                .saturating_add(Duration::from_secs_f64(crate::knob!("BUNCH", 0.06)))
-        {
-            self.bunched_until = sent_at + Duration::from_secs_f64(crate::knob!("AFTER", 0.15));
+        let bunching = sent_over.saturating_sub(Duration::from_micros(micros));
+        if report.late_percent == 0 && bunching > BUNCHING_MIN {
+            self.bunched_until = sent_at + BUNCH_DRAIN_TIME;
+        } else if bunching > Duration::from_micros(SPAN_MICROS_MIN) {
+            // Deep jitter bunches packets by less than this all the time.
+            self.bunched_until = sent_at;
         }
         if first_sent_at < self.bunched_until {
             (self.queued_end, self.span) = (report.end + 1, None);
             return None;
         }
         // When a long delay begins, nothing arrives for a while. That says nothing of the link's rate.
-        if sample.seconds
-            > sent_over.as_secs_f64()
-                + (queue_s - last.queue_micros.max(0) as f64 / 1e6).max(0.0)
-                + crate::knob!("STALL", 0.2)
-        {
-            return None;
-        }
-        Some(sample)
+        let queue_growth_s = (queue_s - last.queue_micros.max(0) as f64 / 1e6).max(0.0);
+        (sample.seconds <= sent_over.as_secs_f64() + queue_growth_s + STALL_MIN_S).then_some(sample)
     }
 
     fn count_loss(&mut self, report: &Report, sent_bytes: u64) {

@@ -3,8 +3,8 @@
 //! A [`Sender`] packs messages into numbered *symbols*, one to a datagram, and follows them with
 //! *repairs*, from which a [`Receiver`] rebuilds lost symbols within milliseconds. The receiver's
 //! *reports* say how much arrived; from them the sender learns how many repairs the link needs,
-//! how fast it is, and whether anyone is listening. When loss sets in
-//! faster than that, the reports also name what is missing, and it is sent again.
+//! how fast it is, and whether anyone is listening. The reports also name
+//! what the repairs have not rebuilt, and all of that is sent again unless nobody needs it any more.
 //!
 //! A message is delivered whole, as soon as its own symbols are there. It may be lost or overtaken,
 //! and is repeated only if datagrams from before and after a restart get mixed up.
@@ -52,17 +52,21 @@ pub use wire::{Malformed, PREFIX_BYTES, packet_bytes};
 
 use crate::ledger::Ledger;
 use crate::limits::{DATAGRAM_BYTES_MIN, MESSAGE_BYTES_MAX, UNANSWERED_SYMBOLS_MAX};
-use crate::rate::{Budget, Grant, LEAD, Pacer, Sample, Tier, time_for};
+use crate::rate::{Budget, Grant, LEAD, Load, Pacer, Sample, Tier, time_for};
 use crate::room::Room;
 
-/// The link's ID, and the stamp: the sender's clock in microseconds, which wraps.
-pub const PREFIX_BYTES: usize = 2 * size_of::<u32>();
 /// How long the link may be kept busy with packets that go again only for the sake of their control messages.
 const CONTROL_RESEND_TIME_MAX: Duration = Duration::from_millis(100);
+/// Our reports take at most this share of the link's capacity.
+const REPORT_SHARE: f64 = 0.04;
 /// How much of a full link's source packets is left for pulled messages, after headers and control messages.
 const PULLED_SHARE: f64 = 0.85;
-/// On a link with no idle capacity, less random loss than this is left to resending.
+/// On a rationed link, less random loss than this is left to resending.
 const LOSS_NEGLIGIBLE: f64 = 0.0005;
+/// On a rationed link, a report shows that random loss has set in only if it lacks so many separate runs of symbols.
+const SCATTERED_RUNS_MIN: usize = 8;
+/// A link with no idle capacity resends a symbol as if its loss were at most this, which takes two copies.
+const LOSS_OF_TWO_COPIES: f64 = 0.07;
 /// The most repairs, two for each symbol, stand in for this share of late packets.
 const LATE_SHARE_MAX: f64 = 0.62;
 /// The round trip is the least of so many reports. A spike lets few through, and a delay that lasts soon fills them all.
@@ -142,8 +146,7 @@ pub struct Link {
     /// When we last sent a status.
     status_at: Duration,
     transmitted_at: Duration,
-    uplink_idle_bytes_per_s: f64,
-    is_uplink_busy: bool,
+    uplink_load: Load,
     stats: LinkStats,
 }
 
@@ -167,8 +170,7 @@ impl Link {
             scheduler: Scheduler::default(),
             answered: (0, now),
             transmitted_at: now,
-            uplink_idle_bytes_per_s: f64::INFINITY,
-            is_uplink_busy: false,
+            uplink_load: Load::NONE,
             stats: LinkStats::default(),
         }
     }
@@ -241,7 +243,8 @@ impl Link {
         if self.pacer.estimate.is_overflowing() || sample.is_some_and(|sample| sample.shows_queue()) {
             self.gauge.handle_queueing(report);
         }
-        if !self.is_rationed(now) || crate::knob!("JUMP") {
+        // On a busy path, a few gaps are more likely a full queue's, and a leap in repairs would overload it.
+        if !self.is_rationed(now) || report.missing.len() >= SCATTERED_RUNS_MIN {
             self.gauge.handle_missing(report);
         }
         if sample.is_some_and(|sample| sample.shows_queue()) {
@@ -270,14 +273,12 @@ impl Link {
     }
 
     /// See [`crate::Links::set_needed_from`].
-    pub fn set_needed_from(&mut self, time: Duration) {
+    pub fn set_needed_from(&mut self, time: Option<Duration>) {
         self.sender.sent.needed_from = time;
     }
 
-    /// Says how much of the uplink is idle, in bytes a second.
-    pub fn set_uplink_idle(&mut self, (bytes_per_s, is_busy): (f64, bool)) {
-        self.is_uplink_busy = is_busy;
-        self.uplink_idle_bytes_per_s = bytes_per_s;
+    pub fn set_uplink_load(&mut self, load: Load) {
+        self.uplink_load = load;
     }
 
     /// Leaves the status out if the link is full and has just had one. On a thin link statuses would crowd out the lane.
@@ -311,8 +312,11 @@ impl Link {
         let Some(payload_bytes) = self.payload_bytes else { return Vec::new() };
         let (mut budget, mut resent) = (uplink.min(self.pacer.budget(now, LEAD)), Vec::new());
         let (loss, leaves_at) = (self.loss_to_repair(now), now + LEAD + self.pacer.busy_for(now));
-        let resend_loss =
-            loss.filter(|_| self.idle_bytes_per_s() > 0.0 || crate::knob!("COPIES")).unwrap_or(0.0);
+        let resend_loss = if self.load().idle_bytes_per_s > 0.0 {
+            loss.unwrap_or(0.0)
+        } else {
+            self.gauge.measured_loss().min(LOSS_OF_TWO_COPIES)
+        };
         while budget.of(Tier::Needed) > 0
             && let Some(copies) = self.sender.poll_resend(leaves_at, resend_loss)
         {
@@ -340,8 +344,7 @@ impl Link {
         payloads.extend(self.sender.poll_withdrawn());
         self.transmitted_at = if messages.is_empty() { self.transmitted_at } else { now };
         resent.append(&mut payloads);
-        let report =
-            self.receiver.poll_report(now, grant, crate::knob!("RSHARE", 0.04) * self.capacity_bytes_per_s());
+        let report = self.receiver.poll_report(now, grant, REPORT_SHARE * self.capacity_bytes_per_s());
         self.pacer.handle_sent(now, resent.iter().chain(&report).map(|payload| packet_bytes(payload)).sum());
         let mut payloads = self.scheduler.pace(now, resent, self.capacity_bytes_per_s());
         // Last, since only the last packet of a batch that the kernel takes in one call may be short.
@@ -398,14 +401,14 @@ impl Link {
         due.into_iter().flatten().min().filter(|_| self.is_connected())
     }
 
-    /// Error correction follows the measured random loss. A link without such loss gets the fewest repairs if it has idle
-    /// capacity, and otherwise none. A link with room to spare repairs what is only late as well, since one such symbol
-    /// holds up the whole lane. Repairs add to the load, so they are the fewest while the peer's downlink overflows.
+    /// Error correction follows the measured random loss. A link without such loss gets the fewest repairs, or none if it is
+    /// rationed. A link with room to spare repairs what is only late as well, since one such symbol holds up the whole
+    /// lane. Repairs add to the load, so they are the fewest while we send more than the peer's downlink has room for.
     fn loss_to_repair(&self, now: Duration) -> Option<f64> {
         let loss = if self.is_rationed(now) { self.gauge.measured_loss() } else { self.gauge.loss() };
-        if loss < crate::knob!("NEGL", LOSS_NEGLIGIBLE) && self.is_rationed(now) && !crate::knob!("NOLEAN") {
+        if loss < LOSS_NEGLIGIBLE && self.is_rationed(now) {
             None
-        } else if self.pacer.is_past_grant(now) && !(crate::knob!("FEC") && loss < 0.02) {
+        } else if self.pacer.is_past_grant(now) {
             Some(0.0)
         } else if self.gauge.late_share() < LATE_SHARE_MAX && self.has_room_to_spare() {
             Some(loss.max(self.gauge.late_share()))
@@ -414,14 +417,13 @@ impl Link {
         }
     }
 
-    /// What the link, the uplink and the peer's downlink all have left.
-    fn idle_bytes_per_s(&self) -> f64 {
-        self.pacer.estimate.idle_bytes_per_s().min(self.uplink_idle_bytes_per_s)
+    /// How full the fullest of the link, the uplink and the peer's downlink is.
+    fn load(&self) -> Load {
+        self.pacer.estimate.load().and(self.uplink_load)
     }
 
     fn is_rationed(&self, now: Duration) -> bool {
-        ((self.is_uplink_busy || self.pacer.estimate.is_busy()) && !crate::knob!("NOLEAN"))
-            || self.pacer.is_rationed(now)
+        self.load().is_busy || self.pacer.is_rationed(now)
     }
 
     fn has_room_to_spare(&self) -> bool {
@@ -456,7 +458,7 @@ impl Link {
             is_heard: self.is_heard(now),
             late_round_trip: round_trip.filter(|_| self.gauge.late_share() > 0.0).unwrap_or_default(),
             is_rationed: self.is_rationed(now),
-            idle_bytes_per_s: self.idle_bytes_per_s(),
+            idle_bytes_per_s: self.load().idle_bytes_per_s,
             in_flight_from: self.sender.sent.oldest_sent_at().unwrap_or(Duration::MAX),
         }
     }

@@ -11,11 +11,13 @@ use bytes::Bytes;
 
 use super::wire::packet_bytes;
 use crate::limits::TURN_BYTES;
-use crate::rate::{Budget, LEAD, Tier, time_for};
+use crate::rate::{Budget, IDLE_BYTES_PER_S, LEAD, Tier, time_for};
 
 /// Control messages may take this share of the capacity, and run this far ahead of it.
-const CONTROL_SHARE: f64 = 0.25;
+const CONTROL_SHARE: f64 = 0.6;
 const CONTROL_LEAD: Duration = Duration::from_millis(50);
+/// Their share of a link of 1 Mbit/s or less, which statuses and outcomes alone could fill.
+const CONTROL_SHARE_VERY_THIN: f64 = 0.25;
 /// Each class gets at least this share of what the others send.
 const CLASS_SHARE_MIN: f64 = 1.0 / 16.0;
 
@@ -67,8 +69,8 @@ impl Scheduler {
 
     /// Counts what control messages have cost against their share of this capacity.
     pub fn handle_control(&mut self, now: Duration, bytes: usize, bytes_per_s: f64) {
-        self.control_until = self.control_until.max(now)
-            + time_for(bytes, crate::knob!("CSHARE", CONTROL_SHARE) * bytes_per_s);
+        let share = if bytes_per_s > IDLE_BYTES_PER_S { CONTROL_SHARE } else { CONTROL_SHARE_VERY_THIN };
+        self.control_until = self.control_until.max(now) + time_for(bytes, share * bytes_per_s);
     }
 
     /// Pulls as many messages as the budget allows, up to one turn.

@@ -80,14 +80,17 @@ impl Sender {
         self.next_repair
     }
 
-    /// The next lost symbol, in enough copies for this much `loss`. They will have left by `leaves_at`.
+    /// The next lost symbol, in enough copies for this much random `loss` if that took it. They will have left by `leaves_at`.
     pub fn poll_resend(
         &mut self,
         leaves_at: Duration,
         loss: f64,
     ) -> Option<impl Iterator<Item = Bytes> + use<>> {
-        let (number, symbol) = self.sent.poll_lost(leaves_at)?;
-        Some(std::iter::repeat_n(Datagram::Resent { number, symbol }.encode(), copies(loss)))
+        let (number, symbol, is_scattered) = self.sent.poll_lost(leaves_at)?;
+        Some(std::iter::repeat_n(
+            Datagram::Resent { number, symbol }.encode(),
+            if is_scattered { copies(loss) } else { 1 },
+        ))
     }
 
     pub fn poll_withdrawn(&mut self) -> Option<Bytes> {

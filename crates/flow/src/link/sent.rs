@@ -19,6 +19,13 @@ const AGE_MAX: Duration = LATENESS_MAX.saturating_mul(4);
 const CONTROL_AGE_MAX: Duration = Duration::from_secs(1);
 /// A longer run of needless batches is not sent again for the sake of the control messages between them.
 const CONTROL_RUN_SYMBOLS_MAX: u64 = 64;
+/// A longer run of lost symbols is the work of an outage or a full queue.
+const SCATTERED_RUN_SYMBOLS_MAX: u64 = 16;
+
+/// Whether random loss explains this run of lost symbols.
+pub fn is_scattered(run: &Range<u64>) -> bool {
+    run.end - run.start <= SCATTERED_RUN_SYMBOLS_MAX
+}
 
 #[derive(Default)]
 pub struct Sent {
@@ -29,8 +36,8 @@ pub struct Sent {
     /// The lost symbols, each with why it goes again, and their bytes for each reason.
     lost: BTreeMap<u64, Reason>,
     lost_bytes: [usize; 2],
-    /// No message that was pulled before this time is needed any more.
-    pub needed_from: Duration,
+    /// The messages that were pulled from this time on are still needed, if any are.
+    pub needed_from: Option<Duration>,
     withdrawn: Vec<Range<u64>>,
 }
 
@@ -41,11 +48,13 @@ struct Symbol {
     answered_at: Option<Duration>,
     /// It was sent along with pulled messages, and not only with control messages.
     has_pulled: bool,
+    /// It was last reported lost alone or with a few neighbours, as under random loss.
+    is_scattered: bool,
 }
 
 impl Symbol {
-    fn is_needed(&self, needed_from: Duration) -> bool {
-        self.has_pulled && self.sent_at >= needed_from && !crate::knob!("NOREL")
+    fn is_needed(&self, needed_from: Option<Duration>) -> bool {
+        self.has_pulled && needed_from.is_some_and(|time| self.sent_at >= time)
     }
 }
 
@@ -72,7 +81,13 @@ impl Sent {
             self.forget_oldest();
         }
         self.kept_bytes += bytes.len() + KEPT_OVERHEAD_BYTES;
-        self.symbols.push_back(Symbol { bytes, sent_at: now, answered_at: None, has_pulled });
+        self.symbols.push_back(Symbol {
+            bytes,
+            sent_at: now,
+            answered_at: None,
+            has_pulled,
+            is_scattered: false,
+        });
     }
 
     pub fn kept_bytes(&self) -> usize {
@@ -126,20 +141,21 @@ impl Sent {
                     continue;
                 }
             };
+            symbol.is_scattered = is_scattered(&run);
             self.lost.insert(number, reason);
             self.lost_bytes[reason as usize] += symbol.bytes.len();
         }
     }
 
-    /// The oldest lost symbol that is still needed, with its number. It will have left by `leaves_at`.
-    pub fn poll_lost(&mut self, leaves_at: Duration) -> Option<(u64, Bytes)> {
+    /// The oldest lost symbol that is still needed, with its number and whether it was scattered. It will have left by `leaves_at`.
+    pub fn poll_lost(&mut self, leaves_at: Duration) -> Option<(u64, Bytes, bool)> {
         loop {
             let (number, reason) = self.lost.pop_first()?;
             let symbol = &mut self.symbols[(number - self.first) as usize];
             symbol.answered_at = Some(leaves_at);
             self.lost_bytes[reason as usize] -= symbol.bytes.len();
             if reason == Reason::Control || symbol.is_needed(self.needed_from) {
-                return Some((number, symbol.bytes.clone()));
+                return Some((number, symbol.bytes.clone(), symbol.is_scattered));
             }
             self.withdraw(number..number + 1);
         }

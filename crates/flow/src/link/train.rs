@@ -4,6 +4,9 @@ use std::time::Duration;
 
 use crate::limits::LATENESS_MAX;
 
+/// Reordering by this much is longer than most trains take.
+const REORDERING_DEEP: Duration = Duration::from_millis(50);
+
 /// What arrived of the latest train, after its first packet.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Train {
@@ -20,6 +23,8 @@ pub struct Trains {
     latest: Train,
     /// When its first packet arrived and its last, and the longest time between two.
     times: Option<[Duration; 3]>,
+    /// The stamp of the last train that we timed while the link kept its packets in order.
+    timed_in_order: Option<u32>,
 }
 
 impl Trains {
@@ -42,8 +47,13 @@ impl Trains {
     }
 
     /// Without the time that `reordering` explains. A link that this makes seem too fast soon shows its queue or its loss,
-    /// while one that seems too slow would hold appends back for seconds.
-    pub fn latest(&self, reordering: Duration) -> Train {
+    /// while one that seems too slow would hold appends back for seconds. But such a guess must not replace a true timing.
+    pub fn latest(&mut self, reordering: Duration) -> Train {
+        if reordering < REORDERING_DEEP {
+            self.timed_in_order = self.times.map(|_| self.latest.stamp);
+        } else if self.timed_in_order.is_some_and(|stamp| stamp != self.latest.stamp) {
+            return Train { stamp: self.latest.stamp, ..Train::default() };
+        }
         let span = self.times.map_or(Duration::ZERO, |[first, last, _]| last.saturating_sub(first));
         Train {
             micros: self.latest.micros.min(span.saturating_sub(reordering).as_micros() as u32),

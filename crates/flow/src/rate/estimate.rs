@@ -20,6 +20,8 @@
 
 use std::time::Duration;
 
+use super::plateau::Plateau;
+
 /// The rates never leave this range. Its top is 10 Gbit/s.
 const BYTES_PER_S: std::ops::Range<f64> = 16e3..1.25e9;
 /// The growth of the queue that a rate tolerates while it is what holds the sender back, and otherwise.
@@ -49,6 +51,9 @@ const BYTES_PER_S_UNPROBED: f64 = 12.5e6;
 const PEAK_MEMORY_S: f64 = 1.0;
 /// A link that is given less than this is idle.
 pub const IDLE_BYTES_PER_S: f64 = 125e3;
+/// A wire is busy once we use the first share of its capacity, and has none idle from the second on.
+const BUSY_SHARE: f64 = 0.65;
+const FULL_SHARE: f64 = 0.8;
 /// Rates are averaged over about this long.
 const AVERAGE_S: f64 = 0.15;
 
@@ -78,6 +83,25 @@ impl Sample {
     /// The same traffic, had it met no queue and no loss.
     pub fn unhindered(self) -> Self {
         Self { bytes: self.sent_bytes, queue_s: 0.0, loss: 0.0, ..self }
+    }
+}
+
+/// How full a wire is.
+#[derive(Clone, Copy, Debug)]
+pub struct Load {
+    /// How much more we could send and still leave a margin for bursts.
+    pub idle_bytes_per_s: f64,
+    /// It is so full that statuses and error correction should be kept to the least.
+    pub is_busy: bool,
+}
+
+impl Load {
+    pub const NONE: Self = Self { idle_bytes_per_s: f64::INFINITY, is_busy: false };
+
+    /// The load of a path over both wires.
+    pub fn and(self, other: Self) -> Self {
+        let idle_bytes_per_s = self.idle_bytes_per_s.min(other.idle_bytes_per_s);
+        Self { idle_bytes_per_s, is_busy: self.is_busy || other.is_busy }
     }
 }
 
@@ -121,7 +145,7 @@ impl Estimate {
     pub fn of_uplink() -> Self {
         Self {
             spare_share_max: f64::INFINITY,
-            capacity: Rate { is_uplink: true, ..Rate::new(BYTES_PER_S_UNPROBED) },
+            capacity: Rate { plateau: Some(Plateau::default()), ..Rate::new(BYTES_PER_S_UNPROBED) },
             ..Self::default()
         }
     }
@@ -142,12 +166,6 @@ impl Estimate {
     }
 
     pub fn capacity_bytes_per_s(&self) -> f64 {
-        if crate::knob!("ORACLE") && (self.spare_share_max.is_infinite() || crate::knob!("OL")) {
-            return crate::knob!("ORACLE", 0) * 125e3;
-        }
-        if crate::knob!("OL") && self.spare_share_max.is_finite() {
-            return 1e7;
-        }
         self.capacity.bytes_per_s.min(self.limit)
     }
 
@@ -165,18 +183,20 @@ impl Estimate {
         self.spare_grant = spare_bytes_per_s.clamp(BYTES_PER_S.start, self.grant);
     }
 
-    /// How much more we could send and still leave a margin for bursts.
-    pub fn idle_bytes_per_s(&self) -> f64 {
-        ((crate::knob!("BUSY", 0.8) * self.capacity_bytes_per_s()).min(self.grant) - self.peak).max(0.0)
-    }
-
-    pub fn is_busy(&self) -> bool {
-        self.peak > (crate::knob!("RAT", 0.65) * self.capacity_bytes_per_s()).min(self.grant)
+    /// How much of the wire, and of the receiver's grant, we have lately used.
+    pub fn load(&self) -> Load {
+        let beyond_peak = |share: f64| (share * self.capacity_bytes_per_s()).min(self.grant) - self.peak;
+        Load { idle_bytes_per_s: beyond_peak(FULL_SHARE).max(0.0), is_busy: beyond_peak(BUSY_SHARE) < 0.0 }
     }
 
     /// Whether we have lately sent at more than half of the rate that the wire is known to carry.
     pub fn is_pressed(&self) -> bool {
         self.peak > self.probed / 2.0
+    }
+
+    /// Whether a long queue for which we have cut the rate still stands, as another flow's does.
+    pub fn has_paid_queue(&self) -> bool {
+        self.capacity.normal_queue_s > QUEUE_LOOSE_S
     }
 
     /// Whether what the link has lately lost was dropped for want of room.
@@ -216,11 +236,6 @@ impl Estimate {
         if !sample.shows_queue() {
             self.probed = self.probed.max(BACKOFF * carried);
         }
-        if (crate::knob!("ORACLE") && self.spare_share_max.is_infinite())
-            || (crate::knob!("OL") && self.spare_share_max.is_finite())
-        {
-            return [Duration::ZERO, pauses[1]];
-        }
         pauses
     }
 }
@@ -240,9 +255,8 @@ struct Rate {
     queued_samples: u32,
     /// What was delivered since the queue began to stand.
     busy: Average,
-    /// The mean of what the wire delivered before the latest cuts.
-    knee: f64,
-    is_uplink: bool,
+    /// Only the uplink's capacity has one. What a link delivers depends on what the other links leave of the two sites' wires.
+    plateau: Option<Plateau>,
 }
 
 impl Rate {
@@ -257,8 +271,7 @@ impl Rate {
             queue_s: 0.0,
             queued_samples: 0,
             busy: Average::default(),
-            knee: 0.0,
-            is_uplink: false,
+            plateau: None,
         }
     }
 
@@ -293,6 +306,8 @@ impl Rate {
             (self.bytes_per_s, self.cut_at) = (bytes_per_s, None);
         }
         if self.queue_s > queue_max_s || is_lossy || (is_overflowing && !is_stale) {
+            // If the last cut left a queue standing, the plateau is too high.
+            let is_overrun = is_lossy || is_overflowing || self.normal_queue_s > QUEUE_TIGHT_S;
             let gone_queue_s = self.normal_queue_s + QUEUE_TIGHT_S / 3.0;
             (self.normal_queue_s, self.normal_loss) = (sample.queue_s, sample.loss);
             // The few heartbeats on an idle link neither make a queue nor measure the link.
@@ -304,15 +319,8 @@ impl Rate {
                 let delivered = self.busy.delivered_bytes_per_s();
                 let share = (delivered / self.busy.sent_bytes_per_s()).min(1.0);
                 let fitting = (BACKOFF * delivered).max(BACKOFF.sqrt() * share * self.bytes_per_s.min(peak));
-                let is_near = (0.8..1.25).contains(&(delivered / self.knee)) && !is_lossy && !is_overflowing;
-                self.knee = if is_near {
-                    0.75 * self.knee + 0.25 * delivered
-                } else if (self.is_uplink || crate::knob!("ALLKNEE")) && !crate::knob!("NOKNEE") {
-                    delivered
-                } else {
-                    0.0
-                };
-                let fitting = if is_near { crate::knob!("KCUT", 0.97) * self.knee } else { fitting };
+                let known = self.plateau.as_mut().and_then(|it| it.handle_full(delivered, is_overrun));
+                let fitting = known.map_or(fitting, |mean| BACKOFF * mean);
                 // Loss without any queue may well be random, and no cut ends that. The way back up would take seconds.
                 // A wire that drops so much for want of room has a full queue all the time, so one sample proves nothing.
                 let needed = if sample.loss.max(1.0 - share) > LOSS_TIGHT { LASTING_SAMPLES } else { 1 };
@@ -324,15 +332,8 @@ impl Rate {
         }
         if !is_stale && !is_standing {
             let is_limit_gone = carried > 1.3 * self.last_cut && !sample.shows_queue();
-            let grown = self.bytes_per_s
-                * (1.0
-                    + sample.seconds
-                        / GROWTH_TIME_S
-                        / if (1.0..1.08).contains(&(self.bytes_per_s / self.knee)) {
-                            crate::knob!("KNEE", 8)
-                        } else {
-                            1.0
-                        });
+            let slowdown = self.plateau.as_ref().map_or(1.0, |plateau| plateau.slowdown(self.bytes_per_s));
+            let grown = self.bytes_per_s * (1.0 + sample.seconds / GROWTH_TIME_S / slowdown);
             self.bytes_per_s =
                 grown.max(if is_limit_gone { 2.0 * carried } else { 0.0 }).min(BYTES_PER_S.end);
         }

@@ -2,6 +2,7 @@
 
 mod estimate;
 mod pacer;
+mod plateau;
 
-pub use estimate::{BACKOFF, CREEP_PER_S, GROWTH_TIME_S, IDLE_BYTES_PER_S, Sample, UNPROVEN_GAIN};
+pub use estimate::{BACKOFF, CREEP_PER_S, GROWTH_TIME_S, IDLE_BYTES_PER_S, Load, Sample, UNPROVEN_GAIN};
 pub use pacer::{Budget, Grant, LEAD, Pacer, Tier, time_for};

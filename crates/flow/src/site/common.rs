@@ -3,6 +3,9 @@
 //! A packet waits in the uplink's queue whichever link it is for. So that queue is at most the *least* of the links'
 //! queues at one time of sending, and the uplink has lost at most what the best link has. A time is judged once more
 //! than half of the links have reported on it, so a minority of thin or lossy links cannot slow the others.
+//!
+//! The part of a queue that a receiver takes for its downlink's counts here too. When all uplinks are full, each receiver
+//! sees a queue on every link, and would otherwise hide the uplinks' own queues from them.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -63,11 +66,8 @@ impl<P: Copy + Ord> Common<P> {
         let at_that_time = witnesses.filter_map(|link| at(&link.samples, last_sent_at));
         let least =
             |figure: fn(&Sample) -> f64| at_that_time.clone().map(figure).fold(f64::INFINITY, f64::min);
-        let (queue_s, loss, dropped) = (
-            least(|sample| sample.queue_s + crate::knob!("RAW", 1) * sample.hidden_s),
-            least(|sample| sample.loss),
-            least(dropped),
-        );
+        let (queue_s, loss, dropped) =
+            (least(|sample| sample.queue_s + sample.hidden_s), least(|sample| sample.loss), least(dropped));
 
         let sent = std::iter::from_fn(|| self.sent.pop_front_if(|(at, _)| *at <= last_sent_at));
         let sent_bytes = sent.map(|(_, bytes)| bytes as f64).sum::<f64>();

@@ -151,8 +151,9 @@ impl<P: Copy + Ord> Links<P> {
         }
     }
 
-    /// Says that the peer no longer needs any message that its link pulled before this time, so none is worth resending.
-    pub fn set_needed_from(&mut self, time: impl Fn(P) -> Duration) {
+    /// Says when each link pulled the oldest message that its peer still needs. The link resends whatever it loses of those
+    /// from then on, without limit. Earlier ones, or all with `None`, are resent only if that costs little.
+    pub fn set_needed_from(&mut self, time: impl Fn(P) -> Option<Duration>) {
         self.links.iter_mut().for_each(|(peer, (link, _))| link.set_needed_from(time(*peer)));
     }
 
@@ -172,7 +173,7 @@ impl<P: Copy + Ord> Links<P> {
             .links
             .iter()
             .filter(|(peer, (link, _))| link.is_heard(now) && is_member(&self.members, **peer));
-        if self.uplink.idle_bytes_per_s().1 && !crate::knob!("PROBE") {
+        if self.uplink.load().is_busy {
             self.probe.handle_busy();
         }
         let train_bytes = self.probe.poll_train(now, link::stamp(now), probed.count());
@@ -182,7 +183,7 @@ impl<P: Copy + Ord> Links<P> {
             let (budget, grant) = (self.uplink.budget(now), self.downlink.grant(to));
             served += usize::from(budget.of(Tier::Needed) > 0);
             let mut control = control.remove(&to).unwrap_or_default();
-            link.set_uplink_idle(self.uplink.idle_bytes_per_s());
+            link.set_uplink_load(self.uplink.load());
             link.thin_out(now, &mut control, self.uplink.room(now, link));
             let mut datagrams = link.transmit(now, budget, grant, control, |class| source(to, class));
             let train_bytes = train_bytes.filter(|_| is_member(&self.members, to));

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use super::common::Common;
 use crate::link::Link;
-use crate::rate::{Budget, LEAD, Pacer, Sample, Tier};
+use crate::rate::{Budget, LEAD, Load, Pacer, Sample, Tier};
 use crate::room::Room;
 
 pub struct Uplink<P> {
@@ -76,18 +76,17 @@ impl<P: Copy + Ord> Uplink<P> {
         }
     }
 
-    pub fn idle_bytes_per_s(&self) -> (f64, bool) {
-        self.pacer().map_or((f64::INFINITY, false), |pacer| {
-            (pacer.estimate.idle_bytes_per_s(), pacer.estimate.is_busy())
-        })
+    pub fn load(&self) -> Load {
+        self.pacer().map_or(Load::NONE, |pacer| pacer.estimate.load())
     }
 
     fn share_bytes_per_s(&self) -> f64 {
         self.pacer.estimate.capacity_bytes_per_s() / self.sharers.unwrap_or(1) as f64
     }
 
-    /// Links that are all thin have a queue in common too. So the uplink is blamed only while we press against it.
+    /// Links that are all thin have a queue in common too. So the uplink is blamed only while we press against it,
+    /// and until the queue that it has paid for is gone. Otherwise it and the links would pay for that queue by turns.
     fn is_to_blame(&self) -> bool {
-        self.sharers > Some(1) && self.pacer.estimate.is_pressed()
+        self.sharers > Some(1) && (self.pacer.estimate.is_pressed() || self.pacer.estimate.has_paid_queue())
     }
 }

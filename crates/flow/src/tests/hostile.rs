@@ -90,8 +90,15 @@ fn with_lateness<S: Strategy>(cases: fn(bool) -> S) -> impl Strategy<Value = S::
     prop_oneof![cases(false), cases(true)]
 }
 
+/// Runs of symbols, in order, whose bounds lie this far `back` from the `end`.
+fn runs(end: u64, back: &[u64]) -> Vec<std::ops::Range<u64>> {
+    let mut bounds: Vec<_> = back.iter().map(|back| end.saturating_sub(*back)).collect();
+    bounds.sort();
+    bounds.chunks_exact(2).map(|pair| pair[0]..pair[1]).collect()
+}
+
 fn report(may_be_late: bool) -> impl Strategy<Value = Report> {
-    (number(), [(); 12].map(|()| total()), vec(0..300u64, 0..12)).prop_map(move |(end, totals, back)| {
+    (number(), [(); 12].map(|()| total()), vec(0..300u64, 0..24)).prop_map(move |(end, totals, back)| {
         let [symbols, bytes, micros, delay, late, rest @ ..] = totals;
         let [
             stamp,
@@ -103,7 +110,7 @@ fn report(may_be_late: bool) -> impl Strategy<Value = Report> {
             wait_micros,
         ] = rest.map(|total| total as u32);
         let train = Train { stamp: train_stamp, bytes: train_bytes, micros: train_micros, wait_micros };
-        let missing = back.iter().map(|back| end.saturating_sub(*back)).collect();
+        let missing = runs(end, &back);
         Report {
             late_percent: if may_be_late { late as u8 } else { 0 },
             end,
@@ -114,6 +121,8 @@ fn report(may_be_late: bool) -> impl Strategy<Value = Report> {
             grant_bytes_per_s,
             spare_grant_bytes_per_s,
             queue_micros: delay as i64,
+            hidden_micros: late as u16,
+            settled: end.saturating_sub(symbols % 300),
             train,
             missing,
         }
@@ -124,6 +133,7 @@ fn report(may_be_late: bool) -> impl Strategy<Value = Report> {
 fn next_lie(last: &Report, lie: &Report, shift: u32, [stamp, train_stamp]: [u32; 2]) -> Report {
     let grown = |total: u64, more: u64| total.saturating_add(more >> shift);
     let end = last.end + lie.end % 300;
+    let shifted = |number: u64| end.saturating_sub(lie.end - number);
     Report {
         end,
         symbols: grown(last.symbols, lie.symbols),
@@ -135,7 +145,9 @@ fn next_lie(last: &Report, lie: &Report, shift: u32, [stamp, train_stamp]: [u32;
         grant_bytes_per_s: lie.grant_bytes_per_s,
         spare_grant_bytes_per_s: lie.spare_grant_bytes_per_s,
         train: Train { stamp: train_stamp, ..lie.train },
-        missing: lie.missing.iter().map(|number| end.saturating_sub(lie.end - number)).collect(),
+        hidden_micros: lie.hidden_micros,
+        settled: shifted(lie.settled),
+        missing: lie.missing.iter().map(|run| shifted(run.start)..shifted(run.end)).collect(),
     }
 }
 
@@ -149,6 +161,8 @@ fn plausible_datagram(may_be_late: bool) -> impl Strategy<Value = Bytes> {
             Datagram::Repair(Repair { first, count, row, combination }).encode()
         }),
         (number(), body()).prop_map(|(number, symbol)| Datagram::Resent { number, symbol }.encode()),
+        (number(), vec(0..300u64, 0..24))
+            .prop_map(|(end, back)| Datagram::Withdrawn(runs(end, &back)).encode()),
         (0..1400usize).prop_map(|bytes| Datagram::Padding(bytes).encode()),
         report(may_be_late).prop_map(|report| Datagram::Report(report).encode()),
     ]

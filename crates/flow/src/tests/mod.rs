@@ -3,6 +3,7 @@
 mod classes;
 mod hostile;
 mod rates;
+mod resending;
 mod site;
 mod star;
 mod world;

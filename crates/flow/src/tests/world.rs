@@ -7,7 +7,7 @@ use bytes::Bytes;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-use crate::{Class, Control, LinkStats, Links, Malformed, Room};
+use crate::{Class, Control, Ledger, LinkStats, Links, Malformed, Room};
 
 pub const DATAGRAM_BYTES: usize = 1438;
 /// The headers of QUIC, UDP and IP.
@@ -118,6 +118,14 @@ impl Link {
 
     pub fn room(&self, now: Duration) -> Room {
         self.0.rooms(now).next().unwrap().1
+    }
+
+    pub fn set_needed_from(&mut self, time: Duration) {
+        self.0.set_needed_from(|()| Some(time));
+    }
+
+    pub fn ledger(&self) -> Ledger {
+        self.0.ledger()
     }
 
     pub fn stats(&self) -> LinkStats {

@@ -4,16 +4,11 @@
 //! So each hedge costs its bytes when it is asked for, from a token bucket that delay does not fill:
 //!
 //! ```text
-//! income = SHARE × first copies received + the idle capacity of the links to us
+//! income = SHARE × first copies received + the idle capacity of the median link to us
 //! size   = BYTES_MIN + that idle capacity × SAVING_TIME
 //! ```
 
 use std::time::Duration;
-
-use quorumline_agreement::MemberId;
-use quorumline_flow::knob;
-
-use crate::peers::Peers;
 
 const SHARE: f64 = 0.005;
 const BYTES_MIN: f64 = 128e3;
@@ -33,28 +28,19 @@ impl Default for Budget {
 }
 
 impl Budget {
-    /// Each peer says what its link to us has left, which takes our downlink into account. We go by the median, so a
-    /// minority can neither fill the bucket nor empty it.
-    pub fn tick(&mut self, now: Duration, me: MemberId, peers: &Peers) {
-        let links = peers.up().filter_map(|(_, peer)| peer.measurements.link_to(me));
-        let mut idle: Vec<_> = links.map(|link| link.idle_kb_per_s).collect();
-        idle.sort();
-        let bytes_per_s = knob!("IDLE", 1) * 1e3 * f64::from(idle.get(idle.len() / 2).copied().unwrap_or(0));
+    /// Adds what the links to us have left idle since the last call, at this rate.
+    pub fn tick(&mut self, now: Duration, bytes_per_s: f64) {
         let elapsed = now.saturating_sub(std::mem::replace(&mut self.filled_at, now));
         let size = BYTES_MIN + bytes_per_s * SAVING_TIME.as_secs_f64();
         self.bytes = size.min(self.bytes + bytes_per_s * elapsed.as_secs_f64());
-        if knob!("NOBUD") {
-            self.bytes = 1e12;
-        }
     }
 
     pub fn handle_first_copy(&mut self, bytes: usize) {
-        self.bytes += knob!("SHARE", SHARE) * bytes as f64;
+        self.bytes += SHARE * bytes as f64;
     }
 
-    /// Only idle capacity fills the bucket this far.
-    pub fn is_ample(&self) -> bool {
-        self.bytes > 4.0 * BYTES_MIN
+    pub fn is_spent(&self) -> bool {
+        self.bytes <= 0.0
     }
 
     /// The budget as one lane sees it, whose batches have this mean size.
@@ -77,5 +63,24 @@ impl Purse<'_> {
 
     pub fn spend(&mut self, batches: u64) {
         self.budget.bytes = (self.budget.bytes - batches as f64 * self.batch_bytes).max(-BYTES_MIN);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn on_full_wires_only_first_copies_earn_hedges_and_time_earns_none() {
+        let (mut budget, second) = (Budget::default(), Duration::from_secs(1));
+        budget.for_batches_of(1000.0).spend(128);
+        budget.tick(1000 * second, 0.0);
+        assert!(budget.is_spent());
+        budget.handle_first_copy(1_000_000);
+        assert_eq!(budget.for_batches_of(1000.0).batches(), 5);
+        budget.tick(1001 * second, 100e3);
+        assert_eq!(budget.for_batches_of(1000.0).batches(), 105);
+        budget.tick(2000 * second, 100e3);
+        assert_eq!(budget.for_batches_of(1000.0).batches(), 153, "it saves idle capacity only briefly");
     }
 }

@@ -1,8 +1,8 @@
 //! Finds the batches that we lack, and decides when to ask for them.
 //!
-//! While we keep up with the log, a missing batch may delay a decision, so we spend bandwidth to get it sooner: we have
-//! lanes relayed, and take a request away from a peer that is briefly late. A replica that is *catching up* needs
-//! the opposite. Its inbound links are full, and every second copy takes the place of a batch that it lacks.
+//! Each missing batch has at most one *supplier*: a peer whose heartbeat says that it owes us the batch, or one that we
+//! have asked. A batch without a supplier is asked for at once. Asking for any other is a hedge, which the [`Budget`]
+//! must pay for. A replica that is *catching up* has no lane doubled at all, since its inbound links are full.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -11,12 +11,22 @@ use std::time::Duration;
 use quorumline_agreement::{Lane, Lanes, MemberId, Moves, Prefix, Run};
 
 use super::arrivals::Arrivals;
-use super::budget::Budget;
-use super::relay::Relay;
+use super::budget::{Budget, Purse};
+use super::relay::{Means, Relay};
 use super::requests::{Requests, Wanted};
 use crate::message::RelayOrder;
 use crate::peers::{Peer, Peers};
 use crate::situation::Situation;
+
+/// A relay runs for a round trip before it can be stopped, so starting one costs this many batches. It starts only if the
+/// budget has as many again.
+const RELAY_START_BATCHES: u64 = 32;
+/// A supplier that has left a batch missing for so many retry delays loses its claim to that one and to the next few,
+/// whatever the budget. So a faulty supplier cannot hold a lane up, and waiting adds only a trickle of second copies.
+const STUCK_RETRY_DELAYS: u32 = 2;
+const STUCK_BATCHES: u64 = 16;
+/// A lane's mean size of batch is taken over about so many.
+const MEAN_BATCHES: f64 = 16.0;
 
 #[derive(Debug, Default)]
 pub(crate) struct Fetcher {
@@ -39,8 +49,8 @@ struct Fetch {
     batch_bytes: f64,
     /// The end of the lane when the relay was last paid for.
     paid_end: u64,
-    /// The first batch that we lack, and since when we have waited for it without an unpaid hedge.
-    stuck: (u64, Duration),
+    /// The first batch that is due and that a supplier owes us, and since when it has been that one.
+    awaited: Option<(u64, Duration)>,
 }
 
 impl Fetcher {
@@ -48,12 +58,12 @@ impl Fetcher {
     pub fn handle_first_copy(&mut self, run: Run, bytes: usize) {
         self.budget.handle_first_copy(bytes);
         let mean = &mut self.lanes.entry(run).or_default().batch_bytes;
-        *mean += (bytes as f64 - *mean) / if *mean == 0.0 { 1.0 } else { 16.0 };
+        *mean += (bytes as f64 - *mean) / if *mean == 0.0 { 1.0 } else { MEAN_BATCHES };
     }
 
     /// Asks for what we need to vote, and what we need to apply. If our store must copy a peer, that is only what is recent.
     pub fn tick(&mut self, situation: &Situation, moves: &mut Moves, arrivals: &Arrivals, peers: &Peers) {
-        let Situation { now, is_catching_up, .. } = *situation;
+        let Situation { now, is_catching_up, has_idle_links, .. } = *situation;
         if !moves.has_room_for_batches() {
             return *self = Self::default();
         }
@@ -69,7 +79,7 @@ impl Fetcher {
         if std::mem::replace(&mut self.applying, applied.is_some()) != self.applying {
             self.lanes.values_mut().for_each(|fetch| fetch.filled = 0);
         }
-        self.budget.tick(now, own.member, peers);
+        self.budget.tick(now, situation.idle_bytes_per_s);
         let doubling_max = peers.all().count().div_ceil(3);
         for (run, lane) in lanes.iter().filter(|(run, _)| *run != own) {
             let start = applied.map_or_else(|| moves.first_recent_batch(run), |applied| applied.count(run));
@@ -87,47 +97,27 @@ impl Fetcher {
             let sent = unsent.filter(|index| *index >= lane.first_missing()).unwrap_or(u64::MAX);
             let overdue = fetch.overdue(now, (detour, sent), run, lane, peers);
             let mut purse = self.budget.for_batches_of(fetch.batch_bytes);
-            let is_lost = |owner: &&Peer| {
-                !owner.is_up() || (situation.connected && peers.majority_suspects(run.member))
-            };
-            let owner = peers.get(run.member).filter(|owner| owner.run() == Some(run) && !is_lost(owner));
-            let was_hedging = fetch.relay.is_active() && !fetch.relay.has_replaced_owner();
-            let has_budget = owner.is_none() || purse.batches() > if was_hedging { 0 } else { 64 };
+            let has_owner = suppliers(situation, peers).any(|(_, peer)| peer.run() == Some(run));
+            let was_hedge = fetch.relay.is_hedge();
+            let has_budget = (!has_owner && has_idle_links)
+                || purse.batches() > if was_hedge { 0 } else { 2 * RELAY_START_BATCHES };
+            let means = Means { has_budget, may_double, has_idle_links };
             fetch.relay.update(
                 now,
                 (run, lane),
                 arrivals.of(run),
                 overdue.is_some(),
-                (may_double, has_budget),
+                means,
                 (own.member, peers),
             );
             if is_catching_up && fetch.relay.is_doubling() {
                 fetch.relay = Relay::default();
             }
-            let grown = lane.end().saturating_sub(std::mem::replace(&mut fetch.paid_end, lane.end()));
-            if owner.is_some() && fetch.relay.is_active() && !fetch.relay.has_replaced_owner() {
-                purse.spend(if was_hedging { grown } else { 32 });
-            }
+            fetch.pay_for_relay(lane, was_hedge, Some(&mut purse).filter(|_| has_owner));
             let end = lane.end().max(lane.decided()).max(overdue.unwrap_or(0)).min(sent);
             let due = fetch.due(now, detour, lane, start..end, peers);
-            let is_supplier = |id| id != run.member || (owner.is_some() && !fetch.relay.has_replaced_owner());
-            let suppliers = peers
-                .up()
-                .filter(|(id, _)| is_supplier(*id) && !(situation.connected && peers.majority_suspects(*id)));
-            let owed_from = if due.is_empty() {
-                0
-            } else {
-                suppliers.filter_map(|(_, peer)| peer.owed_from(run)).min().unwrap_or(u64::MAX)
-            };
-            let first_owed =
-                lane.gaps(owed_from.clamp(due.start, due.end)..due.end).next().map(|gap| gap.start);
-            if Some(fetch.stuck.0) != first_owed {
-                fetch.stuck = (first_owed.unwrap_or(u64::MAX), now);
-            }
-            let is_stuck =
-                now > fetch.stuck.1 + situation.pace.retry_delay.mul_f64(quorumline_flow::knob!("STUCK", 2));
-            let owed_from = if is_stuck { fetch.stuck.0 + 16 } else { owed_from };
-            let wanted = Wanted { due, owed_from, is_catching_up };
+            let owed_from = fetch.owed_from(situation, (run, lane), &due, peers);
+            let wanted = Wanted { due, owed_from, is_catching_up, has_idle_links };
             let asked = fetch.requests.tick(now, (run, lane), wanted, &mut purse, (own.member, peers));
             requests.extend(asked.into_iter().map(|(peer, gaps)| (peer, run, gaps)));
         }
@@ -143,9 +133,8 @@ impl Fetcher {
         self.lanes.iter().filter(|(_, fetch)| fetch.relay.asks(peer)).filter_map(order).collect()
     }
 
-    /// Whether the links to us have so much idle capacity that second copies cost nothing.
-    pub fn has_ample_budget(&self) -> bool {
-        self.budget.is_ample()
+    pub fn has_budget(&self) -> bool {
+        !self.budget.is_spent()
     }
 
     /// Whether a relay supplies this lane in place of its owner.
@@ -154,7 +143,41 @@ impl Fetcher {
     }
 }
 
+/// The peers that may still deliver what they owe us. Silence on our link alone proves nothing, as it may be a spike.
+fn suppliers<'a>(situation: &Situation, peers: &'a Peers) -> impl Iterator<Item = (MemberId, &'a Peer)> {
+    let is_lost = |id, peer: &Peer| peer.is_suspected() && situation.connected && peers.majority_suspects(id);
+    peers.up().filter(move |(id, peer)| !is_lost(*id, peer) && !peer.cannot_hear_us(situation.now))
+}
+
 impl Fetch {
+    /// Pays for the batches that a hedging relay doubles. There is no `purse` if their owner is lost.
+    fn pay_for_relay(&mut self, lane: &Lane, was_hedge: bool, purse: Option<&mut Purse>) {
+        let grown = lane.end().saturating_sub(std::mem::replace(&mut self.paid_end, lane.end()));
+        if let Some(purse) = purse.filter(|_| self.relay.is_hedge()) {
+            purse.spend(if was_hedge { grown } else { RELAY_START_BATCHES });
+        }
+    }
+
+    /// The first of the `due` batches that has a supplier without our asking.
+    fn owed_from(
+        &mut self,
+        situation: &Situation,
+        (run, lane): (Run, &Lane),
+        due: &Range<u64>,
+        peers: &Peers,
+    ) -> u64 {
+        let is_replaced = |id| id == run.member && self.relay.has_replaced_owner();
+        let claims = suppliers(situation, peers).filter(|(id, _)| !is_replaced(*id));
+        let claimed = claims.filter_map(|(_, peer)| peer.owed_from(run)).min().unwrap_or(u64::MAX);
+        let first = lane.gaps(claimed.clamp(due.start, due.end)..due.end).next().map(|gap| gap.start);
+        self.awaited.take_if(|(index, _)| Some(*index) != first);
+        self.awaited = self.awaited.or(first.map(|index| (index, situation.now)));
+        let is_stuck = |(_, since): &(_, Duration)| {
+            situation.now > *since + STUCK_RETRY_DELAYS * situation.pace.retry_delay
+        };
+        self.awaited.filter(is_stuck).map_or(claimed, |(index, _)| index + STUCK_BATCHES)
+    }
+
     /// How far peers have come, if that is further than us and has been for longer than jitter explains.
     fn overdue(
         &mut self,

@@ -67,8 +67,8 @@ impl Outbox {
     }
 
     /// When the link took the oldest batch that it must resend if it is lost.
-    pub fn needed_from(&self) -> Duration {
-        self.flights.get(self.needless).map_or(Duration::MAX, |flight| flight.sent_at)
+    pub fn needed_from(&self) -> Option<Duration> {
+        self.flights.get(self.needless).map(|flight| flight.sent_at)
     }
 
     pub fn first_unsent(&self) -> impl Iterator<Item = &Parcel> {

@@ -7,6 +7,9 @@
 //! While the owner's link still delivers, a relay doubles the lane's traffic. Busy processors make
 //! every link look slow, and relaying them all would make that worse. So few such relays may run at
 //! once, and one that has not been quicker than the owner is dropped at once.
+//!
+//! Such a relay is a hedge, and ends when the budget does. Without budget, a lane can still *move*: if its owner is silent
+//! or far slower than a majority, the relay becomes its only supplier, and the owner is told to stop.
 
 use std::time::Duration;
 
@@ -20,6 +23,20 @@ const DIRECT_PROOF: Duration = Duration::from_millis(250);
 
 /// After this much silence, an owner is taken to send us nothing that a relay would double.
 const SILENCE_LASTS: Duration = Duration::from_millis(150);
+
+/// Without budget, a new source keeps the lane for so many retry delays, since each move doubles what is in flight.
+const MOVE_RETRY_DELAYS: u32 = 2;
+
+/// What a relay may cost.
+#[derive(Clone, Copy)]
+pub(super) struct Means {
+    /// The budget pays for a second copy of the lane.
+    pub has_budget: bool,
+    /// Few enough other lanes are being doubled.
+    pub may_double: bool,
+    /// See [`crate::situation::Situation::has_idle_links`].
+    pub has_idle_links: bool,
+}
 
 #[derive(Debug, Default)]
 pub(super) struct Relay {
@@ -43,8 +60,8 @@ impl Relay {
         self.source.is_some() && self.doubles
     }
 
-    pub fn is_active(&self) -> bool {
-        self.source.is_some()
+    pub fn is_hedge(&self) -> bool {
+        self.source.is_some() && !self.is_sole
     }
 
     pub fn has_replaced_owner(&self) -> bool {
@@ -58,7 +75,7 @@ impl Relay {
         (run, lane): (Run, &Lane),
         arrival: Arrival,
         trailing: bool,
-        (may_double, has_budget): (bool, bool),
+        Means { has_budget, may_double, has_idle_links }: Means,
         (me, peers): (MemberId, &Peers),
     ) {
         let owner = peers.get(run.member).filter(|owner| owner.run() == Some(run));
@@ -71,7 +88,7 @@ impl Relay {
             .is_some_and(|owner| owner.suspected_since().is_none_or(|since| now < since + SILENCE_LASTS));
         let is_far = owner.is_some_and(|owner| owner.distance() > peers.pace().retry_delay.into());
         let is_unfit = !self.doubles || is_far;
-        self.is_sole = is_unfit && (self.is_sole || !has_budget) && !quorumline_flow::knob!("NOONE");
+        self.is_sole = is_unfit && (!has_budget || (self.is_sole && !has_idle_links));
         self.doubles &= !self.is_sole;
         if !has_budget && !self.is_sole {
             (self.source, self.previous, self.settled_at) = (None, None, now);
@@ -82,7 +99,7 @@ impl Relay {
             false => self.needed_at,
         };
         // In a quiet lane the last relayed batch stays unconfirmed, but relaying it costs nothing.
-        if silent || trailing || (self.source.is_some() && (slow || self.is_sole)) {
+        if silent || trailing || (self.source.is_some() && (slow || (is_far && self.is_sole))) {
             self.needed_at = now;
         } else if now > kept_until {
             (self.source, self.previous, self.settled_at) = (None, None, now);
@@ -120,7 +137,7 @@ impl Relay {
             self.previous = self.source.replace(id).filter(|_| has_budget);
             self.settled_at = now
                 + peer.answer_time()
-                + if has_budget { Duration::ZERO } else { 2 * peers.pace().retry_delay };
+                + if has_budget { Duration::ZERO } else { MOVE_RETRY_DELAYS * peers.pace().retry_delay };
         }
     }
 }

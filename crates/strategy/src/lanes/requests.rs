@@ -7,6 +7,9 @@
 //! Every request has a deadline that its progress does not move. Otherwise a peer that sent one batch now and
 //! then could hold us to its own speed for ever. For the same reason a peer that keeps failing gets the batches that we
 //! need last, or two such peers could pass the first ones back and forth while a sound one was busy.
+//!
+//! What a late peer has already sent will arrive twice if its request moves, so a move is a hedge. Without the budget for
+//! one, we repeat the request in case it was lost. That costs nothing, since a peer skips what it has in flight.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -24,6 +27,12 @@ const WINDOW_AT_FIRST: u64 = 64;
 /// After this many failures in a row, a peer leaves the first batches to one that has done better.
 const FAILURES_BORNE: u32 = 2;
 
+/// After so many retry delays, a request moves to another peer even if the budget is spent.
+const HOLD_RETRY_DELAYS: u32 = 4;
+
+/// How many batches we ask several peers for at once.
+const SHARED_BATCHES_MAX: u64 = 16;
+
 type Gaps = Vec<Range<u64>>;
 
 /// What we want of one lane.
@@ -33,6 +42,7 @@ pub(super) struct Wanted {
     /// A supplier will deliver the batches from this one on, so asking for them is a hedge.
     pub owed_from: u64,
     pub is_catching_up: bool,
+    pub has_idle_links: bool,
 }
 
 #[derive(Debug, Default)]
@@ -64,11 +74,11 @@ impl Requests {
         &mut self,
         now: Duration,
         (run, lane): (Run, &Lane),
-        Wanted { due, owed_from, is_catching_up }: Wanted,
+        Wanted { due, owed_from, is_catching_up, has_idle_links }: Wanted,
         purse: &mut Purse,
         (me, peers): (MemberId, &Peers),
     ) -> BTreeMap<MemberId, Gaps> {
-        let mut asked = BTreeMap::new();
+        let (mut asked, mut has_moved) = (BTreeMap::new(), false);
         for (id, source) in &mut self.sources {
             let peer = peers.get(*id);
             if !source.is_overdue(now, lane, due.start, is_catching_up, peer) {
@@ -76,13 +86,15 @@ impl Requests {
             }
             let request = source.request.as_mut().expect("it is overdue");
             let first = request.gaps[0].start;
+            // A request that was a hedge has been paid for, and a peer that lacks the batches sends nothing.
             let may_deliver = first < owed_from
-                && peer.is_some_and(|peer| peer.is_up() && peer.held(run) > first)
-                && now
-                    < request.asked_at + peers.pace().retry_delay.mul_f64(quorumline_flow::knob!("HOLD", 4));
+                && peer
+                    .is_some_and(|peer| peer.is_up() && !peer.cannot_hear_us(now) && peer.held(run) > first)
+                && now < request.asked_at + HOLD_RETRY_DELAYS * peers.pace().retry_delay;
             let cost = if may_deliver { count(&request.gaps).min(WINDOW_AT_FIRST) } else { 0 };
             if cost <= purse.batches() {
                 purse.spend(cost);
+                has_moved = true;
                 source.end_request(now, peer);
                 asked.insert(*id, Gaps::new());
             } else {
@@ -109,15 +121,32 @@ impl Requests {
                 false => clip(gaps, source.window),
             };
             purse.spend(gaps.iter().map(|gap| gap.end.saturating_sub(gap.start.max(owed_from))).sum());
-            let request = Request {
-                asked_at: now,
-                repeated_at: now,
-                batches: count(&gaps),
-                gaps: gaps.clone(),
-                progress_at: now,
-            };
-            source.request = Some(request);
-            asked.insert(id, gaps);
+            source.request = Some(Request::new(now, gaps.clone()));
+            asked.insert(id, gaps.clone());
+            if std::mem::take(&mut has_moved) && has_idle_links && !is_catching_up {
+                asked.extend(self.ask_all_holders(now, run, clip(gaps, SHARED_BATCHES_MAX), purse, peers));
+            }
+        }
+        asked
+    }
+
+    /// Hedges these few batches at every free peer that has them. If we asked in turn, a minority's deadlines would add up.
+    fn ask_all_holders(
+        &mut self,
+        now: Duration,
+        run: Run,
+        gaps: Gaps,
+        purse: &mut Purse,
+        peers: &Peers,
+    ) -> Vec<(MemberId, Gaps)> {
+        let mut asked = Vec::new();
+        for (id, peer) in peers.up() {
+            let has_failed = self.sources.get(&id).is_some_and(|source| source.failures > 0);
+            if !has_failed && self.may_ask(id, peer, run, gaps[0].start) && count(&gaps) <= purse.batches() {
+                purse.spend(count(&gaps));
+                self.sources.entry(id).or_insert(Source::NEW).request = Some(Request::new(now, gaps.clone()));
+                asked.push((id, gaps.clone()));
+            }
         }
         asked
     }
@@ -163,10 +192,16 @@ impl Requests {
     }
 }
 
+impl Request {
+    fn new(now: Duration, gaps: Gaps) -> Self {
+        Self { asked_at: now, repeated_at: now, batches: count(&gaps), gaps, progress_at: now }
+    }
+}
+
 impl Source {
     const NEW: Self = Self { window: WINDOW_AT_FIRST, failures: 0, request: None };
 
-    /// Ends the request if it is answered or overdue, and returns whether it was overdue. Nothing below `filled` is needed.
+    /// Ends the request if it is answered, and returns whether it is overdue. Nothing below `filled` is needed.
     ///
     /// The next batch is due within the peer's answer time, and the last within a retry delay more. The window is
     /// what the peer would send in half of that retry delay, at the speed that it has just shown.

@@ -5,6 +5,9 @@
 //! several peers trail in its lane, we name only what most of them say that they hold. That costs the lane a
 //! trip, and the others nothing.
 //!
+//! A bare majority may leave out all of some site's neighbours, and that site would then wait for a far vote. So when the
+//! owner's links are full, we send what we name to the peers that still lack it, if they welcome hedges.
+//!
 //! We would rather not count the owner among those holders, since its vote may be slow too. But it may be the
 //! others that are slow. So a batch that has waited for a retry delay needs only a majority with its owner.
 
@@ -50,6 +53,25 @@ impl Spread {
                 self.distrusted_until.insert(run, now + DISTRUST);
             }
         }
+    }
+
+    /// The batches of thin lanes that our opening has added to the `covered` ones, each with a peer that lacks it.
+    pub fn lacking(&self, covered: &Cut, agreement: &Agreement, peers: &Peers) -> Vec<(MemberId, Run, u64)> {
+        let is_thin = |run: &&Run| peers.get(run.member).is_some_and(|owner| is_full(owner, peers));
+        let mut lacking = Vec::new();
+        for &run in self.distrusted_until.keys().filter(is_thin) {
+            // A cut that seals the lane counts more batches than there are.
+            let end = agreement
+                .lanes()
+                .get(run)
+                .map_or(0, |lane| lane.held())
+                .min(agreement.tip().covered.count(run));
+            for (id, peer) in peers.responsive().filter(|(id, peer)| *id != run.member && peer.is_current()) {
+                let named = covered.count(run).max(peer.held(run))..end;
+                lacking.extend(named.map(|index| (id, run, index)));
+            }
+        }
+        lacking
     }
 
     /// The part of what we could propose that we can expect the recorders to hold.

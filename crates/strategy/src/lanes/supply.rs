@@ -1,18 +1,22 @@
 //! The batches that each peer should get from us without asking for them one by one: our own lane, and the parts
 //! of other lanes that we pass on. Its link pulls them when it has room.
+//!
+//! We *owe* a peer such a batch until its link has delivered it, and our heartbeats say so. The peer asks nobody else for
+//! it meanwhile, unless it can afford a hedge. We stop owing a batch when the peer has it, names another supplier, or has
+//! waited so long for it that it should rather fetch it from all peers at their spare rates.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use quorumline_agreement::limits::BATCH_BYTES_MAX;
 use quorumline_agreement::{Agreement, Lanes, MemberId, Prefix, Run};
-use quorumline_flow::{Allowance, Class, Room, WAIT_NORMAL, knob};
+use quorumline_flow::{Allowance, Class, Room, WAIT_NORMAL};
 
 use super::outbox::Outbox;
 use super::queue::{Parcel, Queue, Queued};
 use super::routes::{self, Route};
-use crate::message::RelayOrder;
-use crate::peers::Peers;
+use crate::message::{Headroom, RelayOrder};
+use crate::peers::{Peer, Peers};
 use crate::situation::Situation;
 
 /// A relay starts with what arrived this much more than a round trip ago. The peer must ask for the rest.
@@ -22,6 +26,10 @@ const WAIT_LONG: Duration = Duration::from_millis(70);
 const THIN_MEMORY: Duration = Duration::from_secs(1);
 /// The uplink is crowded once most links have had a wait for this long.
 const CROWDED_AFTER: Duration = Duration::from_millis(200);
+/// If most other uplinks are full too, a detour only moves the wait, unless that has lasted this long.
+const CROWDED_AMONG_FULL_AFTER: Duration = Duration::from_millis(500);
+/// No decision waits for a batch that some replica has applied, so we owe it for only this long after we queued it.
+const OWED_TIME: Duration = Duration::from_secs(1);
 /// How long a peer must have been silent before we stop sending it batches.
 const WITHHOLD_AFTER: Duration = Duration::from_millis(100);
 
@@ -46,6 +54,18 @@ struct Supply {
 impl Supply {
     fn queue_for(&mut self, order: RelayOrder) -> &mut Queue {
         if order.is_hedge { &mut self.outbox.hedged } else { &mut self.outbox.sole }
+    }
+
+    fn drop_needless(&mut self, now: Duration, agreement: &Agreement, peer: &Peer) {
+        let was_declined = std::mem::replace(&mut self.is_declined, peer.declines_our_lane());
+        if self.is_declined && !was_declined {
+            self.outbox.sole.cancel(agreement.run());
+        }
+        self.outbox.tick(self.room.in_flight_from, |Parcel { run, index, onward }, since| {
+            let is_applied = *index < agreement.lanes().applied_somewhere().count(*run);
+            let has_it = onward.is_empty() && *index < peer.applied_of(*run);
+            has_it || (is_applied && (self.is_withheld || now >= since + OWED_TIME))
+        });
     }
 
     fn is_thin(&self) -> bool {
@@ -82,11 +102,8 @@ struct Crowding {
 impl Crowding {
     fn tick(&mut self, now: Duration, median_wait: Duration, have_peers_room: bool) {
         self.waiting_since = (median_wait > WAIT_NORMAL).then(|| self.waiting_since.unwrap_or(now));
-        let has_lasted = |since: Duration| {
-            now > since
-                + if have_peers_room { CROWDED_AFTER } else { Duration::from_secs_f64(knob!("CROWD", 0.5)) }
-                || now < self.remembered_until
-        };
+        let after = if have_peers_room { CROWDED_AFTER } else { CROWDED_AMONG_FULL_AFTER };
+        let has_lasted = |since: Duration| now > since + after || now < self.remembered_until;
         self.is_crowded = self.waiting_since.is_some_and(has_lasted);
         if self.is_crowded {
             self.remembered_until = now + THIN_MEMORY;
@@ -153,32 +170,29 @@ impl Supplies {
         }
     }
 
+    /// Queues a batch as a hedge that the peer has not asked for, if it has the budget for one.
+    pub fn offer(
+        &mut self,
+        now: Duration,
+        to: MemberId,
+        (run, index): (Run, u64),
+        lanes: &Lanes,
+        peers: &Peers,
+    ) {
+        let supply = self.supplies.get_mut(&to).filter(|_| peers.get(to).is_some_and(Peer::welcomes_hedges));
+        if let Some((supply, held)) = supply.zip(lanes.get(run).and_then(|lane| lane.get(index))) {
+            let (parcel, bytes) = (Parcel::direct(run, index), held.message().len());
+            supply.outbox.hedged.push(Queued { parcel, bytes, since: now });
+        }
+    }
+
     /// Keeps a supply for each other member, and finds a way to each of them for our new batches.
     pub fn tick(&mut self, agreement: &Agreement, peers: &Peers, situation: &Situation) {
         let Situation { now, connected, .. } = *situation;
         self.supplies.retain(|id, _| peers.get(*id).is_some_and(|peer| peer.is_member));
         for (id, peer) in peers.all().filter(|(_, peer)| peer.is_member) {
             let supply = self.supplies.entry(id).or_default();
-            let is_declined = peer.declines_our_lane();
-            if is_declined && !supply.is_declined {
-                supply.outbox.sole.cancel(agreement.run());
-            }
-            supply.is_declined = is_declined;
-            let is_withheld = supply.is_withheld
-                || (knob!("LAG", 0) == 1.0 && !peer.is_current() && supply.was_thin_at.is_some())
-                || (knob!("LAG", 0) == 2.0
-                    && peer.applied() + 256 < agreement.applied().slot()
-                    && supply.was_thin_at.is_some());
-            let owed = Duration::from_secs_f64(if supply.is_thin() {
-                knob!("OWEDTHIN", 1)
-            } else {
-                knob!("OWED", 1)
-            });
-            supply.outbox.tick(supply.room.in_flight_from, |Parcel { run, index, onward }, since| {
-                let is_applied = *index < agreement.lanes().applied_somewhere().count(*run);
-                let has_it = onward.is_empty() && *index < peer.applied_of(*run);
-                has_it || (is_applied && (is_withheld || now >= since + owed))
-            });
+            supply.drop_needless(now, agreement, peer);
             supply.was_waiting = supply.was_thin_at.is_some() && supply.own_wait() > WAIT_NORMAL;
             supply.was_thin_at = if supply.is_thin() {
                 Some(now)
@@ -232,9 +246,10 @@ impl Supplies {
         self.supplies.get(&to).map_or(Duration::ZERO, Supply::wait)
     }
 
-    /// How much more our link to this peer would carry.
-    pub fn idle_bytes_per_s(&self, to: MemberId) -> f64 {
-        self.supplies.get(&to).map_or(0.0, |supply| supply.room.idle_bytes_per_s)
+    /// What our link to this peer has left.
+    pub fn headroom(&self, to: MemberId) -> Headroom {
+        let room = self.supplies.get(&to).map(|supply| supply.room).unwrap_or_default();
+        Headroom { idle_kb_per_s: (room.idle_bytes_per_s / 1e3) as u32, is_busy: room.is_rationed }
     }
 
     /// For each peer, the first batch of each lane that we will deliver without being asked, directly or through a helper.
@@ -303,15 +318,12 @@ impl Supplies {
 
     /// The batches of this lane that are unsent or in flight on the link to this peer, in order.
     pub fn under_way(&self, to: MemberId, run: Run) -> Vec<u64> {
-        self.supplies
-            .get(&to)
-            .filter(|_| !knob!("NOONE"))
-            .map_or_else(Vec::new, |supply| supply.outbox.under_way(run))
+        self.supplies.get(&to).map_or_else(Vec::new, |supply| supply.outbox.under_way(run))
     }
 
     /// See [`Outbox::needed_from`].
-    pub fn needed_from(&self, to: MemberId) -> Duration {
-        self.supplies.get(&to).map_or(Duration::MAX, |supply| supply.outbox.needed_from())
+    pub fn needed_from(&self, to: MemberId) -> Option<Duration> {
+        self.supplies.get(&to).and_then(|supply| supply.outbox.needed_from())
     }
 
     /// The link has taken a batch that this peer asked for.

@@ -26,6 +26,8 @@ const GAIN_MIN: f64 = 0.05;
 const GAIN_MIN_S: f64 = 0.005;
 /// An order that is only just better must stay so for this long. One that gains more waits less.
 const HOLD: Duration = Duration::from_millis(600);
+/// While most links are full, each has waits of up to this by turns. Following those would only add handovers.
+const WAIT_NORMAL_WHEN_FULL: Duration = Duration::from_millis(240);
 /// A replica that failed must be back for this long before it gets a place again.
 const PROBATION: Duration = Duration::from_millis(500);
 
@@ -84,8 +86,7 @@ impl Ordering {
             return;
         }
         // A first proposer must hold every lane, and so waits for full links. Votes and outcomes overtake their queues.
-        let normal = WAIT_NORMAL
-            * if peers.are_most_links_full() { quorumline_flow::knob!("ORD", 8) as u32 } else { 1 };
+        let normal = if peers.are_most_links_full() { WAIT_NORMAL_WHEN_FULL } else { WAIT_NORMAL };
         let full = |link: &LinkMeasurement| link.round_trip + 2 * link.wait.saturating_sub(normal);
         let (map, unqueued) =
             (map(agreement, peers, own, full), map(agreement, peers, own, |link| link.round_trip));

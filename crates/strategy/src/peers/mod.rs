@@ -20,7 +20,7 @@ pub(crate) use pace::{Distance, Pace};
 use quorumline_agreement::{Agreement, MemberId, Prefix, Run, Status};
 use quorumline_flow::WAIT_NORMAL;
 
-use crate::message::{Heartbeat, Measurements, Stamp};
+use crate::message::{Headroom, Heartbeat, Measurements, Stamp};
 
 /// What we assume of a peer whose round trip we have not measured.
 const DISTANCE_UNKNOWN: Duration = Duration::from_secs(1);
@@ -32,10 +32,14 @@ pub(crate) struct Peer {
     pace: Pace,
     pub status: Option<Arc<Status>>,
     pub measurements: Measurements,
+    /// What it last said that its link to us has left. It says nothing of that while it suspects us.
+    headroom: Headroom,
     pub is_member: bool,
     /// Its latest heartbeat, and when that arrived.
     heartbeat: Option<(Heartbeat, Duration)>,
     suspected_since: Option<Duration>,
+    /// Since when we have heard it say, without a break, that it does not hear us.
+    missing_us_since: Option<Duration>,
     is_up: bool,
     /// When a majority last suspected it, or it was last behind.
     pub unfit_at: Duration,
@@ -82,6 +86,12 @@ impl Peer {
         self.status.as_ref().map_or(0, |status| status.applied_of(run))
     }
 
+    /// Whether we hear it, and it has not heard us for longer than the end of a cut or a spike explains. It then gets
+    /// neither our requests nor our reports of lost packets.
+    pub fn cannot_hear_us(&self, now: Duration) -> bool {
+        self.missing_us_since.is_some_and(|since| now > since + self.pace.retry_delay + self.round_trip())
+    }
+
     pub fn is_up(&self) -> bool {
         self.is_up
     }
@@ -97,6 +107,10 @@ impl Peer {
 
     pub fn is_current(&self) -> bool {
         self.heartbeat.as_ref().is_some_and(|(heartbeat, _)| heartbeat.current)
+    }
+
+    pub fn welcomes_hedges(&self) -> bool {
+        self.heartbeat.as_ref().is_some_and(|(heartbeat, _)| heartbeat.welcomes_hedges)
     }
 
     pub fn is_voting(&self) -> bool {
@@ -205,10 +219,18 @@ impl Peers {
         self.get(id).is_some_and(|peer| peer.is_suspected()) && 2 * suspecting >= others.count()
     }
 
-    /// Whether over two thirds of the peers' links have no idle capacity. Each such link has a wait now and then by chance.
+    /// What the members say that their links to us have left. It is the median, which a minority cannot set.
+    pub fn inbound_headroom(&self) -> Headroom {
+        let mut links: Vec<_> =
+            self.up().filter(|(_, peer)| peer.is_member).map(|(_, peer)| peer.headroom).collect();
+        links.sort_by_key(|link| (!link.is_busy, link.idle_kb_per_s));
+        links.get(links.len() / 2).copied().unwrap_or_default()
+    }
+
+    /// Whether most of the peers' links are full. Each such link has a wait now and then by chance.
     pub fn are_most_links_full(&self) -> bool {
         let links = self.up().flat_map(|(_, peer)| &peer.measurements.links);
-        3 * links.clone().filter(|link| link.idle_kb_per_s == 0).count() > 2 * links.count()
+        3 * links.clone().filter(|link| link.headroom.idle_kb_per_s == 0).count() > 2 * links.count()
     }
 
     /// How much of a prefix that we hold is held by a majority, going by what the responsive peers say.
@@ -264,9 +286,13 @@ impl Peers {
         for id in agreement.peers() {
             let peer = self.peers.entry(id).or_insert_with(|| Peer::new(now));
             peer.pace = self.pace;
+            let link_to_us = peer.measurements.link_to(agreement.me());
+            peer.headroom = link_to_us.map_or(peer.headroom, |link| link.headroom);
             peer.is_member = agreement.applied().is_member(id);
             peer.suspected_since =
                 peer.link.is_overdue(now, &self.pace).then(|| peer.suspected_since.unwrap_or(now));
+            let misses_us = !peer.is_suspected() && peer.suspects(agreement.me());
+            peer.missing_us_since = misses_us.then(|| peer.missing_us_since.unwrap_or(now));
             peer.is_up = !peer.link.is_down(now, &self.pace);
         }
 

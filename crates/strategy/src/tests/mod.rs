@@ -6,6 +6,7 @@
 mod cadence;
 mod catch_up;
 mod fetch;
+mod full_wires;
 mod hedge;
 mod lagging;
 mod open;

@@ -13,7 +13,7 @@ fn measured(mut scene: Scene, hub: u64) -> Scene {
     for id in 1..5 {
         let link = |to| {
             let round_trip = ms(if to != 0 && (id == 2 || to == 2) { hub } else { 100 });
-            LinkMeasurement { to: MemberId(to), round_trip, wait: ms(0) }
+            LinkMeasurement { to: MemberId(to), round_trip, wait: ms(0), headroom: Default::default() }
         };
         scene.script(id).measurements.links = (0..5).map(link).collect();
     }

@@ -7,7 +7,7 @@ use super::fetch::{Fetching, OWNER};
 
 impl Fetching {
     /// Ticks, and gives each peer that we ask to pass on a lane, once for each lane.
-    fn relays_at(&mut self, now: u64) -> Vec<u32> {
+    pub fn relays_at(&mut self, now: u64) -> Vec<u32> {
         self.fetch(now);
         (1..7).flat_map(|id| vec![id; self.fetcher.relays(MemberId(id), self.us().lanes()).len()]).collect()
     }
@@ -24,7 +24,7 @@ impl Fetching {
 #[test]
 fn a_silent_owners_lane_comes_through_the_nearest_peer_that_hears_it() {
     let mut scene = Fetching::relayed();
-    assert_eq!(scene.fetcher.relays(MemberId(2), scene.us().lanes())[0].count, 1, "from what we lack");
+    assert_eq!(scene.fetcher.relays(MemberId(2), scene.us().lanes())[0].from.count, 1, "from what we lack");
     scene.suspect(&[2], OWNER);
     let relays = [144, 145, 218, 219].map(|now| scene.relays_at(now));
     assert_eq!(relays, [[2], [3], [3], [3]], "a source that has lost the owner too is replaced at once");
@@ -125,7 +125,7 @@ fn a_lane_that_is_dropped_leaves_its_place_among_the_relays_to_another() {
     let relayed_at = |scene: &mut Fetching, now| {
         scene.fetch(now);
         Vec::from_iter(
-            scene.fetcher.relays(MemberId(2), scene.us().lanes()).iter().map(|lane| lane.run.member.0),
+            scene.fetcher.relays(MemberId(2), scene.us().lanes()).iter().map(|lane| lane.from.run.member.0),
         )
     };
     assert_eq!([0, 12].map(|now| relayed_at(&mut scene, now)), [vec![], vec![1, 3]]);

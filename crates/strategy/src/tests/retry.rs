@@ -88,15 +88,3 @@ fn a_claim_to_be_ahead_counts_for_two_retry_delays_and_a_deaf_peers_not_at_all()
     };
     assert_eq!([gives_up_at(&[2]), gives_up_at(&[2, 3])], [Some(2 * RETRY_DELAY + 1), Some(0)]);
 }
-
-#[test]
-fn while_nothing_can_be_applied_every_peer_is_asked_for_the_first_missing_batches() {
-    let asked_if = |is_stuck: bool| {
-        let (mut scene, mut retry) = (Scene::five(&[1]), Retry::default());
-        scene.get(2, [40]);
-        scene.script(3).status.applied = 1 + u64::from(is_stuck);
-        sends(&mut scene, &mut retry, 0..RETRY_DELAY + 9, "demands")
-    };
-    let to_everyone = |turn: u64| (1..5).map(move |to| (turn * (RETRY_DELAY / 2 + 1), to));
-    assert_eq!([asked_if(true), asked_if(false)], [Vec::from_iter((1..3).flat_map(to_everyone)), Vec::new()]);
-}

@@ -52,6 +52,20 @@ fn what_we_name_of_a_thin_lane_is_sent_to_the_peers_that_lack_it() {
 }
 
 #[test]
+fn the_lane_of_an_owner_that_has_just_returned_is_named_only_as_far_as_a_majority_holds_it() {
+    let named_after = |absence| {
+        let mut scene = scene(&[10; 6], [5, 4, 2, 1, 0]);
+        scene.script(OWNER).heartbeat.current = true;
+        scene.silence(OWNER, 20);
+        scene.suspect(&[2, 3, 4, 5, 6], OWNER);
+        scene.observe(absence);
+        scene.revive(OWNER);
+        [absence + 1, absence + 500].map(|now| named(&mut scene, now))
+    };
+    assert_eq!([named_after(100), named_after(1000)], [[5, 5], [4, 5]]);
+}
+
+#[test]
 fn that_takes_an_ailing_owner_and_two_fit_members_that_trail() {
     // Peer 6 is silent and has no say, and peers 4 and 5 trail.
     let named_after = |change: fn(&mut Scene)| {

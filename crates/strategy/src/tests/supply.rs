@@ -1,11 +1,13 @@
-//! When a crowded uplink makes us send fewer copies of our lane.
+//! What we owe each peer, and when a crowded uplink makes us send fewer copies of our lane.
 
-use quorumline_agreement::MemberId;
-use quorumline_flow::Room;
+use std::time::Duration;
+
+use quorumline_agreement::{MemberId, Prefix};
+use quorumline_flow::{Class, Room};
 
 use super::{Scene, ms};
-use crate::lanes::Supplies;
-use crate::message::LinkMeasurement;
+use crate::lanes::{Parcel, Supplies};
+use crate::message::{LinkMeasurement, RelayOrder};
 
 /// Four peers, 20 ms from us and from each other. No link is thin, so any wait is the uplink's.
 struct Supplying {
@@ -16,7 +18,12 @@ struct Supplying {
 impl Supplying {
     fn new() -> Self {
         let mut scene = Scene::new(&[20; 4], &[1]);
-        let link = |to| LinkMeasurement { to: MemberId(to), round_trip: ms(20), wait: ms(0) };
+        let link = |to| LinkMeasurement {
+            to: MemberId(to),
+            round_trip: ms(20),
+            wait: ms(0),
+            headroom: Default::default(),
+        };
         (1..5).for_each(|id| scene.script(id).measurements.links = (0..5).map(link).collect());
         let mut supplying = Self { scene, supplies: Supplies::default() };
         assert_eq!(supplying.copies(0, [0; 4]), 4);
@@ -34,7 +41,8 @@ impl Supplying {
             moves.extend_lane(None);
             supplies.tick(moves, evidence.peers, evidence.situation);
         });
-        let parcels: Vec<_> = (1..5).filter_map(|id| supplies.poll_own(MemberId(id))).collect();
+        let parcels: Vec<_> =
+            (1..5).filter_map(|id| supplies.poll(scene.now(), MemberId(id), Class::Lane)).collect();
         let onward: usize = parcels.iter().map(|parcel| parcel.onward.len()).sum();
         assert_eq!(parcels.len() + onward, 4, "each peer gets the batch by one way");
         parcels.len()
@@ -78,17 +86,55 @@ fn an_uplink_that_was_crowded_within_the_last_second_is_crowded_again_at_the_fir
     assert_eq!([1300, 1301].map(copies_at), [1, 4]);
 }
 
+impl Supplying {
+    /// The links have settled all that they took before this time. Gives the first batch of our lane that each peer is owed.
+    fn owed(&mut self, now: u64, in_flight_from: Duration) -> Vec<Option<u64>> {
+        let Self { scene, supplies } = self;
+        (1..5).for_each(|id| supplies.handle_room(MemberId(id), Room { in_flight_from, ..Room::default() }));
+        scene.tick(now, |moves, evidence| supplies.tick(moves, evidence.peers, evidence.situation));
+        supplies.owed().values().map(|firsts| firsts.first().map(|first| first.count)).collect()
+    }
+}
+
 #[test]
-fn after_a_cut_we_send_our_unconfirmed_batches_again_unless_they_are_only_delayed_or_queued() {
-    let resent = |floor_before: u64, own_wait: u64| {
-        let mut supplying = Supplying::new();
-        let Supplying { scene, supplies } = &mut supplying;
-        supplies.handle_room(MemberId(4), Room { own_wait: ms(own_wait), ..Room::default() });
-        scene.tick(100, |moves, evidence| {
-            supplies.tick(moves, evidence.peers, evidence.situation);
-            supplies.rewind(ms(floor_before), moves, evidence.peers, evidence.situation);
-        });
-        (1..5).filter_map(|id| supplies.poll_own(MemberId(id))).count()
-    };
-    assert_eq!([resent(20, 0), resent(19, 0), resent(20, 100)], [4, 0, 0]);
+fn a_batch_is_owed_until_the_link_that_carries_it_has_settled_it_however_long_that_takes() {
+    let mut scene = Supplying::new();
+    assert_eq!([100, 301].map(|now| scene.copies(now, CROWDED)), [4, 1]);
+    let (sent_at, run) = (scene.scene.now(), scene.scene.run(0));
+    assert_eq!(scene.owed(5000, sent_at), [Some(2); 4], "also to the peers that get it through a helper");
+    let under_way =
+        |scene: &Supplying| Vec::from_iter((1..5).flat_map(|id| scene.supplies.under_way(MemberId(id), run)));
+    assert_eq!(under_way(&scene), [2]);
+    assert_eq!((1..5).filter_map(|id| scene.supplies.needed_from(MemberId(id))).min(), Some(sent_at));
+    assert_eq!(scene.owed(5001, sent_at + ms(1)), [Some(3); 4]);
+    assert_eq!(under_way(&scene), [0; 0]);
+}
+
+#[test]
+fn a_peer_that_names_another_supplier_cancels_our_unsent_batches() {
+    let mut scene = Supplying::new();
+    scene.scene.replica(0).submit(1, "command".into()).unwrap();
+    scene.scene.act(0, |moves| moves.extend_lane(None));
+    assert_eq!(scene.owed(1, Duration::MAX), [Some(1); 4]);
+    scene.scene.script(1).heartbeat.declines_lane = true;
+    assert_eq!(scene.owed(2, Duration::MAX), [None, Some(1), Some(1), Some(1)]);
+    let sent = [1, 2].map(|id| scene.supplies.poll(ms(0), MemberId(id), Class::Lane).is_some());
+    assert_eq!(sent, [false, true]);
+}
+
+#[test]
+fn a_relay_goes_with_our_lane_unless_it_is_a_hedge_and_its_end_cancels_what_is_unsent() {
+    for (is_hedge, class) in [(false, Class::Lane), (true, Class::Relay)] {
+        let Supplying { mut scene, mut supplies } = Supplying::new();
+        scene.get(1, 0..2);
+        let (now, run, to) = (scene.now(), scene.run(1), MemberId(2));
+        let order = RelayOrder { from: Prefix { run, count: 1 }, is_hedge };
+        supplies.set_relays(now, to, &[order], scene.us().lanes(), &scene.peers);
+        for (index, is_new) in [(2, true), (2, false), (3, true), (4, true)] {
+            supplies.pass_on(now, MemberId(1), &Parcel::direct(run, index), 100, is_new);
+        }
+        assert_eq!([(); 3].map(|()| supplies.poll(now, to, class).unwrap().index), [1, 2, 3]);
+        supplies.set_relays(now, to, &[], scene.us().lanes(), &scene.peers);
+        assert_eq!(supplies.poll(now, to, class), None);
+    }
 }

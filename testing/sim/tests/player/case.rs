@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use quorumline_lab::history::{Micros, SECOND};
+use quorumline_lab::history::{Micros, Replication, SECOND};
 use quorumline_lab::load::script::Homes;
 use quorumline_lab::report::Report;
 use quorumline_lab::scenario::{Extra, Fault, Scenario};
@@ -132,6 +132,12 @@ impl Run {
     pub fn message_bytes_at(&self, second: usize) -> u64 {
         let links = &self.played.samples.seconds[second + self.start_s as usize].links;
         links.iter().flatten().filter_map(|link| link.contents).flatten().sum()
+    }
+
+    /// What the replicas received from each other in these seconds.
+    pub fn replication_in(&self, seconds: Range<usize>) -> Replication {
+        let [start, end] = [seconds.start, seconds.end].map(|second| second + self.start_s as usize);
+        self.played.samples.wire_bytes(start..end).unwrap().replication.unwrap()
     }
 
     /// Checks that all of these appends were answered, each within the limit.

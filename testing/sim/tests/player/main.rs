@@ -6,6 +6,7 @@ mod admission;
 mod attacks;
 mod case;
 mod chain;
+mod full_wires;
 mod itself;
 mod lagging;
 mod search;

@@ -48,27 +48,19 @@ fn a_majority_commits_a_light_load_although_it_needs_a_replica_with_thin_links()
 
 /// Its three links together carry nearly four times the log.
 #[test]
-#[should_panic(expected = "known issue: the majority needs very thin links")]
 fn a_majority_commits_a_light_load_although_it_needs_a_replica_with_very_thin_links() {
     let (missed, all) = missed_when_needed(0.2);
-    assert!(
-        missed == 0,
-        "known issue: the majority needs very thin links, and missed {missed} of {all} appends"
-    );
+    assert!(missed == 0, "the majority needs very thin links, and missed {missed} of {all} appends");
 }
 
 /// Each of its six links carries a third of its lane, so together they carry it twice.
 #[test]
-#[should_panic(expected = "known issue: very thin links carry too little of the lane")]
 fn a_lane_flows_again_after_all_its_links_have_become_very_thin() {
     let thin = "kind = 'throttle', links = [['syd', '*']], one_way = true, mbit_s = 0.4";
     let run = Case::at_rate(1000.0).direct().fault(0.0, FOR_GOOD, thin).play(15.0);
     assert_eq!(missed(&run, IAD, 10.0..12.0).0, 0);
     let (missed, all) = missed(&run, SYD, 10.0..12.0);
-    assert!(
-        missed == 0,
-        "known issue: very thin links carry too little of the lane, and missed {missed} of {all}"
-    );
+    assert!(missed == 0, "very thin links carry too little of the lane, and missed {missed} of {all}");
 }
 
 /// iad, sjc, sin and syd are a majority, which syd reaches only through sin. Of those four, gru and lhr reach only syd.

@@ -184,12 +184,11 @@ fn commits_resume_after_every_link_was_cut() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: 4 s after links overflowed")]
 fn a_burst_that_overflows_every_link_is_soon_forgotten() {
     let links: Vec<_> = SITES.iter().map(|site| [site, "*"]).collect();
     let case = peak().fault(0.0, FOR_GOOD, &format!("kind = 'throttle', links = {links:?}, mbit_s = 16"));
     let run = case.rate_from(0.0, 30_000.0).rate_from(0.5, 5000.0).play(7.0);
-    run.expect("known issue: 4 s after links overflowed", 4.5, &[], 400);
+    run.expect("4 s after links overflowed", 4.5, &[], 400);
 }
 
 /// A replica may refuse appends while its lane is full, so these writers have the client library to retry.

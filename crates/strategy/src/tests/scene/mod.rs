@@ -16,7 +16,7 @@ use quorumline_agreement::{
 };
 
 use crate::lanes::{Arrivals, Spread};
-use crate::message::{Heartbeat, LinkMeasurement, Measurements, Message, Stamp};
+use crate::message::{Headroom, Heartbeat, LinkMeasurement, Measurements, Message, Stamp};
 use crate::order::Ordering;
 use crate::peers::Peers;
 use crate::proposer::Evidence;
@@ -191,8 +191,22 @@ impl Scene {
     /// The peer says that batches wait this long for its link to `to`.
     pub fn queue(&mut self, id: u32, to: u32, wait: u64) {
         let script = self.script(id);
-        let link = LinkMeasurement { to: MemberId(to), round_trip: script.round_trip, wait: ms(wait) };
+        let link = LinkMeasurement {
+            to: MemberId(to),
+            round_trip: script.round_trip,
+            wait: ms(wait),
+            headroom: Default::default(),
+        };
         script.measurements.links.insert(0, link);
+    }
+
+    /// Every peer says that its link to us has no idle capacity.
+    pub fn fill_links(&mut self) {
+        for script in self.scripts.values_mut() {
+            let (round_trip, headroom) = (script.round_trip, Headroom { idle_kb_per_s: 0, is_busy: true });
+            script.measurements.links =
+                vec![LinkMeasurement { to: MemberId(0), round_trip, wait: ms(0), headroom }];
+        }
     }
 
     /// Each of these peers says that it holds `count` batches of the `owner`'s lane.
@@ -257,6 +271,7 @@ impl Scene {
             to: MemberId(*id),
             round_trip: script.round_trip,
             wait: Duration::ZERO,
+            headroom: Default::default(),
         };
         let own = Measurements { links: self.scripts.iter().map(link).collect(), ..Measurements::default() };
         let Self { settings, peers, situation, arrivals, spread, ordering, now, .. } = self;
