@@ -35,6 +35,7 @@ An entry is true as of its writing; [docs](../docs) describes the present.
 - [Histories and bookmarks](bookmarks.md): jumps in positions, how readers cross them, and a history for scripts.
 - [Removed members](removed-members.md): a certificate outlives its membership.
 - [The cluster version](cluster-version.md): upgrades and rollbacks without an outage, and why messages are not protobuf.
+- [The roll call](roll-call.md): how a replica that missed a removal tells that member from the middle of a chain.
 - [WAL and store](wal-and-store.md): two things on disk, and only one is waited for.
 
 ## The network and overload
@@ -131,8 +132,6 @@ The letter gives the kind: L loses data, W gives a wrong answer, S lets a caller
 or client, and T is a fault of the tests. Those without a letter were found while the others were being fixed.
 
 - [M11: A short fault gets appends refused when each site has one wire](bugs/m11-backlog-refused.md)
-- [M16: A removed member can forge slots for a replica that hears nobody else](bugs/m16-members-and-slow-sources.md)
-- [A replica that missed a removal carries that member's forgeries to the others](bugs/lagger-carries-forgeries.md)
 - [F8: A small disk that the majority needs stops deletes](bugs/f8-a-small-disk-that-is-needed.md)
 - [T3: Four tests that miss their bounds did not run](bugs/t3-missed-bounds-were-hidden.md)
 - [A replica that was away during a `vouch` cannot be the fourth of a restart](bugs/away-during-a-vouch.md)
@@ -229,6 +228,8 @@ or client, and T is a fault of the tests. Those without a letter were found whil
 - [M15: A replica that lagged never learned the outcomes that it had missed](bugs/m15-missed-outcomes.md)
 - [M16: A peer whose WAL had hung counted as live](bugs/m16-hung-wal-counted-as-live.md)
 - [M16: A silent member was removed while its log was needed](bugs/m16-silent-member-removed.md)
+- [M16: A removed member can forge slots for a replica that hears nobody else](bugs/m16-members-and-slow-sources.md)
+- [A replica that missed a removal carries that member's forgeries to the others](bugs/lagger-carries-forgeries.md)
 - [A removal was reported before it was durable, and the removed member went on answering](bugs/removal-answered-too-soon.md)
 - [M16: A source that trickled was never passed over](bugs/m16-trickling-source.md)
 - [M17: A majority that was linked as a chain deadlocked in one slot](bugs/m17-chain-deadlock.md)

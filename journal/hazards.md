@@ -18,7 +18,7 @@ A seed's history changes with every commit, so each hazard also has tests that n
 | 9. An idle cluster | `a_retried_slot_gets_our_vote_and_once_that_is_synced_our_question`, `a_quiet_replica_asks_everyone_for_a_slot_that_it_knows_only_from_a_status`, `a_status_is_due_at_intervals_whatever_the_strategy_thinks` |
 | 10. The transport's own timeouts | `a_connection_outlives_a_long_blackout`, `a_handshake_and_a_request_finish_on_a_very_slow_path` |
 | 11. A minority that misbehaves for ever | `a_majority_finds_again_the_decision_that_only_a_deaf_peer_knows`, `a_deaf_peer_that_still_has_the_next_slot_does_not_block_a_catch_up`, `a_slot_that_one_peer_claims_to_have_applied_is_still_retried_with_all_the_others`, `memory_is_bounded_as_soon_as_one_peer_has_dropped_our_next_slot` |
-| 12. A certificate that outlives its welcome | `removed_members_are_not_heard_even_in_a_stall_and_few_are_told_at_once`, `a_removed_member_cannot_forge_a_slot`, `a_revoked_subscriber_sees_nothing_written_after_its_revocation`, `a_follower_that_loses_its_right_gets_nothing_more_over_quic` |
+| 12. A certificate that outlives its welcome | `removed_members_are_not_heard_even_in_a_stall_and_few_are_told_at_once`, `a_removed_member_cannot_forge_a_slot`, `a_removed_member_cannot_forge_a_slot_for_a_replica_that_hears_nobody_else`, `a_revoked_subscriber_sees_nothing_written_after_its_revocation`, `a_follower_that_loses_its_right_gets_nothing_more_over_quic` |
 | 13. One tenant that exhausts something for all | `a_tenant_that_fills_small_disks_stops_no_replica_and_its_deletes_free_space`, `one_service_cannot_take_all_the_leased_keys`, `denied_appends_in_invented_names_cost_honest_services_no_ids`, `readers_that_never_read_hold_bounded_memory` |
 | 15. Freeing space takes space | `no_tenant_overfills_a_small_disk_and_deletes_bring_writes_back`, `long_keys_that_fill_the_disks_can_be_deleted_after_a_restart`, `deletes_of_absent_keys_take_no_more_than_upkeep_gives_back`, `a_replica_that_slept_while_its_peers_filled_up_takes_no_more_than_they_have_room_for` |
 

@@ -31,7 +31,7 @@ what a real replica sends to one that lags, and play the recording twice: with a
 not. `a_removed_member_cannot_forge_a_slot` does this on a virtual clock, and `a_removed_members_key_cannot_forge_a_grant_of_rights` with real processes.
 Our first version of the latter relayed a live conversation instead. With the guard taken out, the attack still failed, so that version tested nothing.
 
-**What remains.** A replica that has not yet applied the removal still trusts the removed member. [The guarantees](../docs/guarantees.md#members) have the whole list.
+**What remains.** A replica that has not yet applied the removal needs [the roll call](roll-call.md). [The guarantees](../docs/guarantees.md#members) have the whole list.
 
 **A removed member went on sending a heartbeat every 8 ms**, for ever, if it had a command that it could no longer commit. Seed 1606, with round trips of 30 s, used up its allowance of work on those
 while it waited for a follower. A replica that has been told that it is removed no longer counts its own work as a reason for quick heartbeats.

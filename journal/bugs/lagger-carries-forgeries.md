@@ -1,4 +1,6 @@
-# A replica that missed a removal carries that member's forgeries to the others (open)
+# A replica that missed a removal carries that member's forgeries to the others
+
+[The roll call](../roll-call.md) has since fixed this: the replica takes nothing that it could carry, and both tests pass. The rest is as it was written before.
 
 **How it showed.** It was suspected by reading, and then played. A replica misses a removal, and for 2 s hears only the removed member, whose key is in hostile hands. That member gives it a batch in another member's name, with or without votes,
 and goes away. The replica applies nothing, so no checksum differs. Then it meets the others, learns of the removal, and catches up.

@@ -1,4 +1,6 @@
-# M16: A removed member can forge slots for a replica that hears nobody else (open)
+# M16: A removed member can forge slots for a replica that hears nobody else
+
+[The roll call](../roll-call.md) has since fixed this, and replaced the rules below. The argument under "No protocol closes it" still stands.
 
 M16's other parts are fixed: [a silent member](m16-silent-member-removed.md), [a hung WAL](m16-hung-wal-counted-as-live.md) and [a source that trickles](m16-trickling-source.md).
 

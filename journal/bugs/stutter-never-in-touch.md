@@ -1,5 +1,7 @@
 # A replica that kept pausing never believed a peer again
 
+[The roll call](../roll-call.md) has since replaced this wait, and keeps the two rules of this fix.
+
 **How it showed.** In an attack on [the wait for a majority's lists of members](m16-members-and-slow-sources.md), which brought it in. Four of seven were up and connected, and one of them paused for 2 s and
 ran for 0.5 s, again and again. Nothing committed until that stopped. Without the wait, no append took over 2.3 s. At the end of a chain, runs of 1.5 s were too short as well. That broke the fourth promise.
 

@@ -7,6 +7,6 @@ Neither can have a test that is expected to fail, since such a test must fail ev
   It runs real processes, so there is no seed to replay.
 - One of about 570 long seeds had a catch-up unfinished after 30 s. This journal has neither its number nor its commit. [A copy that passed over its only source](copy-passes-over-its-only-source.md) looks the same and has been fixed since, but nothing shows that it was that.
 
-One more is [suspected by reading](snapshot-of-a-volume.md), and was not played: just after a pause, a replica may believe outcomes and marks from a member whose removal it has missed.
+One more was real, and is [fixed](../roll-call.md#outcomes-after-a-pause): just after a pause, a replica believed outcomes and marks by the time from before it.
 
 Two others were played, and are real: [forgeries that a lagger carries](lagger-carries-forgeries.md), and [a chain with round trips of 6 s](chains-are-slow.md).

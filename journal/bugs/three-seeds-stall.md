@@ -21,3 +21,6 @@ The first two have passed since [revoked leases](../revoked-leases.md) changed t
 We did not check that these share the causes of the originals.
 Since [the anchor](../anchor.md) replaced most of the handshake, 800 histories of the first plan pass, with and without moved volumes. Nobody traced why. `no_other_history_of_the_world_with_the_removed_member_stalls` plays 300 of them.
 The second plan takes several seconds for each history, and has no such test.
+
+**Seed 97052938 itself was the simulator's own fault.** Replica 2 was rolled back, and the simulator then dropped every packet for it that did not come from a witness of that. Its only witness was then removed.
+At `04e1767b`, a trace of five seconds with every link healed shows 2,723 messages for it from the removed member, and none from any other.

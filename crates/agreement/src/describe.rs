@@ -41,6 +41,7 @@ pub fn describe(message: &[u8]) -> String {
             format!("hello at {slot:?}, verified {}, votes {counts}: {answer:?}", hello.is_verified)
         }
         Ok(Message::Kept(kept)) => format!("keeps batches of {} lanes", kept.prefixes.len()),
+        Ok(Message::RollCall(routed)) => routed.describe(),
         Ok(Message::Removed) => "you are removed".into(),
         Ok(Message::LaterRun(later)) => format!("you once had run {}", run(later)),
         Ok(Message::Decided { slot: id, value: decided }) => {

@@ -18,7 +18,7 @@ use std::time::Duration;
 
 use crate::forks::Judgement;
 use crate::limits::STATUS_LIFETIME;
-use crate::members::{DiskId, Member, MemberId, Members};
+use crate::members::{DiskId, MemberId, Members};
 use crate::message::{Answer, Finding, Hello};
 use crate::timeline::Side;
 
@@ -189,19 +189,6 @@ impl Handshakes {
     pub fn hears_of_missed_move(&self) -> bool {
         let hellos = self.peers.values().filter_map(|peer| peer.hello.as_ref());
         hellos.filter(|hello| !hello.is_in_doubt).any(|hello| self.side.has_missed(hello.side))
-    }
-
-    /// The peers that have just answered this process, and still count all of these members as voters.
-    pub fn keeping(&self, now: Duration, members: &Members) -> impl Iterator<Item = MemberId> {
-        let keeps_all = |hello: &Hello| {
-            let is_kept = |member: &Member| member.disk.is_some_and(|disk| hello.voters.contains(&disk));
-            hello.answer.is_some() && members.list.iter().all(is_kept)
-        };
-        let heard = self
-            .peers
-            .iter()
-            .filter(move |(_, peer)| now <= peer.heard_at + STATUS_LIFETIME && !peer.has_diverged());
-        heard.filter(move |(_, peer)| peer.hello.as_ref().is_some_and(keeps_all)).map(|(id, _)| *id)
     }
 
     pub fn diverged(&self) -> impl Iterator<Item = MemberId> + '_ {

@@ -21,9 +21,9 @@
 //! | `members`, `cut`, `era`, `checksum`, `timeline`, `checkpoint` | who votes, what a slot decides, and how slots are named |
 //! | `batch` | commands, packed for the wire and the disk |
 //! | `spans`, `backers`, `vote_counts` | compact summaries of votes, which replicas gossip |
+//! | `roll_call` | which peers a majority has confirmed to be members still |
 //! | `wal` | the records that are written ahead, and which of them are synced |
 //! | `lane` | the batches that we hold, our own lane, and the batches that peers have asked for |
-//! | `rolls` | who has been removed in slots that we have yet to apply |
 //! | `message`, `peers` | what replicas say to each other, and what each peer said last |
 //! | `recorder` | our registers, which nobody sees before they are synced |
 //! | `identity` | whether our disk may vote, and in which quorums |
@@ -57,7 +57,7 @@ mod peers;
 mod recorder;
 mod results;
 mod retirement;
-mod rolls;
+mod roll_call;
 mod shelves;
 pub mod slot;
 mod spans;
@@ -83,5 +83,6 @@ pub use identity::{DiskState, Doubt};
 pub use lane::{HeldBatch, Lane, Lanes};
 pub use members::{ChangeRefused, ChangeTerms, DiskId, Member, MemberId, Members, Move};
 pub use message::{Coverage, Status};
+pub use roll_call::{Notary, SimulatedNotary};
 pub use shelves::Read;
 pub use wal::{Recorded, Write, doubt_after, genesis_record, vouch_record};

@@ -61,6 +61,12 @@ pub const VOTE_COUNTS_MAX: usize = 3 * MEMBERS_MAX;
 pub const TIMELINE_CHANGES_MAX: usize = 64;
 /// Messages waiting for one peer's next transmit.
 pub const OUTBOX_MESSAGES_MAX: usize = 4096;
+/// Messages of roll calls that wait for the end of a tick. Beyond this we answer and relay no more.
+pub const ROLL_CALL_MESSAGES_MAX: usize = 1024;
+/// Batches that we set aside for one peer until the roll call has confirmed it.
+pub const UNCONFIRMED_BYTES_MAX: usize = 1 << 20;
+/// A member's signature, with its certificates.
+pub const SIGNATURE_BYTES_MAX: usize = 8 << 10;
 /// No honest counter comes near this, so adding to one that passed the check can't overflow.
 pub const COUNTER_MAX: u64 = 1 << 56;
 
@@ -68,8 +74,6 @@ pub const COUNTER_MAX: u64 = 1 << 56;
 pub const STATUS_INTERVAL_MAX: Duration = Duration::from_millis(750);
 /// How long after a peer's last message its status still counts as a claim of what it can send us.
 pub const STATUS_LIFETIME: Duration = Duration::from_millis(1750);
-/// Once one peer has reached a replica that was out of touch, the rest get this long to say that it was removed.
-pub const ROLL_WAIT: Duration = Duration::from_secs(2);
 /// The bounds on the strategy's retry delay, from which the backstop takes its own.
 pub const RETRY_DELAY: Range<Duration> = Duration::from_millis(250)..Duration::from_secs(4);
 

@@ -17,7 +17,7 @@ use crate::identity::{Quorum, Trust};
 use crate::limits::{ASKED_GAPS_MAX, LANES_MAX, MEMBERS_MAX, PEERS_MAX, SPANS_MAX, VOTE_COUNTS_MAX};
 use crate::members::{DiskId, MemberId};
 use crate::results::ResultsHash;
-use crate::rolls::Roll;
+use crate::roll_call::Routed;
 use crate::slot::{OPENING, Register, Step};
 use crate::spans::Spans;
 use crate::timeline::{Side, Timeline};
@@ -63,6 +63,7 @@ pub(crate) enum Message<'a> {
     },
     Hello(Box<Hello>),
     Kept(Kept),
+    RollCall(Box<Routed>),
 }
 
 /// The batches that the sender has synced, and will keep until synced stores have passed them.
@@ -186,7 +187,6 @@ pub struct Status {
     pub(crate) comparison: Option<Comparison>,
     /// It has had a status from the receiver, and so knew at which slot to offer that comparison.
     pub(crate) knows_receiver: bool,
-    pub(crate) roll: Roll,
 }
 
 impl Status {
@@ -243,7 +243,6 @@ impl<'a> Message<'a> {
         let in_range = match &message {
             Self::Status(status) => {
                 status.lanes.len() <= LANES_MAX
-                    && status.roll.is_in_range()
                     && status.backers.len() <= PEERS_MAX
                     && status.backed.len().max(status.decided.len()) <= SPANS_MAX
             }
@@ -256,6 +255,7 @@ impl<'a> Message<'a> {
                     && hello.log.as_ref().is_none_or(|log| log.point.cut.prefixes().count() <= MEMBERS_MAX)
             }
             Self::Kept(kept) => kept.voters.len() <= MEMBERS_MAX && kept.prefixes.len() <= LANES_MAX,
+            Self::RollCall(routed) => routed.is_in_range(),
             Self::Register(vote) => is_step(vote),
             Self::Question { vote, unheard } => is_step(vote) && unheard.len() <= MEMBERS_MAX,
             Self::WantBatches { gaps, .. } | Self::WantOverdueBatches { gaps, .. } => {

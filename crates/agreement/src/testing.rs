@@ -73,7 +73,6 @@ pub fn status(member: u32, applied: u64) -> Status {
         is_idle: false,
         comparison: None,
         knows_receiver: true,
-        roll: Default::default(),
     }
 }
 

@@ -15,6 +15,7 @@ use crate::era::{SlotId, Value};
 use crate::identity::{Doubt, Standing};
 use crate::limits::UNWRITTEN_BYTES_MAX;
 use crate::members::DiskId;
+use crate::roll_call::Reference;
 use crate::slot::{Register, Step};
 use crate::vote_counts::VoteCount;
 
@@ -58,6 +59,8 @@ pub(crate) enum Record<'a> {
     Vouched {
         at_micros: u64,
     },
+    /// What we show in a roll call, in place of any earlier reference.
+    Reference(Reference),
 }
 
 impl Record<'_> {

@@ -9,6 +9,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -16,8 +17,9 @@ pub use quorumline_agreement::limits::{self, COMMAND_BYTES_MAX, LANE_BYTES_MAX};
 use quorumline_agreement::{Agreement, Heard, Moves};
 pub use quorumline_agreement::{
     Applied, Busy, ChangeRefused, ChangeTerms, Checkpoint, Command, Coverage, DiskId, DiskRoom, DiskState,
-    Doubt, Fork, LanePart, Malformed, Member, MemberId, Members, Move, Proof, Read, Recorded, Run,
-    VotedBatches, Votes, Write, doubt_after, genesis_record, slot, votes_shown, vouch_record,
+    Doubt, Fork, LanePart, Malformed, Member, MemberId, Members, Move, Notary, Proof, Read, Recorded, Run,
+    SimulatedNotary, VotedBatches, Votes, Write, doubt_after, genesis_record, slot, votes_shown,
+    vouch_record,
 };
 pub use quorumline_flow::Class;
 use quorumline_flow::{Allowance, Control, Ledger, Room};
@@ -35,6 +37,8 @@ pub struct Start {
     pub settings: Settings,
     /// Random, and fresh at each start.
     pub seed: [u8; 32],
+    /// Signs with this member's key.
+    pub notary: Arc<dyn Notary>,
     /// Where the store stands.
     pub checkpoint: Checkpoint,
     /// The number of `records[0]`, or of the next record if there are none.
@@ -85,7 +89,7 @@ impl Consensus {
         now: Duration,
         read_from: impl FnMut(u64) -> Result<Vec<Bytes>, E>,
     ) -> Result<Self, E> {
-        let Start { me, settings, seed, checkpoint, first_record, records, disk } = start;
+        let Start { me, settings, seed, notary, checkpoint, first_record, records, disk } = start;
         let Settings { start_grace, history_bytes, .. } = settings;
         let start = quorumline_agreement::Start {
             me,
@@ -95,7 +99,7 @@ impl Consensus {
             records,
             disk,
             start_grace,
-            roll_wait: limits::ROLL_WAIT,
+            notary: Some(notary),
             history_bytes,
         };
         let agreement = Agreement::start_in_parts(start, now, read_from)?;
@@ -119,8 +123,20 @@ impl Consensus {
         self.agreement.handle_connected(peer);
     }
 
+    /// See [`Agreement::handle_process`].
+    pub fn handle_process(&mut self, now: Duration, from: MemberId, name: u64) {
+        self.agreement.handle_process(now, from, name);
+    }
+
+    /// Whether to believe a message that this peer has just sent to the layers above.
+    pub fn believes(&mut self, now: Duration, from: MemberId) -> bool {
+        self.agreement.handle_time(now);
+        self.agreement.applied().is_member(from) && self.agreement.listens_to(from)
+    }
+
     /// Takes a message from a peer whose ID the transport has verified.
     pub fn handle_message(&mut self, now: Duration, from: MemberId, message: Bytes) -> Result<(), Malformed> {
+        self.agreement.handle_time(now);
         let (bytes, mut account) = (message.len() as u64, &mut self.ledger.control);
         match envelope::open(message)? {
             Opened::Strategy(_) if !self.agreement.listens_to(from) => {}
@@ -171,7 +187,7 @@ impl Consensus {
 
     /// The next batch of this class for a peer.
     pub fn poll_batch(&mut self, now: Duration, to: MemberId, class: Class) -> Option<Bytes> {
-        if !self.agreement.speaks_to(to) {
+        if !self.agreement.may_send_batches_to(to) {
             return None;
         }
         loop {
@@ -290,6 +306,11 @@ impl Consensus {
     /// Acts on everything that was handed in, and on the time that has passed.
     pub fn tick(&mut self, now: Duration) {
         self.now = now;
+        // Each was checked when it came, and any fault in it was reported then.
+        self.agreement
+            .take_held_messages()
+            .into_iter()
+            .for_each(|(from, it)| _ = self.handle_message(now, from, it));
         let mut sends = false;
         self.agreement.tick(now, |moves| match &mut self.stand_in {
             None => sends = self.strategy.tick(now, moves),
@@ -312,14 +333,16 @@ impl Consensus {
                 (to, Control { messages, status })
             };
             self.control = self.agreement.take_messages().into_iter().map(control).collect();
-            for (to, hello) in self.agreement.take_hellos() {
-                match self.control.iter_mut().find(|(peer, _)| *peer == to) {
-                    Some((_, control)) => control.messages.insert(0, hello),
-                    None => {
-                        self.control.push_back((to, Control { messages: vec![hello], status: Vec::new() }))
-                    }
-                }
-            }
+            self.agreement.take_hellos().into_iter().for_each(|(to, hello)| self.send_first(to, hello));
+        }
+        // A roll call may cross several replicas, so it waits for the next status at none of them.
+        self.agreement.take_roll_calls().into_iter().rev().for_each(|(to, call)| self.send_first(to, call));
+    }
+
+    fn send_first(&mut self, to: MemberId, message: Bytes) {
+        match self.control.iter_mut().find(|(peer, _)| *peer == to) {
+            Some((_, control)) => control.messages.insert(0, message),
+            None => self.control.push_back((to, Control { messages: vec![message], status: Vec::new() })),
         }
     }
 

@@ -1,4 +1,6 @@
-//! The parts put together. This is the only file that calls the consensus.
+//! The parts put together. This is the only module that calls the consensus.
+
+mod receive;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -17,10 +19,10 @@ use quorumline_storage::store;
 use crate::ahead::{Incoming, Outgoing};
 use crate::disks::{Job, SlotAnswers, Unapplied, Unsynced};
 use crate::limits::{OVERLOAD_MEMORY, STATUS_AGE_MAX, STATUS_AGE_MIN, STORE_PAUSE_MAX};
-use crate::outcomes::{Forwarded, Outcomes, is_outcomes_message};
+use crate::outcomes::{Forwarded, Outcomes};
 use crate::repair::Repairs;
 use crate::screen::Append;
-use crate::space::{Space, SpaceStatus, is_room_message};
+use crate::space::{Space, SpaceStatus};
 use crate::status::{Pulse, ReplicaStatus};
 use crate::transfers::Transfers;
 use crate::waiters::{Reply, Waiters, Writer};
@@ -159,63 +161,6 @@ impl<T> Replica<T> {
 
     pub fn handle_disconnected(&mut self, peer: MemberId) {
         self.links.handle_disconnected(peer);
-    }
-
-    /// Takes a datagram from a connected peer, which came off the socket at `arrived_at`.
-    pub fn handle_datagram(
-        &mut self,
-        now: Duration,
-        from: MemberId,
-        arrived_at: Duration,
-        datagram: Bytes,
-    ) -> Result<(), BadInput> {
-        let mut messages = Vec::new();
-        let unpacked = self.unpack(now, from, arrived_at, datagram, &mut messages);
-        messages
-            .into_iter()
-            .map(|message| self.handle_message(now, from, message))
-            .fold(unpacked, Result::and)
-    }
-
-    /// The first half of [`Self::handle_datagram`], for a simulator that traces or drops messages.
-    pub fn unpack(
-        &mut self,
-        now: Duration,
-        from: MemberId,
-        arrived_at: Duration,
-        datagram: Bytes,
-        messages: &mut Vec<Bytes>,
-    ) -> Result<(), BadInput> {
-        let mut unpacked = Vec::new();
-        let result = self.links.handle_datagram(now, from, arrived_at, datagram, &mut unpacked);
-        let is_member = self.consensus.members().get(from).is_some();
-        messages
-            .extend(unpacked.into_iter().filter_map(|it| self.incoming.handle_message(from, it, is_member)));
-        Ok(result?)
-    }
-
-    /// The second half of [`Self::handle_datagram`].
-    pub fn handle_message(&mut self, now: Duration, from: MemberId, message: Bytes) -> Result<(), BadInput> {
-        // All that we take in waits in memory for the disk. If that has hung, go deaf: to the others it
-        // is one more cut link.
-        if self.unsynced.is_full() {
-            self.messages_dropped += 1;
-            return Ok(());
-        }
-        if is_room_message(&message) || is_outcomes_message(&message) {
-            self.side_message_bytes += message.len() as u64;
-        }
-        if is_room_message(&message) {
-            return Ok(self.space.handle_message(now, from, &message, self.consensus.agreement())?);
-        }
-        if !is_outcomes_message(&message) {
-            return Ok(self.consensus_mut().handle_message(now, from, message)?);
-        }
-        let agreement = self.consensus.agreement();
-        if agreement.applied().is_member(from) && agreement.listens_to(from) {
-            self.outcomes.handle_message(now, from, &message, agreement.run(), agreement.own_delivered())?;
-        }
-        Ok(())
     }
 
     /// Offers an append to admission. One writer's appends enter the lane in the order of these calls.
@@ -370,6 +315,11 @@ impl<T> Replica<T> {
             self.consensus.tick(now);
             let mut reports = None;
             while let Some((to, Control { messages, status })) = self.consensus.poll_control() {
+                // A roll call goes to some peers only, and must not use up a report that is meant for all.
+                if status.is_empty() {
+                    control.insert(to, Control { messages, status });
+                    continue;
+                }
                 let reports = reports.get_or_insert_with(|| Vec::from_iter(self.space.poll_message(now)));
                 let is_member = self.consensus.members().get(to).is_some();
                 let reports = if is_member { reports.clone() } else { Vec::new() };
@@ -550,8 +500,7 @@ impl<T> Replica<T> {
         if self.unapplied.is_empty() && (consensus.current || !consensus.connected) {
             self.store_kept_up_at = now;
         }
-        let heard =
-            consensus.peers.iter().filter(|peer| !peer.late && consensus.speaks_to.contains(&peer.id));
+        let heard = consensus.peers.iter().filter(|peer| !peer.late && consensus.may_serve(peer.id));
         self.waiters.ahead.set_peers(heard.map(|peer| peer.id).collect(), self.consensus.members().quorum());
         if consensus.verified && consensus.current && !self.transfers.is_catching_up() {
             self.repairs.handle_current(consensus.applied_slot);

@@ -37,6 +37,8 @@ pub struct Status {
     pub moves_vouched: u64,
     /// The peers that have accepted that history too.
     pub speaks_to: Vec<MemberId>,
+    /// The peers that a roll call has confirmed to be members still.
+    pub confirmed: Vec<MemberId>,
     /// The peers whose histories differ from its own. It ignores them.
     pub diverged: Vec<MemberId>,
     /// The last slot applied.
@@ -60,7 +62,12 @@ pub struct Status {
 impl Status {
     /// Whether this member may copy from the replica's store.
     pub fn may_serve(&self, member: MemberId) -> bool {
-        self.speaks_to.contains(&member)
+        self.speaks_to.contains(&member) && self.may_copy(member)
+    }
+
+    /// Whether the replica's store may take what this member sends. A transfer must count any other's response as a failure.
+    pub fn may_copy(&self, member: MemberId) -> bool {
+        self.confirmed.contains(&member)
     }
 }
 

@@ -401,6 +401,7 @@ impl Strategy {
             missed_a_move: !connected && agreement.has_missed_a_move(),
             moves_vouched: agreement.moves_vouched(),
             speaks_to: agreement.peers().filter(|id| agreement.speaks_to(*id)).collect(),
+            confirmed: agreement.peers().filter(|id| agreement.is_confirmed(*id)).collect(),
             diverged: agreement.diverged().collect(),
             applied_slot: agreement.applied().slot(),
             replicated_to: agreement.replicated_to(),

@@ -19,6 +19,7 @@
 //! | `streams` | the followers' replacement for TCP |
 //! | `versions` | which cluster versions both ends of a connection support |
 //! | `quic`, `certificates` | settings and identities |
+//! | `signatures` | statements signed with a peer's key |
 
 mod bulk;
 mod certificates;
@@ -29,6 +30,7 @@ mod link;
 mod node;
 mod quic;
 mod short_chains;
+mod signatures;
 mod streams;
 mod transport;
 mod versions;
@@ -39,6 +41,7 @@ pub use endpoint::is_panic_contained;
 pub use limits::{BULK_BYTES_MAX, HANDSHAKE_BURST, HANDSHAKE_SPACING, STREAM_UPSTREAM_BYTES_MAX};
 pub use link::LinkStats;
 pub use short_chains::ShortChains;
+pub use signatures::Signatures;
 pub use streams::{QuicStream, StreamHandshake, StreamListener};
 pub use transport::{Event, StartError, Transport};
 

@@ -18,12 +18,13 @@ use quinn_proto::{MtuDiscoveryConfig, TransportConfig, VarInt};
 use quorumline_flow::DelayWindow;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, UnixTime, pem::PemObject};
 use rustls::server::{WebPkiClientVerifier, danger::ClientCertVerifier};
+use rustls::sign::CertifiedKey;
 use socket2::{Domain, Socket, Type};
 
 use crate::bulk::BulkWindows;
 use crate::endpoint::{Connection, Endpoint, Incoming, Patient, Watched};
 use crate::limits::*;
-use crate::{CertificateError, Credentials, Identity, ShortChains, versions};
+use crate::{CertificateError, Credentials, Identity, ShortChains, Signatures, versions};
 
 /// Longer than the cuts that we expect, so that a link resumes without even a handshake.
 pub const IDLE_TIMEOUT: Duration = Duration::from_secs(20 * 60);
@@ -136,7 +137,7 @@ pub fn bind(address: SocketAddr, credentials: &Credentials, tls: &Tls) -> io::Re
 
 /// One set of credentials, ready for handshakes.
 pub struct Tls {
-    verifier: Arc<dyn ClientCertVerifier>,
+    pub signatures: Signatures,
     /// By [`Purpose`].
     configs: [(quinn_proto::ClientConfig, Arc<quinn_proto::ServerConfig>); 2],
 }
@@ -158,6 +159,11 @@ impl Tls {
             .map_err(|_| CertificateError::Pem("authority"))?;
         let verifier = Arc::new(ShortChains(verifier));
         verifier.verify_client_cert(&chain[0], &chain[1..], UnixTime::now())?;
+        let signatures = Signatures {
+            key: CertifiedKey::from_der(chain.clone(), key.clone_key(), &provider)?,
+            verifier: verifier.clone(),
+            algorithms: provider.signature_verification_algorithms,
+        };
 
         let client = rustls::ClientConfig::builder_with_provider(provider.clone())
             .with_protocol_versions(&[&rustls::version::TLS13])?
@@ -171,7 +177,7 @@ impl Tls {
         server.send_tls13_tickets = 0;
         let configs =
             [Purpose::Live, Purpose::Bulk].map(|purpose| configs(purpose, client.clone(), server.clone()));
-        Ok(Tls { verifier, configs })
+        Ok(Tls { signatures, configs })
     }
 
     pub fn client(&self, purpose: Purpose) -> quinn_proto::ClientConfig {
@@ -186,7 +192,7 @@ impl Tls {
     pub fn identify(&self, connection: &Connection) -> Option<Identity> {
         let chain = connection.peer_identity()?.downcast::<Vec<CertificateDer>>().ok()?;
         let (certificate, intermediates) = chain.split_first()?;
-        self.verifier.verify_client_cert(certificate, intermediates, UnixTime::now()).ok()?;
+        self.signatures.verifier.verify_client_cert(certificate, intermediates, UnixTime::now()).ok()?;
         Identity::of(certificate)
     }
 }

@@ -1,11 +1,13 @@
 //! Messages, WAL records and checkpoints, taken from three running replicas and fed back to them.
 
+use std::sync::Arc;
 use std::sync::LazyLock;
 use std::time::Duration;
 
 use bytes::Bytes;
 use quorumline_replica::consensus::{
-    Checkpoint, Consensus, DiskId, Member, MemberId, Members, Mode, Settings, Start, describe, genesis_record,
+    Checkpoint, Consensus, DiskId, Member, MemberId, Members, Mode, Settings, SimulatedNotary, Start,
+    describe, genesis_record,
 };
 use rand::RngExt;
 
@@ -53,7 +55,16 @@ impl<'a> Cluster<'a> {
     fn start(&mut self, id: u32, checkpoint: Checkpoint, records: Vec<Bytes>) -> Option<Consensus> {
         let (me, settings, seed) = (MemberId(id), self.settings.clone(), self.dice.world.random());
         Consensus::start(
-            Start { me, settings, seed, checkpoint, first_record: 0, disk: Default::default(), records },
+            Start {
+                me,
+                notary: Arc::new(SimulatedNotary(me)),
+                settings,
+                seed,
+                checkpoint,
+                first_record: 0,
+                disk: Default::default(),
+                records,
+            },
             self.now,
         )
         .ok()

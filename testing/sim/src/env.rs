@@ -80,6 +80,8 @@ pub struct Env {
     pub tally: Tally,
     /// The moments at which a fault is waiting.
     pub ambushes: BTreeSet<Moment>,
+    /// For each removed member, its latest process and the replicas that must never believe that.
+    pub thieves: BTreeMap<MemberId, (ProcessId, BTreeSet<MemberId>)>,
     /// A hash of every message, which two runs of one seed must agree on.
     pub digest: u64,
     detail: Detail,
@@ -98,6 +100,7 @@ impl Env {
             network: Network::default(),
             tally: Tally::new(),
             ambushes: BTreeSet::new(),
+            thieves: BTreeMap::new(),
             digest: 0,
             detail,
             events: BTreeMap::new(),

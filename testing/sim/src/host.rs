@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use quorumline_replica::consensus::{
-    Checkpoint, DiskId, Malformed, MemberId, Members, Start, genesis_record, vouch_record,
+    Checkpoint, DiskId, Malformed, MemberId, Members, SimulatedNotary, Start, genesis_record, vouch_record,
 };
 use quorumline_replica::{Anchor, AnchorPlace};
 use quorumline_storage::disk::{Disk, SimDisk};
@@ -193,6 +193,7 @@ impl Host {
         wal_contents.add(recovered.first_record, &recovered.records);
         let mut start = Start {
             me: self.id,
+            notary: Arc::new(SimulatedNotary(self.id)),
             settings: env.plan.settings.clone(),
             seed: env.rng.random(),
             checkpoint,

@@ -46,6 +46,7 @@ fn two_thousand_seeds_keep_every_promise() {
         "has a disk that fails its syncs",
         "has backfilled",
         "has caught up",
+        "hears a member whose removal it has missed",
         "installs a snapshot",
         "is ambushed",
         "is fed by a follower",
@@ -305,7 +306,7 @@ fn does_not_stall(plan: Plan) {
     assert!(failed.is_empty(), "a seed stalls");
 }
 
-/// It stopped stalling when the rules of leases changed, which is probably chance.
+/// When this stalled, the simulator itself was keeping that replica from hearing any other.
 #[test]
 fn a_replica_that_listens_only_to_a_removed_member_catches_up() {
     does_not_stall(Plan::from_seed(97_052_938));

@@ -34,17 +34,7 @@ impl Agreement {
 
     /// Whether we believe what this peer sends. The caller must drop the messages of its own that come from any other.
     pub fn listens_to(&self, id: MemberId) -> bool {
-        self.handshakes.listens_to(id) && self.is_in_touch() && !self.is_said_to_be_removed(id)
-    }
-
-    /// Whether enough peers have lately told us who the members are. Until then, the store must copy nobody.
-    pub fn is_in_touch(&self) -> bool {
-        self.rolls.is_in_touch(self.now)
-    }
-
-    /// Whether a peer says that this member was removed in a slot that we have yet to apply. The store must not copy it.
-    pub fn is_said_to_be_removed(&self, id: MemberId) -> bool {
-        self.rolls.is_said_to_be_removed(id)
+        self.handshakes.listens_to(id) && self.is_confirmed(id)
     }
 
     /// Whether this peer may be sent more than hellos. The caller must send no batch or message of its own to any other.

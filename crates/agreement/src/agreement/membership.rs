@@ -104,7 +104,6 @@ impl Agreement {
         let applied = self.history.applied();
         self.peers.follow_members(self.now, self.me(), applied);
         self.handshakes.follow_peers(self.peers.ids());
-        self.rolls.review(self.now, applied, |id| self.peers.get(id).is_some());
         self.handshakes.review(self.now, self.disk(), self.side(), self.doubt().is_some(), applied.members());
         let is_idle_here =
             |status: &&Status| status.voting && status.is_idle && status.applied == applied.slot;
@@ -112,5 +111,6 @@ impl Agreement {
             self.claims().filter(is_idle_here).filter(|status| applied.is_member(status.run.member));
         let idle = idle_peers.count() + usize::from(self.is_idle() && self.is_voter());
         self.gate.review(self.now, applied.slot, idle >= applied.members().quorum());
+        self.review_roll_call();
     }
 }

@@ -7,6 +7,7 @@
 //! | `start` | starting a run from the store's checkpoint and the WAL |
 //! | `receive`, `send` | messages from and to peers |
 //! | `hello` | the handshake, which comes before any other message |
+//! | `trust` | the roll call, which a peer must pass too |
 //! | `pipeline` | running the proposer in each open slot, and applying the decided ones |
 //! | `ahead` | our commands that another store has applied first |
 //! | `disk` | what we do when the disk has little room |
@@ -32,6 +33,7 @@ mod shelving;
 mod start;
 #[cfg(test)]
 mod tests;
+mod trust;
 mod view;
 
 use std::ops::Range;
@@ -60,14 +62,14 @@ use crate::handshake::Handshakes;
 use crate::history::History;
 use crate::identity::Identity;
 use crate::lane::{Lanes, OwnLane};
-use crate::limits::{COMMAND_BYTES_MAX, LANE_BYTES_MAX, STATUS_LIFETIME};
+use crate::limits::{COMMAND_BYTES_MAX, LANE_BYTES_MAX};
 use crate::members::Move;
 use crate::message::{Coverage, Message, Vote};
 use crate::peers::Peers;
 use crate::recorder::Recorder;
 use crate::results::ResultsHash;
 use crate::retirement::{self, Retirement};
-use crate::rolls::Rolls;
+use crate::roll_call::RollCall;
 use crate::shelves::Shelves;
 use crate::slot::Register;
 use crate::store::StoreProgress;
@@ -146,7 +148,7 @@ pub struct Agreement {
     /// When we last jumped to a slot, or applied one that a peer had dropped.
     advanced_at: Option<Duration>,
     gate: Gate,
-    rolls: Rolls,
+    roll_call: RollCall,
     peers: Peers,
     handshakes: Handshakes,
     announcer: send::Announcer,
@@ -167,7 +169,7 @@ impl Agreement {
 
     /// Votes, decides and applies as far as the inputs allow, and then lets the `strategy` make its moves.
     pub fn tick(&mut self, now: Duration, strategy: impl FnOnce(&mut Moves)) {
-        self.set_time(now);
+        self.handle_time(now);
         self.check_identity();
         self.lanes.set_kept_elsewhere(self.kept_by_majority());
         self.deliver();
@@ -181,15 +183,10 @@ impl Agreement {
         self.shelve();
     }
 
-    fn set_time(&mut self, now: Duration) {
-        if now > std::mem::replace(&mut self.now, now) + STATUS_LIFETIME {
-            self.rolls.handle_pause();
-        }
-    }
-
     /// The latest time at which to call [`Self::tick`], whatever the strategy thinks.
     pub fn next_tick(&self) -> Duration {
-        self.backstop.next_look().min(self.announcer.deadline())
+        let next_call = self.roll_call.next_call(self.now).unwrap_or(Duration::MAX);
+        self.backstop.next_look().min(self.announcer.deadline()).min(next_call)
     }
 
     /// The next records for the WAL.
@@ -329,6 +326,7 @@ impl Agreement {
             self.lanes.oldest_record(&retired.cut, staying, &mut self.wal, rewrite_after_bytes, room);
         let base = self.write_base();
         self.wal.add_standing(self.identity.standing);
+        self.write_reference();
         self.wal.add_urgent(&Record::VoteCounts(self.vote_counts.take_record()));
         self.wal.release_before(oldest.unwrap_or(base.number));
     }

@@ -50,7 +50,7 @@ impl Agreement {
         from: MemberId,
         message: &Bytes,
     ) -> Result<Heard, Malformed> {
-        self.set_time(now);
+        self.handle_time(now);
         // A stranger that was let in stays for as long as it keeps talking, so that it can finish the job.
         let admits_stranger =
             self.peers.get(from).is_some() || self.gate.has_stalled(now, self.backstop.retry_delay());
@@ -67,12 +67,19 @@ impl Agreement {
             // This is no sign of life: a peer that has removed us must not count towards our majority.
             Message::Removed if !self.handshakes.has_diverged(from) => return Ok(Heard::Removed),
             _ if !self.peers.admit(now, from) => return Ok(Heard::Ignored),
+            _ => self.roll_call.handle_contact(now, from),
+        }
+        match &decoded {
             Message::Hello(hello) => {
                 self.handle_hello(from, hello);
                 return Ok(Heard::Ignored);
             }
+            Message::RollCall(routed) => {
+                self.roll_call.handle_message(now, from, *routed.clone(), self.history.applied());
+                return Ok(Heard::Ignored);
+            }
             Message::Status(Status { comparison: Some(theirs), .. })
-                if self.handshakes.listens_to(from) && self.history.compare(*theirs) =>
+                if self.listens_to(from) && self.history.compare(*theirs) =>
             {
                 self.handshakes.handle_difference(from)
             }
@@ -84,15 +91,11 @@ impl Agreement {
             }
             _ => {}
         }
-        if self.handshakes.listens_to(from) {
-            if let Message::Status(status) = &decoded {
-                self.rolls.hear(now, from, &status.roll, self.history.applied());
-            }
-            let (me, applied) = (self.me(), self.history.applied());
-            self.rolls.handle_contact(now, me, applied, self.handshakes.keeping(now, applied.members()));
-        }
         let is_contradicted = self.is_contradicted_by(&decoded, message);
         if !self.listens_to(from) || !self.peers.hear(now, from) {
+            if matches!(decoded, Message::Batch(_)) && !is_contradicted {
+                self.roll_call.hold(from, message);
+            }
             return if is_contradicted { Err(Malformed::Conflict) } else { Ok(Heard::Ignored) };
         }
         if !is_contradicted {
@@ -140,7 +143,11 @@ impl Agreement {
                 return self.handle_request(from, Asker::Backstop, run, gaps);
             }
             Message::LaterRun(run) => self.supersede(run),
-            Message::Register(_) | Message::Decided { .. } | Message::Removed | Message::Hello(_) => {}
+            Message::Register(_)
+            | Message::Decided { .. }
+            | Message::Removed
+            | Message::Hello(_)
+            | Message::RollCall(_) => {}
         }
         Heard::Other
     }

@@ -76,10 +76,9 @@ impl Agreement {
             let applied = self.peers.status(*id).map_or(0, |status| status.applied);
             let comparison = self.history.comparison_for(applied);
             let knows_receiver = self.peers.status(*id).is_some();
-            let roll = self.rolls.address(self.now, *id, self.history.applied());
             messages.push(encode_at(
                 self.wal.cluster_version,
-                &Message::Status(Status { comparison, knows_receiver, roll, ..status.clone() }),
+                &Message::Status(Status { comparison, knows_receiver, ..status.clone() }),
             ));
         }
         // An unverified log is no proof that anyone was removed.
@@ -139,7 +138,6 @@ impl Agreement {
             is_idle: self.is_idle(),
             comparison: None,
             knows_receiver: false,
-            roll: Default::default(),
         }
     }
 

@@ -1,5 +1,6 @@
 //! Starting a run, from the store's checkpoint and the WAL's records.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -20,7 +21,7 @@ use crate::identity::{DiskState, Identity, Standing};
 use crate::lane::OwnLane;
 use crate::members::{DiskId, MemberId};
 use crate::retirement::Retirement;
-use crate::rolls::Rolls;
+use crate::roll_call::{Notary, RollCall};
 use crate::store::StoreProgress;
 use crate::wal::{Base, Place, Record, Wal};
 
@@ -41,8 +42,8 @@ pub struct Start {
     pub disk: DiskState,
     /// For how long a rebooted disk holds out for all voters, once a majority has answered it.
     pub start_grace: Duration,
-    /// This is [`ROLL_WAIT`](crate::limits::ROLL_WAIT), or zero in a test that plays a few peers by hand.
-    pub roll_wait: Duration,
+    /// Signs our answers to roll calls. Only a test that plays a few peers by hand leaves it out: every peer is then believed.
+    pub notary: Option<Arc<dyn Notary>>,
     /// How much of the applied slots to keep in memory for peers that lag.
     pub history_bytes: usize,
 }
@@ -68,7 +69,7 @@ impl Agreement {
             records,
             disk: state,
             start_grace,
-            roll_wait,
+            notary,
             history_bytes,
         } = start;
         let mut rng = ChaCha8Rng::from_seed(seed);
@@ -108,7 +109,7 @@ impl Agreement {
             advanced_at: None,
             history: History::new(checkpoint),
             gate: Gate::new(now),
-            rolls: Rolls::new(roll_wait),
+            roll_call: RollCall::new(me, seed, notary),
             peers: Default::default(),
             handshakes: Handshakes::new(now, xxh3_64(&seed)),
             announcer: Default::default(),
@@ -173,6 +174,7 @@ impl Agreement {
                 self.stow_all_but(&[], false);
             }
             Record::Shelf { .. } => {}
+            Record::Reference(reference) => self.roll_call.recover_reference(reference),
         }
         Ok(())
     }

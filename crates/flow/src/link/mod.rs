@@ -204,6 +204,10 @@ impl Link {
         self.has_answered && self.is_connected() && now <= self.answered.1 + TRICKLE_AFTER
     }
 
+    pub fn peer_id(&self) -> Option<u32> {
+        self.peer_id
+    }
+
     pub fn is_connected(&self) -> bool {
         self.payload_bytes.is_some()
     }

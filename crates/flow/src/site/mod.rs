@@ -90,6 +90,12 @@ impl<P: Copy + Ord> Links<P> {
         self.links.get(&peer).is_some_and(|(link, _)| link.is_connected())
     }
 
+    /// A random number that names the process which sent this peer's last datagram. It outlasts a connection. The roll call
+    /// tells a peer from a thief of its key by this, so it must be stored nowhere.
+    pub fn process_of(&self, peer: P) -> Option<u32> {
+        self.links.get(&peer)?.0.peer_id()
+    }
+
     /// Says who the members are. Any other peer's link is not probed, and is dropped if it has no connection.
     pub fn set_members(&mut self, members: BTreeSet<P>) {
         let has_joined = |peer: &P| members.contains(peer) && !is_member(&self.members, *peer);

@@ -2,10 +2,11 @@
 
 use std::io::{BufRead, BufReader, Read};
 use std::process::{Command, Stdio};
+use std::time::Duration;
 
 use quorumline_client::{Append, Consistency};
 
-use crate::harness::{Cluster, eventually, refuse, succeed};
+use crate::harness::{Cluster, eventually, fresh_address, refuse, succeed};
 use crate::observing::fetch_from;
 
 const REMOVED: &str = "removed from the cluster";
@@ -59,4 +60,41 @@ async fn a_member_that_knows_of_its_removal_answers_nobody_even_after_a_restart(
     cluster.spawn(0);
     eventually("it listens", async || cluster.status(0).await).await;
     assert_refuses_every_read(&cluster);
+}
+
+/// Makes these two dial each other at addresses where nobody listens.
+fn cut(cluster: &Cluster, one: usize, other: usize) {
+    for (from, to) in [(one, other), (other, one)] {
+        cluster.configure(from, "routes", &format!("r{to}"), fresh_address());
+    }
+}
+
+/// Each end believes the middle only on the other end's signature.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_chain_of_three_among_five_passes_the_roll_call() {
+    let mut cluster = Cluster::start(5).await;
+    cluster.kill(&[0, 1, 2, 3, 4]);
+    cut(&cluster, 0, 2);
+    (0..3).for_each(|index| cluster.spawn(index));
+    for end in [0, 2] {
+        cluster.until_ready(end).await;
+        cluster.client_of(end).append(Append::new().value("through the chain")).await.unwrap();
+    }
+}
+
+/// The removed member has an entry that the other lacks, and would hand it over as it would a forged one.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_replica_that_missed_a_removal_takes_no_entry_from_that_member() {
+    let mut cluster = Cluster::start(5).await;
+    cluster.kill(&[0]);
+    let position = cluster.client_of(1).append(Append::new().value("missed")).await.unwrap();
+    cluster.pause(1);
+    succeed(&mut cluster.command(["member", "remove", "r1", "--endpoints", cluster.address(2)]));
+    (2..5).for_each(|index| cluster.pause(index));
+    cluster.resume(1);
+    cluster.spawn(0);
+    tokio::time::sleep(Duration::from_secs(6)).await;
+    assert!(eventually("it listens", async || cluster.status(0).await).await.position < position);
+    (2..5).for_each(|index| cluster.resume(index));
+    cluster.until_ready(0).await;
 }

@@ -7,7 +7,9 @@ use quorumline_storage::disk::SimDisk;
 use super::logs::Log;
 use super::reports::Spending;
 use super::*;
-use crate::consensus::{Checkpoint, Consensus, DiskId, Member, Members, Settings, Start, genesis_record};
+use crate::consensus::{
+    Checkpoint, Consensus, DiskId, Member, Members, Settings, SimulatedNotary, Start, genesis_record,
+};
 use crate::limits::{
     OPEN_MIN, RECOVERY_WAIT_MAX, ROOM_REPORT_INTERVAL, ROOM_REPORT_LIFETIME, SLOT_BYTES_PER_LANE,
 };
@@ -93,6 +95,7 @@ fn voter_among(others: &str) -> (Consensus, Space) {
     let members = Members { version: 0, list: (0..=others.len() as u32).map(member).collect() };
     let start = Start {
         me: MemberId(0),
+        notary: Arc::new(SimulatedNotary(MemberId(0))),
         settings: Settings::default(),
         seed: [0; 32],
         checkpoint: Checkpoint::genesis(members),
@@ -222,6 +225,7 @@ fn a_store_that_is_behind_gives_credit_for_values_only_if_the_keys_would_leave_i
     let verdicts = |state_units: u64| {
         let start = Start {
             me: MemberId(0),
+            notary: Arc::new(SimulatedNotary(MemberId(0))),
             settings: Settings::default(),
             seed: [0; 32],
             checkpoint: Checkpoint::unknown(Members { version: 0, list: Vec::new() }),
@@ -262,6 +266,7 @@ fn a_store_that_is_behind_gives_credit_for_values_only_if_the_keys_would_leave_i
 fn emptied(seed: u8) -> (Consensus, Space) {
     let start = Start {
         me: MemberId(0),
+        notary: Arc::new(SimulatedNotary(MemberId(0))),
         settings: Settings::default(),
         seed: [seed; 32],
         checkpoint: Checkpoint::unknown(Members { version: 0, list: Vec::new() }),
@@ -401,7 +406,16 @@ fn the_last_resort_leaves_room_to_vote_in_the_open_slots_and_to_name_the_emptied
         };
         let (me, settings, seed) = (MemberId(id), Settings::default(), [id as u8; 32]);
         Consensus::start(
-            Start { me, settings, seed, checkpoint, first_record: 0, disk: Default::default(), records },
+            Start {
+                me,
+                notary: Arc::new(SimulatedNotary(me)),
+                settings,
+                seed,
+                checkpoint,
+                first_record: 0,
+                disk: Default::default(),
+                records,
+            },
             Duration::ZERO,
         )
     };

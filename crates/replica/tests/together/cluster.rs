@@ -1,12 +1,13 @@
 //! A few replicas on perfect disks, with links that take 10 ms unless they are cut.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use quorumline_replica::consensus::{
-    Checkpoint, Consensus, Coverage, DiskId, Member, MemberId, Members, Settings, Start, Status, describe,
-    genesis_record,
+    Checkpoint, Consensus, Coverage, DiskId, Member, MemberId, Members, Settings, SimulatedNotary, Start,
+    Status, describe, genesis_record,
 };
 
 const STEP: Duration = Duration::from_millis(2);
@@ -64,6 +65,7 @@ impl Cluster {
         self.starts += 1;
         let start = Start {
             me: MemberId(id),
+            notary: Arc::new(SimulatedNotary(MemberId(id))),
             settings: self.settings.clone(),
             seed: [self.starts; 32],
             checkpoint: checkpoint.clone(),

@@ -1,9 +1,12 @@
 //! What a whole replica tells its clients when its store skips slots in a catch-up, or hangs.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use quorumline_replica::consensus::{Checkpoint, DiskId, MemberId, Settings, Start, genesis_record};
+use quorumline_replica::consensus::{
+    Checkpoint, DiskId, MemberId, Settings, SimulatedNotary, Start, genesis_record,
+};
 use quorumline_replica::{Append, Job, Price, Replica, ReplicaStatus, Reply, SlotAnswers, Urgency, Writer};
 use quorumline_state::{Answer, ClientId, Outcome, RequestId, RequestKey, ServiceName};
 use quorumline_storage::budget::{Budget, Purpose};
@@ -20,6 +23,7 @@ impl Lone {
     fn start() -> Lone {
         let start = Start {
             me: MemberId(1),
+            notary: Arc::new(SimulatedNotary(MemberId(1))),
             settings: Settings::default(),
             seed: [1; 32],
             checkpoint: Checkpoint::genesis(founders([1])),

@@ -99,7 +99,9 @@ pub fn backfill(shared: &Shared, jobs: &Receiver<Vec<MemberId>>) -> Result<(), F
 pub fn reload_certificates(shared: &Shared, tls: &TlsFolder) -> Result<(), Failure> {
     let mut renewal = Renewal::new("peer", tls, tls.peer().ok());
     while shared.halt.sleep(TLS_RELOAD_INTERVAL) {
-        renewal.check(tls.peer(), |files| Ok(shared.transport.reload(files)?));
+        renewal.check(tls.peer(), |files| {
+            Ok(shared.transport.reload(files).and_then(|()| shared.notary.reload(files))?)
+        });
     }
     Ok(())
 }

@@ -20,6 +20,7 @@ mod halt;
 mod mailbox;
 mod marks;
 mod metrics;
+mod notary;
 mod progress;
 mod replica_loop;
 mod shared;
@@ -59,6 +60,7 @@ pub use mailbox::{Busy, Call};
 use mailbox::{Change, Mailbox};
 use marks::PeersMarks;
 pub use metrics::Metrics;
+use notary::PeerNotary;
 use progress::Transfers;
 pub use progress::{Phase, Progress};
 use replica_loop::ReplicaLoop;
@@ -161,9 +163,14 @@ impl Engine {
     ) -> Result<Engine> {
         let membership = folder.membership().clone();
         let (me, epoch) = (membership.member, Instant::now());
+        let credentials = TlsFolder::of(config).peer()?;
+        let notary =
+            PeerNotary::new(&credentials).map_err(|error| anyhow!("cannot open the peer port: {error}"))?;
+        let notary = Arc::new(notary);
         let (store, mut wal, recovered, mut anchor) = folder.open(config)?;
         let start = Start {
             me,
+            notary: notary.clone(),
             settings: config.consensus.settings(),
             seed: random_bytes(),
             checkpoint: starting_checkpoint(&store, config)?,
@@ -198,7 +205,7 @@ impl Engine {
             }
         };
         let address = config.peer_listen_address()?;
-        let (transport, requests) = Transport::start(address, &TlsFolder::of(config).peer()?, deliver)
+        let (transport, requests) = Transport::start(address, &credentials, deliver)
             .map_err(|error| anyhow!("cannot open the peer port: {error}"))?;
 
         let shared = Arc::new(Shared {
@@ -211,6 +218,7 @@ impl Engine {
             disk_calls: DiskCalls::default(),
             memory,
             transport,
+            notary,
             transfers: Transfers::default(),
             marks: PeersMarks::default(),
             status: Mutex::new(replica.status().clone()),

@@ -14,6 +14,7 @@ use super::halt::Halt;
 use super::mailbox::{Mailbox, Token};
 use super::marks::PeersMarks;
 use super::metrics::Metrics;
+use super::notary::PeerNotary;
 use super::progress::Transfers;
 use crate::disk_calls::DiskCalls;
 use crate::memory::Memory;
@@ -34,6 +35,7 @@ pub struct Shared {
     pub disk_calls: DiskCalls,
     pub memory: Memory,
     pub transport: Transport,
+    pub notary: Arc<PeerNotary>,
     pub transfers: Transfers,
     pub marks: PeersMarks,
     pub status: Mutex<Arc<ReplicaStatus>>,

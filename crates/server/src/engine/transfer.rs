@@ -36,7 +36,8 @@ pub fn drive(shared: &Shared, phase: Phase, transfer: &mut impl Transfer) -> Res
         match shared.runtime.block_on(timeout(CHORE_INTERVAL, asked.join_next())) {
             Ok(Some(Ok(reply))) => {
                 patience.handle_ended(reply.waited, reply.body.is_some());
-                transfer.handle_response(reply.id, reply.body)?;
+                let may_copy = shared.status().consensus.may_copy(reply.source);
+                transfer.handle_response(reply.id, reply.body.filter(|_| may_copy))?;
             }
             Ok(_) => _ = shared.halt.sleep(CHORE_INTERVAL),
             Err(_nothing_yet) => {}
@@ -59,6 +60,7 @@ pub fn drive(shared: &Shared, phase: Phase, transfer: &mut impl Transfer) -> Res
 
 struct Reply {
     id: u64,
+    source: MemberId,
     body: Option<Bytes>,
     waited: Duration,
 }
@@ -69,7 +71,12 @@ async fn ask(transport: Transport, request: Request, patience: Duration) -> Repl
     }
     let started = Instant::now();
     let body = timeout(patience, transport.request(request.peer, request.bytes)).await;
-    Reply { id: request.id, body: body.ok().and_then(Result::ok), waited: started.elapsed() }
+    Reply {
+        id: request.id,
+        source: MemberId(request.peer),
+        body: body.ok().and_then(Result::ok),
+        waited: started.elapsed(),
+    }
 }
 
 /// Answers members' requests, a few at a time so that live traffic keeps the disk and the processor.

@@ -11,7 +11,7 @@ use quorumline_replica::consensus::{MemberId, Transmit, describe, votes_shown};
 use rand::RngExt;
 
 use super::Process;
-use crate::env::{Detail, Env, Event};
+use crate::env::{Detail, Env, Event, ProcessId};
 use crate::promise::Progress;
 
 /// What QUIC takes on a path with packets of 1,500 bytes.
@@ -92,6 +92,7 @@ impl Process {
                 .unpack(now, from, at, datagram, &mut messages)
                 .expect("a replica's datagram is well formed");
         }
+        progress.inspect(|progress| self.check_theft(env, progress.of));
         if !messages.is_empty() && env.rng.random_bool(env.plan.duplication) {
             // A copy may turn up long afterwards, even in another run of this replica.
             let (late, messages) = (env.a_while(), messages.clone());
@@ -108,6 +109,21 @@ impl Process {
             self.heard.extend(shown.map(|votes| (Progress { of, votes }, None)));
         }
         messages
+    }
+
+    /// The roll call must not have confirmed a `sender` that began after its member's removal.
+    fn check_theft(&self, env: &mut Env, sender: ProcessId) {
+        let (me, agreement) = (self.id.host, self.replica.consensus().agreement());
+        let is_thief =
+            env.thieves.get(&sender.host).is_some_and(|(it, safe)| *it == sender && safe.contains(&me));
+        if is_thief && agreement.applied().is_member(sender.host) {
+            *env.tally.entry("hears a member whose removal it has missed").or_default() += 1;
+            assert!(
+                !agreement.is_confirmed(sender.host),
+                "replica {me} believes removed member {}",
+                sender.host
+            );
+        }
     }
 
     pub(super) fn transmit(&mut self, env: &mut Env) {

@@ -163,7 +163,8 @@ impl Process {
         {
             let (source, transfer, id) = (MemberId(request.peer), self.transfers.started, request.id);
             let pause = if request.retry { env.plan.pace() } else { Duration::ZERO };
-            match env.transit(self.id.host, source) {
+            let may_copy = self.replica.status().consensus.may_copy(source);
+            match env.transit(self.id.host, source).filter(|_| may_copy) {
                 Some(transit) => {
                     let call = Call { caller: self.id, source, transfer, id, bytes: request.bytes };
                     env.schedule(pause + transit, Event::Serve(call));

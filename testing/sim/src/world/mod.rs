@@ -11,6 +11,7 @@ mod minority;
 mod phases;
 mod retention;
 mod shifts;
+mod thief;
 mod twin;
 mod upgrade;
 
@@ -156,6 +157,7 @@ impl World {
             Event::Fault if self.chaotic => {
                 self.take_stock();
                 self.plot();
+                self.revive_removed_member();
                 let gap = self.env.up_to(2 * self.env.plan.fault_gap);
                 self.env.schedule(gap, Event::Fault);
             }
@@ -269,6 +271,7 @@ impl World {
                 self.witness.check_synced(process);
             }
         }
+        self.watch_for_theft(id);
         self.handle_exit(id, result);
     }
 

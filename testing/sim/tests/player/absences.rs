@@ -27,18 +27,18 @@ fn a_chain_commits_although_its_end_keeps_pausing() {
 
 /// Only iad, sjc, lhr and syd are up. From second 8 on, syd's links have a round trip of 6 s, for 2 s in every 3.5.
 /// The limit is a client's usual patience.
-fn expect_answers_while_syd_jumps(name: &str, case: Case) {
+fn expect_answers_while_syd_jumps(name: &str, case: Case, due_until_s: f64) {
     let case = case.direct().fault(0.0, FOR_GOOD, "kind = 'pause', sites = ['gru', 'fra', 'sin']");
     let delay = "kind = 'delay', links = [['syd', 'sjc'], ['syd', 'iad'], ['syd', 'lhr']], rtt_ms = 6000";
-    let times = (0..7).map(|count| 8.0 + 3.5 * f64::from(count));
-    let run = times.fold(case, |case, at_s| case.fault(at_s, 2.0, delay)).play(32.0);
+    let times = (0..).map(|count| 8.0 + 3.5 * f64::from(count)).take_while(|at_s| *at_s < due_until_s + 20.0);
+    let run = times.fold(case, |case, at_s| case.fault(at_s, 2.0, delay)).play(due_until_s + 20.0);
     let sjc = run.played.history.run.scenario.network.site("sjc").unwrap();
-    run.expect_within(name, run.due_in(8.0..12.0).filter(|append| append.site == sjc), 20_000);
+    run.expect_within(name, run.due_in(8.0..due_until_s).filter(|append| append.site == sjc), 20_000);
 }
 
 #[test]
 fn a_majority_answers_although_one_of_it_keeps_jumping_to_round_trips_of_six_seconds() {
-    expect_answers_while_syd_jumps("syd jumps", Case::at_rate(20.0));
+    expect_answers_while_syd_jumps("syd jumps", Case::at_rate(20.0), 12.0);
 }
 
 #[test]
@@ -46,5 +46,5 @@ fn a_majority_answers_although_one_of_it_keeps_jumping_to_round_trips_of_six_sec
 fn a_chain_answers_although_its_end_keeps_jumping_to_round_trips_of_six_seconds() {
     let chain = "kind = 'cut', links = [['syd', 'iad'], ['syd', 'lhr']]";
     let case = Case::at_rate(20.0).fault(0.0, FOR_GOOD, chain);
-    expect_answers_while_syd_jumps("known issue: a chain needs too many slow round trips", case);
+    expect_answers_while_syd_jumps("known issue: a chain needs too many slow round trips", case, 40.0);
 }

@@ -1,12 +1,13 @@
 //! Replicas on a perfect network and perfect disks. Two clusters that are given the same calls do the same.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use quorumline_replica::consensus::{
-    Checkpoint, Consensus, Coverage, DiskId, Malformed, Member, MemberId, Members, Mode, Settings, Start,
-    Status, describe, genesis_record,
+    Checkpoint, Consensus, Coverage, DiskId, Malformed, Member, MemberId, Members, Mode, Settings,
+    SimulatedNotary, Start, Status, describe, genesis_record,
 };
 
 pub struct Node {
@@ -34,6 +35,8 @@ pub struct Cluster {
     /// The links to this replica lose every batch.
     pub starved: Option<u32>,
     mode: Mode,
+    /// If this is an attacker's cluster, the one key that all of its replicas must sign with.
+    stolen_key: Option<u32>,
 }
 
 pub fn member(id: u32) -> Member {
@@ -54,9 +57,13 @@ impl Cluster {
     }
 
     pub fn of(ids: &[u32], mode: Mode) -> Self {
+        Self::with_key(ids, mode, None)
+    }
+
+    pub fn with_key(ids: &[u32], mode: Mode, stolen_key: Option<u32>) -> Self {
         let (now, nodes, leaked, cuts) = Default::default();
         let (mut cluster, ids) =
-            (Self { now, nodes, leaked, cuts, starved: None, mode }, ids.iter().copied());
+            (Self { now, nodes, leaked, cuts, starved: None, mode, stolen_key }, ids.iter().copied());
         let genesis = Checkpoint::genesis(Members { version: 0, list: ids.clone().map(member).collect() });
         ids.for_each(|id| cluster.start(id, genesis.clone(), vec![genesis_record(DiskId(id.into()))]));
         cluster.run(1000);
@@ -67,6 +74,7 @@ impl Cluster {
     pub fn start(&mut self, id: u32, checkpoint: Checkpoint, records: Vec<Bytes>) {
         let start = Start {
             me: MemberId(id),
+            notary: Arc::new(SimulatedNotary(MemberId(self.stolen_key.unwrap_or(id)))),
             settings: Settings { mode: self.mode, ..Settings::default() },
             seed: [(id as usize + records.len() * 100) as u8; 32],
             checkpoint: checkpoint.clone(),
@@ -110,6 +118,11 @@ impl Cluster {
         replica.change_members(now, version, list, Default::default()).unwrap();
         self.run(1000);
         assert!(self.node(id).replica.members().version > version);
+    }
+
+    pub fn sync_stores(&mut self) {
+        self.nodes.values_mut().for_each(|node| node.replica.handle_durable(node.checkpoint.slot()));
+        self.run(1000);
     }
 
     pub fn remove(&mut self, by: u32, id: u32) {

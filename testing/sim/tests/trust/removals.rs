@@ -1,6 +1,7 @@
 //! Replica 1 has missed the removal of member 4, whose key is in hostile hands.
 //!
-//! The attacker runs a twin of the cluster in which it stayed, and connects member 4 of that twin to replica 1.
+//! The attacker runs a twin of the cluster in which it stayed, and connects member 4 of that twin to replica 1. The twin
+//! has the very same processes, with their memory, but of the keys it has only that of member 4.
 
 use quorumline_replica::consensus::{Checkpoint, Member, MemberId, Members, Mode, describe};
 
@@ -14,8 +15,8 @@ struct Attack {
 impl Attack {
     /// `remove` takes member 4 out of the true cluster, while replica 1 is paused.
     fn new(ids: &[u32], remove: impl FnOnce(&mut Cluster)) -> Self {
-        let [mut cluster, mut twin] = [(); 2].map(|()| {
-            let mut cluster = Cluster::of(ids, Mode::Symmetric);
+        let [mut cluster, mut twin] = [None, Some(4)].map(|stolen_key| {
+            let mut cluster = Cluster::with_key(ids, Mode::Symmetric, stolen_key);
             cluster.node(1).is_up = false;
             cluster.run(3000);
             cluster
@@ -121,42 +122,50 @@ fn what_waited_in_the_socket_of_a_paused_replica_does_not_speak_for_a_removed_me
 }
 
 /// Replica 1 and member 4 are a majority of the three that it knows.
-#[test]
-fn a_removed_member_alone_is_no_majority_for_a_replica_that_missed_several_changes() {
-    let mut attack = Attack::new(&[1, 2, 4], |cluster| {
+fn after_several_changes() -> Attack {
+    Attack::new(&[1, 2, 4], |cluster| {
         let checkpoint = cluster.node(2).checkpoint.clone();
         cluster.change(2, |list| list.push(Member { disk: None, ..member(5) }));
         cluster.start(5, checkpoint, Vec::new());
         cluster.run(6000);
-        for node in cluster.nodes.values_mut() {
-            node.replica.handle_durable(node.checkpoint.slot());
-        }
-        cluster.run(1000);
+        cluster.sync_stores();
         cluster.remove(2, 4);
-    });
+    })
+}
+
+/// The limit of the fault model. Replica 1 hears just what it would if nothing had changed and replica 2 had died.
+#[test]
+fn a_removed_member_that_is_a_majority_with_a_replica_that_hears_nobody_else_is_believed() {
+    let mut attack = after_several_changes();
+    attack.run(6000, &[]);
+    assert!(attack.is_deceived());
+}
+
+#[test]
+fn a_removed_member_alone_is_no_majority_for_a_replica_that_missed_several_changes() {
+    let mut attack = after_several_changes();
     attack.run(1500, &[]);
     attack.run(6000, &[2, 5]);
     assert!(!attack.is_deceived() && attack.has_caught_up());
 }
 
-/// Replica 1 hears just what it would at the end of a chain, where it must commit.
+/// But for the signatures, replica 1 hears just what it would at the end of a chain, where it must commit.
 #[test]
-#[should_panic(expected = "known issue: it has applied the forged slot")]
 fn a_removed_member_cannot_forge_a_slot_for_a_replica_that_hears_nobody_else() {
     let mut attack = Attack::on_five();
     attack.run(6000, &[]);
     assert!(!attack.cluster.has_applied(2, "forged"));
-    assert!(!attack.is_deceived(), "known issue: it has applied the forged slot");
+    assert!(!attack.is_deceived(), "it has applied the forged slot");
 }
 
-/// Replica 1 hears only the attacker until its wait is over, and gets those `kinds` of the messages by which replica 5
+/// Replica 1 hears only the attacker, and gets those `kinds` of the messages by which replica 5
 /// would have appended. It applies nothing, so its log does not differ. The attacker is then gone for good.
 fn after_planting(ids: &[u32], kinds: &[&str]) -> Cluster {
     let [Attack { cluster, .. }, mut shadow] =
         [(); 2].map(|()| Attack::new(ids, |cluster| cluster.remove(2, 4)));
     let mut forged = shadow.cluster.record(5, "forged");
     forged.retain(|message| kinds.iter().any(|kind| describe(message).starts_with(kind)));
-    let mut twin = Cluster::of(ids, Mode::Symmetric);
+    let mut twin = Cluster::with_key(ids, Mode::Symmetric, Some(4));
     twin.node(1).is_up = false;
     twin.run((cluster.now - twin.now).as_millis() as u64);
     twin.node(4).missed_by.clear();
@@ -169,19 +178,17 @@ fn after_planting(ids: &[u32], kinds: &[&str]) -> Cluster {
 }
 
 #[test]
-#[should_panic(expected = "known issue: all have applied a forged command")]
 fn a_replica_that_missed_a_removal_carries_no_forged_batch_to_the_others() {
     let mut cluster = after_planting(&[1, 2, 3, 4, 5], &["batch"]);
     cluster.node(5).is_up = false;
     cluster.cuts.clear();
     cluster.run(5000);
     cluster.append(2, "later");
-    assert!(!cluster.has_applied(2, "forged"), "known issue: all have applied a forged command");
+    assert!(!cluster.has_applied(2, "forged"), "all have applied a forged command");
 }
 
 /// Replicas 2 and 3 have both applied the removal.
 #[test]
-#[should_panic(expected = "known issue: forged votes have forked the log")]
 fn a_replica_that_missed_a_removal_carries_no_forged_votes_to_the_others() {
     let mut cluster = after_planting(&[1, 2, 3, 4, 5, 6], &["batch", "register"]);
     let sides = [1, 2].into_iter().flat_map(|one| [3, 5, 6].map(|other| [(one, other), (other, one)]));
@@ -189,8 +196,40 @@ fn a_replica_that_missed_a_removal_carries_no_forged_votes_to_the_others() {
     cluster.append(3, "true");
     cluster.run(5000);
     let [minority, majority] = [2, 3].map(|id| cluster.node(id).log.clone());
+    assert!(majority.starts_with(&minority), "forged votes have forked the log: {minority:?}, {majority:?}");
+}
+
+#[test]
+fn a_removed_member_gains_nothing_by_saying_that_the_others_were_removed() {
+    let mut attack = Attack::on_five();
+    for leaver in [3, 5] {
+        attack.twin.sync_stores();
+        attack.twin.remove(4, leaver);
+    }
+    attack.cluster.run((attack.twin.now - attack.cluster.now).as_millis() as u64);
+    attack.run(10_000, &[]);
+    assert!(!attack.is_deceived());
+    attack.run(3000, &[2]);
+    assert!(!attack.is_deceived() && attack.has_caught_up());
+}
+
+#[test]
+fn a_replica_that_missed_a_removal_sends_that_member_no_value() {
+    let mut attack = Attack::on_five();
+    attack.cluster.submit(1, "secret");
+    attack.run(6000, &[]);
+    let received = &attack.twin.node(4).received;
+    assert!(!received.iter().any(|message| message.windows(6).any(|bytes| bytes == b"secret")));
     assert!(
-        majority.starts_with(&minority),
-        "known issue: forged votes have forked the log: {minority:?}, {majority:?}"
+        !attack.cluster.status(1).may_serve(MemberId(4)) && !attack.cluster.status(1).may_copy(MemberId(4))
     );
+}
+
+/// Outcomes and marks do not pass through agreement, and may be the first that a replica reads after a pause.
+#[test]
+fn a_replica_believes_no_outcome_by_the_time_from_before_its_pause() {
+    let mut attack = Attack::on_five();
+    let (now, replica) = (attack.cluster.now, &mut attack.cluster.node(1).replica);
+    assert!(replica.agreement().listens_to(MemberId(4)));
+    assert!(!replica.believes(now, MemberId(4)));
 }

@@ -108,14 +108,35 @@ fn senders_that_are_not_members_get_no_row_among_the_peers() {
 fn a_replica_whose_known_peers_are_all_gone_learns_from_members_that_it_never_heard_of() {
     let mut cluster = Cluster::new(3, Mode::Hedged);
     cluster.node(3).is_up = false;
-    // The newcomer copies a checkpoint that replica 3 has too, and so can hand it every later slot.
+    // The newcomers copy a checkpoint that replica 3 has too, and so can hand it every later slot.
     let checkpoint = cluster.node(1).checkpoint.clone();
-    cluster.change(1, |list| list.push(Member { disk: None, ..member(4) }));
-    cluster.start(4, checkpoint, Vec::new());
-    cluster.run(3000);
+    for id in [4, 5] {
+        cluster.change(1, |list| list.push(Member { disk: None, ..member(id) }));
+        cluster.start(id, checkpoint.clone(), Vec::new());
+        cluster.run(3000);
+    }
     cluster.append(4, "second");
     cluster.nodes.retain(|id, _| *id > 2);
-    cluster.node(3).is_up = true;
+    (cluster.node(3).is_up, cluster.node(5).is_up) = (true, false);
+    cluster.run(10_000);
+    assert!(!cluster.has_applied(3, "second"), "the three that are silent may have removed member 4");
+    cluster.node(5).is_up = true;
     cluster.run(5000);
     assert!(cluster.has_applied(3, "second"));
+    cluster.append(3, "third");
+}
+
+/// Two of the four that replica 1 knows are no majority, and one peer's word for a shorter list is not enough.
+#[test]
+fn a_replica_that_missed_a_shrinking_commits_with_one_peer_that_has_kept_a_signed_list() {
+    let mut cluster = Cluster::new(4, Mode::Hedged);
+    cluster.node(1).is_up = false;
+    let checkpoint = cluster.node(2).checkpoint.clone();
+    cluster.remove(2, 4);
+    cluster.nodes.retain(|id, _| *id <= 2);
+    let records = cluster.node(2).records.clone();
+    cluster.start(2, checkpoint, records);
+    cluster.node(1).is_up = true;
+    cluster.run(6000);
+    cluster.append(1, "second");
 }

@@ -320,7 +320,7 @@ fn start_with(id: u32, checkpoint: Checkpoint, seed: u8, history_bytes: usize) -
         disk: Default::default(),
         records: vec![genesis_record(DiskId(id.into()))],
         start_grace: Duration::ZERO,
-        roll_wait: Duration::ZERO,
+        notary: None,
         history_bytes,
     };
     let mut agreement = Agreement::start(start, Duration::ZERO).unwrap();

@@ -21,7 +21,8 @@ use std::time::Duration;
 use quorumline_lab::scenario::Site;
 use quorumline_network::Time;
 use quorumline_replica::consensus::{
-    Checkpoint, DiskId, Malformed, Member, MemberId, Members, Settings, Start, genesis_record,
+    Checkpoint, DiskId, Malformed, Member, MemberId, Members, Settings, SimulatedNotary, Start,
+    genesis_record,
 };
 use quorumline_replica::{Anchor, AnchorPlace, Replica, stored_checkpoint};
 use quorumline_storage::store::{self, Limits, Store};
@@ -260,6 +261,7 @@ impl Host {
         let anchor = self.open_anchor(&wal, random);
         let start = Start {
             me: self.member,
+            notary: Arc::new(SimulatedNotary(self.member)),
             settings: self.settings.clone(),
             seed,
             disk: anchor.verdict(),

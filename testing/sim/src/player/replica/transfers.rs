@@ -124,9 +124,8 @@ impl Running {
         }
         for Request { id, peer, bytes, .. } in due {
             let stranger = || sources.iter().flatten().find(|source| source.status.me.0 == peer);
-            let Some(site) =
-                me.status.members.get(MemberId(peer)).map(site_of).or_else(|| Some(stranger()?.site))
-            else {
+            let site = me.status.members.get(MemberId(peer)).map(site_of).or_else(|| Some(stranger()?.site));
+            let Some(site) = site.filter(|_| me.status.consensus.may_copy(MemberId(peer))) else {
                 self.transfer.handle_response(id, None)?;
                 continue;
             };

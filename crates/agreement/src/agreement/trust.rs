@@ -1,0 +1,75 @@
+//! Our side of the [roll call](crate::roll_call): which peers a majority has confirmed to be members still.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+
+use super::Agreement;
+use crate::codec::encode;
+use crate::members::MemberId;
+use crate::message::Message;
+use crate::wal::Record;
+
+impl Agreement {
+    /// Says what time it is. Call it before asking about a peer between ticks, since this process may have been paused.
+    pub fn handle_time(&mut self, now: Duration) {
+        self.now = now;
+    }
+
+    /// This peer's next messages come from the process of this name. Say so before each packet's messages. The name must be
+    /// random, and stored nowhere, so that someone who has only its key and its disk cannot use it.
+    pub fn handle_process(&mut self, now: Duration, from: MemberId, name: u64) {
+        self.handle_time(now);
+        if self.applied().is_member(from) || self.peers.get(from).is_some() {
+            self.roll_call.handle_process(now, from, name);
+        }
+    }
+
+    /// Whether this peer is present, and a roll call has confirmed that it is still a member. The store must neither
+    /// copy nor serve any other.
+    pub fn is_confirmed(&self, id: MemberId) -> bool {
+        self.roll_call.believes(self.now, id)
+    }
+
+    /// Whether this peer may be sent batches. One that has fallen silent may still hear us, and would wait in vain for batches
+    /// that our status announces. It gets them unless all are silent, when we could not learn of its removal.
+    pub fn may_send_batches_to(&self, id: MemberId) -> bool {
+        self.speaks_to(id)
+            && (self.is_confirmed(id) || (self.roll_call.was_confirmed(id) && self.is_in_touch()))
+    }
+
+    /// Whether a peer says that this member was removed in a slot that we have yet to apply.
+    pub fn is_said_to_be_removed(&self, id: MemberId) -> bool {
+        self.roll_call.is_said_to_be_removed(self.now, id)
+    }
+
+    /// Whether any peer is [confirmed](Self::is_confirmed).
+    pub fn is_in_touch(&self) -> bool {
+        self.peers.ids().any(|id| self.is_confirmed(id))
+    }
+
+    /// The messages of roll calls, ours and those that we relay. Take and send them after every tick.
+    pub fn take_roll_calls(&mut self) -> Vec<(MemberId, Bytes)> {
+        let messages =
+            self.roll_call.take_messages().into_iter().filter(|(to, _)| self.peers.get(*to).is_some());
+        messages.map(|(to, routed)| (to, encode(&Message::RollCall(routed.into())))).collect()
+    }
+
+    /// Messages that came before their senders were confirmed. Hand them to [`Self::handle_message`] again.
+    pub fn take_held_messages(&mut self) -> Vec<(MemberId, Bytes)> {
+        self.roll_call.take_held()
+    }
+
+    pub(super) fn review_roll_call(&mut self) {
+        self.roll_call.review(self.now, self.history.applied(), self.peers.ids());
+        if !self.is_wal_frozen() && self.roll_call.take_reference_changed() {
+            self.write_reference();
+        }
+    }
+
+    pub(super) fn write_reference(&mut self) {
+        if let Some(reference) = self.roll_call.reference() {
+            self.wal.add_urgent(&Record::Reference(reference.clone()));
+        }
+    }
+}

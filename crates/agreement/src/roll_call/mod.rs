@@ -1,0 +1,348 @@
+//! Guards against a member whose removal we have missed. Its certificate is still good, and our log still lists it, so
+//! whoever gets hold of its disk could tell us anything.
+//!
+//! When a process of a peer first speaks to us, we **call the roll**: we send every member a fresh random number, and each
+//! answers with its list of members. We believe that process once half of the other voters, ourselves among them, have
+//! answered with lists that have not removed it. With the peer, those are a majority. A removal is reported only once a
+//! majority of the others have it on disk, so one of any such half would know of it.
+//!
+//! - **Stars and chains.** Each member that answers is asked to relay the call to those that have not. Answers that are
+//!   relayed are signed, so a relay can only pass them on or drop them.
+//! - **A replica that lags** may know too few of the present voters. It may count by a later list, if it has that from some
+//!   key other than the peer's own. So every replica keeps a [`Reference`] to show: another member's signature on its list.
+//! - **A new connection needs no call**, since a thief who has the disk and the key still runs a new process. We also call
+//!   when a process returns after [`ABSENCE`], because it may have been resumed from an image of its memory.
+//!
+//! An answer counts however late it comes, and a peer that keeps pausing is called only once. So no timer here can keep a
+//! connected majority from believing each other. `journal/roll-call.md` has the options and what remains impossible.
+
+mod message;
+mod notary;
+#[cfg(test)]
+mod tests;
+mod witnesses;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha20Rng;
+
+use self::message::{Challenge, Content, Roll, Statement};
+pub(crate) use self::message::{Reference, Routed};
+pub use self::notary::{Notary, SimulatedNotary};
+use self::witnesses::{Evidence, Witness, Witnesses};
+use crate::checkpoint::Checkpoint;
+use crate::limits::{MEMBERS_MAX, ROLL_CALL_MESSAGES_MAX, STATUS_INTERVAL_MAX, UNCONFIRMED_BYTES_MAX};
+use crate::members::MemberId;
+
+/// A peer that we have not heard for this long is absent, and is not believed.
+const ABSENCE: Duration = Duration::from_secs(3);
+/// After one absence, the next calls for a roll call only if the peer has been present for this long in between.
+const STEADY_AFTER: Duration = Duration::from_secs(5);
+/// On [`Evidence::Bare`], the members that have not answered get this long to object.
+const OBJECTION_TIME: Duration = Duration::from_secs(2);
+/// A call is repeated after a quarter of the time that its peer has waited, but no sooner than this.
+const CALL_INTERVAL_MIN: Duration = Duration::from_millis(100);
+/// We then ask for a new reference, since its signer's certificate may have been replaced.
+const REFERENCE_AGE_MAX: Duration = Duration::from_secs(60);
+
+/// The latest process of one peer.
+#[derive(Debug)]
+struct Process {
+    /// As the link names it, if the caller has links.
+    name: Option<u64>,
+    heard_at: Duration,
+    /// `None` once the roll call has confirmed it.
+    wait: Option<Wait>,
+    /// If it has ever been absent, since when it has been both present and believed.
+    back_since: Option<Duration>,
+    /// The batches that it has sent while it waits, and their size.
+    held: (Vec<Bytes>, usize),
+}
+
+#[derive(Clone, Copy, Debug)]
+struct Wait {
+    /// The first call that is made after the process was heard.
+    first_call: u64,
+    since: Duration,
+}
+
+impl Process {
+    fn is_present(&self, now: Duration) -> bool {
+        now <= self.heard_at + ABSENCE
+    }
+}
+
+#[derive(Debug)]
+pub(crate) struct RollCall {
+    me: MemberId,
+    /// Without one, every peer is believed.
+    notary: Option<Arc<dyn Notary>>,
+    secret: [u8; 32],
+    /// How many calls we have made, and when the last.
+    calls: u64,
+    called_at: Duration,
+    processes: BTreeMap<MemberId, Process>,
+    witnesses: Witnesses,
+    reference: Option<Reference>,
+    /// When this process got its reference.
+    referred_at: Option<Duration>,
+    has_unwritten_reference: bool,
+    outbox: Vec<(MemberId, Routed)>,
+}
+
+impl RollCall {
+    pub fn new(me: MemberId, secret: [u8; 32], notary: Option<Arc<dyn Notary>>) -> Self {
+        Self {
+            me,
+            notary,
+            secret,
+            calls: 0,
+            called_at: Duration::ZERO,
+            processes: BTreeMap::new(),
+            witnesses: Witnesses::default(),
+            reference: None,
+            referred_at: None,
+            has_unwritten_reference: false,
+            outbox: Vec::new(),
+        }
+    }
+
+    pub fn believes(&self, now: Duration, id: MemberId) -> bool {
+        self.notary.is_none()
+            || self.processes.get(&id).is_some_and(|it| it.wait.is_none() && it.is_present(now))
+    }
+
+    /// Whether the last process that we heard of this peer was confirmed, however long ago.
+    pub fn was_confirmed(&self, id: MemberId) -> bool {
+        self.processes.get(&id).is_some_and(|process| process.wait.is_none())
+    }
+
+    /// Whether we do not believe this member, and a peer that we do believe has said that it is removed.
+    pub fn is_said_to_be_removed(&self, now: Duration, id: MemberId) -> bool {
+        !self.believes(now, id)
+            && self.witnesses.objections(id).any(|(objector, _)| self.believes(now, objector))
+    }
+
+    /// What this peer sends next comes from the process of this name.
+    pub fn handle_process(&mut self, now: Duration, from: MemberId, name: u64) {
+        if self.processes.get(&from).is_none_or(|process| process.name != Some(name)) {
+            self.meet(now, from, Some(name));
+        }
+    }
+
+    /// This peer has sent us a message, of any kind.
+    pub fn handle_contact(&mut self, now: Duration, from: MemberId) {
+        let Some(process) = self.processes.get_mut(&from) else { return self.meet(now, from, None) };
+        if !process.is_present(now) {
+            // A call that is under way goes on, or a peer that stutters might never see the end of one.
+            if process.back_since.replace(now).is_none_or(|since| process.heard_at >= since + STEADY_AFTER) {
+                process.wait.get_or_insert(Wait { first_call: self.calls + 1, since: now });
+            }
+        }
+        process.heard_at = now;
+    }
+
+    fn meet(&mut self, now: Duration, id: MemberId, name: Option<u64>) {
+        let wait = Some(Wait { first_call: self.calls + 1, since: now });
+        self.processes
+            .insert(id, Process { name, heard_at: now, wait, back_since: None, held: Default::default() });
+    }
+
+    /// Sets aside a batch from a process that waits. Two peers seldom confirm each other at the same moment, and a batch that
+    /// was dropped in between would hold up its lane until it had been missed and sent again.
+    pub fn hold(&mut self, from: MemberId, batch: &[u8]) {
+        let Some(Process { wait: Some(_), held: (batches, bytes), .. }) = self.processes.get_mut(&from)
+        else {
+            return;
+        };
+        if *bytes < UNCONFIRMED_BYTES_MAX {
+            *bytes += batch.len() + size_of::<Bytes>();
+            batches.push(Bytes::copy_from_slice(batch));
+        }
+    }
+
+    /// The batches that were set aside, of the processes that have been confirmed since.
+    pub fn take_held(&mut self) -> Vec<(MemberId, Bytes)> {
+        let confirmed = self.processes.iter_mut().filter(|(_, process)| process.wait.is_none());
+        confirmed
+            .flat_map(|(id, process)| std::mem::take(&mut process.held).0.into_iter().map(|it| (*id, it)))
+            .collect()
+    }
+
+    /// Relays, answers or counts a message from a peer, which we need not believe.
+    pub fn handle_message(&mut self, now: Duration, from: MemberId, message: Routed, applied: &Checkpoint) {
+        let Routed { behind: mut route, ahead, content } = message;
+        let Some(notary) = self.notary.clone().filter(|_| self.outbox.len() < ROLL_CALL_MESSAGES_MAX) else {
+            return;
+        };
+        route.push(from);
+        match content {
+            _ if !ahead.is_empty() => self.send(route, ahead, content),
+            Content::Call { challenge, version, wants_signature } => {
+                let statement = Statement { challenge, roll: Roll::of(applied), signature: None };
+                let must_sign = wants_signature || route.len() > 1;
+                let statement = if must_sign { statement.signed(&*notary) } else { statement };
+                let reference =
+                    self.reference.clone().filter(|it| it.statement.roll.version > version).map(Box::new);
+                self.send(Vec::new(), route, Content::Answer { statement, reference });
+            }
+            Content::Answer { statement, reference } => {
+                let (author, call) = (route[0], statement.challenge.number);
+                let is_news =
+                    call <= self.calls && !self.witnesses.has_answered(author, call) && author != self.me;
+                if !is_news || statement.challenge != self.challenge(call) {
+                    return;
+                }
+                let (own, is_signed) = (Roll::of(applied), statement.is_signed_by(author, &*notary));
+                if is_signed && applied.is_member(author) && statement.roll == own {
+                    self.take_reference(
+                        now,
+                        Reference { signer: author, statement: statement.clone() },
+                        &own,
+                    );
+                }
+                if is_signed || author == from {
+                    let reference = reference.filter(|it| it.statement.is_signed_by(it.signer, &*notary));
+                    let witness = Witness { call, roll: statement.roll, reference, heard_at: now };
+                    self.count(now, route, witness, &own);
+                }
+            }
+        }
+    }
+
+    /// Counts an answer that came by this `route`, and asks its author to relay the call to those who have not answered.
+    fn count(&mut self, now: Duration, route: Vec<MemberId>, witness: Witness, own: &Roll) {
+        let (call, mut voters) = (witness.call, [&own.voters[..], &witness.roll.voters].concat());
+        self.witnesses.insert(route[0], witness);
+        self.confirm(now, own);
+        if route.len() <= MEMBERS_MAX && self.waits(now).any(|wait| wait.first_call <= call) {
+            voters.sort();
+            voters.dedup();
+            voters.retain(|id| *id != self.me && !self.witnesses.has_answered(*id, call));
+            let content = self.call(now, call, own);
+            for id in voters {
+                self.send(Vec::new(), [&[id], &route[..]].concat(), content.clone());
+            }
+        }
+    }
+
+    /// Forgets those that are no longer `peers`, confirms those whose time has come, and calls the roll if that is due.
+    pub fn review(
+        &mut self,
+        now: Duration,
+        applied: &Checkpoint,
+        peers: impl Iterator<Item = MemberId> + Clone,
+    ) {
+        self.processes.retain(|id, _| peers.clone().any(|peer| peer == *id));
+        let is_waiting = self.waits(now).next().is_some();
+        let may_want_reference = now >= self.called_at + STATUS_INTERVAL_MAX;
+        if self.notary.is_none() || !(is_waiting || may_want_reference) {
+            return;
+        }
+        let own = Roll::of(applied);
+        self.confirm(now, &own);
+        let is_due = self.next_call(now).is_some_and(|at| now >= at);
+        if is_due || (may_want_reference && self.wants_reference(now, &own)) {
+            self.calls += 1;
+            let content = self.call(now, self.calls, &own);
+            peers.for_each(|peer| self.send(Vec::new(), vec![peer], content.clone()));
+        }
+        if is_due || may_want_reference {
+            self.called_at = now;
+        }
+    }
+
+    /// When the next call is due, if a peer waits for one.
+    pub fn next_call(&self, now: Duration) -> Option<Duration> {
+        let due = |wait: Wait| match wait.first_call > self.calls {
+            true => now,
+            false => {
+                let waited = self.called_at.saturating_sub(wait.since);
+                self.called_at + (waited / 4).clamp(CALL_INTERVAL_MIN, STATUS_INTERVAL_MAX)
+            }
+        };
+        self.waits(now).map(due).min().filter(|_| self.notary.is_some())
+    }
+
+    fn waits(&self, now: Duration) -> impl Iterator<Item = Wait> {
+        self.processes
+            .values()
+            .filter(move |process| process.is_present(now))
+            .filter_map(|process| process.wait)
+    }
+
+    fn confirm(&mut self, now: Duration, own: &Roll) {
+        for (&id, process) in &mut self.processes {
+            let Some(Wait { first_call, since }) = process.wait else { continue };
+            let objected_at = self.witnesses.objections(id).map(|(_, at)| at).fold(since, Duration::max);
+            let is_confirmed = match self.witnesses.evidence(id, first_call, self.me, own) {
+                Evidence::Lacking => false,
+                Evidence::Bare => now >= objected_at + OBJECTION_TIME,
+                Evidence::Ample => true,
+            };
+            if is_confirmed {
+                (process.wait, process.back_since) = (None, process.back_since.map(|_| now));
+            }
+        }
+    }
+
+    fn call(&self, now: Duration, number: u64, own: &Roll) -> Content {
+        let wants_signature = self.wants_reference(now, own);
+        Content::Call { challenge: self.challenge(number), version: own.version, wants_signature }
+    }
+
+    /// Each nonce is derived from our secret, so that we can check an answer to any earlier call without keeping a list.
+    fn challenge(&self, number: u64) -> Challenge {
+        let (mut stream, mut nonce) = (ChaCha20Rng::from_seed(self.secret), [0; 16]);
+        stream.set_stream(number);
+        stream.fill_bytes(&mut nonce);
+        Challenge { number, nonce }
+    }
+
+    /// While the cluster has only grown, each of its majorities includes enough voters of every earlier roll.
+    fn wants_reference(&self, now: Duration, own: &Roll) -> bool {
+        let has_shrunk =
+            own.version.is_some() && own.voters.len() + own.joining.len() < own.last_id.0 as usize;
+        let is_recent = self.referred_at.is_some_and(|at| now < at + REFERENCE_AGE_MAX);
+        has_shrunk && !(is_recent && self.has_reference_for(own))
+    }
+
+    fn has_reference_for(&self, own: &Roll) -> bool {
+        self.reference.as_ref().is_some_and(|reference| reference.statement.roll == *own)
+    }
+
+    fn take_reference(&mut self, now: Duration, reference: Reference, own: &Roll) {
+        if self.wants_reference(now, own) {
+            // A mere renewal waits for the WAL's next base, or the WAL of an idle replica would grow for ever.
+            self.has_unwritten_reference |= !self.has_reference_for(own);
+            (self.reference, self.referred_at) = (Some(reference), Some(now));
+        }
+    }
+
+    /// The reference that the WAL must keep.
+    pub fn reference(&self) -> Option<&Reference> {
+        self.reference.as_ref()
+    }
+
+    /// Whether that is for another roll than at the last call of this.
+    pub fn take_reference_changed(&mut self) -> bool {
+        std::mem::take(&mut self.has_unwritten_reference)
+    }
+
+    pub fn recover_reference(&mut self, reference: Reference) {
+        self.reference = Some(reference);
+    }
+
+    fn send(&mut self, behind: Vec<MemberId>, mut ahead: Vec<MemberId>, content: Content) {
+        let to = ahead.pop().expect("a route has an end");
+        self.outbox.push((to, Routed { behind, ahead, content }));
+    }
+
+    pub fn take_messages(&mut self) -> Vec<(MemberId, Routed)> {
+        std::mem::take(&mut self.outbox)
+    }
+}

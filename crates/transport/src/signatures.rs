@@ -1,0 +1,89 @@
+//! Signatures by a peer's key, for statements that reach their reader through other replicas.
+//!
+//! A signature carries its signer's certificates, so checking one needs only the authorities that TLS trusts too.
+
+use std::fmt;
+use std::sync::Arc;
+
+use rustls::SignatureScheme;
+use rustls::crypto::WebPkiSupportedAlgorithms;
+use rustls::pki_types::{CertificateDer, UnixTime};
+use rustls::server::danger::ClientCertVerifier;
+use rustls::sign::CertifiedKey;
+use webpki::EndEntityCert;
+
+use crate::quic::Tls;
+use crate::{CertificateError, Credentials, Identity, PeerId};
+
+/// As it is sent: the scheme's number in TLS, the signature, and the certificates with the signer's first.
+type Encoded<'a> = (u16, &'a [u8], Vec<&'a [u8]>);
+
+/// One set of credentials, ready to sign and to check signatures.
+pub struct Signatures {
+    pub(crate) key: CertifiedKey,
+    pub(crate) verifier: Arc<dyn ClientCertVerifier>,
+    pub(crate) algorithms: WebPkiSupportedAlgorithms,
+}
+
+impl Signatures {
+    pub fn new(credentials: &Credentials) -> Result<Self, CertificateError> {
+        Ok(Tls::new(credentials)?.signatures)
+    }
+
+    /// The same key signs TLS 1.3 handshakes, so a statement must not begin with spaces, as those do.
+    pub fn sign(&self, statement: &[u8]) -> Option<Vec<u8>> {
+        let signer = self.key.key.choose_scheme(&self.algorithms.supported_schemes())?;
+        let (signature, chain) = (signer.sign(statement).ok()?, self.key.cert.iter().map(|it| &it[..]));
+        postcard::to_stdvec::<Encoded>(&(signer.scheme().into(), &signature, chain.collect())).ok()
+    }
+
+    /// Whether this member of our cluster has signed `statement`, with a certificate that we would accept for a link.
+    pub fn verify(&self, member: PeerId, statement: &[u8], signature: &[u8]) -> bool {
+        let Some(Identity::Peer { cluster, .. }) = Identity::of(&self.key.cert[0]) else { return false };
+        self.signer_of(statement, signature) == Some(Identity::Peer { cluster, member })
+    }
+
+    fn signer_of(&self, statement: &[u8], encoded: &[u8]) -> Option<Identity> {
+        let (scheme, signature, chain): Encoded = postcard::from_bytes(encoded).ok()?;
+        let chain: Vec<_> = chain.into_iter().map(CertificateDer::from).collect();
+        let (certificate, intermediates) = chain.split_first()?;
+        self.verifier.verify_client_cert(certificate, intermediates, UnixTime::now()).ok()?;
+        let (_, algorithms) =
+            self.algorithms.mapping.iter().find(|(it, _)| *it == SignatureScheme::from(scheme))?;
+        let parsed = EndEntityCert::try_from(certificate).ok()?;
+        let is_valid = algorithms.iter().any(|it| parsed.verify_signature(*it, statement, signature).is_ok());
+        Identity::of(certificate).filter(|_| is_valid)
+    }
+}
+
+impl fmt::Debug for Signatures {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.debug_struct("Signatures")
+            .field("identity", &Identity::of(&self.key.cert[0]))
+            .finish_non_exhaustive()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Authority;
+
+    #[test]
+    fn a_signature_holds_only_for_its_member_its_statement_and_its_authority() {
+        let (authority, other) = (Authority::generate("edge").unwrap(), Authority::generate("edge").unwrap());
+        let of = |credentials: Credentials| Signatures::new(&credentials).unwrap();
+        let reader = of(authority.issue_peer(1).unwrap());
+        let signature = of(authority.issue_peer(2).unwrap()).sign(b"roll").unwrap();
+        assert!(reader.verify(2, b"roll", &signature));
+        assert!(!reader.verify(3, b"roll", &signature) && !reader.verify(2, b"other", &signature));
+        for impostor in [other.issue_peer(2), authority.issue_service("2")] {
+            assert!(!reader.verify(2, b"roll", &of(impostor.unwrap()).sign(b"roll").unwrap()));
+        }
+        for index in 0..signature.len() {
+            let mut changed = signature.clone();
+            changed[index] ^= 0x10;
+            assert!(!reader.verify(2, b"roll", &changed) && !reader.verify(2, b"roll", &signature[..index]));
+        }
+    }
+}
