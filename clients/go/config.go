@@ -1,6 +1,7 @@
 package quorumline
 
 import (
+	"bytes"
 	"cmp"
 	"crypto/tls"
 	"crypto/x509"
@@ -66,11 +67,17 @@ func isHostAndPort(address string) bool {
 
 // LoadCredentials reads authority.pem, service.pem and service.key from a folder made by `quorumline certify`.
 func LoadCredentials(folder string) (*tls.Config, error) {
-	identity, err := tls.LoadX509KeyPair(filepath.Join(folder, "service.pem"), filepath.Join(folder, "service.key"))
-	if err != nil {
-		return nil, fmt.Errorf("quorumline: unusable credentials: %w", err)
+	var files [3][]byte
+	for index, name := range []string{"authority.pem", "service.pem", "service.key"} {
+		pem, err := os.ReadFile(filepath.Join(folder, name))
+		if err != nil {
+			return nil, fmt.Errorf("quorumline: unusable credentials: %w", err)
+		}
+		// A PEM parser skips the block after a byte order mark in silence.
+		files[index] = bytes.ReplaceAll(pem, []byte("\uFEFF"), nil)
 	}
-	authority, err := os.ReadFile(filepath.Join(folder, "authority.pem"))
+	authority, certificate, key := files[0], files[1], files[2]
+	identity, err := tls.X509KeyPair(certificate, key)
 	if err != nil {
 		return nil, fmt.Errorf("quorumline: unusable credentials: %w", err)
 	}

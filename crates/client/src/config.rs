@@ -41,7 +41,9 @@ impl Credentials {
     pub fn load(folder: impl AsRef<Path>) -> Result<Self, Error> {
         let read = |name| {
             let path = folder.as_ref().join(name);
+            // A PEM parser skips the block after a byte order mark in silence.
             fs::read_to_string(&path)
+                .map(|text| text.replace('\u{feff}', ""))
                 .map_err(|error| Error::Invalid(format!("cannot read {}: {error}", path.display())))
         };
         Ok(Self {

@@ -1,7 +1,7 @@
 //! One replica's configuration file. Who the replica is, and of which cluster, its certificate says.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::net::{SocketAddr, ToSocketAddrs};
+use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -11,6 +11,7 @@ use quorumline_replica::consensus::{Member, MemberId, Members, Mode, Settings};
 use serde::{Deserialize, Serialize};
 
 use crate::limits::{MEMORY_BYTES_DEFAULT, MEMORY_BYTES_MIN, RETAINED_BYTES_DEFAULT, RETAINED_BYTES_MIN};
+use crate::process::listen_address;
 
 pub const VERSION: i64 = 1;
 
@@ -245,7 +246,7 @@ impl Config {
     }
 
     pub fn peer_listen_address(&self) -> Result<SocketAddr> {
-        self.listen.peer.map_or_else(|| resolve(&self.me().peer_address), Ok)
+        self.listen.peer.map_or_else(|| listen_address(&self.me().peer_address, true), Ok)
     }
 
     /// The names under which an open client port answers HTTP.
@@ -254,13 +255,8 @@ impl Config {
     }
 
     pub fn client_listen_address(&self) -> Result<SocketAddr> {
-        self.listen.client.map_or_else(|| resolve(&self.me().client_address), Ok)
+        self.listen.client.map_or_else(|| listen_address(&self.me().client_address, !self.access.open), Ok)
     }
-}
-
-fn resolve(address: &str) -> Result<SocketAddr> {
-    let first = address.to_socket_addrs().ok().and_then(|mut addresses| addresses.next());
-    first.with_context(|| format!("cannot resolve {address}: give the local address under `[listen]`"))
 }
 
 #[cfg(test)]

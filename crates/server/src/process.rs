@@ -1,13 +1,14 @@
 //! What a replica's process and a follower's both ask of the operating system.
 
 use std::io;
-use std::net::SocketAddr;
+use std::net::{Ipv4Addr, SocketAddr, ToSocketAddrs};
 
 use anyhow::{Context, Result, anyhow};
 use nix::sys::resource::{Resource, getrlimit, setrlimit};
 use tokio::net::{TcpListener, TcpSocket};
 use tokio::runtime::{Builder, Runtime};
-use tracing::warn;
+use tokio::signal::unix::{SignalKind, signal};
+use tracing::{info, warn};
 
 use crate::limits::{ACCEPT_BACKLOG, BLOCKING_THREADS_MAX, SERVICE_THREADS_MAX};
 
@@ -20,6 +21,51 @@ pub fn runtime() -> Result<Runtime> {
         .enable_all()
         .build()
         .context("cannot start threads")
+}
+
+/// Returns a future that ends at SIGTERM or SIGINT. Two other signals would kill the process without a word, and no longer do.
+pub fn stop_signal() -> io::Result<impl Future<Output = ()>> {
+    let (mut terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
+    // Hooks that renew certificates or rotate logs send this one.
+    let mut hang_up = signal(SignalKind::hangup())?;
+    // The handler stays after the drop. A write beyond the limit on a file's size then fails with an error, which is reported.
+    drop(signal(SignalKind::from_raw(nix::libc::SIGXFSZ))?);
+    Ok(async move {
+        loop {
+            tokio::select! {
+                _ = terminate.recv() => return,
+                _ = interrupt.recv() => return,
+                _ = hang_up.recv() => info!("ignoring SIGHUP: certificates are reloaded every second, and the configuration at a restart"),
+            }
+        }
+    })
+}
+
+/// Where a member listens if others reach it at `advertised`. A port that `has_tls` lets only certificates in.
+pub fn listen_address(advertised: &str, has_tls: bool) -> Result<SocketAddr> {
+    let first = advertised.to_socket_addrs().ok().and_then(|mut addresses| addresses.next());
+    let resolved = first
+        .with_context(|| format!("cannot resolve {advertised}: give the local address under `[listen]`"))?;
+    Ok(beyond_own_name(advertised, resolved, has_tls))
+}
+
+/// Debian and Ubuntu resolve a host's own name to 127.0.1.1, where no other host could reach us.
+fn beyond_own_name(advertised: &str, resolved: SocketAddr, has_tls: bool) -> SocketAddr {
+    if resolved.ip() != Ipv4Addr::new(127, 0, 1, 1) || advertised.parse::<SocketAddr>().is_ok() {
+        resolved
+    } else if has_tls {
+        info!(
+            advertised,
+            "this name is a loopback address here, so listening on every IPv4 address; `[listen]` chooses one"
+        );
+        (Ipv4Addr::UNSPECIFIED, resolved.port()).into()
+    } else {
+        warn!(
+            advertised,
+            "this name is a loopback address here, so only this host can reach the open client port; see `[listen]`"
+        );
+        resolved
+    }
 }
 
 /// Opens the client port's socket.
@@ -45,5 +91,22 @@ pub fn raise_file_limit() {
         .and_then(|(_, hard)| setrlimit(Resource::RLIMIT_NOFILE, hard, hard));
     if let Err(error) = raised {
         warn!(%error, "cannot raise the limit on open files");
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_hosts_own_name_on_loopback_opens_only_ports_with_tls_to_other_hosts() {
+        for (advertised, resolved, has_tls, expected) in [
+            ("a.example:1", "127.0.1.1:1", true, "0.0.0.0:1"),
+            ("a.example:1", "127.0.1.1:1", false, "127.0.1.1:1"),
+            ("127.0.1.1:1", "127.0.1.1:1", true, "127.0.1.1:1"),
+            ("localhost:1", "127.0.0.1:1", true, "127.0.0.1:1"),
+        ] {
+            assert_eq!(beyond_own_name(advertised, resolved.parse().unwrap(), has_tls).to_string(), expected);
+        }
     }
 }

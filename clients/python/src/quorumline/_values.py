@@ -32,9 +32,9 @@ class Credentials:
     @classmethod
     def load(cls, folder: str | PathLike[str]) -> Self:
         """Reads a folder made by `quorumline certify`."""
-        return cls(
-            *(Path(folder, name).read_bytes() for name in ("authority.pem", "service.pem", "service.key"))
-        )
+        files = (Path(folder, name).read_bytes() for name in ("authority.pem", "service.pem", "service.key"))
+        # A PEM parser may skip the block after a byte order mark in silence.
+        return cls(*(pem.replace(b"\xef\xbb\xbf", b"") for pem in files))
 
 
 @dataclass(frozen=True, slots=True)

@@ -196,9 +196,7 @@ async fn a_full_disk_stops_one_replica_until_there_is_room() {
     cluster.stop(0).await;
     // A limit on the size of files fails a write halfway, as a full disk does, and needs no privileges.
     let mut cramped = Command::new("sh");
-    cramped
-        .args(["-c", r#"trap '' XFSZ; ulimit -f 2048; exec "$0" serve --config "$1""#, BINARY])
-        .arg(cluster.config(0));
+    cramped.args(["-c", r#"ulimit -f 2048; exec "$0" serve --config "$1""#, BINARY]).arg(cluster.config(0));
     cluster.spawn_as(0, cramped);
     let load = Load::start(&cluster);
     assert_eq!(cluster.until_ended(0).await.code(), Some(1));

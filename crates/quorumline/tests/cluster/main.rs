@@ -21,6 +21,7 @@ mod members;
 mod observing;
 mod power;
 mod removed;
+mod renewals;
 mod repairs;
 mod restores;
 mod results;

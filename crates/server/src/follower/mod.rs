@@ -33,7 +33,6 @@ use quorumline_replica::Anchor;
 use quorumline_storage::disk::{RealDisk, make_durable};
 use quorumline_storage::store::{self, Limits, Store};
 use quorumline_transport::QuicStream;
-use tokio::signal::unix::{SignalKind, signal};
 use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep, timeout};
 use tracing::{info, warn};
@@ -47,7 +46,7 @@ use crate::limits::{
     UPKEEP_INTERVAL,
 };
 use crate::memory::Memory;
-use crate::process::{listen, raise_file_limit, runtime};
+use crate::process::{listen, raise_file_limit, runtime, stop_signal};
 use crate::service::{self, Endpoint, Position, Service};
 use crate::setup::{TlsFolder, find_anchor};
 use crate::space;
@@ -112,8 +111,7 @@ async fn serve(
     options: &Options,
     open: impl FnMut() -> Result<(Follower, Folder, Option<Anchor>)>,
 ) -> Result<()> {
-    let (mut terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
-    let signalled = async { tokio::select!(_ = terminate.recv() => (), _ = interrupt.recv() => ()) };
+    let signalled = stop_signal()?;
     tokio::pin!(signalled);
     let Some((mut follower, found, doubted)) = space::once_there_is_room(signalled.as_mut(), open).await?
     else {

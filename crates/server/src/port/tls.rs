@@ -6,14 +6,15 @@
 use std::io;
 use std::sync::Arc;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail};
 use parking_lot::Mutex;
 use quorumline_state::ServiceName;
 use quorumline_transport::{Credentials, Identity, ShortChains};
+use rustls::client::verify_server_cert_signed_by_trust_anchor;
 use rustls::pki_types::pem::PemObject;
-use rustls::pki_types::{CertificateDer, PrivateKeyDer};
-use rustls::server::WebPkiClientVerifier;
-use rustls::{RootCertStore, ServerConfig};
+use rustls::pki_types::{CertificateDer, PrivateKeyDer, UnixTime};
+use rustls::server::{ParsedCertificate, WebPkiClientVerifier};
+use rustls::{CertificateError, RootCertStore, ServerConfig};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio_rustls::TlsAcceptor;
 use tokio_rustls::server::TlsStream;
@@ -34,6 +35,10 @@ impl Tls {
         let acceptor = acceptor(&files).with_context(|| {
             format!("cannot use server.pem, server.key and authority.pem in {}", folder.0.display())
         })?;
+        // The replica can vote all the same, and will take up a better certificate when one comes.
+        if let Err(error) = check_dates(&files) {
+            tracing::error!(%error, "clients will refuse this port");
+        }
         let renewal = Mutex::new(Renewal::new("client port's", &folder, Some(files)));
         Ok(Self { folder, cluster: cluster.into(), renewal, acceptor: Mutex::new(acceptor) })
     }
@@ -65,9 +70,26 @@ impl Tls {
 
     fn reload(&self) {
         self.renewal.lock().check(self.folder.client_port(), |files| {
+            check_dates(files)?;
             *self.acceptor.lock() = acceptor(files)?;
             Ok(())
         });
+    }
+}
+
+/// Fails if the certificate has expired, or is not valid yet. Its issuer is for clients to judge, and may be unknown to us, so
+/// we give the verifier none. It checks the dates before it looks for one.
+fn check_dates(files: &Credentials) -> Result<()> {
+    let certificate = CertificateDer::from_pem_slice(files.certificate.as_bytes())?;
+    let (parsed, no_issuers) = (ParsedCertificate::try_from(&certificate)?, RootCertStore::empty());
+    match verify_server_cert_signed_by_trust_anchor(&parsed, &no_issuers, &[], UnixTime::now(), &[]) {
+        Err(rustls::Error::InvalidCertificate(
+            error @ (CertificateError::Expired
+            | CertificateError::ExpiredContext { .. }
+            | CertificateError::NotValidYet
+            | CertificateError::NotValidYetContext { .. }),
+        )) => bail!("server.pem is not valid at this time: {error}"),
+        _ => Ok(()),
     }
 }
 

@@ -12,7 +12,6 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use anyhow::Result;
-use tokio::signal::unix::{SignalKind, signal};
 use tokio::task::JoinSet;
 use tokio::time::timeout;
 use tracing::{info, warn};
@@ -25,7 +24,7 @@ use crate::failure::Failure;
 use crate::limits::DRAIN_TIME_MAX;
 use crate::memory::Memory;
 use crate::port::Tls;
-use crate::process::{listen, raise_file_limit, runtime};
+use crate::process::{listen, raise_file_limit, runtime, stop_signal};
 use crate::service::{self, Endpoint, Position, Service};
 use crate::setup::{DataFolder, TlsFolder};
 use crate::space;
@@ -73,8 +72,7 @@ fn repair(config: &Config, folder: &DataFolder, failure: &Failure) -> Result<()>
 
 async fn serve(config: &Config, folder: Arc<DataFolder>, mut last_failure: Option<&Failure>) -> Result<()> {
     let started = Instant::now();
-    let (mut terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
-    let signalled = async { tokio::select!(_ = terminate.recv() => (), _ = interrupt.recv() => ()) };
+    let signalled = stop_signal()?;
     tokio::pin!(signalled);
     let position = Position::default();
     let memory = Memory::watch(config.memory.limit_bytes)?;

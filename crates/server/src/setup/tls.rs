@@ -18,24 +18,34 @@ use crate::config::Config;
 pub struct Renewal {
     role: &'static str,
     folder: PathBuf,
-    /// The files as last read, usable or not.
-    known: Option<Credentials>,
+    in_use: Option<Credentials>,
+    /// Why the files could not be used at the last check. Each reason is logged once.
+    complaint: Option<String>,
 }
 
 impl Renewal {
     pub fn new(role: &'static str, folder: &TlsFolder, in_use: Option<Credentials>) -> Self {
-        Self { role, folder: folder.0.clone(), known: in_use }
+        Self { role, folder: folder.0.clone(), in_use, complaint: None }
     }
 
-    /// Hands on files that are new. Bad ones, such as half of a new pair, must change nothing.
+    /// Hands on files that are new. Bad ones, such as half of a new pair, must change nothing. They are tried again at each
+    /// check, since a certificate that is not valid yet will be.
     pub fn check(&mut self, files: Result<Credentials>, take_up: impl FnOnce(&Credentials) -> Result<()>) {
-        let Some(files) = files.ok().filter(|files| Some(files) != self.known.as_ref()) else { return };
-        // The old ones may soon be refused. The folder may lie on a file system that takes no sync.
-        _ = make_durable(&self.folder);
-        match take_up(self.known.insert(files)) {
-            Ok(()) => info!("reloaded the {} certificates", self.role),
-            Err(error) => warn!(%error, "the new {} certificates are unusable: keeping the old", self.role),
+        let renew = |files: Credentials| {
+            if Some(&files) != self.in_use.as_ref() {
+                take_up(&files)?;
+                // The old ones may soon be refused. The folder may lie on a file system that takes no sync.
+                _ = make_durable(&self.folder);
+                info!("reloaded the {} certificates", self.role);
+                self.in_use = Some(files);
+            }
+            Ok(())
+        };
+        let complaint = files.and_then(renew).err().map(|error| format!("{error:#}"));
+        if let Some(error) = complaint.as_ref().filter(|_| complaint != self.complaint) {
+            warn!(%error, "the new {} certificates are unusable: keeping the old", self.role);
         }
+        self.complaint = complaint;
     }
 }
 
@@ -76,7 +86,10 @@ impl TlsFolder {
 
     pub(super) fn read_file(&self, name: &str) -> Result<String> {
         let path = self.0.join(name);
-        fs::read_to_string(&path).with_context(|| format!("cannot read {}", path.display()))
+        let text = fs::read_to_string(&path)
+            .with_context(|| format!("cannot read {} as PEM text", path.display()))?;
+        // Some editors begin a file with a byte order mark, and a PEM parser then skips its first block in silence.
+        Ok(text.replace('\u{feff}', ""))
     }
 
     pub fn write(&self, role: &str, credentials: &Credentials) -> Result<()> {
