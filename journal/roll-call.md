@@ -74,6 +74,14 @@ appends of the four seconds that its test looked at. It is not cured: the test n
 **What is given up.** A replica that has just started no longer catches up from a minority, which could all have been removed.
 `a_replica_whose_known_peers_are_all_gone_learns_from_members_that_it_never_heard_of` had two of four do so. It now requires that they do not, and that three of five do, and commit.
 
+## Hellos
+
+The handshake runs beside the roll call, since one after the other would add a round trip to every restart. But one hello could make a replica that had just started stop as forked, or give up its data.
+That now takes a peer that is confirmed, or two peers. Confirmation alone would not do: a disk from a copy of the cluster may list members that do not exist here, and can then confirm nobody.
+
+An unconfirmed peer can still cost time. It can tell a replica that hears no majority that it is removed, which makes that refuse stale reads until it hears one. And it can accuse a starting replica's
+disk of being old, which costs that its vote until a majority works without it. Ignoring that accusation could lose an entry.
+
 ## Outcomes after a pause
 
 Outcomes, marks and reports of room do not pass through agreement. The replica asked whether it believed their sender before it had told agreement the time, so the first message after a pause was judged

@@ -45,6 +45,8 @@ struct Handshake {
     is_compared: bool,
     /// Some process of this peer has accepted ours, so none can take our messages for those of an earlier one.
     knows_us: bool,
+    /// The roll call has confirmed that it is still a member.
+    is_confirmed: bool,
     owes_hello: bool,
     /// What our last hello said, and when it left.
     sent: Option<(Option<Answer>, bool, Duration)>,
@@ -78,6 +80,12 @@ impl Handshake {
 
     fn supports(&self, ours: Side) -> bool {
         self.theirs().supports && self.is_compared && self.fits(ours)
+    }
+
+    /// Whether we may stop, or give up our data, on the word of this peer, when `count` peers say the same. One that is alone
+    /// may be the thief of a removed member's key. We cannot always require a roll call, since our list of members may be a copy's.
+    fn is_credible_among(&self, count: usize) -> bool {
+        self.is_confirmed || count > 1
     }
 
     fn answer(&self) -> Option<Answer> {
@@ -177,7 +185,8 @@ impl Handshakes {
             let voters = peer.hello.as_ref().map_or(&[][..], |hello| &hello.voters);
             let hellos = peers.clone().filter_map(|other| other.hello.as_ref());
             2 * hellos.filter(|hello| voters.contains(&hello.disk)).count() > voters.len()
-                || peer.spare_since.is_some_and(|since| peer.heard_at >= since + SECOND_HAND_WAIT)
+                || (peer.spare_since.is_some_and(|since| peer.heard_at >= since + SECOND_HAND_WAIT)
+                    && peer.is_credible_among(peers.clone().count()))
         })
     }
 
@@ -223,6 +232,11 @@ impl Handshakes {
         if !self.peers.keys().copied().eq(ids.clone()) {
             self.peers = ids.map(|id| (id, self.peers.remove(&id).unwrap_or_default())).collect();
         }
+    }
+
+    /// Takes note of the peers that the roll call has confirmed.
+    pub fn follow_roll_call(&mut self, is_confirmed: impl Fn(MemberId) -> bool) {
+        self.peers.iter_mut().for_each(|(id, peer)| peer.is_confirmed = is_confirmed(*id));
     }
 
     /// Whether every status that still counts came after the first hello of this process.
@@ -374,10 +388,14 @@ impl Handshakes {
     pub fn majority_against_us(&self, now: Duration, members: &Members) -> Option<(Vec<MemberId>, Side)> {
         let objection = |id: MemberId| self.peers.get(&id)?.objection();
         let is_alone = !self.is_verified && now >= self.started_at + OBJECTION_WAIT;
-        members.voters().filter_map(|(id, _)| objection(id)).find_map(|hello| {
+        let objectors = self.peers.values().filter_map(Handshake::objection).count();
+        members.voters().find_map(|(id, _)| {
+            let hello = objection(id)?;
+            let is_credible = self.peers[&id].is_credible_among(objectors);
             let alike = members.voters().map(|(id, _)| id).filter(|id| hello.allies.contains(id));
             let majority: Vec<_> = alike.filter(|id| objection(*id).is_some()).collect();
-            let by_its_members = (is_alone && hello.has_majority).then(|| hello.allies.clone());
+            let by_its_members =
+                (is_alone && hello.has_majority && is_credible).then(|| hello.allies.clone());
             Some(((majority.len() >= members.quorum()).then_some(majority).or(by_its_members)?, hello.side))
         })
     }

@@ -62,6 +62,7 @@ impl Agreement {
 
     pub(super) fn review_roll_call(&mut self) {
         self.roll_call.review(self.now, self.history.applied(), self.peers.ids());
+        self.handshakes.follow_roll_call(|id| self.roll_call.believes(self.now, id));
         if !self.is_wal_frozen() && self.roll_call.take_reference_changed() {
             self.write_reference();
         }
