@@ -89,6 +89,7 @@ var plans = []plan{
 	{name: "histories", allClients: true, rate: 100, episodes: []episode{bookmarksAtACopy, lockCommands}},
 	{name: "upgrade", previous: true, rate: 300, retained: 16e6, consensus: shortHistory, first: upgrade(false), episodes: []episode{killAllSeven, majorityShifts, badDisks}},
 	{name: "upgrade-in-repair", previous: true, rate: 300, first: upgrade(true), episodes: []episode{soundFourRestart, takeBackup}},
+	{name: "upgrade-old-copy", previous: true, thin: true, rate: 150, first: oldCopyAtTheUpgrade},
 	{name: "upgrade-old-volume", previous: true, volumes: true, rate: 150, first: snapshotFromBeforeTheUpgrade},
 	{name: "power-loss", ext4: true, thin: true, rate: 300, retained: 16e6, diskMB: 400, fits: true, consensus: shortHistory, episodes: []episode{blackout, blackout, blackout, blackout,
 		powerFlickers, powerFlickers, disksDie, disksDie}},

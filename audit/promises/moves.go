@@ -3,6 +3,7 @@ package main
 // Episodes of moves, histories, removed members and the upgrade.
 
 import (
+	"maps"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -309,4 +310,22 @@ func snapshotFromBeforeTheUpgrade(w *world) {
 		w.silent("A14", beyondTheGrace, old, missed)
 		w.settle("A14")
 	}
+}
+
+// oldCopyAtTheUpgrade has the new release be the first to start on old copies of files, which the previous one would have noticed.
+func oldCopyAtTheUpgrade(w *world) {
+	missed, putBack := w.forget(func(i int) func() {
+		folder := w.snapshot("old", i)
+		return func() { w.swap(i, folder(i)) }
+	})
+	old := slices.Sorted(maps.Keys(putBack))
+	w.note("old-disk", "%v are upgraded, beside %v", old, missed)
+	for _, i := range old {
+		putBack[i]()
+	}
+	w.kill(missed...)
+	w.onPrevious.Store(false)
+	w.start(slices.Concat(old, missed)...)
+	w.silent("A14", beyondTheGrace, old, missed)
+	w.settle("A14")
 }

@@ -277,11 +277,20 @@ func documents(w *world) {
 		dev.Dir = must(os.MkdirTemp(w.dir, "dev"))
 		ensure(dev.Start())
 		w.expect(w.within(patience, direct(w.briefly(patience), "127.0.0.1:7401").ready), "quorumline dev starts")
-		for _, line := range regexp.MustCompile(`(?m)^(?:    )?((?:quorumline|curl) .*?)(?:  +# (\{.*\})?.*)?$`).FindAllStringSubmatch(project(page), -1) {
+		env := []string{"PATH=" + bin + ":" + os.Getenv("PATH"), "Q=http://127.0.0.1:7401/v1"}
+		for _, line := range regexp.MustCompile(`(?m)^(?:    )?((?:\w+=\$\()?(?:quorumline|curl) .*?)(?:  +# (\{.*\})?.*)?$`).FindAllStringSubmatch(project(page), -1) {
 			limit := map[bool]string{false: "30", true: "2"}[strings.Contains(line[1], "tail -f") || strings.Contains(line[1], "curl -N")]
-			shell := exec.Command("timeout", limit, "sh", "-c", strings.Replace(line[1], "curl", "curl -sf", 1))
-			shell.Env = []string{"PATH=" + bin + ":" + os.Getenv("PATH"), "Q=http://127.0.0.1:7401/v1"}
+			script := strings.Replace(line[1], "curl", "curl -sf", 1)
+			variable, _, assigns := strings.Cut(script, "=$(")
+			if assigns {
+				script += ` && printf %s "$` + variable + `"`
+			}
+			shell := exec.Command("timeout", limit, "sh", "-c", script)
+			shell.Env = env
 			text, err := shell.CombinedOutput()
+			if assigns {
+				env = append(env, variable+"="+string(text))
+			}
 			ok := err == nil || limit == "2" && shell.ProcessState.ExitCode() == 124 && len(text) > 0
 			w.probe("D63", ok && strings.Contains(string(text), line[2]), "%s works as shown (%v: %.200s)", line[1], err, text)
 		}
