@@ -25,3 +25,17 @@ With identities that are renewed, 24% write, and every outcome that 0.1.0 has oc
 **Wrong guesses in the lab.** Its `upgrade` command first recorded each restart as a kill. The lab counts a killed replica as absent for
 a while after its return, so three quick restarts in a row looked like a lost majority, and 2,098 of 4,095 appends were excused from the figures.
 A planned restart must excuse nothing, so it is no longer recorded as a fault.
+
+**Runs of `upgrade` under `weather`**, with seven replicas and fourteen followers for 240 s. All shared 32 cores with other work, at load
+averages of 50 to 145, so none is a measurement. **The full load has yet to pass, and needs a quiet machine.**
+
+| load | result |
+|---|---|
+| a tenth, on a shared disk | None of 119,980 appends unanswered, but a gap of 764 ms. Restarts still counted as kills. |
+| a tenth, in memory | No verdict: the first roll did not end. A follower had copied only 42 entries by the first restart. |
+| a tenth, in memory | Passed: none of 119,980 unanswered, and a longest gap of 336 ms. The raise came at second 80. |
+| full, in memory, retaining 200 MB | Failed: 15,964 of 1,199,505 unanswered, a gap of 1.7 s, and followers fell behind the retention. The cluster collapsed from second 192, after the raise at 171. The lab's own requests were 1.5 s late at p99, so starvation is the likely cause. No run without an upgrade was made beside it. |
+
+**Seen to fail.** Eight faults were planted in the state machine one by one, among them the old skip, a lenient row decoder, a raise that
+needs only one member, and a changed constant. A test caught each. Three more were planted together: writing the next formats before the raise,
+admitting a peer that is too old, and a follower that ignores the version. The simulator's test and the three process tests that were run then failed.

@@ -46,6 +46,8 @@ mod describe;
 mod era;
 mod forks;
 mod gate;
+#[cfg(test)]
+mod golden;
 mod handshake;
 mod history;
 mod identity;

@@ -163,3 +163,16 @@ mod micros {
             .ok_or_else(|| D::Error::custom("too large"))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn golden_messages() {
+        quorumline_golden::check("strategy", |page, version| {
+            page.add_samples(|it: &Heartbeat| Message::Heartbeat(it.clone()).encode(version));
+            page.add_samples(|it: &Measurements| Message::Measurements(it.clone()).encode(version));
+        });
+    }
+}

@@ -199,3 +199,20 @@ fn join(kind: u8, row: u8, number: u64, body: &[u8]) -> Bytes {
     bytes.put_slice(body);
     bytes.freeze()
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Each kind of header, before a body in which every byte differs.
+    #[test]
+    fn golden_datagrams() {
+        quorumline_golden::check("datagrams", |page, _| {
+            for kind in [[SOURCE, 0], [SOURCE, 1], [SOURCE, 2], [3, 1], [PADDING, 0], [REPORT, 5]] {
+                let bytes = kind.into_iter().chain(1..=6).chain((33..105).rev()).collect();
+                let datagram = Datagram::decode(bytes).unwrap();
+                page.add(&datagram, datagram.encode());
+            }
+        });
+    }
+}

@@ -64,7 +64,7 @@ async fn a_service_has_no_way_to_a_key_that_it_may_not_read() {
     }
     assert_eq!(refusals, [Some(Code::Denied); 15]);
 
-    let page = [&3u64.to_be_bytes()[..], b"certs/"].concat().into();
+    let page = [&3u64.to_be_bytes()[..], &[0; 8], b"certs/"].concat().into();
     let forged = flags.list(ListRequest { prefix: "flags/".into(), page, ..ListRequest::default() }).await;
     assert!(answer(forged).unwrap().entries.iter().all(|entry| entry.key.starts_with("flags/")));
 }

@@ -51,7 +51,7 @@ pub struct Forwarded {
 }
 
 /// Asks for the outcomes of these batches of the sender's lane. The gaps are in order.
-#[derive(Serialize, Deserialize)]
+#[derive(Debug, Serialize, Deserialize)]
 struct Ask {
     run: Run,
     gaps: Vec<Range<u64>>,

@@ -165,3 +165,11 @@ fn an_owner_asks_for_what_is_overdue_and_gets_a_bounded_answer_from_a_bounded_st
     sender.repeat(Duration::MAX / 2, |_, _| false);
     assert!(sender.spare.is_empty());
 }
+
+#[test]
+fn golden_outcomes() {
+    quorumline_golden::check("outcomes", |page, _| {
+        page.add_samples(|it: &Forwarded| postcard::to_stdvec(&(TAG, it)).unwrap());
+        page.add_samples(|it: &Ask| postcard::to_stdvec(&(ASK_TAG, it)).unwrap());
+    });
+}

@@ -198,3 +198,19 @@ impl Spending {
         self.steps.get(first).map_or(0, |(_, before)| self.total - before)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn golden_reports() {
+        quorumline_golden::check("space-reports", |page, _| {
+            page.add_samples(|report: &Report| {
+                let mut reports = Reports::default();
+                reports.keep(Duration::ZERO, *report);
+                reports.poll_message(Duration::ZERO, 0, report.room).unwrap()
+            });
+        });
+    }
+}
