@@ -38,6 +38,7 @@ in a lasting place. If not, its loss counts as a reboot. An anchor that cannot b
 - *Then let any later start of the same series match.* That passed the fault test, and seed 7113 of the simulator broke it: a volume from a clone of the machine, with a longer WAL, was proven on the original.
   The note now names the previous start and its exact end, and the anchor is made durable as the note describes it before the note is written.
 - *A proven disk that a peer says has forgotten votes should leave.* In seed 7180 the accuser was a starting clone. A proven disk now refuses an accuser that is not proven itself.
+- *A folder of release 0.1.0 can simply count as rebooted.* The independent check upgraded an old `cp -a` copy, which 0.1.0 would have refused, and lost 75 appends. Stamps are now read until the first note is written.
 
 **Tests that went with the old rules.**
 

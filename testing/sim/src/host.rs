@@ -236,7 +236,13 @@ impl Host {
 
     fn open_anchor(&self, env: &mut Env, wal: &Wal) -> std::io::Result<Anchor> {
         let disk = Some(Arc::new(self.anchors.clone()) as _);
-        let place = AnchorPlace { disk, is_lasting: true, knows_other_folder: false, boot: Some(self.boot) };
+        let place = AnchorPlace {
+            disk,
+            is_lasting: true,
+            knows_other_folder: false,
+            is_stamped_copy: false,
+            boot: Some(self.boot),
+        };
         // The note has no budget, so a full volume refuses it as a real one would.
         let folder = self.volume().map(|volume| volume.mount_refusing(&self.disks.wal));
         Anchor::open(

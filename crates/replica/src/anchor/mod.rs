@@ -29,8 +29,6 @@ const NOTE: &str = "last-start";
 /// Each file is this long, whatever it says. It is within one sector, so no crash tears it, and overwriting it needs no room.
 const FILE_BYTES: usize = 128;
 const FORMAT: u8 = quorumline_version::same_at_every_version!(anchor);
-/// Release 0.1.0 told copies by files with such names.
-const RETIRED_STAMP_PREFIX: &str = "born-";
 
 /// What a host has for one data folder.
 #[derive(Clone, Debug)]
@@ -41,8 +39,15 @@ pub struct AnchorPlace {
     pub is_lasting: bool,
     /// The host has an anchor for another folder of the same replica.
     pub knows_other_folder: bool,
+    /// The folder has a stamp of release 0.1.0 that shows it to be a copy.
+    pub is_stamped_copy: bool,
     /// Differs from one boot to the next.
     pub boot: Option<u64>,
+}
+
+impl AnchorPlace {
+    /// Release 0.1.0 told copies by *stamps*: files named with this and their own time of birth.
+    pub const STAMP_PREFIX: &str = "born-";
 }
 
 /// The anchor of a folder that this process holds.
@@ -69,6 +74,7 @@ impl Anchor {
             wal_end,
             boot: place.boot,
             knows_other_folder: place.knows_other_folder,
+            is_stamped_copy: place.is_stamped_copy,
         };
         let record = evidence.anchor.whole();
         let mut anchor = Self {
@@ -167,7 +173,7 @@ impl Anchor {
             None => self.overwrite(true)?,
         }
         let mut stamps =
-            self.folder.list()?.into_iter().filter(|name| name.starts_with(RETIRED_STAMP_PREFIX));
+            self.folder.list()?.into_iter().filter(|name| name.starts_with(AnchorPlace::STAMP_PREFIX));
         stamps.try_for_each(|name| self.folder.remove(&name))
     }
 

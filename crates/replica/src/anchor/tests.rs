@@ -28,6 +28,7 @@ impl Host {
             disk: Some(Arc::new(self.anchors.clone())),
             is_lasting: !self.is_fleeting,
             knows_other_folder: false,
+            is_stamped_copy: false,
             boot: Some(self.boot),
         };
         Anchor::open(place, Arc::new(folder.0.clone()), folder.1, 1000 * self.boot + self.starts).unwrap()

@@ -58,6 +58,7 @@ pub struct Evidence {
     pub boot: Option<u64>,
     /// This host has an anchor for another folder of the same replica, so its anchors have not been wiped.
     pub knows_other_folder: bool,
+    pub is_stamped_copy: bool,
 }
 
 impl Evidence {
@@ -67,6 +68,7 @@ impl Evidence {
             (Whole(note), Whole(anchor)) => self.compare(note, anchor),
             // The folder is from before its first start here, like the one that `init` wrote.
             (Nothing, Whole(_)) => DiskState::Old,
+            (Nothing, _) if self.is_stamped_copy => DiskState::Moved,
             // A first start, or the first after an upgrade. The same folder may have been deployed elsewhere before.
             (Nothing, Nothing | Unreadable) => DiskState::Rebooted,
             (Whole(note), Nothing) if note.has_lasting_anchor || self.knows_other_folder => DiskState::Moved,

@@ -47,7 +47,13 @@ mod tests {
 
     fn is_in_doubt(anchors: &SimDisk, folder: &SimDisk) -> io::Result<bool> {
         let disk = Some(Arc::new(anchors.clone()) as _);
-        let place = AnchorPlace { disk, is_lasting: true, knows_other_folder: false, boot: Some(0) };
+        let place = AnchorPlace {
+            disk,
+            is_lasting: true,
+            knows_other_folder: false,
+            is_stamped_copy: false,
+            boot: Some(0),
+        };
         Ok(check(place, Arc::new(folder.clone()), false)?.is_some())
     }
 

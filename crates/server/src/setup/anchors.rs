@@ -8,6 +8,7 @@ use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::{DirBuilderExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::UNIX_EPOCH;
 use std::{env, fs, io};
 
 use anyhow::{Context, Result};
@@ -66,8 +67,28 @@ pub fn find_anchor(owner: &str, data: &Path, chosen: Option<&Path>) -> Result<An
         disk: locked.map(|(_, disk)| Arc::new(disk) as _),
         is_lasting,
         knows_other_folder: known.len() > usize::from(ours.is_some()),
+        is_stamped_copy: is_stamped_copy(data),
         boot: boot(),
     })
+}
+
+/// A copy that was made under release 0.1.0 has no note yet, but its stamps were born later than their names say.
+fn is_stamped_copy(data: &Path) -> bool {
+    let entries = |folder: &Path| fs::read_dir(folder).into_iter().flatten().flatten().collect::<Vec<_>>();
+    let is_false = |file: fs::DirEntry| {
+        let named: u128 = file
+            .file_name()
+            .to_str()?
+            .strip_prefix(AnchorPlace::STAMP_PREFIX)?
+            .split('-')
+            .next()?
+            .parse()
+            .ok()?;
+        let born = file.metadata().ok()?.created().ok()?.duration_since(UNIX_EPOCH).ok()?;
+        Some(born.as_nanos() != named)
+    };
+    let mut files = entries(data).into_iter().flat_map(|part| entries(&part.path())).chain(entries(data));
+    !invents_births(data) && files.any(|file| is_false(file) == Some(true))
 }
 
 /// Best first. Root and the systemd unit get the first, other users the second, and containers with a read-only root the last.
@@ -147,6 +168,17 @@ fn is_volatile(_: &Path) -> bool {
     false
 }
 
+#[cfg(target_os = "linux")]
+fn invents_births(path: &Path) -> bool {
+    use nix::sys::statfs::{FUSE_SUPER_MAGIC, statfs};
+    statfs(path).is_ok_and(|it| it.filesystem_type() == FUSE_SUPER_MAGIC)
+}
+
+#[cfg(not(target_os = "linux"))]
+fn invents_births(_: &Path) -> bool {
+    false
+}
+
 /// Without one, every start counts as a reboot.
 fn boot() -> Option<u64> {
     let id = fs::read("/proc/sys/kernel/random/boot_id").ok().filter(|id| !id.is_empty())?;
@@ -184,5 +216,31 @@ impl Name {
 impl std::fmt::Display for Name {
     fn fmt(&self, formatter: &mut std::fmt::Formatter) -> std::fmt::Result {
         write!(formatter, "{}.{}", self.owner, self.place.join("."))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use quorumline_replica::Anchor;
+    use quorumline_replica::consensus::DiskState;
+
+    use super::*;
+
+    #[test]
+    fn a_copy_that_was_made_before_the_upgrade_is_moved_and_its_original_is_not() {
+        let host = tempfile::tempdir().unwrap();
+        for (name, age, verdict) in [("original", 0, DiskState::Rebooted), ("copy", 1, DiskState::Moved)] {
+            let data = host.path().join(name);
+            let (wal, draft) = (data.join("wal"), data.join("draft"));
+            fs::create_dir_all(&wal).unwrap();
+            // Release 0.1.0 left no stamps on a file system without times of birth.
+            let Ok(born) = fs::File::create(&draft).unwrap().metadata().unwrap().created() else { return };
+            let named = born.duration_since(UNIX_EPOCH).unwrap().as_nanos() - age;
+            fs::rename(draft, wal.join(format!("born-{named}-at-9"))).unwrap();
+
+            let place = find_anchor(name, &data, Some(&host.path().join("anchors"))).unwrap();
+            let anchor = Anchor::open(place, Arc::new(RealDisk::lock(wal).unwrap()), 9, 1).unwrap();
+            assert_eq!(anchor.verdict(), verdict);
+        }
     }
 }

@@ -172,7 +172,13 @@ impl Host {
 
     fn open_anchor(&self, wal: &Wal, random: u64) -> Anchor {
         let disk = Some(self.anchors.clone() as _);
-        let place = AnchorPlace { disk, is_lasting: true, knows_other_folder: false, boot: Some(self.boot) };
+        let place = AnchorPlace {
+            disk,
+            is_lasting: true,
+            knows_other_folder: false,
+            is_stamped_copy: false,
+            boot: Some(self.boot),
+        };
         Anchor::open(place, self.disks.wal.clone(), wal.end(), random).expect("the disk does not fail")
     }
 
