@@ -36,5 +36,6 @@ appends wait for one more round trip to a majority. A first start counts as a re
 
 **Found afterwards.** A replica told subscribers that it had no more to send whenever it heard a majority of processes. Some of those may be rebooted, and then it can lack acknowledged appends for the whole grace.
 Subscriptions and `/readyz` now count only the votes that count. And in seed 8046 a full WAL spent the room that is left for votes on the counts of its restarting peers, so it no longer writes them.
+In seed 6036 an endless wait was for a lost disk whose replica, a slot ahead of both peers, was not verified and so could not say so. Its hello now says it.
 
 **The limit** is `a_restored_machine_can_lose_an_append_if_every_witness_stays_away_for_the_whole_grace`. No protocol can cure it: the four hold the same bytes as if the machine had lost power before it voted.

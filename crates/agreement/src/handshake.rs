@@ -171,6 +171,12 @@ impl Handshakes {
         self.peers.get(&id).and_then(|peer| peer.hello.as_ref()).is_some_and(|hello| hello.is_in_doubt)
     }
 
+    /// The disk of a peer that is not verified, and has no vote even among its own members. It sends no status.
+    pub fn idle_disk_of(&self, id: MemberId) -> Option<DiskId> {
+        let hello = self.peers.get(&id)?.hello.as_ref()?;
+        (!hello.is_verified && !hello.voters.contains(&hello.disk)).then_some(hello.disk)
+    }
+
     pub fn has_diverged(&self, id: MemberId) -> bool {
         self.peers.get(&id).is_some_and(Handshake::has_diverged)
     }

@@ -72,7 +72,8 @@ impl Agreement {
             is_slandered: is_slandered && (!hello.is_proven || self.has_majority_without(from)),
             has_majority_without_sender: self.has_majority_without(from),
             has_waited: self.handshakes.has_waited_for(self.now, from, hello.process),
-            is_in_doubt: self.doubt().is_some(),
+            // Either our disk is old or the sender is a clone, so it must not have our support while we find out which.
+            is_in_doubt: self.doubt().is_some() || (is_accused && !is_slandered),
         };
         let judgement = knowledge.judge(hello);
         self.handshakes.handle_hello(self.now, from, hello.clone(), judgement);

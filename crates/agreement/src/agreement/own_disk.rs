@@ -138,6 +138,7 @@ impl Agreement {
             // One that is ahead of us may be on a disk that later members name.
             let status = self.peers.status(*id).filter(|status| status.applied <= self.applied().slot);
             self.handshakes.is_in_doubt(*id)
+                || self.handshakes.idle_disk_of(*id).is_some_and(|idle| idle != *disk)
                 || status.is_some_and(|status| status.disk != *disk && !status.voting)
         };
         self.members().voters().filter(is_lost).count()

@@ -24,6 +24,8 @@ impl Fixture {
         let folder = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
         let archive = format!("{}/tests/fixtures/format-{format}.tar.gz", env!("CARGO_MANIFEST_DIR"));
         succeed(Command::new("tar").args(["-xzf", &archive, "-C"]).arg(folder.path()));
+        // The folders stand for originals, and their stamps would show that they are copies.
+        succeed(Command::new("find").arg(folder.path()).args(["-name", "born-*", "-delete"]));
         Self(folder)
     }
 
