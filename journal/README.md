@@ -132,6 +132,7 @@ The letter gives the kind: L loses data, W gives a wrong answer, S lets a caller
 or client, and T is a fault of the tests. Those without a letter were found while the others were being fixed.
 
 - [M11: A short fault gets appends refused when each site has one wire](bugs/m11-backlog-refused.md)
+- [Spikes of delay stall a cluster whose wires are half full](bugs/spikes-of-delay.md)
 - [F8: A small disk that the majority needs stops deletes](bugs/f8-a-small-disk-that-is-needed.md)
 - [T3: Four tests that miss their bounds did not run](bugs/t3-missed-bounds-were-hidden.md)
 - [A replica that was away during a `vouch` cannot be the fourth of a restart](bugs/away-during-a-vouch.md)
@@ -162,7 +163,6 @@ or client, and T is a fault of the tests. Those without a letter were found whil
 
 [What the fixes cost together](cost-of-the-fixes.md) has the measurements.
 
-- [Spikes of delay stall a cluster whose wires are half full](bugs/spikes-of-delay.md)
 - [Links of under 0.5 Mbit/s carry far less of the log than their rate](bugs/very-thin-links.md)
 - [M18: Replies that nobody awaited filled a new member's link](bugs/m18-abandoned-replies.md)
 - [L12, L13, W12: A volume that was rolled back to a snapshot lost acknowledged appends](bugs/snapshot-of-a-volume.md)

@@ -17,7 +17,21 @@ These runs have three sites, each of which needs 4.4 Mbit/s each way:
 **Causes.** What a spike has held arrives at once, and overflows the downlink's queue of 100 ms. The senders did not slow down, so each spike tore a hole in every lane. A request for the missing batches takes one to two
 seconds there, and its answers fell into the next spike. Holes stayed for 8 s, and every step of a slot waited for the batches behind them. Also, the report that spanned the start of a spike showed almost nothing delivered, and could cut a rate of 730 kB/s to 16.
 
-**Tests.** `a_majority_commits_through_spikes_of_delay_on_wires_that_are_half_full` passes since each batch has [one supplier](../one-supplier.md), which has the later figures. So does `commits_go_on_through_spikes_of_delay_on_wires_that_are_half_full`.
+**Tests.** `a_majority_commits_through_spikes_of_delay_on_wires_that_are_half_full` passes since each batch has [one supplier](../one-supplier.md), which has the later figures. `commits_go_on_through_spikes_of_delay_on_wires_that_are_half_full` is still expected to fail.
+
+**We took it for cured, wrongly.** That second test also passed with one supplier, and lost its mark in `2e97685a`. It failed again once [the roll call](../roll-call.md) was added, so we suspected the roll call.
+Then we played its four patterns on the test's seed and the next eleven, with both builds. A seed fails if a majority of sites goes without an answer for longer than the checker allows.
+
+| spikes | seeds of 12 that fail before the roll call | their gaps in s | seeds that fail with it | their gaps in s |
+|---|--:|--:|--:|--:|
+| every 1 s, for 0.3 s | 0 | | 0 | |
+| every 0.83 s, for 0.3 s | 11 | 4.7 to 6.7 | 10 | 4.7 to 8.8 |
+| every 1.37 s, for 0.3 s | 0 | | 0 | |
+| every 1 s, for 0.02 s | 0 | | 1 | 7.3 |
+
+The only seed that passed before the roll call was the test's own. So the pass was luck, and the mark is back, with the same patterns, seed and check.
+The checker also reported single requests as breaches of progress, which this test allows, in two of the 48 runs before and in one after. The cause of the remaining gaps is not traced.
+Before taking the mark off again, play the second pattern on many seeds: about one in eight passes by chance.
 
 **A fix that was undone.** In `7f459f1`, a link that had lost such a burst sent no batches while its reports were 90 ms overdue, until it had had no spike for 10 s. A report that spanned the start of a spike was no sample.
 In four patterns of 20 s, the longest gaps fell from 4 to 8 s to 1.4 to 3.3. But of 2,131 appends, 272 to 396 went unanswered, against 9 to 68: a link that holds back is idle for up to two thirds of the time, so admission refuses.
