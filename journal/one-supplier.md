@@ -13,6 +13,38 @@ one supplier, resending on proof, one budget for hedges, and overhead as a share
 All figures are from the simulator's player. *80%* means seven sites and 5,000 appends of 1 KiB a second for 32 s, on wires of which the values take 80%.
 The variants are in the commit "Try one supplier for each batch beside its rivals", chosen by environment variables. Near the limit, one seed can decide a run.
 
+## What it gave
+
+*After* is `2e97685a`. It shows the p99 wait in milliseconds for each seed that we ran, and no append was unanswered unless it says so. *Before* is one seed.
+
+| case | before | after | we wanted |
+|---|---|---|---|
+| 80%, no fault | 39,230 unanswered | 455, 667, 471 | 400 |
+| 80%, a pause | 45,978 unanswered | 849, 1,540, 878 | 1,500 |
+| 80%, a cut | 41,475 unanswered | 1,268, 1,999, 1,673 | 1,500 |
+| 65%, a pause | 650 | 591 | 450 |
+| 65%, a cut | 1,500 | 631 | 450 |
+| 65%, random loss | 1,687 unanswered | 394 | |
+| 50%, spikes | 34,143 unanswered | 5,797 | |
+| 80%, spikes | | **21,159 unanswered, and Progress broken** | |
+| 90%, no fault | 43,174 unanswered | 2,279 unanswered | |
+
+Second copies took at most about 2% of these wires. [M11](bugs/m11-backlog-refused.md) is still open.
+Worlds 1000101 to 1000105, which we had not played before, kept every promise. Their p99 went from 488, 418, 310, 319 and 1,638 to 659, 393, 320, 307 and 1,638.
+In the lab, three alternating runs of `shared-uplink` gave a p99 of 696, 707 and 851 at `499bc41`, and 603, 733 and 563 after. We wanted 450.
+
+**Each rule alone**, at 80% with no fault and one seed. These are the variants' commit with the other three rules switched off, so each keeps that commit's [changes to the estimates](estimates-on-full-wires.md).
+
+| rule | p99 | unanswered | second copies |
+|---|---|---|---|
+| one supplier | 11,214 | 619 | 8% |
+| resending on proof | 12,163 | 1,504 | 8% |
+| one budget | 642 | 0 | under 1% |
+| overhead as a share | 1,283 | 0 | 3% |
+| all four | 421 | 0 | under 1% |
+
+It is no simpler. `flow` went from 155 constants to 173, and `strategy` from 44 to 58. The budget and the plateau are new controllers.
+
 ## How it is built, and what else we weighed
 
 - **Who knows that a batch is in flight?** The link knows packets, and the supplier batches. Tagging each packet with its batches would have taught `flow` what a lane is. Instead they exchange two times:

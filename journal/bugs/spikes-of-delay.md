@@ -66,3 +66,5 @@ The rule about samples went too. It was on in both columns, and against `9ee8435
 - Having the link resend a lost burst: 5 s. The protocol asked for the same batches, so most came twice. With those requests held back it was 3.9 to 5.8 s, with fewer refusals than holding back has, but stalls of 7 s remained.
 - Larger requests, no error correction, or no cut of the rate, each without holding back: 5.1 to 9 s.
 - Holding back only after 200 or 280 ms refused fewer, and left longer gaps.
+
+On wires that are 80% full, spikes [still break Progress](../one-supplier.md#what-it-gave). No test shows that yet.
