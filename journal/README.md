@@ -165,6 +165,7 @@ or client, and T is a fault of the tests. Those without a letter were found whil
 
 - [Links of under 0.5 Mbit/s carry far less of the log than their rate](bugs/very-thin-links.md)
 - [M18: Replies that nobody awaited filled a new member's link](bugs/m18-abandoned-replies.md)
+- [A read was refused when no other replica could answer it](bugs/read-refused-with-nowhere-to-go.md)
 - [L12, L13, W12: A volume that was rolled back to a snapshot lost acknowledged appends](bugs/snapshot-of-a-volume.md)
 - [A copy's disk that is far behind passed for the original's](bugs/copy-from-far-behind.md)
 - [L1: An old copy of a folder voted again, and an acknowledged append was lost](bugs/l1-old-copy.md)

@@ -11,6 +11,9 @@ pub enum Lag {
     None,
     /// It is applying slots that its peers applied a while ago.
     Behind,
+    /// It fell behind less than one commit's time ago, and may well be current again by the time that a barrier commits.
+    /// So a linearizable read still waits here. A client that knows a better replica hedges by itself.
+    Brief,
     /// It stands still: we are copying a peer's state, or it has applied nothing for seconds although slots wait.
     /// A store that has yet to make up for a lost disk counts as such too.
     Stopped,
@@ -22,7 +25,10 @@ impl Lag {
 
     /// Whether to refuse a read, when the store is at `position`.
     pub fn refuses_read(self, is_stale: bool, min_position: u64, position: u64) -> bool {
-        self != Lag::None && (!is_stale || min_position > position)
+        match is_stale {
+            true => self != Lag::None && min_position > position,
+            false => matches!(self, Lag::Behind | Lag::Stopped),
+        }
     }
 
     /// Whether to refuse new subscriptions and end the open ones. A store that is merely behind still feeds them.
@@ -48,6 +54,7 @@ mod tests {
             (reads, lag.refuses_subscriptions())
         };
         assert_eq!(refusals(Lag::None), ([false; 3], false));
+        assert_eq!(refusals(Lag::Brief), ([false, true, false], false));
         assert_eq!(refusals(Lag::Behind), ([true, true, false], false));
         assert_eq!(refusals(Lag::Stopped), ([true, true, false], true));
     }

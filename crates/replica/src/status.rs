@@ -22,6 +22,8 @@ pub struct ReplicaStatus {
     pub consensus: Status,
     /// When it last heard a majority whose votes count, directly or through a peer.
     pub connected_at: Duration,
+    /// When it was last current.
+    pub current_at: Duration,
     /// Since when its own commands or open slots have been waiting with no slot decided, if any are waiting.
     pub waiting_since: Option<Duration>,
     /// The Store is too far behind to be handed slots, and is taking the state from peers.
@@ -125,9 +127,12 @@ impl ReplicaStatus {
     pub fn lag(&self) -> Lag {
         // Even a peer that is late counts. On full links all of them often are, and the store is no fresher for it.
         let is_any_peer_current = self.consensus.peers.iter().any(|peer| peer.current);
+        let is_brief =
+            self.consensus.expected_wait.is_some_and(|commit| self.as_of < self.current_at + commit);
         match (self.catching_up || self.store_is_stuck, self.consensus.current) {
             _ if self.repair == Repair::State => Lag::Stopped,
             (true, _) if is_any_peer_current => Lag::Stopped,
+            (false, false) if is_any_peer_current && is_brief => Lag::Brief,
             (false, false) if is_any_peer_current => Lag::Behind,
             _ => Lag::None,
         }
