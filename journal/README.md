@@ -281,6 +281,7 @@ or client, and T is a fault of the tests. Those without a letter were found whil
 - [A replica whose disk had hung said that it was ready](bugs/hung-disk-was-ready.md)
 - [A replica that was behind when every disk filled gave up its store, and did not say why reads failed](bugs/lagger-among-full-disks.md)
 - [A majority that lagged waited for a current peer that crawled](bugs/lagging-majority-waits-for-a-crawler.md)
+- [A majority waited for batches that a deaf peer would never send](bugs/unsent-at-a-deaf-owner.md)
 - [The last member of a cluster deleted its damaged store](bugs/last-member-deleted-its-store.md)
 - [A copy whose round took over a minute never ended under load](bugs/long-round-never-exact.md)
 - [A large error lost its code](bugs/errors-overflowed-the-trailers.md)

@@ -93,7 +93,9 @@ impl Fetcher {
             let detour = peers.get(run.member).map_or(Duration::ZERO, Peer::detour);
             // Asking for what waits at its owner would only double it on a link that is full.
             // If we have that batch already, the news has come over a slow link, and is no guide.
-            let unsent = peers.get(run.member).and_then(|owner| owner.unsent(run));
+            // An owner that cannot hear us gets no reports, so its link has stopped and what waits there will never leave.
+            let owner = peers.get(run.member).filter(|owner| !owner.cannot_hear_us(now));
+            let unsent = owner.and_then(|owner| owner.unsent(run));
             let sent = unsent.filter(|index| *index >= lane.first_missing()).unwrap_or(u64::MAX);
             let overdue = fetch.overdue(now, (detour, sent), run, lane, peers);
             let mut purse = self.budget.for_batches_of(fetch.batch_bytes);

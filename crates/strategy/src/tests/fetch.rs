@@ -193,6 +193,17 @@ fn a_batch_that_its_owner_has_announced_as_late_or_unsent_is_not_asked_for_yet()
 }
 
 #[test]
+fn a_batch_that_waits_at_an_owner_which_cannot_hear_us_is_asked_of_a_peer_that_has_it() {
+    let mut scene = Fetching::holding(&[0]);
+    scene.claim(&[2], OWNER, 4);
+    scene.script(OWNER).heartbeat.unsent = Some(1);
+    scene.suspect(&[OWNER], 0);
+    let (at, peer, gaps) = scene.request(0..999).expect("the owner's link will never take these batches");
+    assert_eq!((peer, gaps.as_str()), (2, "1..4"));
+    assert!(at > RETRY_DELAY, "a short spike is no reason to ask, yet it asked after {at} ms");
+}
+
+#[test]
 fn a_request_names_a_bounded_number_of_batches_and_gaps() {
     assert_eq!(Fetching::holding(&[999]).gaps_asked(0).unwrap(), "0..64");
 
