@@ -61,3 +61,18 @@ fn beyond_capacity_the_wires_stay_useful_and_recover_when_the_load_drops() {
     assert!(answered > 6 * 4800, "only the excess may be refused, but {answered} were answered");
     run.expect_within("5 s after the load dropped", run.due_in(11.0..13.0), 450);
 }
+
+/// The spikes take more than the wires have to spare, so a backlog builds up.
+#[test]
+#[should_panic(expected = "known issue: spikes stall wires that are four fifths full")]
+fn wires_that_are_four_fifths_full_keep_committing_through_spikes() {
+    let spike = "kind = 'delay', links = [['*', '*']], rtt_ms = 900";
+    let case = (0..9).fold(filled_to(80.0), |case, index| case.fault(1.1 * f64::from(index), 0.3, spike));
+    let violations = case.play_unchecked(24.0).violations();
+    assert!(violations.iter().all(|it| it.starts_with("Progress:")), "{violations:?}");
+    assert!(
+        violations.is_empty(),
+        "known issue: spikes stall wires that are four fifths full: {}",
+        violations[0]
+    );
+}
