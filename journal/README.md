@@ -124,6 +124,8 @@ An entry is true as of its writing; [docs](../docs) describes the present.
 - [The lab's disk](lab-disk.md): power loss in FUSE, slow syncs in seccomp.
 - [The lab's runs](lab-runs.md): whether it can be believed.
 - [Real machines](real-machines.md): the same load and checker, outside the lab.
+- [Quick tests](quick-tests.md): running the tests side by side, and what that costs.
+- [Runs up to 0.1.0](runs-up-to-0.1.0.md): every long check of the first release.
 - [The baseline](baseline.md): the first version and etcd, measured.
 
 ## Bugs that are open

@@ -14,4 +14,6 @@ them apart, and the 53 bits that JSON holds do not have room for both that and a
 | Each restore takes every n-th position | They would not meet, but the earlier one's tokens would still overtake the later one's, so a fence would prefer the wrong holder. Nor would the log be dense. |
 | Positions that follow the clock | The same, and at once. |
 
-**Test.** `an_earlier_restore_that_runs_on_never_reaches_the_tokens_of_a_later_one`, which is expected to fail.
+**Test.** `an_earlier_restore_that_runs_on_never_reaches_the_tokens_of_a_later_one`, which was expected to fail.
+
+**Later.** Locks got a fence, which begins with the time of the restore, and the test now compares those. The bare numbers still meet.
