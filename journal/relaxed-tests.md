@@ -594,3 +594,44 @@ A second reader, who wrote none of these, read them. The verdicts rest on that a
 | change | why | what is no longer checked |
 |---|---|---|
 | `it_takes_back_its_retreat_once_lulls_show_that_the_path_has_grown_longer` is gone | It came with a rule that [was undone](bugs/longer-path-reopens-slowly.md), and tested only that. Nothing that passed at `9ee8435` is excused. | That a window uses 0.6 of a thin link, and 0.4 of a wide one, soon after its path has grown by 1 s. The test that wants 0.8 of the thin one is still expected to fail. |
+
+## Anchors, the hash chain, the roll call and one supplier
+
+A second reader, who wrote none of it, compared the tests and checkers of `499bc41` with those of `9af69cea`. **The verdicts are by reading only:** nothing was built or run, and no bug was put back.
+The deleted unit tests of stamps, lineage, rolls, epochs, expiry and `vouch`'s counters were matched to their successors mostly by name. The fuzzers, the clients' own tests, and the changes to the tests of the WAL, of backups and of leases were not read.
+
+### Weaker
+
+| change | verdict |
+|---|---|
+| `power_loss` in the lab and the player, and the older power-loss worlds of `audit/promises`, keep the boot's ID | **Weaker, with no assertion changed.** A real power loss is a reboot, after which a majority now waits 7 s for an absent voter, where it waited 0.4 s. These scenarios pass their old bounds because they never meet that wait. The new kind `reboot` meets it, and the stall checker then counts the site as away for 7 s more, even if every voter is up. Their figures no longer describe a power loss. |
+| `a_bare_position_is_refused_by_a_copy`, `a_follower_that_stands_before_the_parting_does_not_go_with_the_copy` | **The case was changed, and not cured.** Both now use a vouched copy, and the follower is also given sources of the original. The old cases still give the old answers, which `a_clone_cannot_tell_a_bare_position_from_one_of_its_own` and `…reaches_only_a_clone_takes_it_for_a_restart` now pin. They moved from the known issues to the limits of the fault model. |
+| `a_copy_from_before_the_runs…`, `a_copy_that_only_settled_its_open_slots…`, `a_snapshot_that_meets_no_witness…`, `volumes_from_staging_make_no_majority…` | **Narrower.** Each disk now arrives marked as old, moved or vouched for. That is fair for a volume, which the anchor does mark. The unmarked disk that they used to play is now a cloned machine, and is a stated limit. |
+| `an_earlier_restore_that_runs_on_never_reaches_the_fences_of_a_later_one` | **Another promise.** Fences are ordered, but the test now requires that two restores give out one token. The known issue left the README, while `docs/guarantees.md` still says "above every position and token … of earlier restores" and does not except one that runs on. |
+| The three pinned seeds lost `should_panic` | **They no longer test their bugs.** `as_found` turns off the failed sync, but the plans have changed too: they draw another grace and moves, and 98008384 no longer has its grace set to zero. Only 97052938 has a traced cause, and further histories. History 212 of 97056643 failed at `60c0e52c`, and no test keeps it. |
+| Twins that are cloned, in the seeds | **Eased in timing and in the check.** The grace was 0 to 400 ms, and is now 7 s or more. Their disks were `forgetful`, and so could never vote. They are now in `may_rename`, which also excuses a lost ID and a doubt, and is never cleared. Disks that a move leaves behind get the same excuse. An accused honest replica may now give up whole disks. |
+| Rollbacks in the seeds | Stricter for volumes: they need no witness, and no packets are withheld. **Weaker for a rollback that the disk cannot show:** it is played only with the endless wait, and without wipes, damage or changes of members. Apart from twins, no seed now tests a witness under a finite grace, which is the default. While a backup or a twin exists the anchor is synced before each stop, so no power loss takes from it. |
+| `a_replica_whose_known_peers_are_all_gone…`, `members_that_tell_of_their_own_removal…` | **Weaker in progress.** One new member was enough, and now it takes two. Removed members hand over only to a majority of those that stay. Both are the price of the roll call. |
+| `a_long_old_log_that_was_trimmed…`; `a_read_from_the_oldest_position_passes_over_no_more_than_the_rest_of_a_batch` is gone | **Weaker.** The read had to begin at position 4. It is now refused with an error of its own, which names a later whole request. Nothing is wrong silently, but the deleted test passed, and nothing bounds how much lies before that request. |
+| `a_disk_that_was_verified_before_a_witness_reached_it…`, `a_witness_to_an_old_disk_gets_a_whole_grace…`, `it_votes_once_all_have_confirmed…` | **Weaker by design.** "Does not vote" became "votes only in a quorum of all", and a proven disk has no grace. The chain's test of a deaf peer lost its assertion that nobody is verified early. |
+| `nor_does_a_hello_that_a_second_such_folder_sent…`, `an_operators_word_lets_a_disk_start_with_any_peers_only_once` are gone | **No successor was found** for the chain with slow hellos, or one that is aimed at a spent word. Both guarded fixed bugs, whose entries still name them. |
+| `a_follower_that_runs_on_through_a_move…` | **Eased.** One more replica is started before the follower must go along. The move is now a majority's, and a new test covers a minority's. |
+| `no_disk_from_a_copy_that_only_settled…` plays up to 9,100 seeds, and not 100 | A breach in any seed still fails it. **Weaker as a gauge:** its case comes in about one seed of a thousand, and one occurrence ends the test. |
+| The player's founders start proven | **Narrower.** No scenario meets the wait of a first start with a founder absent. The seeds and the process tests do. |
+| The audit's rule for a failed condition excuses `wasHeldBack` and `wasReserved` | They apply only after a move, or to guarded locks. **The first has no time limit:** until some acquisition succeeds, it excuses every refusal that names no key. |
+| `a_garbled_command_is_skipped_and_changes_nothing` is gone | **The rule was reversed.** Such a command now stops the machine, which trades progress for safety between releases. |
+
+### Accepted
+
+| change | why |
+|---|---|
+| `a_copys_store_from_before_the_epochs…` | It wants the store refused and left as it was, where it wanted it repaired. No key of the copy is shown either way. Its epochs now have a series for each cluster, and the guarantees state the case of a shared one. |
+| The attacker's twin in `tests/trust` signs with the stolen key alone | That is the threat, and the three tests that lost `should_panic` keep their assertions. |
+| Six tests of the player, and `a_source_that_is_behind_by_more_epochs…`, lost `should_panic` | Their loads, faults and bounds are the same. |
+| `a_chain_answers_although_its_end_keeps_jumping…` checks appends until second 40, and not 12 | Stricter, and it is still expected to fail. Its passing sibling is unchanged. |
+| The search for a long grace turns kills into reboots | Only a reboot has a grace now. Its check of the shipped settings is still within one boot, as in the first row above. |
+| The tests of the rewind, and of asking every peer, are gone | So are those rules. The player's tests of cuts keep their bounds. |
+| The full disk's test no longer ignores `SIGXFSZ`, and the lock's test no longer kills the command's child itself | Stricter. |
+| Restores in older tests pass `--hold-leases 0s` | They test positions, and the hold-back has tests of its own. |
+| The followers' check of epochs in the seeds | It accepts a merged name, but no longer a missing one. |
+| The audit closes gaps before it applies its rules | A new rule wants exactly one gap for each move. |
