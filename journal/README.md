@@ -135,6 +135,7 @@ or client, and T is a fault of the tests. Those without a letter were found whil
 
 - [M11: A short fault gets appends refused when each site has one wire](bugs/m11-backlog-refused.md)
 - [Spikes of delay stall a cluster whose wires are half full](bugs/spikes-of-delay.md)
+- [The roll call finds no witness just after a removal](bugs/no-witness-after-a-removal.md)
 - [F8: A small disk that the majority needs stops deletes](bugs/f8-a-small-disk-that-is-needed.md)
 - [T3: Four tests that miss their bounds did not run](bugs/t3-missed-bounds-were-hidden.md)
 - [A replica that was away during a `vouch` cannot be the fourth of a restart](bugs/away-during-a-vouch.md)
