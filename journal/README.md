@@ -124,6 +124,7 @@ An entry is true as of its writing; [docs](../docs) describes the present.
 - [The lab's disk](lab-disk.md): power loss in FUSE, slow syncs in seccomp.
 - [The lab's runs](lab-runs.md): whether it can be believed.
 - [Real machines](real-machines.md): the same load and checker, outside the lab.
+- [The cost of 0.2.0's guards](cost-of-the-guards.md): `weather` before and after, run by run.
 - [Quick tests](quick-tests.md): running the tests side by side, and what that costs.
 - [Runs up to 0.1.0](runs-up-to-0.1.0.md): every long check of the first release.
 - [The baseline](baseline.md): the first version and etcd, measured.
@@ -136,6 +137,7 @@ or client, and T is a fault of the tests. Those without a letter were found whil
 - [M11: A short fault gets appends refused when each site has one wire](bugs/m11-backlog-refused.md)
 - [Spikes of delay stall a cluster whose wires are half full](bugs/spikes-of-delay.md)
 - [The roll call finds no witness just after a removal](bugs/no-witness-after-a-removal.md)
+- [A replica that a move left running raises a false alert of a fork](bugs/false-fork-after-a-move.md)
 - [F8: A small disk that the majority needs stops deletes](bugs/f8-a-small-disk-that-is-needed.md)
 - [T3: Four tests that miss their bounds did not run](bugs/t3-missed-bounds-were-hidden.md)
 - [A replica that was away during a `vouch` cannot be the fourth of a restart](bugs/away-during-a-vouch.md)

@@ -25,3 +25,19 @@ Each row speaks only for its commit.
 | `94aa2ee` | Nearly 50,000 leases of 1 KB keys, under one service's attack | Memory peaked at 768 MiB. |
 | `631c94a` | 8 to 10 GB of live keys (`scenarios/large-state.toml`) | Memory peaked at 532 MiB. |
 | `6126b0e` | [2,878 mutants](mutants.md) of consensus, state and storage | Tests noticed 2,792. The other 86 change no answer. |
+
+## The simulator
+
+57,500 fresh seeds from 97,000,000 at `f468917`: **30 failed**. One failed a check of safety, and the others stalled.
+
+| seeds | why |
+|--:|---|
+| 21 | A lagger hears only laggers in a star or a chain, a [known issue](bugs/chain-of-laggers.md). They were told by their shape, and not traced one by one. |
+| 1 | A replica [loses ground under heavy loss](bugs/fetching-under-heavy-loss.md), also a known issue. |
+| 1 | A rolled-back volume voted. The draw [took a peer for a witness that was none](bugs/snapshot-of-a-volume.md), and so played the known issue. |
+| 5 | [Faults of the simulator itself](simulator.md#seeds-that-fail-for-the-simulators-own-sake). |
+| 2 | [Not traced](bugs/three-seeds-stall.md). |
+
+Of 10,000 seeds from 98,000,000 with copied files at `a6c5ebe`, three stalled in a chain, and one was too slow to delete its keys.
+
+So expect about one fresh seed in two thousand to fail. At `88b654b`, with narrower draws, none of 260,000 did. [The journal](simulator.md) has the bugs that earlier runs found.

@@ -333,3 +333,10 @@ fn no_other_history_of_the_world_with_the_removed_member_stalls() {
 fn three_small_full_disks_delete_their_keys_in_time() {
     does_not_stall(Plan::from_seed(98_008_384).with_old_disks());
 }
+
+#[test]
+#[should_panic(expected = "known issue: an alert of a fork")]
+fn a_replica_that_a_move_left_running_raises_no_alert_of_a_fork() {
+    let failed = sweep([Plan::from_seed(310_000_273)].into_iter(), 1, 1).failed;
+    assert!(failed.is_empty(), "known issue: an alert of a fork");
+}
