@@ -234,7 +234,7 @@ func removedBesideLaggards(w *world) {
 	w.addAgain(removed...)
 }
 
-// followTheChangelog does steps 2 to 4 of "Upgrading from 0.1.0", with SIGKILL as the way to stop.
+// followTheChangelog does steps 3 to 5 of "Upgrading from 0.1.0", with SIGKILL as the way to stop.
 func (w *world) followTheChangelog() {
 	w.note("upgrade", "")
 	all, _ := w.split(founders, founders)
