@@ -37,6 +37,7 @@ fn entry(position: u64, dice: &mut Dice) -> Entry {
         value: dice.chance(0.9).then(|| dice.mangle(b"read k")),
         continued: false,
         fence: None,
+        meta: None,
     }
 }
 

@@ -22,7 +22,7 @@ async fn a_follower_whose_log_has_no_name_is_replaced_and_not_added_to() {
         )
         .unwrap();
         let (key, value) = (Some("stray".into()), Some("foreign".into()));
-        let entry = Entry { position: 1, key, value, continued: false, fence: None };
+        let entry = Entry { position: 1, key, value, continued: false, fence: None, meta: None };
         store.extend(&[Epoch::START], &[entry], 1, store.head().checkpoint).unwrap();
         store.checkpoint().unwrap();
     }

@@ -183,6 +183,7 @@ fn from_api(entries: Vec<quorumline_api::Entry>) -> Vec<Entry> {
             value: (!deleted).then_some(value),
             continued,
             fence: quorumline_state::Fence::parse(&fence),
+            meta: None,
         };
     entries.into_iter().map(convert).collect()
 }

@@ -197,7 +197,7 @@ mod tests {
         let store = Store::create(disk, Limits::tiny(), 0, "".into()).unwrap();
         let entries = Vec::from_iter((1..=2000).map(|position| {
             let key = Some(format!("{position:04}").into());
-            Entry { position, key, value: Some("v".into()), continued: false, fence: None }
+            Entry { position, key, value: Some("v".into()), continued: false, fence: None, meta: None }
         }));
         store.extend(&[Epoch::START], &entries, 2000, "".into()).unwrap();
         store.checkpoint().unwrap();

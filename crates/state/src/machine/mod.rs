@@ -275,7 +275,10 @@ impl Machine {
             let fence = self.fence_of_write(&write, terms.rules);
             let Write { key, value, .. } = write;
             self.position += 1;
-            *latest = Some((Entry { position: self.position, key, value, continued: false, fence }, payer));
+            *latest = Some((
+                Entry { position: self.position, key, value, continued: false, fence, meta: None },
+                payer,
+            ));
         }
         for token in ended {
             let deletes = self.leases.keys_of(token).into_iter().map(Write::delete).collect();

@@ -1,9 +1,11 @@
 //! Adding each result to the [hash chain](crate::chain), and looking its checkpoints up.
 
+use bytes::Bytes;
+
 use super::Machine;
 use crate::codec::Rules;
 use crate::rows::Row;
-use crate::{Answer, Cause, Entry, Epoch, Latest, Ledger, Parting, Payer, Verdict, chain};
+use crate::{Answer, Cause, Entry, Epoch, Latest, Ledger, Parting, Payer, Verdict, View, chain};
 
 /// A ledger that hashes the entries on their way to another.
 pub(super) struct Hashing<'a, L> {
@@ -11,13 +13,28 @@ pub(super) struct Hashing<'a, L> {
     hash: u64,
 }
 
-impl<L: Ledger> Ledger for Hashing<'_, L> {
+impl<L: Ledger> View for Hashing<'_, L> {
     type Error = L::Error;
 
     fn latest(&mut self, key: &[u8]) -> Result<Option<Latest>, L::Error> {
         self.ledger.latest(key)
     }
 
+    fn value(&mut self, key: &[u8], latest: &Latest) -> Result<Bytes, L::Error> {
+        self.ledger.value(key, latest)
+    }
+
+    fn range(
+        &mut self,
+        start: &[u8],
+        end: Option<&[u8]>,
+        count: usize,
+    ) -> Result<Vec<(Bytes, Latest)>, L::Error> {
+        self.ledger.range(start, end, count)
+    }
+}
+
+impl<L: Ledger> Ledger for Hashing<'_, L> {
     fn append(&mut self, entry: Entry, payer: Option<Payer>) -> Result<(), L::Error> {
         self.hash = chain::after_entry(self.hash, &entry);
         self.ledger.append(entry, payer)

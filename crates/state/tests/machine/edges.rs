@@ -105,6 +105,7 @@ fn the_changed_rows_are_enough_after_each_command_alone() {
         value: Some(bytes("read")),
         continued: false,
         fence: None,
+        meta: None,
     };
     log.machine.follow(&[grant], 9);
     save(&mut log.machine);

@@ -7,7 +7,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use quorumline_state::{Answer, ApplyError, Entry, Latest, Ledger, Machine, Outcome, Parting, Payer};
+use quorumline_state::{Answer, ApplyError, Entry, Latest, Ledger, Machine, Outcome, Parting, Payer, View};
 
 use super::error::{Error, Result};
 use super::files::{Chunk, Files, Frame};
@@ -146,7 +146,7 @@ struct Appender<'a> {
     cache: &'a NodeCache,
 }
 
-impl Ledger for Appender<'_> {
+impl View for Appender<'_> {
     type Error = Error;
 
     fn latest(&mut self, key: &[u8]) -> Result<Option<Latest>> {
@@ -155,9 +155,31 @@ impl Ledger for Appender<'_> {
             found => found,
         };
         let live = version.filter(|version| !version.is_delete);
-        Ok(live.map(|Version { position, charge, .. }| Latest { position, charge }))
+        Ok(live.map(|Version { position, charge, .. }| Latest::without_meta(position, charge)))
     }
 
+    fn value(&mut self, _: &[u8], latest: &Latest) -> Result<Bytes> {
+        let frame = match self.recent.frame(latest.position) {
+            Some(frame) => frame.clone(),
+            None => self.files.frame(latest.position)?,
+        };
+        Ok(frame.entry().value.unwrap_or_default())
+    }
+
+    fn range(&mut self, start: &[u8], end: Option<&[u8]>, count: usize) -> Result<Vec<(Bytes, Latest)>> {
+        let (mut found, mut from) = (Vec::new(), start.to_vec());
+        while found.len() < count {
+            let in_runs = index::first_key_in(&self.files.runs, self.cache, &from)?;
+            let first = in_runs.into_iter().chain(self.recent.first_key(&from)).min();
+            let Some(key) = first.filter(|key| end.is_none_or(|end| key[..] < *end)) else { break };
+            from = [&key[..], &[0]].concat();
+            found.extend(self.latest(&key)?.map(|latest| (key, latest)));
+        }
+        Ok(found)
+    }
+}
+
+impl Ledger for Appender<'_> {
     fn append(&mut self, entry: Entry, payer: Option<Payer>) -> Result<()> {
         self.recent.push(&entry, payer);
         Ok(())

@@ -74,6 +74,7 @@ fn a_snapshot_brings_its_rights() {
             value: Some("read a/".into()),
             continued: false,
             fence: None,
+            meta: None,
         }])
         .unwrap();
     rebuild.install("note".into()).unwrap();

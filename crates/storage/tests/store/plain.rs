@@ -21,6 +21,7 @@ pub fn entry(position: u64, key: u64, bytes: usize) -> Entry {
         value: Some(vec![0; bytes - 24].into()),
         continued: false,
         fence: None,
+        meta: None,
     }
 }
 
@@ -35,6 +36,7 @@ pub fn delete(store: &Store, keys: impl IntoIterator<Item = u64>) {
         value: None,
         continued: false,
         fence: None,
+        meta: None,
     });
 }
 

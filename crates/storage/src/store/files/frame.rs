@@ -111,6 +111,7 @@ impl Frame {
             value: (!self.is_delete()).then(|| bytes.slice(HEADER_BYTES + self.value_offset()..)),
             continued: self.is_continued(),
             fence: self.fence(),
+            meta: None,
         }
     }
 

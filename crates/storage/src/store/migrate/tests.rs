@@ -252,6 +252,7 @@ fn a_followers_log_from_before_the_upgrade_shows_no_request_in_part() {
             value: Some("".into()),
             continued: position % 3 > 0,
             fence: None,
+            meta: None,
         };
         Vec::from_iter(positions.map(entry))
     };

@@ -32,6 +32,7 @@ fn entry(position: u64) -> Entry {
         value: Some(vec![0; 40].into()),
         continued: false,
         fence: None,
+        meta: None,
     }
 }
 

@@ -1,0 +1,86 @@
+//! One record of the log, and what the log notes about it.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::Fence;
+
+/// One record of the log.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Entry {
+    /// Positions are dense and start at 1.
+    pub position: u64,
+    /// Never empty.
+    pub key: Option<Bytes>,
+    /// `None` deletes the key.
+    pub value: Option<Bytes>,
+    /// The command that made this entry also made the next. Readers must see both or neither.
+    pub continued: bool,
+    /// Set if the entry acquires a lease on its key, or is the holder's update of that key. An observer of an election
+    /// could not otherwise tell an update from a new leader.
+    pub fence: Option<Fence>,
+    /// `None` if it was written before entries had metadata. [`Self::metadata`] says what that stands for.
+    pub meta: Option<Meta>,
+}
+
+/// An entry's metadata. Neither `revision` nor `time_ms` ever falls from one position to the next.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Meta {
+    /// The log's revision after the request that made this entry. A request raises it by one if it changes a user's key.
+    pub revision: u64,
+    /// The revision at which the key last came to exist. 0 in a delete, and without a key.
+    pub create_revision: u64,
+    /// How many puts the key has had since then, with this one. 0 in a delete, and without a key.
+    pub version: u64,
+    /// The lease whose end deletes the key.
+    pub lease: Option<LeaseId>,
+    /// The name of the service that made the request. Empty if a lease ran out.
+    pub author: Bytes,
+    /// Milliseconds since 1970, or 0 if the log has had no time yet.
+    pub time_ms: u64,
+    /// Set if the entry deletes its key because a lease ended.
+    pub lease_end: Option<LeaseEnd>,
+}
+
+/// Names a lease. A client may choose any number for a lease that it is granted, so the two kinds count apart.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum LeaseId {
+    /// A lease that began with an entry, by that entry's position: a lock, or a key's time to live.
+    Token(u64),
+    /// A lease that was granted without a key. Never 0.
+    Granted(u64),
+}
+
+/// How a lease ended.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum LeaseEnd {
+    /// Its time ran out.
+    Expired,
+    /// A request ended it.
+    Released,
+}
+
+impl Entry {
+    /// The log's revision after this entry.
+    pub fn revision(&self) -> u64 {
+        self.meta.as_ref().map_or(self.position, |meta| meta.revision)
+    }
+
+    /// Milliseconds since 1970, or 0 if that is unknown.
+    pub fn time_ms(&self) -> u64 {
+        self.meta.as_ref().map_or(0, |meta| meta.time_ms)
+    }
+
+    /// Its metadata. An entry that has none counts as a revision of its own, and a put as the first version of its key.
+    pub fn metadata(&self) -> Meta {
+        self.meta.clone().unwrap_or_else(|| {
+            let version = u64::from(self.key.is_some() && self.value.is_some());
+            Meta {
+                revision: self.position,
+                create_revision: version * self.position,
+                version,
+                ..Meta::default()
+            }
+        })
+    }
+}
