@@ -12,6 +12,18 @@
 | **The longest TTL ever granted, and at least 30 s** | Safe unless a longer TTL first came into use after the backup. The floor is the command line's default TTL, for a backup from before the first lease. |
 | The same for each service | One tenant's long lease would not delay the others. But services can share a key. Not built. |
 
+**The hole in that choice** was a program that first ran after the backup, with a TTL of an hour. Its old holder could act for 54 minutes, and its new one got the lock after 30 s.
+The request itself has the missing number: contenders for a key nearly always run one program, and so ask for one TTL. So a lease now also waits until its own TTL has passed since the restore.
+
+| how to know that time | verdict |
+|---|---|
+| The wall clock, against the history's beginning | One clock that is set forward lets the lease through. The restore is also made before the old cluster is stopped. |
+| Count the lease ticks | They are a lower bound that runs about a fifth slow, which would lengthen the ordinary 30 s too. |
+| **Let the hold-back go on in stages**, each a quarter of the time so far | Uses the timers that leases have. 36 stages reach a day. A lease waits at most a quarter too long. |
+
+What stays is a key whose old holder had a longer TTL than both the backup and the new holder know. Only a day without locks covers that.
+`a_new_history_holds_a_longer_lease_back_for_its_own_time_to_live` fails without the stages.
+
 The price: one lease of a day, long ago, makes the default a day. So the error names the way out, `lease resume`, and `restore` takes `--hold-leases`.
 
 The hold-back is a [revoked lease](revoked-leases.md) with token 0. It thereby gets its row, its timers, its expiry, its release and its behaviour under restarts from code that existed.

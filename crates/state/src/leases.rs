@@ -15,12 +15,15 @@ use std::collections::{BTreeMap, BTreeSet};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use crate::limits::LEASE_TTL_MS_MAX;
 use crate::rows::{self, Dirty, Row};
 use crate::{Malformed, Payer, ServiceName};
 
 /// After a restore, the holders that the backup knows nothing of are represented by one revoked lease with this token.
 /// It reserves every key, and runs out like any other. No entry has this position.
 pub const HOLD_BACK_TOKEN: u64 = 0;
+/// A hold-back is named by a position. Its stages count above all positions, so that no two stages share a name.
+const STAGE_STEP: u64 = 1 << 56;
 
 /// The order of the fields is part of the format.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -71,6 +74,8 @@ pub(crate) struct LeaseClock {
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub(crate) struct Leases {
     pub clock: LeaseClock,
+    /// The time for which the hold-back has lasted before its present stage. `None` if it has only one stage, or is over.
+    pub hold_back_served_ms: Option<u64>,
     by_token: BTreeMap<u64, Lease>,
     /// The keys of the revoked leases. A key has one lease at most, held or revoked.
     reserved: BTreeSet<Bytes>,
@@ -148,14 +153,40 @@ impl Leases {
 
     /// Reserves every key for this long, and starts the time of every lease again. `name` must differ from that of
     /// each earlier hold-back, so that a late expiry of one of those is void.
-    pub fn hold_back(&mut self, ttl_ms: u64, name: u64, dirty: &mut Dirty) {
+    pub fn hold_back(&mut self, ttl_ms: u64, has_stages: bool, name: u64, dirty: &mut Dirty) {
         if std::mem::replace(&mut self.clock.history_began_at_tick, self.clock.ticks) != self.clock.ticks {
             dirty.insert(Row::LeaseClock);
         }
         self.remove(HOLD_BACK_TOKEN, dirty);
         if ttl_ms > 0 {
-            let state = State::Revoked { payer: None };
-            self.start(HOLD_BACK_TOKEN, Lease { ttl_ms, renewals: name, state, ..Lease::default() }, dirty);
+            self.begin_stage(ttl_ms, name, has_stages.then_some(0), dirty);
+        }
+    }
+
+    /// Each later stage of a hold-back lasts a quarter of the time so far, until the longest possible lease has run out.
+    pub fn end_stage(&mut self, dirty: &mut Dirty) {
+        let Some(Lease { ttl_ms, renewals, .. }) = self.get(HOLD_BACK_TOKEN).cloned() else { return };
+        let served_ms = self.hold_back_served_ms.map(|ms| ms + ttl_ms).filter(|ms| *ms < LEASE_TTL_MS_MAX);
+        self.remove(HOLD_BACK_TOKEN, dirty);
+        if let Some(ms) = served_ms {
+            self.begin_stage(ms / 4, renewals.wrapping_add(STAGE_STEP), served_ms, dirty);
+        }
+    }
+
+    fn begin_stage(&mut self, ttl_ms: u64, name: u64, served_ms: Option<u64>, dirty: &mut Dirty) {
+        let state = State::Revoked { payer: None };
+        self.start(HOLD_BACK_TOKEN, Lease { ttl_ms, renewals: name, state, ..Lease::default() }, dirty);
+        self.hold_back_served_ms = served_ms;
+        dirty.insert(Row::HoldBackServed);
+    }
+
+    /// For how long after the history began a lease with this time to live is refused, unless it may be granted now.
+    /// The first stage refuses all. The later ones refuse a lease until an old one of the same length must have run out.
+    pub fn held_back_ms(&self, ttl_ms: u64) -> Option<u64> {
+        let stage_ms = self.get(HOLD_BACK_TOKEN)?.ttl_ms;
+        match self.hold_back_served_ms {
+            None => Some(stage_ms),
+            Some(served_ms) => (ttl_ms > served_ms).then_some(ttl_ms.max(served_ms + stage_ms)),
         }
     }
 
@@ -188,6 +219,9 @@ impl Leases {
             self.reserved.remove(&lease.key);
             dirty.insert(Row::Lease(token));
         }
+        if token == HOLD_BACK_TOKEN && self.hold_back_served_ms.take().is_some() {
+            dirty.insert(Row::HoldBackServed);
+        }
     }
 
     pub fn tie(&mut self, key: &[u8], token: u64, dirty: &mut Dirty) {
@@ -213,7 +247,8 @@ impl Leases {
     pub fn rows(&self) -> impl Iterator<Item = Row> {
         let leases = self.by_token.keys().copied().map(Row::Lease);
         let keys = self.tokens.keys().cloned().map(Row::LeasedKey);
-        leases.chain(keys).chain(self.clock_row().map(|_| Row::LeaseClock))
+        let served = self.hold_back_served_ms.map(|_| Row::HoldBackServed);
+        leases.chain(keys).chain(self.clock_row().map(|_| Row::LeaseClock)).chain(served)
     }
 
     pub fn key_row(&self, key: &[u8]) -> Option<Bytes> {

@@ -42,6 +42,8 @@ pub(crate) enum Row {
     ChainHash,
     /// The cluster version, and the members' releases.
     Versions,
+    /// How much of the hold-back of leases has passed.
+    HoldBackServed,
 }
 
 /// The rows that have changed since the last checkpoint.

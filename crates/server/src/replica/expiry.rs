@@ -68,10 +68,10 @@ impl Timers {
                 Some(left) => left.saturating_sub(credit(elapsed)),
                 None => ttl.saturating_sub(credit(TICK) * age_in_ticks),
             };
-            if token == HOLD_BACK_TOKEN && !self.left.contains_key(&(token, renewals)) {
+            if token == HOLD_BACK_TOKEN && self.left.keys().next().is_none_or(|(first, _)| *first != token) {
                 tracing::warn!(
-                    "the cluster was restored or moved, and grants no lease for about {} s more, so that the old holders \
-                     stop first; `quorumline lease resume` ends the wait",
+                    "the cluster was restored or moved, and holds new leases back for {} s or more, so that the old \
+                     holders stop first; `quorumline lease resume` ends the wait",
                     left.as_secs()
                 );
             }

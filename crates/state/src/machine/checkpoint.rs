@@ -54,6 +54,7 @@ impl Machine {
             Row::Lease(token) => self.leases.get(*token).map(rows::encode),
             Row::LeasedKey(key) => self.leases.key_row(key),
             Row::LeaseClock => self.leases.clock_row(),
+            Row::HoldBackServed => self.leases.hold_back_served_ms.as_ref().map(rows::encode),
             Row::Rights(service) => self.rights.get(service).map(rows::encode),
             Row::Quota(scope) => self.quotas.0.get(scope).map(rows::encode),
             Row::Usage(payer) => self.usage.row(*payer),
@@ -79,6 +80,7 @@ impl Machine {
             }
             Row::Lease(token) => self.leases.load_lease(token, crate::Lease::decode(value)?),
             Row::LeaseClock => self.leases.clock = rows::decode(value)?,
+            Row::HoldBackServed => self.leases.hold_back_served_ms = Some(rows::decode(value)?),
             Row::LeasedKey(key) => self.leases.load_key(key, rows::decode(value)?),
             Row::Rights(service) => {
                 self.rights.insert(service, rows::decode(value)?);

@@ -33,7 +33,7 @@ impl Machine {
                 refusal => refusal,
             },
             Operation::Acquire { key, .. } if !rights.allow(Level::Write, key) => Some(Outcome::Denied),
-            Operation::Acquire { key, .. } => self.judge_acquire(key, ledger)?,
+            Operation::Acquire { key, ttl_ms, .. } => self.judge_acquire(key, *ttl_ms, ledger)?,
             Operation::Renew { token } => self.judge_lease(&rights, *token),
             Operation::Release { token, .. } => self.judge_release(&rights, request, *token),
         };

@@ -52,26 +52,23 @@ impl Machine {
     }
 
     /// Grants no lease for this long, because holders from another history may still be acting. By default that is the
-    /// longest time to live that this log has granted, and at least [`LEASE_HOLD_BACK_MS_MIN`].
+    /// longest time to live that this log has granted, and at least [`LEASE_HOLD_BACK_MS_MIN`]. A longer lease then
+    /// waits for its own time to live, since its program may have come into use after the backup.
     pub fn hold_back_leases(&mut self, chosen_ms: Option<u64>) {
         let ms = chosen_ms.unwrap_or_else(|| self.leases.longest_ttl_ms().max(LEASE_HOLD_BACK_MS_MIN));
-        self.leases.hold_back(ms, self.position, &mut self.dirty);
-    }
-
-    /// The whole length of the hold-back, while one lasts.
-    pub fn lease_hold_back_ms(&self) -> Option<u64> {
-        self.leases.get(HOLD_BACK_TOKEN).map(|lease| lease.ttl_ms)
+        self.leases.hold_back(ms, chosen_ms.is_none(), self.position, &mut self.dirty);
     }
 
     pub(super) fn judge_acquire<L: Ledger>(
         &self,
         key: &[u8],
+        ttl_ms: u64,
         ledger: &mut L,
     ) -> Result<Option<Outcome>, L::Error> {
         let position = ledger.latest(key)?.map_or(0, |latest| latest.position);
         Ok(if position != 0 || self.leases.is_reserved(key) {
             Some(Outcome::ConditionFailed { current: [position].into() })
-        } else if let Some(total_ms) = self.lease_hold_back_ms() {
+        } else if let Some(total_ms) = self.leases.held_back_ms(ttl_ms) {
             Some(Outcome::HeldBack { total_ms })
         } else {
             (self.leases.size() >= self.limits.leased_keys_max).then_some(Outcome::TableFull)

@@ -151,7 +151,10 @@ impl Machine {
                 Ok(Some(Answer { request: key, outcome }))
             }
             (Command::Expire { token, renewals }, _, rules) => {
-                if self.leases.get(token).is_some_and(|lease| lease.renewals == renewals) {
+                let is_due = self.leases.get(token).is_some_and(|lease| lease.renewals == renewals);
+                if is_due && token == crate::HOLD_BACK_TOKEN {
+                    self.leases.end_stage(&mut self.dirty);
+                } else if is_due {
                     let terms = Terms { rules, writer: None, frees: Some(token) };
                     self.end_lease(token, terms, ledger).map_err(ApplyError::Ledger)?;
                     self.dirty.insert(Row::Header);

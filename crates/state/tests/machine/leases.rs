@@ -215,6 +215,8 @@ fn a_new_history_grants_no_lease_for_the_longest_time_to_live_that_the_log_has_s
     begin(&mut log, 100);
     assert_eq!(rival(&log), Outcome::HeldBack { total_ms: 30_000 });
     expire(&mut log, HOLD_BACK_TOKEN, 99);
+    assert!(is_free(&log));
+    log.ask("root", release(HOLD_BACK_TOKEN, true));
     for (key, ttl_ms) in [("long", 90_000), ("kept", 1000)] {
         log.ask("root", Operation::Acquire { key: bytes(key), value: bytes(""), ttl_ms, guarded: false });
     }
@@ -250,4 +252,33 @@ fn a_batch_that_updates_a_lease_and_then_revokes_it_needs_quota_for_the_reservat
     );
     let take_over = Operation::Append(batch([Write { lease: Some(1), ..put("lock", "") }, delete()]));
     assert!(matches!(log.ask("app", take_over), Outcome::OverQuota { .. }));
+}
+
+/// The old cluster may have granted the same program a lease that the backup knows nothing of.
+#[test]
+fn a_new_history_holds_a_longer_lease_back_for_its_own_time_to_live() {
+    let acquire = |log: &Log, ttl_ms| {
+        log.clone().ask("root", Operation::Acquire { key: bytes("job"), value: bytes(""), ttl_ms, guarded: true })
+    };
+    let mut log = Log::default();
+    log.machine.begin_history(History { id: 1, began_at_micros: 100 }, Cause::Move);
+    let (mut served_ms, mut earlier) = (0, Vec::new());
+    while let Some((_, stage)) = log.machine.clone().timed_leases().next() {
+        for ttl_ms in [1000, 30_000, 30_001, 3_600_000, 86_400_000] {
+            let is_granted = matches!(acquire(&log, ttl_ms), Outcome::Held { .. });
+            assert_eq!(is_granted, ttl_ms <= served_ms, "{ttl_ms} ms after {served_ms} ms");
+        }
+        assert!(stage.ttl_ms <= 30_000.max(served_ms / 4) && !earlier.contains(&stage.renewals));
+        expire(&mut log, HOLD_BACK_TOKEN, stage.renewals);
+        log.machine = Machine::load(log.machine.rows()).unwrap();
+        served_ms += stage.ttl_ms;
+        earlier.push(stage.renewals);
+    }
+    assert!(served_ms >= 86_400_000, "the hold-back ended after {served_ms} ms");
+    assert!(matches!(acquire(&log, 86_400_000), Outcome::Held { .. }));
+
+    log.machine.hold_back_leases(Some(2000));
+    let position = log.machine.position();
+    expire(&mut log, HOLD_BACK_TOKEN, position);
+    assert!(matches!(acquire(&log, 86_400_000), Outcome::Held { .. }), "the operator has chosen the time");
 }

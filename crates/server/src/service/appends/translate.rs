@@ -123,7 +123,7 @@ impl Question {
             Outcome::Held { fence } => return Ok(fence.token),
             Outcome::HeldBack { total_ms } => {
                 let message = format!(
-                    "not written: the cluster was restored or moved, and grants no lease in its first {} s, because \
+                    "not written: the cluster was restored or moved, and grants no such lease in its first {} s, because \
                      the old cluster's holders may still be acting; try again later",
                     total_ms.div_ceil(1000)
                 );
