@@ -44,7 +44,7 @@ It is part of opening a store (`store/migrate`), so a replica's start, a followe
 |---|---|
 | Copy everything into a new folder | Needs twice the disk. |
 | Wait for room before starting | A replica must start on a full disk, since only it can free the space. |
-| **Convert the manifest in memory, and write what fits** | From format 5 it writes two manifests and reads no log, unless that has unmarked entries. Older formats have their log read once, and need room for one segment. |
+| **Convert the manifest in memory, and write what fits** | From a format 5 that is trusted it writes two manifests and reads no log, unless that has unmarked entries. Older formats have their log read once, and need room for one segment. |
 
 A catch-up that was under way is dropped and begins again, which spares us its old layouts. The row `LowDisk` stays as an ignored variant: postcard numbers
 variants by their order, so its place must be kept anyway, and a disk that is too full to rewrite the rows must still load it.
@@ -74,8 +74,18 @@ Two wrong answers were left, and both are cured:
 - **A log that is trimmed within unmarked entries began in the middle of a batch.** A read from the oldest position is now refused, with both the first position that is kept and the
   first that is known to begin a request.
 
-Format 5 is believed, though 0.1.0 may have made it from format 3 or 4 and so lost the same knowledge. Doubting it would unmark the log of every follower of 0.1.0, for the sake of entries that
-have outlived three upgrades without being trimmed.
+**Format 5 is doubted too.** Release 0.1.0 may have made it from format 3 or 4, and so lost the same knowledge. At first we believed it, which left half of a batch visible in a log that had come through
+three upgrades without being trimmed.
+
+| option | verdict |
+|---|---|
+| Find a mark of the release that founded the cluster | There is none. We compared the rows, the limits fixed at founding, the lineage's first slot, epochs, certificates and the identity file: all are the same from format 2 on. |
+| Doubt only a log whose outcomes are all remembered | Costs nobody anything, and leaves the wrong answer in every larger log. |
+| Believe it, and say so in the manual | A wrong answer under default settings. |
+| **Doubt it, unless the operator says that 0.1.0 founded the cluster** | Safe by default. Without `QUORUMLINE_FOUNDED_BY=0.1.0`, the first start reads the whole log, a follower's old log counts as one request, and so may a replica's beyond its last 1.4 million requests. |
+
+The price falls on the many whose logs are sound, so the variable is a step of the upgrade. `a_log_that_an_earlier_upgrade_has_left_unmarked_is_read_whole` now includes format 5, and failed before.
+The test of format 5's follower demanded exact ends. It still does with the variable, and allows joined batches without it, as for formats 1 to 4.
 
 **Tests that changed.** `a_long_old_log_that_was_trimmed_within_a_request_is_not_read_from_there` demanded position 4, which nothing on the disk can show. It now demands the refusal, and that
 every kept entry can still be read. That also succeeds `a_read_from_the_oldest_position_passes_over_no_more_than_the_rest_of_a_batch`. `a_start_finishes_a_marking_of_old_requests_that_was_cut_short`

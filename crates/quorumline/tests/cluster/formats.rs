@@ -109,7 +109,7 @@ fn assert_has_all_of(new: &Value, old: &Value, path: &str) {
     }
 }
 
-/// In the fixtures, a value begins with "more" if another entry of its batch follows. A follower's log of formats 1 to 4 cannot
+/// In the fixtures, a value begins with "more" if another entry of its batch follows. A follower's log of formats 1 to 5 cannot
 /// say where batches end, so it may join them.
 async fn check_batches(client: &Client, from: u64, may_join: bool) {
     let (mut next, mut continued) = (from, 0);
@@ -145,7 +145,7 @@ fn open_store(folder: &Path) -> Store {
     Store::open(Arc::new(RealDisk::lock(folder).unwrap()), Limits::new(1 << 20)).unwrap()
 }
 
-async fn check_folders(format: u32) {
+async fn check_folders(format: u32, is_trusted: bool) {
     let (fixture, spare) = (Fixture::unpack(format), Fixture::unpack(format));
     let (saved, killed) = (fixture.positions("saved"), fixture.positions("killed"));
     assert!(killed[0] > 1, "the fixture's log is not trimmed");
@@ -164,12 +164,14 @@ async fn check_folders(format: u32) {
             check_batches(&cluster.client_of(index), 0, false).await;
             assert!(!cluster.log(index).contains("damaged"));
         }
-        follower.spawn();
+        let mut follow = follower.command();
+        follow.envs(is_trusted.then_some(("QUORUMLINE_FOUNDED_BY", "0.1.0")));
+        follower.spawn_as(follow);
         let client = follower.client();
         eventually("the follower serves", async || client.get("once", Consistency::Linearizable).await.ok())
             .await;
         fixture.check("killed", &cluster, &follower.address, &["log", "keys"]);
-        check_batches(&client, killed[12], format <= 4).await;
+        check_batches(&client, killed[12], format <= 5 && !is_trusted).await;
         assert!(!follower.log().contains("damaged"));
         follower.stop();
         if is_last {
@@ -194,7 +196,7 @@ macro_rules! formats {
         mod $name {
             #[tokio::test(flavor = "multi_thread")]
             async fn the_folders_of_replicas_and_of_a_follower_open_whole() {
-                super::check_folders($format).await;
+                super::check_folders($format, false).await;
             }
 
             #[tokio::test(flavor = "multi_thread")]
@@ -206,6 +208,11 @@ macro_rules! formats {
 }
 
 formats! { format_1: 1, format_2: 2, format_3: 3, format_4: 4, format_5: 5, }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_follower_of_a_cluster_that_release_0_1_0_founded_keeps_the_ends_of_its_batches() {
+    check_folders(5, true).await;
+}
 
 /// Protobuf merges what is appended to a message, so this can set any field of a stopped replica's manifest.
 fn extend_manifest(cluster: &Cluster, field: &[u8]) {

@@ -31,7 +31,7 @@ use quorumline_follower::limits::PREFIXES_MAX;
 use quorumline_follower::{Error, Follower, Prefixes};
 use quorumline_replica::Anchor;
 use quorumline_storage::disk::{RealDisk, make_durable};
-use quorumline_storage::store::{self, Limits, Store};
+use quorumline_storage::store::{self, Store};
 use quorumline_transport::QuicStream;
 use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep, timeout};
@@ -48,7 +48,7 @@ use crate::limits::{
 use crate::memory::Memory;
 use crate::process::{listen, raise_file_limit, runtime, stop_signal};
 use crate::service::{self, Endpoint, Position, Service};
-use crate::setup::{TlsFolder, find_anchor};
+use crate::setup::{TlsFolder, find_anchor, store_limits};
 use crate::space;
 
 pub struct Options {
@@ -81,14 +81,16 @@ pub fn run(options: &Options) -> Result<()> {
         let open = || {
             let held = disk.take().map_or_else(|| RealDisk::lock(&options.data_dir).map(Arc::new), Ok)?;
             let open = if is_damaged { Follower::create } else { Follower::open };
-            let follower =
-                match open(disk.insert(held.clone()).clone(), Limits::new(options.retained_bytes), &prefixes)
-                {
-                    Err(Error::Store(store::Error::OutOfRoom)) => {
-                        Err(io::Error::from(ErrorKind::StorageFull).into())
-                    }
-                    opened => opened.with_context(|| format!("cannot use {}", options.data_dir.display())),
-                }?;
+            let follower = match open(
+                disk.insert(held.clone()).clone(),
+                store_limits(options.retained_bytes),
+                &prefixes,
+            ) {
+                Err(Error::Store(store::Error::OutOfRoom)) => {
+                    Err(io::Error::from(ErrorKind::StorageFull).into())
+                }
+                opened => opened.with_context(|| format!("cannot use {}", options.data_dir.display())),
+            }?;
             space::watch(follower.store(), &options.data_dir, &*held, 0)?;
             let place =
                 anchors.take().map_or_else(|| find_anchor("follower", &options.data_dir, None), Ok)?;

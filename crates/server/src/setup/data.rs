@@ -26,7 +26,7 @@ use quorumline_replica::consensus::{
 };
 use quorumline_replica::{Anchor, AnchorPlace};
 use quorumline_storage::disk::{Disk, RealDisk, make_durable};
-use quorumline_storage::store::{self, Limits, Store};
+use quorumline_storage::store::{self, Store};
 use quorumline_storage::wal::{self, Recovered, Wal};
 
 use super::find_anchor;
@@ -153,7 +153,7 @@ impl DataFolder {
         Wal::open(folder.part(WAL)?, wal::SEGMENT_BYTES)?.0.append(&[genesis_record(disk_id)])?;
 
         let genesis = Checkpoint::genesis(founders.clone());
-        let (disk, limits) = (folder.part(STORE)?, Limits::new(config.storage.retained_bytes));
+        let (disk, limits) = (folder.part(STORE)?, super::store_limits(config.storage.retained_bytes));
         let store = match backup {
             None => Store::found(disk, limits, genesis.slot(), genesis.encode())?,
             Some(Backup { path, history, first_position, hold_leases_ms }) => {
@@ -254,7 +254,7 @@ impl DataFolder {
     }
 
     fn open_store(&self, config: &Config) -> Result<Store> {
-        let limits = Limits::new(config.storage.retained_bytes);
+        let limits = super::store_limits(config.storage.retained_bytes);
         match Store::open(self.part(STORE)?, limits)
             .map_err(|error| (matches!(error, store::Error::Missing), error))
         {

@@ -17,6 +17,7 @@ mod cluster;
 mod data;
 mod identity;
 mod restore;
+mod store_limits;
 mod tls;
 
 pub use address::check_new_addresses;
@@ -26,4 +27,5 @@ pub use data::DataFolder;
 pub use identity::Membership;
 pub(crate) use identity::random_bytes;
 pub use restore::Backup;
+pub(crate) use store_limits::store_limits;
 pub use tls::{Renewal, TlsFolder};

@@ -258,7 +258,8 @@ fn a_batch_that_updates_a_lease_and_then_revokes_it_needs_quota_for_the_reservat
 #[test]
 fn a_new_history_holds_a_longer_lease_back_for_its_own_time_to_live() {
     let acquire = |log: &Log, ttl_ms| {
-        log.clone().ask("root", Operation::Acquire { key: bytes("job"), value: bytes(""), ttl_ms, guarded: true })
+        log.clone()
+            .ask("root", Operation::Acquire { key: bytes("job"), value: bytes(""), ttl_ms, guarded: true })
     };
     let mut log = Log::default();
     log.machine.begin_history(History { id: 1, began_at_micros: 100 }, Cause::Move);

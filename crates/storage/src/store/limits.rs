@@ -51,6 +51,10 @@ pub struct Limits {
     pub reply_bytes: u64,
     /// How many requests a transfer has under way.
     pub requests_max: usize,
+    /// Lets the migration believe a store of format 5 about where its batches end. That spares it a read of the whole log, and
+    /// lets subscribers begin anywhere in it. It is off, since a log that went from format 1 or 2 through 3 or 4 would then show
+    /// half of a batch. Turn it on for a log that release 0.1.0 began. See `journal/store-format-6.md`.
+    pub trusts_format_5: bool,
 }
 
 impl Limits {
@@ -73,6 +77,7 @@ impl Limits {
             // Replies aim for half of their limit: 8 MiB in flight fills 200 Mbit/s at 300 ms.
             reply_bytes: 1 << 20,
             requests_max: 16,
+            trusts_format_5: false,
         }
     }
 
@@ -94,6 +99,7 @@ impl Limits {
             deleted_rows_max: 8,
             reply_bytes: 512,
             requests_max: 4,
+            trusts_format_5: false,
         }
     }
 

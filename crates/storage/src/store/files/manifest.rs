@@ -42,6 +42,8 @@ pub(in crate::store) struct Manifest {
     pub staged: Option<(Stage, Segments, Runs)>,
     pub staged_history: Option<LogName>,
     pub unmarked_to: u64,
+    /// What a manifest of format 5 says in place of `unmarked_to`. See [`Limits::trusts_format_5`].
+    pub claimed_unmarked_to: Option<u64>,
     pub is_migrating: bool,
 }
 
@@ -61,6 +63,7 @@ impl Manifest {
             runs: runs(&files.runs),
             rows: (files.rows.file.name.clone(), files.rows.bytes),
             staged: files.staged.as_ref().map(staged),
+            claimed_unmarked_to: None,
             is_migrating: files.is_migrating,
             unmarked_to: files.unmarked_to,
             staged_history: files.staged.as_ref().and_then(|staged| staged.history),
@@ -169,7 +172,10 @@ impl Manifest {
             runs: runs(self.runs)?,
             rows: RowsFile { file: folder.open(&self.rows.0, self.rows.1)?, bytes: self.rows.1 },
             staged: staged.transpose()?,
-            unmarked_to: self.unmarked_to,
+            unmarked_to: self
+                .claimed_unmarked_to
+                .filter(|_| limits.trusts_format_5)
+                .unwrap_or(self.unmarked_to),
             is_migrating: self.is_migrating,
         })
     }

@@ -178,6 +178,7 @@ pub fn decode(bytes: &[u8]) -> Option<Manifest> {
         staged,
         staged_history,
         unmarked_to: stored.unmarked_to,
+        claimed_unmarked_to: None,
         is_migrating: stored.is_migrating,
     })
 }

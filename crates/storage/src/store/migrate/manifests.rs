@@ -51,7 +51,7 @@ pub(in crate::store) fn decode_old_manifest(format: u32, bytes: &[u8]) -> Result
             .map(|(common, rests, _, to): (_, _, StagedHistory, _)| (common, rests, Some(to))),
         _ => return Err(Unreadable::Version(format)),
     };
-    let (common, rests, unmarked_to) = decoded.map_err(|_| Unreadable::Garbled)?;
+    let (common, rests, claimed_unmarked_to) = decoded.map_err(|_| Unreadable::Garbled)?;
     let segments = |old: Vec<OldSegment>, rests: &Rests| {
         let convert = |(name, positions, entry_bytes, delete_bytes, marks_bytes): OldSegment| {
             let (end, bytes) = rests.get(&positions.start).copied().unwrap_or((positions.start, 0));
@@ -71,7 +71,9 @@ pub(in crate::store) fn decode_old_manifest(format: u32, bytes: &[u8]) -> Result
         staged: None,
         staged_history: None,
         // Formats 3 and 4 marked their own requests, but did not note which entries they had inherited from formats 1 and 2.
-        unmarked_to: unmarked_to.unwrap_or(position),
+        // Format 5 took all that it inherited from 3 and 4 for marked.
+        unmarked_to: position,
+        claimed_unmarked_to,
         is_migrating: true,
     })
 }

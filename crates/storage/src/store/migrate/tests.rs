@@ -331,12 +331,21 @@ fn a_subscriber_is_refused_only_where_it_would_have_to_hold_more_than_a_batch() 
 /// Its manifest does not say so, and nothing tells it from a store that took each of those entries by itself.
 #[test]
 fn a_log_that_an_earlier_upgrade_has_left_unmarked_is_read_whole() {
-    for format in [3, 4] {
+    for format in [3, 4, 5] {
         let (disk, limits) = (SimDisk::new(), remembering(100));
         write_as(format, &disk, &stripped(&new_store(&disk, limits, 200, 20_000), 1));
         let ends = ends(&disk, limits);
         assert!(ends.ends_with(&[597, 600]) && ends.iter().all(|end| end % 3 == 0), "format {format}");
     }
+}
+
+#[test]
+fn a_log_of_format_5_that_an_operator_trusts_keeps_its_single_appends_apart() {
+    let (disk, limits) = (SimDisk::new(), Limits { trusts_format_5: true, ..remembering(100) });
+    write_as(5, &disk, &stripped(&new_store(&disk, limits, 200, 20_000), 1));
+    let store = open(&disk, limits);
+    assert_eq!(ends_in(&store), Vec::from_iter(1..=600));
+    store.check_can_stream(1).unwrap();
 }
 
 #[test]
