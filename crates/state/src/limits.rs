@@ -22,6 +22,9 @@ pub const LEASE_TICK_MS: u64 = 1000;
 /// default time to live, for the case that the old cluster granted its first lease after the backup.
 pub const LEASE_HOLD_BACK_MS_MIN: u64 = 30_000;
 
+/// What an entry counts for at least in a prefix's retention. That bounds the memory that the streams' positions take.
+pub const RETAINED_ENTRY_BYTES_MIN: u64 = 512;
+
 /// The highest position at which a history may begin. It leaves 2^50 more that JSON's numbers hold exactly.
 pub const FIRST_POSITION_MAX: u64 = (1 << 53) - (1 << 50);
 

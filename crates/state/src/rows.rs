@@ -44,6 +44,10 @@ pub(crate) enum Row {
     Versions,
     /// How much of the hold-back of leases has passed.
     HoldBackServed,
+    /// A retained prefix.
+    Stream(Bytes),
+    /// Some positions of a retained prefix, by the first.
+    StreamPage(Bytes, u64),
 }
 
 /// The rows that have changed since the last checkpoint.

@@ -9,6 +9,7 @@ mod judge;
 mod leasing;
 mod meter;
 mod results;
+mod retain;
 mod version;
 
 use std::collections::BTreeMap;
@@ -46,6 +47,7 @@ pub struct Machine {
     position: u64,
     chain: Chain,
     histories: Histories,
+    streams: crate::Streams,
     requests: Requests,
     leases: Leases,
     rights: BTreeMap<ServiceName, Rights>,
@@ -82,6 +84,7 @@ impl Machine {
             position: 0,
             chain: Chain::default(),
             histories: Histories::default(),
+            streams: crate::Streams::default(),
             requests: Requests::default(),
             leases: Leases::default(),
             rights: BTreeMap::new(),
@@ -282,6 +285,7 @@ impl Machine {
                 Entry { position: self.position, key, value, continued: false, fence, meta: None },
                 payer,
             ));
+            latest.iter().for_each(|(entry, _)| self.note_in_streams(entry));
         }
         for token in ended {
             let deletes = self.leases.keys_of(token).into_iter().map(Write::delete).collect();

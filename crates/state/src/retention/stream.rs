@@ -1,0 +1,172 @@
+//! One retained prefix: where its entries are in the log, and when they are dropped.
+//!
+//! The positions are kept in *pages*, at about four bytes each, so that reading a stream never looks at another's entries.
+//! Whole pages are dropped, and a page holds whole requests.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::limits::RETAINED_ENTRY_BYTES_MIN;
+use crate::rows::{self, Dirty, Row};
+use crate::{Charge, Entry, ServiceName};
+
+const PAGE_ENTRIES: u32 = 256;
+/// A page is closed at this part of the stream's bytes or age, so that is about how much too long entries are kept.
+const PAGES_MIN: u64 = 32;
+
+/// How much of a prefix's history is kept. Entries go when they are beyond either limit.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Retention {
+    /// All of it counts against the owner's quota of live bytes, however much is in use.
+    pub bytes: u64,
+    pub age_ms: Option<u64>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Stream {
+    pub(super) header: Header,
+    /// By their first positions.
+    pub(super) pages: BTreeMap<u64, Page>,
+    bytes: u64,
+    entries: u64,
+}
+
+/// The order of the fields is part of the format, here and in [`Page`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Header {
+    owner: ServiceName,
+    retention: Retention,
+    floor: u64,
+    floor_time_ms: u64,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Page {
+    /// Each entry's position and time, as differences from those of the entry before.
+    steps: Vec<u8>,
+    entries: u32,
+    bytes: u64,
+    first_time_ms: u64,
+    /// The last entry's position and time.
+    last: (u64, u64),
+    last_revision: u64,
+}
+
+impl Page {
+    fn iter(&self) -> impl Iterator<Item = (u64, u64)> {
+        let (mut rest, mut last) = (&self.steps[..], (0u64, 0u64));
+        std::iter::from_fn(move || {
+            let (positions, ms): (u64, u64);
+            ((positions, ms), rest) = rows::decode_prefix(rest).ok()?;
+            last = (last.0.saturating_add(positions), last.1.saturating_add(ms));
+            Some(last)
+        })
+    }
+
+    fn is_closed_to(&self, entry: &Entry, retention: Retention) -> bool {
+        let age_ms = entry.time_ms().saturating_sub(self.first_time_ms);
+        let is_full = self.entries >= PAGE_ENTRIES
+            || self.bytes >= retention.bytes / PAGES_MIN
+            || retention.age_ms.is_some_and(|limit| age_ms >= limit / PAGES_MIN);
+        is_full && entry.revision() != self.last_revision
+    }
+}
+
+impl Stream {
+    pub(super) fn beginning_at((floor, floor_time_ms): (u64, u64)) -> Self {
+        let retention = Retention { bytes: 0, age_ms: None };
+        let header = Header { owner: ServiceName::root(), retention, floor, floor_time_ms };
+        Self { header, pages: BTreeMap::new(), bytes: 0, entries: 0 }
+    }
+
+    /// The service that pays for it.
+    pub fn owner(&self) -> &ServiceName {
+        &self.header.owner
+    }
+
+    pub fn retention(&self) -> Retention {
+        self.header.retention
+    }
+
+    /// Every entry after this position is kept, and the keys can be read as of it or any later one.
+    pub fn floor(&self) -> u64 {
+        self.header.floor
+    }
+
+    pub fn floor_time_ms(&self) -> u64 {
+        self.header.floor_time_ms
+    }
+
+    /// What the entries after the floor count for.
+    pub fn bytes(&self) -> u64 {
+        self.bytes
+    }
+
+    pub fn entries(&self) -> u64 {
+        self.entries
+    }
+
+    /// The positions of its entries from `from` on, in order.
+    pub fn positions(&self, from: u64) -> impl Iterator<Item = u64> {
+        let start = self.pages.range(..=from).next_back().map_or(0, |(first, _)| *first);
+        let all = self.pages.range(start..).flat_map(|(_, page)| page.iter());
+        all.map(|(position, _)| position).skip_while(move |position| *position < from)
+    }
+
+    /// A position at which its keys were as they were at this time, unless that time is before the floor's.
+    pub fn position_at(&self, time_ms: u64) -> Option<u64> {
+        let page = self.pages.values().rfind(|page| page.first_time_ms <= time_ms);
+        let last = page.and_then(|page| page.iter().take_while(|(_, at_ms)| *at_ms <= time_ms).last());
+        last.map(|(position, _)| position).or((time_ms >= self.floor_time_ms()).then_some(self.floor()))
+    }
+
+    pub(super) fn set(&mut self, owner: ServiceName, retention: Retention) {
+        (self.header.owner, self.header.retention) = (owner, retention);
+    }
+
+    pub(super) fn push(&mut self, prefix: &Bytes, entry: &Entry, dirty: &mut Dirty) {
+        let open =
+            self.pages.last_key_value().filter(|(_, page)| !page.is_closed_to(entry, self.retention()));
+        let first = open.map_or(entry.position, |(first, _)| *first);
+        let page =
+            self.pages.entry(first).or_insert(Page { first_time_ms: entry.time_ms(), ..Page::default() });
+        let [key, value] = [&entry.key, &entry.value].map(|bytes| bytes.as_deref().unwrap_or_default());
+        let bytes = u64::from(Charge::bytes_of(key, value)).max(RETAINED_ENTRY_BYTES_MIN);
+        let now = (entry.position, entry.time_ms().max(page.last.1));
+        page.steps.extend(rows::encode(&(now.0 - page.last.0, now.1 - page.last.1)));
+        (page.entries, page.bytes) = (page.entries + 1, page.bytes + bytes);
+        (page.last, page.last_revision) = (now, entry.revision());
+        (self.entries, self.bytes) = (self.entries + 1, self.bytes + bytes);
+        dirty.insert(Row::StreamPage(prefix.clone(), first));
+    }
+
+    /// When the oldest page becomes too old.
+    pub(super) fn next_expiry_ms(&self) -> u64 {
+        let oldest = self.pages.values().next().zip(self.retention().age_ms);
+        oldest.map_or(u64::MAX, |(page, age_ms)| page.last.1.saturating_add(age_ms))
+    }
+
+    pub(super) fn trim(&mut self, prefix: &Bytes, now_ms: u64, dirty: &mut Dirty) {
+        while let Some((&first, page)) = self.pages.first_key_value()
+            && (self.bytes - page.bytes >= self.retention().bytes || self.next_expiry_ms() <= now_ms)
+        {
+            (self.header.floor, self.header.floor_time_ms) = page.last;
+            (self.entries, self.bytes) = (self.entries - u64::from(page.entries), self.bytes - page.bytes);
+            self.pages.remove(&first);
+            dirty.extend([Row::Stream(prefix.clone()), Row::StreamPage(prefix.clone(), first)]);
+        }
+    }
+
+    pub(super) fn rows(&self, prefix: &Bytes) -> impl Iterator<Item = Row> {
+        let pages = self.pages.keys().map(|first| Row::StreamPage(prefix.clone(), *first));
+        pages.chain([Row::Stream(prefix.clone())])
+    }
+
+    pub(super) fn load_page(&mut self, first: u64, page: Page) {
+        self.entries += u64::from(page.entries);
+        self.bytes = self.bytes.saturating_add(page.bytes);
+        self.pages.insert(first, page);
+    }
+}

@@ -1,0 +1,102 @@
+use super::*;
+use crate::Meta;
+
+/// Streams, and the rows that they have saved.
+#[derive(Default)]
+struct Rig {
+    streams: Streams,
+    saved: BTreeMap<Row, Bytes>,
+    dirty: Dirty,
+    position: u64,
+}
+
+impl Rig {
+    fn retain(&mut self, prefix: &str, bytes: u64, age_ms: Option<u64>) {
+        let (retention, now) = (Retention { bytes, age_ms }, (self.position, 0));
+        self.streams.set(prefix.as_bytes(), ServiceName::root(), retention, now, &mut self.dirty);
+    }
+
+    /// One request, whose entries count for 1,000 bytes each.
+    fn write(&mut self, keys: &[&'static str], time_ms: u64) {
+        let meta = Some(Meta { revision: self.position + 1, time_ms, ..Meta::default() });
+        for key in keys {
+            self.position += 1;
+            let (key, value) = (Some(Bytes::from(*key)), Some(vec![0; 936 - key.len()].into()));
+            let entry = Entry { position: self.position, key, value, meta: meta.clone(), ..Entry::default() };
+            self.streams.note(&entry, &mut self.dirty);
+        }
+    }
+
+    /// As it is after a checkpoint and a restart.
+    fn stream(&mut self, key: &str) -> Option<Stream> {
+        let parts = |row: &Row| match row {
+            Row::Stream(prefix) => (prefix.clone(), None),
+            Row::StreamPage(prefix, first) => (prefix.clone(), Some(*first)),
+            _ => unreachable!(),
+        };
+        for row in std::mem::take(&mut self.dirty) {
+            let (prefix, page) = parts(&row);
+            match self.streams.row(&prefix, page) {
+                Some(value) => self.saved.insert(row, value),
+                None => self.saved.remove(&row),
+            };
+        }
+        let mut loaded = Streams::default();
+        for ((prefix, page), value) in self.saved.iter().rev().map(|(row, value)| (parts(row), value)) {
+            loaded.load(prefix, page, value).unwrap();
+        }
+        assert_eq!(loaded.by_prefix, self.streams.by_prefix);
+        assert_eq!(loaded.rows().count(), self.saved.len());
+        let stream = loaded.covering(key.as_bytes()).map(|(_, stream)| stream.clone());
+        assert_eq!(loaded.floors().of(key.as_bytes()), stream.as_ref().map(Stream::floor));
+        stream
+    }
+}
+
+#[test]
+fn a_stream_keeps_its_bytes_in_whole_requests_whatever_others_write() {
+    let mut rig = Rig::default();
+    rig.retain("a/", 100_000, None);
+    rig.retain("b/", 100_000, None);
+    rig.write(&["b/1"], 1);
+    for time_ms in 0..1000 {
+        rig.write(&["a/1", "a/2", "a/3", "c"], time_ms);
+        let stream = rig.stream("a/1").unwrap();
+        assert!((100_000.min(3000 * time_ms)..=106_000).contains(&stream.bytes()));
+        let wanted = (stream.floor() + 1..=rig.position).filter(|position| position % 4 != 1);
+        assert!(stream.positions(0).eq(wanted) && stream.entries() % 3 == 0);
+        assert!(stream.positions(rig.position - 2).eq([rig.position - 2, rig.position - 1]));
+    }
+    assert!(rig.stream("b/").unwrap().positions(0).eq([1]));
+    assert_eq!([rig.stream("a"), rig.stream("a0"), rig.stream("c")], [None, None, None]);
+
+    rig.retain("a/", 10_000, None);
+    assert_eq!(rig.stream("a/").unwrap().bytes(), 12_000);
+    rig.streams.remove(b"a/", &mut rig.dirty);
+    assert_eq!(rig.stream("a/"), None);
+}
+
+#[test]
+fn a_quiet_stream_is_trimmed_by_age_and_finds_a_position_for_any_time_since() {
+    let mut rig = Rig::default();
+    rig.retain("a/", 1 << 30, Some(3200));
+    for time_ms in (10..=3000).step_by(10) {
+        rig.write(&["a/1", "c"], time_ms);
+    }
+    rig.streams.expire(4200, &mut rig.dirty);
+    let stream = rig.stream("a/").unwrap();
+    assert_eq!((stream.floor(), stream.floor_time_ms()), (199, 1000));
+    let found = [999, 1000, 1009, 1010, 2555, 9999].map(|time_ms| stream.position_at(time_ms));
+    assert_eq!(found, [None, Some(199), Some(199), Some(201), Some(509), Some(599)]);
+    rig.streams.expire(6200, &mut rig.dirty);
+    assert_eq!(rig.stream("a/").map(|stream| (stream.floor(), stream.entries())), Some((599, 0)));
+}
+
+#[test]
+fn a_prefix_overlaps_the_streams_above_and_below_it() {
+    let mut rig = Rig::default();
+    rig.retain("a/b/", 1000, None);
+    let overlaps = |prefix: &str| rig.streams.overlapping(prefix.as_bytes()).is_some();
+    assert!(["", "a", "a/b/", "a/b/c"].into_iter().all(overlaps));
+    assert!(!["a/a", "a/b0", "b"].into_iter().any(overlaps));
+}
