@@ -26,7 +26,7 @@ mod tests;
 pub use admission::{Admission, Size, Urgency, Verdict};
 pub use bulk::DelayWindow;
 pub use ledger::Ledger;
-pub use link::{Class, Control, LinkStats, Malformed, packet_bytes};
+pub use link::{Class, Control, LinkStats, Malformed, Unpacker, pack, packet_bytes};
 pub use room::{Allowance, Room, WAIT_NORMAL};
 pub use site::{Links, Transmit};
 

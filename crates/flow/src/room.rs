@@ -38,6 +38,10 @@ pub struct Room {
     pub is_heard: bool,
     /// The round trip of its late packets, while many come far too late. Heartbeats measure only the early ones.
     pub late_round_trip: Duration,
+    /// From sending a packet to the report on it, by the latest report. `None` without a connection, or before any report.
+    pub round_trip: Option<Duration>,
+    /// For how long the oldest message that no report covers has been on its way.
+    pub silence: Duration,
 }
 
 impl Default for Room {
@@ -56,6 +60,8 @@ impl Default for Room {
             in_flight_from: Duration::MAX,
             is_heard: true,
             late_round_trip: Duration::ZERO,
+            round_trip: None,
+            silence: Duration::ZERO,
         }
     }
 }

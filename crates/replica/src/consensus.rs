@@ -198,6 +198,7 @@ impl Consensus {
                     self.agreement.poll_requested_batch(to, class == Class::CatchUp)
                 }
                 Class::Relay => None,
+                Class::Forwarded | Class::Bulk => return None,
             };
             let Parcel { run, index, onward } = match requested {
                 Some((run, index)) => {

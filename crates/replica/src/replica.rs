@@ -337,6 +337,7 @@ impl<T> Replica<T> {
                 Class::Lane => Some(ahead.shorten(to, batch()?)),
                 Class::CatchUp => ahead.poll_piece(to).or_else(batch),
                 Class::Repair | Class::Relay => batch(),
+                Class::Forwarded | Class::Bulk => None,
             }
         }));
         while let Some((from, Forwarded { part, skipped, outcomes, position })) = self.outcomes.poll_due(now)

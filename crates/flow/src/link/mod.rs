@@ -40,6 +40,7 @@ use std::time::Duration;
 
 use bytes::{Buf, Bytes};
 use gauge::Gauge;
+pub use packing::{Unpacker, pack};
 use policer::Policer;
 use receiver::Receiver;
 pub use scheduler::Class;
@@ -143,6 +144,8 @@ pub struct Link {
     /// The end of the symbols that the peer has reported on, and when it did.
     answered: (u64, Duration),
     has_answered: bool,
+    /// About when we sent the first symbol after those, if there is one.
+    unanswered_since: Option<Duration>,
     /// When we last sent a status.
     status_at: Duration,
     transmitted_at: Duration,
@@ -166,6 +169,7 @@ impl Link {
             pacer: Pacer::default(),
             train: None,
             has_answered: false,
+            unanswered_since: None,
             status_at: now,
             scheduler: Scheduler::default(),
             answered: (0, now),
@@ -204,6 +208,10 @@ impl Link {
         self.has_answered && self.is_connected() && now <= self.answered.1 + TRICKLE_AFTER
     }
 
+    pub fn id(&self) -> u32 {
+        self.id
+    }
+
     pub fn peer_id(&self) -> Option<u32> {
         self.peer_id
     }
@@ -240,6 +248,8 @@ impl Link {
             .estimate
             .handle_grant(report.grant_bytes_per_s.into(), report.spare_grant_bytes_per_s.into());
         let round_trip = Duration::from_micros(stamp(now).wrapping_sub(report.stamp).into());
+        let since = self.unanswered_since.max(Some(now.saturating_sub(round_trip)));
+        self.unanswered_since = since.filter(|_| self.answered.0 < self.sender.end());
         let is_afresh = self.gauge.is_new();
         let sample = self.gauge.handle_report(report, now.saturating_sub(round_trip));
         self.round_trips.truncate(ROUND_TRIPS_MAX - 1);
@@ -347,6 +357,7 @@ impl Link {
         payloads.extend(self.sender.poll_repair(now, loss.unwrap_or(0.0), has_room));
         payloads.extend(self.sender.poll_withdrawn());
         self.transmitted_at = if messages.is_empty() { self.transmitted_at } else { now };
+        self.unanswered_since = self.unanswered_since.or((!messages.is_empty()).then_some(now));
         resent.append(&mut payloads);
         let report = self.receiver.poll_report(now, grant, REPORT_SHARE * self.capacity_bytes_per_s());
         self.pacer.handle_sent(now, resent.iter().chain(&report).map(|payload| packet_bytes(payload)).sum());
@@ -461,6 +472,8 @@ impl Link {
             prepaid_bytes: 0,
             is_heard: self.is_heard(now),
             late_round_trip: round_trip.filter(|_| self.gauge.late_share() > 0.0).unwrap_or_default(),
+            round_trip: self.round_trips.front().copied().filter(|_| self.is_connected()),
+            silence: self.unanswered_since.map_or(Duration::ZERO, |since| now.saturating_sub(since)),
             is_rationed: self.is_rationed(now),
             idle_bytes_per_s: self.load().idle_bytes_per_s,
             in_flight_from: self.sender.sent.oldest_sent_at().unwrap_or(Duration::MAX),

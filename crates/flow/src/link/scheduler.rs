@@ -24,6 +24,8 @@ const CLASS_SHARE_MIN: f64 = 1.0 / 16.0;
 /// A kind of traffic, the most urgent first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Class {
+    /// Other members' control messages, which we carry because they have no link of their own.
+    Forwarded,
     /// What the peer has asked for, and a decision may be waiting for.
     Repair,
     /// Our own lane.
@@ -32,18 +34,21 @@ pub enum Class {
     Relay,
     /// What is decided already. It gets only the spare rate.
     CatchUp,
+    /// Copies of a store's state and of its old log. They too get only the spare rate.
+    Bulk,
 }
 
 impl Class {
-    pub const ALL: [Class; 4] = [Class::Repair, Class::Lane, Class::Relay, Class::CatchUp];
+    pub const ALL: [Class; 6] =
+        [Class::Forwarded, Class::Repair, Class::Lane, Class::Relay, Class::CatchUp, Class::Bulk];
 
     fn tier(self) -> Tier {
-        [Tier::Extra, Tier::Needed, Tier::Extra, Tier::Spare][self as usize]
+        [Tier::Needed, Tier::Extra, Tier::Needed, Tier::Extra, Tier::Spare, Tier::Spare][self as usize]
     }
 
     /// What metrics call it.
     pub fn name(self) -> &'static str {
-        ["repair", "lane", "relay", "catch_up"][self as usize]
+        ["forwarded", "repair", "lane", "relay", "catch_up", "bulk"][self as usize]
     }
 }
 

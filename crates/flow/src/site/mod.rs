@@ -72,12 +72,21 @@ impl<P: Copy + Ord> Links<P> {
 
     /// There is a connection to this peer. Say so again whenever the size of datagram that it takes changes.
     pub fn handle_connected(&mut self, now: Duration, peer: P, datagram_bytes: usize) {
+        self.link_to(now, peer).handle_connection(Some(datagram_bytes));
+    }
+
+    /// The number by which this peer knows our process: see [`Self::process_of`].
+    pub fn id_for(&mut self, now: Duration, peer: P) -> u32 {
+        self.link_to(now, peer).id()
+    }
+
+    fn link_to(&mut self, now: Duration, peer: P) -> &mut Link {
         let (link, _) = self.links.entry(peer).or_insert_with(|| {
             self.next_id = self.next_id.wrapping_add(1);
             self.turns.push_back(peer);
             (Link::new(now, self.next_id), Measured::default())
         });
-        link.handle_connection(Some(datagram_bytes));
+        link
     }
 
     pub fn handle_disconnected(&mut self, peer: P) {

@@ -25,7 +25,7 @@ fn the_classes_are_pulled_in_order_and_a_status_follows_the_batches_that_it_name
     for datagram in from.transmit(now, vec!["status".into()], |class| waiting[class as usize].take()) {
         to.handle_datagram(now, now, datagram, &mut messages).unwrap();
     }
-    assert_eq!(messages, ["repair", "lane", "relay", "catch_up", "status"]);
+    assert_eq!(messages, ["forwarded", "repair", "lane", "relay", "catch_up", "bulk", "status"]);
 }
 
 #[test]
@@ -34,7 +34,9 @@ fn the_most_urgent_class_gets_most_of_a_full_link_and_each_other_a_small_share()
         let counts = world_with(&Class::ALL[first..]).run(10, THIN);
         let total = counts.class_bytes.iter().sum::<usize>() as f64;
         let shares = counts.class_bytes.map(|bytes| bytes as f64 / total);
-        assert!(shares[first] > 0.8 && shares[first + 1..].iter().all(|share| *share > 0.05), "{shares:?}");
+        // Each further class takes a sixteenth.
+        let most = 0.8 - (Class::ALL.len() - first).saturating_sub(4) as f64 / 16.0;
+        assert!(shares[first] > most && shares[first + 1..].iter().all(|share| *share > 0.05), "{shares:?}");
         assert!(counts.statuses + 10 >= counts.calls, "{counts:?}");
     }
 }

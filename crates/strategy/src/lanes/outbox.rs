@@ -36,7 +36,7 @@ impl Outbox {
         let Queued { parcel, since, .. } = match class {
             Class::Lane => self.sole.pop(),
             Class::Relay => self.hedged.pop(),
-            Class::Repair | Class::CatchUp => None,
+            _ => None,
         }?;
         self.add_flight(Flight {
             parcel: parcel.clone(),
