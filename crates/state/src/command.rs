@@ -105,6 +105,7 @@ impl Command {
     pub(crate) fn has_unknown_words(&self) -> bool {
         let Self::Request(Request { operation: Operation::Append(batch), .. }) = self else { return false };
         batch.writes.iter().any(|write| match (&write.key, &write.value) {
+            (Some(key), Some(text)) if key == crate::REVOKED_KEY => crate::revoked_in(text).is_err(),
             (Some(key), Some(text)) if rights::is_rights_key(key) => {
                 rights::subject(key).is_none() || Rights::parse(text).is_err()
             }
@@ -200,7 +201,9 @@ impl Write {
             return require(self.value.is_some(), "a delete needs a key");
         };
         validate_key(key)?;
-        if rights::is_rights_key(key) {
+        if key == crate::REVOKED_KEY {
+            crate::revoked_in(self.value.as_deref().unwrap_or_default())?;
+        } else if rights::is_rights_key(key) {
             rights::subject(key).ok_or(Invalid::Malformed(ServiceName::RULE))?;
             Rights::parse(self.value.as_deref().unwrap_or_default())?;
         }

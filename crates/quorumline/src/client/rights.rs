@@ -88,6 +88,9 @@ impl RightsCommand {
 
 async fn list(format: Format, target: Target) -> anyhow::Result<()> {
     for entry in target.connect().await?.list(RIGHTS_PREFIX, Consistency::Linearizable).await?.entries {
+        if entry.key == quorumline_state::REVOKED_KEY {
+            continue;
+        }
         let service = entry.key.strip_prefix(RIGHTS_PREFIX).unwrap_or(&entry.key);
         let rules = String::from_utf8_lossy(&entry.value);
         let rules: Vec<_> = rules.lines().map(str::trim).filter(|rule| !rule.is_empty()).collect();

@@ -133,6 +133,7 @@ impl Machine {
                     && *fixed == rights.not_administered(&rights_in(write.value.as_deref()))
             }
             None if rules >= Rules::Quotas && quotas::is_quota_key(key) => rights.allow(Level::Admin, b""),
+            None if key == crate::REVOKED_KEY.as_bytes() => rights.allow(Level::Admin, b""),
             None => rights.allow(Level::Write, key),
         }
     }

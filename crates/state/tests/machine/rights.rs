@@ -16,6 +16,21 @@ fn a_write_is_judged_by_the_rights_at_its_position() {
 }
 
 #[test]
+fn only_an_admin_of_the_whole_log_changes_the_revoked_certificates() {
+    let (mut log, key) = (Log::default(), quorumline_state::REVOKED_KEY);
+    for (service, rules) in [("writer", "write"), ("team", "admin .rights/"), ("operator", "admin")] {
+        log.ask("root", append(put(&format!(".rights/{service}"), rules)));
+    }
+    let list = format!("{} a note\r\n\n", "0f".repeat(32));
+    assert_eq!(log.ask("operator", append(put(key, &list))), written(4));
+    for service in ["writer", "team"] {
+        assert_eq!(log.ask(service, append(put(key, ""))), Outcome::Denied);
+        assert_eq!(log.ask(service, append(Write::delete(bytes(key)))), Outcome::Denied);
+    }
+    assert!(quorumline_state::revoked_in(list.to_uppercase().as_bytes()).is_err());
+}
+
+#[test]
 fn a_condition_does_not_reveal_a_hidden_key() {
     let mut log = Log::default();
     log.ask("root", append(put(".rights/flags", "write flags/")));
