@@ -28,6 +28,8 @@ An entry is true as of its writing; [docs](../docs) describes the present.
 - [Two lives of a disk](two-lives.md): a replica that fits both histories is a witness for neither.
 - [An anchor outside the volume](anchor.md): telling a data folder from a snapshot or a copy of it.
 - [Rebooted voters](rebooted-voters.md): each vote names the quorum in which it counts.
+- [The source of a move](source-of-a-move.md): `vouch` and `retire` keep the old folders from starting.
+- [Half a folder](half-a-folder.md): a store or a WAL that is swapped alone, and an anchor that cannot be written.
 - [A move begins a history](moves-begin-a-history.md): what replaced the lineage and the vouch counters.
 - [Whole backups](whole-backups.md): a replica that lacks part of the log refuses to give one.
 - [Epochs](epochs.md): how a follower knows that a source has its history.

@@ -236,21 +236,12 @@ impl Host {
 
     fn open_anchor(&self, env: &mut Env, wal: &Wal) -> std::io::Result<Anchor> {
         let disk = Some(Arc::new(self.anchors.clone()) as _);
-        let place = AnchorPlace {
-            disk,
-            is_lasting: true,
-            knows_other_folder: false,
-            is_stamped_copy: false,
-            boot: Some(self.boot),
-        };
-        // The note has no budget, so a full volume refuses it as a real one would.
-        let folder = self.volume().map(|volume| volume.mount_refusing(&self.disks.wal));
-        Anchor::open(
-            place,
-            folder.unwrap_or_else(|| self.mount(&self.disks.wal)),
-            wal.end(),
-            env.rng.random(),
-        )
+        let place = AnchorPlace { disk, is_lasting: true, boot: Some(self.boot), ..AnchorPlace::default() };
+        // The note and the tag have no budget, so a full volume refuses them as a real one would.
+        let mount =
+            |part| self.volume().map_or_else(|| self.mount(part), |volume| volume.mount_refusing(part));
+        let (folder, store) = (mount(&self.disks.wal), mount(&self.disks.store));
+        Anchor::open(place, folder, Some(store), wal.end(), env.rng.random())
     }
 
     /// Boots another machine, or an image of this one, with these anchors.
@@ -269,7 +260,7 @@ impl Host {
     /// What `quorumline vouch --accept-data-loss` does to a stopped replica's folder. The clock is set to just after 1970, since
     /// the checks visit every position.
     pub fn vouch(&self, env: &mut Env) {
-        self.disks.wal.heal();
+        [&self.disks.wal, &self.disks.store].into_iter().for_each(SimDisk::heal);
         let (mut wal, _) =
             Wal::open(self.mount(&self.disks.wal), env.plan.wal_segment_bytes).expect("its WAL is sound");
         let mut anchor = self.open_anchor(env, &wal).expect("its disk works");

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use quorumline_replica::AnchorPlace;
 use quorumline_replica::consensus::{ChangeRefused, ChangeTerms, DiskId, Member, MemberId};
 use quorumline_storage::disk::{self, Disk, SimDisk};
 use rand::RngExt;
@@ -216,6 +217,9 @@ impl World {
             self.witness.handle_tampered_wal(id);
         }
         if store {
+            // A store from before a reboot has another tag than the WAL's note.
+            let is_tagged = new.store.list().is_ok_and(|names| !names.is_empty());
+            self.witness.may_rename.extend(disk.filter(|_| is_tagged));
             disks.store = new.store;
             self.lose_store(id);
         }
@@ -235,7 +239,10 @@ impl World {
         }
         let host = self.hosts.get_mut(&id).expect("a victim exists");
         let disk: &SimDisk = if in_wal { &host.disks.wal } else { &host.disks.store };
-        let Some(name) = self.env.rng.pick_from(disk.list().expect("listing works")) else { return };
+        let mut names = disk.list().expect("listing works");
+        // The tag is empty.
+        names.retain(|name| in_wal || !name.starts_with(AnchorPlace::TAG_PREFIX));
+        let Some(name) = self.env.rng.pick_from(names) else { return };
         let size = disk.open(&name).and_then(|file| file.size()).expect("a listed file opens");
         let bit = self.env.rng.random_range(0..=size * 8);
         disk.flip_bit(&name, bit);

@@ -18,7 +18,7 @@ use std::path::PathBuf;
 use anyhow::Result;
 use clap::Subcommand;
 use quorumline_server::config::Config;
-use quorumline_server::setup::{ClusterFolder, DataFolder};
+use quorumline_server::setup::{ClusterFolder, DataFolder, VouchTerms};
 
 use crate::client::of_read;
 use crate::runtime::block_on;
@@ -41,11 +41,20 @@ pub enum Command {
         #[arg(long, value_name = "FILE")]
         config: PathBuf,
     },
+    /// Keep a stopped replica's data folder from starting again, before you copy it to another host.
+    ///
+    /// Run it if you move a majority of the replicas at once. The copy then starts after `vouch`.
+    Retire {
+        /// The replica's configuration.
+        #[arg(long, value_name = "FILE")]
+        config: PathBuf,
+    },
     /// Vouch that a data folder which was moved here is its replica's latest, and that no other copy of it will run.
     ///
     /// It is needed only if no majority is left where it was. Run it for a majority of the replicas, or better for all: on the
     /// new host, as the user that runs the replica, and while that is stopped. They then begin a new history, in which
-    /// positions go on from the time in microseconds. For staging, use `backup` and `restore`.
+    /// positions go on from the time in microseconds. The replica's other folders on this host no longer start. For staging, use
+    /// `backup` and `restore`.
     Vouch {
         /// The replica's configuration.
         #[arg(long, value_name = "FILE")]
@@ -53,6 +62,9 @@ pub enum Command {
         /// Vouch even for a folder that is known to be old. Appends that were acknowledged since may be lost.
         #[arg(long)]
         accept_data_loss: bool,
+        /// Vouch for a folder that was copied from another host without `retire`, since its source can never start again.
+        #[arg(long)]
+        source_is_gone: bool,
     },
     /// List, add, remove or replace members.
     Member(member::Arguments),
@@ -130,10 +142,16 @@ pub fn run(command: Command) -> Result<()> {
             eprintln!("Ready. Start the replica as usual: it catches up, and then votes again by itself.");
             Ok(())
         }
-        Command::Vouch { config, accept_data_loss } => {
-            DataFolder::vouch(&Config::load(&config)?, &config, accept_data_loss)?;
+        Command::Retire { config } => {
+            DataFolder::retire(&Config::load(&config)?, &config)?;
+            eprintln!("Retired. Copy the data folder to its new host, and run `quorumline vouch` there.");
+            Ok(())
+        }
+        Command::Vouch { config, accept_data_loss, source_is_gone } => {
+            let terms = VouchTerms { accepts_loss: accept_data_loss, is_source_gone: source_is_gone };
+            DataFolder::vouch(&Config::load(&config)?, &config, terms)?;
             eprintln!(
-                "Ready. Delete the folder that this one was copied from, and start the replica as usual."
+                "Ready. Start the replica as usual, and then delete the folder that this one was copied from."
             );
             Ok(())
         }

@@ -11,24 +11,24 @@ use crate::harness::{Cluster, eventually, refuse, succeed};
 const IN_DOUBT: &str = "in doubt";
 
 /// Copies a folder's files, over any that `to` has.
-fn copy(from: &Path, to: &Path) {
+pub fn copy(from: &Path, to: &Path) {
     succeed(Command::new("cp").arg("-a").arg(from.join(".")).arg(to));
 }
 
-async fn put(cluster: &Cluster, index: usize, value: &'static str) {
+pub async fn put(cluster: &Cluster, index: usize, value: &'static str) {
     cluster.client_of(index).append(Append::new().put("key", value)).await.unwrap();
 }
 
-async fn get(cluster: &Cluster, index: usize) -> bytes::Bytes {
+pub async fn get(cluster: &Cluster, index: usize) -> bytes::Bytes {
     cluster.client_of(index).get("key", Consistency::Linearizable).await.unwrap().entry.unwrap().value
 }
 
-async fn until_in_doubt(cluster: &Cluster, index: usize) {
+pub async fn until_in_doubt(cluster: &Cluster, index: usize) {
     let status = eventually("it answers", async || cluster.status(index).await).await;
     assert!(status.obstacle.contains(IN_DOUBT), "{status:?}");
 }
 
-async fn expect_no_answer(cluster: &Cluster) {
+pub async fn expect_no_answer(cluster: &Cluster) {
     // A closed port would give the same exit code.
     for index in cluster.running() {
         eventually("it listens", async || cluster.status(index).await).await;
@@ -151,15 +151,22 @@ async fn a_vouched_volume_from_staging_and_a_replica_that_was_away_do_not_replac
     cluster.kill(&[0, 1, 2]);
     let [original, staging] =
         ["original", "staging"].map(|name| [0, 1].map(|index| cluster.folder(index).join(name)));
+    // Staging has hosts of its own, or its `vouch` would retire the original.
+    let run_in = |cluster: &Cluster, index: usize, data: &Path| {
+        let anchors =
+            if data == staging[index] { data.with_extension("anchors") } else { cluster.anchors(index) };
+        cluster.configure_data(index, data);
+        cluster.configure_path(index, "anchor_dir", &anchors);
+    };
     for index in [0, 1] {
         fs::rename(cluster.data(index), &original[index]).unwrap();
         copy(&original[index], &staging[index]);
-        cluster.configure_data(index, &staging[index]);
+        run_in(&cluster, index, &staging[index]);
         cluster.vouch(index);
     }
     for (value, folders) in [("staging", &staging), ("true", &original)] {
         for index in [0, 1] {
-            cluster.configure_data(index, &folders[index]);
+            run_in(&cluster, index, &folders[index]);
             cluster.spawn(index);
         }
         put(&cluster, 0, value).await;
@@ -173,7 +180,7 @@ async fn a_vouched_volume_from_staging_and_a_replica_that_was_away_do_not_replac
         }
     }
 
-    cluster.configure_data(1, &staging[1]);
+    run_in(&cluster, 1, &staging[1]);
     [1, 2].into_iter().for_each(|index| cluster.spawn(index));
     expect_no_answer(&cluster).await;
     let says_why = async || cluster.log(2).contains("`quorumline vouch --config").then_some(());

@@ -95,14 +95,17 @@ async fn with_staging_copy(copy_writes: usize, original_writes: usize) -> Cluste
         let staging = cluster.folder(index).join("staging");
         succeed(Command::new("cp").arg("-r").arg(cluster.data(index)).arg(&staging));
         cluster.configure_data(index, &staging);
+        // On the same host, `vouch` would retire the original.
+        cluster.configure_path(index, "anchor_dir", &staging.with_extension("anchors"));
         cluster.vouch(index);
     }
     cluster = cluster.started().await;
     write(&cluster, "B", copy_writes).await;
     for index in 0..3 {
         cluster.stop(index).await;
+        cluster.configure_data(index, &cluster.data(index));
+        cluster.configure_path(index, "anchor_dir", &cluster.anchors(index));
     }
-    (0..3).for_each(|index| cluster.configure_data(index, &cluster.data(index)));
     cluster = cluster.started().await;
     write(&cluster, "A", original_writes).await;
     cluster

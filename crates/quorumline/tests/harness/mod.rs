@@ -166,8 +166,12 @@ impl Cluster {
     }
 
     pub fn configure_data(&self, index: usize, data: &Path) {
+        self.configure_path(index, "data_dir", data);
+    }
+
+    pub fn configure_path(&self, index: usize, key: &str, path: &Path) {
         let mut config: toml::Table = fs::read_to_string(self.config(index)).unwrap().parse().unwrap();
-        config.insert("data_dir".into(), data.to_str().unwrap().into());
+        config.insert(key.into(), path.to_str().unwrap().into());
         fs::write(self.config(index), config.to_string()).unwrap();
     }
 
@@ -215,10 +219,11 @@ impl Cluster {
     }
 
     /// A stopped founder's next start is on a machine that has no anchor for its folder. Merely deleting the anchor would count as a
-    /// reboot wherever the tests run in a container, so this makes it another folder's.
+    /// reboot wherever the tests run in a container, so this empties it and makes it another folder's.
     pub fn move_to_another_host(&self, index: usize) {
         for anchor in Vec::from_iter(fs::read_dir(self.anchors(index)).unwrap().map(Result::unwrap)) {
             let name = anchor.file_name().into_string().unwrap().replacen('.', ".on.another.host.", 1);
+            fs::write(anchor.path().join("anchor"), "").unwrap();
             fs::rename(anchor.path(), self.anchors(index).join(name)).unwrap();
         }
     }
@@ -279,7 +284,7 @@ impl Cluster {
 
     /// The operator's step before a stopped replica runs on a copy of its folder as if that were the original.
     pub fn vouch(&self, index: usize) {
-        succeed(&mut self.command_for("vouch", index));
+        succeed(self.command_for("vouch", index).arg("--source-is-gone"));
     }
 
     /// A copy of a stopped, open cluster of one, which is ready to run beside it at another address.

@@ -10,6 +10,7 @@
 //!   sync: within one boot the page cache is exact, and after a reboot the anchor is still a lower bound.
 //! - The evidence stays as it was found until the WAL has synced the verdict, so no crash loses that.
 
+mod tag;
 #[cfg(test)]
 mod tests;
 mod verdict;
@@ -24,21 +25,23 @@ use serde::de::DeserializeOwned;
 use crate::consensus::DiskState;
 use verdict::{Evidence, Found, Note, Record, StartId};
 
-const ANCHOR: &str = "anchor";
+const ANCHOR: &str = AnchorPlace::FILE;
 const NOTE: &str = "last-start";
 /// Each file is this long, whatever it says. It is within one sector, so no crash tears it, and overwriting it needs no room.
 const FILE_BYTES: usize = 128;
 const FORMAT: u8 = quorumline_version::same_at_every_version!(anchor);
+/// An anchor or a note that could not be written is tried again after this many checkpoints. Each try takes a few syncs.
+const RETRY_CHECKPOINTS: u32 = 5;
 
 /// What a host has for one data folder.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Default)]
 pub struct AnchorPlace {
     /// The folder for the anchor, which nobody else uses meanwhile. `None` if the host has no place that we may write.
     pub disk: Option<Arc<dyn Disk>>,
     /// It outlives a reboot, and the container that we run in.
     pub is_lasting: bool,
-    /// The host has an anchor for another folder of the same replica.
-    pub knows_other_folder: bool,
+    /// The contents of the host's anchors for other folders of the same replica.
+    pub others: Vec<Vec<u8>>,
     /// The folder has a stamp of release 0.1.0 that shows it to be a copy.
     pub is_stamped_copy: bool,
     /// Differs from one boot to the next.
@@ -46,6 +49,10 @@ pub struct AnchorPlace {
 }
 
 impl AnchorPlace {
+    /// The anchor's name in its folder.
+    pub const FILE: &str = "anchor";
+    /// The name of the store's tag begins with this.
+    pub const TAG_PREFIX: &str = tag::PREFIX;
     /// Release 0.1.0 told copies by *stamps*: files named with this and their own time of birth.
     pub const STAMP_PREFIX: &str = "born-";
 }
@@ -55,39 +62,63 @@ impl AnchorPlace {
 pub struct Anchor {
     place: AnchorPlace,
     folder: Arc<dyn Disk>,
+    store: Option<Arc<dyn Disk>>,
+    /// What the start found.
+    verdict: DiskState,
     evidence: Evidence,
     /// Names this start, until the note and the anchor do.
     unwritten_start: Option<u64>,
     /// The anchor's file, while it is whole.
     file: Option<Arc<dyn File>>,
     record: Record,
+    /// For how many checkpoints the anchor has not described the folder, because a write has failed.
+    lapsed_for: Option<u32>,
     problem: Option<io::Error>,
 }
 
 impl Anchor {
-    /// Reads the evidence on `folder`, whose WAL has this many records. `random` must be fresh at each start.
-    pub fn open(place: AnchorPlace, folder: Arc<dyn Disk>, wal_end: u64, random: u64) -> io::Result<Self> {
+    /// Reads the evidence on `folder`, whose WAL has this many records, and on the `store` beside it. `random` must be fresh at
+    /// each start.
+    pub fn open(
+        place: AnchorPlace,
+        folder: Arc<dyn Disk>,
+        store: Option<Arc<dyn Disk>>,
+        wal_end: u64,
+        random: u64,
+    ) -> io::Result<Self> {
         let file = place.disk.as_deref().map_or(Ok(None), |disk| open_if_there(disk, ANCHOR))?;
+        let note: Found<Note> = read(open_if_there(&*folder, NOTE)?.as_deref())?;
+        let tags = store.as_deref().map_or(Ok(Vec::new()), tag::read)?;
+        let others = place.others.iter().map(|bytes| decode::<Record>(bytes).whole().unwrap_or_default());
         let evidence = Evidence {
-            note: read(open_if_there(&*folder, NOTE)?.as_deref())?,
+            note,
             anchor: read(file.as_deref())?,
             wal_end,
             boot: place.boot,
-            knows_other_folder: place.knows_other_folder,
+            other: others.max_by_key(|other| (other.start.count, other.wal_end)),
             is_stamped_copy: place.is_stamped_copy,
+            has_strange_store: note
+                .whole()
+                .is_some_and(|note| tags.iter().any(|tag| !note.tags.contains(&Some(*tag)))),
         };
-        let record = evidence.anchor.whole();
+        let (record, verdict) = (evidence.anchor.whole(), evidence.verdict());
+        // Without its anchor, a folder that has run cannot show that its store has not gone back.
+        let has_lost_anchor = verdict == DiskState::Rebooted && note.whole().is_some();
+        let unknown = Record { store_slot: if has_lost_anchor { u64::MAX } else { 0 }, ..Record::default() };
         let mut anchor = Self {
             place,
             folder,
+            store,
+            verdict,
             evidence,
             unwritten_start: Some(random),
             file: record.and(file),
-            record: Record { wal_end, ..record.unwrap_or_default() },
+            record: Record { wal_end, ..record.unwrap_or(unknown) },
+            lapsed_for: None,
             problem: None,
         };
         // The last start may have ended between its note and the anchor.
-        if let Some(note) = evidence.note.whole().filter(|_| anchor.is_matched()) {
+        if let Some(note) = note.whole().filter(|_| anchor.is_matched()) {
             anchor.folder.sync()?;
             anchor.record.start = note.start;
         }
@@ -96,20 +127,41 @@ impl Anchor {
 
     /// What the folder was found to be.
     pub fn verdict(&self) -> DiskState {
-        self.evidence.verdict()
+        self.verdict
     }
 
-    fn is_matched(&self) -> bool {
-        matches!(self.verdict(), DiskState::Proven | DiskState::Rebooted)
-            && self.evidence.anchor.whole().is_some()
+    /// Whether this is the very folder that the anchor describes.
+    pub fn is_matched(&self) -> bool {
+        !self.is_refuted() && self.evidence.anchor.whole().is_some()
     }
 
-    /// A slot that the store has synced. A store that is short of it has gone back, which no crash can bring about.
+    fn is_refuted(&self) -> bool {
+        matches!(self.evidence.verdict(), DiskState::Old | DiskState::Moved)
+    }
+
+    /// Whether a copy on this host has taken this folder's place. It must then not start.
+    pub fn is_retired(&self) -> bool {
+        self.is_matched() && self.record.is_retired
+    }
+
+    /// Whether another folder of the same replica has run on this host since this one did.
+    pub fn is_behind_another_folder(&self) -> bool {
+        self.evidence.is_behind_other()
+    }
+
+    /// Retires the folder whose anchor is in `disk`. Returns whether that is news.
+    pub fn retire(disk: &dyn Disk) -> io::Result<bool> {
+        let record: Record = read(open_if_there(disk, ANCHOR)?.as_deref())?.whole().unwrap_or_default();
+        replace(disk, ANCHOR, &Record { is_retired: true, ..record }).map(|_| !record.is_retired)
+    }
+
+    /// A slot that the store has synced. A store that is short of it has gone back, which no crash can bring about. It is
+    /// `u64::MAX` while that cannot be checked.
     pub fn store_slot(&self) -> u64 {
         self.record.store_slot
     }
 
-    /// Why the folder has just lost its anchor. The replica works on, and its next start counts as a reboot.
+    /// Why the anchor has just ceased to describe the folder. The replica works on, and we try again.
     pub fn take_problem(&mut self) -> Option<io::Error> {
         self.problem.take()
     }
@@ -127,12 +179,30 @@ impl Anchor {
 
     /// The store has synced this slot. The anchor goes back only for one that `is_repaired`, since it may have been of another log.
     pub fn handle_stored(&mut self, slot: u64, is_repaired: bool) -> io::Result<()> {
+        self.lapsed_for = self.lapsed_for.map(|checkpoints| checkpoints.wrapping_add(1));
+        if self.lapsed_for.is_some_and(|checkpoints| checkpoints % RETRY_CHECKPOINTS == 0) {
+            self.retry()?;
+        }
         let is_news = slot > self.record.store_slot || (slot < self.record.store_slot && is_repaired);
         if !is_news {
             return Ok(());
         }
         self.record.store_slot = slot;
         self.write_progress()
+    }
+
+    /// Takes the steps of a start again. Otherwise one failed write would leave the folder unguarded for as long as it runs.
+    fn retry(&mut self) -> io::Result<()> {
+        if self.place.disk.is_none() || self.unwritten_start.is_some() {
+            return Ok(());
+        }
+        let (place, folder, store) = (self.place.clone(), self.folder.clone(), self.store.clone());
+        let random = self.record.start.random.wrapping_add(1);
+        let mut next = Self::open(place, folder, store, self.record.wal_end, random)?;
+        (next.verdict, next.record.store_slot) = (self.verdict, self.record.store_slot);
+        next.renew()?;
+        *self = Self { problem: None, ..next };
+        Ok(())
     }
 
     fn write_progress(&mut self) -> io::Result<()> {
@@ -143,26 +213,43 @@ impl Anchor {
     /// second time.
     pub fn renew(&mut self) -> io::Result<()> {
         let Some(random) = self.unwritten_start.take() else { return Ok(()) };
-        let noted = self.evidence.note.whole().map(|note| note.start);
-        let count = noted.map_or(0, |start| start.count).max(self.record.start.count).saturating_add(1);
-        let start = StartId { count, random };
+        let noted = self.evidence.note.whole();
+        let known = [noted.map(|note| note.start), self.evidence.other.map(|other| other.start)];
+        let count = known.iter().flatten().fold(self.record.start.count, |count, it| count.max(it.count));
+        let start = StartId { count: count.saturating_add(1), random };
         // A crash after the note must find the anchor as the note describes it, or the folder would look moved.
         if self.is_matched() {
             self.overwrite(true)?;
         }
         let is_reserved =
             self.reserve().map(|()| true).or_else(|error| self.give_up(error).map(|()| false))?;
+        let old_tag = self.store.as_deref().map_or(Ok(None), tag::settle)?;
+        let proven = noted.filter(|_| self.evidence.verdict() == DiskState::Proven);
+        let new_tag = proven.and_then(|note| note.tags[1]).unwrap_or(random);
         let note = Note {
             start,
             previous: self.is_matched().then_some((self.record.start, self.record.wal_end)),
             has_lasting_anchor: is_reserved && self.place.is_lasting,
+            tags: [old_tag, Some(new_tag)],
         };
+        self.record.is_retired = false;
         match replace(&*self.folder, NOTE, &note) {
-            Ok(_) => self.record.start = start,
+            Ok(_) => {
+                self.record.start = start;
+                self.store.as_deref().map_or(Ok(()), |store| tag::replace(store, old_tag, new_tag))?;
+            }
+            Err(error) if !disk::is_full(&error) => return Err(error),
             // Without room for a new note, this run goes on under the name of the last.
-            Err(error) if disk::is_full(&error) && self.is_matched() => {}
-            Err(error) if disk::is_full(&error) => return self.give_up(error),
-            Err(error) => return Err(error),
+            Err(_) if self.is_matched() => {}
+            // An emptied anchor would let this folder's snapshots pass for rebooted. So it names a start that no folder has.
+            Err(error) if self.is_refuted() => {
+                self.record.start.random = random;
+                (self.lapsed_for, self.problem) = (Some(0), Some(error));
+            }
+            Err(error) => {
+                self.record.start.random = random;
+                return self.give_up(error);
+            }
         }
         self.record.boot = self.place.boot;
         match self.place.disk.as_deref().filter(|_| is_reserved && self.file.is_none()) {
@@ -197,7 +284,7 @@ impl Anchor {
 
     /// An anchor that lags would prove a folder that has lost the votes since, so we empty it.
     fn give_up(&mut self, problem: io::Error) -> io::Result<()> {
-        (self.file, self.problem) = (None, Some(problem));
+        (self.file, self.lapsed_for, self.problem) = (None, Some(0), Some(problem));
         let file = self.place.disk.as_deref().map_or(Ok(None), |disk| open_if_there(disk, ANCHOR));
         let emptied =
             file.and_then(|file| file.map_or(Ok(()), |file| file.resize(0).and_then(|()| file.sync())));
@@ -231,16 +318,20 @@ fn replace(disk: &dyn Disk, name: &str, content: &impl Serialize) -> io::Result<
 fn encode(content: &impl Serialize) -> [u8; FILE_BYTES] {
     let mut bytes = [0; FILE_BYTES];
     let (body, sum) = bytes.split_last_chunk_mut().expect("there is room for the sum");
-    postcard::to_slice(&(FORMAT, content), body).expect("six numbers fit");
+    postcard::to_slice(&(FORMAT, content), body).expect("eight numbers fit");
     *sum = crc32c::crc32c(body).to_le_bytes();
     bytes
 }
 
 fn read<T: DeserializeOwned>(file: Option<&dyn File>) -> io::Result<Found<T>> {
-    let Some(bytes) = file.map(File::read_all).transpose()? else { return Ok(Found::Nothing) };
+    Ok(file.map(File::read_all).transpose()?.map_or(Found::Nothing, |bytes| decode(&bytes)))
+}
+
+/// The zeros stand for fields that the writer did not have.
+fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Found<T> {
     let body = bytes.split_last_chunk().filter(|(body, sum)| crc32c::crc32c(body).to_le_bytes() == **sum);
-    Ok(match body.and_then(|(body, _)| postcard::from_bytes(body).ok()) {
+    match body.and_then(|(body, _)| postcard::from_bytes(body).ok()) {
         Some((FORMAT, content)) => Found::Whole(content),
         _ => Found::Unreadable,
-    })
+    }
 }

@@ -3,13 +3,13 @@ use quorumline_storage::disk::{Fault, SimDisk};
 
 use super::*;
 
-/// A data folder, and the number of records in its WAL.
+/// The WAL's folder, the number of its records, and the store's folder.
 #[derive(Default)]
-struct Folder(SimDisk, u64);
+struct Folder(SimDisk, u64, SimDisk);
 
 impl Folder {
     fn snapshot(&self) -> Self {
-        Self(self.0.copy(), self.1)
+        Self(self.0.copy(), self.1, self.2.copy())
     }
 }
 
@@ -27,11 +27,11 @@ impl Host {
         let place = AnchorPlace {
             disk: Some(Arc::new(self.anchors.clone())),
             is_lasting: !self.is_fleeting,
-            knows_other_folder: false,
-            is_stamped_copy: false,
             boot: Some(self.boot),
+            ..AnchorPlace::default()
         };
-        Anchor::open(place, Arc::new(folder.0.clone()), folder.1, 1000 * self.boot + self.starts).unwrap()
+        let (wal, store) = (Arc::new(folder.0.clone()), Arc::new(folder.2.clone()));
+        Anchor::open(place, wal, Some(store), folder.1, 100_000 * self.boot + 100 * self.starts).unwrap()
     }
 
     /// A run that syncs three records. Returns what its start found.
@@ -43,6 +43,7 @@ impl Host {
 
     fn lose_power(&mut self, folder: &mut Folder, seed: u64) {
         (self.anchors, folder.0) = (self.anchors.after_power_loss(seed), folder.0.after_power_loss(!seed));
+        folder.2 = folder.2.after_power_loss(seed + 1);
         self.boot += 1;
     }
 }
@@ -130,10 +131,10 @@ fn an_anchor_that_goes_with_its_container_asks_for_no_operator() {
     assert_eq!(host.run(&mut folder), Rebooted);
 }
 
-/// Each run ends at a random step, by a fault of either disk, and is followed by a restart or a power loss.
+/// Each run ends at a random step, by a fault of any disk, and is followed by a restart or a power loss.
 #[test]
 fn no_series_of_crashes_makes_an_honest_folder_old_or_moved_or_proves_one_that_lacks_what_was_shown() {
-    for seed in 0..3_000u32 {
+    for seed in 0..9_000u32 {
         let (mut host, mut folder) = <(Host, Folder)>::default();
         let mut outdated = Vec::new();
         for run in 0..6 {
@@ -143,13 +144,19 @@ fn no_series_of_crashes_makes_an_honest_folder_old_or_moved_or_proves_one_that_l
             let mut anchor = host.open(&folder);
             assert!(matches!(anchor.verdict(), Proven | Rebooted), "seed {seed}, run {run}: {anchor:?}");
             let fault = [Fault::Dead, Fault::Full, Fault::SyncFails][draw(0, 3) as usize];
-            [&host.anchors, &folder.0][draw(1, 2) as usize].fail_after(draw(2, 13).into(), fault);
-            for _ in 0..3 {
+            [&host.anchors, &folder.0, &folder.2][draw(1, 3) as usize].fail_after(draw(2, 13).into(), fault);
+            let is_running = (0..3).all(|_| {
                 let before = folder.snapshot();
-                let Ok(()) = sync(&mut anchor, &mut folder, 1) else { break };
-                outdated.push(before);
+                sync(&mut anchor, &mut folder, 1).map(|()| outdated.push(before)).is_ok()
+            });
+            // The anchor is tried again, and the fault may strike there too.
+            if is_running && draw(5, 2) == 0 {
+                [&host.anchors, &folder.0, &folder.2].into_iter().for_each(SimDisk::heal);
+                [&host.anchors, &folder.0, &folder.2][draw(6, 3) as usize]
+                    .fail_after(draw(7, 13).into(), fault);
+                _ = (0..RETRY_CHECKPOINTS).try_for_each(|_| anchor.handle_stored(0, false));
             }
-            [&host.anchors, &folder.0].into_iter().for_each(SimDisk::heal);
+            [&host.anchors, &folder.0, &folder.2].into_iter().for_each(SimDisk::heal);
             if draw(3, 3) == 0 {
                 host.lose_power(&mut folder, draw(4, 1000).into());
             }
@@ -168,6 +175,62 @@ fn a_full_disk_stops_nobody() {
         assert!(anchor.take_problem().is_some_and(|problem| disk::is_full(&problem)));
         full.heal();
         assert_eq!([host.run(&mut folder), host.run(&mut folder)], [Rebooted, Proven]);
+    }
+}
+
+#[test]
+fn an_anchor_that_a_full_disk_has_refused_is_written_once_there_is_room() {
+    for is_the_anchors in [false, true] {
+        let (mut host, mut folder) = <(Host, Folder)>::default();
+        let mut anchor = host.open(&folder);
+        let full = if is_the_anchors { host.anchors.clone() } else { folder.0.clone() };
+        full.fail_after(0, Fault::Full);
+        sync(&mut anchor, &mut folder, 3).unwrap();
+        let snapshot = folder.snapshot();
+        full.heal();
+        (0..RETRY_CHECKPOINTS).for_each(|_| anchor.handle_stored(7, false).unwrap());
+        assert_eq!([&snapshot, &folder].map(|it| host.open(it).verdict()), [Old, Proven]);
+        assert_eq!(host.open(&folder).store_slot(), 7);
+    }
+}
+
+#[test]
+fn an_old_folder_with_no_room_for_a_note_is_still_old_when_it_is_put_back_again() {
+    let (mut host, mut folder) = after_one_run();
+    let snapshot = folder.snapshot();
+    host.run(&mut folder);
+    let mut full = snapshot.snapshot();
+    let mut anchor = host.open(&full);
+    full.0.fail_after(0, Fault::Full);
+    sync(&mut anchor, &mut full, 9).unwrap();
+    assert_eq!([&snapshot, &folder].map(|it| host.open(it).verdict()), [Old, Old]);
+    full.0.heal();
+    (0..RETRY_CHECKPOINTS).for_each(|_| anchor.handle_stored(0, false).unwrap());
+    assert_eq!([&snapshot, &full].map(|it| host.open(it).verdict()), [Old, Proven]);
+}
+
+#[test]
+fn a_store_and_a_wal_that_have_not_run_together_are_old_even_without_an_anchor() {
+    let (mut host, mut folder) = after_one_run();
+    let (mut copy, earlier) = (folder.snapshot(), folder.snapshot());
+    Host { boot: 7, ..Host::default() }.run(&mut copy);
+    host.run(&mut folder);
+    let mixed = |wal: &Folder, store: &Folder| Folder(wal.0.copy(), wal.1, store.2.copy());
+    assert_eq!([&copy, &earlier].map(|store| host.open(&mixed(&folder, store)).verdict()), [Old, Proven]);
+
+    host.anchors.flip_bit(ANCHOR, 0);
+    host.run(&mut folder);
+    host.anchors.flip_bit(ANCHOR, 0);
+    assert_eq!([&earlier, &folder].map(|wal| host.open(&mixed(wal, &folder)).verdict()), [Old, Rebooted]);
+}
+
+#[test]
+fn a_store_that_has_lost_its_anchor_counts_as_gone_back_until_it_is_repaired() {
+    let (mut host, mut folder) = after_one_run();
+    host.anchors.flip_bit(ANCHOR, 0);
+    for _ in 0..2 {
+        assert_eq!(host.open(&folder).store_slot(), u64::MAX);
+        host.run(&mut folder);
     }
 }
 

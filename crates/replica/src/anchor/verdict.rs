@@ -7,7 +7,7 @@ use crate::consensus::DiskState;
 /// Names one start of a folder.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct StartId {
-    /// Exceeds that of every earlier start that the folder or its anchor knew of.
+    /// Exceeds that of every earlier start that the folder or its host knew of.
     pub count: u64,
     pub random: u64,
 }
@@ -21,6 +21,8 @@ pub struct Note {
     pub previous: Option<(StartId, u64)>,
     /// The anchor was put where it outlives a reboot and a container.
     pub has_lasting_anchor: bool,
+    /// The [tag](super::tag) that the store had at that start, and the one that it was given just after this note was written.
+    pub tags: [Option<u64>; 2],
 }
 
 /// What the anchor remembers of the folder.
@@ -32,6 +34,8 @@ pub struct Record {
     pub wal_end: u64,
     /// The last slot that the store had synced.
     pub store_slot: u64,
+    /// An operator has since vouched for another folder of the same replica.
+    pub is_retired: bool,
 }
 
 /// What a start finds in place of either file.
@@ -56,13 +60,29 @@ pub struct Evidence {
     pub wal_end: u64,
     /// The present boot, if the system tells one from another.
     pub boot: Option<u64>,
-    /// This host has an anchor for another folder of the same replica, so its anchors have not been wiped.
-    pub knows_other_folder: bool,
+    /// The latest of this host's anchors for other folders of the same replica. If there is one, its anchors have not been wiped.
+    pub other: Option<Record>,
     pub is_stamped_copy: bool,
+    /// The store has a tag that the note does not know.
+    pub has_strange_store: bool,
 }
 
 impl Evidence {
     pub fn verdict(&self) -> DiskState {
+        match self.verdict_on_wal() {
+            _ if self.has_strange_store => DiskState::Old,
+            DiskState::Moved if self.is_behind_other() => DiskState::Old,
+            verdict => verdict,
+        }
+    }
+
+    /// Whether another folder of the same replica has run on this host since ours did.
+    pub fn is_behind_other(&self) -> bool {
+        let both = self.note.whole().zip(self.other);
+        both.is_some_and(|(note, other)| self.compare(note, other) == DiskState::Old)
+    }
+
+    fn verdict_on_wal(&self) -> DiskState {
         use Found::{Nothing, Unreadable, Whole};
         match (self.note, self.anchor) {
             (Whole(note), Whole(anchor)) => self.compare(note, anchor),
@@ -71,7 +91,7 @@ impl Evidence {
             (Nothing, _) if self.is_stamped_copy => DiskState::Moved,
             // A first start, or the first after an upgrade. The same folder may have been deployed elsewhere before.
             (Nothing, Nothing | Unreadable) => DiskState::Rebooted,
-            (Whole(note), Nothing) if note.has_lasting_anchor || self.knows_other_folder => DiskState::Moved,
+            (Whole(note), Nothing) if note.has_lasting_anchor || self.other.is_some() => DiskState::Moved,
             // An honest restart can lose such an anchor, and must not need an operator.
             (Whole(_), Nothing | Unreadable) => DiskState::Rebooted,
             (Unreadable, Whole(anchor)) if self.wal_end < anchor.wal_end => DiskState::Old,

@@ -57,7 +57,7 @@ impl Shared {
         let mut anchor = self.anchor.lock();
         self.disk_calls.watch(|| update(&mut anchor))?;
         if let Some(error) = anchor.take_problem() {
-            tracing::warn!(%error, "cannot write the data folder's anchor, so the next start will count as a reboot");
+            tracing::warn!(%error, "cannot write the data folder's anchor, and will try again. A start before then counts as a reboot, or keeps the folder's doubt");
         }
         Ok(())
     }

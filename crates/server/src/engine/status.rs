@@ -83,9 +83,10 @@ pub fn log_doubt(doubt: Option<Doubt>) {
              `quorumline vouch --config FILE` for each. For staging, use `quorumline backup` and `quorumline restore` instead"
         ),
         Some(Doubt::Old) => error!(
-            "this data folder is in doubt: it is old, since its anchor or a peer has seen this replica come further. The \
-             replica neither votes nor answers until a majority works without it, and then returns by itself. If a majority of \
-             the folders is old, bring back the latest ones, or see `quorumline vouch --help` and `quorumline restore --help`"
+            "this data folder is in doubt: it is old, since its anchor or a peer has seen this replica come further, or its \
+             `store` and `wal` have not run together. The replica neither votes nor answers until a majority works without it, \
+             and then returns by itself. If a majority of the folders is old, bring back the latest ones, or see \
+             `quorumline vouch --help` and `quorumline restore --help`"
         ),
     }
 }

@@ -19,7 +19,7 @@ use crate::setup::random_bytes;
 
 /// Returns the anchor if the folder is in doubt, and otherwise renews it. A follower has no votes, so only its starts are anchored.
 pub fn check(place: AnchorPlace, disk: Arc<dyn Disk>, is_empty: bool) -> io::Result<Option<Anchor>> {
-    let mut anchor = Anchor::open(place, disk, 0, u64::from_le_bytes(random_bytes()))?;
+    let mut anchor = Anchor::open(place, disk, None, 0, u64::from_le_bytes(random_bytes()))?;
     if is_empty || matches!(anchor.verdict(), DiskState::Proven | DiskState::Rebooted) {
         return anchor.renew().map(|()| None);
     }
@@ -47,13 +47,7 @@ mod tests {
 
     fn is_in_doubt(anchors: &SimDisk, folder: &SimDisk) -> io::Result<bool> {
         let disk = Some(Arc::new(anchors.clone()) as _);
-        let place = AnchorPlace {
-            disk,
-            is_lasting: true,
-            knows_other_folder: false,
-            is_stamped_copy: false,
-            boot: Some(0),
-        };
+        let place = AnchorPlace { disk, is_lasting: true, boot: Some(0), ..AnchorPlace::default() };
         Ok(check(place, Arc::new(folder.clone()), false)?.is_some())
     }
 

@@ -2,7 +2,7 @@
 //!
 //! Each anchor has a folder of its own, named `OWNER.PATH.DEVICE.INODE` for the replica and for where its data lies. A data
 //! folder keeps its anchor as long as it keeps either its path, as across a remount, or its inode, as across a rename. A copy
-//! at another path has neither, so it gets an anchor of its own and cannot disturb the original's.
+//! at another path has neither, so it gets an anchor of its own. Only `vouch` for the copy touches the original's.
 
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::{DirBuilderExt, MetadataExt};
@@ -11,9 +11,9 @@ use std::sync::Arc;
 use std::time::UNIX_EPOCH;
 use std::{env, fs, io};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail};
 use nix::unistd::geteuid;
-use quorumline_replica::AnchorPlace;
+use quorumline_replica::{Anchor, AnchorPlace};
 use quorumline_storage::disk::{self, RealDisk};
 use tracing::warn;
 use xxhash_rust::xxh3::xxh3_64;
@@ -32,21 +32,22 @@ struct Root {
 
 /// Finds or makes the place for the anchor of the folder `data`, and locks it. `chosen` is the operator's folder for anchors.
 pub fn find_anchor(owner: &str, data: &Path, chosen: Option<&Path>) -> Result<AnchorPlace> {
-    let from_environment = env::var_os(DIR_VARIABLE).filter(|path| !path.is_empty()).map(PathBuf::from);
-    let chosen = chosen.map(Path::to_owned).or(from_environment);
-    let roots = chosen.clone().map_or_else(default_roots, |path| vec![Root { path, is_temporary: false }]);
+    let (roots, is_chosen) = roots(chosen);
     let name = Name::of(owner, data)?;
     let known: Vec<_> = roots.iter().flat_map(|root| root.anchors_of(&name.owner)).collect();
     let ours = known.iter().filter_map(|(root, path)| Some((name.likeness(path)?, *root, path)));
     let ours =
         ours.max_by_key(|(likeness, _, path)| (*likeness, path.metadata().and_then(|it| it.modified()).ok()));
 
+    let others = known.iter().map(|(_, path)| path).filter(|path| Some(*path) != ours.map(|ours| ours.2));
+    let others = others.map(|path| fs::read(path.join(AnchorPlace::FILE)).unwrap_or_default()).collect();
+
     let locked = match ours {
         // Were we to run without an anchor that exists, it would later prove an old state of the folder.
         Some((_, root, path)) => Some((root, adopt(path, &root.path.join(name.to_string()))?)),
         None => match first_that_works(&roots, &name) {
             Ok(locked) => Some(locked),
-            Err(error) if chosen.is_none() || disk::is_full(&error) => None,
+            Err(error) if !is_chosen || disk::is_full(&error) => None,
             Err(error) => {
                 let path = roots[0].path.display();
                 return Err(error).context(format!(
@@ -66,10 +67,36 @@ pub fn find_anchor(owner: &str, data: &Path, chosen: Option<&Path>) -> Result<An
     Ok(AnchorPlace {
         disk: locked.map(|(_, disk)| Arc::new(disk) as _),
         is_lasting,
-        knows_other_folder: known.len() > usize::from(ours.is_some()),
+        others,
         is_stamped_copy: is_stamped_copy(data),
         boot: boot(),
     })
+}
+
+/// Retires this host's other folders of the same owner, and returns whether any had yet to be. Call [`find_anchor`] first.
+pub fn retire_other_folders(owner: &str, data: &Path, chosen: Option<&Path>) -> Result<bool> {
+    let ((roots, _), name) = (roots(chosen), Name::of(owner, data)?);
+    let paths = roots.iter().flat_map(|root| root.anchors_of(&name.owner)).map(|(_, path)| path);
+    let lock = |path: PathBuf| match RealDisk::lock(&path) {
+        Err(error) if error.kind() == io::ErrorKind::ResourceBusy => bail!(
+            "another folder of the same replica is in use on this host. If this is a move, stop that replica and copy its \
+             folder again. For staging, use `quorumline backup` and `quorumline restore`"
+        ),
+        locked => Ok(locked?),
+    };
+    let others =
+        paths.filter(|path| !path.ends_with(name.to_string())).map(lock).collect::<Result<Vec<_>>>()?;
+    let retired = others.iter().try_fold(false, |is_news, disk| anyhow::Ok(Anchor::retire(disk)? || is_news));
+    retired.context("cannot retire the replica's other folders on this host")
+}
+
+/// Where to look for anchors, and whether the operator has chosen that.
+fn roots(chosen: Option<&Path>) -> (Vec<Root>, bool) {
+    let from_environment = env::var_os(DIR_VARIABLE).filter(|path| !path.is_empty()).map(PathBuf::from);
+    match chosen.map(Path::to_owned).or(from_environment) {
+        Some(path) => (vec![Root { path, is_temporary: false }], true),
+        None => (default_roots(), false),
+    }
 }
 
 /// A copy that was made under release 0.1.0 has no note yet, but its stamps were born later than their names say.
@@ -221,7 +248,6 @@ impl std::fmt::Display for Name {
 
 #[cfg(test)]
 mod tests {
-    use quorumline_replica::Anchor;
     use quorumline_replica::consensus::DiskState;
 
     use super::*;
@@ -239,7 +265,7 @@ mod tests {
             fs::rename(draft, wal.join(format!("born-{named}-at-9"))).unwrap();
 
             let place = find_anchor(name, &data, Some(&host.path().join("anchors"))).unwrap();
-            let anchor = Anchor::open(place, Arc::new(RealDisk::lock(wal).unwrap()), 9, 1).unwrap();
+            let anchor = Anchor::open(place, Arc::new(RealDisk::lock(wal).unwrap()), None, 9, 1).unwrap();
             assert_eq!(anchor.verdict(), verdict);
         }
     }

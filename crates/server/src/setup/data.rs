@@ -5,12 +5,14 @@
 //! | held by another process       | refuse                                                          |
 //! | no identity                   | refuse: it may be an unmounted disk. `rejoin` says that it is not |
 //! | marked as forked              | refuse: an operator must move it away                           |
+//! | retired                       | refuse: a copy has taken its place, or is about to              |
 //! | another's identity            | refuse                                                          |
 //! | any part in an unknown format | refuse                                                          |
 //! | a damaged identity            | set both parts aside, since they may be anyone's                |
 //! | a damaged or missing WAL      | set it aside. The consensus takes a new disk ID, and does not vote until the log names it |
 //! | a WAL that is old or moved    | the [`Anchor`] says so. It has no vote until a majority works without it, or `vouch` is run |
 //! | a damaged or missing Store    | set it aside. The consensus finds itself behind and catches up  |
+//! | a Store that has run with another WAL | as for an old WAL                                       |
 //! | a Store that has gone back    | count it as lost, so that it is not read until it has caught up |
 //!
 //! Only [`DataFolder::found`] ever makes a voter out of an empty folder.
@@ -29,7 +31,7 @@ use quorumline_storage::disk::{Disk, RealDisk, make_durable};
 use quorumline_storage::store::{self, Store};
 use quorumline_storage::wal::{self, Recovered, Wal};
 
-use super::find_anchor;
+use super::anchors::{find_anchor, retire_other_folders};
 use super::identity::{self, Membership, Unreadable, random_bytes};
 use super::restore::Backup;
 use super::tls::TlsFolder;
@@ -46,6 +48,17 @@ const STORE: &str = "store";
 const REPLICATED: &str = "replicated";
 /// An empty file, which says that peers have told this member of its removal. They never send it the slot that removed it.
 const REMOVED: &str = "removed";
+/// An empty file, which `retire` makes and only `vouch` removes. A copy that has it was taken after its source's last run.
+const RETIRED: &str = "retired";
+
+/// What an operator who vouches for a folder may say besides.
+#[derive(Clone, Copy, Debug)]
+pub struct VouchTerms {
+    /// The folder may lack acknowledged appends.
+    pub accepts_loss: bool,
+    /// The folder that it was copied from can never start, though nothing here shows that.
+    pub is_source_gone: bool,
+}
 
 /// A data folder that this process holds.
 pub struct DataFolder {
@@ -102,46 +115,93 @@ impl DataFolder {
         folder.start_afresh(config, "the data folder has no identity")
     }
 
+    /// Keeps this folder from starting again, and likewise each copy of it until an operator vouches for that.
+    pub fn retire(config: &Config, config_path: &Path) -> Result<()> {
+        let folder = Self::claim(config, config_path)?;
+        folder.root.create(RETIRED)?.sync()?;
+        Ok(folder.root.sync()?)
+    }
+
     /// Takes an operator's word that this folder has every vote that its replica has made, and that no other copy of it will run.
     ///
-    /// For a folder that is known to lack votes, the operator must also say that `accepts_loss`.
-    pub fn vouch(config: &Config, config_path: &Path, accepts_loss: bool) -> Result<()> {
+    /// The source of a move would still start, and a majority of those would serve the log as it was. So it must be retired. We
+    /// see to that on this host, and otherwise want the mark that `retire` leaves.
+    pub fn vouch(config: &Config, config_path: &Path, terms: VouchTerms) -> Result<()> {
         let folder = Self::claim(config, config_path)?;
         // The operator may delete the original next.
         folder.parts().try_for_each(|part| make_durable(&folder.path.join(part)))?;
-        let disk = folder.part(WAL)?;
+        let (disk, store) = (folder.part(WAL)?, folder.part(STORE)?);
         let (mut wal, recovered) = Wal::open(disk.clone(), wal::SEGMENT_BYTES)?;
         let path = folder.path.display();
         ensure!(
             wal.end() > 0,
             "{path} holds no votes, so there is nothing to vouch for. Start the replica as it is"
         );
-        let mut anchor = folder.open_anchor(config, disk, &wal)?;
+        let mut anchor = folder.open_anchor(config, disk, store, &wal)?;
         let (mut doubt, mut next, mut records) = (None, recovered.first_record, recovered.records);
         while !records.is_empty() {
             (doubt, next) = (records.iter().fold(doubt, doubt_after), next + records.len() as u64);
             records = wal.read_from(next)?;
         }
+        let is_marked = folder.path.join(RETIRED).exists();
+        let is_moved = doubt == Some(Doubt::Moved) || anchor.verdict() == DiskState::Moved;
+        let is_old = doubt == Some(Doubt::Old)
+            || anchor.verdict() == DiskState::Old
+            || (is_moved && anchor.is_behind_another_folder());
         ensure!(
-            accepts_loss || (doubt != Some(Doubt::Old) && anchor.verdict() != DiskState::Old),
+            terms.accepts_loss || !is_old,
             "{path} is old: this host or a peer has seen its replica come further, so it may lack acknowledged appends. \
              Bring back the latest folder, or start the other replicas, which then repair this one. If nothing newer is left, \
              add --accept-data-loss"
         );
+        ensure!(
+            terms.accepts_loss || !(anchor.is_retired() || (is_marked && anchor.is_matched())),
+            "{path} was retired, so it lacks whatever a copy of it has acknowledged since. If no copy has run, or none will \
+             again and you can do without its appends, add --accept-data-loss"
+        );
+        let has_retired_source =
+            retire_other_folders(&folder.owner(), &folder.path, config.anchor_dir.as_deref())?;
+        ensure!(
+            !is_moved || is_marked || has_retired_source || terms.is_source_gone || terms.accepts_loss,
+            "the folder that {path} was copied from may still start, and would serve the log without any later append. Run \
+             `quorumline retire` on its host, and copy it again. If it is retired or deleted already, or this is the same \
+             volume, add --source-is-gone"
+        );
         wal.append(&[vouch_record(SystemTime::UNIX_EPOCH.elapsed()?.as_micros().try_into()?)])?;
-        Ok(anchor.handle_synced(wal.end())?)
+        anchor.handle_synced(wal.end())?;
+        if let Some(problem) = anchor.take_problem().filter(|_| folder.has_anchor_place()) {
+            return Err(problem).context("cannot write the data folder's anchor. Make room, and vouch again");
+        }
+        if is_marked {
+            folder.root.remove(RETIRED)?;
+        }
+        Ok(folder.root.sync()?)
     }
 
-    fn open_anchor(&self, config: &Config, wal_folder: Arc<dyn Disk>, wal: &Wal) -> Result<Anchor> {
+    fn owner(&self) -> String {
+        format!("{}-{}", self.membership.cluster, self.membership.member)
+    }
+
+    fn has_anchor_place(&self) -> bool {
+        self.anchor_place.get().is_some_and(|place| place.disk.is_some())
+    }
+
+    fn open_anchor(
+        &self,
+        config: &Config,
+        wal_folder: Arc<dyn Disk>,
+        store_folder: Arc<dyn Disk>,
+        wal: &Wal,
+    ) -> Result<Anchor> {
         let place = match self.anchor_place.get() {
             Some(place) => place,
             None => {
-                let owner = format!("{}-{}", self.membership.cluster, self.membership.member);
-                let found = find_anchor(&owner, &self.path, config.anchor_dir.as_deref())?;
+                let found = find_anchor(&self.owner(), &self.path, config.anchor_dir.as_deref())?;
                 self.anchor_place.get_or_init(|| found)
             }
         };
-        Anchor::open(place.clone(), wal_folder, wal.end(), u64::from_le_bytes(random_bytes()))
+        let random = u64::from_le_bytes(random_bytes());
+        Anchor::open(place.clone(), wal_folder, Some(store_folder), wal.end(), random)
             .context("cannot open the data folder's anchor")
     }
 
@@ -184,13 +244,24 @@ impl DataFolder {
 
     /// Recovers both parts, side by side.
     pub fn open(&self, config: &Config) -> Result<(Store, Wal, Recovered, Anchor)> {
+        let path = self.path.display();
+        ensure!(
+            !self.path.join(RETIRED).exists(),
+            "{path} was retired for a move, or is a copy of a folder that was. If the replica is to run here from now on, \
+             run `quorumline vouch` for it"
+        );
         let (store, wal) = thread::scope(|scope| {
             let store = scope.spawn(|| self.open_store(config));
             let wal = self.open_wal(config);
             (store.join().expect("recovery does not panic"), wal)
         });
-        let (mut wal, recovered, anchor) = wal?;
-        let store = store?;
+        let ((wal_folder, mut wal, recovered), (store_folder, store)) = (wal?, store?);
+        let anchor = self.open_anchor(config, wal_folder, store_folder, &wal)?;
+        ensure!(
+            !anchor.is_retired(),
+            "{path} was retired when an operator vouched for another folder of the same replica on this host. Set `data_dir` \
+             to that one, and delete this one. To go back to it instead, run `quorumline vouch` for it"
+        );
         wal.pay_from(store.budget());
         let reserved_bytes = config.storage.reserved_bytes.unwrap_or(0);
         space::watch(&store, &self.path, &self.root, reserved_bytes).map_err(Failure::from)?;
@@ -202,7 +273,8 @@ impl DataFolder {
         let has_gone_back = store.status().durable_slot < anchor.store_slot();
         if has_gone_back {
             tracing::warn!(
-                "the Store lacks slots that it had synced, so no read is answered until it has caught up"
+                "the Store lacks slots that it had synced, or has no anchor to show otherwise, so no read is answered until \
+                 it has caught up"
             );
             store.forget_whole()?;
         }
@@ -235,7 +307,7 @@ impl DataFolder {
         }
     }
 
-    fn open_wal(&self, config: &Config) -> Result<(Wal, Recovered, Anchor)> {
+    fn open_wal(&self, config: &Config) -> Result<(Arc<dyn Disk>, Wal, Recovered)> {
         let open = || {
             let disk = self.part(WAL)?;
             Wal::open(disk.clone(), wal::SEGMENT_BYTES).map(|opened| (disk, opened))
@@ -249,16 +321,17 @@ impl DataFolder {
             wal::OpenError::Io(error) => Failure::from(error).into(),
             other => anyhow::Error::from(other),
         })?;
-        let anchor = self.open_anchor(config, disk, &wal)?;
-        Ok((wal, recovered, anchor))
+        Ok((disk, wal, recovered))
     }
 
-    fn open_store(&self, config: &Config) -> Result<Store> {
+    fn open_store(&self, config: &Config) -> Result<(Arc<dyn Disk>, Store)> {
         let limits = super::store_limits(config.storage.retained_bytes);
-        match Store::open(self.part(STORE)?, limits)
+        let disk = self.part(STORE)?;
+        match Store::open(disk.clone(), limits)
+            .map(move |store| (disk, store))
             .map_err(|error| (matches!(error, store::Error::Missing), error))
         {
-            Ok(store) => return Ok(store),
+            Ok(opened) => return Ok(opened),
             Err((true, _)) => {}
             Err((false, error)) => match Failure::from(error) {
                 Failure::StoreDamaged(damage) => self.set_store_aside(config, &damage)?,
@@ -266,8 +339,9 @@ impl DataFolder {
             },
         }
         let unknown = Checkpoint::unknown(config.contacts());
-        Ok(Store::create(self.part(STORE)?, limits, unknown.slot(), unknown.encode())
-            .map_err(Failure::from)?)
+        let disk = self.part(STORE)?;
+        let store = Store::create(disk.clone(), limits, unknown.slot(), unknown.encode());
+        Ok((disk, store.map_err(Failure::from)?))
     }
 
     fn part(&self, name: &str) -> io::Result<Arc<dyn Disk>> {

@@ -23,7 +23,7 @@ mod tls;
 pub use address::check_new_addresses;
 pub(crate) use anchors::find_anchor;
 pub use cluster::{ClusterFolder, Founding};
-pub use data::DataFolder;
+pub use data::{DataFolder, VouchTerms};
 pub use identity::Membership;
 pub(crate) use identity::random_bytes;
 pub use restore::Backup;

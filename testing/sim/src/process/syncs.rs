@@ -62,6 +62,7 @@ impl Process {
             self.wal.trim_now()?;
         }
         let durable = self.store.checkpoint()?;
+        self.anchor.handle_stored(durable, true)?;
         env.trace(Detail::Messages, self.id.host, format_args!("syncs its store at slot {durable}"));
         self.tell_stored();
         while env.rng.random_ratio(7, 8) && self.store.maintain()? {}

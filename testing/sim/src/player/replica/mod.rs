@@ -172,14 +172,8 @@ impl Host {
 
     fn open_anchor(&self, wal: &Wal, random: u64) -> Anchor {
         let disk = Some(self.anchors.clone() as _);
-        let place = AnchorPlace {
-            disk,
-            is_lasting: true,
-            knows_other_folder: false,
-            is_stamped_copy: false,
-            boot: Some(self.boot),
-        };
-        Anchor::open(place, self.disks.wal.clone(), wal.end(), random).expect("the disk does not fail")
+        let place = AnchorPlace { disk, is_lasting: true, boot: Some(self.boot), ..AnchorPlace::default() };
+        Anchor::open(place, self.disks.wal.clone(), None, wal.end(), random).expect("the disk does not fail")
     }
 
     pub fn reboot(&mut self) {
