@@ -53,9 +53,9 @@ const V2: Formats = Formats {
     command: 5,
     consensus: 5,
     rows: 2,
-    store: 6,
+    store: 7,
     wal: 2,
-    transfer: 5,
+    transfer: 6,
     data_folder: 1,
     anchor: 1,
     constants: Constants {

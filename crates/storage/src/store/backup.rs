@@ -86,7 +86,7 @@ impl Export {
 impl Store {
     /// Takes hold of all that has been applied, for a backup.
     pub fn start_export(&self) -> Result<Export> {
-        let files = self.watch(|| self.write_applied(&mut self.0.committer.lock(), 0, false))?;
+        let files = self.watch(|| self.write_applied(&mut self.0.committer.lock(), None, false))?;
         let files = Arc::new(Files { staged: None, ..Files::clone(&files) });
         let mut exports = self.0.exports.lock();
         exports.retain(|earlier| earlier.strong_count() > 0);
@@ -153,7 +153,7 @@ impl Store {
         hold_leases_ms: Option<u64>,
     ) -> Result<()> {
         let (folder, committer) = (&self.0.folder, &mut *self.0.committer.lock());
-        let mut files = Files::clone(&*self.write_applied(committer, 0, true)?);
+        let mut files = Files::clone(&*self.write_applied(committer, None, true)?);
         let mut machine = self.with_machine(Clone::clone)?;
         machine.begin_history(history, quorumline_state::Cause::Restore { first_position });
         machine.hold_back_leases(hold_leases_ms);

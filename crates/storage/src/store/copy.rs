@@ -14,7 +14,8 @@ use super::error::{Error, Result};
 use super::files::{Bounds, Files, Folder, Frame, Segment, SegmentWriter, kind};
 use super::index::Memtable;
 use super::limits::ENTRY_OVERHEAD_BYTES;
-use super::memory::Memory;
+use super::memory::{Appender, Memory};
+use super::retention::{Floors, Retention};
 use super::rows::RowTable;
 use super::space::cost_of_entry;
 use super::{Head, Store};
@@ -52,9 +53,10 @@ impl Store {
             return Err(Error::OutOfRoom);
         }
         let mut last = memory.head.position;
+        let mut ledger = Appender::new(&mut memory.recent, &memory.files, &self.0.cache);
         for entry in entries {
             assert!(std::mem::replace(&mut last, entry.position) < entry.position, "entries come in order");
-            memory.recent.push(entry, None);
+            ledger.push(entry, None).map_err(|error| memory.failure.insert(error).clone())?;
         }
         assert!(last <= position, "a copy never goes back");
         if position > memory.head.position {
@@ -119,6 +121,7 @@ impl Rebuild {
         let rows = RowTable::new(self.machine.rows(), head.slot);
         let mut files = Files::empty(head, rows.rewrite().write(&self.folder)?);
         files.bounds = Bounds { first: position + 1, horizon: position, deletes_from: position + 1 };
+        files.retention = Retention::new(Floors::flat(position)).into();
         files.cluster_version = self.machine.cluster_version();
         self.merge_into(&mut files)?;
 

@@ -14,6 +14,10 @@ pub(super) const UNSYNCED_BYTES_MAX: u64 = 8 << 20;
 pub(super) const SCRUB_BYTES: u64 = 1 << 20;
 /// How many keys one page of a listing may look at, the deleted ones among them.
 pub(super) const LISTED_KEYS_MAX: usize = 1 << 14;
+/// How many keys a reader copies from a memtable at once, while apply waits.
+pub(super) const EXCERPT_KEYS_MAX: usize = 1 << 10;
+/// How much one page of a range's changes may scan.
+pub(super) const CHANGES_SCANNED_BYTES_MAX: u64 = 16 << 20;
 /// A slot whose applying has kept a reader out for this many tries of the lock counts as hung.
 pub(super) const LOCK_TRIES_MAX: u32 = 100;
 pub(super) const LOCK_TRY: Duration = Duration::from_millis(100);
@@ -42,8 +46,7 @@ pub struct Limits {
     pub memtable_bytes: u64,
     pub index_node_bytes: usize,
     pub cached_nodes: usize,
-    /// A position can be listed for at least this many checkpoints after it was last used, unless an
-    /// eighth of the retained log is written sooner.
+    /// A listing keeps its position readable for this many checkpoints after each page.
     pub horizon_checkpoints: u32,
     /// How many deleted rows are remembered for peers that are catching up. A long one counts as several.
     pub deleted_rows_max: usize,
@@ -108,10 +111,9 @@ impl Limits {
         4 * self.reply_bytes as usize
     }
 
-    /// The horizon trails the head by one or two such steps of the index. With the runs that await a merge, and the
-    /// merge's own output, old versions then take about five steps of the disk.
-    pub(super) fn index_step_bytes(&self) -> u64 {
-        (self.retained_bytes / 16).max(self.memtable_bytes)
+    /// Every key can be read as of any position since which writes have superseded less than this.
+    pub(super) fn history_bytes(&self) -> u64 {
+        self.retained_bytes / 8
     }
 
     /// Apply waits for trimming once the log is this long, which bounds the disk as well as memory.

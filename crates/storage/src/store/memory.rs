@@ -11,9 +11,9 @@ use quorumline_state::{Answer, ApplyError, Entry, Latest, Ledger, Machine, Outco
 
 use super::error::{Error, Result};
 use super::files::{Chunk, Files, Frame};
-use super::index::{self, Memtable, NodeCache, Version};
-use super::limits::ENTRY_OVERHEAD_BYTES;
-use super::space::{CONDITION_ROW_BYTES, FileSizes, REQUEST_ROW_BYTES, cost_of_entry, entry_cost};
+use super::index::{self, Excerpt, Keys, Memtable, NodeCache, Version};
+use super::limits::{ENTRY_OVERHEAD_BYTES, EXCERPT_KEYS_MAX};
+use super::space::{CONDITION_ROW_BYTES, FileSizes, REQUEST_ROW_BYTES, cost_of_entry, index_cost, log_cost};
 use super::{Head, Store};
 use crate::budget::Purpose;
 
@@ -60,6 +60,8 @@ pub(super) struct Recent {
     pub unwritten_cost: u64,
     /// See [`Store::spent_bytes`].
     pub spent_bytes: u64,
+    /// What the unwritten entries have [superseded](super::retention::Superseded).
+    pub superseded_bytes: u64,
     pub memtable: Memtable,
     /// The memtable before, while a checkpoint writes it.
     pub frozen: Option<Arc<Memtable>>,
@@ -79,13 +81,18 @@ impl Recent {
         })
     }
 
-    pub fn push(&mut self, entry: &Entry, payer: Option<Payer>) {
+    /// `previous` is the latest version of its key until now.
+    fn push(&mut self, entry: &Entry, payer: Option<Payer>, previous: Option<Version>) {
         let frame = Frame::after(self.tail.back(), entry, payer);
+        let item_bytes = entry.key.as_ref().map_or(0, |key| index_cost(key.len()));
+        let replaced = previous.filter(|previous| !previous.is_delete);
+        self.superseded_bytes += replaced.map_or(0, |replaced| u64::from(replaced.bytes) + item_bytes);
+        self.superseded_bytes += if frame.is_delete() { frame.size() + item_bytes } else { 0 };
         self.memtable.insert(&frame);
         self.tail_bytes += weight(&frame);
         self.unwritten_bytes += weight(&frame);
         self.tail.push_back(frame);
-        self.unwritten_cost += entry_cost(entry.key.as_deref(), entry.value.as_deref());
+        self.unwritten_cost += log_cost(entry);
         self.spent_bytes += cost_of_entry(entry);
     }
 
@@ -114,7 +121,7 @@ impl Recent {
     }
 
     /// Newest first.
-    fn memtables(&self) -> impl Iterator<Item = &Memtable> {
+    pub fn memtables(&self) -> impl Iterator<Item = &Memtable> {
         [&self.memtable].into_iter().chain(self.frozen.as_deref())
     }
 
@@ -122,8 +129,12 @@ impl Recent {
         self.memtables().find_map(|memtable| memtable.version(key, at))
     }
 
-    pub fn first_key(&self, from: &[u8]) -> Option<Bytes> {
-        self.memtables().filter_map(|memtable| memtable.first_key(from)).min()
+    /// See [`Memtable::around`].
+    pub fn around(&self, key: &[u8], at: u64) -> (Option<Version>, Option<u64>) {
+        self.memtables().map(|memtable| memtable.around(key, at)).fold((None, None), |newer, older| match newer {
+            (None, next) => (older.0, older.1.or(next)),
+            found => found,
+        })
     }
 
     /// These entries are now in the files. Returns those that leave memory, to be freed unlocked.
@@ -140,22 +151,46 @@ impl Recent {
     }
 }
 
-struct Appender<'a> {
+/// The store as the machine sees it.
+pub(super) struct Appender<'a> {
     recent: &'a mut Recent,
     files: &'a Files,
     cache: &'a NodeCache,
+    /// The last key that was looked up, which as a rule is the next to be written, and what was found.
+    last_key: Vec<u8>,
+    last_found: Option<Version>,
+}
+
+impl<'a> Appender<'a> {
+    pub fn new(recent: &'a mut Recent, files: &'a Files, cache: &'a NodeCache) -> Self {
+        Self { recent, files, cache, last_key: Vec::new(), last_found: None }
+    }
+
+    fn version(&mut self, key: &[u8]) -> Result<Option<Version>> {
+        if self.last_key != key {
+            self.last_found = match self.recent.version(key, u64::MAX) {
+                None => index::version_in(&self.files.runs, self.cache, key, u64::MAX)?,
+                found => found,
+            };
+            key.clone_into(&mut self.last_key);
+        }
+        Ok(self.last_found)
+    }
+
+    pub fn push(&mut self, entry: &Entry, payer: Option<Payer>) -> Result<()> {
+        let previous = entry.key.as_ref().map(|key| self.version(key)).transpose()?.flatten();
+        self.recent.push(entry, payer, previous);
+        self.last_key.clear();
+        self.last_found = None;
+        Ok(())
+    }
 }
 
 impl View for Appender<'_> {
     type Error = Error;
 
     fn latest(&mut self, key: &[u8]) -> Result<Option<Latest>> {
-        let version = match self.recent.version(key, u64::MAX) {
-            None => index::version_in(&self.files.runs, self.cache, key, u64::MAX)?,
-            found => found,
-        };
-        let live = version.filter(|version| !version.is_delete);
-        Ok(live.map(|Version { position, charge, .. }| Latest::without_meta(position, charge)))
+        Ok(self.version(key)?.and_then(Version::live))
     }
 
     fn value(&mut self, _: &[u8], latest: &Latest) -> Result<Bytes> {
@@ -167,13 +202,15 @@ impl View for Appender<'_> {
     }
 
     fn range(&mut self, start: &[u8], end: Option<&[u8]>, count: usize) -> Result<Vec<(Bytes, Latest)>> {
-        let (mut found, mut from) = (Vec::new(), start.to_vec());
-        while found.len() < count {
-            let in_runs = index::first_key_in(&self.files.runs, self.cache, &from)?;
-            let first = in_runs.into_iter().chain(self.recent.first_key(&from)).min();
-            let Some(key) = first.filter(|key| end.is_none_or(|end| key[..] < *end)) else { break };
-            from = [&key[..], &[0]].concat();
-            found.extend(self.latest(&key)?.map(|latest| (key, latest)));
+        let (mut found, mut next) = (Vec::new(), Some(Arc::from(start)));
+        while let Some(start) = next.filter(|_| found.len() < count) {
+            let (keys, wanted) = (Keys { start: &start, end }, (count - found.len()).clamp(8, EXCERPT_KEYS_MAX));
+            let excerpt = Excerpt::take(self.recent.memtables(), keys, u64::MAX, wanted);
+            excerpt.scan(&self.files.runs, self.cache, keys, |key, version| {
+                found.extend(version.and_then(Version::live).map(|latest| (Bytes::copy_from_slice(key), latest)));
+                found.len() < count
+            })?;
+            next = excerpt.rest;
         }
         Ok(found)
     }
@@ -181,8 +218,7 @@ impl View for Appender<'_> {
 
 impl Ledger for Appender<'_> {
     fn append(&mut self, entry: Entry, payer: Option<Payer>) -> Result<()> {
-        self.recent.push(&entry, payer);
-        Ok(())
+        self.push(&entry, payer)
     }
 }
 
@@ -223,7 +259,7 @@ impl Store {
         assert!(slot > memory.head.slot, "slot {slot} was applied after slot {}", memory.head.slot);
         let _applying = self.begin_applying(memory);
         memory.machine.begin_slot(parting);
-        let mut ledger = Appender { recent: &mut memory.recent, files: &memory.files, cache: &self.0.cache };
+        let mut ledger = Appender::new(&mut memory.recent, &memory.files, &self.0.cache);
         let answers = commands.into_iter().map(|command| memory.machine.apply(command, &mut ledger));
         match answers.collect::<Result<Vec<_>, _>>() {
             Ok(answers) => {

@@ -1,7 +1,7 @@
 //! The store: the applied log, its keyed view, and the machine that decides what is appended.
 //!
 //! A value is written once, to the log. The keyed view is an index from keys to positions, and
-//! trimming *thins* a segment down to the entries that are still some key's latest. So the whole state
+//! trimming *thins* a segment down to the entries that are still some key's latest, or part of its history. So the whole state
 //! is one sequence of entries in order of position, dense at the young end and sparse at the old:
 //!
 //! ```text
@@ -10,7 +10,8 @@
 //!  | only the keys' latest  | every entry, until it is trimmed                     |
 //! ```
 //!
-//! - `memory` applies slots, and `read` answers from memory and files together. `glance` waits for neither.
+//! - `memory` applies slots, and `read`, `keys` and `timeline` answer from memory and files together. `glance` waits for neither.
+//! - `retention` says how much of the keys' past is kept.
 //! - `upkeep` writes checkpoints, trims and scrubs. `files`, `index` and `rows` are what it writes.
 //! - `space` says what all of that needs of the disk's budget.
 //! - `transfer` catches up from peers, and `backup` copies the store to a stream and back.
@@ -29,12 +30,15 @@ mod error;
 mod files;
 mod glance;
 mod index;
+mod keys;
 mod limits;
 mod memory;
 mod migrate;
 mod read;
+mod retention;
 mod rows;
 mod space;
+mod timeline;
 mod transfer;
 mod unmarked;
 mod upkeep;
@@ -42,7 +46,7 @@ mod whole;
 
 use std::collections::BTreeSet;
 use std::ops::Range;
-use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, OnceLock, Weak};
 
 use bytes::Bytes;
@@ -58,10 +62,13 @@ pub use self::error::{Error, ReadError};
 pub use self::files::is_numbered_file;
 use self::files::{Files, Folder, Manifest};
 use self::glance::Before;
+pub use self::index::Keys;
 use self::index::{Memtable, NodeCache};
+pub use self::keys::{Found, Query};
 pub use self::limits::Limits;
 use self::memory::Memory;
-pub use self::read::{Found, Page};
+pub use self::read::Page;
+use self::retention::{Floors, Listings};
 use self::rows::RowTable;
 pub use self::space::cost_of;
 use self::transfer::Snapshots;
@@ -127,8 +134,9 @@ struct Shared {
     /// See [`Store::is_accepted`].
     is_accepted: AtomicBool,
     cache: NodeCache,
-    /// The oldest position listed, or copied by a peer, since the horizon last moved.
-    oldest_listed: AtomicU64,
+    listings: Mutex<Listings>,
+    /// See [`Store::pin_history`].
+    pins: Mutex<Floors>,
     folder: Folder,
     limits: Limits,
     /// The most log that the file system can hold, once its size is known.
@@ -211,7 +219,8 @@ impl Store {
             exports: Mutex::default(),
             lost: Mutex::default(),
             cache: NodeCache::new(limits.cached_nodes),
-            oldest_listed: AtomicU64::new(u64::MAX),
+            listings: Mutex::default(),
+ pins: Mutex::new(Floors::flat(u64::MAX)),
             folder,
             limits,
             fitting_log_bytes: OnceLock::new(),

@@ -20,6 +20,10 @@ pub(super) const CONDITION_ROW_BYTES: u64 = 10;
 const FENCE_BYTES: u64 = size_of::<quorumline_state::Fence>() as u64;
 /// What a lease's row holds beyond its key, which is mostly its service's name.
 const LEASE_ROW_BYTES: u64 = 80;
+/// What an entry's metadata adds to its frame, beyond its author's name, while positions and times are below 2^53.
+const META_BYTES: u64 = 46;
+/// The same with the longest name.
+const META_BYTES_MAX: u64 = META_BYTES + quorumline_state::limits::SERVICE_NAME_BYTES_MAX as u64;
 /// What the manifest says of one file.
 const MANIFEST_BYTES_PER_FILE: u64 = 64;
 
@@ -29,17 +33,22 @@ pub(super) fn index_cost(key_bytes: usize) -> u64 {
 }
 
 /// What an entry takes in the log, and in the tables if it sets rights or a quota.
-pub(super) fn entry_cost(key: Option<&[u8]>, value: Option<&[u8]>) -> u64 {
+fn entry_cost(key: Option<&[u8]>, value: Option<&[u8]>) -> u64 {
     let bytes = [key, value].into_iter().flatten().map(<[u8]>::len).sum::<usize>() as u64;
     let copies = if key.is_some_and(quorumline_state::is_control_key) { 2 } else { 1 };
     copies * (bytes + FRAME_OVERHEAD_BYTES)
 }
 
-/// What an entry takes from the room. The index counts twice, since it is workspace too.
-pub(super) fn cost_of_entry(Entry { key, value, fence, .. }: &Entry) -> u64 {
+/// The same, with its fence and its metadata.
+pub(super) fn log_cost(Entry { key, value, fence, meta, .. }: &Entry) -> u64 {
     fence.map_or(0, |_| FENCE_BYTES)
+        + meta.as_ref().map_or(0, |meta| META_BYTES + meta.author.len() as u64)
         + entry_cost(key.as_deref(), value.as_deref())
-        + key.as_ref().map_or(0, |key| 2 * index_cost(key.len()))
+}
+
+/// What an entry takes from the room. The index counts twice, since it is workspace too.
+pub(super) fn cost_of_entry(entry: &Entry) -> u64 {
+    log_cost(entry) + entry.key.as_ref().map_or(0, |key| 2 * index_cost(key.len()))
 }
 
 /// The most that applying an operation takes from the room. The index counts twice, since it is workspace too.
@@ -51,7 +60,7 @@ pub fn cost_of(operation: &Operation) -> u64 {
         let lease_cost = key
             .filter(|_| is_leased)
             .map_or(0, |key| deletes_cost(1, key.len()) + 2 * key_cost + FENCE_BYTES);
-        entry_cost(key, value) + 2 * key_cost + lease_cost
+        entry_cost(key, value) + META_BYTES_MAX + 2 * key_cost + lease_cost
     };
     REQUEST_ROW_BYTES
         + match operation {
@@ -70,7 +79,7 @@ pub fn cost_of(operation: &Operation) -> u64 {
 
 /// What the deletes of so many keys, of so many bytes in all, will take: in the log, in the index and in the workspace.
 fn deletes_cost(keys: usize, key_bytes: usize) -> u64 {
-    let overhead = keys as u64 * (FRAME_OVERHEAD_BYTES + 2 * ITEM_OVERHEAD_BYTES);
+    let overhead = keys as u64 * (FRAME_OVERHEAD_BYTES + META_BYTES_MAX + 2 * ITEM_OVERHEAD_BYTES);
     key_bytes as u64 + 2 * index_cost(key_bytes) + overhead
 }
 
@@ -93,6 +102,8 @@ impl FileSizes {
             files.log.iter().chain(&files.thinned).chain(staged.flat_map(|staged| &staged.segments));
         let manifest =
             MANIFEST_BYTES_PER_FILE * (files.all().count() as u64 + 4) + files.head.checkpoint.len() as u64;
+        let floors = files.retention.floors.steps().iter().map(|(key, _)| key.len() as u64);
+        let manifest = manifest + floors.chain(files.superseded.0.iter().map(|_| 0)).map(|key| key + 16).sum::<u64>();
         Self {
             all: files.all().map(|(_, bytes)| bytes).sum(),
             log: files.log_bytes(),

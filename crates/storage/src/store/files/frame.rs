@@ -1,29 +1,99 @@
 //! An entry as a block. It is encoded once, on apply, and is the same in memory, on disk and on the wire.
 //!
-//! The payload is the position (8 bytes), the key's length (2 bytes, with the top bit set for a
-//! delete, the next if there is a payer, the next if its command made the following entry too, the next if it made the
-//! one before, and the next if there is a fence), the key, the fence if any (16 bytes), the payer if any (4 bytes) and the value.
+//! | part of the payload | bytes | present |
+//! |---|---|---|
+//! | position | 7 | always |
+//! | more flags, which are all clear in formats 1 to 6 | 1 | always |
+//! | flags, and the key's length in the low 11 bits | 2 | always |
+//! | the length of a longer key | 2 | `LONG_KEY` |
+//! | key | | always |
+//! | fence | 16 | `HAS_FENCE` |
+//! | payer | 4 | `HAS_PAYER` |
+//! | the metadata's length, and then varints: revision, time, create revision and version, lease. Then the author. | | `HAS_META` |
+//! | value | | always |
 
 use std::num::NonZeroU32;
 
-use bytes::Buf;
-use quorumline_state::{Charge, Entry, Fence, Payer};
+use bytes::{Buf, BufMut};
+use quorumline_state::{Charge, Entry, Fence, Latest, LeaseEnd, LeaseId, Meta, Payer};
 
 use super::block::{Block, HEADER_BYTES};
+use super::varint;
 
 const PREFIX_BYTES: usize = 10;
-const DELETE: u16 = 1 << 15;
-const HAS_PAYER: u16 = 1 << 14;
-const CONTINUED: u16 = 1 << 13;
-const CONTINUES: u16 = 1 << 12;
-const HAS_FENCE: u16 = 1 << 11;
+const POSITION_END: u64 = 1 << 56;
 const FENCE_BYTES: usize = 16;
 const PAYER_BYTES: usize = 4;
 
-const _: () = assert!(quorumline_state::limits::KEY_BYTES_MAX < HAS_FENCE as usize);
+const LONG_KEY: u32 = 1 << 0;
+const HAS_META: u32 = 1 << 1;
+/// Without it, a put is the first version of its key.
+const HAS_VERSION: u32 = 1 << 2;
+const TOKEN_LEASE: u32 = 1 << 3;
+const GRANTED_LEASE: u32 = 1 << 4;
+const EXPIRED: u32 = 1 << 5;
+const RELEASED: u32 = 1 << 6;
+const UNUSED: u32 = 1 << 7;
+const KEY_LENGTH_SHIFT: u32 = 8;
+const SHORT_KEY_BYTES_MAX: usize = (1 << 11) - 1;
+const HAS_FENCE: u32 = 1 << 19;
+/// Its command made the entry before it too.
+const CONTINUES: u32 = 1 << 20;
+/// Its command made the next entry too.
+const CONTINUED: u32 = 1 << 21;
+const HAS_PAYER: u32 = 1 << 22;
+const DELETE: u32 = 1 << 23;
+
+const _: () = assert!(quorumline_state::limits::KEY_BYTES_MAX <= u16::MAX as usize);
 
 #[derive(Clone, Debug)]
 pub(in crate::store) struct Frame(Block);
+
+/// A frame's payload, cut into its parts. An absent part is empty.
+struct Parts<'a> {
+    key: &'a [u8],
+    fence: &'a [u8],
+    payer: &'a [u8],
+    meta: &'a [u8],
+    value: &'a [u8],
+}
+
+fn flag(flag: u32, is_set: bool) -> u32 {
+    if is_set { flag } else { 0 }
+}
+
+fn prefix(position: u64, flags: u32) -> [u8; PREFIX_BYTES] {
+    assert!(position < POSITION_END);
+    let bytes = (u128::from(flags) << 56 | u128::from(position)).to_le_bytes();
+    *bytes.first_chunk().expect("it is longer")
+}
+
+/// The create revision and the version that need not be written.
+fn first_version(revision: u64, is_put: bool) -> (u64, u64) {
+    if is_put { (revision, 1) } else { (0, 0) }
+}
+
+/// Returns the flags that go with it.
+fn put_meta(out: &mut impl BufMut, entry: &Entry, meta: &Meta) -> u32 {
+    let is_put = entry.key.is_some() && entry.value.is_some();
+    let has_version = (meta.create_revision, meta.version) != first_version(meta.revision, is_put);
+    varint::put_near(out, entry.position, meta.revision);
+    varint::put(out, meta.time_ms);
+    if has_version {
+        varint::put_near(out, meta.revision, meta.create_revision);
+        varint::put(out, meta.version);
+    }
+    if let Some(LeaseId::Token(number) | LeaseId::Granted(number)) = meta.lease {
+        varint::put(out, number);
+    }
+    out.put_slice(&meta.author);
+    HAS_META
+        | flag(HAS_VERSION, has_version)
+        | flag(TOKEN_LEASE, matches!(meta.lease, Some(LeaseId::Token(_))))
+        | flag(GRANTED_LEASE, matches!(meta.lease, Some(LeaseId::Granted(_))))
+        | flag(EXPIRED, meta.lease_end == Some(LeaseEnd::Expired))
+        | flag(RELEASED, meta.lease_end == Some(LeaseEnd::Released))
+}
 
 impl Frame {
     pub fn new(entry: &Entry, payer: Option<Payer>) -> Self {
@@ -33,23 +103,47 @@ impl Frame {
     /// An entry that follows `previous` in the log.
     pub fn after(previous: Option<&Self>, entry: &Entry, payer: Option<Payer>) -> Self {
         let key = entry.key.as_deref().unwrap_or_default();
-        assert!(key.len() < HAS_FENCE as usize, "an invalid request was submitted");
-        let flags = key.len() as u16 | if entry.value.is_none() { DELETE } else { 0 };
-        let flags = flags | if entry.continued { CONTINUED } else { 0 };
-        let flags = flags | if previous.is_some_and(Self::is_continued) { CONTINUES } else { 0 };
-        let fence = entry.fence.map(|fence| [fence.began_at_micros, fence.token].map(u64::to_le_bytes));
-        let (flags, fence) =
-            fence.as_ref().map_or((flags, &[][..]), |fence| (flags | HAS_FENCE, fence.as_flattened()));
-        let payer = payer.map(|payer| payer.0.get().to_le_bytes());
-        let (flags, payer) = payer.as_ref().map_or((flags, &[][..]), |payer| (flags | HAS_PAYER, payer));
+        let length = u16::try_from(key.len()).expect("an invalid request was submitted").to_le_bytes();
+        let (mut flags, length) = match key.len() {
+            short @ ..=SHORT_KEY_BYTES_MAX => ((short as u32) << KEY_LENGTH_SHIFT, &[][..]),
+            _ => (LONG_KEY, &length[..]),
+        };
+        flags |= flag(DELETE, entry.value.is_none())
+            | flag(CONTINUED, entry.continued)
+            | flag(CONTINUES, previous.is_some_and(Self::is_continued))
+            | flag(HAS_FENCE, entry.fence.is_some())
+            | flag(HAS_PAYER, payer.is_some());
+        let mut buffer = [0; FENCE_BYTES + PAYER_BYTES + 1 + u8::MAX as usize];
+        let (capacity, mut rest) = (buffer.len(), &mut buffer[..]);
+        if let Some(fence) = entry.fence {
+            rest.put_u64_le(fence.began_at_micros);
+            rest.put_u64_le(fence.token);
+        }
+        if let Some(payer) = payer {
+            rest.put_u32_le(payer.0.get());
+        }
+        let mut used = capacity - rest.len();
+        if let Some(meta) = &entry.meta {
+            let (length, rest) = rest.split_first_mut().expect("there is room");
+            let mut rest = &mut rest[..u8::MAX as usize];
+            flags |= put_meta(&mut rest, entry, meta);
+            *length = u8::MAX - rest.len() as u8;
+            used += 1 + usize::from(*length);
+        }
         let value = entry.value.as_deref().unwrap_or_default();
-        Self(Block::new(&[&entry.position.to_le_bytes(), &flags.to_le_bytes(), key, fence, payer, value]))
+        Self(Block::new(&[&prefix(entry.position, flags), length, key, &buffer[..used], value]))
     }
 
     pub fn parse(block: Block) -> Option<Self> {
-        let frame = Self(block);
-        let length = frame.0.payload().len();
-        (length >= PREFIX_BYTES && length >= frame.value_offset()).then_some(frame)
+        let frame = (block.payload().len() >= PREFIX_BYTES).then_some(Self(block))?;
+        let parts = frame.try_parts()?;
+        let is_known = !frame.has(UNUSED) && (!frame.has(HAS_META) || frame.try_meta(&parts).is_some());
+        is_known.then_some(frame)
+    }
+
+    /// The position that a block which has not been checked claims, if it is a frame.
+    pub fn claimed_position(block: &[u8]) -> Option<u64> {
+        Some(u64::from_le_bytes(*block.get(HEADER_BYTES..)?.first_chunk()?) % POSITION_END)
     }
 
     pub fn block(&self) -> &Block {
@@ -61,11 +155,11 @@ impl Frame {
     }
 
     pub fn position(&self) -> u64 {
-        self.0.payload().get_u64_le()
+        Self::claimed_position(self.0.bytes()).expect("parsed already")
     }
 
     pub fn key(&self) -> Option<&[u8]> {
-        Some(&self.0.payload()[PREFIX_BYTES..][..self.key_length()]).filter(|key| !key.is_empty())
+        Some(self.parts().key).filter(|key| !key.is_empty())
     }
 
     /// Whether it is the entry that the index names for its key. The index forgets a deleted key long
@@ -75,43 +169,58 @@ impl Frame {
     }
 
     pub fn is_delete(&self) -> bool {
-        self.flags() & DELETE != 0
+        self.has(DELETE)
     }
 
     /// Whether its command made the next entry too.
     pub fn is_continued(&self) -> bool {
-        self.flags() & CONTINUED != 0
+        self.has(CONTINUED)
     }
 
     /// Whether its command made the entry before it too. A log that has lost that one must not begin here.
     pub fn continues(&self) -> bool {
-        self.flags() & CONTINUES != 0
+        self.has(CONTINUES)
     }
 
     /// The same entry, with other answers to [`Self::continues`] and [`Self::is_continued`].
     pub fn with_marks(&self, continues: bool, is_continued: bool) -> Self {
-        let marks = if continues { CONTINUES } else { 0 } | if is_continued { CONTINUED } else { 0 };
-        let (flags, payload) = (self.flags() & !(CONTINUES | CONTINUED) | marks, self.0.payload());
-        Self(Block::new(&[&payload[..8], &flags.to_le_bytes(), &payload[PREFIX_BYTES..]]))
+        let marks = flag(CONTINUES, continues) | flag(CONTINUED, is_continued);
+        let prefix = prefix(self.position(), self.flags() & !(CONTINUES | CONTINUED) | marks);
+        Self(Block::new(&[&prefix, &self.0.payload()[PREFIX_BYTES..]]))
     }
 
-    /// What the entry counts for in its writer's quota.
-    pub fn charge(&self) -> Option<Charge> {
-        let (before, value) = self.0.payload().split_at(self.value_offset());
-        let payer = NonZeroU32::new((&before[self.payer_offset()..]).try_get_u32_le().ok()?)?;
-        Some(Charge { payer: Payer(payer), bytes: Charge::bytes_of(self.key()?, value) })
+    /// What the entry would count for in a quota.
+    pub fn live_bytes(&self) -> u32 {
+        let Parts { key, value, .. } = self.parts();
+        Charge::bytes_of(key, value)
+    }
+
+    /// What the index says of it.
+    pub fn latest(&self) -> Latest {
+        let (position, mut parts) = (self.position(), self.parts());
+        let payer = parts.payer.try_get_u32_le().ok().and_then(NonZeroU32::new).map(Payer);
+        let charge = payer.map(|payer| Charge { payer, bytes: Charge::bytes_of(parts.key, parts.value) });
+        match self.try_meta(&parts) {
+            Some((Meta { revision, create_revision, version, lease, .. }, _)) => {
+                Latest { position, revision, create_revision, version, lease, charge }
+            }
+            None => Latest::without_meta(position, charge),
+        }
     }
 
     /// The entry shares the frame's memory.
     pub fn entry(&self) -> Entry {
-        let bytes = self.0.bytes();
+        let (bytes, parts) = (self.0.bytes(), self.parts());
+        let fence = |mut fence: &[u8]| {
+            Some(Fence { began_at_micros: fence.try_get_u64_le().ok()?, token: fence.try_get_u64_le().ok()? })
+        };
         Entry {
             position: self.position(),
-            key: self.key().map(|key| bytes.slice_ref(key)),
-            value: (!self.is_delete()).then(|| bytes.slice(HEADER_BYTES + self.value_offset()..)),
+            key: (!parts.key.is_empty()).then(|| bytes.slice_ref(parts.key)),
+            value: (!self.is_delete()).then(|| bytes.slice_ref(parts.value)),
             continued: self.is_continued(),
-            fence: self.fence(),
-            meta: None,
+            fence: fence(parts.fence),
+            meta: self.try_meta(&parts).map(|(meta, author)| Meta { author: bytes.slice_ref(author), ..meta }),
         }
     }
 
@@ -119,25 +228,55 @@ impl Frame {
         Self(self.0.detached())
     }
 
-    fn flags(&self) -> u16 {
-        (&self.0.payload()[8..]).get_u16_le()
+    fn flags(&self) -> u32 {
+        (&self.0.payload()[PREFIX_BYTES - 4..]).get_u32_le() >> 8
     }
 
-    fn key_length(&self) -> usize {
-        (self.flags() & !(DELETE | HAS_PAYER | CONTINUED | CONTINUES | HAS_FENCE)).into()
+    fn has(&self, flag: u32) -> bool {
+        self.flags() & flag != 0
     }
 
-    fn fence(&self) -> Option<Fence> {
-        let mut bytes = &self.0.payload()[PREFIX_BYTES + self.key_length()..self.payer_offset()];
-        Some(Fence { began_at_micros: bytes.try_get_u64_le().ok()?, token: bytes.try_get_u64_le().ok()? })
+    fn parts(&self) -> Parts<'_> {
+        self.try_parts().expect("parsed already")
     }
 
-    fn payer_offset(&self) -> usize {
-        PREFIX_BYTES + self.key_length() + if self.flags() & HAS_FENCE == 0 { 0 } else { FENCE_BYTES }
+    #[inline]
+    fn try_parts(&self) -> Option<Parts<'_>> {
+        let (flags, mut rest) = (self.flags(), &self.0.payload()[PREFIX_BYTES..]);
+        let key_bytes = match flags & LONG_KEY {
+            0 => (flags >> KEY_LENGTH_SHIFT) as usize & SHORT_KEY_BYTES_MAX,
+            _ => rest.try_get_u16_le().ok()?.into(),
+        };
+        let key = rest.split_off(..key_bytes)?;
+        let fence = rest.split_off(..if flags & HAS_FENCE == 0 { 0 } else { FENCE_BYTES })?;
+        let payer = rest.split_off(..if flags & HAS_PAYER == 0 { 0 } else { PAYER_BYTES })?;
+        let meta_bytes = if flags & HAS_META == 0 { 0 } else { rest.try_get_u8().ok()? };
+        let meta = rest.split_off(..meta_bytes.into())?;
+        Some(Parts { key, fence, payer, meta, value: rest })
     }
 
-    fn value_offset(&self) -> usize {
-        self.payer_offset() + if self.flags() & HAS_PAYER == 0 { 0 } else { PAYER_BYTES }
+    /// The metadata, and its author apart.
+    fn try_meta<'a>(&self, parts: &Parts<'a>) -> Option<(Meta, &'a [u8])> {
+        let rest = &mut Some(parts.meta).filter(|meta| !meta.is_empty())?;
+        let (revision, time_ms) = (varint::take_near(rest, self.position())?, varint::take(rest)?);
+        let (create_revision, version) = match self.has(HAS_VERSION) {
+            true => (varint::take_near(rest, revision)?, varint::take(rest)?),
+            false => first_version(revision, !parts.key.is_empty() && !self.is_delete()),
+        };
+        let lease = match self.flags() & (TOKEN_LEASE | GRANTED_LEASE) {
+            0 => None,
+            TOKEN_LEASE => Some(LeaseId::Token(varint::take(rest)?)),
+            GRANTED_LEASE => Some(LeaseId::Granted(varint::take(rest)?)),
+            _ => return None,
+        };
+        let lease_end = match self.flags() & (EXPIRED | RELEASED) {
+            0 => None,
+            EXPIRED => Some(LeaseEnd::Expired),
+            RELEASED => Some(LeaseEnd::Released),
+            _ => return None,
+        };
+        let author = Default::default();
+        Some((Meta { revision, create_revision, version, lease, author, time_ms, lease_end }, *rest))
     }
 }
 
@@ -149,5 +288,37 @@ mod tests {
     fn a_block_too_short_for_its_position_or_its_key_is_no_entry() {
         assert!(Frame::parse(Block::new(&[&[0; PREFIX_BYTES - 1]])).is_none());
         assert!(Frame::parse(Block::new(&[&[0; 8], &[2, 0], b"k"])).is_none());
+    }
+
+    #[test]
+    fn every_field_reads_back_at_its_extremes() {
+        let numbers = [0, 1, 300, (1 << 53) - 1, u64::MAX];
+        for case in 0..2000 {
+            let pick = |salt: u64, count: usize| {
+                xxhash_rust::xxh3::xxh3_64_with_seed(&u64::to_le_bytes(case), salt) as usize % count
+            };
+            let number = |salt| numbers[pick(salt, numbers.len())];
+            let meta = Meta {
+                revision: number(0),
+                create_revision: number(1),
+                version: number(2),
+                lease: [None, Some(LeaseId::Token(number(3))), Some(LeaseId::Granted(number(3)))][pick(4, 3)],
+                author: vec![b'a'; [0, 64][pick(5, 2)]].into(),
+                time_ms: number(6),
+                lease_end: [None, Some(LeaseEnd::Expired), Some(LeaseEnd::Released)][pick(7, 3)],
+            };
+            let entry = Entry {
+                position: numbers[1 + pick(8, 3)],
+                key: [None, Some(1), Some(2047), Some(2048)][pick(9, 4)].map(|bytes| vec![255; bytes].into()),
+                value: [None, Some(""), Some("value")][pick(10, 3)].map(Into::into),
+                continued: pick(11, 2) == 0,
+                fence: (pick(12, 2) == 0).then_some(Fence { began_at_micros: number(13), token: number(14) }),
+                meta: (pick(15, 4) > 0).then_some(meta),
+            };
+            let payer = NonZeroU32::new(pick(16, 2) as u32).map(Payer);
+            let frame = Frame::parse(Frame::new(&entry, payer).block().clone()).unwrap();
+            let charge = payer.map(|payer| Charge { payer, bytes: frame.live_bytes() });
+            assert_eq!((frame.latest(), frame.entry()), (Latest::of(&entry, charge), entry));
+        }
     }
 }

@@ -16,6 +16,7 @@ use super::{Bounds, Files, LogName, Stage, Staged, schema};
 use crate::store::error::{Error, Result};
 use crate::store::index::Run;
 use crate::store::migrate::decode_old_manifest;
+use crate::store::retention::{Floors, Retention, Superseded};
 use crate::store::rows::RowsFile;
 use crate::store::{BackupContents, Head, Limits};
 
@@ -23,6 +24,8 @@ const NAME: &str = "manifest";
 const DRAFT_NAME: &str = "manifest.new";
 /// Covers the formats of all of the store's files. A new layout belongs to a new cluster version, and leaves this number alone.
 const FORMAT: u32 = quorumline_version::same_at_every_version!(store);
+/// The first whose manifest is a protobuf message.
+const PROTOBUF_FORMAT: u32 = 6;
 /// With a number after it, the [required feature](schema) that stands for every layout of that cluster version.
 const VERSION_FEATURE: &str = "cluster version ";
 
@@ -35,6 +38,8 @@ pub(in crate::store) struct Manifest {
     pub head: Head,
     pub cluster_version: ClusterVersion,
     pub bounds: Bounds,
+    pub floors: Floors,
+    pub superseded: Superseded,
     pub log: Segments,
     pub thinned: Segments,
     pub runs: Runs,
@@ -58,6 +63,8 @@ impl Manifest {
             head: files.head.clone(),
             cluster_version: files.cluster_version,
             bounds: files.bounds,
+floors: files.retention.floors.clone(),
+superseded: files.superseded.clone(),
             log: segments(&files.log),
             thinned: segments(&files.thinned),
             runs: runs(&files.runs),
@@ -109,7 +116,7 @@ impl Manifest {
     /// Every format begins with its number, under the checksum. So no release takes a later format for damage.
     pub fn decode(block: &Block, file: &str) -> Result<Self> {
         let decoded = match block.payload().split_first_chunk() {
-            Some((format, bytes)) if *format == FORMAT.to_le_bytes() => {
+            Some((format, bytes)) if (PROTOBUF_FORMAT..=FORMAT).contains(&u32::from_le_bytes(*format)) => {
                 let mut cluster_version = ClusterVersion::FIRST;
                 for feature in schema::required_features(bytes).into_iter().flatten() {
                     match feature.strip_prefix(VERSION_FEATURE).and_then(|number| number.parse().ok()) {
@@ -167,6 +174,8 @@ impl Manifest {
             head: self.head,
             cluster_version: self.cluster_version,
             bounds: self.bounds,
+retention: Retention::new(self.floors).into(),
+superseded: self.superseded,
             log: segments(self.log)?,
             thinned: segments(self.thinned)?,
             runs: runs(self.runs)?,

@@ -7,7 +7,7 @@
 //!   thinned segment that the log covers exactly.
 //! - If the log holds its first position, a request begins there, unless an earlier release has left that unmarked.
 //! - Only the last log segment can be unsealed. The runs index every entry before it.
-//! - Thinned segments end at or before the horizon, and the horizon at or before the head.
+//! - No floor is after the horizon, and the horizon is not after the head.
 
 mod block;
 mod folder;
@@ -15,6 +15,7 @@ mod frame;
 mod manifest;
 mod schema;
 mod segment;
+pub(super) mod varint;
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -31,6 +32,7 @@ pub(super) use self::segment::{Chunk, Extent, Rest, Segment, SegmentWriter};
 use super::Head;
 use super::error::{Error, Result};
 use super::index::Run;
+use super::retention::{Floors, Retention, Superseded};
 use super::rows::RowsFile;
 
 /// How much of the past has been given up. These only ever rise.
@@ -38,8 +40,7 @@ use super::rows::RowsFile;
 pub(super) struct Bounds {
     /// The log is trimmed just below this position, and nothing earlier is fetched.
     pub first: u64,
-    /// The keyed view can be read at this position and at every later one. An entry that was
-    /// superseded by then may be gone.
+    /// Every key can be read at this position and at every later one. See [`Retention`] for the earlier ones.
     pub horizon: u64,
     /// Below this position even a delete that was never superseded may be gone.
     pub deletes_from: u64,
@@ -65,6 +66,8 @@ pub(super) struct Stage {
     /// The highest of the sources' bounds: together they may have left out whatever any one may have.
     /// A source that keeps less of the log than we do does not count for `first`.
     pub bounds: Bounds,
+    /// The highest of the sources' floors.
+    pub floors: Floors,
     /// A delete matters from this position on. `None` until there are keys, or a head to aim for.
     pub deletes_needed_from: Option<u64>,
 }
@@ -92,6 +95,8 @@ pub(super) struct Files {
     /// That of the rows. It decides which formats may be written.
     pub cluster_version: ClusterVersion,
     pub bounds: Bounds,
+    pub retention: Arc<Retention>,
+    pub superseded: Superseded,
     /// Each list is in order of position.
     pub log: Vec<Arc<Segment>>,
     pub thinned: Vec<Arc<Segment>>,
@@ -110,6 +115,8 @@ impl Files {
             head,
             cluster_version: ClusterVersion::OLDEST,
             bounds: Bounds::NONE,
+            retention: Retention::new(Floors::flat(0)).into(),
+ superseded: Superseded::default(),
             log: Vec::new(),
             thinned: Vec::new(),
             runs: Vec::new(),
@@ -201,10 +208,14 @@ impl Files {
 
     /// An entry that the index points to.
     pub fn frame(&self, position: u64) -> Result<Frame> {
-        let segment = self.segment(position)?;
-        let chunk = segment.chunk(position)?;
-        let frame = chunk.frames.first().filter(|frame| frame.position() == position);
-        frame.map(Frame::detached).ok_or_else(|| Error::damaged(&segment.file.name, "an entry is missing"))
+        let missing = || Ok(self.segment(position)?.file.damaged("an entry is missing"));
+        self.try_frame(position)?.ok_or_else(|| missing().unwrap_or_else(|error| error))
+    }
+
+    /// The entry at a position up to the head, unless trimming has dropped it.
+    pub fn try_frame(&self, position: u64) -> Result<Option<Frame>> {
+        let chunk = self.segment(position)?.chunk(position)?;
+        Ok(chunk.frames.first().filter(|frame| frame.position() == position).map(Frame::detached))
     }
 }
 

@@ -3,7 +3,7 @@
 //! - A field that an older release may ignore, and lose when it next writes the manifest, only needs a new tag.
 //! - Anything that an older release would misread, in this or in any other file, must be named in `required_features`.
 //!
-//! Never reuse a tag. journal/store-format-6.md says how frames and runs can grow in the same way.
+//! Never reuse a tag.
 
 use std::ops::Range;
 
@@ -14,6 +14,7 @@ use super::manifest::{Manifest, Runs, Segments};
 use super::segment::{Extent, Rest};
 use super::{Bounds, LogName, Stage};
 use crate::store::Head;
+use crate::store::retention::{Floors, Superseded};
 
 /// The one field that is read before the others, whose meaning may depend on it.
 #[derive(Message)]
@@ -48,6 +49,27 @@ struct StoredManifest {
     unmarked_to: u64,
     #[prost(bool, tag = "13")]
     is_migrating: bool,
+    /// Format 6 has none.
+    #[prost(message, repeated, tag = "14")]
+    floors: Vec<StoredFloor>,
+    #[prost(message, repeated, tag = "15")]
+    superseded: Vec<StoredSuperseded>,
+}
+
+#[derive(Message)]
+struct StoredFloor {
+    #[prost(bytes = "bytes", tag = "1")]
+    start: Bytes,
+    #[prost(uint64, tag = "2")]
+    position: u64,
+}
+
+#[derive(Message)]
+struct StoredSuperseded {
+    #[prost(uint64, tag = "1")]
+    position: u64,
+    #[prost(uint64, tag = "2")]
+    bytes: u64,
 }
 
 #[derive(Message)]
@@ -108,6 +130,8 @@ struct StoredStage {
     runs: Vec<StoredRun>,
     #[prost(message, optional, tag = "8")]
     history: Option<StoredHistory>,
+    #[prost(message, repeated, tag = "9")]
+    floors: Vec<StoredFloor>,
 }
 
 #[derive(Message)]
@@ -134,6 +158,7 @@ pub fn encode(manifest: &Manifest) -> Vec<u8> {
         start: stage.positions.start,
         end: stage.positions.end,
         bounds: Some(store_bounds(stage.bounds)),
+floors: store_floors(&stage.floors),
         deletes_needed_from: stage.deletes_needed_from,
         segments: store_segments(segments),
         runs: store_runs(runs),
@@ -152,6 +177,8 @@ pub fn encode(manifest: &Manifest) -> Vec<u8> {
         staged,
         unmarked_to: manifest.unmarked_to,
         is_migrating: manifest.is_migrating,
+        floors: store_floors(&manifest.floors),
+        superseded: manifest.superseded.0.iter().map(|&(position, bytes)| StoredSuperseded { position, bytes }).collect(),
     };
     stored.encode_to_vec()
 }
@@ -163,14 +190,20 @@ pub fn decode(bytes: &[u8]) -> Option<Manifest> {
     if let Some(stored) = stored.staged {
         let StoredStage { base_slot, start, end, deletes_needed_from, .. } = stored;
         let bounds = load_bounds(stored.bounds?);
-        let stage = Stage { base_slot, positions: start..end, bounds, deletes_needed_from };
+let floors = load_floors(stored.floors, bounds)?;
+        let stage = Stage { base_slot, positions: start..end, bounds, floors, deletes_needed_from };
         staged = Some((stage, load_segments(stored.segments)?, load_runs(stored.runs)));
         staged_history = stored.history.map(|StoredHistory { position, epoch }| LogName { position, epoch });
     }
+    let bounds = load_bounds(stored.bounds?);
+    let superseded = match stored.floors.is_empty() {
+        true => Superseded::unknown_to(stored.position),
+        false => Superseded(stored.superseded.iter().map(|it| (it.position.min(stored.position), it.bytes)).collect()),
+    };
     Some(Manifest {
         cluster_version: quorumline_version::ClusterVersion::FIRST,
         head: Head { slot: stored.slot, position: stored.position, checkpoint: stored.checkpoint },
-        bounds: load_bounds(stored.bounds?),
+bounds, floors: load_floors(stored.floors, bounds)?, superseded,
         log: load_segments(stored.log)?,
         thinned: load_segments(stored.thinned)?,
         runs: load_runs(stored.runs),
@@ -189,6 +222,17 @@ fn store_bounds(Bounds { first, horizon, deletes_from }: Bounds) -> StoredBounds
 
 fn load_bounds(StoredBounds { first, horizon, deletes_from }: StoredBounds) -> Bounds {
     Bounds { first, horizon, deletes_from }
+}
+
+fn store_floors(floors: &Floors) -> Vec<StoredFloor> {
+    floors.steps().iter().cloned().map(|(start, position)| StoredFloor { start, position }).collect()
+}
+
+fn load_floors(floors: Vec<StoredFloor>, bounds: Bounds) -> Option<Floors> {
+    match floors.is_empty() {
+        true => Some(Floors::flat(bounds.horizon)),
+        false => Vec::from_iter(floors.into_iter().map(|floor| (floor.start, floor.position))).try_into().ok(),
+    }
 }
 
 fn store_segments(segments: &Segments) -> Vec<StoredSegment> {

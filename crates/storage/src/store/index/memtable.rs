@@ -2,8 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::ops::Bound::{Included, Unbounded};
-
-use bytes::Bytes;
+use std::sync::Arc;
 
 use super::Version;
 use super::run::{Run, RunWriter};
@@ -15,7 +14,7 @@ use crate::store::space::index_cost;
 #[derive(Default)]
 pub(in crate::store) struct Memtable {
     /// Oldest version first.
-    keys: BTreeMap<Box<[u8]>, Vec<Version>>,
+    keys: BTreeMap<Arc<[u8]>, Vec<Version>>,
     bytes: u64,
     cost: u64,
 }
@@ -32,13 +31,18 @@ impl Memtable {
     }
 
     pub fn insert(&mut self, frame: &Frame) {
-        let Some(key) = frame.key() else { return };
+        if let Some(key) = frame.key() {
+            self.insert_version(key, Version::of(frame));
+        }
+    }
+
+    /// It replaces a version at the same position.
+    pub fn insert_version(&mut self, key: &[u8], version: Version) {
         self.cost += index_cost(key.len());
-        let version =
-            Version { position: frame.position(), is_delete: frame.is_delete(), charge: frame.charge() };
         if let Some(versions) = self.keys.get_mut(key) {
+            versions.pop_if(|last| last.position() == version.position());
             versions.push(version);
-            self.bytes += 2 * size_of::<Version>() as u64;
+            self.bytes += size_of::<Version>() as u64;
         } else {
             self.keys.insert(key.into(), vec![version]);
             self.bytes += key.len() as u64 + ENTRY_OVERHEAD_BYTES;
@@ -55,13 +59,18 @@ impl Memtable {
     }
 
     pub fn version(&self, key: &[u8], at: u64) -> Option<Version> {
-        let versions = self.keys.get(key)?;
-        versions[..versions.partition_point(|version| version.position <= at)].last().copied()
+        self.around(key, at).0
     }
 
-    pub fn first_key(&self, from: &[u8]) -> Option<Bytes> {
-        let (key, _) = self.keys.range::<[u8], _>((Included(from), Unbounded)).next()?;
-        Some(Bytes::copy_from_slice(key))
+    /// The key's latest version at or before `at`, and the position of the next.
+    pub fn around(&self, key: &[u8], at: u64) -> (Option<Version>, Option<u64>) {
+        self.keys.get(key).map_or((None, None), |versions| around(versions, at))
+    }
+
+    /// Each key from `start` on, with its latest version at or before `at`.
+    pub fn versions_from(&self, start: &[u8], at: u64) -> impl Iterator<Item = (&Arc<[u8]>, Option<Version>)> {
+        let keys = self.keys.range::<[u8], _>((Included(start), Unbounded));
+        keys.map(move |(key, versions)| (key, around(versions, at).0))
     }
 
     /// An empty memtable makes no run.
@@ -69,10 +78,19 @@ impl Memtable {
         if self.keys.is_empty() {
             return Ok(None);
         }
-        let mut run = RunWriter::create(folder, limits)?;
+        let (mut run, mut body) = (RunWriter::create(folder, limits)?, Vec::new());
         for (key, versions) in &self.keys {
-            versions.iter().rev().try_for_each(|version| run.push(key, *version))?;
+            for version in versions.iter().rev() {
+                body.clear();
+                version.encode(&mut body);
+                run.push(key, &body)?;
+            }
         }
         run.finish()
     }
+}
+
+fn around(versions: &[Version], at: u64) -> (Option<Version>, Option<u64>) {
+    let (earlier, later) = versions.split_at(versions.partition_point(|version| version.position() <= at));
+    (earlier.last().copied(), later.first().map(Version::position))
 }

@@ -1,15 +1,11 @@
 //! Merging the newest runs into one, without the versions that nobody can ask for any more.
 
-use std::cmp::Reverse;
-use std::collections::BinaryHeap;
-
-use bytes::Bytes;
-
-use super::Version;
+use super::cursor::Merged;
 use super::run::{Run, RunWriter};
 use crate::store::Limits;
 use crate::store::error::Result;
 use crate::store::files::Folder;
+use crate::store::retention::Retention;
 
 /// Each run is kept this many times larger than all newer ones together, so a lookup visits few.
 const GROWTH: u64 = 3;
@@ -23,39 +19,36 @@ pub(in crate::store) fn ripe(runs: &[Run]) -> Option<usize> {
     })
 }
 
-/// Merges `runs[from..]`, keeping what a read at `horizon` or later can see.
+/// Merges `runs[from..]`.
 pub(in crate::store) fn merge(
     runs: &[Run],
     from: usize,
-    horizon: u64,
+    retention: &Retention,
     folder: &Folder,
     limits: &Limits,
 ) -> Result<Option<Run>> {
-    let mut inputs: Vec<_> = runs[from..].iter().map(Run::versions).collect();
-    let mut next = |input: usize| -> Result<_> {
-        let next = inputs[input].next().transpose()?;
-        Ok(next.map(|(key, version)| (Reverse(key), version, input)))
-    };
-    let mut heap = BinaryHeap::new();
-    for input in 0..runs.len() - from {
-        heap.extend(next(input)?);
-    }
+    let mut inputs = Merged::new(&runs[from..], None, &[])?;
     let mut output = RunWriter::create(folder, limits)?;
-    // The last key whose version at the horizon has been met. Its older ones are hidden by that.
-    let mut settled = Bytes::new();
-    while let Some((Reverse(key), version, input)) = heap.pop() {
-        let Version { position, is_delete, .. } = version;
-        heap.extend(next(input)?);
-        if key == settled {
-            continue;
+    let (mut key, mut superseded_at) = (Vec::new(), u64::MAX);
+    // Deletes that are kept only if an older version of their key is, since they would otherwise hide nothing.
+    let mut deletes = Vec::<Vec<u8>>::new();
+    while let Some(item) = inputs.first() {
+        if item.key != key {
+            key.clone_from(&item.key);
+            superseded_at = u64::MAX;
+            deletes.clear();
         }
-        let hides_nothing = is_delete && position <= horizon && from == 0;
-        if !hides_nothing {
-            output.push(&key, version)?;
+        let position = item.position;
+        if position < superseded_at && retention.keeps(&key, position, |at| Ok(at < superseded_at))? {
+            if from == 0 && position <= retention.floors.at(&key) && item.version()?.is_delete {
+                deletes.push(item.body().to_vec());
+            } else {
+                deletes.drain(..).try_for_each(|delete| output.push(&key, &delete))?;
+                output.push(&key, item.body())?;
+            }
         }
-        if position <= horizon {
-            settled = key;
-        }
+        superseded_at = position;
+        inputs.advance()?;
     }
     output.finish()
 }

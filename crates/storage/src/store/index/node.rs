@@ -1,96 +1,177 @@
 //! One block of a run, and the cache of those recently read.
 //!
-//! A node's payload is its height (1 byte, 0 for a leaf) and its items. An item is a key's length
-//! (2 bytes, with the top bit set if there is a charge), the key, a version (8 bytes) and its charge if
-//! any (8 bytes). Above the leaves, it is the last item of a child, followed by where that child lies
-//! (16 bytes).
+//! A node's payload is its layout and height (1 byte, 0 for a leaf), the number of its items and the length of the prefix
+//! that their keys share (2 bytes each), that prefix, each item's offset (2 bytes), and the items. An item is the rest
+//! of its key, after its length as a varint, and a *body*, which begins with a position as a varint.
+//!
+//! In a leaf the body is a [`Version`](super::Version). Above the leaves it goes on with where a child lies, and its key and
+//! position are a *separator*: no item of the child is after it, and every item of the next child is.
 
-use std::num::NonZeroU32;
+use std::cmp::{Ordering, Reverse};
 use std::ops::Range;
 use std::sync::Arc;
 
-use bytes::{Buf, BufMut, Bytes};
+use bytes::{Buf, BufMut};
 use parking_lot::Mutex;
-use quorumline_state::{Charge, Payer};
 
-use super::{Version, rank};
 use crate::store::error::Result;
-use crate::store::files::{Block, BlockFile};
+use crate::store::files::{Block, BlockFile, varint};
+use crate::store::migrate::convert_old_node;
 
-const HAS_CHARGE: u16 = 1 << 15;
+/// In the high half of the first byte. Formats 1 to 6 had 0 there.
+const LAYOUT: u8 = 1 << 4;
+const HEADER_BYTES: usize = 5;
+/// The largest size at which a node may be closed, so that its offsets fit 16 bits.
+pub(super) const NODE_BYTES_MAX: usize = 16 << 10;
 
+const _: () = assert!(quorumline_state::limits::KEY_BYTES_MAX <= NODE_BYTES_MAX);
+
+/// One item of a node.
+#[derive(Clone, Copy)]
 pub(super) struct Item<'a> {
-    pub key: &'a [u8],
-    pub version: Version,
-    pub child: Option<Range<u64>>,
+    /// Its key, less the node's prefix.
+    pub suffix: &'a [u8],
+    pub body: &'a [u8],
 }
 
-impl<'a> Item<'a> {
-    pub fn encode(&self, out: &mut Vec<u8>) {
-        out.put_u16_le(self.key.len() as u16 | if self.version.charge.is_some() { HAS_CHARGE } else { 0 });
-        out.put_slice(self.key);
-        out.put_u64_le(self.version.position << 1 | u64::from(self.version.is_delete));
-        if let Some(charge) = self.version.charge {
-            out.put_u32_le(charge.payer.0.get());
-            out.put_u32_le(charge.bytes);
-        }
-        if let Some(child) = &self.child {
-            out.put_u64_le(child.start);
-            out.put_u64_le(child.end);
-        }
+impl Item<'_> {
+    pub fn position(&self) -> Option<u64> {
+        varint::take(&mut &*self.body)
     }
 
-    pub fn decode(bytes: &mut &'a [u8], is_leaf: bool) -> Option<Self> {
-        let head = bytes.try_get_u16_le().ok()?;
-        let key = bytes.split_off(..(head & !HAS_CHARGE).into())?;
-        let bits = bytes.try_get_u64_le().ok()?;
-        let mut charge = None;
-        if head & HAS_CHARGE != 0 {
-            let payer = Payer(NonZeroU32::new(bytes.try_get_u32_le().ok()?)?);
-            charge = Some(Charge { payer, bytes: bytes.try_get_u32_le().ok()? });
-        }
-        let version = Version { position: bits >> 1, is_delete: bits & 1 == 1, charge };
-        let mut number = || bytes.try_get_u64_le().ok();
-        Some(Self { key, version, child: if is_leaf { None } else { Some(number()?..number()?) } })
+    pub fn child(&self) -> Option<Range<u64>> {
+        let rest = &mut &*self.body;
+        let (_, start, length) = (varint::take(rest)?, varint::take(rest)?, varint::take(rest)?);
+        Some(start..start.checked_add(length)?)
     }
 }
 
+/// A node that is being filled.
+#[derive(Default)]
+pub(in crate::store) struct Draft {
+    /// Whole keys, each followed by its body.
+    bytes: Vec<u8>,
+    /// Where each key and each body starts.
+    starts: Vec<(usize, usize)>,
+    prefix_bytes: usize,
+}
+
+pub(super) fn shared_bytes(one: &[u8], other: &[u8]) -> usize {
+    one.iter().zip(other).take_while(|(one, other)| one == other).count()
+}
+
+impl Draft {
+    pub fn push(&mut self, key: &[u8], body: &[u8]) {
+        if self.starts.is_empty() {
+            self.prefix_bytes = key.len();
+        } else if !key.starts_with(&self.bytes[..self.prefix_bytes]) {
+            self.prefix_bytes = shared_bytes(&self.bytes[..self.prefix_bytes], key);
+        }
+        self.starts.push((self.bytes.len(), self.bytes.len() + key.len()));
+        self.bytes.extend_from_slice(key);
+        self.bytes.extend_from_slice(body);
+    }
+
+    pub fn push_child(&mut self, key: &[u8], position: u64, child: Range<u64>) {
+        let mut body = Vec::new();
+        [position, child.start, child.end.saturating_sub(child.start)]
+            .into_iter()
+            .for_each(|number| varint::put(&mut body, number));
+        self.push(key, &body);
+    }
+
+    /// With fewer than two items to a node, the tree would never narrow to a root.
+    pub fn is_full(&self, node_bytes: usize) -> bool {
+        self.starts.len() > 1 && self.bytes.len() + 4 * self.starts.len() >= node_bytes
+    }
+
+    /// The last item's key and position.
+    pub fn last(&self) -> Option<(&[u8], u64)> {
+        let &(key, body) = self.starts.last()?;
+        Some((&self.bytes[key..body], varint::take(&mut &self.bytes[body..])?))
+    }
+
+    /// `None` if it is too large for its offsets.
+    pub fn encode(&self, height: u8) -> Option<Block> {
+        let mut head = Vec::with_capacity(HEADER_BYTES + self.prefix_bytes + 2 * self.starts.len());
+        head.push(LAYOUT | height);
+        head.put_u16_le(self.starts.len().try_into().ok()?);
+        head.put_u16_le(self.prefix_bytes.try_into().ok()?);
+        head.put_slice(&self.bytes[..self.prefix_bytes]);
+        let mut items = Vec::with_capacity(self.bytes.len() + 2 * self.starts.len());
+        let ends = self.starts.iter().skip(1).map(|(key, _)| *key).chain([self.bytes.len()]);
+        for (&(key, body), end) in self.starts.iter().zip(ends) {
+            head.put_u16_le(items.len().try_into().ok()?);
+            varint::put(&mut items, (body - key - self.prefix_bytes) as u64);
+            items.extend_from_slice(&self.bytes[key + self.prefix_bytes..end]);
+        }
+        Some(Block::new(&[&head, &items]))
+    }
+
+    pub fn clear(&mut self) {
+        self.bytes.clear();
+        self.starts.clear();
+        self.prefix_bytes = 0;
+    }
+}
+
+/// Its items are checked only as they are read, so a method that gives `None` has found it garbled.
 pub(super) struct Node {
     block: Block,
-    /// Where each item starts in the payload.
-    offsets: Vec<u32>,
+    pub count: usize,
+    offsets_start: usize,
     pub is_leaf: bool,
 }
 
 impl Node {
-    pub fn parse(block: Block, file: &BlockFile) -> Result<Self> {
-        let garbled = || file.damaged("a node is garbled");
-        let (&height, mut items) = block.payload().split_first().ok_or_else(garbled)?;
-        let mut offsets = Vec::new();
-        while !items.is_empty() {
-            offsets.push((block.payload().len() - items.len()) as u32);
-            Item::decode(&mut items, height == 0).ok_or_else(garbled)?;
+    pub fn read(file: &BlockFile, range: Range<u64>) -> Result<Self> {
+        Self::parse(file.block(range)?).ok_or_else(|| file.damaged("a node is garbled"))
+    }
+
+    fn parse(block: Block) -> Option<Self> {
+        let block = if *block.payload().first()? < LAYOUT { convert_old_node(block.payload())? } else { block };
+        let mut rest = block.payload();
+        let height = rest.try_get_u8().ok()?.checked_sub(LAYOUT).filter(|height| *height < LAYOUT)?;
+        let [count, prefix_bytes] = [rest.try_get_u16_le().ok()?, rest.try_get_u16_le().ok()?].map(usize::from);
+        let offsets_start = HEADER_BYTES + prefix_bytes;
+        (count > 0 && prefix_bytes + 2 * count <= rest.len()).then_some(())?;
+        Some(Self { block, count, offsets_start, is_leaf: height == 0 })
+    }
+
+    pub fn prefix(&self) -> &[u8] {
+        &self.block.payload()[HEADER_BYTES..self.offsets_start]
+    }
+
+    #[inline]
+    pub fn item(&self, index: usize) -> Option<Item<'_>> {
+        let (offsets, items) = self.block.payload()[self.offsets_start..].split_at(2 * self.count);
+        let offset = |index: usize| Some(usize::from(u16::from_le_bytes(*offsets.get(2 * index..)?.first_chunk()?)));
+        let mut rest = items.get(offset(index)?..offset(index + 1).unwrap_or(items.len()))?;
+        let length = varint::take(&mut rest)? as usize;
+        let (suffix, body) = rest.split_at_checked(length)?;
+        Some(Item { suffix, body })
+    }
+
+    pub fn has_key(&self, item: &Item, key: &[u8]) -> bool {
+        key.strip_prefix(self.prefix()) == Some(item.suffix)
+    }
+
+    /// How many items are before this position of this key. Items are sorted by key, and then newest first.
+    pub fn seek(&self, key: &[u8], position: u64) -> Option<usize> {
+        let Some(suffix) = key.strip_prefix(self.prefix()) else {
+            return Some(if key < self.prefix() { 0 } else { self.count });
+        };
+        let (mut low, mut high) = (0, self.count);
+        while low < high {
+            let middle = (low + high) / 2;
+            let item = self.item(middle)?;
+            let order = match item.suffix.cmp(suffix) {
+                Ordering::Equal => Reverse(item.position()?).cmp(&Reverse(position)),
+                order => order,
+            };
+            if order.is_lt() { low = middle + 1 } else { high = middle }
         }
-        Ok(Self { block, offsets, is_leaf: height == 0 })
-    }
-
-    /// The first item that is not before this version of this key.
-    pub fn seek(&self, key: &[u8], position: u64) -> Option<Item<'_>> {
-        let is_before = |item: Item| rank(item.key, item.version.position) < rank(key, position);
-        let index = self.offsets.partition_point(|&offset| is_before(self.item(offset)));
-        self.offsets.get(index).map(|&offset| self.item(offset))
-    }
-
-    pub fn into_versions(self) -> impl Iterator<Item = (Bytes, Version)> {
-        (0..self.offsets.len()).map(move |index| self.share(&self.item(self.offsets[index])))
-    }
-
-    pub fn share(&self, item: &Item) -> (Bytes, Version) {
-        (self.block.bytes().slice_ref(item.key), item.version)
-    }
-
-    fn item(&self, offset: u32) -> Item<'_> {
-        Item::decode(&mut &self.block.payload()[offset as usize..], self.is_leaf).expect("parsed already")
+        Some(low)
     }
 }
 
@@ -114,7 +195,7 @@ impl NodeCache {
         if let Some((_, node)) = seat.lock().as_ref().filter(|(seated, _)| *seated == address) {
             return Ok(Arc::clone(node));
         }
-        let node = Arc::new(Node::parse(file.block(range)?, file)?);
+        let node = Arc::new(Node::read(file, range)?);
         *seat.lock() = Some((address, Arc::clone(&node)));
         Ok(node)
     }

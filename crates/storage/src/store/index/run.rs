@@ -5,13 +5,16 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use bytes::Bytes;
-
 use super::Version;
-use super::node::{Item, Node, NodeCache};
+use super::node::{Draft, NODE_BYTES_MAX, Node, NodeCache, shared_bytes};
 use crate::store::Limits;
-use crate::store::error::Result;
-use crate::store::files::{Block, BlockFile, Folder, Writer, kind};
+use crate::store::error::{Error, Result};
+use crate::store::files::{BlockFile, Folder, Writer, kind};
+
+/// The position of a separator that comes before every version of its key.
+const BEFORE_ALL: u64 = u64::MAX;
+/// A node has four bits for its height. Readers only ask whether it is a leaf, so any higher one is written as this.
+const HEIGHT_MAX: usize = 15;
 
 #[derive(Clone)]
 pub(in crate::store) struct Run {
@@ -24,37 +27,62 @@ impl Run {
         self.root.end
     }
 
-    /// The key's latest version at or before `at`, or else the latest version of the next key.
-    pub(super) fn seek(&self, cache: &NodeCache, key: &[u8], at: u64) -> Result<Option<(Bytes, Version)>> {
-        let mut place = self.root.clone();
+    pub(super) fn garbled(&self) -> Error {
+        self.file.damaged("a node is garbled")
+    }
+
+    /// Where a child of the node at `parent` lies. It lies earlier, so no damage can make a search go round in circles.
+    pub(super) fn child(&self, node: &Node, index: usize, parent: u64) -> Result<Range<u64>> {
+        let child = node.item(index).and_then(|item| item.child());
+        child.filter(|child| child.end <= parent).ok_or_else(|| self.garbled())
+    }
+
+    /// The key's latest version at or before `at`.
+    pub(super) fn version(&self, cache: &NodeCache, key: &[u8], at: u64) -> Result<Option<Version>> {
+        self.search(cache, key, at, |_, _| Some(()))
+    }
+
+    /// The same, and the position of its first version after `at`.
+    pub(super) fn around(
+        &self,
+        cache: &NodeCache,
+        key: &[u8],
+        at: u64,
+    ) -> Result<(Option<Version>, Option<u64>)> {
+        // The item before the one sought is in the same leaf, or else is the nearest separator on the way there.
+        let mut next = None;
+        let version = self.search(cache, key, at, |node, index| {
+            if let Some(index) = index.checked_sub(1) {
+                let item = node.item(index)?;
+                next = Some(item.position()?).filter(|it| *it != BEFORE_ALL && node.has_key(&item, key));
+            }
+            Some(())
+        })?;
+        Ok((version, next))
+    }
+
+    fn search(
+        &self,
+        cache: &NodeCache,
+        key: &[u8],
+        at: u64,
+        mut visit: impl FnMut(&Node, usize) -> Option<()>,
+    ) -> Result<Option<Version>> {
+        let (mut place, at) = (self.root.clone(), at.min(BEFORE_ALL - 1));
         loop {
             let node = cache.node(&self.file, place.clone())?;
-            let Some(item) = node.seek(key, at) else { return Ok(None) };
-            match item.child {
-                None => return Ok(Some(node.share(&item))),
-                Some(child) if child.end <= place.start => place = child,
-                Some(_) => return Err(self.file.damaged("a node is out of place")),
+            let index = node.seek(key, at).filter(|index| visit(&node, *index).is_some());
+            match index.ok_or_else(|| self.garbled())? {
+                index if index == node.count => return Ok(None),
+                index if !node.is_leaf => place = self.child(&node, index, place.start)?,
+                index => {
+                    let item = node.item(index).ok_or_else(|| self.garbled())?;
+                    let version = node.has_key(&item, key).then(|| Version::decode(item.body));
+                    return version.map(|version| version.ok_or_else(|| self.garbled())).transpose();
+                }
             }
         }
     }
-
-    /// Every version, in order.
-    pub(super) fn versions(&self) -> impl Iterator<Item = Result<(Bytes, Version)>> {
-        self.file.blocks(0..self.bytes()).flat_map(|block| {
-            let (leaf, error) = match block.and_then(|block| Node::parse(block, &self.file)) {
-                Ok(node) => (node.is_leaf.then_some(node), None),
-                Err(error) => (None, Some(Err(error))),
-            };
-            leaf.into_iter().flat_map(Node::into_versions).map(Ok).chain(error)
-        })
-    }
-}
-
-/// A node that is being filled.
-#[derive(Default)]
-struct Draft {
-    items: Vec<u8>,
-    last_offset: usize,
 }
 
 pub(super) struct RunWriter {
@@ -66,49 +94,58 @@ pub(super) struct RunWriter {
 
 impl RunWriter {
     pub fn create(folder: &Folder, limits: &Limits) -> Result<Self> {
-        Ok(Self {
-            writer: folder.create(kind::INDEX)?,
-            drafts: Vec::new(),
-            node_bytes: limits.index_node_bytes,
-        })
+        let node_bytes = limits.index_node_bytes.min(NODE_BYTES_MAX);
+        Ok(Self { writer: folder.create(kind::INDEX)?, drafts: Vec::new(), node_bytes })
     }
 
-    pub fn push(&mut self, key: &[u8], version: Version) -> Result<()> {
-        self.push_at(0, &Item { key, version, child: None })
+    /// Takes an encoded [`Version`].
+    pub fn push(&mut self, key: &[u8], version: &[u8]) -> Result<()> {
+        self.make_room(0, Some(key))?;
+        self.drafts[0].push(key, version);
+        Ok(())
     }
 
     /// A run without versions is no run.
     pub fn finish(mut self) -> Result<Option<Run>> {
         let mut height = 0;
         while height + 1 < self.drafts.len() {
-            self.close(height)?;
+            self.close(height, None)?;
             height += 1;
         }
-        let Some(root) = self.drafts.last() else { return Ok(None) };
-        let root = self.writer.push(&Block::new(&[&[height as u8], &root.items]))?;
+        if self.drafts.is_empty() {
+            return Ok(None);
+        }
+        let root = self.write(height)?;
         Ok(Some(Run { file: self.writer.finish()?, root }))
     }
 
-    fn push_at(&mut self, height: usize, item: &Item) -> Result<()> {
+    fn make_room(&mut self, height: usize, next_key: Option<&[u8]>) -> Result<()> {
         match self.drafts.get(height) {
             None => self.drafts.push(Draft::default()),
-            // With fewer than two items to a node, the tree would never narrow to a root.
-            Some(draft) if draft.items.len() >= self.node_bytes && draft.last_offset > 0 => {
-                self.close(height)?
-            }
+            Some(draft) if draft.is_full(self.node_bytes) => self.close(height, next_key)?,
             Some(_) => {}
         }
-        let draft = &mut self.drafts[height];
-        draft.last_offset = draft.items.len();
-        item.encode(&mut draft.items);
         Ok(())
     }
 
-    /// Writes a node, and gives it to its parent.
-    fn close(&mut self, height: usize) -> Result<()> {
-        let draft = std::mem::take(&mut self.drafts[height]);
-        let child = self.writer.push(&Block::new(&[&[height as u8], &draft.items]))?;
-        let last = Item::decode(&mut &draft.items[draft.last_offset..], height == 0).expect("just encoded");
-        self.push_at(height + 1, &Item { child: Some(child), ..last })
+    fn write(&mut self, height: usize) -> Result<Range<u64>> {
+        let node = self.drafts[height].encode(height.min(HEIGHT_MAX) as u8);
+        self.writer.push(&node.ok_or_else(|| Error::damaged("the index", "a key is too long"))?)
+    }
+
+    /// Writes a node, and gives it to its parent. Between two keys, the separator is as little of the second as tells them apart.
+    fn close(&mut self, height: usize, next_key: Option<&[u8]>) -> Result<()> {
+        let child = self.write(height)?;
+        let mut draft = std::mem::take(&mut self.drafts[height]);
+        let last = draft.last().expect("no draft is empty");
+        let (key, position) = match next_key.filter(|next| *next > last.0) {
+            Some(next) => (&next[..=shared_bytes(last.0, next)], BEFORE_ALL),
+            None => last,
+        };
+        self.make_room(height + 1, None)?;
+        self.drafts[height + 1].push_child(key, position, child);
+        draft.clear();
+        self.drafts[height] = draft;
+        Ok(())
     }
 }

@@ -17,6 +17,7 @@ use serde::Deserialize;
 
 use crate::store::Head;
 use crate::store::files::{Bounds, Extent, Manifest, Rest, Unreadable};
+use crate::store::retention::{Floors, Superseded};
 
 /// The first position, the horizon, and where deletes are kept from.
 type OldBounds = (u64, u64, u64);
@@ -64,6 +65,8 @@ pub(in crate::store) fn decode_old_manifest(format: u32, bytes: &[u8]) -> Result
         cluster_version: quorumline_version::ClusterVersion::FIRST,
         head: Head { slot, position, checkpoint },
         bounds: Bounds { first, horizon, deletes_from },
+floors: Floors::flat(horizon),
+superseded: Superseded::unknown_to(position),
         log: segments(common.log, &rests),
         thinned: segments(common.thinned, &Rests::new()),
         runs: common.runs,

@@ -1,9 +1,9 @@
-//! The one migration, which brings a store of formats 1 to 5 to the present one. Nothing else knows those formats.
+//! The one migration, which brings a store of formats 1 to 5 to the present one. Format 6 needs none but that of `nodes`.
 //!
 //! It runs whenever such a store is opened or restored, before anything can use it:
 //!
-//! 1. `manifests` decodes the old manifest into today's, in memory. The other files need no conversion: each frame and
-//!    index item has flags that say which fields it has.
+//! 1. `manifests` decodes the old manifest into today's, in memory. Frames have flags that say which
+//!    fields they have, and `nodes` converts the index as it is read.
 //! 2. That manifest is written, with `is_migrating` set. From then on an older release refuses the folder.
 //! 3. `requests` marks where old batches end, and replaces one log segment at a time.
 //! 4. A last manifest clears `is_migrating`.
@@ -12,6 +12,7 @@
 //! step does not hold up the start. Either way, the next start goes on from there.
 
 mod manifests;
+mod nodes;
 mod requests;
 #[cfg(test)]
 mod tests;
@@ -21,6 +22,7 @@ use std::io::ErrorKind;
 use quorumline_state::Machine;
 
 pub(super) use self::manifests::decode_old_manifest;
+pub(super) use self::nodes::convert_old_node;
 use super::error::{Error, Result};
 use super::files::{Files, Folder};
 

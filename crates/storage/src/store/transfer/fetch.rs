@@ -17,6 +17,7 @@ use super::peers::Peers;
 use super::wire::{Ask, Entries, Reply};
 use crate::store::Limits;
 use crate::store::files::{Block, Bounds, Frame, LogName};
+use crate::store::retention::Floors;
 
 /// One reply's worth of entries.
 pub(super) struct Piece {
@@ -24,6 +25,8 @@ pub(super) struct Piece {
     pub frames: Vec<Frame>,
     pub cost: u64,
     pub bounds: Bounds,
+    pub floors: Floors,
+    pub superseded: Vec<(u64, u64)>,
     pub log_bytes: u64,
     pub unmarked_to: u64,
     pub history: LogName,
@@ -34,7 +37,8 @@ impl Piece {
     pub fn split_off(&mut self, position: u64) -> Self {
         let frames = self.frames.split_off(self.frames.partition_point(|frame| frame.position() < position));
         let end = std::mem::replace(&mut self.positions.end, position);
-        Self { positions: position..end, frames, cost: 0, ..*self }
+        let (floors, superseded) = (self.floors.clone(), self.superseded.clone());
+        Self { positions: position..end, frames, cost: 0, floors, superseded, ..*self }
     }
 }
 
@@ -182,7 +186,7 @@ impl Fetch {
         let is_valid = !positions.is_empty()
             && entries.end <= asked.end
             && (self.latest_at.is_some() || frames.len() as u64 == self.histories.entries_in(&positions));
-        let Entries { cost, bounds, log_bytes, unmarked_to, history, .. } = entries;
-        is_valid.then_some(Piece { positions, frames, cost, bounds, log_bytes, unmarked_to, history })
+        let Entries { cost, bounds, floors, superseded, log_bytes, unmarked_to, history, .. } = entries;
+        is_valid.then_some(Piece { positions, frames, cost, bounds, floors, superseded, log_bytes, unmarked_to, history })
     }
 }

@@ -1,21 +1,45 @@
 //! Answering a peer. Each reply costs a bounded amount of work.
 
 use std::ops::Range;
-use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
 
 use super::history::{Held, Shown};
 use super::wire::{self, Ask, Entries, Reply, Rows};
 use crate::store::error::{ReadError, Result};
-use crate::store::files::LogName;
+use crate::store::files::{Bounds, Frame, LogName};
+use crate::store::retention::{Floors, Retention};
 use crate::store::read::Density;
-use crate::store::{Store, rows};
+use crate::store::{Keys, Store, rows};
 
 /// A reply may scan this many times more than it may send.
 const SCANNED_PER_SENT: u64 = 16;
 /// Looking an entry up in the index costs about as much as scanning this many bytes.
 const LOOKUP_BYTES: u64 = 256;
+
+/// Chooses the entries that a catch-up needs: each key's latest as of `at`, and the history that is pinned.
+struct Selection {
+    at: u64,
+    retention: Retention,
+    superseded: Vec<(u64, u64)>,
+}
+
+impl Selection {
+    fn takes(&mut self, store: &Store, frame: &Frame) -> Result<bool> {
+        let Some(key) = frame.key() else { return Ok(false) };
+        let is_latest_at = |at| Ok(frame.is_named_by(store.latest_position(key, at)?));
+        let position = frame.position();
+        let is_kept = self.retention.keeps(key, position, is_latest_at)?;
+        if !is_kept || frame.is_delete() || self.retention.floors.at(key) == self.at || is_latest_at(self.at)? {
+            return Ok(is_kept);
+        }
+        // Another source may be asked for the delete that supersedes this put, and may have forgotten it. So the
+        // receiver is told where the put ends, or the key could come back to life.
+        let end = store.superseded_at(key, position)?.filter(|end| *end <= self.at);
+        self.superseded.extend(end.map(|end| (position, end)));
+        Ok(end.is_some())
+    }
+}
 
 impl Store {
     /// Answers a [`Request`](super::Request) of a peer's transfer. Any bytes get a reply.
@@ -88,13 +112,21 @@ impl Store {
         // The receiver will jump to this head and let go of the slots before it. If we then crashed back
         // to an earlier one, we would have to jump too, and the entries between would be on no disk.
         if !more {
-            self.write_applied(&mut self.0.committer.lock(), 0, false)?;
+            self.write_applied(&mut self.0.committer.lock(), None, false)?;
         }
         // Enough stores held what we skipped ourselves, or we would not have.
         let skipped_to = self.files()?.holes().last().map_or(0, |hole| hole.end - 1);
         let tail_from = replicated_to.max(skipped_to).min(head.position) + 1;
         let (digest, history) = ((!more).then_some(digest), self.lengthen(held, head.position)?);
         Ok(Reply::Rows(Rows { head, tail_from, changes, more, digest, history }))
+    }
+
+    fn select(&self, at: u64) -> Result<Selection> {
+        // A round is of no use unless its head stays readable, so it counts as a listing.
+        self.0.listings.lock().handle_page(at);
+        let files = self.files()?;
+        let floors = files.retention.floors.raised(at, &self.0.pins.lock()).lower(&Floors::flat(at));
+        Ok(Selection { at, retention: Retention::new(floors), superseded: Vec::new() })
     }
 
     fn serve_entries(
@@ -107,8 +139,7 @@ impl Store {
         if positions.is_empty() || latest_at > Some(self.memory()?.head.position) {
             return Ok(Reply::Unavailable);
         }
-        // A round is of no use once our horizon has passed its head, so it holds the horizon back as a listing does.
-        self.0.oldest_listed.fetch_min(latest_at.unwrap_or(u64::MAX), Relaxed);
+        let mut selection = latest_at.map(|at| self.select(at)).transpose()?;
         let density = if latest_at.is_some() { Density::Thinned } else { Density::Every };
         let (mut frames, mut scanned, mut end) = (Vec::new(), 0, positions.start);
         let cost = |frames: &Vec<u8>, scanned: u64| (frames.len() as u64).max(scanned / SCANNED_PER_SENT);
@@ -118,7 +149,7 @@ impl Store {
                 chunk => chunk?,
             };
             for frame in chunk.frames.iter().take_while(|frame| frame.position() < positions.end) {
-                if latest_at.map_or(Ok(true), |at| self.is_latest(frame, at))? {
+                if selection.as_mut().map_or(Ok(true), |selection| selection.takes(self, frame))? {
                     frames.extend_from_slice(frame.block().bytes());
                 }
                 scanned += frame.size() + LOOKUP_BYTES;
@@ -131,14 +162,23 @@ impl Store {
         }
         // The bounds are read last, as upkeep may have raised them during the scan.
         let (cost, files) = (cost(&frames, scanned), self.files()?);
-        let (bounds, log_bytes) = (files.bounds, files.retained_log_bytes());
+        let (mut bounds, log_bytes) = (files.bounds, files.retained_log_bytes());
+        let (floors, superseded) = match selection {
+            None => (Floors::flat(0), Vec::new()),
+            Some(Selection { at, retention, superseded }) => {
+                let is_exact = files.retention.can_read(Keys::default(), at);
+                bounds = Bounds { horizon: if is_exact { at } else { bounds.horizon }, ..bounds };
+                let floors = retention.floors.higher(&files.retention.floors);
+                (floors.lower(&Floors::flat(bounds.horizon)), superseded)
+            }
+        };
         let unmarked_to = if positions.start <= files.unmarked_to { files.unmarked_to } else { 0 };
         let history = self.lengthen(held, latest_at.map_or(end - 1, |at| at.max(bounds.horizon)))?;
         Ok(Reply::Entries(Entries {
             end,
             cost,
             frames: frames.into(),
-            bounds,
+            bounds, floors, superseded,
             log_bytes,
             unmarked_to,
             history,

@@ -13,8 +13,9 @@ use crate::store::error::{Error, Result};
 use crate::store::files::{
     self, Bounds, Files, Folder, Frame, LogName, Segment, SegmentWriter, Stage, Staged, kind,
 };
-use crate::store::index::{self, Memtable};
+use crate::store::index::{self, Memtable, Version};
 use crate::store::memory::Memory;
+use crate::store::retention::{Floors, Retention};
 use crate::store::rows::RowTable;
 use crate::store::{Head, Store};
 
@@ -124,7 +125,13 @@ impl Staging {
         for frame in frames {
             segment.push(frame)?;
             self.memtable.insert(frame);
+            // This stands in for the entry that supersedes it, until that arrives. If it never does, it is below the floor.
+            if let Ok(index) = piece.superseded.binary_search_by_key(&frame.position(), |(position, _)| *position) {
+                let (key, (_, end)) = (frame.key().unwrap_or_default(), piece.superseded[index]);
+                self.memtable.insert_version(key, Version::delete(end));
+            }
         }
+        stage.floors = stage.floors.higher(&piece.floors);
         stage.positions.end = piece.positions.end;
         let deletes_from = piece.bounds.deletes_from.max(kept_from).min(piece.positions.end);
         // What the source has trimmed is older than our own retention only if it keeps as much as we do.
@@ -208,7 +215,7 @@ impl Staging {
         if !store.budget().can_keep_promise() {
             return Err(Error::OutOfRoom);
         }
-        let own = store.write_applied(committer, 0, true)?;
+        let own = store.write_applied(committer, None, true)?;
         let mut files = if stage.positions.start == 1 {
             // The keyed state starts from nothing, but our log stays: no other replica may have those entries.
             Files { log: own.log.clone(), unmarked_to: own.unmarked_to, ..Files::empty(head, rows_file) }
@@ -223,6 +230,8 @@ impl Staging {
         // Our own log still leads up to the head, unless the gap after it is older than our retention.
         let first = if stage.bounds.first > stage.positions.start { stage.bounds.first } else { 1 };
         files.bounds.raise(Bounds { first: first.max(first_min).max(own.bounds.first), ..stage.bounds });
+        files.retention = Retention::new(files.retention.floors.higher(&stage.floors)).into();
+        files.superseded.handle_horizon(files.bounds.horizon);
         let mut table = store.0.rows.lock();
         store.commit(committer, files, |memory| {
             assert_eq!(memory.head, self.base, "a slot was applied during a catch-up");
@@ -236,6 +245,7 @@ impl Staging {
 
 fn nothing(base_slot: u64, start: u64) -> Staged {
     let deletes_needed_from = (start > 1).then_some(start);
-    let stage = Stage { base_slot, positions: start..start, bounds: Bounds::NONE, deletes_needed_from };
+    let (bounds, floors) = (Bounds::NONE, Floors::flat(0));
+    let stage = Stage { base_slot, positions: start..start, bounds, floors, deletes_needed_from };
     Staged { stage, history: Some(LogName::default()), segments: Vec::new(), runs: Vec::new() }
 }

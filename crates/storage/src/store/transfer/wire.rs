@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::store::Head;
 use crate::store::files::{Block, Bounds, LogName, Unreadable};
+use crate::store::retention::Floors;
 
 const VERSION: u32 = quorumline_version::same_at_every_version!(transfer);
 /// No log comes near this many slots or positions.
@@ -20,7 +21,7 @@ pub(super) enum Ask {
     /// A page of the rows that changed after slot `since`, or of all rows, from a store that has
     /// reached `slot_min`.
     Rows { since: Option<u64>, after: Option<Bytes>, slot_min: u64 },
-    /// The entries at these positions: all, or only those that are their key's latest at `latest_at`.
+    /// The entries at these positions: all, or only those that are their key's latest at `latest_at` or are pinned.
     Entries { positions: Range<u64>, latest_at: Option<u64> },
 }
 
@@ -66,6 +67,10 @@ pub(super) struct Entries {
     pub cost: u64,
     /// The source's bounds once it had finished, which say what it may have left out.
     pub bounds: Bounds,
+    /// How far back it has sent each key's history, if it was asked for the latest entries.
+    pub floors: Floors,
+    /// For each entry that was sent only as history: its position, and where it was superseded. In order.
+    pub superseded: Vec<(u64, u64)>,
     /// How much of the log the source holds from `bounds.first` on.
     pub log_bytes: u64,
     /// How far the source's log is unmarked, if that reaches these positions.
@@ -92,7 +97,12 @@ impl Reply {
             Self::RowsForgotten | Self::Unavailable => [0; 3],
         };
         let unmarked_to = if let Self::Entries(entries) = self { entries.unmarked_to } else { 0 };
+        let is_history_in_range = |Entries { floors, superseded, bounds, .. }: &Entries| {
+            floors.steps().iter().all(|(_, floor)| *floor <= COUNT_MAX.min(bounds.horizon))
+                && superseded.iter().all(|(position, end)| position < end && *end <= bounds.horizon)
+        };
         counts.iter().chain([&unmarked_to]).all(|count| *count <= COUNT_MAX)
+            && !matches!(self, Self::Entries(entries) if !is_history_in_range(entries))
     }
 }
 

@@ -2,7 +2,6 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
 
 use quorumline_version::ClusterVersion;
 
@@ -10,31 +9,28 @@ use crate::store::error::{Error, Result};
 use crate::store::files::{Files, Frame, SegmentWriter, kind};
 use crate::store::index::Memtable;
 use crate::store::memory::Memory;
+use crate::store::retention::{Floors, Retention};
 use crate::store::rows::RowsUpdate;
-use crate::store::space::{FileSizes, index_cost};
+use crate::store::space::FileSizes;
 use crate::store::{Head, Store};
 
-/// While the disk is short of space, the horizon takes its steps this many times as often.
+/// While the disk is short of space, the horizon takes this many steps in the time for which a listing may be idle.
 const SHORT_HORIZON_DIVISOR: u32 = 6;
 
-/// The right to replace the files, and the pace at which the horizon follows the head.
+/// The right to replace the files, and the pace at which the horizon follows the head while the disk is short of space.
 ///
-/// The horizon moves in steps, each time to where the head stood one step earlier, or to the oldest
-/// position listed since then. Steps are counted in checkpoints and bytes, as the store has no clock.
-/// While the disk is short of space, listings do not hold the horizon back, since it keeps deleted values on disk.
-///
-/// The index keeps every version since the horizon, and with long keys that is more than the log holds. So a second
-/// series of steps is counted in the bytes that the index has taken, and no listing holds that back. But once the next
-/// such step would end a listing, a key's first version no longer counts, since the index must keep that in any case.
+/// It then moves in steps, each time to where the head stood one step earlier, since it keeps deleted values on disk.
+/// Steps are counted in checkpoints, as the store has no clock.
 #[derive(Default)]
 pub(in crate::store) struct Committer {
     next_horizon: u64,
     checkpoints_since_step: u32,
-    bytes_since_step: u64,
-    next_index_horizon: u64,
-    index_bytes_since_step: u64,
-    /// The oldest position that was listed before the last step.
-    listed: Option<u64>,
+}
+
+/// How much of the past a checkpoint gives up.
+pub(in crate::store) struct Expiry {
+    horizon: u64,
+    retention: Retention,
 }
 
 /// All that was applied, and not yet written, at one instant.
@@ -44,6 +40,7 @@ struct Unwritten {
     frames: Vec<Frame>,
     /// What was promised for them.
     cost: u64,
+    superseded_bytes: u64,
     /// Present if the segment is to be sealed.
     memtable: Option<Arc<Memtable>>,
     rows: RowsUpdate,
@@ -64,69 +61,51 @@ impl Store {
         self.0.snapshots.lock().handle_checkpoint();
         self.watch(|| {
             let committer = &mut *self.0.committer.lock();
-            let horizon = self.step_horizon(committer)?.max(self.step_horizon_for_index(committer)?);
+            let expiry = self.expiry(committer)?;
             self.budget().review_refusal()?;
             // A segment that was begun on a larger budget is sealed even if nothing is added to it.
             let segment_bytes = self.fitted_limits().segment_bytes;
             let seal = self.files()?.unsealed().is_some_and(|open| open.extent.entry_bytes >= segment_bytes);
-            match self.write_applied(committer, horizon, seal) {
+            match self.write_applied(committer, expiry, seal) {
                 Err(Error::OutOfRoom) => Ok(self.files()?.head.slot),
                 written => Ok(written?.head.slot),
             }
         })
     }
 
-    fn step_horizon(&self, committer: &mut Committer) -> Result<u64> {
+    /// Keeps the history of the keys with each of these prefixes from that position on, however far the horizon moves, and
+    /// through catch-ups from this store. It replaces the last call, and brings back nothing that has been given up.
+    pub fn pin_history<'a>(&self, pins: impl IntoIterator<Item = (&'a [u8], u64)>) {
+        *self.0.pins.lock() = Floors::of_prefixes(pins);
+    }
+
+    /// `None` if all that can be read now stays readable.
+    fn expiry(&self, committer: &mut Committer) -> Result<Option<Expiry>> {
+        let (limits, is_short, files) = (self.fitted_limits(), self.is_short_of_space(), self.files()?);
+        let mut horizon = files.bounds.horizon.max(files.superseded.horizon_for(limits.history_bytes()));
         committer.checkpoints_since_step += 1;
-        let (limits, is_short) = (self.fitted_limits(), self.is_short_of_space());
-        let checkpoints = limits.horizon_checkpoints / if is_short { SHORT_HORIZON_DIVISOR } else { 1 };
-        if committer.checkpoints_since_step < checkpoints
-            && committer.bytes_since_step < limits.retained_bytes / 8
-        {
-            return Ok(0);
+        if committer.checkpoints_since_step >= limits.horizon_checkpoints / SHORT_HORIZON_DIVISOR {
+            let step = std::mem::replace(&mut committer.next_horizon, self.memory()?.head.position);
+            (horizon, committer.checkpoints_since_step) = (horizon.max(if is_short { step } else { 0 }), 0);
         }
-        let listed = self.0.oldest_listed.swap(u64::MAX, Relaxed);
-        committer.listed = Some(listed);
-        let horizon = if is_short { committer.next_horizon } else { committer.next_horizon.min(listed) };
-        committer.next_horizon = self.memory()?.head.position;
-        (committer.checkpoints_since_step, committer.bytes_since_step) = (0, 0);
-        Ok(horizon)
+        let floors = files.retention.floors.raised(horizon, &self.0.pins.lock());
+        let listings = &mut *self.0.listings.lock();
+        listings.handle_checkpoint(limits.horizon_checkpoints);
+        let snapshots = if is_short { Vec::new() } else { listings.snapshots(&files.retention, horizon) };
+        let retention = Retention { floors, snapshots };
+        let is_new = horizon > files.bounds.horizon || retention != *files.retention;
+        Ok(is_new.then_some(Expiry { horizon, retention }))
     }
 
-    fn step_horizon_for_index(&self, committer: &mut Committer) -> Result<u64> {
-        if committer.index_bytes_since_step < self.fitted_limits().index_step_bytes() {
-            return Ok(0);
-        }
-        committer.index_bytes_since_step = 0;
-        Ok(std::mem::replace(&mut committer.next_index_horizon, self.memory()?.head.position))
-    }
-
-    /// At least what these entries add to the versions that only the horizon keeps. Telling takes a lookup for each.
-    fn index_bytes_to_count(&self, committer: &Committer, files: &Files, frames: &[Frame]) -> Result<u64> {
-        let listed = self.0.oldest_listed.load(Relaxed).min(committer.listed.unwrap_or(u64::MAX));
-        let is_at_stake = (files.bounds.horizon..committer.next_index_horizon).contains(&listed);
-        let bytes = |(frame, key): (&Frame, &[u8])| {
-            let versions = match is_at_stake {
-                true => {
-                    let hides_one = self.latest_position(key, frame.position() - 1)?.is_some();
-                    u64::from(hides_one) + u64::from(frame.is_delete())
-                }
-                false => 1,
-            };
-            Ok(versions * index_cost(key.len()))
-        };
-        frames.iter().filter_map(|frame| Some((frame, frame.key()?))).map(bytes).sum()
-    }
-
-    /// Brings the files up to the head, raises the horizon to at least this, and perhaps seals the log.
+    /// Brings the files up to the head, and perhaps seals the log.
     pub(in crate::store) fn write_applied(
         &self,
         committer: &mut Committer,
-        horizon: u64,
+        expiry: Option<Expiry>,
         seal: bool,
     ) -> Result<Arc<Files>> {
         let (old, slot) = self.memory().map(|memory| (Arc::clone(&memory.files), memory.head.slot))?;
-        if slot == old.head.slot && horizon <= old.bounds.horizon && !(seal && old.unsealed().is_some()) {
+        if slot == old.head.slot && expiry.is_none() && !(seal && old.unsealed().is_some()) {
             return Ok(old);
         }
         if !self.budget().can_keep_promise() {
@@ -134,7 +113,7 @@ impl Store {
         }
         let unwritten = self.take_unwritten(&old, seal)?;
         // Fail while still the committer, so that nobody retries a sync whose data may be lost.
-        self.write(committer, &old, unwritten, horizon).inspect_err(|error| match error {
+        self.write(committer, &old, unwritten, expiry).inspect_err(|error| match error {
             Error::OutOfRoom => self.put_back_unwritten(),
             error => self.fail(error),
         })
@@ -155,13 +134,15 @@ impl Store {
         committer: &mut Committer,
         old: &Files,
         unwritten: Unwritten,
-        horizon: u64,
+        expiry: Option<Expiry>,
     ) -> Result<Arc<Files>> {
-        let Unwritten { head, cluster_version, frames, cost, memtable, rows } = unwritten;
-        committer.bytes_since_step += frames.iter().map(Frame::size).sum::<u64>();
-        committer.index_bytes_since_step += self.index_bytes_to_count(committer, old, &frames)?;
+        let Unwritten { head, cluster_version, frames, cost, superseded_bytes, memtable, rows } = unwritten;
         let mut files = Files { head, cluster_version, rows: rows.write(&self.0.folder)?, ..old.clone() };
-        files.bounds.horizon = files.bounds.horizon.max(horizon);
+        if let Some(Expiry { horizon, retention }) = expiry {
+            (files.bounds.horizon, files.retention) = (horizon, retention.into());
+        }
+        files.superseded.handle_horizon(files.bounds.horizon);
+        files.superseded.add(files.head.position, superseded_bytes, self.fitted_limits().history_bytes());
         files.staged.take_if(|staged| staged.stage.base_slot < files.head.slot);
         self.extend_log(&mut files, old.head.position + 1, &frames, memtable.is_some())?;
         if let Some(memtable) = &memtable {
@@ -170,13 +151,14 @@ impl Store {
         self.commit(committer, files, |memory| {
             memory.recent.frozen = None;
             memory.recent.unwritten_cost -= cost;
+ memory.recent.superseded_bytes -= superseded_bytes;
             memory.recent.handle_written(&frames, self.0.limits.tail_bytes)
         })
     }
 
     fn take_unwritten(&self, files: &Files, seal: bool) -> Result<Unwritten> {
         let limits = &self.fitted_limits();
-        let (table, head, (cluster_version, frames, cost, memtable)) = self.sync_rows(|memory| {
+        let (table, head, (cluster_version, frames, (cost, superseded_bytes), memtable)) = self.sync_rows(|memory| {
             let recent = &mut memory.recent;
             let frames: Vec<_> = recent.frames_from(files.head.position + 1).collect();
             let written = files.unsealed().map_or(0, |segment| segment.extent.entry_bytes);
@@ -184,7 +166,8 @@ impl Store {
             if seal || bytes >= limits.segment_bytes || recent.memtable.bytes() >= limits.memtable_bytes {
                 recent.frozen = Some(Arc::new(std::mem::take(&mut recent.memtable)));
             }
-            (memory.machine.cluster_version(), frames, recent.unwritten_cost, recent.frozen.clone())
+let counts = (recent.unwritten_cost, recent.superseded_bytes);
+            (memory.machine.cluster_version(), frames, counts, recent.frozen.clone())
         })?;
         let rows = table.update_for(
             &files.rows,
@@ -192,7 +175,7 @@ impl Store {
             limits.segment_bytes / 2,
             self.is_short_of_space(),
         );
-        Ok(Unwritten { head, cluster_version, frames, cost, memtable, rows })
+        Ok(Unwritten { head, cluster_version, frames, cost, superseded_bytes, memtable, rows })
     }
 
     fn extend_log(&self, files: &mut Files, start: u64, frames: &[Frame], seal: bool) -> Result<()> {

@@ -6,12 +6,13 @@
 //!
 //! While the disk is short of space, every job accepts a smaller gain. The log is never trimmed below its retention.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use crate::budget::Spender;
 use crate::store::error::{Error, Result};
-use crate::store::files::{self, Files, Folder, Segment, SegmentWriter, kind};
+use crate::store::files::{self, Bounds, Files, Folder, Frame, Segment, SegmentWriter, kind};
+use crate::store::retention::Retention;
 use crate::store::{Limits, Store, index};
 
 /// A thinned segment is rewritten once this share of its samples is superseded. So thinned segments
@@ -27,22 +28,52 @@ const SHORT_SAMPLES_FACTOR: u64 = 8;
 
 const HOT_KEYS_MAX: usize = 4096;
 
-/// For each thinned segment, by its file's number, the horizon at which it was last found worth keeping,
-/// and the percentage of garbage that it was then allowed.
-type Surveys = BTreeMap<u64, (u64, u64)>;
+/// The thinned segments that have been found worth keeping, by their files' numbers, and by what standard.
+#[derive(Default)]
+struct Surveys {
+    kept: BTreeSet<u64>,
+    /// The retention, and the percentage of garbage that was allowed.
+    standard: Option<(Arc<Retention>, u64)>,
+}
 
 #[derive(Default)]
 pub(in crate::store) struct Maintainer {
     surveys: Surveys,
     turns_owed: u32,
-    /// The horizon at which the index was last merged for its garbage alone.
-    index_swept_at: u64,
+    /// The retention by which the index was last merged for its garbage alone.
+    index_swept_by: Option<Arc<Retention>>,
 }
 
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum Deletes {
-    Keep,
-    Forget,
+/// Tells the entries that outlive the log from those that do not.
+struct Sieve<'a> {
+    store: &'a Store,
+    retention: &'a Retention,
+    deletes_from: u64,
+    /// Most entries are of a few hot keys, and the index need be asked about each only once. This has the position that
+    /// was asked about, and the answer.
+    hot: BTreeMap<Box<[u8]>, (u64, Option<u64>)>,
+}
+
+impl<'a> Sieve<'a> {
+    fn new(store: &'a Store, retention: &'a Retention, deletes_from: u64) -> Self {
+        Self { store, retention, deletes_from, hot: BTreeMap::new() }
+    }
+
+    fn keeps(&mut self, frame: &Frame) -> Result<bool> {
+        let Some(key) = frame.key() else { return Ok(false) };
+        let is_forgotten = frame.is_delete() && frame.position() < self.deletes_from;
+        self.retention.keeps(key, frame.position(), |at| {
+            if is_forgotten {
+                return Ok(false);
+            }
+            let known = self.hot.get(key).filter(|(asked, _)| *asked == at).map(|(_, latest)| *latest);
+            let latest = known.map_or_else(|| self.store.latest_position(key, at), Ok)?;
+            if !frame.is_named_by(latest) && known.is_none() && self.hot.len() < HOT_KEYS_MAX {
+                self.hot.insert(key.into(), (at, latest));
+            }
+            Ok(frame.is_named_by(latest))
+        })
+    }
 }
 
 impl Files {
@@ -74,8 +105,11 @@ impl Files {
         let extents = || self.thinned.iter().map(|segment| &segment.extent);
         let budget =
             (limits.retained_bytes / 8).max(extents().map(|extent| extent.entry_bytes).sum::<u64>() / 4);
-        let is_over = extents().map(|extent| extent.delete_bytes).sum::<u64>() > budget.min(bytes_max);
-        self.thinned.iter().find(|segment| is_over && segment.extent.delete_bytes > 0)
+        let Bounds { horizon, deletes_from, .. } = self.bounds;
+        let mut kept = self.thinned.iter().filter(|segment| segment.end() > deletes_from);
+        let is_over = kept.clone().map(|segment| segment.extent.delete_bytes).sum::<u64>() > budget.min(bytes_max);
+        let oldest = kept.find(|segment| is_over && segment.extent.delete_bytes > 0);
+        oldest.filter(|segment| segment.start().max(deletes_from) <= horizon)
     }
 
     /// An item of the index is no larger than the entry that it names. So an index that is much larger than
@@ -122,7 +156,7 @@ impl Store {
     fn tidy(&self, maintainer: &mut Maintainer) -> Result<bool> {
         let (limits, is_short) = (&self.fitted_limits(), self.is_short_of_space());
         let delete_bytes_max = if is_short { self.budget().balance().room.unit / 2 } else { u64::MAX };
-        let Maintainer { surveys, index_swept_at, .. } = maintainer;
+        let Maintainer { surveys, index_swept_by, .. } = maintainer;
         Ok(self.attempt(|files| {
             files.needless_hole_end(limits)?;
             Some(self.edit_files(|files| files.needless_hole_end(limits).map(|end| files.bounds.first = end)))
@@ -136,22 +170,24 @@ impl Store {
         })? || self.attempt(|files| Some(self.merge_runs(index::ripe(&files.runs)?, files)))?
             || self.attempt(|files| {
                 let segment = files.oldest_with_excess_deletes(limits, delete_bytes_max)?;
-                Some(self.rewrite(std::slice::from_ref(segment), files, Deletes::Forget))
+                let deletes_from = segment.end().min(files.bounds.horizon + 1);
+Some(self.rewrite(std::slice::from_ref(segment), files, deletes_from))
             })?
             || self
-                .attempt(|files| Some(self.rewrite(files.small_neighbours(limits)?, files, Deletes::Keep)))?
+                .attempt(|files| Some(self.rewrite(files.small_neighbours(limits)?, files, 0)))?
             || self.attempt(|files| {
                 let segment = self.survey(files, surveys).transpose()?;
-                Some(segment.and_then(|segment| self.rewrite(&[segment], files, Deletes::Keep)))
+                Some(segment.and_then(|segment| self.rewrite(&[segment], files, 0)))
             })?
             || self.attempt(|files| {
-                let has_aged = *index_swept_at < files.bounds.horizon && !files.runs.is_empty();
+                let is_swept = index_swept_by.as_ref() == Some(&files.retention) || files.bounds.horizon == 0;
+let has_aged = !is_swept && !files.runs.is_empty();
                 let is_due = if is_short {
                     has_aged || files.runs.len() > 1
                 } else {
                     has_aged && files.is_index_mostly_garbage()
                 };
-                is_due.then(|| self.merge_runs(0, files).inspect(|()| *index_swept_at = files.bounds.horizon))
+                is_due.then(|| self.merge_runs(0, files).inspect(|()| *index_swept_by = Some(files.retention.clone())))
             })?)
     }
 
@@ -171,10 +207,9 @@ impl Store {
     }
 
     fn trim(&self, segment: &Arc<Segment>, files: &Files) -> Result<()> {
-        let horizon = files.bounds.horizon.max(segment.end() - 1);
         let thinned = match files::covering(&files.thinned, segment.start()) {
             Some(_) => None,
-            None => Some(self.thin(std::slice::from_ref(segment), horizon, Deletes::Keep)?),
+            None => Some(self.thin(std::slice::from_ref(segment), &files.retention, files.bounds.deletes_from)?),
         };
         self.replace_inputs(|files| {
             files.log.remove(files.log.iter().position(|other| Arc::ptr_eq(other, segment))?);
@@ -185,18 +220,17 @@ impl Store {
                 files::insert(&mut files.thinned, thinned);
             }
             files.bounds.first = files.bounds.first.max(segment.end());
-            files.bounds.horizon = files.bounds.horizon.max(horizon);
             Some(())
         })
     }
 
-    fn rewrite(&self, segments: &[Arc<Segment>], files: &Files, deletes: Deletes) -> Result<()> {
-        let thinned = self.thin(segments, files.bounds.horizon, deletes)?;
+    /// Also forgets the deletes before `deletes_from`.
+    fn rewrite(&self, segments: &[Arc<Segment>], files: &Files, deletes_from: u64) -> Result<()> {
+        let deletes_from = deletes_from.max(files.bounds.deletes_from);
+        let thinned = self.thin(segments, &files.retention, deletes_from)?;
         self.replace_inputs(|files| {
             let start = files.thinned.iter().position(|other| Arc::ptr_eq(other, &segments[0]))?;
-            if deletes == Deletes::Forget {
-                files.bounds.deletes_from = files.bounds.deletes_from.max(thinned.end());
-            }
+            files.bounds.deletes_from = files.bounds.deletes_from.max(deletes_from);
             files.thinned.splice(start..start + segments.len(), [thinned]);
             Some(())
         })
@@ -207,25 +241,16 @@ impl Store {
         self.edit_files(edit)
     }
 
-    /// Copies what the keyed view at `horizon` needs of these adjacent segments into one.
-    fn thin(&self, segments: &[Arc<Segment>], horizon: u64, deletes: Deletes) -> Result<Arc<Segment>> {
+    /// Copies what is needed of these adjacent segments into one.
+    fn thin(&self, segments: &[Arc<Segment>], retention: &Retention, deletes_from: u64) -> Result<Arc<Segment>> {
         let (start, end) = (segments[0].start(), segments[segments.len() - 1].end());
-        assert!(end - 1 <= horizon, "an entry after the horizon may be asked for");
         let mut thinned =
             SegmentWriter::create(&self.upkeep_folder(), kind::THINNED, start, self.0.limits.mark_bytes)?;
-        // Most entries are of a few hot keys, and the index need be asked about each only once.
-        let mut hot = BTreeMap::<Box<[u8]>, Option<u64>>::new();
+        let mut sieve = Sieve::new(self, retention, deletes_from);
         for frame in segments.iter().flat_map(|segment| segment.frames()) {
             let frame = frame?;
-            let Some(key) = frame.key().filter(|_| !(frame.is_delete() && deletes == Deletes::Forget)) else {
-                continue;
-            };
-            let known = hot.get(key).copied();
-            let latest = known.map_or_else(|| self.latest_position(key, horizon), Ok)?;
-            if frame.is_named_by(latest) {
+            if sieve.keeps(&frame)? {
                 thinned.push(&frame)?;
-            } else if known.is_none() && hot.len() < HOT_KEYS_MAX {
-                hot.insert(key.into(), latest);
             }
         }
         thinned.seal(end)
@@ -233,7 +258,7 @@ impl Store {
 
     fn merge_runs(&self, from: usize, files: &Files) -> Result<()> {
         let merged =
-            index::merge(&files.runs, from, files.bounds.horizon, &self.upkeep_folder(), &self.0.limits)?;
+            index::merge(&files.runs, from, &files.retention, &self.upkeep_folder(), &self.0.limits)?;
         let inputs = &files.runs[from..];
         self.replace_inputs(|files| {
             let start = files.runs.iter().position(|run| Arc::ptr_eq(&run.file, &inputs[0].file))?;
@@ -245,33 +270,38 @@ impl Store {
     /// Finds a thinned segment that is worth rewriting. Counting its garbage exactly would cost every
     /// append a lookup of what it overwrites; sampling costs a few reads each time the horizon moves.
     fn survey(&self, files: &Files, surveys: &mut Surveys) -> Result<Option<Arc<Segment>>> {
-        let (horizon, samples) = (files.bounds.horizon, self.0.limits.samples);
+        let samples = self.0.limits.samples;
         // Otherwise deleting a few keys from each segment would free nothing on a full disk.
         let (percent_min, samples) = if self.is_short_of_space() {
             (1, samples * SHORT_SAMPLES_FACTOR)
         } else {
             (SUPERSEDED_PERCENT_MIN, samples)
         };
-        surveys.retain(|_, survey| *survey == (horizon, percent_min));
+        let standard = Some((Arc::clone(&files.retention), percent_min));
+        if surveys.standard != standard {
+            *surveys = Surveys { kept: BTreeSet::new(), standard };
+        }
+        surveys.kept = &surveys.kept & &files.thinned.iter().map(|segment| segment.file.number).collect();
         for segment in files.thinned.iter().filter(|segment| segment.extent.entry_bytes > 0) {
-            if surveys.insert(segment.file.number, (horizon, percent_min)).is_some() {
+            if !surveys.kept.insert(segment.file.number) {
                 continue;
             }
-            if 100 * self.superseded(segment, horizon, samples)? >= percent_min * samples {
+            if 100 * self.superseded(segment, files, samples)? >= percent_min * samples {
                 return Ok(Some(Arc::clone(segment)));
             }
         }
         Ok(None)
     }
 
-    /// How many of so many samples of a segment's bytes are in entries that the keys at position `at` do not need.
-    fn superseded(&self, segment: &Segment, at: u64, samples: u64) -> Result<u64> {
+    /// How many of so many samples of a segment's bytes are in entries that are no longer needed.
+    fn superseded(&self, segment: &Segment, files: &Files, samples: u64) -> Result<u64> {
         let (bytes, mut superseded) = (segment.extent.entry_bytes, 0);
+let (at, mut sieve) = (files.bounds.horizon, Sieve::new(self, &files.retention, files.bounds.deletes_from));
         for sample in (0..samples).filter(|_| bytes > 0) {
             // One from each stretch of the file, at a place that no pattern of writes will match.
             let jitter = u64::from(crc32c::crc32c(&(at ^ sample << 56).to_le_bytes())) % bytes;
             let frame = segment.frame_holding((sample * bytes + jitter) / samples)?;
-            superseded += u64::from(!self.is_latest(&frame, at)?);
+            superseded += u64::from(!sieve.keeps(&frame)?);
         }
         Ok(superseded)
     }

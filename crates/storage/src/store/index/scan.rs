@@ -1,0 +1,89 @@
+//! The keys of a range as of one position, from the memtables and the runs together.
+
+use std::sync::Arc;
+
+use super::cursor::Merged;
+use super::{Memtable, NodeCache, Run, Version};
+use crate::store::error::Result;
+
+/// The keys from `start` on, and before `end` if there is one.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Keys<'a> {
+    pub start: &'a [u8],
+    pub end: Option<&'a [u8]>,
+}
+
+impl Keys<'_> {
+    pub fn contain(&self, key: &[u8]) -> bool {
+        self.start <= key && self.end.is_none_or(|end| key < end)
+    }
+
+    /// The least key after all that begin with this prefix. `None` if there is none.
+    pub fn end_of_prefix(prefix: &[u8]) -> Option<Vec<u8>> {
+        let last = prefix.iter().rposition(|byte| *byte < u8::MAX)?;
+        Some([&prefix[..last], &[prefix[last] + 1]].concat())
+    }
+}
+
+/// What the memtables say of the first keys of a range. It is a copy, so that nobody holds their lock while the runs are read.
+pub(in crate::store) struct Excerpt {
+    versions: Vec<(Arc<[u8]>, Version)>,
+    /// The first key of the range that it does not cover.
+    pub rest: Option<Arc<[u8]>>,
+    at: u64,
+}
+
+impl Excerpt {
+    /// Looks at no more than `count` keys of each memtable. They come newest first.
+    pub fn take<'a>(memtables: impl Iterator<Item = &'a Memtable>, keys: Keys, at: u64, count: usize) -> Self {
+        let (mut versions, mut rest) = (Vec::new(), None::<Arc<[u8]>>);
+        for memtable in memtables {
+            let mut found = memtable.versions_from(keys.start, at).take_while(|(key, _)| keys.contain(key));
+            let first = found.by_ref().take(count);
+            versions.extend(first.filter_map(|(key, version)| Some((Arc::clone(key), version?))));
+            rest = rest.into_iter().chain(found.next().map(|(key, _)| Arc::clone(key))).min();
+        }
+        versions.retain(|(key, _)| rest.as_ref().is_none_or(|rest| key < rest));
+        versions.sort_by(|(one, _), (other, _)| one.cmp(other));
+        versions.dedup_by(|(one, _), (other, _)| one == other);
+        Self { versions, rest, at }
+    }
+
+    /// Shows `visit` each key that this covers, in order, until it returns false. Says whether it has seen them all.
+    ///
+    /// A key comes with its latest version. That may be a delete, or `None` if the key was first written later.
+    pub fn scan(
+        &self,
+        runs: &[Run],
+        cache: &NodeCache,
+        keys: Keys,
+        mut visit: impl FnMut(&[u8], Option<Version>) -> bool,
+    ) -> Result<bool> {
+        let keys = Keys { end: self.rest.as_deref().or(keys.end), ..keys };
+        let mut merged = Merged::new(runs, Some(cache), keys.start)?;
+        let (mut recent, mut key) = (self.versions.iter().peekable(), Vec::new());
+        loop {
+            let written = merged.first().filter(|first| keys.end.is_none_or(|end| first.key[..] < *end));
+            let is_first = |(key, _): &&(Arc<[u8]>, Version)| written.is_none_or(|it| key[..] <= it.key[..]);
+            key.clear();
+            let version = match (recent.next_if(is_first), written) {
+                (Some((recent, version)), _) => {
+                    key.extend_from_slice(recent);
+                    Some(*version)
+                }
+                (None, Some(written)) => {
+                    key.extend_from_slice(&written.key);
+                    if written.position > self.at {
+                        merged.skip_to(&key, self.at)?;
+                    }
+                    merged.first().filter(|first| first.key == key).map(|first| first.version()).transpose()?
+                }
+                (None, None) => return Ok(true),
+            };
+            if !visit(&key, version) {
+                return Ok(false);
+            }
+            merged.skip_to(&key, 0)?;
+        }
+    }
+}

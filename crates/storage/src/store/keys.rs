@@ -1,0 +1,290 @@
+//! Reading keys, now or as of any position that the [retention](super::retention) keeps.
+//!
+//! A listing is a position and a key, so any replica that still has the position can give its next page.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use quorumline_state::{Charge, Entry, Latest, Meta};
+
+use super::error::{ReadError, Result};
+use super::files::{Files, Frame};
+use super::index::{self, Excerpt, Keys, Version};
+use super::limits::{EXCERPT_KEYS_MAX, LISTED_KEYS_MAX};
+use super::memory::Memory;
+use super::read::Filling;
+use super::{Page, Store};
+
+/// A key's latest entry as of `position`.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Found {
+    pub position: u64,
+    pub entry: Option<Entry>,
+}
+
+/// What [`Store::range`] is to read.
+#[derive(Clone, Copy, Debug)]
+pub struct Query<'a> {
+    pub keys: Keys<'a>,
+    /// `None` for now.
+    pub at: Option<u64>,
+    pub count_max: usize,
+    /// Of keys and values together.
+    pub bytes_max: usize,
+    /// Reads only the index. Values are then empty, and entries have no author, time or fence.
+    pub keys_only: bool,
+}
+
+/// Some keys in order, each with its latest version unless it does not exist.
+struct Batch {
+    keys: Vec<(Bytes, Option<Latest>)>,
+    files: Arc<Files>,
+    /// Where the next batch begins. `None` at the end of the range.
+    next: Option<Vec<u8>>,
+}
+
+impl Store {
+    /// The key's latest entry, unless it is absent or deleted.
+    pub fn get(&self, key: &[u8]) -> Result<Found, ReadError> {
+        self.get_at(key, None)
+    }
+
+    /// The same as of position `at`, which may lie within a request.
+    pub fn get_at(&self, key: &[u8], at: Option<u64>) -> Result<Found, ReadError> {
+        self.watch_read(|| self.find(key, at, |version, _| !version.is_delete))
+    }
+
+    /// The entry that this one replaced or deleted, if its key existed.
+    pub fn previous(&self, entry: &Entry) -> Result<Option<Entry>, ReadError> {
+        let Some(key) = &entry.key else { return Ok(None) };
+        Ok(self.get_at(key, Some(entry.position - 1))?.entry)
+    }
+
+    /// The key's puts and deletes, newest first, from position `at` or else from now, back to its entry as of
+    /// [`Self::history_start`]. For the next page, pass the position before that of the last entry.
+    pub fn history(
+        &self,
+        key: &[u8],
+        at: Option<u64>,
+        count_max: usize,
+        bytes_max: usize,
+    ) -> Result<Page, ReadError> {
+        self.watch_read(|| {
+            // Trimming may have dropped a delete that is no later than the floor.
+            let find = |at| self.find(key, at, |version, floor| !version.is_delete || version.position() > floor);
+            let Found { position, mut entry } = find(at)?;
+            let mut filling = Filling::new(position, count_max, bytes_max);
+            while let Some(found) = entry.take() {
+                let before = found.position - 1;
+                if filling.offer(found) {
+                    entry = match find(Some(before)) {
+                        Err(ReadError::Expired) => None,
+                        found => found?.entry,
+                    };
+                }
+            }
+            Ok(filling.page)
+        })
+    }
+
+    /// The first position as of which all of these keys can be read. Every later one can be too.
+    pub fn history_start(&self, keys: Keys) -> u64 {
+        self.glance(|_, files, _, _| files.retention.floors.highest(keys))
+    }
+
+    /// The keys with this prefix that follow `after`, in order, as of position `at` or else as of now.
+    ///
+    /// For the next page, pass the `position` and `last_key` of this one. Among deleted keys a page can be empty, and yet
+    /// not the last. A position stays readable while it is in use. All the pages at one position, and then
+    /// the log from the next, are a snapshot and its tail.
+    pub fn list(
+        &self,
+        prefix: &[u8],
+        after: Option<&[u8]>,
+        at: Option<u64>,
+        count_max: usize,
+        bytes_max: usize,
+    ) -> Result<Page, ReadError> {
+        self.list_while(prefix, after, at, count_max, bytes_max, || true)
+    }
+
+    /// As [`Self::list`], but the page ends after any key at which `has_time` is false. Each key may cost a read of the disk.
+    pub fn list_while(
+        &self,
+        prefix: &[u8],
+        after: Option<&[u8]>,
+        at: Option<u64>,
+        count_max: usize,
+        bytes_max: usize,
+        has_time: impl Fn() -> bool,
+    ) -> Result<Page, ReadError> {
+        let start = after.map(successor).unwrap_or_default().max(prefix.to_vec());
+        let end = Keys::end_of_prefix(prefix);
+        let keys = Keys { start: &start, end: end.as_deref() };
+        self.range(&Query { keys, at, count_max, bytes_max, keys_only: false }, has_time)
+    }
+
+    /// As [`Self::list_while`], for any range. The next page starts at `last_key` with a zero byte added.
+    pub fn range(&self, query: &Query, has_time: impl Fn() -> bool) -> Result<Page, ReadError> {
+        self.watch_read(|| {
+            let at = self.memory()?.readable(query.keys, query.at)?;
+            let page = self.fill(query, at, has_time)?;
+            if page.more || query.at.is_some() {
+                self.0.listings.lock().handle_page(at);
+            }
+            Ok(page)
+        })
+    }
+
+    fn fill(&self, query: &Query, at: u64, has_time: impl Fn() -> bool) -> Result<Page, ReadError> {
+        let mut filling = Filling::new(at, query.count_max, query.bytes_max);
+        let (mut next, mut looked_at) = (Some(query.keys.start.to_vec()), 0);
+        while let Some(start) = next {
+            let (count, bytes) = filling.room();
+            let batch = self.batch(Keys { start: &start, ..query.keys }, at, count, bytes, query.keys_only)?;
+            for (key, latest) in batch.keys {
+                let entry = match latest {
+                    None => None,
+                    Some(latest) if query.keys_only => Some(without_value(key.clone(), latest)),
+                    Some(latest) => Some(self.frame(&batch.files, latest.position)?.entry()),
+                };
+                if entry.is_some_and(|entry| !filling.offer(entry)) {
+                    return Ok(filling.page);
+                }
+                (filling.page.last_key, looked_at) = (Some(key), looked_at + 1);
+                if looked_at >= LISTED_KEYS_MAX || !has_time() {
+                    return Ok(Page { more: true, ..filling.page });
+                }
+            }
+            next = batch.next;
+        }
+        Ok(filling.page)
+    }
+
+    /// How many of these keys exist as of `at`. It reads only the index.
+    pub fn count(&self, keys: Keys, at: u64) -> Result<u64, ReadError> {
+        self.watch_read(|| {
+            let (mut next, mut count) = (Some(keys.start.to_vec()), 0);
+            while let Some(start) = next {
+                let keys = Keys { start: &start, ..keys };
+                let (excerpt, files) = self.excerpt(keys, at, EXCERPT_KEYS_MAX)?;
+                excerpt.scan(&files.runs, &self.0.cache, keys, |_, version| {
+                    count += u64::from(version.is_some_and(|version| !version.is_delete));
+                    true
+                })?;
+                next = excerpt.rest.map(|rest| rest.to_vec());
+            }
+            Ok(count)
+        })
+    }
+
+    fn excerpt(&self, keys: Keys, at: u64, count: usize) -> Result<(Excerpt, Arc<Files>), ReadError> {
+        let memory = self.memory()?;
+        memory.readable(keys, Some(at))?;
+        Ok((Excerpt::take(memory.recent.memtables(), keys, at, count), Arc::clone(&memory.files)))
+    }
+
+    /// The first keys of the range, up to the one that passes `count` or `bytes`.
+    fn batch(&self, keys: Keys, at: u64, count: usize, bytes: usize, keys_only: bool) -> Result<Batch, ReadError> {
+        let (excerpt, files) = self.excerpt(keys, at, count.saturating_add(8).min(EXCERPT_KEYS_MAX))?;
+        let (mut found, mut live, mut weight) = (Vec::new(), 0, 0);
+        let is_whole = excerpt.scan(&files.runs, &self.0.cache, keys, |key, version| {
+            let version = version.filter(|version| !version.is_delete);
+            if let Some(version) = version {
+                let value = version.bytes.saturating_sub(Charge::bytes_of(key, &[])) as usize;
+                (live, weight) = (live + 1, weight + key.len() + if keys_only { 0 } else { value });
+            }
+            found.push((Bytes::copy_from_slice(key), version.map(|version| version.latest)));
+            live <= count && weight <= bytes && found.len() < EXCERPT_KEYS_MAX
+        })?;
+        let next = match is_whole {
+            true => excerpt.rest.map(|rest| rest.to_vec()),
+            false => found.last().map(|(key, _)| successor(key)),
+        };
+        Ok(Batch { keys: found, files, next })
+    }
+
+    /// An entry that the index named while the store had these files.
+    fn frame(&self, files: &Files, position: u64) -> Result<Frame, ReadError> {
+        if position <= files.head.position {
+            return Ok(files.frame(position)?);
+        }
+        let memory = self.memory()?;
+        if let Some(frame) = memory.recent.frame(position) {
+            return Ok(frame.clone());
+        }
+        // A checkpoint has written it since.
+        let files = Arc::clone(&memory.files);
+        drop(memory);
+        files.try_frame(position)?.ok_or(ReadError::Expired)
+    }
+
+    /// `is_wanted` is shown the key's latest version as of `at`, and its floor.
+    fn find(
+        &self,
+        key: &[u8],
+        at: Option<u64>,
+        is_wanted: impl Fn(&Version, u64) -> bool,
+    ) -> Result<Found, ReadError> {
+        let memory = self.memory()?;
+        let position = memory.readable(Keys { start: key, end: Some(key) }, at)?;
+        let floor = memory.files.retention.floors.at(key);
+        let recent = memory.recent.version(key, position);
+        if let Some((version, frame)) = recent.and_then(|it| Some((it, memory.recent.frame(it.position())?))) {
+            return Ok(Found { position, entry: is_wanted(&version, floor).then(|| frame.entry()) });
+        }
+        let files = Arc::clone(&memory.files);
+        drop(memory);
+        let version = match recent {
+            None => index::version_in(&files.runs, &self.0.cache, key, position)?,
+            found => found,
+        };
+        let frame = version.filter(|it| is_wanted(it, floor)).map(|version| files.frame(version.position()));
+        Ok(Found { position, entry: frame.transpose()?.map(|frame| frame.entry()) })
+    }
+
+    /// Where the index says that a key's latest entry is as of `at`. If that position has been given up, the answer may be an
+    /// earlier entry, or none.
+    pub(super) fn latest_position(&self, key: &[u8], at: u64) -> Result<Option<u64>> {
+        let memory = self.memory()?;
+        if let Some(version) = memory.recent.version(key, at) {
+            return Ok(Some(version.position()));
+        }
+        let files = Arc::clone(&memory.files);
+        drop(memory);
+        Ok(index::version_in(&files.runs, &self.0.cache, key, at)?.map(|version| version.position()))
+    }
+
+    /// Where the key's entry at `position` was superseded. `None` if it was not, or if the index has forgotten it.
+    pub(super) fn superseded_at(&self, key: &[u8], position: u64) -> Result<Option<u64>> {
+        let memory = self.memory()?;
+        let ((mut version, mut next), files) = (memory.recent.around(key, position), Arc::clone(&memory.files));
+        drop(memory);
+        if version.is_none() {
+            let written = index::around_in(&files.runs, &self.0.cache, key, position)?;
+            (version, next) = (written.0, written.1.or(next));
+        }
+        Ok(next.filter(|_| version.is_some_and(|version| version.position() == position)))
+    }
+}
+
+impl Memory {
+    /// The position to read these keys at.
+    pub(super) fn readable(&self, keys: Keys, at: Option<u64>) -> Result<u64, ReadError> {
+        match at.unwrap_or(self.head.position) {
+            at if at > self.head.position => Err(ReadError::Future { position: self.head.position }),
+            at if at >= self.files.bounds.horizon || self.files.retention.can_read(keys, at) => Ok(at),
+            _ => Err(ReadError::Expired),
+        }
+    }
+}
+
+fn without_value(key: Bytes, Latest { position, revision, create_revision, version, lease, .. }: Latest) -> Entry {
+    let meta = Some(Meta { revision, create_revision, version, lease, ..Meta::default() });
+    Entry { position, key: Some(key), value: Some(Bytes::new()), meta, ..Entry::default() }
+}
+
+/// The least key after this one.
+fn successor(key: &[u8]) -> Vec<u8> {
+    [key, &[0]].concat()
+}

@@ -1,0 +1,224 @@
+//! How much of the keys' past is kept. Trimming, merging and catch-up all decide that by [`Retention::keeps`].
+//!
+//! A key can be read as of its *floor* and of every later position. Three things hold old versions:
+//!
+//! | what | which keys | kept by | survives |
+//! |---|---|---|---|
+//! | The *horizon*, which trails the head by a number of superseded bytes | all | each store for itself | a restart |
+//! | A *pin*, which holds a floor below the horizon | those with a prefix | every store | a catch-up too |
+//! | A *snapshot*: the one position of a listing or a catch-up that the horizon has passed | all | the store that serves it | nothing |
+
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use super::error::Result;
+use super::index::Keys;
+
+/// Each may keep a copy of the state as it was, so there are few.
+const SNAPSHOTS_MAX: usize = 4;
+/// How many positions of listings are remembered.
+const LISTINGS_MAX: usize = 4096;
+
+/// A position for every key. Each step is a key, and the position for the keys from there to the next step.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(try_from = "Vec<(Bytes, u64)>")]
+pub(super) struct Floors(Vec<(Bytes, u64)>);
+
+impl TryFrom<Vec<(Bytes, u64)>> for Floors {
+    type Error = &'static str;
+
+    fn try_from(steps: Vec<(Bytes, u64)>) -> Result<Self, Self::Error> {
+        let is_valid = steps.first().is_some_and(|(key, _)| key.is_empty())
+            && steps.is_sorted_by(|(one, _), (next, _)| one < next);
+        if is_valid { Ok(Self(steps)) } else { Err("the steps do not cover every key once") }
+    }
+}
+
+impl Floors {
+    pub fn flat(position: u64) -> Self {
+        Self(vec![(Bytes::new(), position)])
+    }
+
+    /// For each key, the lowest position among the prefixes that it has, or `u64::MAX` if it has none.
+    pub fn of_prefixes<'a>(pins: impl IntoIterator<Item = (&'a [u8], u64)>) -> Self {
+        let of_prefix = |(prefix, position): (&[u8], u64)| {
+            let before = (!prefix.is_empty()).then(|| (Bytes::new(), u64::MAX));
+            let after = Keys::end_of_prefix(prefix).map(|end| (end.into(), u64::MAX));
+            Self(before.into_iter().chain([(Bytes::copy_from_slice(prefix), position)]).chain(after).collect())
+        };
+        // Joining halves takes n log n steps, where adding one at a time would take n².
+        let mut all: Vec<Self> = pins.into_iter().map(of_prefix).collect();
+        while all.len() > 1 {
+            all = all.chunks(2).map(|pair| pair[0].lower(&pair[pair.len() - 1])).collect();
+        }
+        all.pop().unwrap_or(Self::flat(u64::MAX))
+    }
+
+    pub fn steps(&self) -> &[(Bytes, u64)] {
+        &self.0
+    }
+
+    fn step_of(&self, key: &[u8]) -> usize {
+        self.0[1..].partition_point(|(start, _)| start[..] <= *key)
+    }
+
+    pub fn at(&self, key: &[u8]) -> u64 {
+        self.0[self.step_of(key)].1
+    }
+
+    /// The first position at which all of these keys can be read.
+    pub fn highest(&self, keys: Keys) -> u64 {
+        let (first, later) = self.0[self.step_of(keys.start)..].split_first().expect("every key has a step");
+        let within = later.iter().take_while(|(start, _)| keys.contain(start));
+        within.fold(first.1, |highest, (_, position)| highest.max(*position))
+    }
+
+    pub fn higher(&self, other: &Self) -> Self {
+        self.combine(other, u64::max)
+    }
+
+    pub fn lower(&self, other: &Self) -> Self {
+        self.combine(other, u64::min)
+    }
+
+    /// Raises each floor to `horizon`, but no further than its pin.
+    pub fn raised(&self, horizon: u64, pins: &Self) -> Self {
+        self.combine(pins, |floor, pin| floor.max(pin.min(horizon)))
+    }
+
+    fn combine(&self, other: &Self, choose: impl Fn(u64, u64) -> u64) -> Self {
+        let mut starts: Vec<&Bytes> = self.0.iter().chain(&other.0).map(|(start, _)| start).collect();
+        starts.sort();
+        let step = |start: &Bytes| (start.clone(), choose(self.at(start), other.at(start)));
+        let mut steps: Vec<_> = starts.into_iter().map(step).collect();
+        steps.dedup_by_key(|(_, position)| *position);
+        Self(steps)
+    }
+}
+
+/// Which positions the keys can be read at. A position that has been given up never comes back.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(super) struct Retention {
+    /// None is after the horizon.
+    pub floors: Floors,
+    /// In order.
+    pub snapshots: Vec<u64>,
+}
+
+impl Retention {
+    pub fn new(floors: Floors) -> Self {
+        Self { floors, snapshots: Vec::new() }
+    }
+
+    /// Whether the entry of `key` at `position` is needed. `is_latest_at` says whether it is still its key's latest at a position
+    /// that is not before its own.
+    pub fn keeps(
+        &self,
+        key: &[u8],
+        position: u64,
+        mut is_latest_at: impl FnMut(u64) -> Result<bool>,
+    ) -> Result<bool> {
+        let floor = self.floors.at(key);
+        // An entry that is superseded at one of these is superseded at all later ones.
+        let snapshot = self.snapshots.iter().copied().find(|at| (position..floor).contains(at));
+        Ok(position > floor || is_latest_at(snapshot.unwrap_or(floor))?)
+    }
+
+    pub fn can_read(&self, keys: Keys, at: u64) -> bool {
+        at >= self.floors.highest(keys) || self.snapshots.contains(&at)
+    }
+}
+
+/// The positions that listings, and peers' catch-ups, have lately read at.
+#[derive(Default)]
+pub(super) struct Listings(BTreeMap<u64, Listing>);
+
+#[derive(Clone, Copy, Default)]
+struct Listing {
+    pages: u64,
+    idle_checkpoints: u32,
+}
+
+impl Listings {
+    pub fn handle_page(&mut self, at: u64) {
+        if self.0.len() < LISTINGS_MAX || self.0.contains_key(&at) {
+            let listing = self.0.entry(at).or_default();
+            *listing = Listing { pages: listing.pages + 1, idle_checkpoints: 0 };
+        }
+    }
+
+    /// Forgets those that have been idle for too long.
+    pub fn handle_checkpoint(&mut self, idle_checkpoints_max: u32) {
+        self.0.retain(|_, listing| {
+            listing.idle_checkpoints += 1;
+            listing.idle_checkpoints <= idle_checkpoints_max
+        });
+    }
+
+    /// Which of the positions that `old` can still read are to stay readable below `horizon`. The longest listings win, since
+    /// they have the most to lose.
+    pub fn snapshots(&self, old: &Retention, horizon: u64) -> Vec<u64> {
+        let mut passed: Vec<_> =
+            self.0.range(..horizon).filter(|(at, _)| old.can_read(Keys::default(), **at)).collect();
+        passed.sort_by_key(|(_, listing)| Reverse(listing.pages));
+        let mut snapshots: Vec<u64> = passed.into_iter().take(SNAPSHOTS_MAX).map(|(at, _)| *at).collect();
+        snapshots.sort_unstable();
+        snapshots
+    }
+}
+
+/// How many bytes the writes since the horizon have superseded, in the log and the index. It is a list of stretches, oldest
+/// first, each with its last position.
+#[derive(Clone, Debug, Default)]
+pub(super) struct Superseded(pub Vec<(u64, u64)>);
+
+impl Superseded {
+    /// The horizon moves in about this many steps for each `bytes_max`.
+    const STEPS: u64 = 8;
+
+    /// For a store that did not count: anything up to this position may be superseded.
+    pub fn unknown_to(position: u64) -> Self {
+        Self(vec![(position, u64::MAX)])
+    }
+
+    pub fn add(&mut self, position: u64, bytes: u64, bytes_max: u64) {
+        match self.0.last_mut() {
+            _ if bytes == 0 => {}
+            Some(last) if last.1 < bytes_max / Self::STEPS => *last = (position, last.1 + bytes),
+            _ => self.0.push((position, bytes)),
+        }
+    }
+
+    pub fn handle_horizon(&mut self, horizon: u64) {
+        self.0.retain(|(position, _)| *position > horizon);
+    }
+
+    /// The horizon that leaves at most this much. 0 if the present one does.
+    pub fn horizon_for(&self, bytes_max: u64) -> u64 {
+        let mut newer = 0u64;
+        let too_old = self.0.iter().rev().find(|(_, bytes)| {
+            newer = newer.saturating_add(*bytes);
+            newer > bytes_max
+        });
+        too_old.map_or(0, |(position, _)| *position)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_key_gets_the_lowest_pin_among_its_prefixes_and_no_floor_falls() {
+        let pins = Floors::of_prefixes([(&b"a"[..], 5), (b"ab", 3), (b"ac", 9), (b"\xff", 7)]);
+        let at = |floors: &Floors| [&b""[..], b"a", b"abz", b"ac", b"b", b"\xff\xff"].map(|key| floors.at(key));
+        let floors = Floors::flat(4).raised(8, &pins);
+        assert_eq!(at(&floors), [8, 5, 4, 5, 8, 7]);
+        assert_eq!(at(&floors.raised(6, &Floors::flat(u64::MAX))), [8, 6, 6, 6, 8, 7]);
+        let highest = |start, end| floors.highest(Keys { start, end });
+        assert_eq!([highest(b"ab", Some(b"ac")), highest(b"a", Some(b"b")), highest(b"a", None)], [4, 5, 8]);
+    }
+}
