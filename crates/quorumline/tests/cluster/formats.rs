@@ -207,7 +207,7 @@ macro_rules! formats {
     )*};
 }
 
-formats! { format_1: 1, format_2: 2, format_3: 3, format_4: 4, format_5: 5, }
+formats! { format_1: 1, format_2: 2, format_3: 3, format_4: 4, format_5: 5, format_6: 6, }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_follower_of_a_cluster_that_release_0_1_0_founded_keeps_the_ends_of_its_batches() {

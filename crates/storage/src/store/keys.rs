@@ -76,7 +76,7 @@ impl Store {
             let mut filling = Filling::new(position, count_max, bytes_max);
             while let Some(found) = entry.take() {
                 let before = found.position - 1;
-                if filling.offer(found) {
+                if filling.offer(found) && before >= self.history_start(Keys::only(key)) {
                     entry = match find(Some(before)) {
                         Err(ReadError::Expired) => None,
                         found => found?.entry,
@@ -227,7 +227,7 @@ impl Store {
         is_wanted: impl Fn(&Version, u64) -> bool,
     ) -> Result<Found, ReadError> {
         let memory = self.memory()?;
-        let position = memory.readable(Keys { start: key, end: Some(key) }, at)?;
+        let position = memory.readable(Keys::only(key), at)?;
         let floor = memory.files.retention.floors.at(key);
         let recent = memory.recent.version(key, position);
         if let Some((version, frame)) = recent.and_then(|it| Some((it, memory.recent.frame(it.position())?))) {

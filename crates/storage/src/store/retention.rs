@@ -24,30 +24,30 @@ const LISTINGS_MAX: usize = 4096;
 
 /// A position for every key. Each step is a key, and the position for the keys from there to the next step.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(try_from = "Vec<(Bytes, u64)>")]
-pub(super) struct Floors(Vec<(Bytes, u64)>);
-
-impl TryFrom<Vec<(Bytes, u64)>> for Floors {
-    type Error = &'static str;
-
-    fn try_from(steps: Vec<(Bytes, u64)>) -> Result<Self, Self::Error> {
-        let is_valid = steps.first().is_some_and(|(key, _)| key.is_empty())
-            && steps.is_sorted_by(|(one, _), (next, _)| one < next);
-        if is_valid { Ok(Self(steps)) } else { Err("the steps do not cover every key once") }
-    }
+pub(super) struct Floors {
+    /// For the keys before the first step.
+    pub first: u64,
+    pub steps: Vec<(Bytes, u64)>,
 }
 
 impl Floors {
     pub fn flat(position: u64) -> Self {
-        Self(vec![(Bytes::new(), position)])
+        Self { first: position, steps: Vec::new() }
+    }
+
+    /// Whether the steps are in order, and no floor is after this position.
+    pub fn are_valid_up_to(&self, horizon: u64) -> bool {
+        self.steps.is_sorted_by(|(one, _), (next, _)| one < next)
+            && self.first <= horizon
+            && self.steps.iter().all(|(_, floor)| *floor <= horizon)
     }
 
     /// For each key, the lowest position among the prefixes that it has, or `u64::MAX` if it has none.
     pub fn of_prefixes<'a>(pins: impl IntoIterator<Item = (&'a [u8], u64)>) -> Self {
         let of_prefix = |(prefix, position): (&[u8], u64)| {
-            let before = (!prefix.is_empty()).then(|| (Bytes::new(), u64::MAX));
             let after = Keys::end_of_prefix(prefix).map(|end| (end.into(), u64::MAX));
-            Self(before.into_iter().chain([(Bytes::copy_from_slice(prefix), position)]).chain(after).collect())
+            let steps = [(Bytes::copy_from_slice(prefix), position)].into_iter().chain(after).collect();
+            if prefix.is_empty() { Self::flat(position) } else { Self { first: u64::MAX, steps } }
         };
         // Joining halves takes n log n steps, where adding one at a time would take n².
         let mut all: Vec<Self> = pins.into_iter().map(of_prefix).collect();
@@ -57,23 +57,15 @@ impl Floors {
         all.pop().unwrap_or(Self::flat(u64::MAX))
     }
 
-    pub fn steps(&self) -> &[(Bytes, u64)] {
-        &self.0
-    }
-
-    fn step_of(&self, key: &[u8]) -> usize {
-        self.0[1..].partition_point(|(start, _)| start[..] <= *key)
-    }
-
     pub fn at(&self, key: &[u8]) -> u64 {
-        self.0[self.step_of(key)].1
+        self.highest(Keys::only(key))
     }
 
     /// The first position at which all of these keys can be read.
     pub fn highest(&self, keys: Keys) -> u64 {
-        let (first, later) = self.0[self.step_of(keys.start)..].split_first().expect("every key has a step");
+        let (earlier, later) = self.steps.split_at(self.steps.partition_point(|(start, _)| start[..] <= *keys.start));
         let within = later.iter().take_while(|(start, _)| keys.contain(start));
-        within.fold(first.1, |highest, (_, position)| highest.max(*position))
+        within.fold(earlier.last().map_or(self.first, |(_, floor)| *floor), |highest, (_, floor)| highest.max(*floor))
     }
 
     pub fn higher(&self, other: &Self) -> Self {
@@ -90,12 +82,13 @@ impl Floors {
     }
 
     fn combine(&self, other: &Self, choose: impl Fn(u64, u64) -> u64) -> Self {
-        let mut starts: Vec<&Bytes> = self.0.iter().chain(&other.0).map(|(start, _)| start).collect();
+        let mut starts: Vec<&Bytes> = self.steps.iter().chain(&other.steps).map(|(start, _)| start).collect();
         starts.sort();
         let step = |start: &Bytes| (start.clone(), choose(self.at(start), other.at(start)));
-        let mut steps: Vec<_> = starts.into_iter().map(step).collect();
-        steps.dedup_by_key(|(_, position)| *position);
-        Self(steps)
+        let first = choose(self.first, other.first);
+        let mut last = first;
+        let steps = starts.into_iter().map(step).filter(|(_, floor)| std::mem::replace(&mut last, *floor) != *floor);
+        Self { first, steps: steps.collect() }
     }
 }
 

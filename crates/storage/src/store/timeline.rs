@@ -40,6 +40,11 @@ impl Store {
         self.watch_read(|| self.last_known(&self.border(|entry| entry.time_ms() <= time_ms)?))
     }
 
+    /// The entry at this position, if the log or a key's history still holds it.
+    pub fn entry_at(&self, position: u64) -> Result<Option<Entry>, ReadError> {
+        self.watch_read(|| Ok(self.first_frame(position, position)?.map(|frame| frame.detached().entry())))
+    }
+
     /// The last entry at or before this position that the store still holds. It tells the log's revision and time there.
     pub fn entry_at_or_before(&self, position: u64) -> Result<Option<Entry>, ReadError> {
         self.watch_read(|| {

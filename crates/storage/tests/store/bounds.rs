@@ -165,13 +165,12 @@ fn a_listing_that_is_in_use_lasts_as_long_as_the_log_at_its_position() {
         upkeep(&store).unwrap();
         assert!(
             store.list(b"", None, Some(200), 1, 1).is_ok(),
-            "known issue: the listing has expired at slot {slot}"
+            "the listing has expired at slot {slot}"
         );
     }
 }
 
 #[test]
-#[should_panic(expected = "known issue: the listing has expired")]
 fn a_listing_outlasts_a_flood_of_small_overwrites() {
     let limits = Limits { memtable_bytes: RETAINED_BYTES / 128, ..Limits::new(RETAINED_BYTES) };
     let store = Store::create(Arc::new(SimDisk::new()), limits, 0, checkpoint(0)).unwrap();
@@ -183,7 +182,7 @@ fn a_listing_outlasts_a_flood_of_small_overwrites() {
         upkeep(&store).unwrap();
         assert!(
             store.list(b"", None, Some(200), 1, 1).is_ok(),
-            "known issue: the listing has expired at slot {slot}"
+            "the listing has expired at slot {slot}"
         );
     }
 }

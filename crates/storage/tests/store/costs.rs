@@ -20,7 +20,7 @@ fn opening_or_reading_a_key_fetches_little_and_the_newest_entries_nothing() {
     let get = |key| spy.during(|| store.get(&name(key)).unwrap().entry.unwrap());
     let (first, again) = (get(995), get(995));
     assert!(first.sizes(Read, "index").iter().all(|bytes| *bytes < 250), "{first:?}");
-    assert_eq!((first.count(Read, "index"), again.sizes(Read, "")), (4, vec![1000]));
+    assert_eq!((first.count(Read, "index"), again.sizes(Read, "")), (3, vec![1000]));
     assert_eq!(spy.during(|| store.list(b"", None, None, 1, 999)).count(Read, "log"), 2);
     assert_eq!([998, 999].map(|from| spy.during(|| store.read(from, 9, 999)).count(Read, "")), [1, 0]);
     assert!(spy.during(|| Store::open(Arc::new(spy.clone()), limits).unwrap()).bytes(Read, "") < 1000);
@@ -79,7 +79,7 @@ fn a_segment_is_sealed_once_it_or_the_memtable_is_full() {
     assert_eq!([9, 10].map(|count| runs(Limits { segment_bytes: 1000, ..roomy() }, 1, count)), [0, 1]);
     let limits = Limits { memtable_bytes: 1660, ..roomy() };
     assert_eq!(
-        [(99, 9), (99, 10), (1, 30), (1, 35)].map(|(keys, count)| runs(limits, keys, count)),
+        [(99, 9), (99, 10), (1, 20), (1, 30)].map(|(keys, count)| runs(limits, keys, count)),
         [0, 1, 0, 1]
     );
 }
@@ -141,17 +141,18 @@ fn with_much_to_trim_the_other_jobs_get_five_turns_after_each_trim() {
 }
 
 #[test]
-fn the_horizon_follows_the_head_by_checkpoints_or_sooner_by_bytes() {
-    let is_listable = |bytes, checkpoints| {
-        let (_, store) = Spy::create(Limits { retained_bytes: 8000, horizon_checkpoints: 10, ..roomy() });
-        for _ in 0..checkpoints {
-            put(&store, [0], bytes);
+fn the_horizon_follows_the_bytes_that_are_superseded_and_not_time_or_new_keys() {
+    let is_listable = |keys: u64, writes: u64| {
+        let (_, store) = Spy::create(Limits { retained_bytes: 8000, ..roomy() });
+        for write in 0..writes {
+            put(&store, [write % keys], 100);
             store.checkpoint().unwrap();
         }
+        (0..99).for_each(|_| upkeep(&store).unwrap());
         store.list(b"", None, Some(1), 1, 1).is_ok()
     };
-    assert_eq!([19, 20].map(|checkpoints| is_listable(25, checkpoints)), [true, false]);
-    assert_eq!([8, 9].map(|checkpoints| is_listable(250, checkpoints)), [true, false]);
+    // An overwrite counts for 187 bytes, and an eighth of the retention is 1,000.
+    assert_eq!([is_listable(1, 6), is_listable(1, 7), is_listable(500, 500)], [true, false, true]);
 }
 
 #[test]
@@ -177,7 +178,7 @@ fn a_trim_asks_the_index_once_about_a_hot_key_for_a_few_thousand_such_keys() {
         let limits = Limits { retained_bytes: 0, cached_nodes: 1, ..trimming() };
         let (spy, store) = Spy::create(limits);
         put(&store, (0..times).flat_map(|_| 0..keys), 24);
-        store.checkpoint().unwrap();
+        (0..2).for_each(|_| _ = store.checkpoint().unwrap());
         spy.during(|| store.maintain()).count(Read, "index") as u64 / keys
     };
     assert!(index_reads(4096, 9) < 9 && index_reads(9000, 9) > 18);

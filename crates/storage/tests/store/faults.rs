@@ -206,9 +206,9 @@ fn an_empty_folder_and_an_unknown_version_are_refused() {
     assert!(matches!(open(&disk), Err(Error::Missing)));
     create(&disk);
     let manifest = disk.open("manifest").unwrap();
-    manifest.write_at(8, &7_u32.to_le_bytes()).unwrap();
+    manifest.write_at(8, &8_u32.to_le_bytes()).unwrap();
     manifest.write_at(0, &crc32c::crc32c(&manifest.read_all().unwrap()[4..]).to_le_bytes()).unwrap();
-    assert!(matches!(open(&disk), Err(Error::UnknownVersion { found: 7, .. })));
+    assert!(matches!(open(&disk), Err(Error::UnknownVersion { found: 8, .. })));
 }
 
 #[test]

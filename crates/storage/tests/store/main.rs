@@ -5,6 +5,7 @@ mod bounds;
 mod copy;
 mod costs;
 mod faults;
+mod history;
 mod meanwhile;
 mod network;
 mod plain;

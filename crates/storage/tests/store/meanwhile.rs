@@ -14,7 +14,7 @@ use crate::twin::{History, follower, key, limits, upkeep};
 
 /// Twenty keys in two sealed segments, of which the first can be trimmed.
 fn written() -> (Spy, Store) {
-    let limits = Limits { retained_bytes: 1000, segment_bytes: 1, horizon_checkpoints: 1, ..roomy() };
+    let limits = Limits { retained_bytes: 1000, segment_bytes: 1, cached_nodes: 1, ..roomy() };
     let (spy, store) = Spy::create(limits);
     for keys in [0..10, 10..20] {
         put(&store, keys, 100);
@@ -41,7 +41,7 @@ fn applying_never_waits_for_a_reader_and_the_reader_sees_nothing_of_it() {
     let readers: [(_, Reader); 4] = [
         ("index", |store| store.get(&name(0)).unwrap().entry.unwrap().position == 1),
         ("index", |store| store.list(b"", None, None, 1, 999).unwrap().entries[0].position == 1),
-        ("index", |store| store.maintain().unwrap()),
+        ("index", |store| store.maintain().unwrap() && store.maintain().unwrap()),
         ("log", |store| store.read(1, 99, 9999).unwrap().entries.len() == 21),
     ];
     for (kind, reader) in readers {
@@ -90,14 +90,16 @@ fn a_slot_whose_applying_has_hung_does_not_hang_those_who_look_at_the_store() {
 #[test]
 fn a_listing_whose_position_expires_on_the_way_does_not_pass_for_complete() {
     let (spy, store) = written();
+    put(&store, 20..2000, 100);
     during_read(&spy, "log", &store, |store| {
-        delete(store, 0..20);
+        delete(store, 0..2000);
         (0..9).for_each(|_| {
             put(store, [0; 99], 100);
             upkeep(store).unwrap();
         });
     });
-    assert!(matches!(store.list(b"", None, None, 99, 9999), Err(ReadError::Expired)));
+    // Its first thousand keys come from the files of one moment, and the rest would need those of another.
+    assert!(matches!(store.list(b"", None, None, 9999, 999_999), Err(ReadError::Expired)));
 }
 
 #[test]

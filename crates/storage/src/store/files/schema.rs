@@ -225,14 +225,13 @@ fn load_bounds(StoredBounds { first, horizon, deletes_from }: StoredBounds) -> B
 }
 
 fn store_floors(floors: &Floors) -> Vec<StoredFloor> {
-    floors.steps().iter().cloned().map(|(start, position)| StoredFloor { start, position }).collect()
+    [(Bytes::new(), floors.first)].into_iter().chain(floors.steps.iter().cloned()).map(|(start, position)| StoredFloor { start, position }).collect()
 }
 
 fn load_floors(floors: Vec<StoredFloor>, bounds: Bounds) -> Option<Floors> {
-    match floors.is_empty() {
-        true => Some(Floors::flat(bounds.horizon)),
-        false => Vec::from_iter(floors.into_iter().map(|floor| (floor.start, floor.position))).try_into().ok(),
-    }
+    let mut steps = floors.into_iter().map(|floor| (floor.start, floor.position));
+    let first = steps.next().map_or(bounds.horizon, |(_, floor)| floor);
+    Some(Floors { first, steps: steps.collect() }).filter(|floors| floors.are_valid_up_to(bounds.horizon))
 }
 
 fn store_segments(segments: &Segments) -> Vec<StoredSegment> {

@@ -40,8 +40,10 @@ impl Memtable {
     pub fn insert_version(&mut self, key: &[u8], version: Version) {
         self.cost += index_cost(key.len());
         if let Some(versions) = self.keys.get_mut(key) {
-            versions.pop_if(|last| last.position() == version.position());
-            versions.push(version);
+            match versions.binary_search_by_key(&version.position(), Version::position) {
+                Ok(index) => versions[index] = version,
+                Err(index) => versions.insert(index, version),
+            }
             self.bytes += size_of::<Version>() as u64;
         } else {
             self.keys.insert(key.into(), vec![version]);

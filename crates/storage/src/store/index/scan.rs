@@ -13,7 +13,12 @@ pub struct Keys<'a> {
     pub end: Option<&'a [u8]>,
 }
 
-impl Keys<'_> {
+impl<'a> Keys<'a> {
+    /// Stands for one key where only a range's history matters. It contains none.
+    pub fn only(key: &'a [u8]) -> Self {
+        Self { start: key, end: Some(key) }
+    }
+
     pub fn contain(&self, key: &[u8]) -> bool {
         self.start <= key && self.end.is_none_or(|end| key < end)
     }

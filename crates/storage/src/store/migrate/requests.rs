@@ -87,7 +87,7 @@ fn requests_in(files: &Files, starts: &[u64]) -> Result<(Vec<Range<u64>>, u64)> 
     let (mut last_payer, mut was_continued, mut has_ended_batch) = (None, false, false);
     for frame in files.log.iter().flat_map(|segment| segment.frames()) {
         let frame = frame?;
-        let (position, payer) = (frame.position(), frame.charge().map(|charge| charge.payer));
+        let (position, payer) = (frame.position(), frame.latest().charge.map(|charge| charge.payer));
         if position > files.unmarked_to {
             break;
         }

@@ -359,7 +359,7 @@ fn batches_that_their_release_has_marked_stay_as_they_are_though_their_outcomes_
         assert_eq!(ends_in(&store), Vec::from_iter((3..=600).step_by(3)));
         store.check_can_stream(1).unwrap();
         assert_eq!(disk.list().unwrap(), names, "a segment was rewritten, or the note was left");
-        assert_eq!(read_manifest(&disk).payload()[..4], 6_u32.to_le_bytes());
+        assert_eq!(read_manifest(&disk).payload()[..4], 7_u32.to_le_bytes());
         // Only the sync of the folder is left for the next start.
         disk.fail_after(1, Fault::Dead);
         open(&disk, limits);

@@ -125,7 +125,7 @@ impl Store {
         // A round is of no use unless its head stays readable, so it counts as a listing.
         self.0.listings.lock().handle_page(at);
         let files = self.files()?;
-        let floors = files.retention.floors.raised(at, &self.0.pins.lock()).lower(&Floors::flat(at));
+        let floors = files.retention.floors.raised(at, &self.pins()?).lower(&Floors::flat(at));
         Ok(Selection { at, retention: Retention::new(floors), superseded: Vec::new() })
     }
 
@@ -166,8 +166,9 @@ impl Store {
         let (floors, superseded) = match selection {
             None => (Floors::flat(0), Vec::new()),
             Some(Selection { at, retention, superseded }) => {
-                let is_exact = files.retention.can_read(Keys::default(), at);
-                bounds = Bounds { horizon: if is_exact { at } else { bounds.horizon }, ..bounds };
+                // A state that the log no longer follows would need another catch-up at once, so another round is cheaper.
+                let is_exact = files.retention.can_read(Keys::default(), at) && bounds.first <= at + 1;
+                bounds.horizon = if is_exact { at } else { bounds.horizon.max(bounds.first - 1) };
                 let floors = retention.floors.higher(&files.retention.floors);
                 (floors.lower(&Floors::flat(bounds.horizon)), superseded)
             }

@@ -98,7 +98,7 @@ impl Reply {
         };
         let unmarked_to = if let Self::Entries(entries) = self { entries.unmarked_to } else { 0 };
         let is_history_in_range = |Entries { floors, superseded, bounds, .. }: &Entries| {
-            floors.steps().iter().all(|(_, floor)| *floor <= COUNT_MAX.min(bounds.horizon))
+            floors.are_valid_up_to(bounds.horizon)
                 && superseded.iter().all(|(position, end)| position < end && *end <= bounds.horizon)
         };
         counts.iter().chain([&unmarked_to]).all(|count| *count <= COUNT_MAX)

@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
+use quorumline_state::Machine;
 use quorumline_version::ClusterVersion;
 
 use crate::store::error::{Error, Result};
@@ -74,9 +75,16 @@ impl Store {
     }
 
     /// Keeps the history of the keys with each of these prefixes from that position on, however far the horizon moves, and
-    /// through catch-ups from this store. It replaces the last call, and brings back nothing that has been given up.
+    /// through catch-ups from this store. The machine's streams are pinned without it, so it is for a store that applies no
+    /// commands. It replaces the last call, and brings back nothing that has been given up.
     pub fn pin_history<'a>(&self, pins: impl IntoIterator<Item = (&'a [u8], u64)>) {
         *self.0.pins.lock() = Floors::of_prefixes(pins);
+    }
+
+    pub(in crate::store) fn pins(&self) -> Result<Floors> {
+        let streams = self.with_machine(Machine::floors)?;
+        let streams = Floors::of_prefixes(streams.iter().map(|(prefix, floor)| (&prefix[..], *floor)));
+        Ok(streams.lower(&self.0.pins.lock()))
     }
 
     /// `None` if all that can be read now stays readable.
@@ -88,7 +96,7 @@ impl Store {
             let step = std::mem::replace(&mut committer.next_horizon, self.memory()?.head.position);
             (horizon, committer.checkpoints_since_step) = (horizon.max(if is_short { step } else { 0 }), 0);
         }
-        let floors = files.retention.floors.raised(horizon, &self.0.pins.lock());
+        let floors = files.retention.floors.raised(horizon, &self.pins()?);
         let listings = &mut *self.0.listings.lock();
         listings.handle_checkpoint(limits.horizon_checkpoints);
         let snapshots = if is_short { Vec::new() } else { listings.snapshots(&files.retention, horizon) };

@@ -26,7 +26,7 @@ impl Scene {
                 end,
                 frames,
                 cost,
-                bounds: Bounds::NONE,
+                bounds: Bounds::NONE, floors: crate::store::retention::Floors::flat(0), superseded: Vec::new(),
                 log_bytes: 0,
                 unmarked_to: 0,
                 history: Default::default(),
