@@ -71,7 +71,8 @@ impl Store {
     ) -> Result<Page, ReadError> {
         self.watch_read(|| {
             // Trimming may have dropped a delete that is no later than the floor.
-            let find = |at| self.find(key, at, |version, floor| !version.is_delete || version.position() > floor);
+            let find =
+                |at| self.find(key, at, |version, floor| !version.is_delete || version.position() > floor);
             let Found { position, mut entry } = find(at)?;
             let mut filling = Filling::new(position, count_max, bytes_max);
             while let Some(found) = entry.take() {
@@ -141,7 +142,8 @@ impl Store {
         let (mut next, mut looked_at) = (Some(query.keys.start.to_vec()), 0);
         while let Some(start) = next {
             let (count, bytes) = filling.room();
-            let batch = self.batch(Keys { start: &start, ..query.keys }, at, count, bytes, query.keys_only)?;
+            let batch =
+                self.batch(Keys { start: &start, ..query.keys }, at, count, bytes, query.keys_only)?;
             for (key, latest) in batch.keys {
                 let entry = match latest {
                     None => None,
@@ -185,7 +187,14 @@ impl Store {
     }
 
     /// The first keys of the range, up to the one that passes `count` or `bytes`.
-    fn batch(&self, keys: Keys, at: u64, count: usize, bytes: usize, keys_only: bool) -> Result<Batch, ReadError> {
+    fn batch(
+        &self,
+        keys: Keys,
+        at: u64,
+        count: usize,
+        bytes: usize,
+        keys_only: bool,
+    ) -> Result<Batch, ReadError> {
         let (excerpt, files) = self.excerpt(keys, at, count.saturating_add(8).min(EXCERPT_KEYS_MAX))?;
         let (mut found, mut live, mut weight) = (Vec::new(), 0, 0);
         let is_whole = excerpt.scan(&files.runs, &self.0.cache, keys, |key, version| {
@@ -230,7 +239,8 @@ impl Store {
         let position = memory.readable(Keys::only(key), at)?;
         let floor = memory.files.retention.floors.at(key);
         let recent = memory.recent.version(key, position);
-        if let Some((version, frame)) = recent.and_then(|it| Some((it, memory.recent.frame(it.position())?))) {
+        if let Some((version, frame)) = recent.and_then(|it| Some((it, memory.recent.frame(it.position())?)))
+        {
             return Ok(Found { position, entry: is_wanted(&version, floor).then(|| frame.entry()) });
         }
         let files = Arc::clone(&memory.files);
@@ -258,7 +268,8 @@ impl Store {
     /// Where the key's entry at `position` was superseded. `None` if it was not, or if the index has forgotten it.
     pub(super) fn superseded_at(&self, key: &[u8], position: u64) -> Result<Option<u64>> {
         let memory = self.memory()?;
-        let ((mut version, mut next), files) = (memory.recent.around(key, position), Arc::clone(&memory.files));
+        let ((mut version, mut next), files) =
+            (memory.recent.around(key, position), Arc::clone(&memory.files));
         drop(memory);
         if version.is_none() {
             let written = index::around_in(&files.runs, &self.0.cache, key, position)?;
@@ -279,7 +290,10 @@ impl Memory {
     }
 }
 
-fn without_value(key: Bytes, Latest { position, revision, create_revision, version, lease, .. }: Latest) -> Entry {
+fn without_value(
+    key: Bytes,
+    Latest { position, revision, create_revision, version, lease, .. }: Latest,
+) -> Entry {
     let meta = Some(Meta { revision, create_revision, version, lease, ..Meta::default() });
     Entry { position, key: Some(key), value: Some(Bytes::new()), meta, ..Entry::default() }
 }

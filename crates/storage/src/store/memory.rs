@@ -131,9 +131,11 @@ impl Recent {
 
     /// See [`Memtable::around`].
     pub fn around(&self, key: &[u8], at: u64) -> (Option<Version>, Option<u64>) {
-        self.memtables().map(|memtable| memtable.around(key, at)).fold((None, None), |newer, older| match newer {
-            (None, next) => (older.0, older.1.or(next)),
-            found => found,
+        self.memtables().map(|memtable| memtable.around(key, at)).fold((None, None), |newer, older| {
+            match newer {
+                (None, next) => (older.0, older.1.or(next)),
+                found => found,
+            }
         })
     }
 
@@ -204,10 +206,13 @@ impl View for Appender<'_> {
     fn range(&mut self, start: &[u8], end: Option<&[u8]>, count: usize) -> Result<Vec<(Bytes, Latest)>> {
         let (mut found, mut next) = (Vec::new(), Some(Arc::from(start)));
         while let Some(start) = next.filter(|_| found.len() < count) {
-            let (keys, wanted) = (Keys { start: &start, end }, (count - found.len()).clamp(8, EXCERPT_KEYS_MAX));
+            let (keys, wanted) =
+                (Keys { start: &start, end }, (count - found.len()).clamp(8, EXCERPT_KEYS_MAX));
             let excerpt = Excerpt::take(self.recent.memtables(), keys, u64::MAX, wanted);
             excerpt.scan(&self.files.runs, self.cache, keys, |key, version| {
-                found.extend(version.and_then(Version::live).map(|latest| (Bytes::copy_from_slice(key), latest)));
+                found.extend(
+                    version.and_then(Version::live).map(|latest| (Bytes::copy_from_slice(key), latest)),
+                );
                 found.len() < count
             })?;
             next = excerpt.rest;

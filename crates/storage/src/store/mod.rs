@@ -220,7 +220,7 @@ impl Store {
             lost: Mutex::default(),
             cache: NodeCache::new(limits.cached_nodes),
             listings: Mutex::default(),
- pins: Mutex::new(Floors::flat(u64::MAX)),
+            pins: Mutex::new(Floors::flat(u64::MAX)),
             folder,
             limits,
             fitting_log_bytes: OnceLock::new(),

@@ -123,5 +123,4 @@ impl Store {
         };
         Ok(segment.chunk(position)?)
     }
-
 }

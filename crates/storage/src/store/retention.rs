@@ -63,9 +63,12 @@ impl Floors {
 
     /// The first position at which all of these keys can be read.
     pub fn highest(&self, keys: Keys) -> u64 {
-        let (earlier, later) = self.steps.split_at(self.steps.partition_point(|(start, _)| start[..] <= *keys.start));
+        let (earlier, later) =
+            self.steps.split_at(self.steps.partition_point(|(start, _)| start[..] <= *keys.start));
         let within = later.iter().take_while(|(start, _)| keys.contain(start));
-        within.fold(earlier.last().map_or(self.first, |(_, floor)| *floor), |highest, (_, floor)| highest.max(*floor))
+        within.fold(earlier.last().map_or(self.first, |(_, floor)| *floor), |highest, (_, floor)| {
+            highest.max(*floor)
+        })
     }
 
     pub fn higher(&self, other: &Self) -> Self {
@@ -87,7 +90,8 @@ impl Floors {
         let step = |start: &Bytes| (start.clone(), choose(self.at(start), other.at(start)));
         let first = choose(self.first, other.first);
         let mut last = first;
-        let steps = starts.into_iter().map(step).filter(|(_, floor)| std::mem::replace(&mut last, *floor) != *floor);
+        let steps =
+            starts.into_iter().map(step).filter(|(_, floor)| std::mem::replace(&mut last, *floor) != *floor);
         Self { first, steps: steps.collect() }
     }
 }
@@ -207,7 +211,8 @@ mod tests {
     #[test]
     fn a_key_gets_the_lowest_pin_among_its_prefixes_and_no_floor_falls() {
         let pins = Floors::of_prefixes([(&b"a"[..], 5), (b"ab", 3), (b"ac", 9), (b"\xff", 7)]);
-        let at = |floors: &Floors| [&b""[..], b"a", b"abz", b"ac", b"b", b"\xff\xff"].map(|key| floors.at(key));
+        let at =
+            |floors: &Floors| [&b""[..], b"a", b"abz", b"ac", b"b", b"\xff\xff"].map(|key| floors.at(key));
         let floors = Floors::flat(4).raised(8, &pins);
         assert_eq!(at(&floors), [8, 5, 4, 5, 8, 7]);
         assert_eq!(at(&floors.raised(6, &Floors::flat(u64::MAX))), [8, 6, 6, 6, 8, 7]);

@@ -103,7 +103,8 @@ impl FileSizes {
         let manifest =
             MANIFEST_BYTES_PER_FILE * (files.all().count() as u64 + 4) + files.head.checkpoint.len() as u64;
         let floors = files.retention.floors.steps.iter().map(|(key, _)| key.len() as u64);
-        let manifest = manifest + floors.chain(files.superseded.0.iter().map(|_| 0)).map(|key| key + 16).sum::<u64>();
+        let manifest =
+            manifest + floors.chain(files.superseded.0.iter().map(|_| 0)).map(|key| key + 16).sum::<u64>();
         Self {
             all: files.all().map(|(_, bytes)| bytes).sum(),
             log: files.log_bytes(),

@@ -72,7 +72,8 @@ impl Store {
             if from > position + 1 {
                 return Err(ReadError::Future { position });
             }
-            let (mut filling, mut next, mut scanned) = (Filling::new(position, count_max, bytes_max), from, 0);
+            let (mut filling, mut next, mut scanned) =
+                (Filling::new(position, count_max, bytes_max), from, 0);
             while next <= position && !filling.page.more {
                 let chunk = self.chunk(next, Density::Thinned)?;
                 let mut frames = chunk.frames.iter().take_while(|frame| frame.position() <= position);
@@ -111,8 +112,12 @@ impl Store {
             let from = high + 1 - step.min((high - low).div_ceil(2));
             step = step.saturating_mul(4);
             match self.first_frame(from, high)? {
-                Some(frame) if is_early(&frame.entry()) => (low, border.early) = (frame.position(), Some(frame)),
-                Some(frame) => (high, border.before_late, border.late) = (from - 1, frame.position() - 1, Some(frame)),
+                Some(frame) if is_early(&frame.entry()) => {
+                    (low, border.early) = (frame.position(), Some(frame))
+                }
+                Some(frame) => {
+                    (high, border.before_late, border.late) = (from - 1, frame.position() - 1, Some(frame))
+                }
                 None => high = from - 1,
             }
         }

@@ -163,10 +163,7 @@ fn a_listing_that_is_in_use_lasts_as_long_as_the_log_at_its_position() {
         let (_, command) = Request::append(id, writes.collect()).encode();
         store.apply(slot, None, checkpoint(slot), [&command]).unwrap();
         upkeep(&store).unwrap();
-        assert!(
-            store.list(b"", None, Some(200), 1, 1).is_ok(),
-            "the listing has expired at slot {slot}"
-        );
+        assert!(store.list(b"", None, Some(200), 1, 1).is_ok(), "the listing has expired at slot {slot}");
     }
 }
 
@@ -180,10 +177,7 @@ fn a_listing_outlasts_a_flood_of_small_overwrites() {
         let (_, command) = Request::append(id, writes.collect()).encode();
         store.apply(slot, None, checkpoint(slot), [&command]).unwrap();
         upkeep(&store).unwrap();
-        assert!(
-            store.list(b"", None, Some(200), 1, 1).is_ok(),
-            "the listing has expired at slot {slot}"
-        );
+        assert!(store.list(b"", None, Some(200), 1, 1).is_ok(), "the listing has expired at slot {slot}");
     }
 }
 

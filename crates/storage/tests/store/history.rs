@@ -11,9 +11,9 @@ use rand::RngExt;
 use rand_chacha::ChaCha8Rng;
 
 use crate::network::Network;
+use crate::plain;
 use crate::spy::{Op, Spy};
 use crate::twin::{key, rng, upkeep};
-use crate::plain;
 
 const KEYS: u64 = 30;
 const PINNED: Keys = Keys { start: b"b/", end: Some(b"b0") };
@@ -33,7 +33,8 @@ impl Past {
     }
 
     fn keys_at(&self, at: u64) -> BTreeMap<Bytes, Entry> {
-        let keyed = self.log[..at as usize].iter().filter_map(|entry| Some((entry.key.clone()?, entry.clone())));
+        let keyed =
+            self.log[..at as usize].iter().filter_map(|entry| Some((entry.key.clone()?, entry.clone())));
         BTreeMap::from_iter(keyed).into_iter().filter(|(_, entry)| entry.value.is_some()).collect()
     }
 
@@ -43,7 +44,8 @@ impl Past {
         let (is_keyed, time_ms) = (self.rng.random_bool(0.8), last.time_ms + self.rng.random_range(0..3));
         let revision = last.revision.max(1) + u64::from(is_keyed);
         for left in (0..self.rng.random_range(1..4)).rev() {
-            let key = is_keyed.then(|| key(self.rng.random_range(0..KEYS).min(self.rng.random_range(0..KEYS))));
+            let key =
+                is_keyed.then(|| key(self.rng.random_range(0..KEYS).min(self.rng.random_range(0..KEYS))));
             let value = (!is_keyed || self.rng.random_bool(0.7)).then(|| format!("{}", self.head()).into());
             let mut meta = Meta { revision, time_ms, author: "billing".into(), ..Meta::default() };
             if key.is_some() && value.is_some() {
@@ -56,7 +58,9 @@ impl Past {
             let position = self.head() + 1;
             self.log.push(Entry { position, key, value, continued: left > 0, fence: None, meta: Some(meta) });
         }
-        stores.iter().for_each(|store| store.extend(&[], &self.log[first..], self.head(), Bytes::new()).unwrap());
+        stores
+            .iter()
+            .for_each(|store| store.extend(&[], &self.log[first..], self.head(), Bytes::new()).unwrap());
     }
 
     /// Checks every kind of read, as of some positions. Those from the range's start of history on must be readable.
@@ -100,7 +104,8 @@ impl Past {
         }
         for key in (0..KEYS).map(key).filter(|key| keys.contain(key)) {
             let start = store.history_start(Keys::only(&key));
-            let later = self.log[start as usize..].iter().rev().filter(|entry| entry.key.as_ref() == Some(&key));
+            let later =
+                self.log[start as usize..].iter().rev().filter(|entry| entry.key.as_ref() == Some(&key));
             let expected: Vec<_> = later.cloned().chain(self.keys_at(start).remove(&key)).collect();
             let mut page = store.history(&key, None, 2, 1000).unwrap();
             let mut history = page.entries.clone();
@@ -136,7 +141,8 @@ fn range(store: &Store, keys: Keys, at: u64, keys_only: bool) -> Result<Vec<Entr
     let (mut entries, mut start) = (Vec::new(), keys.start.to_vec());
     loop {
         let keys = Keys { start: &start, ..keys };
-        let page = store.range(&Query { keys, at: Some(at), count_max: 4, bytes_max: 30, keys_only }, || true)?;
+        let page =
+            store.range(&Query { keys, at: Some(at), count_max: 4, bytes_max: 30, keys_only }, || true)?;
         entries.extend(page.entries);
         match page.last_key {
             Some(last) if page.more => start = [&last[..], &[0]].concat(),
@@ -177,7 +183,8 @@ fn the_past_reads_the_same_through_upkeep_restarts_and_backups() {
                     let mut backup = Vec::new();
                     store.export(&mut backup).unwrap();
                     disk = SimDisk::new();
-                    store = Store::import(Arc::new(disk.clone()), limits(seed), &backup[..], 0, "".into()).unwrap();
+                    store = Store::import(Arc::new(disk.clone()), limits(seed), &backup[..], 0, "".into())
+                        .unwrap();
                 }
             }
             assert!(store.history_start(PINNED) <= pin, "seed {seed}");
@@ -189,7 +196,8 @@ fn the_past_reads_the_same_through_upkeep_restarts_and_backups() {
 #[test]
 fn a_catch_up_brings_the_pinned_history() {
     for seed in 0..20 {
-        let (mut past, [source, behind, empty]) = (Past::new(seed), [(); 3].map(|()| create(&SimDisk::new(), seed)));
+        let (mut past, [source, behind, empty]) =
+            (Past::new(seed), [(); 3].map(|()| create(&SimDisk::new(), seed)));
         [&source, &behind, &empty].iter().for_each(|store| store.pin_history([(PINNED.start, 40)]));
         for request in 0..300 {
             past.grow(&[&source, &behind][..if request < 250 { 2 } else { 1 }]);
@@ -216,7 +224,11 @@ fn history_from_one_source_revives_no_key_whose_delete_another_has_forgotten() {
     for store in [&keeper, &forgetter] {
         for batch in 0..40 {
             let keys = batch % 20 * 5..batch % 20 * 5 + 5;
-            if batch < 20 { plain::put(store, keys, 50) } else { plain::delete(store, keys) }
+            if batch < 20 {
+                plain::put(store, keys, 50)
+            } else {
+                plain::delete(store, keys)
+            }
             upkeep(store).unwrap();
         }
         (0..50).for_each(|_| (plain::put(store, [999], 100), upkeep(store).unwrap()).1);
@@ -257,7 +269,8 @@ fn a_keys_history_and_a_count_do_not_scan_the_log() {
         plain::put(&store, 0..5000, 100);
         upkeep(&store).unwrap();
     }
-    let history = spy.during(|| assert_eq!(store.history(&plain::name(7), None, 9, 999).unwrap().entries.len(), 3));
+    let history =
+        spy.during(|| assert_eq!(store.history(&plain::name(7), None, 9, 999).unwrap().entries.len(), 3));
     let count = spy.during(|| assert_eq!(store.count(Keys::default(), 7000).unwrap(), 5000));
     assert_eq!([history.count(Op::Read, "log"), count.count(Op::Read, "log")], [3, 0]);
 }

@@ -220,7 +220,9 @@ impl Frame {
             value: (!self.is_delete()).then(|| bytes.slice_ref(parts.value)),
             continued: self.is_continued(),
             fence: fence(parts.fence),
-            meta: self.try_meta(&parts).map(|(meta, author)| Meta { author: bytes.slice_ref(author), ..meta }),
+            meta: self
+                .try_meta(&parts)
+                .map(|(meta, author)| Meta { author: bytes.slice_ref(author), ..meta }),
         }
     }
 

@@ -116,7 +116,7 @@ impl Files {
             cluster_version: ClusterVersion::OLDEST,
             bounds: Bounds::NONE,
             retention: Retention::new(Floors::flat(0)).into(),
- superseded: Superseded::default(),
+            superseded: Superseded::default(),
             log: Vec::new(),
             thinned: Vec::new(),
             runs: Vec::new(),

@@ -158,7 +158,7 @@ pub fn encode(manifest: &Manifest) -> Vec<u8> {
         start: stage.positions.start,
         end: stage.positions.end,
         bounds: Some(store_bounds(stage.bounds)),
-floors: store_floors(&stage.floors),
+        floors: store_floors(&stage.floors),
         deletes_needed_from: stage.deletes_needed_from,
         segments: store_segments(segments),
         runs: store_runs(runs),
@@ -178,7 +178,12 @@ floors: store_floors(&stage.floors),
         unmarked_to: manifest.unmarked_to,
         is_migrating: manifest.is_migrating,
         floors: store_floors(&manifest.floors),
-        superseded: manifest.superseded.0.iter().map(|&(position, bytes)| StoredSuperseded { position, bytes }).collect(),
+        superseded: manifest
+            .superseded
+            .0
+            .iter()
+            .map(|&(position, bytes)| StoredSuperseded { position, bytes })
+            .collect(),
     };
     stored.encode_to_vec()
 }
@@ -190,7 +195,7 @@ pub fn decode(bytes: &[u8]) -> Option<Manifest> {
     if let Some(stored) = stored.staged {
         let StoredStage { base_slot, start, end, deletes_needed_from, .. } = stored;
         let bounds = load_bounds(stored.bounds?);
-let floors = load_floors(stored.floors, bounds)?;
+        let floors = load_floors(stored.floors, bounds)?;
         let stage = Stage { base_slot, positions: start..end, bounds, floors, deletes_needed_from };
         staged = Some((stage, load_segments(stored.segments)?, load_runs(stored.runs)));
         staged_history = stored.history.map(|StoredHistory { position, epoch }| LogName { position, epoch });
@@ -198,12 +203,16 @@ let floors = load_floors(stored.floors, bounds)?;
     let bounds = load_bounds(stored.bounds?);
     let superseded = match stored.floors.is_empty() {
         true => Superseded::unknown_to(stored.position),
-        false => Superseded(stored.superseded.iter().map(|it| (it.position.min(stored.position), it.bytes)).collect()),
+        false => Superseded(
+            stored.superseded.iter().map(|it| (it.position.min(stored.position), it.bytes)).collect(),
+        ),
     };
     Some(Manifest {
         cluster_version: quorumline_version::ClusterVersion::FIRST,
         head: Head { slot: stored.slot, position: stored.position, checkpoint: stored.checkpoint },
-bounds, floors: load_floors(stored.floors, bounds)?, superseded,
+        bounds,
+        floors: load_floors(stored.floors, bounds)?,
+        superseded,
         log: load_segments(stored.log)?,
         thinned: load_segments(stored.thinned)?,
         runs: load_runs(stored.runs),
@@ -225,7 +234,11 @@ fn load_bounds(StoredBounds { first, horizon, deletes_from }: StoredBounds) -> B
 }
 
 fn store_floors(floors: &Floors) -> Vec<StoredFloor> {
-    [(Bytes::new(), floors.first)].into_iter().chain(floors.steps.iter().cloned()).map(|(start, position)| StoredFloor { start, position }).collect()
+    [(Bytes::new(), floors.first)]
+        .into_iter()
+        .chain(floors.steps.iter().cloned())
+        .map(|(start, position)| StoredFloor { start, position })
+        .collect()
 }
 
 fn load_floors(floors: Vec<StoredFloor>, bounds: Bounds) -> Option<Floors> {

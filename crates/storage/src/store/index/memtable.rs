@@ -70,7 +70,11 @@ impl Memtable {
     }
 
     /// Each key from `start` on, with its latest version at or before `at`.
-    pub fn versions_from(&self, start: &[u8], at: u64) -> impl Iterator<Item = (&Arc<[u8]>, Option<Version>)> {
+    pub fn versions_from(
+        &self,
+        start: &[u8],
+        at: u64,
+    ) -> impl Iterator<Item = (&Arc<[u8]>, Option<Version>)> {
         let keys = self.keys.range::<[u8], _>((Included(start), Unbounded));
         keys.map(move |(key, versions)| (key, around(versions, at).0))
     }

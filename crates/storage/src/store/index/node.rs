@@ -129,10 +129,12 @@ impl Node {
     }
 
     fn parse(block: Block) -> Option<Self> {
-        let block = if *block.payload().first()? < LAYOUT { convert_old_node(block.payload())? } else { block };
+        let block =
+            if *block.payload().first()? < LAYOUT { convert_old_node(block.payload())? } else { block };
         let mut rest = block.payload();
         let height = rest.try_get_u8().ok()?.checked_sub(LAYOUT).filter(|height| *height < LAYOUT)?;
-        let [count, prefix_bytes] = [rest.try_get_u16_le().ok()?, rest.try_get_u16_le().ok()?].map(usize::from);
+        let [count, prefix_bytes] =
+            [rest.try_get_u16_le().ok()?, rest.try_get_u16_le().ok()?].map(usize::from);
         let offsets_start = HEADER_BYTES + prefix_bytes;
         (count > 0 && prefix_bytes + 2 * count <= rest.len()).then_some(())?;
         Some(Self { block, count, offsets_start, is_leaf: height == 0 })
@@ -145,7 +147,8 @@ impl Node {
     #[inline]
     pub fn item(&self, index: usize) -> Option<Item<'_>> {
         let (offsets, items) = self.block.payload()[self.offsets_start..].split_at(2 * self.count);
-        let offset = |index: usize| Some(usize::from(u16::from_le_bytes(*offsets.get(2 * index..)?.first_chunk()?)));
+        let offset =
+            |index: usize| Some(usize::from(u16::from_le_bytes(*offsets.get(2 * index..)?.first_chunk()?)));
         let mut rest = items.get(offset(index)?..offset(index + 1).unwrap_or(items.len()))?;
         let length = varint::take(&mut rest)? as usize;
         let (suffix, body) = rest.split_at_checked(length)?;

@@ -40,7 +40,12 @@ pub(in crate::store) struct Excerpt {
 
 impl Excerpt {
     /// Looks at no more than `count` keys of each memtable. They come newest first.
-    pub fn take<'a>(memtables: impl Iterator<Item = &'a Memtable>, keys: Keys, at: u64, count: usize) -> Self {
+    pub fn take<'a>(
+        memtables: impl Iterator<Item = &'a Memtable>,
+        keys: Keys,
+        at: u64,
+        count: usize,
+    ) -> Self {
         let (mut versions, mut rest) = (Vec::new(), None::<Arc<[u8]>>);
         for memtable in memtables {
             let mut found = memtable.versions_from(keys.start, at).take_while(|(key, _)| keys.contain(key));
@@ -81,7 +86,11 @@ impl Excerpt {
                     if written.position > self.at {
                         merged.skip_to(&key, self.at)?;
                     }
-                    merged.first().filter(|first| first.key == key).map(|first| first.version()).transpose()?
+                    merged
+                        .first()
+                        .filter(|first| first.key == key)
+                        .map(|first| first.version())
+                        .transpose()?
                 }
                 (None, None) => return Ok(true),
             };

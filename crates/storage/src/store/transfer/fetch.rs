@@ -187,6 +187,16 @@ impl Fetch {
             && entries.end <= asked.end
             && (self.latest_at.is_some() || frames.len() as u64 == self.histories.entries_in(&positions));
         let Entries { cost, bounds, floors, superseded, log_bytes, unmarked_to, history, .. } = entries;
-        is_valid.then_some(Piece { positions, frames, cost, bounds, floors, superseded, log_bytes, unmarked_to, history })
+        is_valid.then_some(Piece {
+            positions,
+            frames,
+            cost,
+            bounds,
+            floors,
+            superseded,
+            log_bytes,
+            unmarked_to,
+            history,
+        })
     }
 }

@@ -7,9 +7,9 @@ use bytes::Bytes;
 use super::history::{Held, Shown};
 use super::wire::{self, Ask, Entries, Reply, Rows};
 use crate::store::error::{ReadError, Result};
-use crate::store::files::{Bounds, Frame, LogName};
-use crate::store::retention::{Floors, Retention};
+use crate::store::files::{Frame, LogName};
 use crate::store::read::Density;
+use crate::store::retention::{Floors, Retention};
 use crate::store::{Keys, Store, rows};
 
 /// A reply may scan this many times more than it may send.
@@ -30,7 +30,8 @@ impl Selection {
         let is_latest_at = |at| Ok(frame.is_named_by(store.latest_position(key, at)?));
         let position = frame.position();
         let is_kept = self.retention.keeps(key, position, is_latest_at)?;
-        if !is_kept || frame.is_delete() || self.retention.floors.at(key) == self.at || is_latest_at(self.at)? {
+        if !is_kept || frame.is_delete() || self.retention.floors.at(key) == self.at || is_latest_at(self.at)?
+        {
             return Ok(is_kept);
         }
         // Another source may be asked for the delete that supersedes this put, and may have forgotten it. So the
@@ -179,7 +180,9 @@ impl Store {
             end,
             cost,
             frames: frames.into(),
-            bounds, floors, superseded,
+            bounds,
+            floors,
+            superseded,
             log_bytes,
             unmarked_to,
             history,

@@ -126,7 +126,9 @@ impl Staging {
             segment.push(frame)?;
             self.memtable.insert(frame);
             // This stands in for the entry that supersedes it, until that arrives. If it never does, it is below the floor.
-            if let Ok(index) = piece.superseded.binary_search_by_key(&frame.position(), |(position, _)| *position) {
+            if let Ok(index) =
+                piece.superseded.binary_search_by_key(&frame.position(), |(position, _)| *position)
+            {
                 let (key, (_, end)) = (frame.key().unwrap_or_default(), piece.superseded[index]);
                 self.memtable.insert_version(key, Version::delete(end));
             }

@@ -159,24 +159,25 @@ impl Store {
         self.commit(committer, files, |memory| {
             memory.recent.frozen = None;
             memory.recent.unwritten_cost -= cost;
- memory.recent.superseded_bytes -= superseded_bytes;
+            memory.recent.superseded_bytes -= superseded_bytes;
             memory.recent.handle_written(&frames, self.0.limits.tail_bytes)
         })
     }
 
     fn take_unwritten(&self, files: &Files, seal: bool) -> Result<Unwritten> {
         let limits = &self.fitted_limits();
-        let (table, head, (cluster_version, frames, (cost, superseded_bytes), memtable)) = self.sync_rows(|memory| {
-            let recent = &mut memory.recent;
-            let frames: Vec<_> = recent.frames_from(files.head.position + 1).collect();
-            let written = files.unsealed().map_or(0, |segment| segment.extent.entry_bytes);
-            let bytes = written + frames.iter().map(Frame::size).sum::<u64>();
-            if seal || bytes >= limits.segment_bytes || recent.memtable.bytes() >= limits.memtable_bytes {
-                recent.frozen = Some(Arc::new(std::mem::take(&mut recent.memtable)));
-            }
-let counts = (recent.unwritten_cost, recent.superseded_bytes);
-            (memory.machine.cluster_version(), frames, counts, recent.frozen.clone())
-        })?;
+        let (table, head, (cluster_version, frames, (cost, superseded_bytes), memtable)) =
+            self.sync_rows(|memory| {
+                let recent = &mut memory.recent;
+                let frames: Vec<_> = recent.frames_from(files.head.position + 1).collect();
+                let written = files.unsealed().map_or(0, |segment| segment.extent.entry_bytes);
+                let bytes = written + frames.iter().map(Frame::size).sum::<u64>();
+                if seal || bytes >= limits.segment_bytes || recent.memtable.bytes() >= limits.memtable_bytes {
+                    recent.frozen = Some(Arc::new(std::mem::take(&mut recent.memtable)));
+                }
+                let counts = (recent.unwritten_cost, recent.superseded_bytes);
+                (memory.machine.cluster_version(), frames, counts, recent.frozen.clone())
+            })?;
         let rows = table.update_for(
             &files.rows,
             files.head.slot,

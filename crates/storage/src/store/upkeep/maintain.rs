@@ -107,7 +107,8 @@ impl Files {
             (limits.retained_bytes / 8).max(extents().map(|extent| extent.entry_bytes).sum::<u64>() / 4);
         let Bounds { horizon, deletes_from, .. } = self.bounds;
         let mut kept = self.thinned.iter().filter(|segment| segment.end() > deletes_from);
-        let is_over = kept.clone().map(|segment| segment.extent.delete_bytes).sum::<u64>() > budget.min(bytes_max);
+        let is_over =
+            kept.clone().map(|segment| segment.extent.delete_bytes).sum::<u64>() > budget.min(bytes_max);
         let oldest = kept.find(|segment| is_over && segment.extent.delete_bytes > 0);
         oldest.filter(|segment| segment.start().max(deletes_from) <= horizon)
     }
@@ -171,23 +172,24 @@ impl Store {
             || self.attempt(|files| {
                 let segment = files.oldest_with_excess_deletes(limits, delete_bytes_max)?;
                 let deletes_from = segment.end().min(files.bounds.horizon + 1);
-Some(self.rewrite(std::slice::from_ref(segment), files, deletes_from))
+                Some(self.rewrite(std::slice::from_ref(segment), files, deletes_from))
             })?
-            || self
-                .attempt(|files| Some(self.rewrite(files.small_neighbours(limits)?, files, 0)))?
+            || self.attempt(|files| Some(self.rewrite(files.small_neighbours(limits)?, files, 0)))?
             || self.attempt(|files| {
                 let segment = self.survey(files, surveys).transpose()?;
                 Some(segment.and_then(|segment| self.rewrite(&[segment], files, 0)))
             })?
             || self.attempt(|files| {
                 let is_swept = index_swept_by.as_ref() == Some(&files.retention) || files.bounds.horizon == 0;
-let has_aged = !is_swept && !files.runs.is_empty();
+                let has_aged = !is_swept && !files.runs.is_empty();
                 let is_due = if is_short {
                     has_aged || files.runs.len() > 1
                 } else {
                     has_aged && files.is_index_mostly_garbage()
                 };
-                is_due.then(|| self.merge_runs(0, files).inspect(|()| *index_swept_by = Some(files.retention.clone())))
+                is_due.then(|| {
+                    self.merge_runs(0, files).inspect(|()| *index_swept_by = Some(files.retention.clone()))
+                })
             })?)
     }
 
@@ -209,7 +211,9 @@ let has_aged = !is_swept && !files.runs.is_empty();
     fn trim(&self, segment: &Arc<Segment>, files: &Files) -> Result<()> {
         let thinned = match files::covering(&files.thinned, segment.start()) {
             Some(_) => None,
-            None => Some(self.thin(std::slice::from_ref(segment), &files.retention, files.bounds.deletes_from)?),
+            None => {
+                Some(self.thin(std::slice::from_ref(segment), &files.retention, files.bounds.deletes_from)?)
+            }
         };
         self.replace_inputs(|files| {
             files.log.remove(files.log.iter().position(|other| Arc::ptr_eq(other, segment))?);
@@ -242,7 +246,12 @@ let has_aged = !is_swept && !files.runs.is_empty();
     }
 
     /// Copies what is needed of these adjacent segments into one.
-    fn thin(&self, segments: &[Arc<Segment>], retention: &Retention, deletes_from: u64) -> Result<Arc<Segment>> {
+    fn thin(
+        &self,
+        segments: &[Arc<Segment>],
+        retention: &Retention,
+        deletes_from: u64,
+    ) -> Result<Arc<Segment>> {
         let (start, end) = (segments[0].start(), segments[segments.len() - 1].end());
         let mut thinned =
             SegmentWriter::create(&self.upkeep_folder(), kind::THINNED, start, self.0.limits.mark_bytes)?;
@@ -296,7 +305,8 @@ let has_aged = !is_swept && !files.runs.is_empty();
     /// How many of so many samples of a segment's bytes are in entries that are no longer needed.
     fn superseded(&self, segment: &Segment, files: &Files, samples: u64) -> Result<u64> {
         let (bytes, mut superseded) = (segment.extent.entry_bytes, 0);
-let (at, mut sieve) = (files.bounds.horizon, Sieve::new(self, &files.retention, files.bounds.deletes_from));
+        let (at, mut sieve) =
+            (files.bounds.horizon, Sieve::new(self, &files.retention, files.bounds.deletes_from));
         for sample in (0..samples).filter(|_| bytes > 0) {
             // One from each stretch of the file, at a place that no pattern of writes will match.
             let jitter = u64::from(crc32c::crc32c(&(at ^ sample << 56).to_le_bytes())) % bytes;
