@@ -28,22 +28,28 @@ pub(crate) struct Header {
     pub change: Option<Box<Change>>,
 }
 
-/// Encodes a change like an `Option`, with a third tag for one that is a move.
+/// Encodes a change like an `Option`, with further tags for one that is a move, or is signed.
 mod tagged_change {
     use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
     use crate::members::{Change, Move};
+    use crate::roll_call::Signatures;
 
     #[derive(Serialize, Deserialize)]
     enum Tagged<C> {
         None,
         Members(C),
         Move(C, Move),
+        Signed(C, Option<Move>, Signatures),
     }
 
     pub fn serialize<S: Serializer>(change: &Option<Box<Change>>, serializer: S) -> Result<S::Ok, S::Error> {
-        let tagged = change.as_deref().map_or(Tagged::None, |change| {
-            change.moved.map_or(Tagged::Members(change), |moved| Tagged::Move(change, moved))
+        let tagged = change.as_deref().map_or(Tagged::None, |change| match change.moved {
+            moved if !change.signatures.is_empty() => {
+                Tagged::Signed(change, moved, change.signatures.clone())
+            }
+            Some(moved) => Tagged::Move(change, moved),
+            None => Tagged::Members(change),
         });
         tagged.serialize(serializer)
     }
@@ -53,6 +59,9 @@ mod tagged_change {
             Tagged::None => None,
             Tagged::Members(change) => Some(Box::new(change)),
             Tagged::Move(change, moved) => Some(Box::new(Change { moved: Some(moved), ..change })),
+            Tagged::Signed(change, moved, signatures) => {
+                Some(Box::new(Change { moved, signatures, ..change }))
+            }
         })
     }
 }

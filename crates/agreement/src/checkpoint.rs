@@ -11,6 +11,7 @@ use crate::codec::{self, Malformed, counter};
 use crate::cut::{Cut, LogPoint};
 use crate::era::{Era, SlotId, Value};
 use crate::members::{Change, MemberId, Members, Move};
+use crate::roll_call::{Chain, Roll};
 use crate::timeline::{RetiredLineage, Timeline};
 
 /// Where agreement stood after a slot. The store keeps it with the state at that slot.
@@ -32,6 +33,9 @@ pub struct Checkpoint {
     /// Likewise, after the checksum.
     #[serde(skip)]
     pub(crate) timeline: Timeline,
+    /// Likewise, after the timeline, unless it is empty.
+    #[serde(skip)]
+    pub(crate) chain: Chain,
 }
 
 impl Checkpoint {
@@ -39,8 +43,8 @@ impl Checkpoint {
     pub fn genesis(members: Members) -> Self {
         let last_id = members.list.iter().map(|member| member.id).max().unwrap_or(MemberId(0));
         let era = Era::new(Arc::new(members), 1, Vec::new());
-        let (cut, checksum, timeline) = Default::default();
-        Self { slot: 0, era, cut, last_id, known: true, checksum, timeline }
+        let (cut, checksum, timeline, chain) = Default::default();
+        Self { slot: 0, era, cut, last_id, known: true, checksum, timeline, chain }
     }
 
     /// The checkpoint of an empty store, which must be filled from one of `contacts`.
@@ -70,13 +74,17 @@ impl Checkpoint {
 
     /// The form in which it is stored and sent.
     pub fn encode(&self) -> Bytes {
-        codec::encode(&(self, self.checksum, RetiredLineage::default(), &self.timeline))
+        let parts = (self, self.checksum, RetiredLineage::default(), &self.timeline);
+        if self.chain.is_empty() { codec::encode(&parts) } else { codec::encode(&(parts, &self.chain)) }
     }
 
     /// The inverse of [`Self::encode`]. A checkpoint without a checksum or a timeline starts one at its own slot.
     pub fn decode(bytes: &[u8]) -> Result<Self, Malformed> {
-        if let Ok((checkpoint, checksum, _, timeline)) = codec::decode::<(_, _, RetiredLineage, _)>(bytes) {
-            return Ok(Self { checksum, timeline, ..checkpoint });
+        type Parts = (Checkpoint, Checksum, RetiredLineage, Timeline);
+        let without_chain = |_| codec::decode::<Parts>(bytes).map(|parts| (parts, Chain::default()));
+        if let Ok(((checkpoint, checksum, _, timeline), chain)) = codec::decode(bytes).or_else(without_chain)
+        {
+            return Ok(Self { checksum, timeline, chain, ..checkpoint });
         }
         let with_fresh = |checkpoint: Self| {
             let fresh = Checksum { since: checkpoint.slot, sum: 0 };
@@ -135,14 +143,18 @@ impl Checkpoint {
         self.cut.merge(&value.cut);
         // Only one a slot: the others were made without knowing of it.
         let change =
-            changes.find_map(|change| Some((self.members().after(change, self.last_id).ok()?, change.moved)));
-        let moved = change.as_ref().and_then(|(_, moved)| *moved);
-        if let Some((members, _)) = change {
+            changes.find_map(|change| Some((self.members().after(change, self.last_id).ok()?, change)));
+        let moved = change.as_ref().and_then(|(_, change)| change.moved);
+        if let Some((members, change)) = change {
             self.timeline.note_change(members.version, self.slot, &self.cut, moved);
             self.last_id = members.list.iter().fold(self.last_id, |last, member| last.max(member.id));
             let order =
                 self.era.order.iter().copied().filter(|run| members.get(run.member).is_some()).collect();
             self.era = Era::new(Arc::new(members), self.slot + 1, order);
+            if !change.signatures.is_empty() {
+                let roll = Roll::of(self);
+                self.chain.push(roll, change.signatures.clone());
+            }
         }
         self.cut.retain(|id| self.era.members.get(id).is_some());
         moved
@@ -157,7 +169,7 @@ mod tests {
     #[test]
     fn a_removed_member_loses_its_place_and_lane_and_its_id_is_never_given_again() {
         let mut checkpoint = Checkpoint::genesis(members(0..2));
-        let change = |base_version, ids| Change { base_version, list: members(ids).list, moved: None };
+        let change = |base_version, ids| Change::new(base_version, members(ids).list);
         let order = vec![run(2, 1), run(0, 1)];
         checkpoint.advance(&value(run(0, 1), 1), [change(0, 0..3)].iter());
         checkpoint.advance(&Value { cut: cut(run(2, 1), 1), next: Some(order.clone()) }, [].iter());

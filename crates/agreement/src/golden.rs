@@ -23,8 +23,7 @@ fn golden_checkpoint() {
         let mut checkpoint = Checkpoint::genesis(members(0..2));
         let value = Value { cut: cut(run(1, 1), 1), next: Some(vec![run(1, 1)]) };
         checkpoint.checksum.add_slot(1, &value, [&b"batch"[..]].into_iter());
-        checkpoint
-            .advance(&value, [Change { base_version: 0, list: members(0..3).list, moved: None }].iter());
+        checkpoint.advance(&value, [Change::new(0, members(0..3).list)].iter());
         page.add(&checkpoint, checkpoint.encode());
     });
 }

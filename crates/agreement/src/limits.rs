@@ -67,6 +67,10 @@ pub const ROLL_CALL_MESSAGES_MAX: usize = 1024;
 pub const UNCONFIRMED_BYTES_MAX: usize = 1 << 20;
 /// A member's signature, with its certificates.
 pub const SIGNATURE_BYTES_MAX: usize = 8 << 10;
+/// The signed lists of members in a checkpoint. Replacing a member takes two lists.
+pub const CHAIN_LISTS_MAX: usize = 16;
+/// The size of their signatures, which must fit in one message beside a batch.
+pub const CHAIN_BYTES_MAX: usize = 36 << 10;
 /// No honest counter comes near this, so adding to one that passed the check can't overflow.
 pub const COUNTER_MAX: u64 = 1 << 56;
 

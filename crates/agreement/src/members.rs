@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::codec::counter;
 use crate::limits::MEMBERS_MAX;
+use crate::roll_call::Signatures;
 
 /// Names a member for good: an ID is never given out twice.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -99,6 +100,19 @@ pub(crate) struct Change {
     /// A batch's header encodes this, in a way that leaves other changes as release 0.1.0 wrote them.
     #[serde(skip)]
     pub moved: Option<Move>,
+    /// A majority's signatures on the new members, if the voters change. They are encoded in the same way.
+    #[serde(skip)]
+    pub signatures: Signatures,
+}
+
+impl Change {
+    pub fn new(base_version: u64, list: Vec<Member>) -> Self {
+        Self { base_version, list, moved: None, signatures: Vec::new() }
+    }
+
+    pub fn asks_the_same_as(&self, other: &Self) -> bool {
+        (self.base_version, &self.list, self.moved) == (other.base_version, &other.list, other.moved)
+    }
 }
 
 /// The beginning of a new history, after an operator has vouched for a majority of the disks.
@@ -172,9 +186,7 @@ mod tests {
 
     #[test]
     fn a_change_must_be_fresh_and_name_a_few_distinct_members_and_a_voter() {
-        let after = |base_version, list| {
-            members(0..1).after(&Change { base_version, list, moved: None }, MemberId(0))
-        };
+        let after = |base_version, list| members(0..1).after(&Change::new(base_version, list), MemberId(0));
         assert_eq!(after(1, members(0..2).list), Err(ChangeRefused::Stale { version: 0 }));
         assert!(after(0, members(0..MEMBERS_MAX as u32).list).is_ok());
         assert_eq!(after(0, members(0..=MEMBERS_MAX as u32).list), Err(ChangeRefused::TooMany));

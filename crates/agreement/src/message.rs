@@ -172,6 +172,8 @@ pub struct Status {
     /// The last slot that it has applied.
     #[serde(deserialize_with = "counter::deserialize")]
     pub applied: u64,
+    /// The version of the members after that slot.
+    pub(crate) members_version: u64,
     /// The first slot that it can still send to a peer.
     pub history_from: u64,
     pub(crate) lanes: Vec<Holding>,

@@ -65,6 +65,7 @@ pub fn status(member: u32, applied: u64) -> Status {
         trust: Trust { proven_from: Some(0), quorum: Quorum::ALL },
         side: Side::After { moves: 0, id: Some(0) },
         applied,
+        members_version: 0,
         history_from: 1,
         lanes: Vec::new(),
         backed: Default::default(),

@@ -14,8 +14,8 @@ use crate::cut::{LogPoint, Run};
 use crate::era::{SlotId, Value};
 use crate::identity::{Doubt, Standing};
 use crate::limits::UNWRITTEN_BYTES_MAX;
-use crate::members::DiskId;
-use crate::roll_call::Reference;
+use crate::members::{DiskId, MemberId};
+use crate::roll_call::Statement;
 use crate::slot::{Register, Step};
 use crate::vote_counts::VoteCount;
 
@@ -59,8 +59,8 @@ pub(crate) enum Record<'a> {
     Vouched {
         at_micros: u64,
     },
-    /// What we show in a roll call, in place of any earlier reference.
-    Reference(Reference),
+    /// One member's signature on our list of members, which the checkpoint's chain has replaced. It is skipped.
+    RetiredReference(MemberId, Statement),
 }
 
 impl Record<'_> {

@@ -318,14 +318,13 @@ fn a_lagger_in_a_symmetric_star_becomes_current_under_load() {
     does_not_stall(Plan::from_seed(97_056_643));
 }
 
-/// In one of these, a replica that has yet to apply a removal finds no witness for its only peer.
+/// In one of these, a replica that had yet to apply a removal once found no witness for its only peer.
 #[test]
-#[should_panic(expected = "known issue: the seed stalls")]
 fn no_other_history_of_the_world_with_the_removed_member_stalls() {
     let mut world = Plan::from_seed(97_052_938);
     world.faults.retain(|fault| ![Fault::MoveVolume, Fault::MoveMajority].contains(fault));
     let variants = (0..300).map(|seed| Plan { seed, ..world.clone() });
-    assert!(sweep(variants, 4, 1).failed.is_empty(), "known issue: the seed stalls");
+    assert!(sweep(variants, 4, 1).failed.is_empty(), "a history stalls");
 }
 
 /// It stopped stalling when the WAL's recovery changed, which is probably chance.

@@ -22,7 +22,7 @@ impl Agreement {
         ready: &[MemberId],
         alive: &[MemberId],
     ) -> Result<(), ChangeRefused> {
-        let change = Change { base_version, list, moved: None };
+        let change = Change::new(base_version, list);
         let next = self.members().after(&change, self.history.applied().last_id)?;
         let votes = |id, disk| match self.peers.status(id) {
             Some(status) => status.disk == disk && status.voting,
@@ -35,7 +35,7 @@ impl Agreement {
             return Err(ChangeRefused::NoLiveMajority { live, needed: next.quorum() });
         }
         self.check_coverage(&next, alive, terms.is_leaver_lost)?;
-        self.own.submit_change(change);
+        self.request_change(change);
         Ok(())
     }
 

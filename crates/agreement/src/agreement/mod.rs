@@ -185,7 +185,7 @@ impl Agreement {
 
     /// The latest time at which to call [`Self::tick`], whatever the strategy thinks.
     pub fn next_tick(&self) -> Duration {
-        let next_call = self.roll_call.next_call(self.now).unwrap_or(Duration::MAX);
+        let next_call = self.roll_call.next_tick(self.now).unwrap_or(Duration::MAX);
         self.backstop.next_look().min(self.announcer.deadline()).min(next_call)
     }
 
@@ -326,7 +326,6 @@ impl Agreement {
             self.lanes.oldest_record(&retired.cut, staying, &mut self.wal, rewrite_after_bytes, room);
         let base = self.write_base();
         self.wal.add_standing(self.identity.standing);
-        self.write_reference();
         self.wal.add_urgent(&Record::VoteCounts(self.vote_counts.take_record()));
         self.wal.release_before(oldest.unwrap_or(base.number));
     }

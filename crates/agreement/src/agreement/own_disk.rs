@@ -214,10 +214,12 @@ impl Agreement {
         let moved = self.identity.standing.vouched_at_micros.map(to_move);
         // A second request could be applied no sooner than the first, and would only pile up while there is no majority.
         let (change, applied) =
-            (Change { base_version: version, list, moved }, self.applied().cut.count(self.run()));
+            (Change { moved, ..Change::new(version, list) }, self.applied().cut.count(self.run()));
         let lane = self.lanes.get(self.run());
-        if !lane.is_some_and(|lane| lane.from(applied).any(|(_, held)| held.change() == Some(&change))) {
-            self.own.submit_change(change);
+        if !lane.is_some_and(|lane| {
+            lane.from(applied).any(|(_, held)| held.change().is_some_and(|it| it.asks_the_same_as(&change)))
+        }) {
+            self.request_change(change);
         }
     }
 }

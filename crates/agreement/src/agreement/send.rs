@@ -130,6 +130,7 @@ impl Agreement {
             trust: self.identity.trust(),
             side: self.side(),
             applied: applied.slot,
+            members_version: applied.members().version,
             history_from: self.history.first_number(),
             lanes: holdings.collect(),
             backed: self.recorder.backed().clone(),

@@ -173,8 +173,7 @@ impl Agreement {
                 self.shelves.push(after, through);
                 self.stow_all_but(&[], false);
             }
-            Record::Shelf { .. } => {}
-            Record::Reference(reference) => self.roll_call.recover_reference(reference),
+            Record::Shelf { .. } | Record::RetiredReference(..) => {}
         }
         Ok(())
     }

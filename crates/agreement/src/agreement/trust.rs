@@ -6,9 +6,8 @@ use bytes::Bytes;
 
 use super::Agreement;
 use crate::codec::encode;
-use crate::members::MemberId;
+use crate::members::{Change, MemberId};
 use crate::message::Message;
-use crate::wal::Record;
 
 impl Agreement {
     /// Says what time it is. Call it before asking about a peer between ticks, since this process may have been paused.
@@ -32,10 +31,28 @@ impl Agreement {
     }
 
     /// Whether this peer may be sent batches. One that has fallen silent may still hear us, and would wait in vain for batches
-    /// that our status announces. It gets them unless all are silent, when we could not learn of its removal.
+    /// that our status announces. A thief can be silent too, so it gets them only while the voters that we hear show that it is a member.
     pub fn may_send_batches_to(&self, id: MemberId) -> bool {
         self.speaks_to(id)
-            && (self.is_confirmed(id) || (self.roll_call.was_confirmed(id) && self.is_in_touch()))
+            && (self.is_confirmed(id)
+                || (self.roll_call.was_confirmed(id) && self.have_missed_no_removal_of(id)))
+    }
+
+    /// Whether half of the other voters, we and at least one more, have just shown members no later than ours.
+    fn have_missed_no_removal_of(&self, id: MemberId) -> bool {
+        let agrees = |voter| {
+            self.claims().any(|it| it.run.member == voter && it.members_version <= self.members().version)
+        };
+        let others = || self.members().voters().map(|(voter, _)| voter).filter(|voter| *voter != id);
+        let witnesses = others().filter(|voter| *voter == self.me() || agrees(*voter)).count();
+        others().any(agrees) && 2 * witnesses >= others().count()
+    }
+
+    /// Puts a change in our lane. If it changes who votes, a majority signs it first.
+    pub(super) fn request_change(&mut self, change: Change) {
+        if let Some(change) = self.roll_call.petition(self.now, change, self.history.applied()) {
+            self.own.submit_change(change);
+        }
     }
 
     /// Whether a peer says that this member was removed in a slot that we have yet to apply.
@@ -63,14 +80,10 @@ impl Agreement {
     pub(super) fn review_roll_call(&mut self) {
         self.roll_call.review(self.now, self.history.applied(), self.peers.ids());
         self.handshakes.follow_roll_call(|id| self.roll_call.believes(self.now, id));
-        if !self.is_wal_frozen() && self.roll_call.take_reference_changed() {
-            self.write_reference();
-        }
-    }
-
-    pub(super) fn write_reference(&mut self) {
-        if let Some(reference) = self.roll_call.reference() {
-            self.wal.add_urgent(&Record::Reference(reference.clone()));
+        if let Some(change) =
+            self.roll_call.poll_signed_change(self.now, self.history.applied(), self.peers.ids())
+        {
+            self.own.submit_change(change);
         }
     }
 }

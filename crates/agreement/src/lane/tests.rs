@@ -138,7 +138,7 @@ fn a_cut_can_end_before_a_large_command_and_the_opening_covers_it_too() {
 #[test]
 fn a_change_of_members_is_reason_enough_for_a_batch() {
     let mut own = OwnLane::new(RUN);
-    own.submit_change(Change { base_version: 0, list: Vec::new(), moved: None });
+    own.submit_change(Change::new(0, Vec::new()));
     assert!(own.has_queued() && own.flush(|_| None)[0].has_content());
 }
 

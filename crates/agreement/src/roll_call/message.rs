@@ -1,11 +1,13 @@
 //! What a roll call sends. A message carries its own route, so the replicas that relay it keep no state.
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use super::chain::Chain;
 use super::notary::Notary;
 use crate::checkpoint::Checkpoint;
 use crate::limits::{MEMBERS_MAX, SIGNATURE_BYTES_MAX};
-use crate::members::MemberId;
+use crate::members::{MemberId, Members};
 
 /// Begins all that we sign. The same keys sign TLS handshakes, which begin with 64 spaces.
 const DOMAIN: &[u8] = b"quorumline roll call 1\0";
@@ -24,15 +26,25 @@ pub(crate) struct Roll {
 
 impl Roll {
     pub fn of(applied: &Checkpoint) -> Self {
-        let ids = |votes: bool| {
-            let members = applied.members().list.iter();
-            members
-                .filter(|member| (member.disk.is_some() || !applied.known) == votes)
-                .map(|it| it.id)
-                .collect()
-        };
-        let version = applied.known.then_some(applied.members().version);
-        Self { version, voters: ids(true), joining: ids(false), last_id: applied.last_id }
+        let roll = Self::new(applied.members(), applied.last_id);
+        let contacts = || applied.members().list.iter().map(|it| it.id).collect();
+        if applied.known {
+            roll
+        } else {
+            Self { version: None, voters: contacts(), joining: Vec::new(), ..roll }
+        }
+    }
+
+    /// The roll of these `members`, in a log that has used IDs up to `last_id` before them.
+    pub fn new(members: &Members, last_id: MemberId) -> Self {
+        let ids = |votes| members.list.iter().filter(move |it| it.disk.is_some() == votes).map(|it| it.id);
+        let last_id = members.list.iter().fold(last_id, |last, member| last.max(member.id));
+        let (voters, joining) = (ids(true).collect(), ids(false).collect());
+        Self { version: Some(members.version), voters, joining, last_id }
+    }
+
+    pub fn has_majority(&self, counts: impl Fn(MemberId) -> bool) -> bool {
+        2 * self.voters.iter().filter(|id| counts(**id)).count() > self.voters.len()
     }
 
     pub fn has_removed(&self, id: MemberId) -> bool {
@@ -48,7 +60,7 @@ impl Roll {
         2 * others.clone().filter(|id| is_witness(**id)).count() >= others.count()
     }
 
-    fn is_in_range(&self) -> bool {
+    pub(super) fn is_in_range(&self) -> bool {
         self.voters.len() + self.joining.len() <= MEMBERS_MAX
     }
 }
@@ -78,7 +90,6 @@ impl Statement {
         self.signature.as_ref().is_some_and(|signature| notary.verify(signer, &self.text(), signature))
     }
 
-    /// A reference outlives an upgrade, so this leaves out the version of the wire's format.
     fn text(&self) -> Vec<u8> {
         postcard::to_extend(&(self.challenge, &self.roll), DOMAIN.to_vec()).expect("writing to memory")
     }
@@ -88,25 +99,21 @@ impl Statement {
     }
 }
 
-/// Another member's signed statement, however old. It shows a replica that lags that its holder has not invented that roll.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Reference {
-    pub signer: MemberId,
-    pub statement: Statement,
-}
-
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Content {
     Call {
         challenge: Challenge,
-        /// The version of the caller's roll. It has use only for a later reference.
+        /// The version of the caller's roll, and whether it wants the signed lists since.
         version: Option<u64>,
-        wants_signature: bool,
+        wants_chain: bool,
     },
     Answer {
         statement: Statement,
-        reference: Option<Box<Reference>>,
+        chain: Chain,
     },
+    /// Asks for a signature on the members after a change.
+    Petition(Roll),
+    Signature(Bytes),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -123,9 +130,9 @@ impl Routed {
         self.behind.len() + self.ahead.len() <= MEMBERS_MAX
             && match &self.content {
                 Content::Call { .. } => true,
-                Content::Answer { statement, reference } => {
-                    statement.is_in_range() && reference.as_ref().is_none_or(|it| it.statement.is_in_range())
-                }
+                Content::Answer { statement, chain } => statement.is_in_range() && chain.is_in_range(),
+                Content::Petition(roll) => roll.is_in_range(),
+                Content::Signature(signature) => signature.len() <= SIGNATURE_BYTES_MAX,
             }
     }
 
@@ -137,6 +144,8 @@ impl Routed {
             Content::Answer { statement: Statement { challenge, roll, .. }, .. } => {
                 format!("roll {:?} for call {}", roll.version, challenge.number)
             }
+            Content::Petition(roll) => format!("petition for roll {:?}", roll.version),
+            Content::Signature(_) => "signature".into(),
         };
         format!("{content}, from {behind:?}, on to {ahead:?}")
     }

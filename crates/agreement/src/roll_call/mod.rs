@@ -8,21 +8,23 @@
 //!
 //! - **Stars and chains.** Each member that answers is asked to relay the call to those that have not. Answers that are
 //!   relayed are signed, so a relay can only pass them on or drop them.
-//! - **A replica that lags** may know too few of the present voters. It may count by a later list, if it has that from some
-//!   key other than the peer's own. So every replica keeps a [`Reference`] to show: another member's signature on its list.
+//! - **A replica that lags** may know too few of the present voters. It may count by a later list, but only one to which a
+//!   [`Chain`] of signatures leads from its own.
 //! - **A new connection needs no call**, since a thief who has the disk and the key still runs a new process. We also call
 //!   when a process returns after [`ABSENCE`], because it may have been resumed from an image of its memory.
 //!
 //! An answer counts however late it comes, and a peer that keeps pausing is called only once. So no timer here can keep a
 //! connected majority from believing each other. `journal/roll-call.md` has the options and what remains impossible.
 
+mod chain;
 mod message;
 mod notary;
+mod petition;
 #[cfg(test)]
 mod tests;
 mod witnesses;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -30,9 +32,11 @@ use bytes::Bytes;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha20Rng;
 
-use self::message::{Challenge, Content, Roll, Statement};
-pub(crate) use self::message::{Reference, Routed};
+pub(crate) use self::chain::{Chain, Signatures};
+use self::message::{Challenge, Content};
+pub(crate) use self::message::{Roll, Routed, Statement};
 pub use self::notary::{Notary, SimulatedNotary};
+use self::petition::Petition;
 use self::witnesses::{Evidence, Witness, Witnesses};
 use crate::checkpoint::Checkpoint;
 use crate::limits::{MEMBERS_MAX, ROLL_CALL_MESSAGES_MAX, STATUS_INTERVAL_MAX, UNCONFIRMED_BYTES_MAX};
@@ -46,10 +50,10 @@ const STEADY_AFTER: Duration = Duration::from_secs(5);
 const OBJECTION_TIME: Duration = Duration::from_secs(2);
 /// A call is repeated after a quarter of the time that its peer has waited, but no sooner than this.
 const CALL_INTERVAL_MIN: Duration = Duration::from_millis(100);
-/// We then ask for a new reference, since its signer's certificate may have been replaced.
-const REFERENCE_AGE_MAX: Duration = Duration::from_secs(60);
+/// How many earlier processes of a peer we remember.
+const EARLIER_PROCESSES_MAX: usize = 4;
 
-/// The latest process of one peer.
+/// One process of a peer.
 #[derive(Debug)]
 struct Process {
     /// As the link names it, if the caller has links.
@@ -76,6 +80,11 @@ impl Process {
     }
 }
 
+/// When to repeat a request that was first needed at `since`, and last sent at `sent_at`.
+fn repeat_at(since: Duration, sent_at: Duration) -> Duration {
+    sent_at + (sent_at.saturating_sub(since) / 4).clamp(CALL_INTERVAL_MIN, STATUS_INTERVAL_MAX)
+}
+
 #[derive(Debug)]
 pub(crate) struct RollCall {
     me: MemberId,
@@ -85,12 +94,11 @@ pub(crate) struct RollCall {
     /// How many calls we have made, and when the last.
     calls: u64,
     called_at: Duration,
+    /// The process of each peer that sent its last packet, and those before it, oldest first.
     processes: BTreeMap<MemberId, Process>,
+    earlier: BTreeMap<MemberId, VecDeque<Process>>,
     witnesses: Witnesses,
-    reference: Option<Reference>,
-    /// When this process got its reference.
-    referred_at: Option<Duration>,
-    has_unwritten_reference: bool,
+    petition: Option<Petition>,
     outbox: Vec<(MemberId, Routed)>,
 }
 
@@ -103,10 +111,9 @@ impl RollCall {
             calls: 0,
             called_at: Duration::ZERO,
             processes: BTreeMap::new(),
+            earlier: BTreeMap::new(),
             witnesses: Witnesses::default(),
-            reference: None,
-            referred_at: None,
-            has_unwritten_reference: false,
+            petition: None,
             outbox: Vec::new(),
         }
     }
@@ -128,15 +135,26 @@ impl RollCall {
     }
 
     /// What this peer sends next comes from the process of this name.
+    ///
+    /// The late packets of a dead process mix with those of its successor. Each process keeps its own roll call through that,
+    /// or every late packet would void the calls under way and begin another.
     pub fn handle_process(&mut self, now: Duration, from: MemberId, name: u64) {
-        if self.processes.get(&from).is_none_or(|process| process.name != Some(name)) {
-            self.meet(now, from, Some(name));
+        if self.processes.get(&from).is_some_and(|process| process.name == Some(name)) {
+            return;
+        }
+        let met = self.meet(now, Some(name));
+        let earlier = self.earlier.entry(from).or_default();
+        let known = earlier.iter().position(|it| it.name == Some(name)).and_then(|at| earlier.remove(at));
+        if let Some(last) = self.processes.insert(from, known.unwrap_or(met)) {
+            earlier.push_back(Process { held: Default::default(), ..last });
+            earlier.drain(..earlier.len().saturating_sub(EARLIER_PROCESSES_MAX));
         }
     }
 
     /// This peer has sent us a message, of any kind.
     pub fn handle_contact(&mut self, now: Duration, from: MemberId) {
-        let Some(process) = self.processes.get_mut(&from) else { return self.meet(now, from, None) };
+        let met = self.meet(now, None);
+        let process = self.processes.entry(from).or_insert(met);
         if !process.is_present(now) {
             // A call that is under way goes on, or a peer that stutters might never see the end of one.
             if process.back_since.replace(now).is_none_or(|since| process.heard_at >= since + STEADY_AFTER) {
@@ -146,10 +164,9 @@ impl RollCall {
         process.heard_at = now;
     }
 
-    fn meet(&mut self, now: Duration, id: MemberId, name: Option<u64>) {
+    fn meet(&self, now: Duration, name: Option<u64>) -> Process {
         let wait = Some(Wait { first_call: self.calls + 1, since: now });
-        self.processes
-            .insert(id, Process { name, heard_at: now, wait, back_since: None, held: Default::default() });
+        Process { name, heard_at: now, wait, back_since: None, held: Default::default() }
     }
 
     /// Sets aside a batch from a process that waits. Two peers seldom confirm each other at the same moment, and a batch that
@@ -181,33 +198,31 @@ impl RollCall {
         };
         route.push(from);
         match content {
+            Content::Petition(_) if !self.believes(now, from) => {}
             _ if !ahead.is_empty() => self.send(route, ahead, content),
-            Content::Call { challenge, version, wants_signature } => {
-                let statement = Statement { challenge, roll: Roll::of(applied), signature: None };
-                let must_sign = wants_signature || route.len() > 1;
-                let statement = if must_sign { statement.signed(&*notary) } else { statement };
-                let reference =
-                    self.reference.clone().filter(|it| it.statement.roll.version > version).map(Box::new);
-                self.send(Vec::new(), route, Content::Answer { statement, reference });
+            Content::Petition(roll) => {
+                if let Some(signature) = notary.sign(&chain::text(&roll)) {
+                    self.send(Vec::new(), route, Content::Signature(signature.into()));
+                }
             }
-            Content::Answer { statement, reference } => {
+            Content::Signature(signature) => self.handle_signature(route, signature),
+            Content::Call { challenge, version, wants_chain } => {
+                let statement = Statement { challenge, roll: Roll::of(applied), signature: None };
+                let statement = if route.len() > 1 { statement.signed(&*notary) } else { statement };
+                let chain = if wants_chain { applied.chain.after(version) } else { Chain::default() };
+                self.send(Vec::new(), route, Content::Answer { statement, chain });
+            }
+            Content::Answer { statement, chain } => {
                 let (author, call) = (route[0], statement.challenge.number);
                 let is_news =
                     call <= self.calls && !self.witnesses.has_answered(author, call) && author != self.me;
                 if !is_news || statement.challenge != self.challenge(call) {
                     return;
                 }
-                let (own, is_signed) = (Roll::of(applied), statement.is_signed_by(author, &*notary));
-                if is_signed && applied.is_member(author) && statement.roll == own {
-                    self.take_reference(
-                        now,
-                        Reference { signer: author, statement: statement.clone() },
-                        &own,
-                    );
-                }
-                if is_signed || author == from {
-                    let reference = reference.filter(|it| it.statement.is_signed_by(it.signer, &*notary));
-                    let witness = Witness { call, roll: statement.roll, reference, heard_at: now };
+                if author == from || statement.is_signed_by(author, &*notary) {
+                    let own = Roll::of(applied);
+                    let proven = chain.follow(self.me, &own, &*notary).map(|roll| (roll, own.version));
+                    let witness = Witness { call, roll: statement.roll, proven, heard_at: now };
                     self.count(now, route, witness, &own);
                 }
             }
@@ -223,7 +238,7 @@ impl RollCall {
             voters.sort();
             voters.dedup();
             voters.retain(|id| *id != self.me && !self.witnesses.has_answered(*id, call));
-            let content = self.call(now, call, own);
+            let content = self.call(call, own);
             for id in voters {
                 self.send(Vec::new(), [&[id], &route[..]].concat(), content.clone());
             }
@@ -238,32 +253,28 @@ impl RollCall {
         peers: impl Iterator<Item = MemberId> + Clone,
     ) {
         self.processes.retain(|id, _| peers.clone().any(|peer| peer == *id));
-        let is_waiting = self.waits(now).next().is_some();
-        let may_want_reference = now >= self.called_at + STATUS_INTERVAL_MAX;
-        if self.notary.is_none() || !(is_waiting || may_want_reference) {
+        self.earlier.retain(|id, _| self.processes.contains_key(id));
+        if self.next_call(now).is_none() {
             return;
         }
         let own = Roll::of(applied);
         self.confirm(now, &own);
-        let is_due = self.next_call(now).is_some_and(|at| now >= at);
-        if is_due || (may_want_reference && self.wants_reference(now, &own)) {
-            self.calls += 1;
-            let content = self.call(now, self.calls, &own);
+        if self.next_call(now).is_some_and(|at| now >= at) {
+            (self.calls, self.called_at) = (self.calls + 1, now);
+            let content = self.call(self.calls, &own);
             peers.for_each(|peer| self.send(Vec::new(), vec![peer], content.clone()));
-        }
-        if is_due || may_want_reference {
-            self.called_at = now;
         }
     }
 
+    /// When there is next something to send of our own accord.
+    pub fn next_tick(&self, now: Duration) -> Option<Duration> {
+        self.next_call(now).into_iter().chain(self.petition.as_ref().map(Petition::next_request)).min()
+    }
+
     /// When the next call is due, if a peer waits for one.
-    pub fn next_call(&self, now: Duration) -> Option<Duration> {
-        let due = |wait: Wait| match wait.first_call > self.calls {
-            true => now,
-            false => {
-                let waited = self.called_at.saturating_sub(wait.since);
-                self.called_at + (waited / 4).clamp(CALL_INTERVAL_MIN, STATUS_INTERVAL_MAX)
-            }
+    fn next_call(&self, now: Duration) -> Option<Duration> {
+        let due = |wait: Wait| {
+            if wait.first_call > self.calls { now } else { repeat_at(wait.since, self.called_at) }
         };
         self.waits(now).map(due).min().filter(|_| self.notary.is_some())
     }
@@ -290,9 +301,10 @@ impl RollCall {
         }
     }
 
-    fn call(&self, now: Duration, number: u64, own: &Roll) -> Content {
-        let wants_signature = self.wants_reference(now, own);
-        Content::Call { challenge: self.challenge(number), version: own.version, wants_signature }
+    /// A chain can take many packets and is seldom needed, so every other call asks for answers that fit in one.
+    fn call(&self, number: u64, own: &Roll) -> Content {
+        let wants_chain = number.is_multiple_of(2);
+        Content::Call { challenge: self.challenge(number), version: own.version, wants_chain }
     }
 
     /// Each nonce is derived from our secret, so that we can check an answer to any earlier call without keeping a list.
@@ -301,40 +313,6 @@ impl RollCall {
         stream.set_stream(number);
         stream.fill_bytes(&mut nonce);
         Challenge { number, nonce }
-    }
-
-    /// While the cluster has only grown, each of its majorities includes enough voters of every earlier roll.
-    fn wants_reference(&self, now: Duration, own: &Roll) -> bool {
-        let has_shrunk =
-            own.version.is_some() && own.voters.len() + own.joining.len() < own.last_id.0 as usize;
-        let is_recent = self.referred_at.is_some_and(|at| now < at + REFERENCE_AGE_MAX);
-        has_shrunk && !(is_recent && self.has_reference_for(own))
-    }
-
-    fn has_reference_for(&self, own: &Roll) -> bool {
-        self.reference.as_ref().is_some_and(|reference| reference.statement.roll == *own)
-    }
-
-    fn take_reference(&mut self, now: Duration, reference: Reference, own: &Roll) {
-        if self.wants_reference(now, own) {
-            // A mere renewal waits for the WAL's next base, or the WAL of an idle replica would grow for ever.
-            self.has_unwritten_reference |= !self.has_reference_for(own);
-            (self.reference, self.referred_at) = (Some(reference), Some(now));
-        }
-    }
-
-    /// The reference that the WAL must keep.
-    pub fn reference(&self) -> Option<&Reference> {
-        self.reference.as_ref()
-    }
-
-    /// Whether that is for another roll than at the last call of this.
-    pub fn take_reference_changed(&mut self) -> bool {
-        std::mem::take(&mut self.has_unwritten_reference)
-    }
-
-    pub fn recover_reference(&mut self, reference: Reference) {
-        self.reference = Some(reference);
     }
 
     fn send(&mut self, behind: Vec<MemberId>, mut ahead: Vec<MemberId>, content: Content) {

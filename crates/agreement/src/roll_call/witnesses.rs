@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use super::message::{Reference, Roll};
+use super::message::Roll;
 use crate::limits::PEERS_MAX;
 use crate::members::MemberId;
 
@@ -12,8 +12,8 @@ use crate::members::MemberId;
 pub(super) struct Witness {
     pub call: u64,
     pub roll: Roll,
-    /// Its signature has been checked.
-    pub reference: Option<Box<Reference>>,
+    /// The last list to which a chain that it has shown leads, and the version of our own list that it leads from.
+    pub proven: Option<(Roll, Option<u64>)>,
     pub heard_at: Duration,
 }
 
@@ -34,7 +34,8 @@ impl Witnesses {
         self.0.get(&id).is_some_and(|witness| witness.call >= call)
     }
 
-    pub fn insert(&mut self, id: MemberId, witness: Witness) {
+    pub fn insert(&mut self, id: MemberId, mut witness: Witness) {
+        witness.proven = witness.proven.or_else(|| self.0.remove(&id)?.proven);
         self.0.insert(id, witness);
         if self.0.len() > PEERS_MAX {
             let oldest = self.0.iter().min_by_key(|(_, witness)| witness.call).map(|(id, _)| *id);
@@ -78,16 +79,18 @@ impl Witnesses {
             (1.., 0) => Evidence::Bare,
             _ => Evidence::Ample,
         };
-        // Most of the voters that we know may be gone. A later roll then counts, unless we have only the peer's word for it.
-        let references = answers.clone().filter_map(|(_, witness)| witness.reference.as_ref());
-        let shown = answers.clone().map(|(id, witness)| (id, &witness.roll));
-        shown
-            .chain(references.map(|reference| (reference.signer, &reference.statement.roll)))
-            .filter(|(author, roll)| {
-                *author != peer && !own.has_removed(*author) && roll.version > own.version
-            })
-            .filter(|(_, roll)| !roll.has_removed(peer) && roll.rules_out_removal(peer, is_witness))
-            .map(|(_, roll)| if third_parties(roll).1 >= 2 { Evidence::Ample } else { Evidence::Bare })
+        // Most of the voters that we know may be gone. A later roll then counts, if a chain of signatures leads to it.
+        let proven = answers.clone().filter_map(|(_, witness)| witness.proven.as_ref());
+        let proven = proven.filter(|(_, from)| *from == own.version).map(|(roll, _)| roll);
+        // An empty store's contacts may be older than any chain. It then counts keys, and wants as many as a majority of those.
+        let keys = 2 + answers.clone().filter(|(id, _)| *id != peer && is_witness(*id)).count();
+        let takes_any_list = own.version.is_none() && 2 * keys > own.voters.len();
+        let told = answers.clone().filter(|(id, _)| takes_any_list && *id != peer).map(|(_, it)| &it.roll);
+        proven
+            .chain(told)
+            .filter(|roll| roll.version > own.version)
+            .filter(|roll| !roll.has_removed(peer) && roll.rules_out_removal(peer, is_witness))
+            .map(|roll| if third_parties(roll).1 >= 2 { Evidence::Ample } else { Evidence::Bare })
             .fold(by_own, Evidence::max)
     }
 }

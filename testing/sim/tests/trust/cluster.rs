@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use quorumline_replica::consensus::{
-    Checkpoint, Consensus, Coverage, DiskId, Malformed, Member, MemberId, Members, Mode, Settings,
+    Checkpoint, Consensus, Coverage, DiskId, Malformed, Member, MemberId, Members, Mode, Notary, Settings,
     SimulatedNotary, Start, Status, describe, genesis_record,
 };
 
@@ -35,8 +35,22 @@ pub struct Cluster {
     /// The links to this replica lose every batch.
     pub starved: Option<u32>,
     mode: Mode,
-    /// If this is an attacker's cluster, the one key that all of its replicas must sign with.
-    stolen_key: Option<u32>,
+    /// If this is an attacker's cluster, the only keys that its replicas can sign with.
+    stolen_keys: Vec<u32>,
+}
+
+/// An attacker's replica signs with a stolen key, and lets any signature pass.
+#[derive(Debug)]
+struct Forger(SimulatedNotary);
+
+impl Notary for Forger {
+    fn sign(&self, statement: &[u8]) -> Option<Vec<u8>> {
+        self.0.sign(statement)
+    }
+
+    fn verify(&self, _: MemberId, _: &[u8], _: &[u8]) -> bool {
+        true
+    }
 }
 
 pub fn member(id: u32) -> Member {
@@ -57,13 +71,15 @@ impl Cluster {
     }
 
     pub fn of(ids: &[u32], mode: Mode) -> Self {
-        Self::with_key(ids, mode, None)
+        Self::with_keys(ids, mode, &[])
     }
 
-    pub fn with_key(ids: &[u32], mode: Mode, stolen_key: Option<u32>) -> Self {
+    pub fn with_keys(ids: &[u32], mode: Mode, stolen_keys: &[u32]) -> Self {
         let (now, nodes, leaked, cuts) = Default::default();
-        let (mut cluster, ids) =
-            (Self { now, nodes, leaked, cuts, starved: None, mode, stolen_key }, ids.iter().copied());
+        let (mut cluster, ids) = (
+            Self { now, nodes, leaked, cuts, starved: None, mode, stolen_keys: stolen_keys.into() },
+            ids.iter().copied(),
+        );
         let genesis = Checkpoint::genesis(Members { version: 0, list: ids.clone().map(member).collect() });
         ids.for_each(|id| cluster.start(id, genesis.clone(), vec![genesis_record(DiskId(id.into()))]));
         cluster.run(1000);
@@ -72,9 +88,13 @@ impl Cluster {
     }
 
     pub fn start(&mut self, id: u32, checkpoint: Checkpoint, records: Vec<Bytes>) {
+        let notary: Arc<dyn Notary> = match self.stolen_keys.iter().min_by_key(|key| **key != id) {
+            Some(key) => Arc::new(Forger(SimulatedNotary(MemberId(*key)))),
+            None => Arc::new(SimulatedNotary(MemberId(id))),
+        };
         let start = Start {
             me: MemberId(id),
-            notary: Arc::new(SimulatedNotary(MemberId(self.stolen_key.unwrap_or(id)))),
+            notary,
             settings: Settings { mode: self.mode, ..Settings::default() },
             seed: [(id as usize + records.len() * 100) as u8; 32],
             checkpoint: checkpoint.clone(),

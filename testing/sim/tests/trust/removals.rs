@@ -10,23 +10,29 @@ use crate::cluster::{Cluster, member};
 struct Attack {
     cluster: Cluster,
     twin: Cluster,
+    keys: &'static [u32],
 }
 
 impl Attack {
     /// `remove` takes member 4 out of the true cluster, while replica 1 is paused.
     fn new(ids: &[u32], remove: impl FnOnce(&mut Cluster)) -> Self {
-        let [mut cluster, mut twin] = [None, Some(4)].map(|stolen_key| {
-            let mut cluster = Cluster::with_key(ids, Mode::Symmetric, stolen_key);
+        Self::with_keys(ids, &[4], remove)
+    }
+
+    /// The same with these members and their keys. Member 4 must be among them.
+    fn with_keys(ids: &[u32], keys: &'static [u32], remove: impl FnOnce(&mut Cluster)) -> Self {
+        let [mut cluster, mut twin] = [&[], keys].map(|stolen_keys| {
+            let mut cluster = Cluster::with_keys(ids, Mode::Symmetric, stolen_keys);
             cluster.node(1).is_up = false;
             cluster.run(3000);
             cluster
         });
         remove(&mut cluster);
-        cluster.nodes.remove(&4);
+        cluster.nodes.retain(|id, _| !keys.contains(id));
         twin.append(4, "forged");
         twin.run((cluster.now - twin.now).as_millis() as u64);
-        twin.node(4).missed_by.clear();
-        Self { cluster, twin }
+        keys.iter().for_each(|id| twin.node(*id).missed_by.clear());
+        Self { cluster, twin, keys }
     }
 
     fn on_five() -> Self {
@@ -46,10 +52,12 @@ impl Attack {
         for _ in 0..milliseconds / 2 {
             self.cluster.run(2);
             self.twin.run(2);
-            let to_attacker = self.cluster.node(1).missed_by.remove(&4).unwrap_or_default();
-            self.twin.inject(1, 4, &to_attacker);
-            let from_attacker = self.twin.node(4).missed_by.remove(&1).unwrap_or_default();
-            self.cluster.inject(4, 1, &from_attacker);
+            for &thief in self.keys {
+                let to_attacker = self.cluster.node(1).missed_by.remove(&thief).unwrap_or_default();
+                self.twin.inject(1, thief, &to_attacker);
+                let from_attacker = self.twin.node(thief).missed_by.remove(&1).unwrap_or_default();
+                self.cluster.inject(thief, 1, &from_attacker);
+            }
         }
     }
 
@@ -165,11 +173,11 @@ fn after_planting(ids: &[u32], kinds: &[&str]) -> Cluster {
         [(); 2].map(|()| Attack::new(ids, |cluster| cluster.remove(2, 4)));
     let mut forged = shadow.cluster.record(5, "forged");
     forged.retain(|message| kinds.iter().any(|kind| describe(message).starts_with(kind)));
-    let mut twin = Cluster::with_key(ids, Mode::Symmetric, Some(4));
+    let mut twin = Cluster::with_keys(ids, Mode::Symmetric, &[4]);
     twin.node(1).is_up = false;
     twin.run((cluster.now - twin.now).as_millis() as u64);
     twin.node(4).missed_by.clear();
-    let mut attack = Attack { cluster, twin };
+    let mut attack = Attack { cluster, twin, keys: &[4] };
     attack.run(3000, &[]);
     assert_eq!(attack.cluster.inject(4, 1, &forged), []);
     attack.cluster.run(100);
@@ -232,4 +240,75 @@ fn a_replica_believes_no_outcome_by_the_time_from_before_its_pause() {
     let (now, replica) = (attack.cluster.now, &mut attack.cluster.node(1).replica);
     assert!(replica.agreement().listens_to(MemberId(4)));
     assert!(!replica.believes(now, MemberId(4)));
+}
+
+/// Of seven members, those with these `keys` are removed. The attacker's twin removes all the others but replica 1 instead.
+fn with_an_invented_list(keys: &'static [u32]) -> Attack {
+    let remove_all = |cluster: &mut Cluster, by, leavers: &[u32]| {
+        for &leaver in leavers {
+            cluster.sync_stores();
+            cluster.remove(by, leaver);
+        }
+    };
+    let mut attack = Attack::with_keys(&[1, 2, 3, 4, 5, 6, 7], keys, |cluster| remove_all(cluster, 2, keys));
+    remove_all(&mut attack.twin, 4, &Vec::from_iter((2..=7).filter(|id| !keys.contains(id))));
+    attack.cluster.run((attack.twin.now - attack.cluster.now).as_millis() as u64);
+    attack
+}
+
+#[test]
+fn two_members_that_were_removed_during_one_absence_cannot_invent_a_list_of_members() {
+    let mut attack = with_an_invented_list(&[4, 5]);
+    attack.run(10_000, &[]);
+    assert!(!attack.is_deceived());
+    attack.run(6000, &[2]);
+    assert!(!attack.is_deceived() && attack.has_caught_up());
+}
+
+#[test]
+fn two_removed_members_cannot_invent_a_list_for_an_emptied_replica() {
+    let mut attack = with_an_invented_list(&[4, 5]);
+    let list = (1..=7).map(|id| Member { disk: None, ..member(id) }).collect();
+    attack.cluster.start(1, Checkpoint::unknown(Members { version: 0, list }), Vec::new());
+    attack.run(10_000, &[]);
+    assert!(!attack.cluster.node(1).replica.agreement().is_in_touch());
+}
+
+/// The limit of the fault model. Replica 1 hears just what it would if nobody had been removed, and three had died.
+#[test]
+fn stolen_keys_that_make_a_majority_of_the_list_of_a_replica_that_was_away_are_believed() {
+    let mut attack = with_an_invented_list(&[4, 5, 6]);
+    attack.run(6000, &[]);
+    assert!(attack.is_deceived());
+}
+
+/// Whether replica 1 would push new values to member 4, which falls silent before `happen`.
+fn pushes_to_a_silent_member(happen: impl FnOnce(&mut Cluster)) -> bool {
+    let mut cluster = Cluster::new(7, Mode::Symmetric);
+    cluster.node(4).is_up = false;
+    happen(&mut cluster);
+    cluster.run(4000);
+    cluster.submit(1, "secret");
+    cluster.run(2000);
+    let node = cluster.node(1);
+    let has_pushed = node.missed_by[&4].iter().any(|message| message.windows(6).any(|it| it == b"secret"));
+    assert!(!has_pushed, "it has pushed the value, though nobody hears member 4");
+    node.replica.agreement().may_send_batches_to(MemberId(4))
+}
+
+/// A thief need not speak: it connects, and waits for what its member's last process would have been sent.
+#[test]
+fn a_silent_member_is_pushed_values_only_while_a_majority_shows_that_it_is_not_removed() {
+    assert!(pushes_to_a_silent_member(|_| {}), "it may be at the end of a link that works one way");
+    let beside_one_that_missed_it_too = |cluster: &mut Cluster| {
+        let sides = [1, 2].into_iter().flat_map(|one| (3..=7).map(move |other| [(one, other), (other, one)]));
+        cluster.cuts = sides.flatten().collect();
+        cluster.remove(3, 4);
+    };
+    assert!(!pushes_to_a_silent_member(beside_one_that_missed_it_too));
+    let unable_to_apply_it = |cluster: &mut Cluster| {
+        cluster.starved = Some(1);
+        cluster.remove(3, 4);
+    };
+    assert!(!pushes_to_a_silent_member(unable_to_apply_it));
 }

@@ -1,7 +1,7 @@
 //! A valid certificate is not enough: the sender must be a member.
 
 use bytes::Bytes;
-use quorumline_replica::consensus::{Member, Mode, describe};
+use quorumline_replica::consensus::{Checkpoint, Member, Mode, describe};
 
 use crate::cluster::{Cluster, member};
 
@@ -139,4 +139,45 @@ fn a_replica_that_missed_a_shrinking_commits_with_one_peer_that_has_kept_a_signe
     cluster.node(1).is_up = true;
     cluster.run(6000);
     cluster.append(1, "second");
+}
+
+/// Runs until replica 2 has applied the members of this `version`. At that very moment all die but those that `stay`.
+/// Replica 1, which has been away, must then commit with them.
+fn commits_just_after(mut cluster: Cluster, version: u64, stay: &[u32]) {
+    for _ in 0..10_000 {
+        if cluster.node(2).checkpoint.members().version < version {
+            cluster.run(2);
+        }
+    }
+    assert_eq!(cluster.node(2).replica.members().version, version);
+    cluster.nodes.retain(|id, _| stay.contains(id));
+    cluster.node(1).is_up = true;
+    cluster.run(6000);
+    cluster.append(1, "second");
+    let stored = &cluster.node(1).checkpoint;
+    assert_eq!(Checkpoint::decode(&stored.encode()).as_ref(), Ok(stored));
+}
+
+fn four_without_the_first() -> Cluster {
+    let mut cluster = Cluster::new(4, Mode::Hedged);
+    cluster.node(1).is_up = false;
+    cluster.run(4000);
+    cluster
+}
+
+#[test]
+fn a_bare_majority_of_those_that_stay_commits_from_the_moment_that_one_has_applied_a_removal() {
+    let mut cluster = four_without_the_first();
+    let (now, list) = (cluster.now, (1..=3).map(member).collect());
+    cluster.node(2).replica.change_members(now, 0, list, Default::default()).unwrap();
+    commits_just_after(cluster, 1, &[1, 2]);
+}
+
+#[test]
+fn a_bare_majority_with_a_newcomer_commits_from_the_moment_that_one_has_applied_its_vote() {
+    let mut cluster = four_without_the_first();
+    let checkpoint = cluster.node(2).checkpoint.clone();
+    cluster.change(2, |list| list.push(Member { disk: None, ..member(5) }));
+    cluster.start(5, checkpoint, Vec::new());
+    commits_just_after(cluster, 2, &[1, 2, 5]);
 }

@@ -21,8 +21,7 @@ pub fn replica(me: u32, checkpoint: Checkpoint) -> Agreement {
 pub fn written_by(runs: impl IntoIterator<Item = Run>) -> Checkpoint {
     let mut checkpoint = Checkpoint::genesis(members(0..5));
     for (base_version, run) in (0..).zip(runs) {
-        checkpoint
-            .advance(&value(run, 1), [Change { base_version, list: members(0..5).list, moved: None }].iter());
+        checkpoint.advance(&value(run, 1), [Change::new(base_version, members(0..5).list)].iter());
     }
     checkpoint
 }

@@ -89,7 +89,7 @@ fn a_leaver_is_alive_for_as_long_as_its_status_counts_and_a_silent_store_is_no_s
 #[test]
 fn a_store_that_was_whole_before_the_members_last_changed_must_say_so_again() {
     let mut agreement = voter(3, &[]);
-    let change = Some(Change { base_version: 0, list: members(0..2).list, moved: None }.into());
+    let change = Some(Change::new(0, members(0..2).list).into());
     agreement.keep(&Batch::new(Header { change, ..header(LANE, 0) }, &[b"command"]), None);
     agreement.decide(first_slot(), value(LANE, 1));
     agreement.run_pipeline();

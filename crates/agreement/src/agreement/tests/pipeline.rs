@@ -198,7 +198,7 @@ fn there_is_no_open_tip_without_a_place_in_the_log_or_in_a_retired_slot() {
 #[test]
 fn the_tip_after_a_change_of_members_is_in_their_era() {
     let mut agreement = founder(3);
-    let change = Some(Box::new(Change { base_version: 0, list: members(0..2).list, moved: None }));
+    let change = Some(Box::new(Change::new(0, members(0..2).list)));
     agreement.keep(&Batch::new(Header { change, ..header(LANE, 0) }, &[]), None);
     agreement.decide(first_slot(), value(LANE, 1));
     agreement.run_pipeline();

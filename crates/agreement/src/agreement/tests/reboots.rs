@@ -162,7 +162,7 @@ fn neither_a_restart_nor_the_trimming_of_the_wal_proves_a_disk_or_takes_its_proo
 #[test]
 fn a_change_of_members_from_before_the_reboot_proves_nothing() {
     let mut rebooted = boot(0, 3, &[], Rebooted, GRACE).agreement;
-    let change = crate::members::Change { base_version: 0, list: members(0..3).list, moved: None };
+    let change = crate::members::Change::new(0, members(0..3).list);
     let earlier = run(0, 0);
     rebooted.keep(&Batch::new(Header { change: Some(change.into()), ..header(earlier, 0) }, &[]), None);
     rebooted.decide(first_slot(), value(earlier, 1));

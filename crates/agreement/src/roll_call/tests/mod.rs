@@ -1,5 +1,8 @@
 //! Member 0 calls the roll. The other members only answer and relay.
 
+mod guards;
+mod lists;
+
 use super::*;
 use crate::members::Members;
 use crate::testing::{members, ms};
@@ -136,7 +139,7 @@ fn a_new_process_is_not_confirmed_by_answers_from_before_it_spoke() {
 fn an_answer_to_a_guess_at_a_later_call_does_not_count() {
     let mut network = Network::new(5, &[(0, 2)]);
     let challenge = Challenge { number: 1, nonce: [0; 16] };
-    let content = Content::Call { challenge, version: None, wants_signature: true };
+    let content = Content::Call { challenge, version: None, wants_chain: false };
     let answers = network.hop(vec![(ME, MemberId(2), Routed { behind: vec![], ahead: vec![], content })]);
     network.hear(ms(1), 0);
     network.hop(answers);
