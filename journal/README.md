@@ -38,6 +38,7 @@ An entry is true as of its writing; [docs](../docs) describes the present.
 - [Removed members](removed-members.md): a certificate outlives its membership.
 - [The cluster version](cluster-version.md): upgrades and rollbacks without an outage, and why messages are not protobuf.
 - [The roll call](roll-call.md): how a replica that missed a removal tells that member from the middle of a chain.
+- [Signed lists of members](signed-lists.md): how a replica that missed several changes tells the new voters from thieves.
 - [WAL and store](wal-and-store.md): two things on disk, and only one is waited for.
 
 ## The network and overload
@@ -139,7 +140,8 @@ or client, and T is a fault of the tests. Those without a letter were found whil
 
 - [M11: A short fault gets appends refused when each site has one wire](bugs/m11-backlog-refused.md)
 - [Spikes of delay stall a cluster whose wires are half full](bugs/spikes-of-delay.md)
-- [The roll call finds no witness just after a removal](bugs/no-witness-after-a-removal.md)
+- [The roll call found no witness just after a removal](bugs/no-witness-after-a-removal.md)
+- [Late packets of a dead process set off a storm of roll calls](bugs/storm-of-roll-calls.md)
 - [A replica that a move left running raises a false alert of a fork](bugs/false-fork-after-a-move.md)
 - [F8: A small disk that the majority needs stops deletes](bugs/f8-a-small-disk-that-is-needed.md)
 - [T3: Four tests that miss their bounds did not run](bugs/t3-missed-bounds-were-hidden.md)

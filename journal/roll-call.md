@@ -43,7 +43,7 @@ change from four members to three must commit with one peer, which looks the sam
 | Require two peers that show a later list | A bare majority in which only one has applied the change then never commits. |
 | **Count by a later list if any key but the peer's own has signed it** | Chosen. Once a member has been removed, each replica keeps one *reference* in its WAL: another member's signature on its list. It is renewed each minute, so it follows a move to a new authority. |
 
-So one stolen key is not enough, and two keys that were removed during one absence of the victim are. [The guarantees](../docs/guarantees.md#members) state that limit.
+So one stolen key was not enough, and two keys that were removed during one absence of the victim were. [Signed lists](signed-lists.md) have since replaced the reference.
 
 **One delay remains.** Among three voters, a replica and its peer are a majority, so no witness can be required. The third gets 2 s to object, as it did before.
 Without that, `a_removed_member_alone_is_no_majority_for_a_replica_that_missed_several_changes` would be a race. A later list with fewer than two witnesses waits as long.
@@ -66,7 +66,7 @@ and lhr needed longer to confirm iad. The slowest append waited about 350 ms mor
 **Another.** The first version sent no batch to a peer that had been silent for 3 s. Over a one-way link that peer still hears our statuses, and would wait for the batches that they announce.
 We blamed that for a gap of 2.7 s in `a_link_that_has_had_spikes_goes_on_sending_while_its_reports_are_overdue`, wrongly: its case broke the promise of progress in 8 of 12 seeds, with the roll call and without it.
 The rule was changed all the same. A silent peer now gets batches while we hear any other. So a thief who connects and sends no
-datagram at all can still be pushed new values, by a replica that has missed the removal without restarting, and hears only others that have missed it too.
+datagram at all can still be pushed new values, by a replica that has missed the removal without restarting, and hears only others that have missed it too. That is [closed now](signed-lists.md#a-silent-thief).
 
 The stuttering majorities of `absences.rs` now wait at most 2.3 s, with all links or as a chain, where the journal had 4.5 and 5.9 s. The chain with round trips of 6 s came to answer the
 appends of the four seconds that its test looked at. It is not cured: the test now looks at 32 s, and still fails.

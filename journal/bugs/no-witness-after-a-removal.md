@@ -1,6 +1,6 @@
-# The roll call finds no witness just after a removal
+# The roll call found no witness just after a removal
 
-**Open.** [The roll call](../roll-call.md) brought it: the wait of 2 s that it replaced believed any peer in the end.
+**Cured** by [signed lists](../signed-lists.md). [The roll call](../roll-call.md) brought it: the wait of 2 s that it replaced believed any peer in the end.
 
 **How it showed.** History 196 of the 300 in `no_other_history_of_the_world_with_the_removed_member_stalls` commits nothing for 130 s.
 
@@ -15,7 +15,9 @@ So to 2, replica 4 looks just like a thief that has invented a list.
 | option | verdict |
 |---|---|
 | Relay roll calls to and from removed members | Would cure this history, but not one in which 1 is down as well. It also has a replica decode and forward what a stolen key sends. Not built. |
-| Have voters sign the new list when they vote for the change, and keep that as the reference | Every replica that applies a removal could then prove it. It changes the votes' format. Not built, and the one to try. |
+| Have voters sign the new list when they vote for the change, and keep that as the reference | Every replica that applies a removal could then prove it. It changes the votes' format. Not built. |
+| **Have voters sign the new list before it is proposed, and carry the signatures in the change** | Chosen. It proves the same, and leaves votes as they are. |
 | Believe the peer after a while | That is the forgery which the roll call cured. |
 
-The test finds the case by chance, so it proves nothing if it comes to pass. It needs a constructed successor.
+That test finds the case by chance, so its passing proves little. `a_bare_majority_of_those_that_stay_commits_from_the_moment_that_one_has_applied_a_removal`
+constructs it, and fails without the fix.
