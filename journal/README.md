@@ -140,8 +140,6 @@ or client, and T is a fault of the tests. Those without a letter were found whil
 
 - [M11: A short fault gets appends refused when each site has one wire](bugs/m11-backlog-refused.md)
 - [Spikes of delay stall a cluster whose wires are half full](bugs/spikes-of-delay.md)
-- [The roll call found no witness just after a removal](bugs/no-witness-after-a-removal.md)
-- [Late packets of a dead process set off a storm of roll calls](bugs/storm-of-roll-calls.md)
 - [A replica that a move left running raises a false alert of a fork](bugs/false-fork-after-a-move.md)
 - [F8: A small disk that the majority needs stops deletes](bugs/f8-a-small-disk-that-is-needed.md)
 - [T3: Four tests that miss their bounds did not run](bugs/t3-missed-bounds-were-hidden.md)
@@ -242,6 +240,8 @@ or client, and T is a fault of the tests. Those without a letter were found whil
 - [M16: A removed member can forge slots for a replica that hears nobody else](bugs/m16-members-and-slow-sources.md)
 - [A replica that missed a removal carries that member's forgeries to the others](bugs/lagger-carries-forgeries.md)
 - [A removal was reported before it was durable, and the removed member went on answering](bugs/removal-answered-too-soon.md)
+- [The roll call found no witness just after a removal](bugs/no-witness-after-a-removal.md)
+- [Late packets of a dead process set off a storm of roll calls](bugs/storm-of-roll-calls.md)
 - [M16: A source that trickled was never passed over](bugs/m16-trickling-source.md)
 - [M17: A majority that was linked as a chain deadlocked in one slot](bugs/m17-chain-deadlock.md)
 - [F1: Every WAL filled with slots that no store had room to apply](bugs/f1-wal-crowds-out-every-store.md)

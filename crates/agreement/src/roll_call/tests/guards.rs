@@ -1,7 +1,7 @@
 //! Answers that must not count, and the bounds on what a peer can make member 0 keep or send.
 
 use super::*;
-use crate::limits::PEERS_MAX;
+use crate::limits::{PEERS_MAX, SIGNATURE_BYTES_MAX};
 
 /// The answer of `author` to member 0's call of this number, which [`PEER`] relays after these others.
 fn relayed(network: &Network, author: u32, number: u64, relays: usize) -> Vec<Letter> {
@@ -97,5 +97,58 @@ fn only_the_word_of_a_peer_that_we_believe_marks_a_member_as_removed() {
         let call = calls.remove(0);
         network.deliver(vec![call], |_| {});
         assert_eq!(network.replicas[0].0.is_said_to_be_removed(ms(0), MemberId(3)), is_believed);
+    }
+}
+
+/// The objector may be alone in holding that slot, and the rest may need the peer to decide it again.
+#[test]
+fn a_peer_that_a_majority_has_confirmed_is_not_marked_as_removed_by_one_objection() {
+    let mut network = Network::new(5, &[(0, 1), (0, 2), (0, 3)]);
+    network.apply_removal_at(3);
+    network.replicas[0].0.handle_contact(ms(0), MemberId(3));
+    assert!(network.confirms(ms(0), 0));
+    let us = &network.replicas[0].0;
+    assert!(us.believes(ms(0), MemberId(3)) && !us.is_said_to_be_removed(ms(0), PEER));
+}
+
+#[test]
+fn a_member_that_admits_its_own_removal_cannot_object_to_another() {
+    let mut network = Network::new(3, &[(0, 1), (0, 2)]);
+    let alone = Checkpoint::genesis(Members { version: 2, ..members([0]) });
+    network.replicas[2].1 = Checkpoint { last_id: MemberId(2), ..alone };
+    assert!(network.time_to_confirm().is_some());
+}
+
+#[test]
+fn a_silent_peer_counts_as_once_confirmed_only_if_its_last_process_was() {
+    let mut network = Network::new(7, &CHAIN);
+    assert!(!network.replicas[0].0.was_confirmed(PEER));
+    assert!(network.confirms(ms(0), 0) && network.replicas[0].0.was_confirmed(PEER));
+    network.hear(ms(1), 1);
+    assert!(!network.replicas[0].0.was_confirmed(PEER));
+}
+
+#[test]
+fn a_message_with_an_oversized_route_list_or_signature_is_out_of_range() {
+    let (us, applied) = Network::new(3, &[]).replicas.remove(0);
+    let (many, long) = (vec![PEER; MEMBERS_MAX + 1], vec![0; SIGNATURE_BYTES_MAX + 1]);
+    let (roll, challenge) = (Roll::of(&applied), us.challenge(1));
+    let large = Roll { voters: many.clone(), ..roll.clone() };
+    let answer = |roll: &Roll, signature, chain| Content::Answer {
+        statement: Statement { challenge, roll: roll.clone(), signature },
+        chain,
+    };
+    // A chain that is built would drop such a list, so this one is decoded.
+    let lists = vec![(large.clone(), Signatures::new())];
+    let chain = crate::codec::decode(&crate::codec::encode(&lists)).unwrap();
+    for (behind, content) in [
+        (many, us.call(1, &roll)),
+        (vec![], answer(&large, None, Chain::default())),
+        (vec![], answer(&roll, Some(long.clone()), Chain::default())),
+        (vec![], answer(&roll, None, chain)),
+        (vec![], Content::Petition(large.clone())),
+        (vec![], Content::Signature(long.into())),
+    ] {
+        assert!(!Routed { behind, ahead: vec![], content }.is_in_range());
     }
 }

@@ -69,12 +69,6 @@ impl Network {
         ids.iter().for_each(|id| self.replicas[*id].1 = applied.clone());
     }
 
-    /// For how long [`PEER`] speaks until it is believed, if that is under 10 s.
-    fn time_to_confirm(&mut self) -> Option<Duration> {
-        let start = self.now;
-        (0..100).any(|_| self.confirms(ms(100), 0)).then(|| self.now - start)
-    }
-
     /// Lets each member believe its neighbours, but for these pairs of a member and a peer.
     fn introduce(&mut self, except: &[(u32, u32)]) {
         let pairs = self.links.iter().flat_map(|&(one, other)| [(one, other), (other, one)]);
@@ -235,4 +229,56 @@ fn a_change_carries_a_bare_majority_of_signatures_or_none_if_those_would_not_fit
         network.deliver(requests, |_| {});
         assert_eq!(network.signed_change().unwrap().signatures.len(), count);
     }
+}
+
+#[test]
+fn a_replica_with_a_list_of_its_own_takes_no_unsigned_one_from_any_number_of_keys() {
+    let mut network = Network::new(9, &[(0, 1), (0, 5), (0, 6), (0, 7)]);
+    network.replicas[0].1 = Checkpoint::genesis(members(0..5));
+    network.install(&[1, 5, 6, 7], 1, &[0, 1, 5, 6, 7], &Chain::default());
+    assert_eq!(network.time_to_confirm(), None);
+}
+
+#[test]
+fn the_contacts_of_another_empty_store_are_no_later_list() {
+    let mut network = Network::new(3, &CHAIN[..2]);
+    network.replicas.iter_mut().for_each(|(_, applied)| *applied = Checkpoint::unknown(members(0..3)));
+    network.replicas[0].1 = Checkpoint::unknown(members([0, 8, 9]));
+    assert_eq!(network.time_to_confirm(), None);
+}
+
+#[test]
+fn a_member_without_a_vote_relays_a_petition_but_takes_no_place_among_its_signers() {
+    let mut network = Network::new(5, &CHAIN);
+    let mut joining = members(0..5);
+    joining.list[1].disk = None;
+    network.replicas[0].1 = Checkpoint::genesis(joining);
+    network.introduce(&[]);
+    let requests = network.petition();
+    network.deliver(requests, |_| {});
+    assert!(network.signed_change().unwrap().signatures.iter().map(|(id, _)| id.0).eq([0, 2, 3]));
+}
+
+#[test]
+fn a_petition_for_another_list_takes_the_place_of_the_first_and_none_of_its_signatures() {
+    let mut network = Network::new(3, &CHAIN[..2]);
+    network.introduce(&[]);
+    let requests = network.petition();
+    network.deliver(requests, |_| {});
+    let (us, applied) = &mut network.replicas[0];
+    assert_eq!(us.petition(ms(0), Change::new(0, members([0, 2]).list), applied), None);
+    assert_eq!(network.signed_change(), None);
+}
+
+#[test]
+fn a_signature_extends_its_route_once_and_only_if_that_is_not_too_long() {
+    let mut network = Network::new(7, &CHAIN);
+    network.petition();
+    let next = Roll::new(&Members { version: 1, ..members(0..6) }, MemberId(6));
+    let extends = [(2, 0), (2, 0), (3, MEMBERS_MAX - 1)].map(|(author, relays)| {
+        let (author, signature) = signatures(&next, &[author]).remove(0);
+        let (behind, content) = ([vec![author], vec![PEER; relays]].concat(), Content::Signature(signature));
+        !network.hop(vec![(PEER, ME, Routed { behind, ahead: vec![], content })]).is_empty()
+    });
+    assert_eq!(extends, [true, false, false]);
 }

@@ -75,6 +75,12 @@ impl Network {
         self.believes()
     }
 
+    /// For how long [`PEER`] speaks until it is believed, if that is under 10 s.
+    fn time_to_confirm(&mut self) -> Option<Duration> {
+        let start = self.now;
+        (0..100).any(|_| self.confirms(ms(100), 0)).then(|| self.now - start)
+    }
+
     fn believes(&self) -> bool {
         self.replicas[0].0.believes(self.now, PEER)
     }
