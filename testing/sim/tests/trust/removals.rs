@@ -312,3 +312,13 @@ fn a_silent_member_is_pushed_values_only_while_a_majority_shows_that_it_is_not_r
     };
     assert!(!pushes_to_a_silent_member(unable_to_apply_it));
 }
+
+/// Among three voters its own word would be half of the others.
+#[test]
+fn a_replica_that_hears_nobody_pushes_no_value_to_a_silent_member() {
+    let mut attack = after_several_changes();
+    attack.twin.node(4).is_up = false;
+    attack.cluster.submit(1, "secret");
+    attack.run(2000, &[]);
+    assert!(!attack.cluster.node(1).replica.agreement().may_send_batches_to(MemberId(4)));
+}
