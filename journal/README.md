@@ -242,6 +242,7 @@ or client, and T is a fault of the tests. Those without a letter were found whil
 - [A removal was reported before it was durable, and the removed member went on answering](bugs/removal-answered-too-soon.md)
 - [The roll call found no witness just after a removal](bugs/no-witness-after-a-removal.md)
 - [Late packets of a dead process set off a storm of roll calls](bugs/storm-of-roll-calls.md)
+- [A disk that nobody knew waited for ever for voters that had been removed](bugs/unknown-disk-after-replacements.md)
 - [M16: A source that trickled was never passed over](bugs/m16-trickling-source.md)
 - [M17: A majority that was linked as a chain deadlocked in one slot](bugs/m17-chain-deadlock.md)
 - [F1: Every WAL filled with slots that no store had room to apply](bugs/f1-wal-crowds-out-every-store.md)

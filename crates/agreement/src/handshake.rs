@@ -213,14 +213,23 @@ impl Handshakes {
     /// Whether we can take part only after giving up our data.
     ///
     /// A disk votes once a majority has heard of it, so only a majority that has not shows that no promise rests on its votes.
+    /// Our voters may have been replaced, so a majority of a peer's counts too, if it is confirmed and no smaller than ours would be.
     pub fn is_unprovable(&self, has_voted: bool, members: &Members) -> bool {
         let strangers =
             self.peers.iter().filter(|(_, peer)| peer.theirs().is_unknown && !peer.has_diverged());
-        let mut strangers = strangers.map(|(id, _)| *id).filter(|_| !self.is_verified);
-        let is_voter = |id: &MemberId| members.voters().any(|(voter, _)| voter == *id);
+        let strangers = strangers.filter(|_| !self.is_verified);
+        let is_voter = |id: MemberId| members.voters().any(|(voter, _)| voter == id);
+        let confirmed = strangers.clone().filter_map(|(_, peer)| peer.hello.as_ref().filter(|_| peer.is_confirmed));
+        let is_later_majority = |hello: &Hello| {
+            let count = confirmed.clone().filter(|other| hello.voters.contains(&other.disk)).count();
+            2 * count > hello.voters.len() && count >= members.quorum()
+        };
         let is_unknown = match has_voted {
-            true => strangers.filter(is_voter).count() >= members.quorum(),
-            false => strangers.next().is_some(),
+            true => {
+                strangers.clone().filter(|(id, _)| is_voter(**id)).count() >= members.quorum()
+                    || confirmed.clone().any(is_later_majority)
+            }
+            false => strangers.clone().next().is_some(),
         };
         is_unknown || (self.dismissals().next().is_some() && self.side_to_rejoin().is_none())
     }

@@ -38,3 +38,23 @@ fn one_peer_that_no_roll_call_has_confirmed_cannot_make_a_replica_give_up_its_da
     let gives_up = |senders| after_hellos(senders, DiskState::Moved, finding).is_unprovable();
     assert_eq!([&[1][..], &[1, 2]].map(gives_up), [false, true]);
 }
+
+/// Member 0 knows of members 0 to 4, of whom only 1 and 2 are left.
+#[test]
+fn a_disk_that_has_voted_gives_up_its_data_to_a_confirmed_majority_of_later_voters_that_do_not_know_it() {
+    let gives_up = |senders: &[u32], voters: u64, is_confirmed| {
+        let (agreement, mut handshakes) = (founder(5), crate::handshake::Handshakes::new(NOW, 7));
+        let finding = Finding { is_unknown: true, ..Finding::default() };
+        for &sender in senders {
+            let answer = Some(Answer { process: 7, finding, has_diverged: false });
+            let voters = [0, 1, 2, 5, 6, 7, 8].map(DiskId)[..voters as usize].into();
+            let hello = Hello { disk: DiskId(sender.into()), answer, voters, ..agreement.hello() };
+            handshakes.handle_hello(NOW, MemberId(sender), hello, Default::default());
+        }
+        handshakes.follow_roll_call(|_| is_confirmed);
+        handshakes.is_unprovable(true, agreement.members())
+    };
+    assert!(gives_up(&[1, 2, 5], 5, true));
+    assert!(!gives_up(&[1, 2, 5], 5, false) && !gives_up(&[1, 2, 5], 7, true));
+    assert!(!gives_up(&[1, 2], 3, true), "they may be two disks from a copy of the cluster that has shrunk");
+}
