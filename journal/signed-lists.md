@@ -68,6 +68,6 @@ A replica pushed batches to a silent peer while it heard any other, since a link
 Four new tests in `testing/sim/tests/trust` failed before the change: two keys against a replica that was away, two against an emptied one, the silent thief, and the stall. The attacker's twin of the cluster
 now accepts any signature, or it could no longer change its own members.
 
-We then removed 70 guards of the roll call, one at a time. One build held them all, each behind a test of an environment variable, so the run took three minutes. Before it, 21 new unit tests had been written from a reading of the code.
+We then removed 70 guards of the roll call, one at a time. One build held them all, each behind a test of an environment variable, so the run took three minutes. Tests for the guards that we could see to lack one were written first.
 Sixteen removals still passed the tests of `agreement` and `trust`, and 14 of those now have a test. The wait for a durable change has its test in the `replica` crate. The last only keeps a
 stranger from having a row until the next tick, which drops it anyway.

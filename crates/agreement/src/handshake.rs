@@ -219,7 +219,8 @@ impl Handshakes {
             self.peers.iter().filter(|(_, peer)| peer.theirs().is_unknown && !peer.has_diverged());
         let strangers = strangers.filter(|_| !self.is_verified);
         let is_voter = |id: MemberId| members.voters().any(|(voter, _)| voter == id);
-        let confirmed = strangers.clone().filter_map(|(_, peer)| peer.hello.as_ref().filter(|_| peer.is_confirmed));
+        let confirmed =
+            strangers.clone().filter_map(|(_, peer)| peer.hello.as_ref().filter(|_| peer.is_confirmed));
         let is_later_majority = |hello: &Hello| {
             let count = confirmed.clone().filter(|other| hello.voters.contains(&other.disk)).count();
             2 * count > hello.voters.len() && count >= members.quorum()
