@@ -117,3 +117,31 @@ groups:
         labels: { severity: ticket }
         annotations:
           summary: "The follower {{ $labels.instance }} serves old data. Its log says whether it is cut off or refused."
+
+      # In the last quarter of its life, and within 60 days. The role `caller` is a connected service, which `status` names.
+      - alert: QuorumlineCertificateDue
+        expr: >
+          quorumline_certificate_left_seconds < clamp_max(quorumline_certificate_lifetime_seconds / 4, 60 * 86400)
+            or quorumline_follower_certificate_left_seconds < clamp_max(quorumline_follower_certificate_lifetime_seconds / 4, 60 * 86400)
+        for: 5m
+        labels: { severity: ticket }
+        annotations:
+          summary: "The {{ $labels.role }} certificate at {{ $labels.instance }} is due for renewal. See docs/certificates.md."
+
+      # In the last tenth, and within 7 days. Peers do not mind each other's dates, so theirs wake nobody.
+      - alert: QuorumlineCertificateExpiring
+        expr: >
+          quorumline_certificate_left_seconds{role!="peer"} < clamp_max(quorumline_certificate_lifetime_seconds / 10, 7 * 86400)
+            or quorumline_follower_certificate_left_seconds < clamp_max(quorumline_follower_certificate_lifetime_seconds / 10, 7 * 86400)
+        labels: { severity: page }
+        annotations:
+          summary: "The {{ $labels.role }} certificate at {{ $labels.instance }} is about to expire, or has, which shuts clients out."
+
+      - alert: QuorumlineCertificateNotValidYet
+        expr: >
+          quorumline_certificate_left_seconds > quorumline_certificate_lifetime_seconds
+            or quorumline_follower_certificate_left_seconds > quorumline_follower_certificate_lifetime_seconds
+        for: 5m
+        labels: { severity: ticket }
+        annotations:
+          summary: "The clock of {{ $labels.instance }} is behind its {{ $labels.role }} certificate, so it may refuse its clients."

@@ -26,6 +26,8 @@ An entry is true as of its writing; [docs](../docs) describes the present.
 - [Forks](forks.md): finding out that two logs differ, and who must stop.
 - [Copies of a cluster](copies-of-a-cluster.md): a handshake before any process is believed.
 - [Two lives of a disk](two-lives.md): a replica that fits both histories is a witness for neither.
+- [Certificates](certificates.md): lifetimes that cannot cost the majority, and revocation through the log.
+- [Encrypted backups](encrypted-backups.md): finding out that the key is lost while the cluster is still there.
 - [An anchor outside the volume](anchor.md): telling a data folder from a snapshot or a copy of it.
 - [Rebooted voters](rebooted-voters.md): each vote names the quorum in which it counts.
 - [The source of a move](source-of-a-move.md): `vouch` and `retire` keep the old folders from starting.

@@ -21,7 +21,7 @@ const (
 // Its positions are its own, so it is judged by probes and stays out of the record.
 func restore(old *cluster, before letter, position uint64) {
 	file := filepath.Join(*scratch, "backup")
-	must(old.operate(old.members, "backup", file))
+	must(old.operate(old.members, "backup", file, "--plain"))
 	oldCluster := clusterID(old.root.at(old.members[0]))
 	old.shutDown()
 

@@ -13,8 +13,6 @@ import (
 	"time"
 
 	"golang.org/x/sync/semaphore"
-	"google.golang.org/grpc/credentials"
-	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/protobuf/proto"
 
 	"quorumline.example/quorumline/internal/limits"
@@ -48,10 +46,8 @@ func New(config Config) (*Client, error) {
 			return nil, errorf(ErrInvalid, "the address %q is not of the form host:port", address)
 		}
 	}
-	security := insecure.NewCredentials()
-	if config.TLS != nil {
-		security = credentials.NewTLS(config.TLS)
-	}
+	security := new(security)
+	secure(security, config.TLS)
 	ctx, stop := context.WithCancelCause(context.Background())
 	c := &Client{
 		driver:   newDriver(ctx, addresses, config.Session),
@@ -64,6 +60,7 @@ func New(config Config) (*Client, error) {
 		c.patience = routing.Never
 	}
 	c.running.Go(c.driver.run)
+	c.running.Go(func() { watchFiles(ctx, security, config.TLS) })
 	for replica := range config.Addresses {
 		c.running.Go(func() { (&link{c.driver, replica, security, limits.ConnectionPatience}).run(ctx) })
 	}

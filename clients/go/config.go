@@ -1,13 +1,9 @@
 package quorumline
 
 import (
-	"bytes"
 	"cmp"
 	"crypto/tls"
-	"crypto/x509"
-	"fmt"
 	"os"
-	"path/filepath"
 	"regexp"
 	"strconv"
 	"strings"
@@ -63,27 +59,4 @@ func isHostAndPort(address string) bool {
 	}
 	port, err := strconv.ParseUint(parts[1], 10, 16)
 	return err == nil && port != 0
-}
-
-// LoadCredentials reads authority.pem, service.pem and service.key from a folder made by `quorumline certify`.
-func LoadCredentials(folder string) (*tls.Config, error) {
-	var files [3][]byte
-	for index, name := range []string{"authority.pem", "service.pem", "service.key"} {
-		pem, err := os.ReadFile(filepath.Join(folder, name))
-		if err != nil {
-			return nil, fmt.Errorf("quorumline: unusable credentials: %w", err)
-		}
-		// A PEM parser skips the block after a byte order mark in silence.
-		files[index] = bytes.ReplaceAll(pem, []byte("\uFEFF"), nil)
-	}
-	authority, certificate, key := files[0], files[1], files[2]
-	identity, err := tls.X509KeyPair(certificate, key)
-	if err != nil {
-		return nil, fmt.Errorf("quorumline: unusable credentials: %w", err)
-	}
-	roots := x509.NewCertPool()
-	if !roots.AppendCertsFromPEM(authority) {
-		return nil, fmt.Errorf("quorumline: authority.pem in %s holds no certificate", folder)
-	}
-	return &tls.Config{Certificates: []tls.Certificate{identity}, RootCAs: roots}, nil
 }

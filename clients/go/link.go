@@ -22,21 +22,23 @@ var (
 	errSilent    = errors.New("it fell silent")
 	errHandshake = errors.New("no answer to the handshake")
 	errOvertaken = errors.New("a later handshake was answered first")
+	errRenewed   = errors.New("it has new credentials")
 )
 
 // link keeps one pipeline open to one replica, for as long as the client lives.
 type link struct {
-	driver      *driver
-	replica     int
-	credentials credentials.TransportCredentials
-	patience    time.Duration // For a handshake.
+	driver   *driver
+	replica  int
+	security *security
+	patience time.Duration // For a handshake.
 }
 
 // connection is one socket to one replica, and the sending half of its pipeline.
 type connection struct {
-	channel *grpc.ClientConn
-	hangUp  context.CancelCauseFunc
-	woken   chan struct{}
+	channel     *grpc.ClientConn
+	credentials *credentials.TransportCredentials
+	hangUp      context.CancelCauseFunc
+	woken       chan struct{}
 
 	mu    sync.Mutex
 	queue []*pb.PipelineRequest // Bounded by the router, which hangs up on a replica that confirms nothing.
@@ -69,14 +71,15 @@ func (l *link) connect(ctx context.Context, use func(context.Context, *connectio
 		return err
 	}
 	defer socket.Close()
-	channel, err := channelOver(socket, address, l.credentials)
+	current := l.security.Load()
+	channel, err := channelOver(socket, address, *current)
 	if err != nil {
 		return err
 	}
 	defer channel.Close()
 	ctx, hangUp := context.WithCancelCause(ctx)
 	defer hangUp(nil)
-	err = use(ctx, &connection{channel: channel, hangUp: hangUp, woken: make(chan struct{}, 1)})
+	err = use(ctx, &connection{channel: channel, credentials: current, hangUp: hangUp, woken: make(chan struct{}, 1)})
 	return cmp.Or(context.Cause(ctx), err)
 }
 
@@ -109,16 +112,21 @@ func (l *link) tryAfresh(ctx context.Context, slow *connection) {
 		case <-ctx.Done():
 			return
 		}
-		attempt, cancel := context.WithTimeout(ctx, limits.ConnectionPatience)
-		err := l.connect(attempt, func(ctx context.Context, c *connection) error {
-			_, _, _, err := l.open(ctx, c)
-			return err
-		})
-		cancel()
-		if err == nil && ctx.Err() == nil {
+		if l.isAnswered(ctx) {
 			slow.hangUp(errOvertaken)
 		}
 	}
+}
+
+// isAnswered makes one short attempt to connect, and hangs up again.
+func (l *link) isAnswered(ctx context.Context) bool {
+	attempt, cancel := context.WithTimeout(ctx, limits.ConnectionPatience)
+	defer cancel()
+	err := l.connect(attempt, func(ctx context.Context, c *connection) error {
+		_, _, _, err := l.open(ctx, c)
+		return err
+	})
+	return err == nil && ctx.Err() == nil
 }
 
 func (l *link) listen(ctx context.Context, c *connection) error {
@@ -138,6 +146,7 @@ func (l *link) listen(ctx context.Context, c *connection) error {
 		return err
 	}
 	go c.pump(ctx, pipeline)
+	go l.leaveOnceRenewed(ctx, c)
 	for {
 		response := &pb.PipelineResponse{}
 		if err := pipeline.RecvMsg(response); err != nil {

@@ -6,7 +6,8 @@ use prost::Message;
 use protox::prost_reflect::{DescriptorPool, MessageDescriptor};
 
 const ROOT: &str = "../../proto";
-const PRINTED_AS_JSON: [&str; 9] = [
+const PRINTED_AS_JSON: &[&str] = &[
+    "CertificateView",
     "QuotasResponse",
     "Quota",
     "Amounts",

@@ -60,7 +60,11 @@ impl Client {
             last_id: Mutex::default(),
             config,
         };
-        Ok(Self { shared: Arc::new(shared), pinned: None })
+        let shared = Arc::new(shared);
+        if let Some(credentials) = shared.config.credentials.clone() {
+            tokio::spawn(crate::renewal::watch(Arc::downgrade(&shared), credentials));
+        }
+        Ok(Self { shared, pinned: None })
     }
 
     /// The same session, held to `addresses[replica]`: its calls do not fail over.

@@ -1,6 +1,10 @@
 //! How to reach a cluster.
 
-use std::{env, fs, path::Path, time::Duration};
+use std::{
+    env,
+    path::{Path, PathBuf},
+    time::Duration,
+};
 
 use quorumline_api::Mark;
 use tonic::transport::{Certificate, ClientTlsConfig, Endpoint, Identity};
@@ -28,29 +32,23 @@ pub struct Config {
 }
 
 /// A service's identity, in PEM.
-#[derive(Clone)]
+#[derive(Clone, PartialEq, Eq)]
 pub struct Credentials {
     /// The certificate of the cluster's authority.
     pub authority: String,
     pub certificate: String,
     pub key: String,
+    /// Where these came from. A client reads it again every second, and moves to what it finds there if that is usable.
+    pub folder: Option<PathBuf>,
 }
 
 impl Credentials {
-    /// Reads `authority.pem`, `service.pem` and `service.key` from a folder.
+    /// Reads `authority.pem`, `service.pem` and `service.key` from a folder, or else `ca.crt`, `tls.crt` and `tls.key`.
     pub fn load(folder: impl AsRef<Path>) -> Result<Self, Error> {
-        let read = |name| {
-            let path = folder.as_ref().join(name);
-            // A PEM parser skips the block after a byte order mark in silence.
-            fs::read_to_string(&path)
-                .map(|text| text.replace('\u{feff}', ""))
-                .map_err(|error| Error::Invalid(format!("cannot read {}: {error}", path.display())))
-        };
-        Ok(Self {
-            authority: read("authority.pem")?,
-            certificate: read("service.pem")?,
-            key: read("service.key")?,
-        })
+        let files = quorumline_pem::Files::of(folder.as_ref(), "service").read();
+        let [authority, certificate, key] = files.map_err(|error| Error::Invalid(error.to_string()))?;
+        // The program may change its working folder later.
+        Ok(Self { authority, certificate, key, folder: std::path::absolute(folder).ok() })
     }
 }
 

@@ -29,6 +29,7 @@ mod lock;
 mod moment;
 mod net;
 mod read;
+mod renewal;
 mod subscription;
 mod upstream;
 

@@ -79,6 +79,8 @@ pub const BACKOFF_MAX: Duration = ms(500);
 pub const CONNECTION_PATIENCE: Duration = ms(4_000);
 /// Between fresh attempts to open a socket, while the first is still under way.
 pub const REDIAL: Duration = ms(1_000);
+/// How often the folder of credentials is read again.
+pub const CREDENTIALS_INTERVAL: Duration = Duration::from_secs(1);
 /// An identity unused for this long is replaced, since the cluster may have forgotten it.
 pub const IDENTITY_IDLE: Duration = ms(60_000);
 /// How long a subscription stays with another replica when the favourite cannot feed it.

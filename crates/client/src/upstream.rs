@@ -53,12 +53,7 @@ impl Upstream {
 
     /// Moves to other credentials. Each connection lasts until one with the new ones has been opened.
     pub fn renew(&self, credentials: Credentials) -> Result<(), Error> {
-        let shared = &self.0.shared;
-        let renewed = Config { credentials: Some(credentials), ..shared.config.clone() }.endpoints()?;
-        for (link, (_, endpoint)) in shared.driver.endpoints.iter().zip(renewed) {
-            link.send_replace(endpoint);
-        }
-        Ok(())
+        crate::renewal::renew(&self.0.shared, credentials)
     }
 
     /// 0 until a source has been heard, unless the configuration's session named one.

@@ -55,8 +55,10 @@ pub struct Listen {
 pub struct Access {
     /// No TLS on the client port, and every right for everyone who can reach it.
     pub open: bool,
-    /// Further names by which HTTP clients may address an open port, besides this member's own.
+    /// Further names by which clients reach this member: in its certificate, or for HTTP on an open port.
     pub hosts: Vec<String>,
+    /// The cluster that services' certificates must name, if not this one. `restore --keep-authority` sets it.
+    pub services_of: Option<String>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -227,7 +229,8 @@ impl Config {
             host(route).with_context(|| format!("in `routes.{name}`"))?;
         }
         for name in &config.access.hosts {
-            ensure!(!name.contains([':', '/']), "`access.hosts` takes bare names, and {name:?} is not one");
+            let is_bare = !name.contains([':', '/']) || name.parse::<std::net::IpAddr>().is_ok();
+            ensure!(is_bare, "`access.hosts` takes bare names, and {name:?} is not one");
         }
         let is_enough = config.storage.retained_bytes >= RETAINED_BYTES_MIN;
         ensure!(is_enough, "`storage.retained_bytes` must be at least {RETAINED_BYTES_MIN}");
@@ -249,7 +252,7 @@ impl Config {
         self.listen.peer.map_or_else(|| listen_address(&self.me().peer_address, true), Ok)
     }
 
-    /// The names under which an open client port answers HTTP.
+    /// The names by which clients reach this member.
     pub fn client_hosts(&self) -> Result<Vec<String>> {
         Ok([&self.access.hosts[..], &[host(&self.me().client_address)?.into()]].concat())
     }

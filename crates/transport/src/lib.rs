@@ -36,7 +36,10 @@ mod transport;
 mod versions;
 
 pub use bulk::{Request, RequestError, window_time};
-pub use certificates::{Authority, CertificateError, Credentials, Identity};
+pub use certificates::{
+    Authority, CertificateError, Credentials, Description, Holder, Identity, LIFETIME_DEFAULT, Undated,
+    unix_time,
+};
 pub use endpoint::is_panic_contained;
 pub use limits::{BULK_BYTES_MAX, HANDSHAKE_BURST, HANDSHAKE_SPACING, STREAM_UPSTREAM_BYTES_MAX};
 pub use link::LinkStats;

@@ -1,6 +1,6 @@
 //! The endpoint, who may pass it, and the table of links.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -95,19 +95,29 @@ impl Node {
     }
 
     pub fn reload(&self, credentials: &Credentials) -> Result<(), CertificateError> {
-        let tls = Tls::new(credentials)?;
+        let mut tls = Tls::new(credentials)?;
         let current = Identity::Peer { cluster: self.cluster.clone(), member: self.member };
         let new = credentials.identity().ok_or(CertificateError::NotAPeer)?;
         if new != current {
             return Err(CertificateError::OtherIdentity { current, new });
         }
+        tls.revoked = self.tls.read().revoked.clone();
         *self.tls.write() = tls;
+        self.drop_distrusted();
+        Ok(())
+    }
+
+    pub fn set_revoked(&self, fingerprints: Arc<BTreeSet<String>>) {
+        self.tls.write().revoked = fingerprints;
+        self.drop_distrusted();
+    }
+
+    fn drop_distrusted(&self) {
         for connection in self.links().iter().flat_map(|link| link.connections()) {
             if self.tls.read().identify(&connection).is_none() {
                 hang_up(&connection, "its certificate is no longer trusted");
             }
         }
-        Ok(())
     }
 
     pub fn set_cluster_version(&self, version: ClusterVersion) {
@@ -186,7 +196,7 @@ impl Node {
             Some(other) => {
                 return Err(format!("{other} is no peer of member {} of {}", self.member, self.cluster));
             }
-            None => return Err("the certificate is not a peer's".into()),
+            None => return Err("the certificate is not a peer's, or is revoked".into()),
         };
         let mut links = self.links.write();
         self.versions.enforce(connection)?;

@@ -4,6 +4,7 @@
 //! decide nothing: QUIC never resends a datagram, and the idle timeout only clears away the dead.
 
 use std::any::Any;
+use std::collections::BTreeSet;
 use std::io;
 use std::net::{SocketAddr, UdpSocket};
 use std::sync::Arc;
@@ -16,12 +17,14 @@ use quinn_proto::{AckFrequencyConfig, ConnectionId, EndpointConfig};
 use quinn_proto::{ConnectionIdGenerator, RandomConnectionIdGenerator};
 use quinn_proto::{MtuDiscoveryConfig, TransportConfig, VarInt};
 use quorumline_flow::DelayWindow;
+use rustls::client::{WebPkiServerVerifier, danger::ServerCertVerifier};
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, UnixTime, pem::PemObject};
 use rustls::server::{WebPkiClientVerifier, danger::ClientCertVerifier};
 use rustls::sign::CertifiedKey;
 use socket2::{Domain, Socket, Type};
 
 use crate::bulk::BulkWindows;
+use crate::certificates::{Undated, fingerprint, peer_name};
 use crate::endpoint::{Connection, Endpoint, Incoming, Patient, Watched};
 use crate::limits::*;
 use crate::{CertificateError, Credentials, Identity, ShortChains, Signatures, versions};
@@ -138,17 +141,19 @@ pub fn bind(address: SocketAddr, credentials: &Credentials, tls: &Tls) -> io::Re
 /// One set of credentials, ready for handshakes.
 pub struct Tls {
     pub signatures: Signatures,
+    /// The fingerprints of keys that are not trusted, whoever has certified them.
+    pub revoked: Arc<BTreeSet<String>>,
     /// By [`Purpose`].
     configs: [(quinn_proto::ClientConfig, Arc<quinn_proto::ServerConfig>); 2],
 }
 
 impl Tls {
     pub fn new(credentials: &Credentials) -> Result<Tls, CertificateError> {
-        let chain = certificates(&credentials.certificate, "certificate")?;
+        let chain = quorumline_pem::certificates(&credentials.certificate)?;
         let key = PrivateKeyDer::from_pem_slice(credentials.key.as_bytes())
             .map_err(|_| CertificateError::Pem("key"))?;
         let mut roots = rustls::RootCertStore::empty();
-        for root in certificates(&credentials.authority, "authority")? {
+        for root in quorumline_pem::certificates(&credentials.authority)? {
             roots.add(root)?;
         }
         let roots = Arc::new(roots);
@@ -157,8 +162,16 @@ impl Tls {
         let verifier = WebPkiClientVerifier::builder_with_provider(roots.clone(), provider.clone())
             .build()
             .map_err(|_| CertificateError::Pem("authority"))?;
-        let verifier = Arc::new(ShortChains(verifier));
+        let verifier = Arc::new(ShortChains(Arc::new(Undated(verifier))));
         verifier.verify_client_cert(&chain[0], &chain[1..], UnixTime::now())?;
+        let of_servers = WebPkiServerVerifier::builder_with_provider(roots, provider.clone())
+            .build()
+            .map_err(|_| CertificateError::Pem("authority"))?;
+        let of_servers = Arc::new(Undated::<dyn ServerCertVerifier>(of_servers));
+        if let Some(Identity::Peer { cluster, member }) = Identity::of(&chain[0]) {
+            let name = peer_name(&cluster, member).try_into().map_err(|_| CertificateError::NotAPeer)?;
+            of_servers.verify_server_cert(&chain[0], &chain[1..], &name, &[], UnixTime::now())?;
+        }
         let signatures = Signatures {
             key: CertifiedKey::from_der(chain.clone(), key.clone_key(), &provider)?,
             verifier: verifier.clone(),
@@ -167,7 +180,8 @@ impl Tls {
 
         let client = rustls::ClientConfig::builder_with_provider(provider.clone())
             .with_protocol_versions(&[&rustls::version::TLS13])?
-            .with_root_certificates(roots)
+            .dangerous()
+            .with_custom_certificate_verifier(of_servers)
             .with_client_auth_cert(chain.clone(), key.clone_key())?;
         let mut server = rustls::ServerConfig::builder_with_provider(provider)
             .with_protocol_versions(&[&rustls::version::TLS13])?
@@ -177,7 +191,7 @@ impl Tls {
         server.send_tls13_tickets = 0;
         let configs =
             [Purpose::Live, Purpose::Bulk].map(|purpose| configs(purpose, client.clone(), server.clone()));
-        Ok(Tls { signatures, configs })
+        Ok(Tls { signatures, revoked: Arc::default(), configs })
     }
 
     pub fn client(&self, purpose: Purpose) -> quinn_proto::ClientConfig {
@@ -193,13 +207,8 @@ impl Tls {
         let chain = connection.peer_identity()?.downcast::<Vec<CertificateDer>>().ok()?;
         let (certificate, intermediates) = chain.split_first()?;
         self.signatures.verifier.verify_client_cert(certificate, intermediates, UnixTime::now()).ok()?;
-        Identity::of(certificate)
+        fingerprint(certificate).filter(|key| !self.revoked.contains(key)).and(Identity::of(certificate))
     }
-}
-
-fn certificates(pem: &str, what: &'static str) -> Result<Vec<CertificateDer<'static>>, CertificateError> {
-    let all: Result<Vec<_>, _> = CertificateDer::pem_slice_iter(pem.as_bytes()).collect();
-    all.ok().filter(|all| !all.is_empty()).ok_or(CertificateError::Pem(what))
 }
 
 fn configs(

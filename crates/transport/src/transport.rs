@@ -134,6 +134,13 @@ impl Transport {
         self.node.upgrade().map_or(Ok(()), |node| node.reload(credentials))
     }
 
+    /// Refuses peers whose keys have these fingerprints, and drops their connections.
+    pub fn set_revoked(&self, fingerprints: Arc<std::collections::BTreeSet<String>>) {
+        if let Some(node) = self.node.upgrade() {
+            node.set_revoked(fingerprints);
+        }
+    }
+
     /// From now on, turns away peers whose release does not support this cluster version.
     pub fn set_cluster_version(&self, version: ClusterVersion) {
         if let Some(node) = self.node.upgrade() {

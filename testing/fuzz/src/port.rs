@@ -141,7 +141,7 @@ fn start_replica() -> String {
         peer_address: address.clone(),
         client_address: address.clone(),
     }];
-    let founding = Founding { name: "fuzz", members, open: true, backup: None };
+    let founding = Founding { name: "fuzz", members, open: true, backup: None, issuing: Default::default() };
     let config = ClusterFolder::found(&path, &founding).unwrap().config_path("a");
     let replica = thread::spawn(move || {
         // Rust's `main` ignores this signal, but libFuzzer brings its own.

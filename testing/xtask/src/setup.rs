@@ -13,6 +13,7 @@ const PACKAGES: &[(&str, &[&str])] = &[
     ("curl", &["curl", "--version"]),
     ("fuse3", &["fusermount3", "--version"]),
     ("iproute2", &["ip", "-Version"]),
+    ("openssl", &["openssl", "version"]),
     ("python3-venv", &["python3", "-c", "import ensurepip"]),
 ];
 

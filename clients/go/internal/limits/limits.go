@@ -79,6 +79,8 @@ const (
 	ConnectionPatience = 4 * time.Second
 	// Between fresh attempts to open a socket, while the first is still under way.
 	Redial = time.Second
+	// CredentialsInterval is how often the folder of credentials is read again.
+	CredentialsInterval = time.Second
 	// How long a call is tried, unless the caller says otherwise.
 	Patience = 20 * time.Second
 	// An identity unused for this long is replaced, since the cluster may have forgotten it.

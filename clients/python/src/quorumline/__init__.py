@@ -7,13 +7,13 @@ each append is written once.
 
 from . import errors
 from ._client import Client, Election, OrderedStream
+from ._credentials import Credentials
 from ._lock import Lock
 from ._observer import Leader, Observer
 from ._subscription import Event, Snapshot, SnapshotBegin, SnapshotEnd, Subscription, Tail
 from ._values import (
     AsOf,
     Batch,
-    Credentials,
     Entry,
     GetResult,
     Lease,

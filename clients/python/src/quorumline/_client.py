@@ -12,13 +12,13 @@ from typing import Self
 from . import _limits as limits
 from . import errors
 from ._calls import Calls
+from ._credentials import Credentials
 from ._driver import Driver
 from ._lock import Claim, Lock, acquisition, force_release
 from ._observer import Leader, Observer, leader_in
 from ._subscription import Subscription
 from ._values import (
     Batch,
-    Credentials,
     GetResult,
     Lease,
     ListResult,

@@ -11,9 +11,10 @@ from typing import Any
 import grpc
 
 from . import _limits as limits
+from ._credentials import Credentials, Security
 from ._history import MARK_HEADER, OTHER_HISTORY, History
 from ._routing import Router
-from ._values import Credentials, Session
+from ._values import Session
 from .v1.log_pb2 import PipelineRequest, PipelineResponse, Pulse
 
 CHANNEL_OPTIONS = [
@@ -76,14 +77,13 @@ class Driver:
         self.fresh_position: asyncio.Future[int] | None = None
 
         self._addresses = addresses
-        self._tls = credentials and grpc.ssl_channel_credentials(
-            credentials.authority, credentials.key, credentials.certificate
-        )
+        self._security = Security(credentials)
         self._troubles = ["no answer yet"] * len(addresses)
         self._timer: asyncio.TimerHandle | None = None
         self._woken = False
         self._listeners: dict[int, asyncio.Task[str]] = {}
         self._links = [self._loop.create_task(self._link(replica)) for replica in range(len(addresses))]
+        self._links.append(self._loop.create_task(self._security.watch()))
 
     async def close(self) -> None:
         self.closed = True
@@ -154,6 +154,7 @@ class Driver:
             async with self._channel(self._addresses[replica]) as channel:
                 listener = self._loop.create_task(self._listen(replica, Connection(channel), patience))
                 self._listeners[replica] = listener
+                leaving = self._loop.create_task(self._leave_once_renewed(replica, self._security.tls))
                 try:
                     self._troubles[replica] = await listener
                     patience = limits.CONNECTION_PATIENCE
@@ -163,7 +164,9 @@ class Driver:
                 except asyncio.CancelledError:
                     if self._links[replica].cancelling():
                         raise
-                    self._troubles[replica] = "it fell silent"
+                    self._troubles[replica] = "it has new credentials" if leaving.done() else "it fell silent"
+                finally:
+                    leaving.cancel()
                 if self.connections[replica]:
                     self.router.handle_disconnected(replica)
                     self._show(replica, None)
@@ -171,8 +174,8 @@ class Driver:
             await asyncio.sleep(limits.backoff(failures) * random.uniform(0.5, 1.5))
 
     def _channel(self, address: str) -> grpc.aio.Channel:
-        if self._tls:
-            return grpc.aio.secure_channel(address, self._tls, CHANNEL_OPTIONS)
+        if tls := self._security.tls:
+            return grpc.aio.secure_channel(address, tls, CHANNEL_OPTIONS)
         return grpc.aio.insecure_channel(address, CHANNEL_OPTIONS)
 
     async def _listen(self, replica: int, connection: Connection, patience: float) -> str:
@@ -218,13 +221,29 @@ class Driver:
         while patience > limits.CONNECTION_PATIENCE:
             await asyncio.sleep(next_at - self.now())
             next_at = self.now() + limits.CONNECTION_PATIENCE
-            with suppress(TimeoutError, grpc.aio.AioRpcError, _GarbledError):
-                async with self._channel(self._addresses[replica]) as channel, asyncio.timeout_at(next_at):
-                    connection = Connection(channel)
-                    connection.open(self.history)
-                    pulse = (await anext(connection.responses(), PipelineResponse())).pulse
-                    if pulse.cluster and not limit.expired():
-                        return limit.reschedule(self.now())
+            if await self._is_answered(replica) and not limit.expired():
+                return limit.reschedule(self.now())
+
+    async def _leave_once_renewed(self, replica: int, tls: grpc.ChannelCredentials | None) -> None:
+        """Hangs up once there are newer credentials than `tls`, and the replica accepts them."""
+        while True:
+            await asyncio.sleep(limits.CREDENTIALS_INTERVAL)
+            if self._security.tls is not tls:
+                # The links take turns, so that the others carry the calls meanwhile.
+                await asyncio.sleep(replica * limits.CREDENTIALS_INTERVAL)
+                if await self._is_answered(replica):
+                    self._listeners[replica].cancel()
+                    return
+
+    async def _is_answered(self, replica: int) -> bool:
+        """Makes one short attempt to connect, and hangs up again."""
+        with suppress(TimeoutError, grpc.aio.AioRpcError, _GarbledError):
+            limit = asyncio.timeout(limits.CONNECTION_PATIENCE)
+            async with self._channel(self._addresses[replica]) as channel, limit:
+                connection = Connection(channel)
+                connection.open(self.history)
+                return bool((await anext(connection.responses(), PipelineResponse())).pulse.cluster)
+        return False
 
     def _note(self, pulse: Pulse) -> None:
         self.position = max(self.position, pulse.position)

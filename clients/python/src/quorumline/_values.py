@@ -5,8 +5,6 @@ import re
 from collections.abc import Iterable
 from dataclasses import dataclass, field, replace
 from operator import index
-from os import PathLike
-from pathlib import Path
 from typing import NewType, Self
 
 from .errors import Invalid
@@ -19,22 +17,6 @@ Lease = NewType("Lease", int)
 Most programs want a `Lock`, which renews its lease and says when to stop relying on it. `Client.acquire`,
 `renew` and `release` are for those that must hand a token from one process to another.
 """
-
-
-@dataclass(frozen=True, slots=True)
-class Credentials:
-    """A service's identity, in PEM."""
-
-    authority: bytes
-    certificate: bytes
-    key: bytes = field(repr=False)
-
-    @classmethod
-    def load(cls, folder: str | PathLike[str]) -> Self:
-        """Reads a folder made by `quorumline certify`."""
-        files = (Path(folder, name).read_bytes() for name in ("authority.pem", "service.pem", "service.key"))
-        # A PEM parser may skip the block after a byte order mark in silence.
-        return cls(*(pem.replace(b"\xef\xbb\xbf", b"") for pem in files))
 
 
 @dataclass(frozen=True, slots=True)

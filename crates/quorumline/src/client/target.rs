@@ -38,10 +38,14 @@ impl Target {
         self.endpoints.chunks(1).map(|endpoint| self.client(endpoint, Bookmark::default())).collect()
     }
 
+    pub fn credentials(&self) -> Result<Option<Credentials>, Error> {
+        self.credentials.as_ref().map(Credentials::load).transpose()
+    }
+
     fn client(&self, endpoints: &[String], seen: Bookmark) -> Result<Client, Error> {
         Client::new(Config {
             patience: Some(self.timeout),
-            credentials: self.credentials.as_ref().map(Credentials::load).transpose()?,
+            credentials: self.credentials()?,
             session: Session { position: seen.seen(), mark: seen.mark.unwrap_or_default(), cluster: 0 },
             ..Config::new(endpoints)
         })

@@ -4,8 +4,7 @@
 //! The endpoints are tried one after another until one gives a backup: first those that serve and keep the whole
 //! retained log, in the order in which they answer, and then the rest, longest log first.
 
-use std::fs::File;
-use std::io::{self, BufReader, IsTerminal, Write};
+use std::io::{self, IsTerminal, Write};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
@@ -18,6 +17,7 @@ use quorumline_storage::store::BackupContents;
 use tempfile::NamedTempFile;
 use tokio::task::JoinSet;
 
+use super::backup_key::{KeyArgument, Keys, Sink, open};
 use super::remote::Remote;
 use crate::client::Target;
 
@@ -25,8 +25,13 @@ const NOT_SOUND: &str = "the backup is not sound";
 
 #[derive(Args)]
 pub struct Arguments {
-    /// Where to save it, or `-` for standard output. It holds every value, so guard it as you do the cluster.
+    /// Where to save it, or `-` for standard output.
     file: PathBuf,
+    #[command(flatten)]
+    key: KeyArgument,
+    /// Do not encrypt it, whatever key is given. It then shows every value. An open cluster's backup needs no such option.
+    #[arg(long)]
+    plain: bool,
     /// Take what the replica has, even without a majority. It may lack acknowledged appends.
     #[arg(long)]
     stale: bool,
@@ -41,11 +46,21 @@ pub struct Arguments {
     target: Target,
 }
 
-pub async fn run(Arguments { file, stale, unverified, partial, target }: Arguments) -> Result<()> {
+pub async fn run(
+    Arguments { file, key, plain, stale, unverified, partial, target }: Arguments,
+) -> Result<()> {
     let is_piped = file == Path::new("-");
     let name = if is_piped { "standard output".into() } else { file.display().to_string() };
     ensure!(is_piped || !file.exists(), "{name} exists: choose another name");
     ensure!(!is_piped || !io::stdout().is_terminal(), "a backup is binary: redirect {name}, or name a file");
+    let keys = if plain { None } else { key.load()? };
+    ensure!(
+        plain || keys.is_some() || target.credentials()?.is_none(),
+        "backups are encrypted: make a key with `quorumline backup-key`, save it, and give it as --key FILE. In an \
+         emergency, or if you encrypt the backup yourself, give --plain"
+    );
+    let keys = keys.as_ref();
+    keys.map(Keys::encryptor).transpose()?;
     let client = target.connect().await?;
     if !stale {
         client.ready().await?;
@@ -56,8 +71,8 @@ pub async fn run(Arguments { file, stale, unverified, partial, target }: Argumen
     while let Some(Source { address, remote, status }) = sources.next().await {
         let mut bytes = 0;
         let saved = match is_piped {
-            true => pipe(&remote, request, &mut bytes).await,
-            false => save(&remote, request, &mut bytes, &file).await,
+            true => pipe(&remote, request, keys, &mut bytes).await,
+            false => save(&remote, request, keys, &mut bytes, &file).await,
         };
         match saved {
             // Not as an `io::Error`, since other commands take a closed pipe for success.
@@ -70,6 +85,12 @@ pub async fn run(Arguments { file, stale, unverified, partial, target }: Argumen
             Err(error) => sources.failures.push(format!("\n  {address}: {error:#}")),
             Ok(contents) => {
                 eprintln!("Saved and verified {name}: {}, from {}.", DecimalBytes(bytes), status.name);
+                match keys {
+                    Some(_) => eprintln!(
+                        "It is encrypted. `restore` needs the same --key, so keep that off this host too."
+                    ),
+                    None => eprintln!("It is not encrypted, so guard it as you do the cluster."),
+                }
                 report(contents);
                 if !contents.is_partial() && status.short_log {
                     eprintln!(
@@ -86,11 +107,7 @@ pub async fn run(Arguments { file, stale, unverified, partial, target }: Argumen
 }
 
 /// Tells the operator which positions a backup holds.
-pub fn report_contents(file: &Path) -> Result<BackupContents> {
-    Ok(BackupContents::read(BufReader::new(File::open(file)?)).inspect(|contents| report(*contents))?)
-}
-
-fn report(contents: BackupContents) {
+pub fn report(contents: BackupContents) {
     let BackupContents { retained_from, first, position } = contents;
     let log = match first <= position {
         true => format!("the log's entries at positions {first} to {position}"),
@@ -110,49 +127,74 @@ fn report(contents: BackupContents) {
 async fn save(
     remote: &Remote,
     request: BackupRequest,
+    keys: Option<&Keys>,
     bytes: &mut u64,
     file: &Path,
 ) -> Result<BackupContents> {
     let folder = file.parent().filter(|folder| *folder != Path::new("")).unwrap_or(Path::new("."));
     let mut draft = NamedTempFile::new_in(folder)?;
-    download(remote, request, bytes, |chunk| draft.write_all(chunk)).await?;
+    download(remote, request, keys, bytes, &mut draft).await?;
     draft.as_file().sync_all()?;
-    let contents = BackupContents::verify(BufReader::new(draft.reopen()?)).context(NOT_SOUND)?;
+    let contents = verify(draft.reopen()?, keys)?;
     draft.persist_noclobber(file).map_err(io::Error::from)?;
     make_durable(file)?;
     Ok(contents)
 }
 
 /// Writes the backup to standard output, and verifies it on the way.
-async fn pipe(remote: &Remote, request: BackupRequest, bytes: &mut u64) -> Result<BackupContents> {
-    let (reader, mut copy) = io::pipe()?;
-    let verifier = tokio::task::spawn_blocking(|| BackupContents::verify(BufReader::new(reader)));
-    let write = move |chunk: &[u8]| {
-        // This fails only if the verifier has ended, and its result then says why.
-        _ = copy.write_all(chunk);
-        io::stdout().write_all(chunk)
-    };
-    download(remote, request, bytes, write).await?;
-    io::stdout().flush()?;
-    verifier.await?.context(NOT_SOUND)
+async fn pipe(
+    remote: &Remote,
+    request: BackupRequest,
+    keys: Option<&Keys>,
+    bytes: &mut u64,
+) -> Result<BackupContents> {
+    let (reader, copy) = io::pipe()?;
+    let for_verifier = keys.cloned();
+    let verifier = tokio::task::spawn_blocking(move || verify(reader, for_verifier.as_ref()));
+    download(remote, request, keys, bytes, Tee(copy)).await?;
+    verifier.await?
 }
 
-/// `bytes` counts what has arrived, also if this fails.
+/// Writes to standard output, and to the verifier.
+struct Tee(io::PipeWriter);
+
+impl Write for Tee {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        // This fails only if the verifier has ended, and its result then says why.
+        _ = self.0.write_all(bytes);
+        io::stdout().write_all(bytes).map(|()| bytes.len())
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        io::stdout().flush()
+    }
+}
+
+/// Reads the backup as `restore` would.
+fn verify(backup: impl io::Read + 'static, keys: Option<&Keys>) -> Result<BackupContents> {
+    open(backup, keys).and_then(|plain| Ok(BackupContents::verify(plain)?)).context(NOT_SOUND)
+}
+
+/// `bytes` counts what has arrived, also if this fails. Nothing is written while that is 0.
 async fn download(
     remote: &Remote,
     request: BackupRequest,
+    keys: Option<&Keys>,
     bytes: &mut u64,
-    mut write: impl FnMut(&[u8]) -> io::Result<()>,
+    out: impl Write,
 ) -> Result<()> {
     let mut chunks = remote.answer(remote.cluster().backup(request)).await?.into_inner();
     let style = ProgressStyle::with_template("{spinner} {decimal_bytes} at {decimal_bytes_per_sec}")?;
     let progress = ProgressBar::no_length().with_style(style);
-    while let Some(response) = remote.answer(chunks.message()).await? {
+    let mut next = Some(remote.answer(chunks.message()).await?.context("it sent an empty backup")?);
+    let mut sink = Sink::start(out, keys.map(Keys::encryptor).transpose()?)?;
+    while let Some(response) = next {
         *bytes += response.chunk.len() as u64;
         progress.set_position(*bytes);
-        write(&response.chunk)?;
+        sink.write(&response.chunk)?;
+        next = remote.answer(chunks.message()).await?;
     }
-    Ok(())
+    Ok(sink.finish()?)
 }
 
 /// A replica that has answered a request for its status.

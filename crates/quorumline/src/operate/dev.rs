@@ -71,7 +71,13 @@ fn find_or_found(arguments: &Arguments) -> Result<Vec<Contact>> {
             (1..=arguments.replicas.unwrap_or(REPLICAS_DEFAULT).into()).map(contact).collect();
         ClusterFolder::found(
             &arguments.dir,
-            &Founding { name: "dev", members: &members, open: true, backup: None },
+            &Founding {
+                name: "dev",
+                members: &members,
+                open: true,
+                backup: None,
+                issuing: Default::default(),
+            },
         )?;
     }
     let members = Config::load(&first)?.members;

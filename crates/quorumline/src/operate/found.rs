@@ -1,18 +1,20 @@
 //! `quorumline init` and `quorumline restore`, which differ only in what the log begins with.
 
 use std::fs::File;
-use std::io::BufReader;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::{Context, Result};
 use clap::Args;
 use quorumline_server::config::Contact;
-use quorumline_server::setup::{Backup, ClusterFolder, Founding, check_new_addresses};
+use quorumline_server::setup::{
+    Backup, ClusterFolder, Founding, Issuer, Issuing, check_new_addresses, parse_lifetime,
+};
 use quorumline_state::limits::LEASE_TTL_MS_MAX;
 use quorumline_storage::store::BackupContents;
 
-use super::backup::report_contents;
+use super::backup::report;
+use super::backup_key::{self, KeyArgument};
 
 pub const MEMBER_SYNTAX: &str = "NAME=PEER_ADDRESS,CLIENT_ADDRESS";
 
@@ -30,6 +32,37 @@ pub struct Arguments {
     /// Serve clients without TLS, and give them every right.
     #[arg(long)]
     open: bool,
+    /// A further name by which clients reach every member, such as a load balancer's. Repeat it for each.
+    #[arg(long = "host", value_name = "HOST")]
+    hosts: Vec<String>,
+    /// How long certificates are valid, such as 90d or 12h [default: 365d]
+    #[arg(long, value_name = "DURATION", value_parser = parse_lifetime)]
+    lifetime: Option<Duration>,
+    /// Issue them with your organisation's authority: a folder with authority.pem and authority.key, or tls.crt and tls.key.
+    #[arg(long, value_name = "DIR")]
+    authority: Option<PathBuf>,
+}
+
+#[derive(Args)]
+pub struct Restore {
+    /// What `quorumline backup` wrote.
+    file: PathBuf,
+    #[command(flatten)]
+    key: KeyArgument,
+    /// The position of the first new entry, for when the clock cannot be trusted. It must lie above every
+    /// position that the old cluster, or any restore of it, has used [default: the microseconds since 1970]
+    #[arg(long, value_name = "POSITION")]
+    first_position: Option<u64>,
+    /// For how long the new cluster grants no lease, so that the old cluster's holders stop first; 0s if they all have
+    /// [default: the longest time to live that was granted before the backup, and at least 30s]
+    #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
+    hold_leases: Option<Duration>,
+    /// The old cluster's folder, with its `authority`. Services and followers then keep their certificates. Not for a staging
+    /// copy, whose certificates would be good in production.
+    #[arg(long, value_name = "DIR", conflicts_with = "authority")]
+    keep_authority: Option<PathBuf>,
+    #[command(flatten)]
+    cluster: Arguments,
 }
 
 /// A member that has no ID yet.
@@ -43,32 +76,34 @@ pub fn parse_member(text: &str) -> Result<Contact> {
     Ok(contact)
 }
 
-pub fn restore(
-    arguments: &Arguments,
-    path: &Path,
-    chosen: Option<u64>,
-    hold_leases: Option<Duration>,
-) -> Result<()> {
+pub fn restore(arguments: &Restore) -> Result<()> {
+    let Restore { file: path, key, first_position: chosen, hold_leases, keep_authority, cluster } = arguments;
     let hold_leases_ms = hold_leases.map(|time| time.as_millis().try_into().unwrap_or(u64::MAX));
     anyhow::ensure!(
         hold_leases_ms <= Some(LEASE_TTL_MS_MAX),
         "--hold-leases is at most one day, as every lease is"
     );
     let cannot_restore = || format!("cannot restore {}", path.display());
-    let file = File::open(path).with_context(cannot_restore)?;
-    let position = BackupContents::read(BufReader::new(file)).with_context(cannot_restore)?.position;
-    let backup = Backup::new(path, position, UNIX_EPOCH.elapsed().unwrap_or_default(), chosen)?;
-    run(arguments, Some(Backup { hold_leases_ms, ..backup }))
+    let keys = key.load()?;
+    let open = || backup_key::open(File::open(path)?, keys.as_ref());
+    let contents = open().and_then(|plain| Ok(BackupContents::read(plain)?)).with_context(cannot_restore)?;
+    let backup =
+        Backup::new(path, &open, contents.position, UNIX_EPOCH.elapsed().unwrap_or_default(), *chosen)?;
+    run(cluster, Some(Backup { hold_leases_ms, ..backup }), keep_authority.as_deref())
 }
 
-pub fn run(arguments: &Arguments, backup: Option<Backup>) -> Result<()> {
-    let Arguments { out, members, name, open } = arguments;
+pub fn run(arguments: &Arguments, backup: Option<Backup>, kept: Option<&Path>) -> Result<()> {
+    let Arguments { out, members, name, open, hosts, lifetime, authority } = arguments;
+    let issuer =
+        kept.map(Issuer::KeptFrom).or(authority.as_deref().map(Issuer::Supplied)).unwrap_or_default();
+    let issuing = Issuing { issuer, hosts, lifetime: *lifetime };
     let members: Vec<_> =
         members.iter().zip(1..).map(|(member, id)| Contact { id, ..member.clone() }).collect();
-    let folder = ClusterFolder::found(out, &Founding { name, members: &members, open: *open, backup })?;
+    let folder =
+        ClusterFolder::found(out, &Founding { name, members: &members, open: *open, backup, issuing })?;
 
-    if let Some(Backup { path, first_position, hold_leases_ms, .. }) = backup {
-        report_contents(path)?;
+    if let Some(Backup { open, first_position, hold_leases_ms, .. }) = backup {
+        report(BackupContents::read(open()?)?);
         eprintln!(
             "New entries begin at position {first_position}, so that no old position or token is used again."
         );
@@ -80,6 +115,14 @@ pub fn run(arguments: &Arguments, backup: Option<Backup>) -> Result<()> {
                 "stopped. Its log says for how long. If you know that they have, run `quorumline lease resume`."
             );
         }
+    }
+    if kept.is_some() {
+        eprintln!(
+            "Services and followers keep their certificates. Revoke again any that were revoked after the backup."
+        );
+        eprintln!(
+            "The old members cannot join, but clients still trust them at their own host names, so stop them."
+        );
     }
     let (count, out) = (members.len(), out.display());
     eprintln!(
@@ -93,5 +136,10 @@ pub fn run(arguments: &Arguments, backup: Option<Backup>) -> Result<()> {
     }
     eprintln!("\nKeep {out}/authority and {out}/root secret. The first issues certificates; the second is");
     eprintln!("a client's credentials with every right: quorumline status --credentials {out}/root");
+    if !open {
+        eprintln!(
+            "Certificates expire, and `status` says when. docs/certificates.md says how to renew them."
+        );
+    }
     Ok(())
 }

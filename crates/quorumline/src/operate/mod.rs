@@ -1,9 +1,12 @@
 //! The commands that run and look after a cluster. `docs/operations.md` says when to use which.
 
 mod backup;
+mod backup_key;
+mod certificate;
 mod dev;
 mod follow;
 mod found;
+mod issue;
 mod logs;
 mod member;
 mod quota;
@@ -18,7 +21,7 @@ use std::path::PathBuf;
 use anyhow::Result;
 use clap::Subcommand;
 use quorumline_server::config::Config;
-use quorumline_server::setup::{ClusterFolder, DataFolder, VouchTerms};
+use quorumline_server::setup::{DataFolder, VouchTerms};
 
 use crate::client::of_read;
 use crate::runtime::block_on;
@@ -72,71 +75,36 @@ pub enum Command {
     RaiseVersion(version::Arguments),
     /// Show and change how much the cluster and each service may hold.
     Quota(quota::Arguments),
-    /// Save a verified copy of the log and the keyed state from a live cluster.
+    /// Save an encrypted and verified copy of the log and the keyed state from a live cluster.
     Backup(backup::Arguments),
+    /// Print a new secret key for `backup --key`.
+    BackupKey,
     /// Found a new cluster that begins with a backup's contents.
-    Restore {
-        /// What `quorumline backup` wrote.
-        file: PathBuf,
-        /// The position of the first new entry, for when the clock cannot be trusted. It must lie above every
-        /// position that the old cluster, or any restore of it, has used [default: the microseconds since 1970]
-        #[arg(long, value_name = "POSITION")]
-        first_position: Option<u64>,
-        /// For how long the new cluster grants no lease, so that the old cluster's holders stop first; 0s if they all have
-        /// [default: the longest time to live that was granted before the backup, and at least 30s]
-        #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
-        hold_leases: Option<std::time::Duration>,
-        #[command(flatten)]
-        cluster: found::Arguments,
-    },
-    /// Issue the certificate with which a service proves its name.
-    Certify {
-        /// The service's name, to which rights are granted.
-        service: String,
-        /// The folder that `quorumline init` wrote.
-        #[arg(long, value_name = "DIR")]
-        cluster: PathBuf,
-        /// Where to write the service's credentials.
-        #[arg(long, value_name = "DIR")]
-        out: PathBuf,
-        /// For a follower: a name or address at which its clients reach it. Repeat it for each.
-        #[arg(long = "host", value_name = "HOST")]
-        hosts: Vec<String>,
-    },
+    Restore(found::Restore),
+    /// Issue or renew the certificate with which a service proves its name.
+    Certify(issue::Certify),
     /// Give a replica fresh keys and certificates, which it takes up without a restart.
-    Recertify {
-        /// The replica's configuration.
-        #[arg(long, value_name = "FILE")]
-        config: PathBuf,
-        /// The folder that `quorumline init` wrote.
-        #[arg(long, value_name = "DIR")]
-        cluster: PathBuf,
-    },
-    /// Make a new authority for a cluster: the first step in shutting out a stolen key.
-    NewAuthority {
-        /// The folder that `quorumline init` wrote.
-        #[arg(long, value_name = "DIR")]
-        cluster: PathBuf,
-        /// A new or empty folder, to use as `--cluster` from now on.
-        #[arg(long, value_name = "DIR")]
-        out: PathBuf,
-    },
+    Recertify(issue::Recertify),
+    /// Make a new authority for a cluster, to replace one that is stolen or about to expire.
+    NewAuthority(issue::NewAuthority),
+    /// Show or revoke certificates, and make or sign signing requests.
+    #[command(subcommand)]
+    Certificate(certificate::Command),
 }
 
 pub fn run(command: Command) -> Result<()> {
     match command {
         Command::Dev(arguments) => block_on(dev::run(arguments)),
         Command::Status(arguments) => of_read(block_on(status::run(arguments))),
-        Command::Init(arguments) => found::run(&arguments, None),
+        Command::Init(arguments) => found::run(&arguments, None, None),
         Command::Serve(arguments) => serve::run(&arguments),
         Command::Follow(arguments) => follow::run(arguments),
         Command::Member(arguments) => block_on(member::run(arguments)),
         Command::RaiseVersion(arguments) => block_on(version::run(arguments)),
         Command::Quota(arguments) => block_on(quota::run(arguments)),
         Command::Backup(arguments) => block_on(backup::run(arguments)),
-        Command::Restore { file, first_position, hold_leases, cluster } => {
-            found::restore(&cluster, &file, first_position, hold_leases)
-        }
+        Command::BackupKey => backup_key::print_new(),
+        Command::Restore(arguments) => found::restore(&arguments),
         Command::Rejoin { config } => {
             DataFolder::rejoin(&Config::load(&config)?)?;
             eprintln!("Ready. Start the replica as usual: it catches up, and then votes again by itself.");
@@ -155,22 +123,9 @@ pub fn run(command: Command) -> Result<()> {
             );
             Ok(())
         }
-        Command::Recertify { config, cluster } => {
-            ClusterFolder::open(&cluster)?.write_certificates(&Config::load(&config)?)
-        }
-        Command::NewAuthority { cluster, out } => {
-            ClusterFolder::open(&cluster)?.write_successor(&out)?;
-            eprintln!("Wrote {}. Nobody trusts it yet: docs/access.md has the next steps.", out.display());
-            Ok(())
-        }
-        Command::Certify { service, cluster, out, hosts } => {
-            let cluster = ClusterFolder::open(&cluster)?;
-            cluster.write_service(&service, &out)?;
-            if !hosts.is_empty() {
-                cluster.write_server(&hosts, &out)?;
-            }
-            eprintln!("Wrote {}. Use it with --credentials.", out.display());
-            Ok(())
-        }
+        Command::Certify(arguments) => arguments.run(),
+        Command::Recertify(arguments) => arguments.run(),
+        Command::NewAuthority(arguments) => arguments.run(),
+        Command::Certificate(command) => command.run(),
     }
 }

@@ -6,7 +6,8 @@ use std::time::Duration;
 use anyhow::Result;
 use clap::Args;
 use indicatif::{DecimalBytes, HumanDuration};
-use quorumline_api::{CatchUp, ReplicaView, StatusResponse};
+use quorumline_api::{CatchUp, CertificateView, ReplicaView, StatusResponse};
+use quorumline_server::setup::date;
 
 use super::remote::Remote;
 use super::table::print_table;
@@ -60,6 +61,7 @@ fn print_summary(status: &StatusResponse) -> io::Result<()> {
     if status.expected_wait_ms > 0.0 {
         writeln!(io::stdout(), "wait      {expected} expected; a round trip to a majority takes {floor}")?;
     }
+    print_certificates(status)?;
     if let Some(CatchUp { backfill, done, total, received_bytes, seconds_left }) = status.catch_up {
         let what = if backfill { "the older log" } else { "the keyed state" };
         let left = seconds_left.and_then(|seconds| Duration::try_from_secs_f64(seconds).ok());
@@ -71,6 +73,21 @@ fn print_summary(status: &StatusResponse) -> io::Result<()> {
         )?;
     }
     Ok(())
+}
+
+/// Each certificate that needs attention, or else the date on which the first of the replica's own expires.
+fn print_certificates(status: &StatusResponse) -> io::Result<()> {
+    let troubled: Vec<_> = status.certificates.iter().filter(|it| !it.trouble.is_empty()).collect();
+    for it in &troubled {
+        let CertificateView { role, holder, trouble, .. } = it;
+        let (from, until) = (date(it.not_before), date(it.not_after));
+        let warning = format!("the {role} certificate {trouble}: {holder}, valid from {from} until {until}");
+        writeln!(io::stdout(), "WARNING   {}", text::line(&warning))?;
+    }
+    match status.certificates.iter().filter(|it| it.role != "caller").map(|it| it.not_after).min() {
+        Some(first) if troubled.is_empty() => writeln!(io::stdout(), "tls       valid until {}", date(first)),
+        _ => Ok(()),
+    }
 }
 
 fn describe_versions(StatusResponse { release, cluster_version, replicas, .. }: &StatusResponse) -> String {

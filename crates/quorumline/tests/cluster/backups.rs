@@ -17,7 +17,7 @@ async fn a_backup_under_load_restores_as_a_new_cluster() {
     let load = Load::start(&old);
     load.advance(3000).await;
     let before = load.count();
-    succeed(&mut old.command(["backup", file]));
+    succeed(&mut old.command(["backup", file, "--plain"]));
     refuse(&mut old.command(["backup", file]), "exists");
     load.advance(100).await;
     let mut acknowledged = load.finish().await;
@@ -41,10 +41,16 @@ async fn a_backup_under_load_restores_as_a_new_cluster() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_damaged_backup_founds_nothing() {
+    for arguments in [&["backup"][..], &["backup", "--plain"]] {
+        check_damaged_backups(arguments).await;
+    }
+}
+
+async fn check_damaged_backups(arguments: &[&str]) {
     let cluster = Cluster::start(1).await;
-    cluster.client().append(Append::new().put("key", "x".repeat(10_000))).await.unwrap();
+    cluster.client().append(Append::new().put("key", "x".repeat(200_000))).await.unwrap();
     let (file, out) = (cluster.dir().join("backup"), cluster.dir().join("restored"));
-    succeed(cluster.command(["backup"]).arg(&file));
+    succeed(cluster.command(arguments.iter().copied()).arg(&file));
     let whole = fs::read(&file).unwrap();
     let mut flipped = whole.clone();
     flipped[whole.len() / 2] ^= 1;
@@ -100,6 +106,38 @@ async fn a_dash_sends_the_backup_to_standard_output_and_a_closed_pipe_is_a_failu
 
     let (_, closed) = std::io::pipe().unwrap();
     refuse(backup.stdout(closed), "cannot write standard output");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_backup_is_encrypted_with_a_key_that_the_operator_has_shown_and_only_that_restores_it() {
+    const SECRET: &str = "a value that nobody may see";
+    let cluster = Cluster::start_secure(1).await;
+    cluster.client().append(Append::new().put("key", SECRET)).await.unwrap();
+    let run = |line: &str| {
+        let mut command = cluster.command(line.split(' '));
+        command.current_dir(cluster.dir()).env_remove(crate::harness::BACKUP_KEY_FILE);
+        command
+    };
+    let shows_secret =
+        |file| String::from_utf8_lossy(&fs::read(cluster.dir().join(file)).unwrap()).contains(SECRET);
+    cluster
+        .shell("quorumline backup-key >one; quorumline backup-key >two; echo age1public >public; : >empty");
+    refuse(&mut run("backup refused"), "backups are encrypted");
+    refuse(&mut run("backup refused --key public"), "public key");
+    refuse(&mut run("backup refused --key empty"), "holds no key");
+    refuse(&mut run("backup refused --key AGE-SECRET-KEY-1"), "not the key itself");
+    assert!(!cluster.dir().join("refused").exists());
+
+    cluster.shell("quorumline backup file --key one; quorumline backup - --key <(cat one two) >piped; quorumline backup plain --plain");
+    assert_eq!(["file", "piped", "plain"].map(shows_secret), [false, false, true]);
+    refuse(&mut run("restore file --out new --member a=a:1,a:2"), "it is encrypted: give --key");
+    refuse(&mut run("restore file --out new --member a=a:1,a:2 --key two"), "another key");
+    succeed(&mut run("restore plain --out new --member a=a:1,a:2"));
+    for (file, key) in [("file", "one"), ("piped", "two")] {
+        let [file, key] = [file, key].map(|name| cluster.dir().join(name).to_str().unwrap().to_owned());
+        let restored = Cluster::found(1, &["restore", &file, "--key", &key]).started().await;
+        assert_eq!(succeed(&mut restored.command(["get", "key"])), SECRET);
+    }
 }
 
 /// Runs a command that must succeed, and returns what it told the operator.

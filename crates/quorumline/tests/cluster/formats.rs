@@ -49,6 +49,7 @@ impl Fixture {
         let authority = Authority::generate(self.text("r0/identity").split(' ').nth(2).unwrap()).unwrap();
         fs::write(cluster.dir().join("authority/authority.pem"), authority.certificate_pem()).unwrap();
         fs::write(cluster.dir().join("authority/authority.key"), authority.key_pem()).unwrap();
+        fs::remove_file(cluster.dir().join("authority/cluster.toml")).unwrap();
         for index in 0..3 {
             fs::remove_dir_all(cluster.folder(index).join("tls")).unwrap();
             succeed(cluster.command_for("recertify", index).arg("--cluster").arg(cluster.dir()));

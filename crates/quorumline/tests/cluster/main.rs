@@ -7,8 +7,10 @@ mod harness;
 #[path = "../followers/process.rs"]
 mod follower;
 
+mod authorities;
 mod backups;
 mod catching_up;
+mod certificates;
 mod copies;
 mod crashes;
 mod disks;

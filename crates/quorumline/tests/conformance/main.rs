@@ -13,6 +13,7 @@ mod calm;
 mod faults;
 mod histories;
 mod locks;
+mod renewals;
 mod rust;
 mod sessions;
 mod sources;
@@ -52,6 +53,8 @@ mod client {
         histories::a_copy_that_is_connected_already_is_refused_too,
         histories::a_copy_that_is_too_short_to_check_writes_nothing,
         histories::a_session_with_a_merged_epoch_is_at_home_only_in_its_series,
+        renewals::a_running_client_follows_its_files_to_a_new_authority,
+        renewals::a_client_leaves_its_old_certificate_without_being_refused,
         sessions::every_answer_and_error_advances_the_session,
         sessions::the_bounds_of_the_log_advance_the_session,
         sessions::a_stale_read_does_not_contradict_a_failed_condition,

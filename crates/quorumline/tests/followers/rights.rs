@@ -174,7 +174,10 @@ async fn replicas_and_a_follower_move_to_a_new_authority_while_they_run() {
             // Both trust both authorities, so that any refusal is the server's.
             let authority = Credentials::load(next.join("root")).unwrap().authority;
             let config = Config { addresses: vec![address.clone()], ..cluster.client_config() };
-            Client::new(Config { credentials: Some(Credentials { authority, ..credentials }), ..config })
+            Client::new(Config {
+                credentials: Some(Credentials { authority, folder: None, ..credentials }),
+                ..config
+            })
         };
         let is_refused = async || connect(cluster.dir().join("root")).unwrap().channel().await.err();
         eventually("the old root is refused", is_refused).await;

@@ -13,6 +13,7 @@ use std::fs::{self, File};
 use std::net::Ipv4Addr;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, ExitStatus, Output, Stdio};
+use std::sync::LazyLock;
 use std::sync::atomic::{AtomicU16, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
@@ -30,6 +31,20 @@ pub use proxy::{Flow, Proxy};
 pub const BINARY: &str = env!("CARGO_BIN_EXE_quorumline");
 pub const ANCHOR_DIR: &str = "QUORUMLINE_ANCHOR_DIR";
 pub const PATIENCE: Duration = Duration::from_secs(120);
+
+pub const BACKUP_KEY_FILE: &str = "QUORUMLINE_BACKUP_KEY_FILE";
+
+/// One key for all tests, so that every backup that they take is encrypted.
+static BACKUP_KEY: LazyLock<PathBuf> = LazyLock::new(|| {
+    let path = Path::new(env!("CARGO_TARGET_TMPDIR")).join("backup.key");
+    if !path.exists() {
+        let draft = tempfile::NamedTempFile::new_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
+        fs::write(&draft, succeed(Command::new(BINARY).arg("backup-key"))).unwrap();
+        // Another test may have been quicker.
+        _ = draft.persist_noclobber(&path);
+    }
+    path
+});
 
 /// Polls until `check` gives something.
 pub async fn eventually<T>(what: &str, mut check: impl AsyncFnMut() -> Option<T>) -> T {
@@ -54,6 +69,7 @@ pub fn quorumline<'a>(arguments: impl IntoIterator<Item = &'a str>) -> Command {
     let mut command = Command::new(BINARY);
     command.args(arguments).env_remove("QUORUMLINE_ENDPOINTS").env_remove("QUORUMLINE_CREDENTIALS");
     command.env(ANCHOR_DIR, Path::new(env!("CARGO_TARGET_TMPDIR")).join("anchors"));
+    command.env(BACKUP_KEY_FILE, &*BACKUP_KEY);
     command
 }
 
@@ -270,6 +286,15 @@ impl Cluster {
             command.env("QUORUMLINE_CREDENTIALS", self.dir().join("root"));
         }
         command
+    }
+
+    /// Runs lines of the manual in bash, in the folder that `init` wrote, and returns their standard output.
+    pub fn shell(&self, script: &str) -> String {
+        let mut bash = Command::new("bash");
+        let script = format!("quorumline() {{ '{BINARY}' \"$@\"; }}\n{script}");
+        bash.args(["-euo", "pipefail", "-c", &script]).current_dir(self.dir());
+        let like = self.command([]);
+        succeed(bash.envs(like.get_envs().filter_map(|(name, value)| Some((name, value?)))))
     }
 
     /// `serve` or `rejoin`, for one replica.

@@ -15,7 +15,7 @@ use crate::limits::{
     CHECKPOINT_INTERVAL, CHORE_INTERVAL, FIRST_SCRUB_INTERVAL, SCRUB_INTERVAL, SPACE_INTERVAL,
     TLS_RELOAD_INTERVAL,
 };
-use crate::setup::{DataFolder, Renewal, TlsFolder};
+use crate::setup::{DataFolder, Renewal, Revocations};
 
 /// Syncs the Store little and often, which is what lets the WAL forget.
 pub fn checkpoint(shared: &Shared) -> Result<(), Failure> {
@@ -96,12 +96,22 @@ pub fn backfill(shared: &Shared, jobs: &Receiver<Vec<MemberId>>) -> Result<(), F
     Ok(())
 }
 
-pub fn reload_certificates(shared: &Shared, tls: &TlsFolder) -> Result<(), Failure> {
-    let mut renewal = Renewal::new("peer", tls, tls.peer().ok());
-    while shared.halt.sleep(TLS_RELOAD_INTERVAL) {
-        renewal.check(tls.peer(), |files| {
-            Ok(shared.transport.reload(files).and_then(|()| shared.notary.reload(files))?)
-        });
+/// Keeps the peer port up with its files, and with the keys that the log has revoked.
+pub fn reload_certificates(shared: &Shared, mut renewal: Renewal) -> Result<(), Failure> {
+    let mut revocations = Revocations::default();
+    loop {
+        if let Some(revoked) = revocations.refresh(&shared.store) {
+            if renewal.certificate().is_some_and(|own| revoked.contains(&own.fingerprint)) {
+                tracing::error!(
+                    "this replica's peer key is revoked, so peers refuse it: run `quorumline recertify`"
+                );
+            }
+            shared.transport.set_revoked(revoked);
+        }
+        if !shared.halt.sleep(TLS_RELOAD_INTERVAL) {
+            return Ok(());
+        }
+        renewal
+            .check(|files| Ok(shared.transport.reload(files).and_then(|()| shared.notary.reload(files))?));
     }
-    Ok(())
 }

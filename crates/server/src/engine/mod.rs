@@ -44,7 +44,7 @@ use quorumline_replica::consensus::{
 use quorumline_replica::{Anchor, Pulse, Reply, stored_checkpoint};
 use quorumline_storage::store::Store;
 use quorumline_storage::wal::Wal;
-use quorumline_transport::{LinkStats, Transport};
+use quorumline_transport::{Credentials, LinkStats, Transport};
 use tokio::sync::oneshot;
 use tokio_util::sync::CancellationToken;
 
@@ -53,7 +53,7 @@ use crate::disk_calls::DiskCalls;
 use crate::failure::{Failure, Forked};
 use crate::limits::MARKS_MESSAGES_MAX;
 use crate::memory::Memory;
-use crate::setup::{DataFolder, TlsFolder, random_bytes};
+use crate::setup::{DataFolder, InUse, Renewal, TlsFolder, random_bytes};
 use applier::Listener;
 use halt::Halt;
 pub use mailbox::{Busy, Call};
@@ -122,6 +122,10 @@ impl Handle {
         self.0.membership.cluster_id()
     }
 
+    pub fn certificates(&self) -> &InUse {
+        &self.0.certificates
+    }
+
     pub fn cluster_name(&self) -> &str {
         &self.0.membership.cluster
     }
@@ -150,6 +154,10 @@ pub struct Engine {
     threads: Vec<JoinHandle<()>>,
 }
 
+fn cannot_open_peer_port(error: impl std::fmt::Display) -> anyhow::Error {
+    anyhow!("cannot open the peer port: {error}")
+}
+
 impl Engine {
     /// Recovers from the data folder, opens the peer port and starts the threads. Needs a runtime.
     ///
@@ -164,9 +172,7 @@ impl Engine {
         let membership = folder.membership().clone();
         let (me, epoch) = (membership.member, Instant::now());
         let credentials = TlsFolder::of(config).peer()?;
-        let notary =
-            PeerNotary::new(&credentials).map_err(|error| anyhow!("cannot open the peer port: {error}"))?;
-        let notary = Arc::new(notary);
+        let notary = Arc::new(PeerNotary::new(&credentials).map_err(cannot_open_peer_port)?);
         let (store, mut wal, recovered, mut anchor) = folder.open(config)?;
         let start = Start {
             me,
@@ -205,12 +211,13 @@ impl Engine {
             }
         };
         let address = config.peer_listen_address()?;
-        let (transport, requests) = Transport::start(address, &credentials, deliver)
-            .map_err(|error| anyhow!("cannot open the peer port: {error}"))?;
+        let (transport, requests) =
+            Transport::start(address, &credentials, deliver).map_err(cannot_open_peer_port)?;
 
         let shared = Arc::new(Shared {
             name: config.name.clone(),
             membership,
+            certificates: InUse::default(),
             epoch,
             mailbox,
             store,
@@ -232,11 +239,18 @@ impl Engine {
         });
         tokio::spawn(transfer::serve(shared.clone(), requests));
         let mut engine = Engine { shared, threads: Vec::new() };
-        engine.spawn_all(config, wal, folder, listener);
+        engine.spawn_all(config, wal, folder, listener, credentials);
         Ok(engine)
     }
 
-    fn spawn_all(&mut self, config: &Config, wal: Wal, folder: Arc<DataFolder>, listener: Listener) {
+    fn spawn_all(
+        &mut self,
+        config: &Config,
+        wal: Wal,
+        folder: Arc<DataFolder>,
+        listener: Listener,
+        credentials: Credentials,
+    ) {
         let ((writes, to_write), (jobs, to_apply)) = (mpsc::channel(), mpsc::channel());
         let ((backfills, to_backfill), (reads, to_read)) = (mpsc::channel(), mpsc::channel());
         let ((marks, messages), shared) =
@@ -259,8 +273,9 @@ impl Engine {
         self.spawn("maintain", chores::maintain);
         self.spawn("space", move |shared| chores::watch_space(shared, &folder));
         self.spawn("backfill", move |shared| chores::backfill(shared, &to_backfill));
-        let tls = TlsFolder::of(config);
-        self.spawn("certificates", move |shared| chores::reload_certificates(shared, &tls));
+        let renewal =
+            Renewal::new("peer", TlsFolder::of(config), credentials, self.shared.certificates.clone());
+        self.spawn("certificates", move |shared| chores::reload_certificates(shared, renewal));
     }
 
     fn spawn(&mut self, name: &str, work: impl FnOnce(&Shared) -> Result<(), Failure> + Send + 'static) {

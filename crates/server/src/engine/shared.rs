@@ -18,13 +18,14 @@ use super::notary::PeerNotary;
 use super::progress::Transfers;
 use crate::disk_calls::DiskCalls;
 use crate::memory::Memory;
-use crate::setup::Membership;
+use crate::setup::{InUse, Membership};
 
 pub type Replica = quorumline_replica::Replica<Token>;
 
 pub struct Shared {
     pub name: String,
     pub membership: Membership,
+    pub certificates: InUse,
     /// Time zero of the replica's clock.
     pub epoch: Instant,
     /// The replica loop, the applier and the backfill lock it, and none holds it over any I/O.

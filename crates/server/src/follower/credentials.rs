@@ -2,31 +2,32 @@
 
 use anyhow::{Context, Result, bail};
 use quorumline_client::Upstream;
+use quorumline_storage::store::Store;
 use quorumline_transport::{Credentials, Identity};
 use tokio::task::block_in_place;
 use tokio::time::sleep;
 
 use crate::limits::TLS_RELOAD_INTERVAL;
 use crate::port::Tls;
-use crate::setup::{Renewal, TlsFolder};
+use crate::setup::{InUse, Renewal, TlsFolder};
 
 pub fn for_sources(files: &Credentials) -> Result<quorumline_client::Credentials> {
     cluster_of(files)?;
     let Credentials { authority, certificate, key } = files.clone();
-    Ok(quorumline_client::Credentials { authority, certificate, key })
+    Ok(quorumline_client::Credentials { authority, certificate, key, folder: None })
 }
 
-pub fn for_clients(folder: TlsFolder) -> Result<Tls> {
+pub fn for_clients(folder: TlsFolder, store: Store, in_use: InUse) -> Result<Tls> {
     let cluster = cluster_of(&folder.service()?)?;
-    Tls::load(folder, &cluster).context("a follower needs credentials made by `quorumline certify --host`")
+    Tls::load(folder, &cluster, store, in_use)
+        .context("a follower needs credentials made by `quorumline certify --host`")
 }
 
 /// Never returns.
-pub async fn run_reload(folder: TlsFolder, in_use: Credentials, upstream: Upstream) {
-    let mut renewal = Renewal::new("service", &folder, Some(in_use));
+pub async fn run_reload(mut renewal: Renewal, upstream: Upstream) {
     loop {
         sleep(TLS_RELOAD_INTERVAL).await;
-        block_in_place(|| renewal.check(folder.service(), |files| Ok(upstream.renew(for_sources(files)?)?)));
+        block_in_place(|| renewal.check(|files| Ok(upstream.renew(for_sources(files)?)?)));
     }
 }
 

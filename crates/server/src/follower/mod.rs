@@ -48,7 +48,7 @@ use crate::limits::{
 use crate::memory::Memory;
 use crate::process::{listen, raise_file_limit, runtime, stop_signal};
 use crate::service::{self, Endpoint, Position, Service};
-use crate::setup::{TlsFolder, find_anchor, store_limits};
+use crate::setup::{InUse, Renewal, TlsFolder, find_anchor, store_limits};
 use crate::space;
 
 pub struct Options {
@@ -129,8 +129,10 @@ async fn serve(
     let upstream = Upstream::new(config, |address| {
         Box::pin(async move { Ok(Box::new(QuicStream::connect(address).await?) as _) })
     })?;
+    let certificates = InUse::default();
     if let Some((folder, files)) = folder().zip(files) {
-        tokio::spawn(credentials::run_reload(folder, files, upstream.clone()));
+        let renewal = Renewal::new("service", folder, files, certificates.clone());
+        tokio::spawn(credentials::run_reload(renewal, upstream.clone()));
     }
     let clock = Clock::start();
     let (started_at, uptime) = clock.started();
@@ -141,7 +143,9 @@ async fn serve(
         tokio::spawn(doubt::renew_once_confirmed(anchor, handle.clone()));
     }
     let position = Position::default();
-    let tls = folder().map(credentials::for_clients).transpose()?;
+    let tls = folder()
+        .map(|folder| credentials::for_clients(folder, handle.store.clone(), certificates.clone()))
+        .transpose()?;
     let service =
         Service::new(Arc::new(FollowerRole::new(handle.clone(), position.clone())), position.clone());
     let (listener, memory) = (listen(options.listen)?, Memory::watch(MEMORY_BYTES_DEFAULT)?);
@@ -149,7 +153,12 @@ async fn serve(
     info!(address = %options.listen, keeps = %handle.prefixes, position = follower.position(), "started");
 
     let feeding = tokio::spawn(feed::run(follower, handle.clone(), position));
-    let serving = service::serve(service, endpoint, observe::routes(handle.clone()), handle.draining.clone());
+    let serving = service::serve(
+        service,
+        endpoint,
+        observe::routes(handle.clone(), certificates),
+        handle.draining.clone(),
+    );
     tokio::pin!(serving);
     let failure = tokio::select! {
         () = &mut serving => return Ok(()),

@@ -7,7 +7,7 @@ use axum::extract::State;
 use axum::http::Extensions;
 use axum::response::IntoResponse;
 use axum::routing::get;
-use axum::{Json, Router};
+use axum::{Extension, Json, Router};
 use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::registry::Registry;
 use serde_json::json;
@@ -16,16 +16,18 @@ use super::handle::Handle;
 use crate::errors;
 use crate::port::Caller;
 use crate::service::{NoInput, Refusal, monitoring};
+use crate::setup::InUse;
 
 const NO_QUOTAS: &str = "a follower does not know what services hold; ask a replica";
 
-pub fn routes(follower: Handle) -> Router {
+pub fn routes(follower: Handle, certificates: InUse) -> Router {
     Router::new()
         .route("/livez", get(async |_: NoInput| monitoring::probe(None)))
         .route("/readyz", get(readiness))
         .route("/metrics", get(scrape))
         .route("/status.json", get(status))
         .route("/v1/quotas", get(async || Refusal(errors::invalid(NO_QUOTAS))))
+        .layer(Extension(certificates))
         .with_state(follower)
 }
 
@@ -39,7 +41,12 @@ async fn readiness(State(follower): State<Handle>, _: NoInput) -> impl IntoRespo
 }
 
 /// The source is a member's address, which only a caller with a service's certificate may see.
-async fn status(State(follower): State<Handle>, extensions: Extensions, _: NoInput) -> impl IntoResponse {
+async fn status(
+    State(follower): State<Handle>,
+    certificates: Extension<InUse>,
+    extensions: Extensions,
+    _: NoInput,
+) -> impl IntoResponse {
     let store = follower.store.status();
     let (source, transport) = follower.source().unzip();
     Json(json!({
@@ -48,6 +55,7 @@ async fn status(State(follower): State<Handle>, extensions: Extensions, _: NoInp
         "release": quorumline_version::release(),
         "cluster_version": store.cluster_version,
         "transport": transport,
+        "certificates": certificates.views(Caller::of(&extensions).is_ok()),
         "staleness_ms": follower.staleness().map(|staleness| staleness.as_millis() as u64),
         "position": store.position,
         "first_position": store.first,
@@ -55,7 +63,11 @@ async fn status(State(follower): State<Handle>, extensions: Extensions, _: NoInp
     }))
 }
 
-async fn scrape(State(follower): State<Handle>, _: NoInput) -> impl IntoResponse {
+async fn scrape(
+    State(follower): State<Handle>,
+    certificates: Extension<InUse>,
+    _: NoInput,
+) -> impl IntoResponse {
     let store = follower.store.status();
     let staleness = follower.staleness().map_or(f64::INFINITY, |staleness| staleness.as_secs_f64());
     let is_quic = follower.fed_by.lock().is_some_and(|fed_by| fed_by.is_quic);
@@ -77,5 +89,6 @@ async fn scrape(State(follower): State<Handle>, _: NoInput) -> impl IntoResponse
         registry.register(name, help, gauge);
     }
     monitoring::register_versions(&mut registry, store.cluster_version.0);
+    certificates.register(&mut registry);
     monitoring::metrics(&registry)
 }

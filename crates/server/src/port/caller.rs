@@ -18,11 +18,19 @@ pub struct Caller {
     pub meter: Arc<Meter>,
 }
 
+/// Why a connection has no [`Caller`]. The port adds this to its requests instead.
+#[derive(Clone, Copy)]
+pub(super) struct Unidentified(pub &'static str);
+
+impl Unidentified {
+    pub const ANONYMOUS: Self =
+        Self("this call needs a service's certificate: `quorumline certify NAME` makes one");
+}
+
 impl Caller {
     pub fn of(extensions: &Extensions) -> Result<Self, Error> {
-        const ANONYMOUS: &str =
-            "this call needs a service's certificate: `quorumline certify NAME` makes one";
-        extensions.get().cloned().ok_or_else(|| Error::new(Code::Denied, ANONYMOUS))
+        let Unidentified(reason) = extensions.get().unwrap_or(&Unidentified::ANONYMOUS);
+        extensions.get().cloned().ok_or_else(|| Error::new(Code::Denied, *reason))
     }
 
     /// Counts memory against the caller for as long as the result is kept.

@@ -12,6 +12,7 @@
 //! `inbound`, `outbound`, `quic` and `meter` measure the memory, and `descriptors` the open files. The port knows nothing of what its routes do.
 
 mod account;
+mod admitted;
 mod caller;
 mod connections;
 mod descriptors;
@@ -46,6 +47,7 @@ use tracing::{debug, warn};
 
 pub use self::account::{Owner, Pool, Portion};
 pub use self::caller::Caller;
+use self::caller::Unidentified;
 pub use self::connections::Charge;
 use self::connections::{Connection, Connections};
 use self::descriptors::{Counted, Descriptors};
@@ -174,14 +176,19 @@ impl Port {
     ) -> Result<(), Failure> {
         match &self.tls {
             None => {
-                let (owner, service) = (Owner::Connection(connection.id), Some(ServiceName::root()));
+                let (owner, service) = (Owner::Connection(connection.id), Ok(ServiceName::root()));
                 self.serve_requests(socket, owner, service, connection, was_used).await
             }
             Some(tls) => {
-                let (stream, service) = tls.accept(socket).await?;
+                let (stream, admission) = tls.accept(connection.id, socket).await?;
+                let service = admission.as_ref().map(|it| it.service.clone()).map_err(|reason| *reason);
                 let owner = service.clone().map_or(Owner::Anonymous, Owner::Service);
                 connection.identify(&owner);
-                self.serve_requests(stream, owner, service, connection, was_used).await
+                let withdrawn = admission.as_ref().map(|it| it.withdrawn.clone()).unwrap_or_default();
+                tokio::select! {
+                    served = self.serve_requests(stream, owner, service, connection, was_used) => served,
+                    () = withdrawn.cancelled() => Ok(()),
+                }
             }
         }
     }
@@ -190,7 +197,7 @@ impl Port {
         &self,
         stream: impl AsyncRead + AsyncWrite + Send + Unpin + 'static,
         owner: Owner,
-        service: Option<ServiceName>,
+        service: Result<ServiceName, Unidentified>,
         connection: &Arc<Connection>,
         was_used: &AtomicBool,
     ) -> Result<(), Failure> {
@@ -202,12 +209,15 @@ impl Port {
             let (mut head, body) = request.into_parts();
             let meter = Meter::new(connection, &head);
             let body = inbound.body(&head, body, meter.clone());
-            if let Some(service) = service.clone() {
-                head.extensions.insert(Caller {
-                    service,
-                    account: connection.account(),
-                    meter: meter.clone(),
-                });
+            match service.clone() {
+                Ok(service) => {
+                    _ = head.extensions.insert(Caller {
+                        service,
+                        account: connection.account(),
+                        meter: meter.clone(),
+                    })
+                }
+                Err(reason) => _ = head.extensions.insert(reason),
             }
             let responding = self.router.clone().oneshot(Request::from_parts(head, body));
             async { responding.await.map(|response| Outbound::respond(response, meter)) }

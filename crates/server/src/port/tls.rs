@@ -6,106 +6,123 @@
 use std::io;
 use std::sync::Arc;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, ensure};
 use parking_lot::Mutex;
-use quorumline_state::ServiceName;
-use quorumline_transport::{Credentials, Identity, ShortChains};
-use rustls::client::verify_server_cert_signed_by_trust_anchor;
-use rustls::pki_types::pem::PemObject;
-use rustls::pki_types::{CertificateDer, PrivateKeyDer, UnixTime};
-use rustls::server::{ParsedCertificate, WebPkiClientVerifier};
-use rustls::{CertificateError, RootCertStore, ServerConfig};
+use quorumline_storage::store::Store;
+use quorumline_transport::{Credentials, Description, ShortChains, Undated, unix_time};
+use rustls::pki_types::{PrivateKeyDer, pem::PemObject};
+use rustls::server::WebPkiClientVerifier;
+use rustls::{RootCertStore, ServerConfig};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio_rustls::TlsAcceptor;
 use tokio_rustls::server::TlsStream;
 
+use super::admitted::{Admission, Admitted, Verifier};
+use super::caller::Unidentified;
 use crate::limits::TLS_RELOAD_INTERVAL;
-use crate::setup::{Renewal, TlsFolder};
+use crate::setup::{InUse, Renewal, Revocations, TlsFolder, date};
 
 pub struct Tls {
-    folder: TlsFolder,
-    cluster: String,
     renewal: Mutex<Renewal>,
-    acceptor: Mutex<TlsAcceptor>,
+    acceptor: Mutex<(TlsAcceptor, Verifier)>,
+    admitted: Admitted,
+    store: Store,
+    revocations: Mutex<Revocations>,
+    in_use: InUse,
 }
 
 impl Tls {
-    pub fn load(folder: TlsFolder, cluster: &str) -> Result<Self> {
+    /// Services' certificates must name `cluster`, and `store` says which are revoked.
+    pub fn load(folder: TlsFolder, cluster: &str, store: Store, in_use: InUse) -> Result<Self> {
         let files = folder.client_port()?;
         let acceptor = acceptor(&files).with_context(|| {
             format!("cannot use server.pem, server.key and authority.pem in {}", folder.0.display())
         })?;
         // The replica can vote all the same, and will take up a better certificate when one comes.
-        if let Err(error) = check_dates(&files) {
+        if let Err(error) = check_is_acceptable(&files) {
             tracing::error!(%error, "clients will refuse this port");
         }
-        let renewal = Mutex::new(Renewal::new("client port's", &folder, Some(files)));
-        Ok(Self { folder, cluster: cluster.into(), renewal, acceptor: Mutex::new(acceptor) })
-    }
-
-    pub async fn accept<S: AsyncRead + AsyncWrite + Unpin>(
-        &self,
-        socket: S,
-    ) -> io::Result<(TlsStream<S>, Option<ServiceName>)> {
-        let acceptor = self.acceptor.lock().clone();
-        let stream = acceptor.accept(socket).await?;
-        let certificate = stream.get_ref().1.peer_certificates().and_then(<[_]>::first);
-        let service = match certificate.and_then(|certificate| Identity::of(certificate)) {
-            Some(Identity::Service { cluster, name }) if cluster == self.cluster => {
-                ServiceName::parse(name.as_bytes())
-            }
-            _ => None,
+        let tls = Self {
+            renewal: Renewal::new("server", folder, files, in_use.clone()).into(),
+            acceptor: acceptor.into(),
+            admitted: Admitted::new(cluster),
+            store,
+            revocations: Mutex::default(),
+            in_use,
         };
-        Ok((stream, service))
+        tls.review_callers();
+        Ok(tls)
     }
 
-    /// New files apply to new connections.
+    pub(super) async fn accept<S: AsyncRead + AsyncWrite + Unpin>(
+        &self,
+        connection_id: u64,
+        socket: S,
+    ) -> io::Result<(TlsStream<S>, Result<Admission, Unidentified>)> {
+        let (acceptor, verifier) = self.acceptor.lock().clone();
+        let stream = acceptor.accept(socket).await?;
+        let chain = stream.get_ref().1.peer_certificates().unwrap_or_default();
+        let admission = self.admitted.admit(connection_id, chain, verifier);
+        Ok((stream, admission))
+    }
+
+    /// Takes up new files and new revocations. Never returns.
     pub async fn run_reload(self: Arc<Self>) {
         loop {
             tokio::time::sleep(TLS_RELOAD_INTERVAL).await;
             let tls = self.clone();
-            let _ = tokio::task::spawn_blocking(move || tls.reload()).await;
+            let _ = tokio::task::spawn_blocking(move || (tls.reload(), tls.review_callers())).await;
         }
     }
 
     fn reload(&self) {
-        self.renewal.lock().check(self.folder.client_port(), |files| {
-            check_dates(files)?;
+        self.renewal.lock().check(|files| {
+            check_is_acceptable(files)?;
             *self.acceptor.lock() = acceptor(files)?;
             Ok(())
         });
     }
-}
 
-/// Fails if the certificate has expired, or is not valid yet. Its issuer is for clients to judge, and may be unknown to us, so
-/// we give the verifier none. It checks the dates before it looks for one.
-fn check_dates(files: &Credentials) -> Result<()> {
-    let certificate = CertificateDer::from_pem_slice(files.certificate.as_bytes())?;
-    let (parsed, no_issuers) = (ParsedCertificate::try_from(&certificate)?, RootCertStore::empty());
-    match verify_server_cert_signed_by_trust_anchor(&parsed, &no_issuers, &[], UnixTime::now(), &[]) {
-        Err(rustls::Error::InvalidCertificate(
-            error @ (CertificateError::Expired
-            | CertificateError::ExpiredContext { .. }
-            | CertificateError::NotValidYet
-            | CertificateError::NotValidYetContext { .. }),
-        )) => bail!("server.pem is not valid at this time: {error}"),
-        _ => Ok(()),
+    fn review_callers(&self) {
+        if let Some(revoked) = self.revocations.lock().refresh(&self.store) {
+            self.admitted.set_revoked(revoked);
+        }
+        let verifier = self.acceptor.lock().1.clone();
+        self.in_use.note("caller", self.admitted.review(&verifier));
     }
 }
 
-fn acceptor(files: &Credentials) -> Result<TlsAcceptor> {
+/// Fails if every client would refuse the certificate. Its issuer is for them to judge, and may be unknown to us.
+fn check_is_acceptable(files: &Credentials) -> Result<()> {
+    let it = Description::of_first(&files.certificate).context("server.pem cannot be read")?;
+    let (from, until) = (date(it.not_before), date(it.not_after));
+    ensure!(
+        it.is_valid_at(unix_time()),
+        "server.pem is not valid at this time, but from {from} until {until}"
+    );
+    ensure!(it.is_for_servers, "server.pem is not for servers: its extended key usage lacks serverAuth");
+    ensure!(
+        !it.names.is_empty(),
+        "server.pem names no host: clients read subjectAltName, and not the common name"
+    );
+    Ok(())
+}
+
+fn acceptor(files: &Credentials) -> Result<(TlsAcceptor, Verifier)> {
     #[allow(deprecated, reason = "ring lacks post-quantum key exchange, but builds with no extra tools")]
     let provider = Arc::new(rustls::crypto::ring::default_provider());
     let mut authorities = RootCertStore::empty();
-    for authority in CertificateDer::pem_slice_iter(files.authority.as_bytes()) {
-        authorities.add(authority?)?;
+    for authority in quorumline_pem::certificates(&files.authority)? {
+        authorities.add(authority)?;
     }
     let verifier = WebPkiClientVerifier::builder_with_provider(authorities.into(), provider.clone());
-    let chain = CertificateDer::pem_slice_iter(files.certificate.as_bytes()).collect::<Result<_, _>>()?;
+    let verifier: Verifier = Arc::new(ShortChains(verifier.allow_unauthenticated().build()?));
+    let chain = quorumline_pem::certificates(&files.certificate)?;
     let mut config = ServerConfig::builder_with_provider(provider)
         .with_safe_default_protocol_versions()?
-        .with_client_cert_verifier(Arc::new(ShortChains(verifier.allow_unauthenticated().build()?)))
+        // `Admitted` checks the dates. A TLS alert would often reach the caller as a mere broken pipe.
+        .with_client_cert_verifier(Arc::new(Undated(verifier.clone())))
         .with_single_cert(chain, PrivateKeyDer::from_pem_slice(files.key.as_bytes())?)?;
     config.alpn_protocols = vec![b"h2".into(), b"http/1.1".into()];
-    Ok(Arc::new(config).into())
+    Ok((Arc::new(config).into(), verifier))
 }

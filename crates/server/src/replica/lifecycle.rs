@@ -19,7 +19,7 @@ use tracing::{info, warn};
 use super::role::ReplicaRole;
 use super::{admin, expiry, observe, versions};
 use crate::config::Config;
-use crate::engine::Engine;
+use crate::engine::{Engine, Handle};
 use crate::failure::Failure;
 use crate::limits::DRAIN_TIME_MAX;
 use crate::memory::Memory;
@@ -70,6 +70,11 @@ fn repair(config: &Config, folder: &DataFolder, failure: &Failure) -> Result<()>
     }
 }
 
+fn client_tls(config: &Config, engine: &Handle) -> Result<Tls> {
+    let cluster = config.access.services_of.as_deref().unwrap_or(engine.cluster_name());
+    Tls::load(TlsFolder::of(config), cluster, engine.store().clone(), engine.certificates().clone())
+}
+
 async fn serve(config: &Config, folder: Arc<DataFolder>, mut last_failure: Option<&Failure>) -> Result<()> {
     let started = Instant::now();
     let signalled = stop_signal()?;
@@ -106,9 +111,7 @@ async fn serve(config: &Config, folder: Arc<DataFolder>, mut last_failure: Optio
     let serving = async {
         let address = config.client_listen_address()?;
         let listener = listen(address)?;
-        let tls = (!config.access.open)
-            .then(|| Tls::load(TlsFolder::of(config), handle.cluster_name()))
-            .transpose()?;
+        let tls = (!config.access.open).then(|| client_tls(config, &handle)).transpose()?;
         let endpoint = Endpoint { listener, tls, hosts: config.client_hosts()?, memory };
         let service = Service::new(Arc::new(ReplicaRole::new(handle.clone(), position.clone())), position);
         let mut tasks = JoinSet::new();

@@ -216,9 +216,9 @@ impl DataFolder {
         let (disk, limits) = (folder.part(STORE)?, super::store_limits(config.storage.retained_bytes));
         let store = match backup {
             None => Store::found(disk, limits, genesis.slot(), genesis.encode())?,
-            Some(Backup { path, history, first_position, hold_leases_ms }) => {
-                let file = fs::File::open(path).with_context(|| format!("cannot read {}", path.display()))?;
-                Store::import(disk, limits, io::BufReader::new(file), genesis.slot(), genesis.encode())
+            Some(Backup { path, open, history, first_position, hold_leases_ms }) => {
+                let file = open().with_context(|| format!("cannot read {}", path.display()))?;
+                Store::import(disk, limits, file, genesis.slot(), genesis.encode())
                     .and_then(|store| {
                         store.begin_history(history, first_position, hold_leases_ms).map(|()| store)
                     })

@@ -1,7 +1,7 @@
 //! What must be on disk before a replica can start, and how it gets there.
 //!
 //! ```text
-//! CLUSTER/authority/     the key that issues certificates; no replica needs it
+//! CLUSTER/authority/     the key that issues certificates, its settings, and copies of what it has issued; no replica needs it
 //! CLUSTER/root/          a client certificate with every right
 //! CLUSTER/NAME/          all that one member needs, to be moved to its host
 //!     config.toml
@@ -16,16 +16,20 @@ mod anchors;
 mod cluster;
 mod data;
 mod identity;
+mod in_use;
 mod restore;
+mod revocations;
 mod store_limits;
 mod tls;
 
 pub use address::check_new_addresses;
 pub(crate) use anchors::find_anchor;
-pub use cluster::{ClusterFolder, Founding};
+pub use cluster::{ClusterFolder, Founding, Issuer, Issuing, parse_lifetime};
 pub use data::{DataFolder, VouchTerms};
 pub use identity::Membership;
 pub(crate) use identity::random_bytes;
+pub use in_use::{InUse, date};
 pub use restore::Backup;
+pub(crate) use revocations::Revocations;
 pub(crate) use store_limits::store_limits;
 pub use tls::{Renewal, TlsFolder};

@@ -5,6 +5,7 @@
 //! common is the time of day, so each goes on from the microseconds since 1970. A log then stays below every later
 //! restore as long as it averages under a million entries a second, and JSON's numbers hold its positions until about 2220.
 
+use std::io::Read;
 use std::path::Path;
 use std::time::Duration;
 
@@ -15,9 +16,13 @@ use quorumline_state::limits::FIRST_POSITION_MAX;
 /// The start of 2025. A clock that says less has not been set.
 const CLOCK_MIN: Duration = Duration::from_secs(1_735_689_600);
 
+/// Gives a backup's plain bytes from their start, each time that it is called.
+type Open<'a> = &'a dyn Fn() -> Result<Box<dyn Read>>;
+
 #[derive(Clone, Copy)]
 pub struct Backup<'a> {
     pub path: &'a Path,
+    pub open: Open<'a>,
     /// The history that the restore begins. Every founder gets the same.
     pub history: History,
     /// The position of the first new entry.
@@ -29,12 +34,18 @@ pub struct Backup<'a> {
 impl<'a> Backup<'a> {
     /// Plans the restore of a backup that ends at `position`. `now` counts from 1970. `chosen` is a first position that the
     /// operator gave, which stands in for the clock.
-    pub fn new(path: &'a Path, position: u64, now: Duration, chosen: Option<u64>) -> Result<Self> {
+    pub fn new(
+        path: &'a Path,
+        open: Open<'a>,
+        position: u64,
+        now: Duration,
+        chosen: Option<u64>,
+    ) -> Result<Self> {
         let first_position = first_position(position, now, chosen)?;
         // Restores sort by the clock whatever their positions are, unless it cannot be right.
         let began_at_micros = self::first_position(0, now, None).unwrap_or(first_position);
         let history = History { id: rand::random(), began_at_micros };
-        Ok(Self { path, history, first_position, hold_leases_ms: None })
+        Ok(Self { path, open, history, first_position, hold_leases_ms: None })
     }
 }
 

@@ -1,52 +1,80 @@
 //! A folder of certificates: `authority.pem`, and `ROLE.pem` with `ROLE.key` for each role.
 
-use std::fs::{self, DirBuilder, OpenOptions, Permissions};
+use std::fs::{DirBuilder, OpenOptions, Permissions};
 use std::io::Write;
 use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
+use quorumline_pem::Files;
 use quorumline_replica::consensus::MemberId;
 use quorumline_storage::disk::make_durable;
-use quorumline_transport::{Credentials, Identity};
+use quorumline_transport::{Credentials, Description, Holder, Identity};
 use tracing::{info, warn};
 
-use super::Membership;
+use super::{InUse, Membership};
 use crate::config::Config;
 
-/// Notices that the files of one role have changed.
+/// Notices that the files of one role have changed, and reports which are in use.
 pub struct Renewal {
     role: &'static str,
-    folder: PathBuf,
-    in_use: Option<Credentials>,
+    folder: TlsFolder,
+    in_use: Credentials,
+    /// Of the certificate in use, and of its authority.
+    descriptions: [Option<Description>; 2],
+    report: InUse,
     /// Why the files could not be used at the last check. Each reason is logged once.
     complaint: Option<String>,
 }
 
 impl Renewal {
-    pub fn new(role: &'static str, folder: &TlsFolder, in_use: Option<Credentials>) -> Self {
-        Self { role, folder: folder.0.clone(), in_use, complaint: None }
+    pub fn new(role: &'static str, folder: TlsFolder, in_use: Credentials, report: InUse) -> Self {
+        let renewal = Self { role, folder, descriptions: describe(&in_use), in_use, report, complaint: None };
+        renewal.report();
+        renewal
+    }
+
+    pub fn certificate(&self) -> Option<&Description> {
+        self.descriptions[0].as_ref()
+    }
+
+    /// A peer's authority is left out, since no peer minds its dates.
+    fn report(&self) {
+        let [certificate, authority] = self.descriptions.clone();
+        self.report.note(self.role, certificate);
+        match self.role {
+            "server" => self.report.note("server authority", authority),
+            "service" => self.report.note("service authority", authority),
+            _ => {}
+        }
     }
 
     /// Hands on files that are new. Bad ones, such as half of a new pair, must change nothing. They are tried again at each
     /// check, since a certificate that is not valid yet will be.
-    pub fn check(&mut self, files: Result<Credentials>, take_up: impl FnOnce(&Credentials) -> Result<()>) {
+    pub fn check(&mut self, take_up: impl FnOnce(&Credentials) -> Result<()>) {
+        let files = self.folder.read(self.role);
+        let whose = if self.role == "server" { "client port's" } else { self.role };
         let renew = |files: Credentials| {
-            if Some(&files) != self.in_use.as_ref() {
+            if files != self.in_use {
                 take_up(&files)?;
                 // The old ones may soon be refused. The folder may lie on a file system that takes no sync.
-                _ = make_durable(&self.folder);
-                info!("reloaded the {} certificates", self.role);
-                self.in_use = Some(files);
+                _ = make_durable(&self.folder.0);
+                info!("reloaded the {whose} certificates");
+                (self.descriptions, self.in_use) = (describe(&files), files);
             }
             Ok(())
         };
         let complaint = files.and_then(renew).err().map(|error| format!("{error:#}"));
         if let Some(error) = complaint.as_ref().filter(|_| complaint != self.complaint) {
-            warn!(%error, "the new {} certificates are unusable: keeping the old", self.role);
+            warn!(%error, "the new {whose} certificates are unusable: keeping the old");
         }
         self.complaint = complaint;
+        self.report();
     }
+}
+
+fn describe(files: &Credentials) -> [Option<Description>; 2] {
+    [Description::of_first(&files.certificate), Description::of_issuer(files)]
 }
 
 pub struct TlsFolder(pub PathBuf);
@@ -71,31 +99,37 @@ impl TlsFolder {
     /// Who the peer certificate says that this replica is.
     pub fn membership(&self) -> Result<Membership> {
         let Some(Identity::Peer { cluster, member }) = self.peer()?.identity() else {
-            bail!("{} is not a replica's certificate", self.0.join("peer.pem").display());
+            bail!(
+                "{} is not a replica's certificate, which has the DNS name ID.peer.CLUSTER.quorumline.internal",
+                Files::of(&self.0, "peer").certificate.display()
+            );
         };
         Ok(Membership { cluster, member: MemberId(member) })
     }
 
     fn read(&self, role: &str) -> Result<Credentials> {
-        Ok(Credentials {
-            authority: self.read_file("authority.pem")?,
-            certificate: self.read_file(&format!("{role}.pem"))?,
-            key: self.read_file(&format!("{role}.key"))?,
-        })
-    }
-
-    pub(super) fn read_file(&self, name: &str) -> Result<String> {
-        let path = self.0.join(name);
-        let text = fs::read_to_string(&path)
-            .with_context(|| format!("cannot read {} as PEM text", path.display()))?;
-        // Some editors begin a file with a byte order mark, and a PEM parser then skips its first block in silence.
-        Ok(text.replace('\u{feff}', ""))
+        let [authority, certificate, key] = Files::of(&self.0, role).read()?;
+        Ok(Credentials { authority, certificate, key })
     }
 
     pub fn write(&self, role: &str, credentials: &Credentials) -> Result<()> {
         write_file(&self.0.join("authority.pem"), &credentials.authority, 0o644)?;
         write_file(&self.0.join(format!("{role}.pem")), &credentials.certificate, 0o644)?;
         write_file(&self.0.join(format!("{role}.key")), &credentials.key, 0o600)
+    }
+
+    /// Writes a new key and a signing request for it, and returns the request's path. It never replaces a key, which may be in use.
+    pub fn write_request(&self, holder: &Holder, cluster: &str) -> Result<PathBuf> {
+        let (request, key) = holder.request(cluster)?;
+        let [request_path, key_path] =
+            ["csr", "key"].map(|kind| self.0.join(format!("{}.{kind}", holder.role())));
+        ensure!(
+            !key_path.exists(),
+            "{} exists, and may be in use: choose another folder",
+            key_path.display()
+        );
+        write_file(&key_path, &key, 0o600)?;
+        write_file(&request_path, &request, 0o644).map(|()| request_path)
     }
 }
 

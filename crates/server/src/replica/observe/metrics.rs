@@ -23,6 +23,7 @@ pub fn scrape(engine: &Handle, is_hung: bool) -> Registry {
     register_levels(&mut registry, engine, &status, is_hung);
     register_space(&mut registry, engine);
     monitoring::register_versions(&mut registry, status.cluster_version);
+    engine.certificates().register(&mut registry);
     register_peers(&mut registry, &status, engine);
     registry
 }

@@ -83,8 +83,11 @@ mod tests {
         let folder = tempfile::tempdir().unwrap();
         let (peer_address, client_address) = ("127.0.0.1:1".into(), "127.0.0.1:2".into());
         let members = &[Contact { id: 1, name: "a".into(), peer_address, client_address }];
-        ClusterFolder::found(folder.path(), &Founding { name: "test", members, open: true, backup: None })
-            .unwrap();
+        ClusterFolder::found(
+            folder.path(),
+            &Founding { name: "test", members, open: true, backup: None, issuing: Default::default() },
+        )
+        .unwrap();
         let path = folder.path().join("a/config.toml");
         let mut config = Config::load(&path).unwrap();
         config.listen.peer = Some(([127, 0, 0, 1], 0).into());

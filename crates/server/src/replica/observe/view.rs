@@ -14,6 +14,7 @@ use crate::port::Caller;
 /// The status for the request that has these `extensions`. Without a service's certificate it shows no address.
 pub fn status(engine: &Handle, extensions: &Extensions) -> StatusResponse {
     let mut status = full_status(engine);
+    status.certificates = engine.certificates().views(Caller::of(extensions).is_ok());
     if Caller::of(extensions).is_err() {
         for member in status.replicas.iter_mut().filter_map(|replica| replica.member.as_mut()) {
             (member.peer_address, member.client_address) = Default::default();
@@ -48,6 +49,7 @@ pub(super) fn full_status(engine: &Handle) -> StatusResponse {
         replicas: status.members.list.iter().map(view).collect(),
         members_version: status.members.version,
         short_log: engine.store().is_log_short(),
+        certificates: Vec::new(),
         waits,
         waited_ms: milliseconds(waited),
     }

@@ -10,15 +10,20 @@
 //!
 //! So neither a service nor a client port can ever pass for a peer.
 
+mod authority;
+mod description;
+mod holder;
+mod undated;
+
 use std::fmt;
 
-use rcgen::{
-    BasicConstraints, CertificateParams, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyPair,
-    KeyUsagePurpose, SanType,
-};
 use rustls::pki_types::{CertificateDer, pem::PemObject};
 use webpki::EndEntityCert;
 
+pub use self::authority::{Authority, LIFETIME_DEFAULT};
+pub use self::description::{Description, fingerprint, unix_time};
+pub use self::holder::Holder;
+pub use self::undated::Undated;
 use crate::PeerId;
 
 const RESERVED_DOMAIN: &str = ".quorumline.internal";
@@ -35,8 +40,14 @@ pub enum CertificateError {
     ReservedHost(String),
     #[error("the {0} is not valid PEM: check that the file is the right one, and whole")]
     Pem(&'static str),
-    #[error("this is not a cluster's authority, or the key belongs to another certificate")]
-    NotAnAuthority,
+    #[error(transparent)]
+    File(#[from] quorumline_pem::Unusable),
+    #[error("{0:?} is neither a DNS name nor an IP address: give it without a scheme or a port")]
+    Host(String),
+    #[error("this is no usable authority: {0}")]
+    NotAnAuthority(&'static str),
+    #[error("this is no usable signing request: {0}")]
+    Request(&'static str),
     #[error("this is not a peer certificate: use the one that was issued for this replica")]
     NotAPeer,
     #[error("the new certificate is for {new}, but this replica is {current}")]
@@ -108,108 +119,6 @@ pub(crate) fn peer_name(cluster: &str, member: PeerId) -> String {
     format!("{member}.peer.{cluster}{RESERVED_DOMAIN}")
 }
 
-/// A cluster's certificate authority. Replicas never need its key.
-pub struct Authority {
-    cluster: String,
-    certificate: String,
-    issuer: Issuer<'static, KeyPair>,
-}
-
-impl Authority {
-    /// Makes the authority of a new cluster. Clusters that share a name still refuse each other.
-    pub fn generate(cluster: &str) -> Result<Authority, CertificateError> {
-        let allowed = |c: char| c.is_ascii_lowercase() || c.is_ascii_digit() || c == '-';
-        let is_label = (1..=63).contains(&cluster.len()) && cluster.trim_matches('-') == cluster;
-        if !is_label || !cluster.chars().all(allowed) {
-            return Err(CertificateError::ClusterName(cluster.into()));
-        }
-        let (params, key) = (authority_params(cluster)?, KeyPair::generate()?);
-        let certificate = params.self_signed(&key)?.pem();
-        Ok(Authority { cluster: cluster.into(), certificate, issuer: Issuer::new(params, key) })
-    }
-
-    /// Reads back what [`Self::certificate_pem`] and [`Self::key_pem`] gave.
-    pub fn from_pem(certificate: &str, key: &str) -> Result<Authority, CertificateError> {
-        let key = KeyPair::from_pem(key).map_err(|_| CertificateError::Pem("authority's key"))?;
-        let der = CertificateDer::from_pem_slice(certificate.as_bytes())
-            .map_err(|_| CertificateError::Pem("authority's certificate"))?;
-        let parsed = EndEntityCert::try_from(&der).map_err(|_| CertificateError::NotAnAuthority)?;
-        let cluster = parsed
-            .valid_dns_names()
-            .find_map(|name| name.strip_suffix(RESERVED_DOMAIN))
-            .filter(|cluster| !cluster.contains('.'))
-            .filter(|_| parsed.subject_public_key_info().ends_with(key.public_key_raw()))
-            .ok_or(CertificateError::NotAnAuthority)?;
-        let issuer = Issuer::new(authority_params(cluster)?, key);
-        Ok(Authority { cluster: cluster.into(), certificate: certificate.into(), issuer })
-    }
-
-    pub fn cluster(&self) -> &str {
-        &self.cluster
-    }
-
-    pub fn certificate_pem(&self) -> &str {
-        &self.certificate
-    }
-
-    pub fn key_pem(&self) -> String {
-        self.issuer.key().serialize_pem()
-    }
-
-    /// Credentials for a replica's peer port.
-    pub fn issue_peer(&self, member: PeerId) -> Result<Credentials, CertificateError> {
-        let params = CertificateParams::new([peer_name(&self.cluster, member)])?;
-        let uses = [ExtendedKeyUsagePurpose::ServerAuth, ExtendedKeyUsagePurpose::ClientAuth];
-        self.issue(params, &format!("member {member}"), &uses)
-    }
-
-    /// Credentials for a replica's client port, valid for these DNS names and IP addresses.
-    pub fn issue_server(&self, hosts: &[String]) -> Result<Credentials, CertificateError> {
-        let is_reserved = |host: &&String| host.to_ascii_lowercase().contains(RESERVED_DOMAIN);
-        if let Some(host) = hosts.iter().find(is_reserved) {
-            return Err(CertificateError::ReservedHost(host.clone()));
-        }
-        self.issue(CertificateParams::new(hosts)?, "client port", &[ExtendedKeyUsagePurpose::ServerAuth])
-    }
-
-    /// Credentials for a service that uses the log.
-    pub fn issue_service(&self, name: &str) -> Result<Credentials, CertificateError> {
-        let allowed = |c: char| c.is_ascii_alphanumeric() || "._-".contains(c);
-        if !(1..=64).contains(&name.len()) || !name.chars().all(allowed) {
-            return Err(CertificateError::ServiceName(name.into()));
-        }
-        let mut params = CertificateParams::default();
-        let uri = format!("{SERVICE_SCHEME}{}/service/{name}", self.cluster);
-        params.subject_alt_names = vec![SanType::URI(uri.try_into()?)];
-        self.issue(params, name, &[ExtendedKeyUsagePurpose::ClientAuth])
-    }
-
-    fn issue(
-        &self,
-        mut params: CertificateParams,
-        common_name: &str,
-        uses: &[ExtendedKeyUsagePurpose],
-    ) -> Result<Credentials, CertificateError> {
-        params.distinguished_name.push(DnType::CommonName, common_name);
-        params.key_usages = vec![KeyUsagePurpose::DigitalSignature];
-        params.extended_key_usages = uses.to_vec();
-        params.use_authority_key_identifier_extension = true;
-        let key = KeyPair::generate()?;
-        let certificate = params.signed_by(&key, &self.issuer)?.pem();
-        Ok(Credentials { authority: self.certificate.clone(), certificate, key: key.serialize_pem() })
-    }
-}
-
-/// Depends on the cluster's name alone, so that an authority can be rebuilt from its two files.
-fn authority_params(cluster: &str) -> Result<CertificateParams, rcgen::Error> {
-    let mut params = CertificateParams::new([format!("{cluster}{RESERVED_DOMAIN}")])?;
-    params.distinguished_name.push(DnType::OrganizationName, "Quorumline");
-    params.distinguished_name.push(DnType::CommonName, cluster);
-    params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
-    params.key_usages = vec![KeyUsagePurpose::KeyCertSign, KeyUsagePurpose::CrlSign];
-    Ok(params)
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -234,6 +143,37 @@ mod tests {
         for host in ["7.peer.edge.quorumline.internal", "*.peer.edge.Quorumline.Internal"] {
             assert!(matches!(authority.issue_server(&[host.into()]), Err(CertificateError::ReservedHost(_))));
         }
+    }
+
+    #[test]
+    fn a_certificate_is_valid_from_a_little_before_its_issue_and_never_outlasts_its_authority() {
+        let authority = Authority::generate("edge").unwrap();
+        let describe = |pem: &str| Description::of_first(pem).unwrap();
+        let issued = describe(&authority.issue_peer(1).unwrap().certificate);
+        assert_eq!(issued.lifetime_seconds(), 366 * 86_400);
+        assert!(issued.trouble(unix_time() - 80_000).is_none());
+        let days = |days: i64| issued.trouble(issued.not_after - days * 86_400);
+        assert_eq!([days(61), days(59), days(-1)], [None, Some("expires soon"), Some("has expired")]);
+        assert!(days(367).unwrap().contains("not valid yet"));
+
+        let end = describe(authority.certificate_pem()).not_after;
+        let endless = authority.with_lifetime(std::time::Duration::MAX).issue_service("web").unwrap();
+        assert_eq!(describe(&endless.certificate).not_after, end);
+    }
+
+    #[test]
+    fn a_signing_request_gives_only_its_key_and_never_a_name() {
+        let authority = Authority::generate("edge").unwrap();
+        let (request, key) = Holder::Service("root".into()).request("edge").unwrap();
+        let certificate = authority.sign(&Holder::Service("web".into()), &request).unwrap();
+        let der = CertificateDer::from_pem_slice(certificate.as_bytes()).unwrap();
+        assert!(quorumline_pem::is_key_of(&*quorumline_pem::key(&key).unwrap(), &der));
+        assert_eq!(Description::of(&der).unwrap().names, ["quorumline://edge/service/web"]);
+
+        let mut forged = pem::parse(&request).unwrap().into_contents();
+        *forged.last_mut().unwrap() ^= 1;
+        let forged = pem::encode(&pem::Pem::new("CERTIFICATE REQUEST", forged));
+        assert!(matches!(authority.sign(&Holder::Peer(1), &forged), Err(CertificateError::Request(_))));
     }
 
     #[test]

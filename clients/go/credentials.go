@@ -1,0 +1,129 @@
+package quorumline
+
+import (
+	"bytes"
+	"context"
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"time"
+	"weak"
+
+	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/credentials/insecure"
+
+	"quorumline.example/quorumline/internal/limits"
+)
+
+// origins maps each result of LoadCredentials, by a weak pointer, to its origin. A tls.Config has no place for that,
+// and no callback that could renew its authorities.
+var origins sync.Map
+
+type origin struct {
+	folder string
+	files  [3]string
+}
+
+// LoadCredentials reads authority.pem, service.pem and service.key from a folder made by `quorumline certify`,
+// or else ca.crt, tls.crt and tls.key.
+//
+// A client that is given the result, and not a clone of it, reads the folder again every second. It moves to renewed
+// files by itself, and ignores unusable ones.
+func LoadCredentials(folder string) (*tls.Config, error) {
+	config, files, err := load(folder)
+	if err != nil {
+		return nil, fmt.Errorf("quorumline: unusable credentials in %s: %w", folder, err)
+	}
+	// The program may change its working folder later.
+	if folder, err := filepath.Abs(folder); err == nil {
+		key := weak.Make(config)
+		origins.Store(key, origin{folder, files})
+		runtime.AddCleanup(config, origins.Delete, any(key))
+	}
+	return config, nil
+}
+
+func load(folder string) (config *tls.Config, files [3]string, err error) {
+	exists := func(name string) bool {
+		_, err := os.Stat(filepath.Join(folder, name))
+		return err == nil
+	}
+	names := [3]string{"authority.pem", "service.pem", "service.key"}
+	if !exists(names[1]) && exists("tls.crt") {
+		names[1], names[2] = "tls.crt", "tls.key"
+		if !exists(names[0]) {
+			names[0] = "ca.crt"
+		}
+	}
+	for index, name := range names {
+		pem, err := os.ReadFile(filepath.Join(folder, name))
+		if err != nil {
+			return nil, files, err
+		} else if !bytes.Contains(pem, []byte("-----BEGIN")) {
+			return nil, files, fmt.Errorf("%s is not PEM in UTF-8: convert DER, PKCS #12 or UTF-16 first", name)
+		} else if index == 2 && bytes.Contains(pem, []byte("ENCRYPTED")) {
+			return nil, files, fmt.Errorf("%s is encrypted with a passphrase: remove that with `openssl pkey`", name)
+		}
+		// A PEM parser skips the block after a byte order mark in silence.
+		files[index] = string(bytes.ReplaceAll(pem, []byte("\uFEFF"), nil))
+	}
+	identity, err := tls.X509KeyPair([]byte(files[1]), []byte(files[2]))
+	if err != nil {
+		return nil, files, err
+	}
+	roots := x509.NewCertPool()
+	if !roots.AppendCertsFromPEM([]byte(files[0])) {
+		return nil, files, errors.New(names[0] + " holds no certificate")
+	}
+	return &tls.Config{Certificates: []tls.Certificate{identity}, RootCAs: roots}, files, nil
+}
+
+// security holds the credentials for new connections.
+type security = atomic.Pointer[credentials.TransportCredentials]
+
+func secure(current *security, config *tls.Config) {
+	chosen := insecure.NewCredentials()
+	if config != nil {
+		chosen = credentials.NewTLS(config)
+	}
+	current.Store(&chosen)
+}
+
+// watchFiles keeps current up with the folder that config came from, if any, until ctx ends.
+func watchFiles(ctx context.Context, current *security, config *tls.Config) {
+	found, _ := origins.Load(weak.Make(config))
+	inUse, isLoaded := found.(origin)
+	for isLoaded && rest(ctx, limits.CredentialsInterval) {
+		if fresh, files, err := load(inUse.folder); err == nil && files != inUse.files {
+			renewed := config.Clone()
+			renewed.Certificates, renewed.RootCAs, inUse.files = fresh.Certificates, fresh.RootCAs, files
+			secure(current, renewed)
+		}
+	}
+}
+
+// leaveOnceRenewed ends a connection once there are newer credentials than its own, and the replica accepts them.
+func (l *link) leaveOnceRenewed(ctx context.Context, old *connection) {
+	for rest(ctx, limits.CredentialsInterval) {
+		// The links take turns, so that the others carry the calls meanwhile.
+		if l.security.Load() != old.credentials && rest(ctx, time.Duration(l.replica)*limits.Redial) && l.isAnswered(ctx) {
+			old.hangUp(errRenewed)
+		}
+	}
+}
+
+// rest reports false if ctx has ended first.
+func rest(ctx context.Context, duration time.Duration) bool {
+	select {
+	case <-time.After(duration):
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}

@@ -1,0 +1,77 @@
+"""A service's certificate and key, and how a running client keeps up with their files."""
+
+import asyncio
+import ssl
+from contextlib import suppress
+from dataclasses import dataclass, field
+from os import PathLike
+from pathlib import Path
+from typing import Self
+
+import grpc
+
+from . import _limits as limits
+from .errors import Invalid
+
+
+@dataclass(frozen=True, slots=True)
+class Credentials:
+    """A service's identity, in PEM."""
+
+    authority: bytes
+    certificate: bytes
+    key: bytes = field(repr=False)
+    folder: Path | None = field(default=None, init=False, compare=False)
+    """Where `load` found these. A client reads it again every second, and moves to renewed files."""
+
+    @classmethod
+    def load(cls, folder: str | PathLike[str]) -> Self:
+        """Reads a folder made by `quorumline certify`, or one with ca.crt, tls.crt and tls.key."""
+        folder = Path(folder).absolute()
+        paths = _paths(folder)
+        loaded = cls(*map(_read, paths))
+        if b"ENCRYPTED" in loaded.key:
+            raise Invalid(f"{paths[2]} is encrypted with a passphrase: remove that with `openssl pkey`")
+        # gRPC would only fail each handshake, and not say why.
+        try:
+            ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT).load_cert_chain(paths[1], paths[2], password="")
+        except ssl.SSLError as error:
+            raise Invalid(f"{paths[1]} and {paths[2]} are not a certificate and its key: {error}") from error
+        if b"-----BEGIN CERTIFICATE-----" not in loaded.authority:
+            raise Invalid(f"{paths[0]} holds no certificate")
+        object.__setattr__(loaded, "folder", folder)
+        return loaded
+
+
+def _paths(folder: Path) -> tuple[Path, Path, Path]:
+    authority, certificate = folder / "authority.pem", folder / "service.pem"
+    if not certificate.exists() and (folder / "tls.crt").exists():
+        return authority if authority.exists() else folder / "ca.crt", folder / "tls.crt", folder / "tls.key"
+    return authority, certificate, folder / "service.key"
+
+
+def _read(path: Path) -> bytes:
+    pem = path.read_bytes()
+    if b"-----BEGIN" not in pem:
+        raise Invalid(f"{path} is not PEM in UTF-8: convert DER, PKCS #12 or UTF-16 first")
+    # A PEM parser may skip the block after a byte order mark in silence.
+    return pem.replace(b"\xef\xbb\xbf", b"")
+
+
+class Security:
+    """The credentials for new connections."""
+
+    def __init__(self, credentials: Credentials | None) -> None:
+        self._take_up(credentials)
+
+    def _take_up(self, files: Credentials | None) -> None:
+        self._files = files
+        self.tls = files and grpc.ssl_channel_credentials(files.authority, files.key, files.certificate)
+
+    async def watch(self) -> None:
+        """Keeps up with the folder. Unusable files, such as half of a new pair, change nothing."""
+        while self._files and (folder := self._files.folder):
+            await asyncio.sleep(limits.CREDENTIALS_INTERVAL)
+            with suppress(OSError, Invalid):
+                if (files := await asyncio.to_thread(Credentials.load, folder)) != self._files:
+                    self._take_up(files)

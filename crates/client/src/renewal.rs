@@ -1,0 +1,35 @@
+//! Moves a running client to renewed credentials.
+
+use std::sync::Weak;
+
+use tokio::{task::spawn_blocking, time::sleep};
+
+use crate::{Config, Credentials, Error, client::Shared, limits::CREDENTIALS_INTERVAL};
+
+/// Each connection lasts until one with the new credentials has been opened.
+pub(crate) fn renew(shared: &Shared, credentials: Credentials) -> Result<(), Error> {
+    let renewed = Config { credentials: Some(credentials), ..shared.config.clone() }.endpoints()?;
+    for (link, (_, endpoint)) in shared.driver.endpoints.iter().zip(renewed) {
+        link.send_replace(endpoint);
+    }
+    Ok(())
+}
+
+/// Watches the credentials' folder until the client is dropped. Unusable files, such as half of a new pair, change nothing.
+pub(crate) async fn watch(client: Weak<Shared>, mut in_use: Credentials) {
+    let mut complaint = None;
+    while let Some(folder) = in_use.folder.clone() {
+        sleep(CREDENTIALS_INTERVAL).await;
+        let files = spawn_blocking(|| Credentials::load(folder)).await;
+        let (Ok(files), Some(shared)) = (files, client.upgrade()) else { return };
+        let take_up = |files: Credentials| match files == in_use {
+            true => Ok(()),
+            false => renew(&shared, files.clone()).map(|()| in_use = files),
+        };
+        let earlier =
+            std::mem::replace(&mut complaint, files.and_then(take_up).err().map(|it| it.to_string()));
+        if let Some(error) = complaint.as_ref().filter(|_| complaint != earlier) {
+            tracing::warn!(error, "the new credentials are unusable: keeping the old");
+        }
+    }
+}

@@ -1,0 +1,200 @@
+//! `quorumline certificate`: looks at certificates, revokes them, and handles signing requests.
+
+use std::io::{self, Write};
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail, ensure};
+use clap::{Args, Subcommand};
+use futures::future::join_all;
+use quorumline_api::StatusRequest;
+use quorumline_client::{Append, Client, Consistency, Error};
+use quorumline_server::setup::{TlsFolder, date};
+use quorumline_state::{REVOKED_KEY, revoked_in};
+use quorumline_transport::{Description, Holder, Identity, unix_time};
+
+use super::issue::Issuer;
+use super::remote::Remote;
+use crate::client::{Target, of_read};
+use crate::runtime::block_on;
+use crate::text;
+
+/// How long a member has to say which key it uses.
+const MEMBER_WAIT: Duration = Duration::from_secs(3);
+
+#[derive(Subcommand)]
+pub enum Command {
+    /// Show the holder, the names, the dates and the key's fingerprint of each certificate in these files.
+    Show {
+        #[arg(required = true, value_name = "FILE")]
+        files: Vec<PathBuf>,
+    },
+    /// Refuse a service's or a peer's key from now on, and close its connections. It needs `admin`, and is safe to repeat.
+    Revoke {
+        /// A certificate, or its key's fingerprint. CLUSTER/authority/issued has a copy of each one issued.
+        #[arg(required = true, value_name = "FILE|FINGERPRINT")]
+        certificates: Vec<String>,
+        #[command(flatten)]
+        target: Target,
+    },
+    /// Make a new key, and a signing request with the names that its certificate needs.
+    Request {
+        #[command(flatten)]
+        holder: HolderArguments,
+        /// The cluster's full name, as `certificate show` prints it for an existing certificate of the same kind.
+        #[arg(long, value_name = "NAME", required_unless_present = "hosts")]
+        cluster_name: Option<String>,
+        /// Where to write ROLE.key and ROLE.csr.
+        #[arg(long, value_name = "DIR")]
+        out: PathBuf,
+    },
+    /// Sign a request, and print the certificate. Only the key comes from the request: you give the names.
+    Sign {
+        /// The signing request, in PEM.
+        request: PathBuf,
+        #[command(flatten)]
+        holder: HolderArguments,
+        #[command(flatten)]
+        issuer: Issuer,
+    },
+}
+
+#[derive(Args)]
+#[group(required = true, multiple = false)]
+pub struct HolderArguments {
+    /// For the service.pem of this service.
+    #[arg(long, value_name = "NAME")]
+    service: Option<String>,
+    /// For the peer.pem of the member with this ID, which `member list` shows.
+    #[arg(long, value_name = "ID")]
+    member: Option<u32>,
+    /// For the server.pem of a replica or follower that clients reach by this name or address. Repeat it for each.
+    #[arg(long = "host", value_name = "HOST")]
+    hosts: Vec<String>,
+}
+
+impl From<HolderArguments> for Holder {
+    fn from(HolderArguments { service, member, hosts }: HolderArguments) -> Holder {
+        service.map(Holder::Service).or(member.map(Holder::Peer)).unwrap_or(Holder::Server(hosts))
+    }
+}
+
+impl Command {
+    pub fn run(self) -> Result<()> {
+        match self {
+            Command::Show { files } => of_read(files.iter().try_for_each(|file| show(file))),
+            Command::Revoke { certificates, target } => block_on(revoke(&certificates, &target)),
+            Command::Request { holder, cluster_name, out } => {
+                // A client port's certificate does not name its cluster.
+                let request =
+                    TlsFolder(out).write_request(&holder.into(), cluster_name.as_deref().unwrap_or("any"))?;
+                let (request, certificate) = (request.display(), request.with_extension("pem"));
+                eprintln!(
+                    "Wrote {request} and its key. Have it signed, and save the result as {}.",
+                    certificate.display()
+                );
+                Ok(())
+            }
+            Command::Sign { request, holder, issuer } => {
+                Ok(io::stdout().write_all(issuer.open()?.sign(&holder.into(), &request)?.as_bytes())?)
+            }
+        }
+    }
+}
+
+/// There is at least one.
+fn describe(file: &Path) -> Result<Vec<Description>> {
+    let all: Option<_> =
+        quorumline_pem::read_certificates(file)?.1.iter().map(|der| Description::of(der)).collect();
+    all.with_context(|| format!("a certificate in {} is damaged", file.display()))
+}
+
+fn show(file: &Path) -> Result<()> {
+    for it in describe(file)? {
+        let trouble = it.trouble(unix_time()).map(|trouble| format!("; it {trouble}")).unwrap_or_default();
+        for (label, value) in [
+            ("file", file.display().to_string()),
+            ("holder", it.identity.as_ref().map_or(it.subject.clone(), Identity::to_string)),
+            ("names", it.names.join(", ")),
+            ("valid", format!("from {} until {}{trouble}", date(it.not_before), date(it.not_after))),
+            ("key", it.fingerprint),
+        ] {
+            writeln!(io::stdout(), "{label:8}{}", text::line(&value))?;
+        }
+        writeln!(io::stdout())?;
+    }
+    Ok(())
+}
+
+/// A key to revoke, and its holder if that is known.
+fn parse_key(argument: &str) -> Result<(String, Option<Identity>)> {
+    let digits = argument.to_ascii_lowercase();
+    if revoked_in(digits.as_bytes()).is_ok_and(|found| found.contains(&digits[..])) {
+        return Ok((digits, None));
+    }
+    let Description { fingerprint, identity, .. } = describe(Path::new(argument))?.swap_remove(0);
+    ensure!(
+        identity.is_some(),
+        "{argument} is neither a service's certificate nor a peer's. Clients do not read the list of revoked keys, so only a \
+         new authority shuts out a client port's key or an authority's: see docs/certificates.md"
+    );
+    Ok((fingerprint, identity))
+}
+
+async fn revoke(arguments: &[String], target: &Target) -> Result<()> {
+    let keys: Vec<_> = arguments.iter().map(|argument| parse_key(argument)).collect::<Result<_>>()?;
+    let is_listed = |fingerprint: &str| keys.iter().any(|(key, _)| key == fingerprint);
+    let own = target.credentials()?.and_then(|own| Description::of_first(&own.certificate));
+    ensure!(
+        !own.is_some_and(|own| is_listed(&own.fingerprint)),
+        "this command is using that certificate. Issue another with `quorumline certify`, and give it as --credentials"
+    );
+    if keys.iter().any(|(_, holder)| !matches!(holder, Some(Identity::Service { .. }))) {
+        check_no_member_uses(target, is_listed).await?;
+    }
+    let client = target.connect().await?;
+    loop {
+        let (mut list, position) = match client.get(REVOKED_KEY, Consistency::Linearizable).await?.entry {
+            Some(entry) => {
+                (format!("{}\n", String::from_utf8_lossy(&entry.value).trim_end()), entry.position)
+            }
+            None => (String::new(), 0),
+        };
+        for (key, holder) in &keys {
+            if !revoked_in(list.as_bytes())?.contains(&key[..]) {
+                let holder = holder.as_ref().map(|holder| format!(" {}", text::line(&holder.to_string())));
+                list += &format!("{key} {}{}\n", date(unix_time()), holder.unwrap_or_default());
+            }
+        }
+        match client.append(Append::new().put(REVOKED_KEY, list).if_at(REVOKED_KEY, position)).await {
+            Err(Error::ConditionFailed { .. }) => {}
+            written => break written.map(drop)?,
+        }
+    }
+    eprintln!(
+        "Revoked. Each replica and follower closes the connections within a second of receiving this entry."
+    );
+    Ok(())
+}
+
+/// Revoking the keys that members use could cost the cluster its majority.
+async fn check_no_member_uses(target: &Target, is_listed: impl Fn(&str) -> bool) -> Result<()> {
+    let mut all = target.clone();
+    let members =
+        Remote::status_of_any(target).await?.replicas.into_iter().filter_map(|replica| replica.member);
+    all.endpoints.extend(members.map(|member| member.client_address).filter(|address| !address.is_empty()));
+    let status_of = async |client: Client| {
+        let remote = Remote::new(&client, target).await?;
+        anyhow::Ok(remote.answer(remote.cluster().status(StatusRequest {})).await?.into_inner())
+    };
+    let asked = all.each()?.into_iter().map(|client| tokio::time::timeout(MEMBER_WAIT, status_of(client)));
+    for status in join_all(asked).await.into_iter().flatten().flatten() {
+        if status.certificates.iter().any(|it| it.role == "peer" && is_listed(&it.fingerprint)) {
+            bail!(
+                "the member {} still uses that key: give it another with `quorumline recertify` first",
+                status.name
+            );
+        }
+    }
+    Ok(())
+}

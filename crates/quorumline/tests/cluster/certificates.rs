@@ -1,0 +1,273 @@
+//! Lifetimes and revocation, as `docs/certificates.md` describes them.
+
+use std::fs;
+
+use quorumline_api::CertificateView;
+use quorumline_client::Consistency::Stale;
+use quorumline_client::{Append, Client, Config, Credentials};
+use rcgen::{CertificateParams, Issuer, KeyPair, date_time_ymd};
+
+use crate::follower::Follower;
+use crate::harness::{Cluster, eventually, refuse, succeed};
+
+/// A client of one address that keeps the files as they are now.
+pub fn client_with(cluster: &Cluster, folder: &str, address: &str) -> Client {
+    let credentials = Credentials { folder: None, ..Credentials::load(cluster.dir().join(folder)).unwrap() };
+    Client::new(Config {
+        credentials: Some(credentials),
+        addresses: vec![address.into()],
+        ..cluster.client_config()
+    })
+    .unwrap()
+}
+
+/// Waits until the client has lost its connection, and is refused another for this reason.
+pub async fn until_refused(client: &Client, reason: &str) {
+    let is_refused = async || client.channel().await.err().filter(|error| error.to_string().contains(reason));
+    eventually(&format!("a client is told {reason:?}"), is_refused).await;
+}
+
+async fn until_shown(cluster: &Cluster, index: usize, role: &str, holds: impl Fn(&CertificateView) -> bool) {
+    let is_shown = async || {
+        cluster.status(index).await?.certificates.into_iter().find(|it| it.role == role && holds(it))
+    };
+    eventually(&format!("the status shows the {role} certificate"), is_shown).await;
+}
+
+fn cluster_name(cluster: &Cluster) -> String {
+    let settings = fs::read_to_string(cluster.dir().join("authority/cluster.toml")).unwrap();
+    settings.parse::<toml::Table>().unwrap()["name"].as_str().unwrap().into()
+}
+
+fn metric(cluster: &Cluster, address: &str, name: &str) -> i64 {
+    let text = cluster
+        .shell(&format!("curl -sS --noproxy '*' --cacert root/authority.pem https://{address}/metrics"));
+    text.lines().find_map(|line| line.strip_prefix(name)).expect(name).trim().parse().unwrap()
+}
+
+/// To a replica, a wrong clock of its own looks the same as these dates do.
+#[tokio::test(flavor = "multi_thread")]
+async fn peer_certificates_from_the_past_and_the_future_raise_alerts_and_cost_no_vote() {
+    let cluster = Cluster::found(3, &["init"]);
+    let read = |name| fs::read_to_string(cluster.dir().join("authority").join(name)).unwrap();
+    let issuer =
+        Issuer::from_ca_cert_pem(&read("authority.pem"), KeyPair::from_pem(&read("authority.key")).unwrap())
+            .unwrap();
+    let name = cluster_name(&cluster);
+    for (index, year) in [2001, 2002, 3000].into_iter().enumerate() {
+        let mut params =
+            CertificateParams::new([format!("{}.peer.{name}.quorumline.internal", index + 1)]).unwrap();
+        (params.not_before, params.not_after) = (date_time_ymd(year, 1, 1), date_time_ymd(year, 2, 1));
+        let (tls, key) = (cluster.folder(index).join("tls"), KeyPair::generate().unwrap());
+        fs::write(tls.join("peer.pem"), params.signed_by(&key, &issuer).unwrap().pem()).unwrap();
+        fs::write(tls.join("peer.key"), key.serialize_pem()).unwrap();
+    }
+    let mut cluster = cluster.started().await;
+    cluster.kill(&[1]);
+    cluster.client().append(Append::new().value("between 2001 and 3000")).await.unwrap();
+
+    for (index, trouble) in
+        [(0, "the peer certificate has expired"), (2, "the peer certificate is not valid yet")]
+    {
+        let status = succeed(&mut cluster.command(["status", "-e", cluster.address(index)]));
+        assert!(status.contains(trouble), "{status}");
+        cluster.until_logged(index, trouble).await;
+    }
+    let left = || metric(&cluster, cluster.address(0), "quorumline_certificate_left_seconds{role=\"peer\"}");
+    assert!(left() < 0);
+    cluster.shell("quorumline recertify --config r0/config.toml --cluster . --lifetime 30d");
+    until_shown(&cluster, 0, "peer", |it| it.trouble.is_empty()).await;
+    assert!((29 * 86_400..=30 * 86_400).contains(&left()));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_callers_certificate_is_reported_before_it_expires_and_then_loses_its_connection() {
+    let cluster = Cluster::start_secure(1).await;
+    cluster.shell("quorumline certify web --cluster . --out web --lifetime 15s");
+    let web = client_with(&cluster, "web", cluster.address(0));
+    web.channel().await.unwrap();
+    until_shown(&cluster, 0, "caller", |it| it.holder.starts_with("service web ")).await;
+    cluster.until_logged(0, "the caller certificate expires soon").await;
+    let url = format!("https://{}/status.json", cluster.address(0));
+    assert!(
+        !cluster.shell(&format!("curl -sS --noproxy '*' --cacert root/authority.pem {url}")).contains("web")
+    );
+    until_refused(&web, "expired").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_caller_whose_intermediate_has_expired_is_told_so() {
+    let cluster = Cluster::found(1, &["init"]);
+    let [root_key, middle_key, key] = [(); 3].map(|()| KeyPair::generate().unwrap());
+    let [root, mut middle] = ["Root", "Middle"].map(|name| {
+        let mut params = CertificateParams::default();
+        params.distinguished_name.push(rcgen::DnType::CommonName, name);
+        params.is_ca = rcgen::IsCa::Ca(rcgen::BasicConstraints::Unconstrained);
+        params
+    });
+    middle.not_after = date_time_ymd(2001, 1, 1);
+    let mut leaf = CertificateParams::default();
+    let uri = format!("quorumline://{}/service/root", cluster_name(&cluster));
+    leaf.subject_alt_names = vec![rcgen::SanType::URI(uri.try_into().unwrap())];
+    let chain = [
+        leaf.signed_by(&key, &Issuer::from_params(&middle, &middle_key)),
+        middle.signed_by(&middle_key, &Issuer::from_params(&root, &root_key)),
+    ];
+    cluster.shell(&format!(
+        "cp -r root old; echo '{}' >>r0/tls/authority.pem; echo '{}' >old/service.pem; echo '{}' >old/service.key",
+        root.self_signed(&root_key).unwrap().pem(),
+        chain.map(|it| it.unwrap().pem()).concat(),
+        key.serialize_pem()
+    ));
+    let cluster = cluster.started().await;
+    until_refused(
+        &client_with(&cluster, "old", cluster.address(0)),
+        "an intermediate certificate has expired",
+    )
+    .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_revoked_certificate_loses_its_connections_at_replicas_and_followers_for_good() {
+    let mut cluster = Cluster::start_secure(3).await;
+    cluster.shell(
+        "quorumline rights set edge --read .rights/ --read web/; quorumline rights set web --write web/
+         quorumline certify web --cluster . --out stolen; cp authority/issued/service-web.*.pem stolen.pem
+         quorumline certify web --cluster . --out web",
+    );
+    let mut follower = Follower::start(&cluster, "edge", &cluster.addresses(), &["web/"]);
+    let addresses = [cluster.addresses(), vec![follower.address.clone()]].concat();
+    let connect = |cluster: &Cluster, folder| {
+        Vec::from_iter(addresses.iter().map(|it| client_with(cluster, folder, it)))
+    };
+    let (thieves, owners) = (connect(&cluster, "stolen"), connect(&cluster, "web"));
+    for client in thieves.iter().chain(&owners) {
+        eventually("it may read", async || client.get("web/a", Stale).await.ok()).await;
+    }
+    assert!(
+        metric(&cluster, &follower.address, "quorumline_follower_certificate_left_seconds{role=\"service\"}")
+            > 0
+    );
+
+    refuse(
+        cluster
+            .command(["certificate", "revoke", "stolen.pem", "--credentials", "web"])
+            .current_dir(cluster.dir()),
+        "may not",
+    );
+    cluster.shell("quorumline certificate revoke stolen.pem; quorumline certificate revoke stolen.pem");
+    assert_eq!(cluster.shell("quorumline get .rights/revoked/certificates").trim().lines().count(), 1);
+    assert!(!cluster.shell("quorumline rights list").contains("revoked"));
+    for (thief, owner) in thieves.iter().zip(&owners) {
+        until_refused(thief, "revoked").await;
+        owner.get("web/a", Stale).await.unwrap();
+    }
+
+    cluster.stop(0).await;
+    follower.stop();
+    cluster.spawn(0);
+    follower.spawn();
+    for thief in connect(&cluster, "stolen") {
+        let is_refused =
+            async || thief.channel().await.expect_err("a restart has let it in").to_string().find("revoked");
+        eventually("it is refused", is_refused).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn root_can_be_revoked_but_not_with_its_own_certificate() {
+    let cluster = Cluster::start_secure(1).await;
+    let old = client_with(&cluster, "root", cluster.address(0));
+    let revoke =
+        |file| cluster.command(["certificate", "revoke", cluster.dir().join(file).to_str().unwrap()]);
+    refuse(&mut revoke("root/service.pem"), "this command is using that certificate");
+    refuse(&mut revoke("r0/tls/server.pem"), "new authority");
+    cluster.shell(
+        "key=$(openssl x509 -in root/service.pem -pubkey -noout | openssl pkey -pubin -outform der | sha256sum | cut -c-64)
+         [[ $(quorumline certificate show root/service.pem) == *$key* ]]
+         quorumline certify root --cluster . --out root; quorumline certificate revoke $key",
+    );
+    until_refused(&old, "revoked").await;
+    cluster.shell("quorumline append value");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_peers_key_is_revoked_once_its_member_has_another_and_then_gets_no_link() {
+    let mut cluster = Cluster::start_secure(3).await;
+    cluster.shell("cp -r r2/tls stolen");
+    let mut revoke = cluster.command(["certificate", "revoke", "stolen/peer.pem", "-e", cluster.address(0)]);
+    refuse(revoke.current_dir(cluster.dir()), "the member r2 still uses that key");
+    cluster.shell("quorumline recertify --config r2/config.toml --cluster .");
+    cluster.until_logged(2, "reloaded the peer certificates").await;
+    succeed(&mut revoke);
+
+    cluster.stop(2).await;
+    cluster.shell("cp stolen/peer.* r2/tls");
+    cluster.spawn(2);
+    cluster.until_logged(0, "or is revoked").await;
+    let is_linked = async || cluster.status(0).await.unwrap().replicas[2].connected;
+    eventually("the link is gone", async || (!is_linked().await).then_some(())).await;
+    cluster.client().append(Append::new().value("without it")).await.unwrap();
+    assert!(!is_linked().await);
+
+    cluster.shell("quorumline recertify --config r2/config.toml --cluster .");
+    cluster.client_of(2).append(Append::new().value("with it")).await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_balancers_name_is_in_every_members_certificate_and_outlasts_renewals() {
+    let mut cluster = Cluster::found(1, &["init", "--host", "log.example"]).started().await;
+    cluster.configure(0, "access", "hosts", vec!["second.example", "fd00::1"]);
+    let (_, newcomer) = cluster.plan_replica("r1");
+    cluster.shell(&format!("quorumline recertify --config r0/config.toml --cluster .; quorumline member add {newcomer} --cluster ."));
+    cluster.until_logged(0, "reloaded the client port's certificates").await;
+    for name in ["log.example", "second.example", "[fd00::1]"] {
+        let address = cluster.address(0);
+        cluster.shell(&format!(
+            "curl -sS --noproxy '*' --cacert root/authority.pem --connect-to ::{address} https://{name}/livez"
+        ));
+    }
+    assert!(cluster.shell("quorumline certificate show r1/tls/server.pem").contains("log.example"));
+    let mut certify =
+        cluster.command(["certify", "edge", "--cluster", ".", "--out", "edge", "--host", "log.example:7400"]);
+    refuse(certify.current_dir(cluster.dir()), "without a scheme or a port");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn each_unusable_file_is_refused_with_its_name_and_its_cause() {
+    let cluster = Cluster::found(1, &["init"]);
+    let [pem, key] = ["$role.pem", "$role.key"];
+    for (file, spoil, cause) in [
+        (key, "openssl pkey -aes256 -passout pass:word", "encrypted with a passphrase"),
+        (key, "openssl ec -aes256 -passout pass:word", "encrypted with a passphrase"),
+        (key, "openssl pkey -outform der", "binary"),
+        (key, "openssl ecparam -name secp521r1 -genkey", "not supported"),
+        (key, "openssl genrsa 1024", "not supported"),
+        (key, "openssl ecparam -name prime256v1 -genkey", "issued for another key"),
+        (key, "cat $role.pem", "no private key"),
+        (pem, "openssl x509 -outform der", "binary"),
+        (pem, "openssl pkcs12 -export -inkey $role.key -in $role.pem -passout pass:", "PKCS #12"),
+        (pem, "openssl crl2pkcs7 -nocrl -certfile $role.pem", "PKCS #7"),
+        (pem, "openssl x509 -trustout", "trust settings"),
+        (pem, "openssl req -new -key $role.key -subj /CN=a", "signing request"),
+        (pem, "iconv -t utf-16", "UTF-16"),
+        (pem, "base64", "inside base64"),
+        (pem, "cat authority.pem -", "must come first"),
+        (pem, "head -n 3", "cut short"),
+        (pem, "true", "is empty"),
+        ("authority.pem", "sed 's/^/  /' | cat authority.pem -", "not indented"),
+    ] {
+        for (folder, role) in [("r0/tls", "peer"), ("root", "service")] {
+            let path = cluster.dir().join(folder).join(file.replace("$role", role));
+            let good = fs::read(&path).unwrap();
+            cluster.shell(&format!("cd {folder}; role={role}; ({spoil}) <{file} >spoilt; mv spoilt {file}"));
+            for expected in [cause, path.to_str().unwrap()] {
+                match role {
+                    "peer" => refuse(&mut cluster.command_for("serve", 0), expected),
+                    _ => refuse(&mut cluster.command(["status", "-e", cluster.address(0)]), expected),
+                }
+            }
+            fs::write(path, good).unwrap();
+        }
+    }
+}
