@@ -120,7 +120,7 @@ func trim(c *cluster, early *pb.AppendRequest, earlyPosition uint64) {
 	probe(check.Bounds, "the retained range", check.OK, code(answered(line, &pb.Call{Request: &pb.Call_Read{Read: kept}})))
 	for what, writes := range map[string][]*pb.Write{
 		"a value too large": {{Key: "x", Value: make([]byte, mebibyte+1)}},
-		"a key too long":    {{Key: string(unique(1024))}},
+		"a key too long":    {{Key: string(unique(4096))}},
 		"a batch too long":  slices.Repeat([]*pb.Write{{Value: []byte("x")}}, 1001),
 	} {
 		probe(check.Bounds, what, "INVALID", code(answered(line, appendCall(&pb.AppendRequest{Writes: writes}))))

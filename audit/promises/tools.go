@@ -104,7 +104,7 @@ func badRequests(w *world) {
 		want               int
 		method, path, body string
 	}{
-		{200, "PUT", "/keys/" + long("k", 1024), "v"}, {400, "PUT", "/keys/" + long("k", 1025), "v"},
+		{200, "PUT", "/keys/" + long("k", 4096), "v"}, {400, "PUT", "/keys/" + long("k", 4097), "v"},
 		{200, "PUT", "/keys/a", long("v", 1<<20)}, {400, "PUT", "/keys/a", long("v", 1<<20+1)},
 		{200, "POST", "/log", batch(1000, `{"value":"v"}`)}, {400, "POST", "/log", batch(1001, `{"value":"v"}`)},
 		{200, "POST", "/log", batch(4, `{"value":"`+long("v", 1e6)+`"}`)}, {400, "POST", "/log", batch(5, `{"value":"`+long("v", 1e6)+`"}`)},

@@ -7,7 +7,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use quorumline_state::limits::{KEY_BYTES_MAX, VALUE_BYTES_MAX};
+use quorumline_state::limits::{KEY_BYTES_MAX, TXN_VALUE_BYTES_MAX};
 use quorumline_state::{Entry, Epoch, Jump, RIGHTS_PREFIX};
 use quorumline_storage::disk::Disk;
 use quorumline_storage::store::{self, Limits, Rebuild, Store};
@@ -267,7 +267,7 @@ impl Follower {
     fn check_wanted(&self, entries: &[Entry]) -> Result<(), Error> {
         let fits = |Entry { key, value, .. }: &Entry| {
             key.as_ref().map_or(value.is_some(), |key| (1..=KEY_BYTES_MAX).contains(&key.len()))
-                && value.as_ref().is_none_or(|value| value.len() <= VALUE_BYTES_MAX)
+                && value.as_ref().is_none_or(|value| value.len() <= TXN_VALUE_BYTES_MAX)
         };
         ensure(entries.iter().all(fits), "an entry that no append can make")?;
         ensure(entries.iter().all(|entry| self.note.prefixes.include(entry)), "a key that was not asked for")

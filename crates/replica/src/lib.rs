@@ -28,6 +28,7 @@
 mod ahead;
 mod anchor;
 mod barriers;
+mod clocks;
 pub mod consensus;
 mod disks;
 mod envelope;

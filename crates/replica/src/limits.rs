@@ -42,7 +42,7 @@ pub const SPENDING_STEPS_PER_UNIT: u64 = 64;
 pub const SPENDING_STEPS_MAX: usize = (2 * CREDIT_UNITS_MAX * SPENDING_STEPS_PER_UNIT) as usize;
 /// What a byte of a command costs on disk: when it is all long keys, and when it is all leased keys of one byte.
 pub const COST_PER_BYTE_USUAL: u64 = 5;
-pub const COST_PER_BYTE_MAX: u64 = 64;
+pub const COST_PER_BYTE_MAX: u64 = 128;
 /// What each lane adds to the WAL's records of a slot that takes a hedge and a full round: five registers and a decision, with
 /// about ten cuts between them, and as many counts of votes.
 pub const SLOT_BYTES_PER_LANE: u64 = 320;
@@ -105,3 +105,10 @@ const _: () = {
     assert!(WINDOW_BYTES_MAX + quorumline_state::limits::COMMAND_BYTES_MAX < ADMITTED_BYTES_MAX);
     assert!(ADMITTED_BYTES_MAX + MIB < SUBMITTED_BYTES_MAX);
 };
+
+/// How often a lane gets a time while it gets commands. An entry's time is so much too early at most, if clocks are right.
+pub const STAMP_INTERVAL: Duration = Duration::from_millis(20);
+/// How often each peer is told what our wall clock shows.
+pub const CLOCK_REPORT_INTERVAL: Duration = Duration::from_millis(500);
+/// How far a clock may be ahead of the median and still be believed. It covers the delay of the peers' reports.
+pub const CLOCK_AHEAD_MAX: Duration = Duration::from_secs(1);

@@ -17,6 +17,7 @@ use quorumline_storage::budget::Budget;
 use quorumline_storage::store;
 
 use crate::ahead::{Incoming, Outgoing};
+use crate::clocks::Clocks;
 use crate::disks::{Job, SlotAnswers, Unapplied, Unsynced};
 use crate::limits::{OVERLOAD_MEMORY, STATUS_AGE_MAX, STATUS_AGE_MIN, STORE_PAUSE_MAX};
 use crate::outcomes::{Forwarded, Outcomes};
@@ -59,6 +60,7 @@ pub struct Replica<T> {
     waiters: Waiters<T>,
     incoming: Incoming,
     outcomes: Outcomes,
+    clocks: Clocks,
     unsynced: Unsynced,
     unapplied: Unapplied,
     /// When the store last moved forward, or had nothing to apply.
@@ -127,6 +129,7 @@ impl<T> Replica<T> {
             waiters: Waiters::default(),
             incoming: Incoming::default(),
             outcomes: Outcomes::default(),
+            clocks: Clocks::default(),
             unsynced: Unsynced::default(),
             unapplied: Unapplied::default(),
             store_kept_up_at: now,
@@ -151,6 +154,7 @@ impl<T> Replica<T> {
     pub fn handle_connected(&mut self, now: Duration, peer: MemberId, datagram_bytes: usize) {
         if !self.links.is_connected(peer) {
             self.consensus_mut().handle_connected(peer);
+            self.clocks.handle_connected(peer);
         }
         self.links.handle_connected(now, peer, datagram_bytes);
     }
@@ -158,6 +162,11 @@ impl<T> Replica<T> {
     /// While the process is short of memory, we keep no slot that a majority has stored, as when the disk is full.
     pub fn handle_memory(&mut self, is_short: bool) {
         self.is_short_of_memory = is_short;
+    }
+
+    /// Says what the wall clock shows. Say so at each turn: the times of entries come from it.
+    pub fn handle_wall_clock(&mut self, now: Duration, since_1970: Duration) {
+        self.clocks.handle_wall_clock(now, since_1970);
     }
 
     pub fn handle_disconnected(&mut self, peer: MemberId) {
@@ -304,6 +313,12 @@ impl<T> Replica<T> {
         }
         if !self.unsynced.is_full() {
             self.waiters.feed_lane(|ticket, command, is_demand| {
+                if !command.is_empty() {
+                    let is_alone = self.consensus.members().quorum() == 1;
+                    self.clocks.stamp(now, is_alone, |ticket, time| {
+                        self.consensus.submit(now, ticket, time).is_ok()
+                    });
+                }
                 let is_taken = self.consensus.submit(now, ticket, command).is_ok();
                 self.consensus.handle_demand(usize::from(is_taken && is_demand));
                 self.has_news |= is_taken;
@@ -325,6 +340,7 @@ impl<T> Replica<T> {
                 let is_member = self.consensus.members().get(to).is_some();
                 let reports = if is_member { reports.clone() } else { Vec::new() };
                 let mut ours = [self.outcomes.take_messages(to), reports].concat();
+                ours.extend(self.clocks.poll_message(now, to));
                 ours.retain(|_| self.consensus.agreement().speaks_to(to));
                 control.insert(to, Control { messages: [ours, messages].concat(), status });
             }
@@ -497,6 +513,7 @@ impl<T> Replica<T> {
     fn refresh_status(&mut self, now: Duration) {
         self.links.set_members(self.consensus.members().list.iter().map(|member| member.id).collect());
         self.outcomes.retain_peers(|peer| self.consensus.members().get(peer).is_some());
+        self.clocks.retain_peers(|peer| self.consensus.members().get(peer).is_some());
         self.incoming.retain_peers(|peer| self.consensus.members().get(peer).is_some());
         let consensus = self.consensus.status(now);
         if self.unapplied.is_empty() && (consensus.current || !consensus.connected) {

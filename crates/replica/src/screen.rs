@@ -1,8 +1,8 @@
 //! What a replica can tell about a request before it costs any disk a byte.
 
 use bytes::Bytes;
-use quorumline_state::limits::{BATCH_BYTES_MAX, RIGHTS_BYTES_MAX};
-use quorumline_state::{Level, Machine, Operation, Outcome, Request, RequestKey, is_control_key};
+use quorumline_state::limits::{ALLOWANCE_PER_KEY, BATCH_BYTES_MAX, RIGHTS_BYTES_MAX};
+use quorumline_state::{Batch, Level, Machine, Operation, Outcome, Request, RequestKey, is_control_key};
 use quorumline_storage::budget::Purpose;
 use quorumline_storage::store::cost_of;
 use quorumline_version::ClusterVersion;
@@ -12,6 +12,8 @@ const WAL_OVERHEAD_BYTES: u64 = 32;
 
 /// The work of looking one key up in the store's index, however short the key is.
 const LOOKUP_WORK: usize = 512;
+/// Leases are in memory.
+const RENEWALS_PER_LOOKUP: usize = 4;
 
 /// A request that is ready for [`Replica::append`](crate::Replica::append).
 #[derive(Clone, Debug)]
@@ -71,11 +73,19 @@ fn is_administration(machine: &Machine, request: &Request) -> bool {
 /// Each write of a key looks it up, as a condition does. Judging a change of rights also reads the rules that it replaces,
 /// and judging a call on a lease compares each follower's rules with the author's.
 fn work_of(request: &Request) -> usize {
-    let Operation::Append(batch) = &request.operation else { return request.forwarders.len() * LOOKUP_WORK };
-    // One entry without a key costs no more than its command does.
-    let has_keyless = batch.writes.iter().any(|write| write.key.is_none());
-    let lookups = batch.writes.len() + batch.conditions.len() - usize::from(has_keyless);
-    let controls = batch.writes.iter().filter(|write| write.key.as_deref().is_some_and(is_control_key));
+    let lookups = match &request.operation {
+        // One entry without a key costs no more than its command does.
+        Operation::Append(Batch { writes, conditions, .. }) => {
+            writes.len() + conditions.len() - usize::from(writes.iter().any(|write| write.key.is_none()))
+        }
+        Operation::Txn { txn, allowance, .. } => {
+            txn.all_ops().count() + txn.all_compares().count() + (allowance / ALLOWANCE_PER_KEY) as usize
+        }
+        Operation::KeepAlive { ids } => ids.len().div_ceil(RENEWALS_PER_LOOKUP) + request.forwarders.len(),
+        _ => request.forwarders.len(),
+    };
+    let controls =
+        request.operation.writes().filter(|write| write.key.as_deref().is_some_and(is_control_key));
     (lookups * LOOKUP_WORK + controls.count() * RIGHTS_BYTES_MAX).min(BATCH_BYTES_MAX)
 }
 
@@ -88,11 +98,8 @@ impl Append {
     /// Encodes and prices a valid request. `version` must be one that the log has already reached.
     pub fn at(version: ClusterVersion, request: &Request) -> Self {
         let (key, command) = request.encode_at(version);
-        let stores_value = match &request.operation {
-            Operation::Append(batch) => batch.writes.iter().any(|write| write.value.is_some()),
-            Operation::Acquire { .. } => true,
-            Operation::Renew { .. } | Operation::Release { .. } => false,
-        };
+        let stores_value = matches!(request.operation, Operation::Acquire { .. } | Operation::Grant { .. })
+            || request.operation.writes().any(|write| write.value.is_some());
         let bytes = command.len() as u64 + WAL_OVERHEAD_BYTES + cost_of(&request.operation);
         Self {
             key,

@@ -105,7 +105,7 @@ fn resident_bytes() -> Option<usize> {
 
 #[cfg(test)]
 mod tests {
-    use quorumline_state::limits::{KEY_BYTES_MAX, RIGHTS_BYTES_MAX};
+    use quorumline_state::limits::{LEASE_TABLE_BYTES_MAX, RIGHTS_BYTES_MAX};
     use quorumline_storage::store::Limits;
 
     use super::*;
@@ -135,7 +135,7 @@ mod tests {
         let parts = [
             ("the program, its stacks and its sockets' buffers", 48 * MIB),
             // The store keeps each table a second time, as encoded rows. A lease's own key is in two of them.
-            ("leased keys", tables.leased_keys_max * 3 * (KEY_BYTES_MAX + ROW_OVERHEAD_BYTES)),
+            ("leased keys", 3 * LEASE_TABLE_BYTES_MAX),
             ("outcomes", tables.outcomes_max * (40 + 20)),
             ("clients", tables.clients_max * 2 * ROW_OVERHEAD_BYTES),
             ("rights", tables.services_max * 2 * (RIGHTS_BYTES_MAX + ROW_OVERHEAD_BYTES)),

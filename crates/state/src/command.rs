@@ -6,7 +6,7 @@ use crate::limits::*;
 use crate::quotas::{self, Quota, Scope};
 use crate::rights::{self, Rights};
 use crate::versions::VersionCommand;
-use crate::{RequestId, ServiceName};
+use crate::{LeaseId, RequestId, ServiceName, Txn, is_control_key};
 
 /// What a lane carries. Applying any command twice is the same as applying it once.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -21,6 +21,16 @@ pub enum Command {
     Expire {
         token: u64,
         renewals: u64,
+    },
+    /// The same for a granted lease.
+    ExpireGranted {
+        id: u64,
+        renewals: u64,
+    },
+    /// Moves the log's time forward to so many milliseconds since 1970, if it is not there yet. A replica puts this in
+    /// front of the other commands in its lane.
+    Time {
+        ms: u64,
     },
     /// A replica saw [`LEASE_TICK_MS`] pass since this many ticks had taken effect. Void if another tick came first, so
     /// no time is counted twice. From the ticks, a replica that restarts learns how old each lease is at least.
@@ -63,6 +73,34 @@ pub enum Operation {
         /// The caller knows that the holder has stopped, so a successor need not wait.
         force: bool,
     },
+    Txn {
+        txn: Txn,
+        /// As in a [`Batch`].
+        holding: Option<u64>,
+        /// See [`crate::Allowance`]. Copies of one request may differ in this.
+        allowance: u64,
+    },
+    /// Starts a lease that has no key of its own. Without an `id`, the machine chooses one.
+    Grant {
+        id: Option<u64>,
+        ttl_ms: u64,
+    },
+    /// Starts the time of each of these granted leases again.
+    KeepAlive {
+        ids: Vec<u64>,
+    },
+    /// Ends a granted lease, and deletes the keys tied to it.
+    Revoke {
+        id: u64,
+    },
+    /// Gives up reading the keys as of any revision before this one.
+    Compact {
+        revision: u64,
+    },
+    /// Makes the log's revision at least this, so that a client which comes from another store never sees it fall.
+    SkipToRevision {
+        revision: u64,
+    },
 }
 
 /// Writes that take consecutive positions if every condition holds, and otherwise none.
@@ -79,8 +117,36 @@ pub struct Write {
     pub key: Option<Bytes>,
     /// `None` deletes the key.
     pub value: Option<Bytes>,
-    /// The token of a lease whose end deletes the key, unless it has been written again.
-    pub lease: Option<u64>,
+    /// The lease whose end deletes the key, unless it has been written again.
+    pub lease: Option<Tie>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Tie {
+    Token(u64),
+    Granted(u64),
+    /// A new lease for this entry alone, which lasts so many milliseconds. Its token is the entry's position.
+    Ttl(u64),
+}
+
+impl Tie {
+    /// The lease that it names, unless it starts one.
+    pub fn lease(self) -> Option<LeaseId> {
+        match self {
+            Self::Token(token) => Some(LeaseId::Token(token)),
+            Self::Granted(id) => Some(LeaseId::Granted(id)),
+            Self::Ttl(_) => None,
+        }
+    }
+}
+
+impl From<LeaseId> for Tie {
+    fn from(lease: LeaseId) -> Self {
+        match lease {
+            LeaseId::Token(token) => Self::Token(token),
+            LeaseId::Granted(id) => Self::Granted(id),
+        }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -100,11 +166,18 @@ pub enum Invalid {
 }
 
 impl Command {
+    pub fn expiry(lease: LeaseId, renewals: u64) -> Self {
+        match lease {
+            LeaseId::Token(token) => Self::Expire { token, renewals },
+            LeaseId::Granted(id) => Self::ExpireGranted { id, renewals },
+        }
+    }
+
     /// Whether it writes rights or a quota that do not parse. The replica that took the request has validated it, so
     /// that replica knows words that this release lacks.
     pub(crate) fn has_unknown_words(&self) -> bool {
-        let Self::Request(Request { operation: Operation::Append(batch), .. }) = self else { return false };
-        batch.writes.iter().any(|write| match (&write.key, &write.value) {
+        let Self::Request(request) = self else { return false };
+        request.operation.writes().any(|write| match (&write.key, &write.value) {
             (Some(key), Some(text)) if key == crate::REVOKED_KEY => crate::revoked_in(text).is_err(),
             (Some(key), Some(text)) if rights::is_rights_key(key) => {
                 rights::subject(key).is_none() || Rights::parse(text).is_err()
@@ -144,24 +217,48 @@ impl Request {
                     "a lease's time to live must be between one second and one day",
                 )?;
                 require(!is_control_key(key), "rights and quotas cannot be leased")?;
-                validate_key(key)?;
+                validate_leased_key(key)?;
                 at_most("a value's size in bytes", value.len(), VALUE_BYTES_MAX)
             }
-            Operation::Renew { .. } | Operation::Release { .. } => Ok(()),
+            Operation::Txn { txn, allowance, .. } => {
+                require(*allowance <= ALLOWANCE_MAX, "a transaction's allowance is too large")?;
+                txn.validate()
+            }
+            Operation::Grant { id, ttl_ms } => {
+                require(*id != Some(0), "a lease's ID cannot be 0")?;
+                validate_long_ttl(*ttl_ms)
+            }
+            Operation::KeepAlive { ids } => {
+                require(!ids.is_empty(), "a keep-alive needs at least one lease")?;
+                at_most("the number of leases in a keep-alive", ids.len(), KEEP_ALIVE_LEASES_MAX)
+            }
+            Operation::SkipToRevision { revision } => {
+                require(*revision <= FIRST_POSITION_MAX, "a revision must stay well below 2^53")
+            }
+            Operation::Renew { .. }
+            | Operation::Release { .. }
+            | Operation::Revoke { .. }
+            | Operation::Compact { .. } => Ok(()),
         }
     }
 }
 
 impl Operation {
-    /// Whether it stores a value other than rights or a quota.
+    /// A batch's writes, or the puts on every branch of a transaction.
+    pub fn writes(&self) -> impl Iterator<Item = &Write> {
+        let (writes, puts) = match self {
+            Self::Append(batch) => (&batch.writes[..], None),
+            Self::Txn { txn, .. } => (&[][..], Some(txn.all_puts())),
+            _ => (&[][..], None),
+        };
+        writes.iter().chain(puts.into_iter().flatten())
+    }
+
+    /// Whether it stores a lease, or a value other than rights or a quota.
     pub(crate) fn is_growth(&self) -> bool {
         let grows =
             |write: &Write| write.value.is_some() && !write.key.as_deref().is_some_and(is_control_key);
-        match self {
-            Self::Append(batch) => batch.writes.iter().any(grows),
-            Self::Acquire { .. } => true,
-            Self::Renew { .. } | Self::Release { .. } => false,
-        }
+        matches!(self, Self::Acquire { .. } | Self::Grant { .. }) || self.writes().any(grows)
     }
 }
 
@@ -170,7 +267,7 @@ impl Batch {
         require(!self.writes.is_empty(), "an append needs at least one entry")?;
         at_most("the number of entries in a batch", self.writes.len(), BATCH_WRITES_MAX)?;
         at_most("the number of conditions", self.conditions.len(), BATCH_CONDITIONS_MAX)?;
-        self.writes.iter().try_for_each(Write::validate)?;
+        self.writes.iter().try_for_each(|write| write.validate(VALUE_BYTES_MAX))?;
         self.conditions.iter().try_for_each(|condition| validate_key(&condition.key))?;
         at_most("a batch's size in bytes", self.payload_bytes(), BATCH_BYTES_MAX)
     }
@@ -190,8 +287,16 @@ impl Write {
         Self { key: Some(key), value: None, lease: None }
     }
 
-    fn validate(&self) -> Result<(), Invalid> {
-        at_most("a value's size in bytes", self.value.as_ref().map_or(0, Bytes::len), VALUE_BYTES_MAX)?;
+    /// The existing lease that it names.
+    pub fn named_lease(&self) -> Option<LeaseId> {
+        self.lease?.lease()
+    }
+
+    pub(crate) fn validate(&self, value_bytes_max: usize) -> Result<(), Invalid> {
+        at_most("a value's size in bytes", self.value.as_ref().map_or(0, Bytes::len), value_bytes_max)?;
+        if let Some(Tie::Ttl(ttl_ms)) = self.lease {
+            validate_long_ttl(ttl_ms)?;
+        }
         let leasable = self.key.as_ref().is_some_and(|key| !is_control_key(key)) && self.value.is_some();
         require(
             self.lease.is_none() || leasable,
@@ -200,7 +305,7 @@ impl Write {
         let Some(key) = &self.key else {
             return require(self.value.is_some(), "a delete needs a key");
         };
-        validate_key(key)?;
+        if self.lease.is_some() { validate_leased_key(key) } else { validate_key(key) }?;
         if key == crate::REVOKED_KEY {
             crate::revoked_in(self.value.as_deref().unwrap_or_default())?;
         } else if rights::is_rights_key(key) {
@@ -216,17 +321,24 @@ impl Write {
     }
 }
 
-/// Whether the key's value sets rights or a quota.
-pub fn is_control_key(key: &[u8]) -> bool {
-    rights::is_rights_key(key) || quotas::is_quota_key(key)
+fn validate_long_ttl(ttl_ms: u64) -> Result<(), Invalid> {
+    require(
+        (LEASE_TTL_MS_MIN..=LONG_TTL_MS_MAX).contains(&ttl_ms),
+        "a time to live must be between one second and 366 days",
+    )
 }
 
-fn validate_key(key: &[u8]) -> Result<(), Invalid> {
+fn validate_leased_key(key: &[u8]) -> Result<(), Invalid> {
+    validate_key(key)?;
+    at_most("a leased key's size in bytes", key.len(), LEASED_KEY_BYTES_MAX)
+}
+
+pub(crate) fn validate_key(key: &[u8]) -> Result<(), Invalid> {
     require(!key.is_empty(), "a key cannot be empty")?;
     at_most("a key's size in bytes", key.len(), KEY_BYTES_MAX)
 }
 
-fn require(holds: bool, rule: &'static str) -> Result<(), Invalid> {
+pub(crate) fn require(holds: bool, rule: &'static str) -> Result<(), Invalid> {
     if holds { Ok(()) } else { Err(Invalid::Malformed(rule)) }
 }
 

@@ -1,11 +1,13 @@
 //! The table of leases, and of the keys that go with them.
 //!
-//! A lease is a key that nobody else can acquire. Its token is the position of the entry that acquired the key, so a
-//! later holder always has a higher one. A lease in this table is in one of two states:
+//! | kind | begins | named by |
+//! |---|---|---|
+//! | A lock | By acquiring an absent key, which nobody else can then acquire | Its token: that entry's position, so a later holder's is higher |
+//! | A key's time to live | With a put | Likewise |
+//! | A granted lease | Without a key | An ID |
 //!
-//! - *Held.* It can be renewed, and named in appends.
-//! - *Revoked.* It was ended behind its holder's back, so the holder may still be acting. It can no longer be renewed or
-//!   named, but its key stays reserved until it runs out, or until the holder is known to have stopped.
+//! A lock can be *revoked*: it was ended behind its holder's back, so the holder may still be acting. It can no longer be
+//! renewed or named, but its key stays reserved until it runs out, or until the holder is known to have stopped.
 //!
 //! No clock appears here: replicas propose expiry, and the log puts that proposal before or after each renewal and
 //! each fenced write. `machine/leasing.rs` has the rules that move a lease between the states.
@@ -15,9 +17,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::limits::LEASE_TTL_MS_MAX;
+use crate::LeaseId::{self, Granted, Token};
+use crate::limits::{LEASE_OVERHEAD_BYTES, LEASE_TABLE_BYTES_MAX, LEASE_TTL_MS_MAX};
 use crate::rows::{self, Dirty, Row};
-use crate::{Malformed, Payer, ServiceName};
+use crate::{Limits, Malformed, Payer, ServiceName};
 
 /// After a restore, the holders that the backup knows nothing of are represented by one revoked lease with this token.
 /// It reserves every key, and runs out like any other. No entry has this position.
@@ -28,8 +31,10 @@ const STAGE_STEP: u64 = 1 << 56;
 /// The order of the fields is part of the format.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Lease {
+    /// Empty for a granted lease.
     pub key: Bytes,
     pub ttl_ms: u64,
+    /// Changes with each renewal. A granted lease uses [`Renewal::serial`], because its ID may be granted again.
     pub renewals: u64,
     /// The count of [`crate::Command::Tick`]s when it was acquired or last renewed.
     pub(crate) renewed_at_tick: u64,
@@ -38,25 +43,50 @@ pub struct Lease {
     /// See [`crate::Operation::Acquire`].
     pub(crate) guarded: bool,
     pub(crate) state: State,
+    pub(crate) renewal: Renewal,
+}
+
+/// When a lease began or was last renewed. It has zeros if that was before the log had revisions.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Renewal {
+    /// Rises from each request to the next.
+    pub serial: u64,
+    /// The log's time.
+    pub time_ms: u64,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum State {
+    /// A lock that is held.
     #[default]
     Held,
     /// `payer` is still charged for one leased key. Otherwise a service could fill the table with leases that it revokes.
     Revoked { payer: Option<Payer> },
+    /// A key's time to live.
+    Expiring,
+    /// `payer` is charged for one leased key, beyond those that are tied to it.
+    Granted { payer: Payer },
 }
 
 impl Lease {
     /// False if it has been revoked, and only reserves its key.
     pub fn is_held(&self) -> bool {
-        self.state == State::Held
+        !matches!(self.state, State::Revoked { .. })
     }
 
-    /// A row of release 0.1.0 ends after `renewals`. The default of each later field is encoded as one zero byte.
+    pub fn is_lock(&self) -> bool {
+        matches!(self.state, State::Held | State::Revoked { .. })
+    }
+
+    /// The service that began it, unless release 0.1.0 did not record that.
+    pub fn owner(&self) -> Option<&ServiceName> {
+        self.service.as_ref()
+    }
+
+    /// A row of release 0.1.0 ends after `renewals`, and a later one after `state`. Each number that they lack is one zero byte.
     pub(crate) fn decode(row: &[u8]) -> Result<Self, Malformed> {
-        rows::decode(row).or_else(|_| rows::decode(&[row, &[0; 4]].concat()))
+        let padded = |zeros| rows::decode(&[row, &[0; 6][..zeros]].concat());
+        rows::decode(row).or_else(|_| padded(2)).or_else(|_| padded(6))
     }
 }
 
@@ -67,7 +97,7 @@ pub(crate) struct LeaseClock {
     pub ticks: u64,
     /// That count when this history began. The previous history may have renewed any lease since, unknown to us.
     history_began_at_tick: u64,
-    /// The longest time to live that was ever granted.
+    /// The longest time to live that was ever granted to a lock.
     longest_ttl_ms: u64,
 }
 
@@ -76,52 +106,89 @@ pub(crate) struct Leases {
     pub clock: LeaseClock,
     /// The time for which the hold-back has lasted before its present stage. `None` if it has only one stage, or is over.
     pub hold_back_served_ms: Option<u64>,
-    by_token: BTreeMap<u64, Lease>,
-    /// The keys of the revoked leases. A key has one lease at most, held or revoked.
+    by_id: BTreeMap<LeaseId, Lease>,
+    /// The same leases, by [`Renewal::serial`].
+    by_renewal: BTreeSet<(u64, LeaseId)>,
+    granted_count: usize,
+    /// The keys of the revoked locks. A key has one lock at most, held or revoked.
     reserved: BTreeSet<Bytes>,
-    /// The lease of each leased key, a held lease's own key included.
-    tokens: BTreeMap<Bytes, u64>,
+    reserved_bytes: usize,
+    /// The lease of each leased key, a lease's own key included.
+    ties: BTreeMap<Bytes, LeaseId>,
     /// The same pairs, by lease.
-    keys: BTreeSet<(u64, Bytes)>,
+    keys: BTreeSet<(LeaseId, Bytes)>,
     key_bytes: usize,
+}
+
+const HOLD_BACK: LeaseId = Token(HOLD_BACK_TOKEN);
+
+fn row_of(id: LeaseId) -> Row {
+    match id {
+        Token(token) => Row::Lease(token),
+        Granted(id) => Row::GrantedLease(id),
+    }
 }
 
 impl Leases {
     /// Held or revoked.
-    pub fn get(&self, token: u64) -> Option<&Lease> {
-        self.by_token.get(&token)
+    pub fn get(&self, id: LeaseId) -> Option<&Lease> {
+        self.by_id.get(&id)
     }
 
-    pub fn held(&self, token: u64) -> Option<&Lease> {
-        self.get(token).filter(|lease| lease.is_held())
+    pub fn held(&self, id: LeaseId) -> Option<&Lease> {
+        self.get(id).filter(|lease| lease.is_held())
     }
 
-    pub fn iter(&self) -> impl Iterator<Item = (u64, &Lease)> {
-        self.by_token.iter().map(|(token, lease)| (*token, lease))
+    /// In order, from this one on.
+    pub fn from(&self, first: LeaseId) -> impl Iterator<Item = (LeaseId, &Lease)> {
+        self.by_id.range(first..).map(|(id, lease)| (*id, lease))
+    }
+
+    pub fn with_tokens(&self) -> impl Iterator<Item = (u64, &Lease)> {
+        self.from(HOLD_BACK).map_while(|(id, lease)| match id {
+            Token(token) => Some((token, lease)),
+            Granted(_) => None,
+        })
+    }
+
+    /// No request starts the hold-back, so it is always among these.
+    pub fn renewed_from(&self, serial: u64) -> impl Iterator<Item = (LeaseId, &Lease)> {
+        let renewed = self.by_renewal.range((serial, Token(HOLD_BACK_TOKEN + 1))..).map(|(_, id)| id);
+        [&HOLD_BACK].into_iter().chain(renewed).filter_map(|id| Some((*id, self.get(*id)?)))
+    }
+
+    pub fn count(&self) -> usize {
+        self.by_id.len()
     }
 
     /// How many keys will be deleted when their leases end.
     pub fn key_count(&self) -> usize {
-        self.tokens.len()
+        self.ties.len()
     }
 
     pub fn key_bytes(&self) -> usize {
         self.key_bytes
     }
 
-    /// What counts against [`crate::Limits::leased_keys_max`].
-    pub fn size(&self) -> usize {
-        self.tokens.len() + self.reserved.len()
+    /// Whether so many more items fit, whose keys have so many bytes in all.
+    pub fn has_room(&self, count: usize, key_bytes: usize, limits: &Limits) -> bool {
+        let count = self.ties.len() + self.reserved.len() + self.granted_count + count;
+        let bytes = self.key_bytes + self.reserved_bytes + key_bytes + count * LEASE_OVERHEAD_BYTES;
+        count <= limits.leased_keys_max && bytes <= LEASE_TABLE_BYTES_MAX
     }
 
     /// The lease whose end deletes this key.
-    pub fn token_of(&self, key: &[u8]) -> Option<u64> {
-        self.tokens.get(key).copied()
+    pub fn lease_of(&self, key: &[u8]) -> Option<LeaseId> {
+        self.ties.get(key).copied()
     }
 
-    /// Whether this lease is held, and was acquired on this key.
-    pub fn is_held_on(&self, token: u64, key: &[u8]) -> bool {
-        self.held(token).is_some_and(|lease| lease.key == key)
+    /// The lease, if it is held and began with an entry of this key.
+    pub fn held_on(&self, id: LeaseId, key: &[u8]) -> Option<&Lease> {
+        self.held(id).filter(|lease| lease.key == key)
+    }
+
+    pub fn is_lock_on(&self, id: LeaseId, key: &[u8]) -> bool {
+        self.held_on(id, key).is_some_and(Lease::is_lock)
     }
 
     pub fn is_reserved(&self, key: &[u8]) -> bool {
@@ -130,7 +197,8 @@ impl Leases {
 
     /// Leases of release 0.1.0 have left no mark on the clock's row, so those that remain are looked at too.
     pub fn longest_ttl_ms(&self) -> u64 {
-        self.by_token.values().map(|lease| lease.ttl_ms).fold(self.clock.longest_ttl_ms, u64::max)
+        let locks = self.with_tokens().filter(|(_, lease)| lease.is_lock());
+        locks.map(|(_, lease)| lease.ttl_ms).fold(self.clock.longest_ttl_ms, u64::max)
     }
 
     /// The whole ticks since the lease's last renewal. The first tick after it does not count, since it began earlier.
@@ -157,7 +225,7 @@ impl Leases {
         if std::mem::replace(&mut self.clock.history_began_at_tick, self.clock.ticks) != self.clock.ticks {
             dirty.insert(Row::LeaseClock);
         }
-        self.remove(HOLD_BACK_TOKEN, dirty);
+        self.remove(HOLD_BACK, dirty);
         if ttl_ms > 0 {
             self.begin_stage(ttl_ms, name, has_stages.then_some(0), dirty);
         }
@@ -165,9 +233,9 @@ impl Leases {
 
     /// Each later stage of a hold-back lasts a quarter of the time so far, until the longest possible lease has run out.
     pub fn end_stage(&mut self, dirty: &mut Dirty) {
-        let Some(Lease { ttl_ms, renewals, .. }) = self.get(HOLD_BACK_TOKEN).cloned() else { return };
+        let Some(Lease { ttl_ms, renewals, .. }) = self.get(HOLD_BACK).cloned() else { return };
         let served_ms = self.hold_back_served_ms.map(|ms| ms + ttl_ms).filter(|ms| *ms < LEASE_TTL_MS_MAX);
-        self.remove(HOLD_BACK_TOKEN, dirty);
+        self.remove(HOLD_BACK, dirty);
         if let Some(ms) = served_ms {
             self.begin_stage(ms / 4, renewals.wrapping_add(STAGE_STEP), served_ms, dirty);
         }
@@ -175,7 +243,7 @@ impl Leases {
 
     fn begin_stage(&mut self, ttl_ms: u64, name: u64, served_ms: Option<u64>, dirty: &mut Dirty) {
         let state = State::Revoked { payer: None };
-        self.start(HOLD_BACK_TOKEN, Lease { ttl_ms, renewals: name, state, ..Lease::default() }, dirty);
+        self.start(HOLD_BACK, Lease { ttl_ms, renewals: name, state, ..Lease::default() }, dirty);
         self.hold_back_served_ms = served_ms;
         dirty.insert(Row::HoldBackServed);
     }
@@ -183,76 +251,88 @@ impl Leases {
     /// For how long after the history began a lease with this time to live is refused, unless it may be granted now.
     /// The first stage refuses all. The later ones refuse a lease until an old one of the same length must have run out.
     pub fn held_back_ms(&self, ttl_ms: u64) -> Option<u64> {
-        let stage_ms = self.get(HOLD_BACK_TOKEN)?.ttl_ms;
+        let stage_ms = self.get(HOLD_BACK)?.ttl_ms;
         match self.hold_back_served_ms {
             None => Some(stage_ms),
             Some(served_ms) => (ttl_ms > served_ms).then_some(ttl_ms.max(served_ms + stage_ms)),
         }
     }
 
-    /// The caller then writes the lease's own key, tied to it.
-    pub fn start(&mut self, token: u64, lease: Lease, dirty: &mut Dirty) {
+    /// If it has a key of its own, the caller then writes that, tied to it.
+    pub fn start(&mut self, id: LeaseId, lease: Lease, dirty: &mut Dirty) {
         let key = Bytes::copy_from_slice(&lease.key);
-        self.load_lease(token, Lease { key, renewed_at_tick: self.clock.ticks, ..lease });
-        dirty.insert(Row::Lease(token));
+        self.load_lease(id, Lease { key, renewed_at_tick: self.clock.ticks, ..lease });
+        dirty.insert(row_of(id));
     }
 
-    pub fn renew(&mut self, token: u64, dirty: &mut Dirty) {
-        if let Some(lease) = self.by_token.get_mut(&token) {
-            lease.renewals += 1;
-            lease.renewed_at_tick = self.clock.ticks;
-            dirty.insert(Row::Lease(token));
+    pub fn renew(&mut self, id: LeaseId, renewal: Renewal, dirty: &mut Dirty) {
+        if let Some(lease) = self.by_id.get_mut(&id) {
+            self.by_renewal.remove(&(lease.renewal.serial, id));
+            self.by_renewal.insert((renewal.serial, id));
+            lease.renewals = if let Granted(_) = id { renewal.serial } else { lease.renewals + 1 };
+            (lease.renewed_at_tick, lease.renewal) = (self.clock.ticks, renewal);
+            dirty.insert(row_of(id));
         }
     }
 
     /// Its count of renewals stays, so the replicas' timers for it run on.
-    pub fn revoke(&mut self, token: u64, payer: Option<Payer>, dirty: &mut Dirty) {
-        if let Some(lease) = self.by_token.get_mut(&token) {
+    pub fn revoke(&mut self, id: LeaseId, payer: Option<Payer>, dirty: &mut Dirty) {
+        if let Some(lease) = self.by_id.get_mut(&id) {
             lease.state = State::Revoked { payer };
+            self.reserved_bytes += lease.key.len();
             self.reserved.insert(lease.key.clone());
-            dirty.insert(Row::Lease(token));
+            dirty.insert(row_of(id));
         }
     }
 
-    pub fn remove(&mut self, token: u64, dirty: &mut Dirty) {
-        if let Some(lease) = self.by_token.remove(&token) {
-            self.reserved.remove(&lease.key);
-            dirty.insert(Row::Lease(token));
+    pub fn remove(&mut self, id: LeaseId, dirty: &mut Dirty) {
+        if let Some(lease) = self.by_id.remove(&id) {
+            self.by_renewal.remove(&(lease.renewal.serial, id));
+            self.granted_count -= usize::from(matches!(id, Granted(_)));
+            if !lease.is_held() {
+                self.reserved_bytes -= lease.key.len();
+                self.reserved.remove(&lease.key);
+            }
+            dirty.insert(row_of(id));
         }
-        if token == HOLD_BACK_TOKEN && self.hold_back_served_ms.take().is_some() {
+        if id == HOLD_BACK && self.hold_back_served_ms.take().is_some() {
             dirty.insert(Row::HoldBackServed);
         }
     }
 
-    pub fn tie(&mut self, key: &[u8], token: u64, dirty: &mut Dirty) {
+    pub fn tie(&mut self, key: &[u8], id: LeaseId, dirty: &mut Dirty) {
         // A copy, because a slice would keep its whole batch in memory for as long as the lease.
         let key = Bytes::copy_from_slice(key);
         dirty.insert(Row::LeasedKey(key.clone()));
-        self.load_key(key, token);
+        self.insert_key(key, id);
     }
 
     pub fn untie(&mut self, key: &[u8], dirty: &mut Dirty) {
-        if let Some((key, token)) = self.tokens.remove_entry(key) {
-            self.keys.remove(&(token, key.clone()));
+        if let Some((key, id)) = self.ties.remove_entry(key) {
+            self.keys.remove(&(id, key.clone()));
             self.key_bytes -= key.len();
             dirty.insert(Row::LeasedKey(key));
         }
     }
 
-    pub fn keys_of(&self, token: u64) -> Vec<Bytes> {
-        let from = self.keys.range((token, Bytes::new())..);
-        from.take_while(|(owner, _)| *owner == token).map(|(_, key)| key.clone()).collect()
+    /// In order, from `first` on.
+    pub fn keys_of(&self, id: LeaseId, first: Bytes) -> impl Iterator<Item = &Bytes> {
+        self.keys.range((id, first)..).take_while(move |(owner, _)| *owner == id).map(|(_, key)| key)
     }
 
     pub fn rows(&self) -> impl Iterator<Item = Row> {
-        let leases = self.by_token.keys().copied().map(Row::Lease);
-        let keys = self.tokens.keys().cloned().map(Row::LeasedKey);
+        let leases = self.by_id.keys().copied().map(row_of);
+        let keys = self.ties.keys().cloned().map(Row::LeasedKey);
         let served = self.hold_back_served_ms.map(|_| Row::HoldBackServed);
         leases.chain(keys).chain(self.clock_row().map(|_| Row::LeaseClock)).chain(served)
     }
 
+    /// The lease's token, or 0 and its ID. No key is tied to the token 0.
     pub fn key_row(&self, key: &[u8]) -> Option<Bytes> {
-        self.tokens.get(key).map(rows::encode)
+        Some(match self.lease_of(key)? {
+            Token(token) => rows::encode(&token),
+            Granted(id) => rows::encode(&(0u64, id)),
+        })
     }
 
     pub fn clock_row(&self) -> Option<Bytes> {
@@ -260,20 +340,32 @@ impl Leases {
     }
 
     /// A lease and its key share their bytes, whichever comes first.
-    pub fn load_lease(&mut self, token: u64, mut lease: Lease) {
-        if let Some((key, _)) = self.tokens.get_key_value(&lease.key) {
+    pub fn load_lease(&mut self, id: LeaseId, mut lease: Lease) {
+        if let Some((key, _)) = self.ties.get_key_value(&lease.key) {
             lease.key = key.clone();
         }
-        if !lease.is_held() && token != HOLD_BACK_TOKEN {
+        if !lease.is_held() && id != HOLD_BACK {
+            self.reserved_bytes += lease.key.len();
             self.reserved.insert(lease.key.clone());
         }
-        self.by_token.insert(token, lease);
+        self.granted_count += usize::from(matches!(id, Granted(_)));
+        self.by_renewal.insert((lease.renewal.serial, id));
+        self.by_id.insert(id, lease);
     }
 
-    pub fn load_key(&mut self, key: Bytes, token: u64) {
-        let key = self.get(token).filter(|lease| lease.key == key).map_or(key, |lease| lease.key.clone());
+    pub fn load_key(&mut self, key: Bytes, row: &[u8]) -> Result<(), Malformed> {
+        let id = match row {
+            [0, id @ ..] => Granted(rows::decode(id)?),
+            token => Token(rows::decode(token)?),
+        };
+        self.insert_key(key, id);
+        Ok(())
+    }
+
+    fn insert_key(&mut self, key: Bytes, id: LeaseId) {
+        let key = self.get(id).filter(|lease| lease.key == key).map_or(key, |lease| lease.key.clone());
         self.key_bytes += key.len();
-        self.keys.insert((token, key.clone()));
-        self.tokens.insert(key, token);
+        self.keys.insert((id, key.clone()));
+        self.ties.insert(key, id);
     }
 }

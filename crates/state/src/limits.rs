@@ -2,12 +2,29 @@
 
 use serde::{Deserialize, Serialize};
 
-pub const KEY_BYTES_MAX: usize = 1 << 10;
+pub const KEY_BYTES_MAX: usize = 4 << 10;
 pub const VALUE_BYTES_MAX: usize = 1 << 20;
 /// The keys and values of a batch's writes and conditions together.
 pub const BATCH_BYTES_MAX: usize = 4 << 20;
 pub const BATCH_WRITES_MAX: usize = 1000;
 pub const BATCH_CONDITIONS_MAX: usize = 1000;
+/// A key that is tied to a lease stays in memory.
+pub const LEASED_KEY_BYTES_MAX: usize = 1 << 10;
+/// A value in a transaction may be as large as a request to etcd.
+pub const TXN_VALUE_BYTES_MAX: usize = 3 << 19;
+pub const TXN_DEPTH_MAX: usize = 32;
+/// What a key of a range takes from a transaction's [`crate::Allowance`], beyond its length.
+pub const ALLOWANCE_PER_KEY: u64 =
+    quorumline_version::same_at_every_version!(constants.key_overhead_bytes) as u64;
+/// Enough for about 200 keys. A transaction that needs more is submitted again with [`ALLOWANCE_GROWTH`] times as much.
+pub const ALLOWANCE_FIRST: u64 = 16 << 10;
+pub const ALLOWANCE_GROWTH: u64 = 16;
+/// About 50,000 keys. A slot is applied under one lock, so every other request waits for a range delete.
+pub const ALLOWANCE_MAX: u64 = quorumline_version::same_at_every_version!(constants.allowance_max);
+/// A comparison reads so many bytes of values, and as many as its operand has, without an allowance.
+pub const COMPARED_BYTES_FREE: usize =
+    quorumline_version::same_at_every_version!(constants.compared_bytes_free);
+pub const KEEP_ALIVE_LEASES_MAX: usize = 1000;
 pub const SERVICE_NAME_BYTES_MAX: usize =
     quorumline_version::same_at_every_version!(constants.service_name_bytes_max);
 /// The text of one service's rights.
@@ -15,7 +32,19 @@ pub const RIGHTS_BYTES_MAX: usize = quorumline_version::same_at_every_version!(c
 /// The text of one quota.
 pub const QUOTA_BYTES_MAX: usize = 256;
 pub const LEASE_TTL_MS_MIN: u64 = 1000;
+/// Of a lock. A restore holds new locks back for up to this long.
 pub const LEASE_TTL_MS_MAX: u64 = 24 * 60 * 60 * 1000;
+/// Of a granted lease, and of a key's own time to live.
+pub const LONG_TTL_MS_MAX: u64 = 366 * LEASE_TTL_MS_MAX;
+/// The memory of the table of leases: its keys' lengths, and [`LEASE_OVERHEAD_BYTES`] for each leased key and each granted lease.
+pub const LEASE_TABLE_BYTES_MAX: usize =
+    quorumline_version::same_at_every_version!(constants.lease_table_bytes[0]);
+pub const LEASE_OVERHEAD_BYTES: usize =
+    quorumline_version::same_at_every_version!(constants.lease_table_bytes[1]);
+/// So many leased keys fit the table however long they are. It was the whole table up to release 0.1.0.
+pub(crate) const LONGEST_LEASED_KEYS_MAX: usize = 50_000;
+const _: () =
+    assert!(LONGEST_LEASED_KEYS_MAX * (LEASED_KEY_BYTES_MAX + LEASE_OVERHEAD_BYTES) <= LEASE_TABLE_BYTES_MAX);
 /// The least time that a [`crate::Command::Tick`] stands for.
 pub const LEASE_TICK_MS: u64 = 1000;
 /// The least time for which a new history grants no lease, unless an operator chooses one. It is the command line's
@@ -35,9 +64,9 @@ pub const OLD_EPOCHS_MAX: usize = 1 << 16;
 
 /// No valid command encodes to more than this.
 pub const COMMAND_BYTES_MAX: usize = BATCH_BYTES_MAX + (64 << 10);
-// A write or a condition costs at most 20 bytes beyond its key and value, and the header, with eight followers' names, 1,024.
+// A write, an operation, a condition or a comparison costs at most 24 bytes beyond its keys and value, and the header, with eight followers' names, 1,024.
 const _: () =
-    assert!(BATCH_BYTES_MAX + 20 * (BATCH_WRITES_MAX + BATCH_CONDITIONS_MAX) + 1024 <= COMMAND_BYTES_MAX);
+    assert!(BATCH_BYTES_MAX + 24 * (BATCH_WRITES_MAX + BATCH_CONDITIONS_MAX) + 1024 <= COMMAND_BYTES_MAX);
 
 /// The sizes of the machine's tables. They decide outcomes, so they are fixed when a cluster is
 /// founded and travel with its state. The simulator makes them tiny.
@@ -47,7 +76,7 @@ pub struct Limits {
     pub outcomes_max: usize,
     /// How many client identities are remembered.
     pub clients_max: usize,
-    /// How many keys may be tied to leases, the leases' own keys among them.
+    /// How many keys may be tied to leases, the locks' own keys among them. A granted lease counts as one more.
     pub leased_keys_max: usize,
     /// How many services may have rights.
     pub services_max: usize,
@@ -64,6 +93,6 @@ impl Limits {
 impl Default for Limits {
     fn default() -> Self {
         // The outcomes cover 25 s of the largest burst, and four minutes of the usual peak.
-        Self { outcomes_max: 1_400_000, clients_max: 50_000, leased_keys_max: 50_000, services_max: 4096 }
+        Self { outcomes_max: 1_400_000, clients_max: 50_000, leased_keys_max: 300_000, services_max: 4096 }
     }
 }

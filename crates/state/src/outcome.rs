@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Fence, RequestKey, Resource};
+use crate::{Fence, RequestKey, Resource, Trace};
 
 /// The result of applying one copy of a request. The order of the variants is part of the format.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -37,6 +37,24 @@ pub enum Outcome {
     Held { fence: Fence },
     /// Not written: the log has begun a new history, and grants no lease for the first `total_ms` of it.
     HeldBack { total_ms: u64 },
+    /// A transaction was carried out. A revoke, a compaction and a skip of revisions get this too, without steps.
+    Transacted(Box<Trace>),
+    /// This copy was not written: the transaction needs a higher allowance. Another copy may still apply.
+    OverAllowance,
+    /// Not written: it needs more than the highest allowance.
+    TooManyKeys,
+    /// Not written: a put was to keep the value or the lease of a key that does not exist.
+    KeyAbsent,
+    /// Not written: it reads before the compaction point, which is `revision`, or compacts no further than that.
+    Compacted { revision: u64 },
+    /// Not written: it names a later revision than the log's, which is `revision`.
+    FutureRevision { revision: u64 },
+    /// The lease was granted, and its time starts now.
+    Granted { id: u64 },
+    /// Not granted: a lease has that ID.
+    LeaseExists,
+    /// The time to live of each lease that was kept alive, and 0 for each that has ended or is not the caller's.
+    KeptAlive { ttls_ms: Box<[u64]> },
 }
 
 impl Outcome {
@@ -45,9 +63,18 @@ impl Outcome {
         self.is_final() && *self != Self::TooOld
     }
 
-    /// Whether sending the very same command again is certain to write nothing.
+    /// Whether sending the request again is certain to write nothing.
     pub fn is_final(&self) -> bool {
-        !matches!(self, Self::Early | Self::Denied)
+        !matches!(self, Self::Early | Self::Denied | Self::OverAllowance)
+    }
+
+    /// What it holds beyond its own size, in words of eight bytes.
+    pub fn words(&self) -> usize {
+        match self {
+            Self::ConditionFailed { current: list } | Self::KeptAlive { ttls_ms: list } => list.len(),
+            Self::Transacted(trace) => 6 + trace.steps.len(),
+            _ => 0,
+        }
     }
 }
 

@@ -194,7 +194,10 @@ impl Quotas {
 
     /// Whether the service's limit on this resource is the default, which nobody has chosen for it.
     pub fn is_default(&self, service: &ServiceName, resource: Resource) -> bool {
-        let own = self.0.get(&Scope::Service(service.clone()));
-        !service.is_root() && !own.is_some_and(|quota| quota.0.contains_key(&resource))
+        !service.is_root() && !self.is_set(&Scope::Service(service.clone()), resource)
+    }
+
+    pub fn is_set(&self, scope: &Scope, resource: Resource) -> bool {
+        self.0.get(scope).is_some_and(|quota| quota.0.contains_key(&resource))
     }
 }

@@ -44,6 +44,9 @@ pub(crate) enum Row {
     Versions,
     /// How much of the hold-back of leases has passed.
     HoldBackServed,
+    /// The log's revision, its compaction point and its time.
+    Revisions,
+    GrantedLease(u64),
     /// A retained prefix.
     Stream(Bytes),
     /// Some positions of a retained prefix, by the first.

@@ -5,7 +5,7 @@
 //! overwritten or deleted. The charge is then refunded, whoever made that later write.
 //!
 //! Invariant: a service's usage is the sum over the keys whose latest entry names it as payer, and over the
-//! revoked leases that do.
+//! granted and the revoked leases that do.
 
 use std::collections::BTreeMap;
 use std::num::NonZeroU32;
@@ -38,7 +38,7 @@ impl Charge {
     }
 }
 
-/// What a revoked lease takes, while it reserves its key.
+/// What a granted lease takes, and a revoked one while it reserves its key.
 pub(crate) const RESERVATION: Amounts = Amounts([0, 1, 0]);
 
 /// What one key takes of each resource.

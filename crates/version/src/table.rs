@@ -46,11 +46,16 @@ pub struct Constants {
     pub cluster_live_bytes: u64,
     /// Likewise each service's: its live bytes, its leased keys, and the services that it may grant rights to.
     pub service_quota: [u64; 3],
+    /// The most that a transaction may scan and delete, and what one comparison may read of values for free.
+    pub allowance_max: u64,
+    pub compared_bytes_free: usize,
+    /// The memory of the table of leases, and what each of its items counts for beyond its key.
+    pub lease_table_bytes: [usize; 2],
 }
 
 const V2: Formats = Formats {
     version: ClusterVersion::FIRST,
-    command: 5,
+    command: 6,
     consensus: 5,
     rows: 2,
     store: 7,
@@ -67,6 +72,9 @@ const V2: Formats = Formats {
         key_overhead_bytes: 64,
         cluster_live_bytes: 16_000_000_000,
         service_quota: [1_000_000_000, 2500, 64],
+        allowance_max: 4 << 20,
+        compared_bytes_free: 4 << 10,
+        lease_table_bytes: [64_000_000, 180],
     },
 };
 

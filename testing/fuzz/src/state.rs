@@ -4,8 +4,8 @@ use std::sync::LazyLock;
 
 use bytes::Bytes;
 use quorumline_state::{
-    Batch, ClientId, Command, Condition, Machine, MemoryLedger, Operation, Request, RequestId, ServiceName,
-    Write,
+    Batch, ClientId, Command, Compare, Condition, Field, Keys, Machine, MemoryLedger, Op, Operand, Operation,
+    Relation, Request, RequestId, ServiceName, Tie, Txn, Write,
 };
 
 use crate::Dice;
@@ -15,17 +15,25 @@ pub fn command(sequence: u64) -> Bytes {
     let (key, value) =
         (Bytes::from(format!("key-{}", sequence % 7)), Bytes::from(format!("value-{sequence}")));
     let token = sequence / 2;
-    let operation = match sequence % 9 {
+    let operation = match sequence % 16 {
         0 => return Command::Expire { token, renewals: 0 }.encode(),
         1 => Operation::Acquire { key, value, ttl_ms: 1000, guarded: false },
         2 => Operation::Renew { token },
         3 => Operation::Release { token, force: false },
         4 => Operation::Append(Batch {
-            writes: vec![Write { lease: Some(token), ..Write::put(Some(key.clone()), value) }],
+            writes: vec![Write { lease: Some(Tie::Token(token)), ..Write::put(Some(key.clone()), value) }],
             conditions: vec![Condition { key, position: 0 }],
             holding: Some(token),
         }),
         5 => Operation::Append(Batch { writes: vec![Write::delete(key)], ..Batch::default() }),
+        6 => return Command::Time { ms: sequence }.encode(),
+        7 => Operation::Grant { id: Some(1 + sequence / 32), ttl_ms: 1000 },
+        8 => Operation::KeepAlive { ids: vec![1, 2] },
+        9 => Operation::Txn { txn: txn(key, value), holding: None, allowance: 1000 },
+        10 if sequence % 32 == 10 => Operation::Revoke { id: 1 },
+        10 => return Command::ExpireGranted { id: 2, renewals: token }.encode(),
+        11 if sequence % 32 == 11 => Operation::Compact { revision: token },
+        11 => Operation::SkipToRevision { revision: sequence },
         _ => Operation::Append(Batch {
             writes: vec![Write::put(Some(key), value.clone()), Write::put(None, value)],
             ..Batch::default()
@@ -33,6 +41,34 @@ pub fn command(sequence: u64) -> Bytes {
     };
     let id = RequestId { client: ClientId { issued_at: 0, nonce: sequence % 3 }, sequence };
     Request { service: ServiceName::root(), forwarders: Vec::new(), id, after: None, operation }.encode().1
+}
+
+fn txn(key: Bytes, value: Bytes) -> Txn {
+    let (one, all, put) =
+        (Keys::One(key.clone()), Keys::prefix(key.slice(..2)), Write::put(Some(key), value.clone()));
+    let nested = Txn {
+        compares: vec![Compare {
+            keys: one.clone(),
+            relation: Relation::Less,
+            operand: Operand::Value(value),
+        }],
+        then: vec![Op::Put { write: put.clone(), keeps_value: false, keeps_lease: true }],
+        otherwise: vec![Op::put(Write { lease: Some(Tie::Granted(1)), ..put.clone() })],
+    };
+    Txn {
+        compares: vec![Compare {
+            keys: all.clone(),
+            relation: Relation::Greater,
+            operand: Operand::Number(Field::Version, -1),
+        }],
+        then: vec![
+            Op::Read { keys: one, revision: Some(1) },
+            Op::Delete { keys: all, limit: Some(2) },
+            Op::put(Write { lease: Some(Tie::Ttl(1000)), ..put }),
+            Op::Txn(nested),
+        ],
+        otherwise: Vec::new(),
+    }
 }
 
 pub fn commands(dice: &mut Dice) {

@@ -1,8 +1,9 @@
-//! The load: appends, conditions, leases, barriers, and retries of any age through any replica.
+//! The load: appends, conditions, transactions, leases, barriers, and retries of any age through any replica.
 
 use bytes::Bytes;
 use quorumline_state::{
-    Batch, ClientId, Command, Condition, Operation, RIGHTS_PREFIX, Request, RequestId, ServiceName, Write,
+    Batch, ClientId, Command, Compare, Condition, Field, KeyRange, Keys, LeaseId, Op, Operand, Operation,
+    RIGHTS_PREFIX, Relation, Request, RequestId, ServiceName, Tie, Txn, Write,
 };
 use quorumline_storage::store;
 use rand::RngExt;
@@ -15,6 +16,8 @@ const CLIENTS: usize = 6;
 /// A service whose rights keep changing.
 pub const GUEST: &str = "guest";
 const KEYS: u32 = 12;
+/// The IDs that clients choose for their leases count from 1, as tokens do.
+const GRANTED_IDS: u64 = 3;
 
 #[derive(Default)]
 pub struct Clients {
@@ -39,10 +42,12 @@ impl Clients {
                     .check_log(&process.store, env.rng.random_range(1..=reference.machine.position() + 1));
             }
             2..5 => Command::Barrier,
-            5 if let Some((token, lease)) = env.rng.pick_from(reference.machine.timed_leases()) => {
+            5 if let Some((id, lease)) =
+                env.rng.pick_from(reference.machine.leases_from(LeaseId::Token(0))) =>
+            {
                 match env.rng.random_ratio(1, 4) {
                     true => Command::Tick { ticks: reference.machine.ticks() },
-                    false => Command::Expire { token, renewals: lease.renewals },
+                    false => Command::expiry(id, lease.renewals),
                 }
             }
             6..9 if !self.sent.is_empty() => {
@@ -86,7 +91,11 @@ impl Clients {
     }
 
     fn operation(&mut self, env: &mut Env, reference: &Reference) -> Operation {
-        let lease = env.rng.pick_from(reference.machine.timed_leases()).map(|(token, _)| token);
+        let locks = reference.machine.timed_leases().filter(|(_, lease)| lease.is_lock());
+        let lease = env.rng.pick_from(locks).map(|(token, _)| token);
+        if env.rng.random_ratio(1, 4) {
+            return self.operation_with_revisions(env, reference, lease);
+        }
         match (env.rng.random_range(0..16), lease) {
             (0, _) => Operation::Acquire {
                 key: key(env),
@@ -111,11 +120,64 @@ impl Clients {
         }
     }
 
+    fn operation_with_revisions(
+        &mut self,
+        env: &mut Env,
+        reference: &Reference,
+        lock: Option<u64>,
+    ) -> Operation {
+        let (id, current) = (env.rng.random_range(1..=GRANTED_IDS), reference.machine.revisions().current);
+        let revision = (current + 2).saturating_sub(env.rng.random_range(0..12));
+        match env.rng.random_range(0..16) {
+            0..3 => Operation::Grant { id: env.rng.random_ratio(7, 8).then_some(id), ttl_ms: 1000 },
+            3 => Operation::KeepAlive { ids: vec![id, 1] },
+            4 => Operation::Revoke { id },
+            5 if env.rng.random_ratio(1, 8) => Operation::SkipToRevision { revision: revision + 5 },
+            5 => Operation::Compact { revision },
+            _ => {
+                let (txn, holding) =
+                    (self.txn(env, revision, lock, 2), lock.filter(|_| env.rng.random_ratio(1, 5)));
+                Operation::Txn {
+                    allowance: txn.first_allowance().min(env.rng.pick(&[300, 1500, 1500])),
+                    txn,
+                    holding,
+                }
+            }
+        }
+    }
+
+    fn txn(&mut self, env: &mut Env, revision: u64, lock: Option<u64>, depth: u32) -> Txn {
+        let compares = (0..env.rng.pick(&[0, 1, 1, 2])).map(|_| compare(env, revision)).collect();
+        let [then, otherwise] = [(); 2].map(|()| {
+            let ops = (0..env.rng.random_range(0..3)).map(|_| match env.rng.random_range(0..10) {
+                0 if depth > 0 => Op::Txn(self.txn(env, revision, lock, depth - 1)),
+                1 => Op::Read { keys: keys(env), revision: env.rng.pick(&[None, Some(revision)]) },
+                2 | 3 => Op::Delete { keys: keys(env), limit: env.rng.pick(&[None, Some(1), Some(2)]) },
+                4 => Op::Put {
+                    write: Write::put(Some(key(env)), Bytes::new()),
+                    keeps_value: true,
+                    keeps_lease: env.rng.random(),
+                },
+                5 => Op::Put {
+                    write: Write::put(Some(key(env)), self.value(env)),
+                    keeps_value: false,
+                    keeps_lease: true,
+                },
+                6 | 7 => {
+                    Op::put(Write { lease: tie(env, lock), ..Write::put(Some(key(env)), self.value(env)) })
+                }
+                _ => Op::put(Write::put(Some(key(env)), self.value(env))),
+            });
+            ops.collect()
+        });
+        Txn { compares, then, otherwise }
+    }
+
     fn write(&mut self, env: &mut Env, lease: Option<u64>) -> Write {
         match env.rng.random_range(0..10) {
             0..2 => Write::delete(key(env)),
             2..5 => Write::put(None, self.value(env)),
-            5 => Write { lease, ..Write::put(Some(key(env)), self.value(env)) },
+            5 => Write { lease: tie(env, lease), ..Write::put(Some(key(env)), self.value(env)) },
             6 if env.rng.random_ratio(1, 3) => {
                 self.values += 1;
                 let key = format!("{RIGHTS_PREFIX}{GUEST}");
@@ -136,6 +198,38 @@ impl Clients {
 
 fn key(env: &mut Env) -> Bytes {
     format!("key-{}", env.rng.random_range(0..KEYS)).into()
+}
+
+fn keys(env: &mut Env) -> Keys {
+    match env.rng.random_range(0..8) {
+        0 => Keys::Range(KeyRange { start: Bytes::new(), end: Some(key(env)) }),
+        1 => Keys::Range(KeyRange { start: key(env), end: None }),
+        2 => Keys::Range(KeyRange { start: key(env), end: Some(key(env)) }),
+        _ => Keys::One(key(env)),
+    }
+}
+
+fn tie(env: &mut Env, lock: Option<u64>) -> Option<Tie> {
+    match env.rng.random_range(0..5) {
+        0 => Some(Tie::Ttl(1000)),
+        1 => Some(Tie::Granted(env.rng.random_range(1..=GRANTED_IDS))),
+        _ => lock.map(Tie::Token),
+    }
+}
+
+fn compare(env: &mut Env, revision: u64) -> Compare {
+    let small = env.rng.random_range(0..3);
+    let operand = match env.rng.random_range(0..6) {
+        0 => Operand::Value(vec![env.rng.random()].into()),
+        1 => Operand::Number(Field::Version, small),
+        2 => Operand::Number(Field::Lease, small),
+        _ => Operand::Number(
+            env.rng.pick(&[Field::CreateRevision, Field::Revision, Field::Position]),
+            revision as i64,
+        ),
+    };
+    let relation = env.rng.pick(&[Relation::Equal, Relation::NotEqual, Relation::Less, Relation::Greater]);
+    Compare { keys: keys(env), relation, operand }
 }
 
 pub fn submit(env: &mut Env, reference: &mut Reference, process: &mut Process, command: Command) {

@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use quorumline_state::{Batch, Entry, Operation, Outcome, Request, ServiceName};
+use quorumline_state::{Batch, Entry, Operation, Outcome, Request, ServiceName, Tie};
 
 struct Holder {
     key: Bytes,
@@ -70,11 +70,13 @@ impl Holders {
         }
     }
 
-    fn handle_batch(&mut self, batch: &Batch, service: &ServiceName, written: &[Entry]) {
+    pub fn handle_batch(&mut self, batch: &Batch, service: &ServiceName, written: &[Entry]) {
         for (write, entry) in batch.writes.iter().zip(written) {
             let held =
                 write.key.as_ref().and_then(|key| self.token_on(key)).filter(|token| self.has_key(*token));
-            let kept = held.filter(|_| write.value.is_some() && write.lease.or(batch.holding) == held);
+            let kept = held.filter(|_| {
+                write.value.is_some() && write.lease.or(batch.holding.map(Tie::Token)) == held.map(Tie::Token)
+            });
             assert_eq!(
                 entry.fence.map(|fence| fence.token),
                 kept,

@@ -24,10 +24,12 @@
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 mod clients;
+mod clocks;
 mod env;
 mod followers;
 mod holders;
 mod host;
+mod keyspace;
 mod nemesis;
 mod network;
 mod plan;

@@ -2,7 +2,7 @@
 //! run and on any disk, must show exactly that. So a lost entry shows up as a fork.
 //!
 //! The entries come from the shipped machine on a plain ledger. What the machine itself promises (once
-//! only, conditions, fencing, one holder for each lock) is checked here a second time, from the log alone.
+//! only, conditions, fencing, one holder for each lock, transactions and metadata) is checked here a second time, from the log alone.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
@@ -11,12 +11,14 @@ use bytes::Bytes;
 use quorumline_replica::consensus::{Applied, Checkpoint, Members};
 use quorumline_state::limits::UNMERGED_EPOCHS;
 use quorumline_state::{
-    Answer, Batch, Command, Entry, Limits, Machine, MemoryLedger, Operation, Outcome, Parting, RequestKey,
+    Answer, Batch, Command, Entry, LeaseId, Limits, Machine, MemoryLedger, Operation, Outcome, Parting,
+    Request, RequestKey,
 };
 use quorumline_storage::store::{self, Page, ReadError, Store};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::holders::Holders;
+use crate::keyspace::Keyspace;
 
 /// What a store adds to an entry's key and value.
 const FRAME_BYTES: usize = 18;
@@ -48,6 +50,7 @@ pub struct Reference {
     /// Clients never write the same value twice.
     values: BTreeSet<Bytes>,
     holders: Holders,
+    keyspace: Keyspace,
 }
 
 impl Reference {
@@ -69,6 +72,7 @@ impl Reference {
             outcomes: BTreeMap::new(),
             values: BTreeSet::new(),
             holders: Holders::default(),
+            keyspace: Keyspace::default(),
         }
     }
 
@@ -127,7 +131,13 @@ impl Reference {
         let mut answers = self.slots[slot as usize + 1..].iter().flat_map(|slot| &slot.answers).flatten();
         answers.any(|answer| {
             answer.request == *request
-                && matches!(answer.outcome, Outcome::Written { .. } | Outcome::Held { .. })
+                && matches!(
+                    answer.outcome,
+                    Outcome::Written { .. }
+                        | Outcome::Held { .. }
+                        | Outcome::Transacted(_)
+                        | Outcome::Granted { .. }
+                )
         })
     }
 
@@ -155,8 +165,10 @@ impl Reference {
     fn extend(&mut self, checkpoint: Checkpoint, parting: Option<Parting>, commands: Vec<Bytes>) {
         self.machine.begin_slot(parting);
         let answers = commands.iter().map(|command| self.apply(command)).collect();
+        let before = self.machine.position();
         self.machine.end_slot(parting);
         let position = self.machine.position();
+        self.keyspace.handle_jump(before, position);
         let names = (self.epoch_names.len() as u64..=position).map(|at| self.machine.epochs(at, at)[0].name);
         self.epoch_names.extend(names);
         if checkpoint.members() != self.members() {
@@ -171,7 +183,23 @@ impl Reference {
     }
 
     fn apply(&mut self, bytes: &Bytes) -> Option<Answer> {
-        let command = self.submitted.get(bytes).expect("nobody submitted this command");
+        // The replicas put times in the log of their own accord.
+        let time = Command::decode(bytes).ok().filter(|command| matches!(command, Command::Time { .. }));
+        time.iter().for_each(crate::clocks::check);
+        let command =
+            time.or_else(|| self.submitted.get(bytes).cloned()).expect("nobody submitted this command");
+        let before = self.ledger.log.len();
+        let answer = self.apply_and_check(bytes, &command);
+        self.keyspace.handle_entries(&command, &self.ledger.log[before..]);
+        answer
+    }
+
+    fn apply_and_check(&mut self, bytes: &Bytes, command: &Command) -> Option<Answer> {
+        let expiring = match *command {
+            Command::Expire { token, .. } => self.machine.lease(LeaseId::Token(token)).cloned(),
+            Command::ExpireGranted { id, .. } => self.machine.lease(LeaseId::Granted(id)).cloned(),
+            _ => None,
+        };
         let batch = match command {
             Command::Request(request) => match &request.operation {
                 Operation::Append(batch) => Some(batch),
@@ -184,11 +212,32 @@ impl Reference {
         let answer = self.machine.apply(bytes, &mut self.ledger).expect("a submitted command decodes");
         let written = &self.ledger.log[before..];
         assert!(allowed || written.is_empty(), "a write got past its condition or its lease");
-        for value in written.iter().filter_map(|entry| entry.value.clone()) {
+        let is_own = |value: &Bytes| match command {
+            Command::Request(Request { operation: operation @ Operation::Txn { .. }, .. }) => {
+                operation.writes().any(|write| write.value.as_ref() == Some(value))
+            }
+            _ => true,
+        };
+        // A transaction may write a value of its own again, by keeping it.
+        for value in
+            BTreeSet::from_iter(written.iter().filter_map(|entry| entry.value.clone()).filter(is_own))
+        {
             assert!(self.values.insert(value), "a request was applied twice");
         }
-        if let Command::Expire { token, renewals } = command {
-            self.holders.handle_expiry(*token, *renewals, written);
+        match (command, expiring) {
+            (Command::Expire { renewals, .. }, Some(lease)) if !lease.is_lock() => {
+                assert_eq!(written.len(), usize::from(lease.renewals == *renewals), "a key's expiry is wrong")
+            }
+            (Command::Expire { token, renewals }, _) => {
+                self.holders.handle_expiry(*token, *renewals, written)
+            }
+            (Command::ExpireGranted { id, renewals }, Some(lease)) if lease.renewals == *renewals => {
+                self.keyspace.end_granted(*id, written)
+            }
+            (Command::ExpireGranted { .. }, _) => {
+                assert!(written.is_empty(), "a late expiry has ended a lease")
+            }
+            _ => {}
         }
         let Answer { request, outcome } = answer.as_ref()?;
         if let (Some(batch), Outcome::Written { first }) = (batch, outcome) {
@@ -204,6 +253,10 @@ impl Reference {
                 self.outcomes.insert(request.clone(), outcome.clone());
                 if let Command::Request(request) = command {
                     self.holders.handle_request(request, outcome, written);
+                    if let Some(batch) = self.keyspace.handle_request(request, outcome, written) {
+                        assert!(self.allows(&batch), "a transaction got past its lease");
+                        self.holders.handle_batch(&batch, &request.service, written);
+                    }
                 }
             }
             None => {}
@@ -251,10 +304,13 @@ impl Reference {
             |entry: &Entry| [&entry.key, &entry.value].into_iter().flatten().map(Bytes::len).sum::<usize>();
         let payer =
             |entry: &Entry| if entry.key.is_some() && entry.value.is_some() { PAYER_BYTES } else { 0 };
-        let kept = self
-            .entries(first..=u64::MAX)
-            .iter()
-            .map(|entry| size(entry) + FRAME_BYTES + payer(entry) + entry.fence.map_or(0, |_| FENCE_BYTES));
+        let kept = self.entries(first..=u64::MAX).iter().map(|entry| {
+            size(entry)
+                + FRAME_BYTES
+                + payer(entry)
+                + entry.fence.map_or(0, |_| FENCE_BYTES)
+                + meta_bytes(entry)
+        });
         kept.sum::<usize>() as u64
     }
 
@@ -284,6 +340,17 @@ impl Reference {
         keys.retain(|_, entry| entry.value.is_some());
         keys
     }
+}
+
+/// What a store adds for an entry's metadata: a length, some varints and the author.
+fn meta_bytes(entry: &Entry) -> usize {
+    let Some(meta) = &entry.meta else { return 0 };
+    let varint = |number: u64| number.max(1).ilog2() as usize / 7 + 1;
+    let near = |base: u64, number: u64| varint(2 * base.abs_diff(number) - u64::from(number > base));
+    let version =
+        if meta.version > 1 { near(meta.revision, meta.create_revision) + varint(meta.version) } else { 0 };
+    let lease = meta.lease.map_or(0, |(LeaseId::Token(number) | LeaseId::Granted(number))| varint(number));
+    1 + near(entry.position, meta.revision) + varint(meta.time_ms) + version + lease + meta.author.len()
 }
 
 /// Every key. A page ends after so many keys, whatever its reader asks for.

@@ -3,9 +3,9 @@
 //! A tenant keeps to one kind and size of operation for a while, since it takes a flood of one kind to fill a disk.
 
 use bytes::Bytes;
-use quorumline_state::limits::{BATCH_WRITES_MAX, KEY_BYTES_MAX};
+use quorumline_state::limits::{BATCH_WRITES_MAX, LEASED_KEY_BYTES_MAX};
 use quorumline_state::{
-    Batch, ClientId, Condition, Operation, RIGHTS_PREFIX, Request, RequestId, ServiceName, Write,
+    Batch, ClientId, Condition, Operation, RIGHTS_PREFIX, Request, RequestId, ServiceName, Tie, Write,
 };
 use rand::RngExt;
 
@@ -48,7 +48,10 @@ impl Tenants {
     pub fn request(&mut self, env: &mut Env, reference: &Reference) -> Request {
         let flood = self.flood.filter(|_| !env.rng.random_ratio(1, 150)).unwrap_or_else(|| draw(env));
         self.flood = Some(flood);
-        let lease = env.rng.pick_from(reference.machine.leases()).map(|(token, _)| token);
+        let lease = env
+            .rng
+            .pick_from(reference.machine.leases().filter(|(_, lease)| lease.is_lock()))
+            .map(|(token, _)| token);
         let operation = match (flood.kind, lease) {
             (Kind::LeasedKeys | Kind::Renewals, None) => Operation::Acquire {
                 key: self.key(flood),
@@ -128,7 +131,7 @@ impl Tenants {
                         .map(|bit| b" \t"[(number >> (bit % 32) & 1) as usize]);
                     Write::put(Some(format!("{RIGHTS_PREFIX}s{number}").into()), blanks.collect())
                 }
-                Kind::LeasedKeys => Write { lease, ..Write::put(Some(key), value) },
+                Kind::LeasedKeys => Write { lease: lease.map(Tie::Token), ..Write::put(Some(key), value) },
             };
             bytes += [&write.key, &write.value].into_iter().flatten().map(Bytes::len).sum::<usize>() + 4;
             batch.writes.push(write);
@@ -160,7 +163,7 @@ fn draw(env: &mut Env) -> Flood {
     let batch_bytes = disk_bytes / env.rng.pick(&[16, 100, 100, 300, 300, 1000]);
     Flood {
         kind: env.rng.pick(&kinds),
-        key_bytes: env.rng.pick(&[0, 30, 300, KEY_BYTES_MAX]),
+        key_bytes: env.rng.pick(&[0, 30, 300, LEASED_KEY_BYTES_MAX]),
         value_bytes: env.rng.pick(&[0, 200, batch_bytes]),
         batch_bytes,
     }

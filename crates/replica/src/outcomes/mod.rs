@@ -93,18 +93,12 @@ pub fn is_outcomes_message(message: &[u8]) -> bool {
 
 /// Whether the owner can give this outcome to every caller of the request, without having seen the slots before.
 fn is_forwardable(outcome: &Outcome) -> bool {
-    match outcome {
-        Outcome::ConditionFailed { current } => current.len() <= OUTCOME_CONDITIONS_MAX,
-        outcome => outcome.speaks_for_every_copy(),
-    }
+    outcome.speaks_for_every_copy() && outcome.words() <= OUTCOME_CONDITIONS_MAX
 }
 
 impl Forwarded {
     fn memory_bytes(&self) -> usize {
-        let positions = self.outcomes.iter().map(|outcome| match outcome {
-            Some(Outcome::ConditionFailed { current }) => size_of_val(&**current),
-            _ => 0,
-        });
+        let positions = self.outcomes.iter().flatten().map(|outcome| 8 * outcome.words());
         2 * ITEM_OVERHEAD_BYTES
             + self.outcomes.capacity() * size_of::<Option<Outcome>>()
             + positions.sum::<usize>()

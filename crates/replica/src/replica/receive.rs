@@ -5,6 +5,7 @@ use std::time::Duration;
 use bytes::Bytes;
 
 use super::{BadInput, Replica};
+use crate::clocks::is_clock_message;
 use crate::consensus::MemberId;
 use crate::outcomes::is_outcomes_message;
 use crate::space::is_room_message;
@@ -52,6 +53,13 @@ impl<T> Replica<T> {
         // is one more cut link.
         if self.unsynced.is_full() {
             self.messages_dropped += 1;
+            return Ok(());
+        }
+        if is_clock_message(&message) {
+            self.side_message_bytes += message.len() as u64;
+            if self.consensus.members().get(from).is_some() {
+                self.clocks.handle_message(now, from, &message)?;
+            }
             return Ok(());
         }
         if is_room_message(&message) || is_outcomes_message(&message) {

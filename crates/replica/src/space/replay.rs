@@ -6,7 +6,7 @@ use std::collections::VecDeque;
 
 use quorumline_agreement::Agreement;
 use quorumline_state::Command;
-use quorumline_storage::store::cost_of;
+use quorumline_storage::store::{cost_of, cost_of_allowance};
 
 use crate::limits::COST_PER_BYTE_MAX;
 
@@ -68,8 +68,10 @@ pub fn price(agreement: &Agreement, slot: u64, owed: u64, spare: u64) -> u64 {
         Ok(Command::Request(request)) => cost_of(&request.operation),
         _ => 0,
     };
+    // A range delete is the one command whose cost its length does not bound.
+    let allowances = agreement.slot_commands(slot).map(Command::allowance_of).sum::<u64>();
     // Only on a disk that is nearly full is it worth decoding the commands once more.
-    match COST_PER_BYTE_MAX * agreement.slot_bytes(slot) as u64 {
+    match COST_PER_BYTE_MAX * agreement.slot_bytes(slot) as u64 + cost_of_allowance(allowances) {
         at_most if at_most + owed <= spare / 8 => at_most,
         _ => agreement.slot_commands(slot).map(cost).sum(),
     }

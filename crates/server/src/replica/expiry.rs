@@ -8,110 +8,155 @@
 //! A restart loses these timers. If replicas restarted in turn, each more often than a lease's TTL, that lease would
 //! never end. So while any lease exists, replicas also put a [`Command::Tick`] in the log for each second that passes,
 //! and a replica that meets a lease for the first time takes the ticks since its last renewal off it, as if they were steps.
+//!
+//! A step reads only the leases that were renewed since the last, and those that are due.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use quorumline_api::Error;
+use parking_lot::Mutex;
 use quorumline_state::limits::LEASE_TICK_MS;
-use quorumline_state::{Command, HOLD_BACK_TOKEN, Machine};
+use quorumline_state::{Command, HOLD_BACK_TOKEN, Lease, LeaseId, Machine};
 
 use crate::engine::{Call, Handle};
 use crate::limits::{EXPIRIES_PER_STEP_MAX, LEASE_STEP, LEASE_STEP_CREDIT_MAX};
 use crate::service::{Barriers, with_machine};
 
 const TICK: Duration = Duration::from_millis(LEASE_TICK_MS);
+/// Leases of 1, 2 and 3 whole seconds, and all longer ones, lose different amounts in a long step.
+const CLASSES: usize = 4;
 
-/// What one step reads from the machine.
+/// The leases that lose the same in each step.
 #[derive(Default)]
-struct Reading {
-    ticks: u64,
-    leases: Vec<Timed>,
+struct Class {
+    /// What all steps so far have taken off.
+    elapsed: Duration,
+    /// By the value of `elapsed` at which each runs out.
+    due: BTreeSet<(Duration, LeaseId)>,
 }
 
-struct Timed {
-    token: u64,
+#[derive(Clone, Copy)]
+struct Timer {
     renewals: u64,
-    ttl: Duration,
-    age_in_ticks: u32,
-}
-
-impl Reading {
-    fn of(machine: &Machine) -> Self {
-        let leases = machine.timed_leases().map(|(token, lease)| Timed {
-            token,
-            renewals: lease.renewals,
-            ttl: Duration::from_millis(lease.ttl_ms),
-            age_in_ticks: machine.age_in_ticks(lease).try_into().unwrap_or(u32::MAX),
-        });
-        Self { ticks: machine.ticks(), leases: leases.collect() }
-    }
+    class: usize,
+    due: Duration,
 }
 
 #[derive(Default)]
-struct Timers {
-    /// The time left of each lease, by its token and its count of renewals.
-    left: BTreeMap<(u64, u64), Duration>,
+pub struct Timers {
+    /// It may have leases that have ended, until they are due or make up half of it.
+    by_lease: BTreeMap<LeaseId, Timer>,
+    classes: [Class; CLASSES],
+    /// See [`Machine::renewal_cursor`].
+    cursor: u64,
     /// The count of ticks at the last step, and the time since we first saw that count. `None` while there is no lease.
     tick: Option<(u64, Duration)>,
 }
 
-impl Timers {
-    /// Returns the commands to propose. The barrier before a reading follows the previous step's commands, so one that
-    /// is due again was refused, and is proposed again.
-    fn step(&mut self, elapsed: Duration, Reading { ticks, leases }: Reading) -> Vec<Command> {
-        let mut commands = Vec::new();
-        let timers = leases.iter().map(|&Timed { token, renewals, ttl, age_in_ticks }| {
-            let credit = |time: Duration| time.min(LEASE_STEP_CREDIT_MAX).min(ttl / 4);
-            let left = match self.left.get(&(token, renewals)) {
-                Some(left) => left.saturating_sub(credit(elapsed)),
-                None => ttl.saturating_sub(credit(TICK) * age_in_ticks),
-            };
-            if token == HOLD_BACK_TOKEN && self.left.keys().next().is_none_or(|(first, _)| *first != token) {
-                tracing::warn!(
-                    "the cluster was restored or moved, and holds new leases back for {} s or more, so that the old \
-                     holders stop first; `quorumline lease resume` ends the wait",
-                    left.as_secs()
-                );
-            }
-            if left.is_zero() && commands.len() < EXPIRIES_PER_STEP_MAX {
-                commands.push(Command::Expire { token, renewals });
-            }
-            ((token, renewals), left)
-        });
-        self.left = timers.collect();
+fn class_of(lease: &Lease) -> usize {
+    (lease.ttl_ms / 1000).clamp(1, CLASSES as u64) as usize - 1
+}
 
+/// What a step of this length takes off the leases of a class.
+fn credit(class: usize, step: Duration) -> Duration {
+    step.min(LEASE_STEP_CREDIT_MAX * (class as u32 + 1) / CLASSES as u32)
+}
+
+/// What the log alone shows to be left of a lease.
+fn left_by_log(machine: &Machine, lease: &Lease) -> Duration {
+    let by_ticks = credit(class_of(lease), TICK) * machine.age_in_ticks(lease).try_into().unwrap_or(u32::MAX);
+    let age = by_ticks.max(Duration::from_millis(machine.calendar_age_ms(lease)));
+    Duration::from_millis(lease.ttl_ms).saturating_sub(age)
+}
+
+impl Timers {
+    /// Returns the commands to propose. The barrier before a step follows the previous step's commands, so one that
+    /// is due again was refused, and is proposed again.
+    fn step(&mut self, elapsed: Duration, machine: &Machine) -> Vec<Command> {
+        for (number, class) in self.classes.iter_mut().enumerate() {
+            class.elapsed += credit(number, elapsed);
+        }
+        for (id, lease) in machine.leases_renewed_since(self.cursor) {
+            if self.by_lease.get(&id).is_none_or(|timer| timer.renewals != lease.renewals) {
+                self.start(id, lease, left_by_log(machine, lease));
+            }
+        }
+        self.cursor = machine.renewal_cursor();
+
+        let due = self
+            .classes
+            .iter()
+            .flat_map(|class| class.due.iter().take_while(|(due, _)| *due <= class.elapsed));
+        let mut looked_at = Vec::from_iter(due.map(|(_, id)| *id).take(EXPIRIES_PER_STEP_MAX));
+        let renewals = |id: &LeaseId| machine.lease(*id).map(|lease| lease.renewals);
+        let mut commands = Vec::from_iter(looked_at.iter().filter_map(|id| {
+            let timed = self.by_lease[id].renewals;
+            (renewals(id) == Some(timed)).then(|| Command::expiry(*id, timed))
+        }));
+        if self.by_lease.len() > 2 * machine.lease_count() {
+            looked_at = self.by_lease.keys().copied().collect();
+        }
+        looked_at.into_iter().filter(|id| renewals(id).is_none()).for_each(|id| self.stop(id));
+        commands.extend(self.tick(elapsed, machine));
+        commands
+    }
+
+    fn start(&mut self, id: LeaseId, lease: &Lease, left: Duration) {
+        if id == LeaseId::Token(HOLD_BACK_TOKEN) && !self.by_lease.contains_key(&id) {
+            tracing::warn!(
+                "the cluster was restored or moved, and holds new leases back for {} s or more, so that the old \
+                 holders stop first; `quorumline lease resume` ends the wait",
+                left.as_secs()
+            );
+        }
+        self.stop(id);
+        let class = class_of(lease);
+        let due = self.classes[class].elapsed + left;
+        self.classes[class].due.insert((due, id));
+        self.by_lease.insert(id, Timer { renewals: lease.renewals, class, due });
+    }
+
+    fn stop(&mut self, id: LeaseId) {
+        if let Some(timer) = self.by_lease.remove(&id) {
+            self.classes[timer.class].due.remove(&(timer.due, id));
+        }
+    }
+
+    fn tick(&mut self, elapsed: Duration, machine: &Machine) -> Option<Command> {
+        let ticks = machine.ticks();
         let same_tick = self.tick.filter(|(seen, _)| *seen == ticks);
         let since_tick = same_tick.map_or(Duration::ZERO, |(_, time)| time + elapsed);
-        self.tick = (!leases.is_empty()).then_some((ticks, since_tick));
-        commands.extend(self.tick.filter(|_| since_tick >= TICK).map(|_| Command::Tick { ticks }));
-        commands
+        self.tick = (machine.lease_count() > 0).then_some((ticks, since_tick));
+        self.tick.filter(|_| since_tick >= TICK).map(|_| Command::Tick { ticks })
     }
 }
 
-/// Never returns.
-pub async fn run(engine: Handle, barriers: Arc<Barriers>) {
-    let (mut timers, mut last_read_at) = (Timers::default(), Instant::now());
+/// Never returns. Whoever else looks at `timers` must lock them after the machine.
+pub async fn run(engine: Handle, barriers: Arc<Barriers>, timers: Arc<Mutex<Timers>>) {
+    let mut last_step_at = Instant::now();
     loop {
         tokio::time::sleep(LEASE_STEP).await;
+        let Ok(had_leases) = with_machine(engine.store(), |machine| machine.lease_count() > 0) else {
+            continue;
+        };
         // A failed barrier only makes the step longer. If it reset the timers, regular failures would keep leases for ever.
-        let Ok((read_at, reading)) = read(&engine, &barriers).await else { continue };
-        let elapsed = read_at - std::mem::replace(&mut last_read_at, read_at);
-        for command in timers.step(elapsed, reading) {
+        // It also follows the last step's expiries, so few of them are ever in the lane.
+        if had_leases && barriers.pass().await.is_err() {
+            continue;
+        }
+        let commands = with_machine(engine.store(), |machine| {
+            if !had_leases && machine.lease_count() > 0 {
+                return Vec::new();
+            }
+            // The time is taken while the machine cannot change, so it is later than every renewal that the step sees.
+            let now = Instant::now();
+            timers.lock().step(now - std::mem::replace(&mut last_step_at, now), machine)
+        });
+        for command in commands.unwrap_or_default() {
             engine.call(Call::Own(command.encode()), drop);
         }
     }
-}
-
-/// The time is taken while the machine cannot change, so it is later than every renewal that the reading shows.
-async fn read(engine: &Handle, barriers: &Barriers) -> Result<(Instant, Reading), Error> {
-    if with_machine(engine.store(), |machine| machine.timed_leases().next().is_none())? {
-        return Ok((Instant::now(), Reading::default()));
-    }
-    // This also follows the last step's expiries, so few of them are ever in the lane.
-    barriers.pass().await?;
-    with_machine(engine.store(), |machine| (Instant::now(), Reading::of(machine)))
 }
 
 #[cfg(test)]
@@ -123,12 +168,64 @@ mod tests {
     const TTL: Duration = Duration::from_secs(5);
     const SECOND: Duration = Duration::from_secs(1);
 
-    /// The expiries that one step proposes for the lease 7.
+    #[derive(Default)]
+    struct Log {
+        machine: Machine,
+        ledger: MemoryLedger,
+        sequence: u64,
+    }
+
+    impl Log {
+        fn apply(&mut self, command: Command) {
+            self.machine.apply(&command.encode(), &mut self.ledger).unwrap();
+        }
+
+        fn ask(&mut self, operation: Operation) {
+            self.sequence += 1;
+            let id = RequestId { client: ClientId { issued_at: 0, nonce: 0 }, sequence: self.sequence };
+            self.apply(Command::Request(Request { operation, ..Request::append(id, Vec::new()) }));
+        }
+    }
+
+    /// The expiries that one step proposes for the lease 1, once that has been renewed so often.
     fn step(timers: &mut Timers, elapsed: Duration, renewals: u64) -> Vec<Command> {
-        let leases = vec![Timed { token: 7, renewals, ttl: TTL, age_in_ticks: 0 }];
-        let mut commands = timers.step(elapsed, Reading { ticks: 0, leases });
+        let (mut log, ttl_ms) = (Log::default(), TTL.as_millis() as u64);
+        log.ask(Operation::Acquire { key: "k".into(), value: "".into(), ttl_ms, guarded: false });
+        (0..renewals).for_each(|_| log.ask(Operation::Renew { token: 1 }));
+        let mut commands = timers.step(elapsed, &log.machine);
         commands.retain(|command| matches!(command, Command::Expire { .. }));
         commands
+    }
+
+    #[test]
+    fn leases_that_were_revoked_leave_no_timers_behind() {
+        let (mut log, mut timers) = (Log::default(), Timers::default());
+        log.ask(Operation::Grant { id: Some(1), ttl_ms: 1_000_000_000 });
+        for id in 2..100 {
+            log.ask(Operation::Grant { id: Some(id), ttl_ms: 1_000_000_000 });
+            timers.step(LEASE_STEP, &log.machine);
+            log.ask(Operation::Revoke { id });
+            assert!(timers.by_lease.len() <= 4 && timers.classes[3].due.len() == timers.by_lease.len());
+        }
+    }
+
+    /// Ticks come every 1.3 s here, so they alone would leave a fifth of the lease.
+    #[test]
+    fn a_replica_that_starts_times_a_long_lease_by_the_calendar_but_no_clock_can_end_it() {
+        const DAY_MS: u64 = 86_400_000;
+        for (clock_speed, days_left) in [(1, 0), (1000, 0), (0, 1)] {
+            let mut log = Log::default();
+            log.apply(Command::Time { ms: 1 });
+            log.ask(Operation::Grant { id: Some(1), ttl_ms: 5 * DAY_MS });
+            let left_after = |log: &mut Log, days: u64| {
+                (log.machine.ticks()..days * DAY_MS / 1300)
+                    .for_each(|ticks| log.apply(Command::Tick { ticks }));
+                log.apply(Command::Time { ms: 1 + days * DAY_MS * clock_speed });
+                left_by_log(&log.machine, log.machine.lease(LeaseId::Granted(1)).unwrap()).as_millis() as u64
+            };
+            assert!(left_after(&mut log, 1) >= 3 * DAY_MS);
+            assert_eq!(left_after(&mut log, 5).div_ceil(2 * DAY_MS), days_left);
+        }
     }
 
     #[test]
@@ -138,7 +235,7 @@ mod tests {
             assert_eq!(step(&mut timers, SECOND, renewals), []);
         }
         for _ in 0..2 {
-            assert_eq!(step(&mut timers, SECOND, 1), [Command::Expire { token: 7, renewals: 1 }]);
+            assert_eq!(step(&mut timers, SECOND, 1), [Command::Expire { token: 1, renewals: 1 }]);
         }
     }
 
@@ -175,9 +272,7 @@ mod tests {
             if step % restart_steps == 0 {
                 replicas[(step / restart_steps) as usize % 3] = Timers::default();
             }
-            commands.extend(
-                replicas.iter_mut().flat_map(|timers| timers.step(LEASE_STEP, Reading::of(&machine))),
-            );
+            commands.extend(replicas.iter_mut().flat_map(|timers| timers.step(LEASE_STEP, &machine)));
         }
         Duration::MAX
     }

@@ -115,7 +115,7 @@ async fn serve(config: &Config, folder: Arc<DataFolder>, mut last_failure: Optio
         let endpoint = Endpoint { listener, tls, hosts: config.client_hosts()?, memory };
         let service = Service::new(Arc::new(ReplicaRole::new(handle.clone(), position.clone())), position);
         let mut tasks = JoinSet::new();
-        tasks.spawn(expiry::run(handle.clone(), service.barriers.clone()));
+        tasks.spawn(expiry::run(handle.clone(), service.barriers.clone(), Arc::default()));
         tasks.spawn(versions::advertise(handle.clone()));
         let routes = observe::routes(handle.clone()).merge(admin::routes(handle.clone(), service.clone()));
         if config.access.open && !address.ip().is_loopback() {

@@ -27,7 +27,7 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use crate::limits::{OLD_EPOCHS_MAX, UNMERGED_EPOCHS};
 use crate::rows::{self, Dirty, Row};
-use crate::{Entry, History, Malformed, Outcome};
+use crate::{Entry, History, LeaseEnd, LeaseId, Malformed, Meta, Outcome, Step};
 
 /// The bits of an epoch's name that name its series. The others are zero only in a merged epoch. Clients rely on this too.
 const SERIES: u64 = 0xffff_ffff_0000_0000;
@@ -121,6 +121,8 @@ mod tag {
     pub const HISTORY: u64 = 4;
     pub const EPOCH: u64 = 5;
     pub const FENCE: u64 = 6;
+    pub const META: u64 = 7;
+    pub const STEP: u64 = 8;
 }
 
 /// One link: the xxh3 of these words in little-endian order, seeded with the hash so far.
@@ -129,10 +131,20 @@ fn link<const N: usize>(hash: u64, words: [u64; N]) -> u64 {
 }
 
 /// The hash after one more entry. The key and the value enter by their digests, so a purged value leaves the chain as it is.
-pub(crate) fn after_entry(hash: u64, Entry { position, key, value, continued, fence, .. }: &Entry) -> u64 {
+pub(crate) fn after_entry(hash: u64, Entry { position, key, value, continued, fence, meta }: &Entry) -> u64 {
     let digest = |bytes: &Option<Bytes>| bytes.as_deref().map_or(0, xxh3_64);
     let hash = link(hash, [tag::ENTRY, *position, digest(key), digest(value), u64::from(*continued)]);
-    fence.map_or(hash, |fence| link(hash, [tag::FENCE, fence.began_at_micros, fence.token]))
+    let hash = fence.map_or(hash, |fence| link(hash, [tag::FENCE, fence.began_at_micros, fence.token]));
+    let Some(Meta { revision, create_revision, version, lease, author, time_ms, lease_end }) = meta else {
+        return hash;
+    };
+    let (kind, lease) = match *lease {
+        None => (0, 0),
+        Some(LeaseId::Token(token)) => (1, token),
+        Some(LeaseId::Granted(id)) => (2, id),
+    };
+    let kinds = kind + lease_end.map_or(0, |end| if end == LeaseEnd::Expired { 4 } else { 8 });
+    link(hash, [tag::META, *revision, *create_revision, *version, kinds, lease, xxh3_64(author), *time_ms])
 }
 
 /// The hash after one more request's outcome.
@@ -157,6 +169,22 @@ pub(crate) fn after_outcome(hash: u64, outcome: &Outcome) -> u64 {
         Outcome::OverShare { resource, share } => of(11, [*resource as u64, *share, 0]),
         Outcome::Held { fence } => of(12, [fence.began_at_micros, fence.token, 0]),
         Outcome::HeldBack { total_ms } => of(13, [*total_ms, 0, 0]),
+        Outcome::Transacted(trace) => {
+            trace.steps.iter().fold(of(14, [trace.first, trace.revision, 0]), |hash, step| match *step {
+                Step::Chose(holds) => link(hash, [tag::STEP, holds.into()]),
+                Step::Deleted { count, more } => link(hash, [tag::STEP, count.into(), more.into()]),
+            })
+        }
+        Outcome::OverAllowance => of(15, [0; 3]),
+        Outcome::TooManyKeys => of(16, [0; 3]),
+        Outcome::KeyAbsent => of(17, [0; 3]),
+        Outcome::Compacted { revision } => of(18, [*revision, 0, 0]),
+        Outcome::FutureRevision { revision } => of(19, [*revision, 0, 0]),
+        Outcome::Granted { id } => of(20, [*id, 0, 0]),
+        Outcome::LeaseExists => of(21, [0; 3]),
+        Outcome::KeptAlive { ttls_ms } => {
+            ttls_ms.iter().fold(of(22, [0; 3]), |hash, ttl_ms| link(hash, [tag::STEP, *ttl_ms]))
+        }
     }
 }
 

@@ -4,7 +4,7 @@ use bytes::Bytes;
 
 use super::Machine;
 use crate::rows::{self, Change, Row};
-use crate::{Limits, Malformed};
+use crate::{Lease, LeaseId, Limits, Malformed};
 
 const VERSION: u64 = quorumline_version::same_at_every_version!(rows);
 /// Releases up to 0.1.0 wrote this for a log without gaps.
@@ -13,7 +13,10 @@ const DENSE_VERSION: u64 = 1;
 impl Machine {
     /// The rows that differ from the last call's. Store them atomically with the ledger as it is now.
     pub fn take_changes(&mut self) -> Vec<Change> {
-        let dirty = std::mem::take(&mut self.dirty);
+        let mut dirty = std::mem::take(&mut self.dirty);
+        if self.revisions.is_some() && dirty.contains(&Row::Header) {
+            dirty.insert(Row::Revisions);
+        }
         dirty.iter().map(|row| (rows::encode(row), self.row(row))).collect()
     }
 
@@ -26,6 +29,7 @@ impl Machine {
         let all = all.chain(self.chain.rows());
         let all = all.chain(self.histories.rows()).chain(self.streams.rows());
         let all = all.chain((!self.is_unversioned).then_some(Row::Versions));
+        let all = all.chain(self.revisions.map(|_| Row::Revisions));
         all.map(|row| (rows::encode(&row), self.row(&row).expect("a listed row exists")))
     }
 
@@ -51,7 +55,9 @@ impl Machine {
             Row::Horizon(service) | Row::Client(service, _) | Row::Page(service, ..) => {
                 self.requests.row(service, row)
             }
-            Row::Lease(token) => self.leases.get(*token).map(rows::encode),
+            Row::Lease(token) => self.leases.get(LeaseId::Token(*token)).map(rows::encode),
+            Row::GrantedLease(id) => self.leases.get(LeaseId::Granted(*id)).map(rows::encode),
+            Row::Revisions => self.revisions.as_ref().map(rows::encode),
             Row::LeasedKey(key) => self.leases.key_row(key),
             Row::LeaseClock => self.leases.clock_row(),
             Row::HoldBackServed => self.leases.hold_back_served_ms.as_ref().map(rows::encode),
@@ -80,10 +86,12 @@ impl Machine {
             Row::Horizon(ref service) | Row::Client(ref service, _) | Row::Page(ref service, ..) => {
                 self.requests.load(service, &row, value)?;
             }
-            Row::Lease(token) => self.leases.load_lease(token, crate::Lease::decode(value)?),
+            Row::Lease(token) => self.leases.load_lease(LeaseId::Token(token), Lease::decode(value)?),
+            Row::GrantedLease(id) => self.leases.load_lease(LeaseId::Granted(id), rows::decode(value)?),
+            Row::Revisions => self.revisions = Some(rows::decode(value)?),
             Row::LeaseClock => self.leases.clock = rows::decode(value)?,
             Row::HoldBackServed => self.leases.hold_back_served_ms = Some(rows::decode(value)?),
-            Row::LeasedKey(key) => self.leases.load_key(key, rows::decode(value)?),
+            Row::LeasedKey(key) => self.leases.load_key(key, value)?,
             Row::Rights(service) => {
                 self.rights.insert(service, rows::decode(value)?);
             }

@@ -1,8 +1,12 @@
 //! What followers need of a machine: rights without commands, and a limit on what they may forward.
 
+use bytes::Bytes;
+
 use super::Machine;
 use crate::rows::Row;
-use crate::{Entry, Epoch, Jump, Level, Operation, ServiceName, command, rights};
+use crate::{
+    Entry, Epoch, Jump, Keys, LeaseId, Level, Operation, ServiceName, Write, is_control_key, rights,
+};
 
 impl Machine {
     /// Takes in another machine's epochs, in order, for the positions after ours.
@@ -33,13 +37,13 @@ impl Machine {
     /// Whether a follower may pass on this operation in this author's name, given that it [may forward] it.
     ///
     /// The author's own rights are checked against an operation's keys when it is applied. But a call on a
-    /// lease has no key once the lease has ended, and its refusal takes up one of the author's request IDs. So
+    /// lease or a transaction may write no key, and still takes up one of the author's request IDs. So
     /// the follower needs `forward` on some key that the author may write.
     ///
     /// [may forward]: Self::may_forward
     pub fn may_speak_for(&self, follower: &ServiceName, author: &ServiceName, operation: &Operation) -> bool {
         let rights = self.rights(follower);
-        !matches!(operation, Operation::Renew { .. } | Operation::Release { .. })
+        matches!(operation, Operation::Append(_) | Operation::Acquire { .. })
             || rights.allow(Level::Forward, b"")
             || rights.forward_any_write_of(&self.rights(author))
     }
@@ -50,25 +54,36 @@ impl Machine {
     /// A follower can claim any name, even root's, so this bounds the harm that a stolen one can do.
     pub fn may_forward(&self, follower: &ServiceName, operation: &Operation) -> Option<bool> {
         let rights = self.rights(follower);
-        let on_key = |key: &[u8]| match command::is_control_key(key) {
+        let on_key = |key: &[u8]| match is_control_key(key) {
             true => rights.allow(Level::Admin, b""),
             false => rights.allow(Level::Forward, key),
         };
-        let on_lease = |token: u64| match self.leases.get(token) {
-            Some(lease) => Some(on_key(&lease.key)),
-            None if on_key(b"") => Some(true),
+        let on_lease = |id: LeaseId| match (id, self.leases.get(id)) {
+            (LeaseId::Granted(_), _) => Some(rights.forward_any()),
+            (_, Some(lease)) => Some(on_key(&lease.key)),
+            (_, None) if on_key(b"") => Some(true),
             // A lease that has ended can harm no key, but its refusal may take up a request ID.
-            None => (token <= self.position).then(|| rights.forward_any()),
+            (LeaseId::Token(token), None) => (token <= self.position).then(|| rights.forward_any()),
         };
-        match operation {
-            Operation::Acquire { key, .. } => Some(on_key(key)),
-            Operation::Renew { token } | Operation::Release { token, .. } => on_lease(*token),
-            Operation::Append(batch) => {
-                let written = batch.writes.iter().map(|write| write.key.as_deref().unwrap_or_default());
-                let mut keys = written.chain(batch.conditions.iter().map(|condition| &condition.key[..]));
-                let mut tokens = batch.writes.iter().filter_map(|write| write.lease).chain(batch.holding);
-                tokens.try_fold(keys.all(on_key), |allowed, token| Some(allowed && on_lease(token)?))
+        let (may_read, holding) = match operation {
+            Operation::Acquire { key, .. } => return Some(on_key(key)),
+            Operation::Renew { token } | Operation::Release { token, .. } => {
+                return on_lease(LeaseId::Token(*token));
             }
-        }
+            Operation::Grant { .. } | Operation::KeepAlive { .. } => return Some(rights.forward_any()),
+            Operation::Revoke { id } => {
+                let mut keys = self.leases.keys_of(LeaseId::Granted(*id), Bytes::new());
+                return Some(on_key(b"") || rights.forward_any() && keys.all(|key| on_key(key)));
+            }
+            Operation::Compact { .. } => return Some(on_key(b"")),
+            Operation::SkipToRevision { .. } => return Some(rights.allow(Level::Admin, b"")),
+            Operation::Append(batch) => (batch.conditions.iter().all(|it| on_key(&it.key)), batch.holding),
+            Operation::Txn { txn, holding, .. } => {
+                (txn.all_read().chain(txn.all_deleted()).map(Keys::common_prefix).all(on_key), *holding)
+            }
+        };
+        let may_write = operation.writes().all(|write| on_key(write.key.as_deref().unwrap_or_default()));
+        let mut leases = operation.writes().filter_map(Write::named_lease).chain(holding.map(LeaseId::Token));
+        leases.try_fold(may_read && may_write, |allowed, lease| Some(allowed && on_lease(lease)?))
     }
 }

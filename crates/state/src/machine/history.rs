@@ -24,6 +24,7 @@ impl Machine {
     /// so one whose ID the log has had already changes nothing.
     ///
     /// The time is raised above that of the history before, and the jump always skips at least one position.
+    /// The revision jumps as far and is compacted, so a client that has seen a revision of another history must read afresh.
     /// New leases are [held back](Self::hold_back_leases).
     pub fn begin_history(&mut self, proposed: History, cause: Cause) -> History {
         let is_repeat = |jump: &Jump| jump.history.id == proposed.id && jump.history != History::default();
@@ -41,6 +42,10 @@ impl Machine {
         let gap = self.position + 1..first.max(self.position + 2);
         self.chain.begin_history(history, self.position, self.limits.recent_epochs_max(), &mut self.dirty);
         self.position = gap.end - 1;
+        self.change_revisions(|revisions| {
+            revisions.current += gap.end - gap.start;
+            revisions.compacted = revisions.current;
+        });
         self.dirty.extend([Row::Header, self.histories.insert(Jump { history, gap })]);
         self.hold_back_leases(None);
         history

@@ -4,7 +4,10 @@ use std::collections::BTreeMap;
 
 use super::Machine;
 use crate::codec::Rules;
-use crate::{Batch, Ledger, Level, Operation, Outcome, Request, Rights, ServiceName, Write, quotas, rights};
+use crate::{
+    Batch, LeaseId, Ledger, Level, Operation, Outcome, Request, Rights, ServiceName, Tie, Write, quotas,
+    rights,
+};
 
 /// A service that has lost its rights is still charged for its keys, so more services can hold keys than
 /// can have rights: this many times more.
@@ -27,15 +30,10 @@ impl Machine {
         if rules >= Rules::Forwarders && !self.allows_forwarders(request) {
             return Ok(Some(Outcome::Denied));
         }
-        let refusal = match &request.operation {
-            Operation::Append(batch) => match self.judge_batch(&rights, batch, rules) {
-                None => judge_conditions(batch, ledger)?,
-                refusal => refusal,
-            },
-            Operation::Acquire { key, .. } if !rights.allow(Level::Write, key) => Some(Outcome::Denied),
-            Operation::Acquire { key, ttl_ms, .. } => self.judge_acquire(key, *ttl_ms, ledger)?,
-            Operation::Renew { token } => self.judge_lease(&rights, *token),
-            Operation::Release { token, .. } => self.judge_release(&rights, request, *token),
+        let refusal = match (self.judge_without_keys(&rights, request, rules), &request.operation) {
+            (None, Operation::Append(batch)) => judge_conditions(batch, ledger)?,
+            (None, Operation::Acquire { key, ttl_ms, .. }) => self.judge_acquire(key, *ttl_ms, ledger)?,
+            (refusal, _) => refusal,
         };
         match refusal {
             None if rules >= Rules::Quotas => self.judge_growth(request, rules, ledger),
@@ -46,14 +44,29 @@ impl Machine {
     /// Whether the request's author lacks a right that it needs, in the present state.
     pub fn denies(&self, request: &Request) -> bool {
         let rights = self.rights(&request.service);
-        let refusal = match &request.operation {
-            _ if !rights.write_any() => Some(Outcome::Denied),
-            Operation::Append(batch) => self.judge_batch(&rights, batch, Rules::Forwarders),
-            Operation::Acquire { key, .. } => (!rights.allow(Level::Write, key)).then_some(Outcome::Denied),
-            Operation::Renew { token } => self.judge_lease(&rights, *token),
-            Operation::Release { token, .. } => self.judge_release(&rights, request, *token),
-        };
-        refusal == Some(Outcome::Denied)
+        !rights.write_any()
+            || self.judge_without_keys(&rights, request, Rules::Revisions) == Some(Outcome::Denied)
+    }
+
+    /// All that can be told without the ledger, which includes every denial.
+    fn judge_without_keys(&self, rights: &Rights, request: &Request, rules: Rules) -> Option<Outcome> {
+        let (service, unless) =
+            (&request.service, |is_allowed: bool| (!is_allowed).then_some(Outcome::Denied));
+        match &request.operation {
+            Operation::Append(batch) => self.judge_batch(service, rights, batch, rules),
+            Operation::Acquire { key, .. } => unless(rights.allow(Level::Write, key)),
+            Operation::Renew { token } => self.judge_lease(service, rights, LeaseId::Token(*token)),
+            Operation::Release { token, .. } => self.judge_release(rights, request, *token),
+            Operation::Txn { txn, holding, .. } => unless(self.allows_txn(service, rights, txn, *holding)),
+            Operation::Grant { id, .. } => self.judge_grant(*id),
+            Operation::KeepAlive { .. } => None,
+            Operation::Revoke { id } => self.judge_lease(service, rights, LeaseId::Granted(*id)),
+            // It takes the past from every reader.
+            Operation::Compact { revision } => {
+                unless(rights.allow(Level::Write, b"")).or_else(|| self.judge_compaction(*revision))
+            }
+            Operation::SkipToRevision { .. } => unless(rights.allow(Level::Admin, b"")),
+        }
     }
 
     fn allows_forwarders(&self, Request { service, forwarders, operation, .. }: &Request) -> bool {
@@ -63,7 +76,8 @@ impl Machine {
         })
     }
 
-    fn judge_growth<L: Ledger>(
+    /// A transaction is judged once it has become a batch.
+    pub(super) fn judge_growth<L: Ledger>(
         &self,
         request: &Request,
         rules: Rules,
@@ -71,12 +85,14 @@ impl Machine {
     ) -> Result<Option<Outcome>, L::Error> {
         let (service, operation) = (request.payer(), &request.operation);
         match operation {
+            Operation::Txn { .. } => Ok(None),
             _ if operation.is_growth() && !self.has_room_for_payer(service) => Ok(Some(Outcome::TableFull)),
             Operation::Append(batch) => self.judge_quotas(service, &batch.writes, rules, ledger),
             Operation::Acquire { key, value, .. } => {
                 self.judge_quotas(service, &[self.lease_write(key.clone(), value.clone())], rules, ledger)
             }
-            Operation::Renew { .. } | Operation::Release { .. } => Ok(None),
+            Operation::Grant { .. } => Ok(self.judge_one_more_lease(service, rules)),
+            _ => Ok(None),
         }
     }
 
@@ -86,34 +102,47 @@ impl Machine {
             || self.usage.payer(service).is_some()
     }
 
-    fn judge_batch(&self, rights: &Rights, batch: &Batch, rules: Rules) -> Option<Outcome> {
+    fn judge_batch(
+        &self,
+        service: &ServiceName,
+        rights: &Rights,
+        batch: &Batch,
+        rules: Rules,
+    ) -> Option<Outcome> {
         let mut fixed = BTreeMap::new();
         let allowed = batch.writes.iter().all(|write| self.allows(rights, write, rules, &mut fixed))
             && batch.conditions.iter().all(|condition| rights.allow(Level::Read, &condition.key));
         if !allowed {
             return Some(Outcome::Denied);
         }
-        let ties = batch.writes.iter().filter_map(|write| write.lease);
-        let mut tokens = batch.holding.into_iter().chain(ties);
-        if let Some(refusal) = tokens.find_map(|token| self.judge_lease(rights, token)) {
-            return Some(refusal);
-        }
-        let grants = batch.writes.iter().filter(|write| write.value.is_some());
+        let ties = batch.writes.iter().filter_map(Write::named_lease);
+        let mut leases = batch.holding.map(LeaseId::Token).into_iter().chain(ties);
+        let refusal = leases.find_map(|lease| self.judge_lease(service, rights, lease));
+        refusal.or_else(|| self.judge_tables(&batch.writes, rules))
+    }
+
+    pub(super) fn judge_tables(&self, writes: &[Write], rules: Rules) -> Option<Outcome> {
+        let grants = writes.iter().filter(|write| write.value.is_some());
         let subjects = grants.filter_map(|write| rights::subject(write.key.as_ref()?));
         let new_services = subjects.filter(|service| !self.rights.contains_key(service)).count();
         // A holder can update its keys even when the table is full.
         let is_new_tie = |write: &&Write| {
-            let tied_to = || write.key.as_ref().and_then(|key| self.leases.token_of(key));
-            write.lease.is_some() && (rules < Rules::V0_2 || write.lease != tied_to())
+            let tied_to = || write.key.as_ref().and_then(|key| self.leases.lease_of(key));
+            match write.lease.map(Tie::lease) {
+                None => false,
+                Some(None) => tied_to().is_none(),
+                Some(named) => rules < Rules::V0_2 || named != tied_to(),
+            }
         };
-        let full = self.leases.size() + batch.writes.iter().filter(is_new_tie).count()
-            > self.limits.leased_keys_max
+        let new_ties = writes.iter().filter(is_new_tie).filter_map(|write| write.key.as_ref());
+        let (count, bytes) = new_ties.fold((0, 0), |(count, bytes), key| (count + 1, bytes + key.len()));
+        let full = !self.leases.has_room(count, bytes, &self.limits)
             || self.rights.len() + new_services > self.limits.services_max;
         full.then_some(Outcome::TableFull)
     }
 
     /// `fixed` remembers, for each service met so far, its rules that `rights` may not change.
-    fn allows(
+    pub(super) fn allows(
         &self,
         rights: &Rights,
         write: &Write,

@@ -17,8 +17,9 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use super::Machine;
 use crate::codec::Rules;
+use crate::limits::LONGEST_LEASED_KEYS_MAX;
 use crate::usage::{RESERVATION, cost};
-use crate::{Amounts, Charge, Ledger, Level, Outcome, Resource, Scope, ServiceName, Write, command};
+use crate::{Amounts, Charge, Ledger, Level, Outcome, Resource, Scope, ServiceName, Write, is_control_key};
 
 /// What writes would give back, as the keys that they replace go.
 #[derive(Default)]
@@ -64,7 +65,7 @@ impl Machine {
             return Ok(None);
         }
         // Those who run the cluster must be able to revoke rights and raise quotas when it is full.
-        let is_control = |write: &Write| write.key.as_deref().is_some_and(command::is_control_key);
+        let is_control = |write: &Write| write.key.as_deref().is_some_and(is_control_key);
         if writes.iter().all(is_control) && self.rights(writer).allow(Level::Admin, b"") {
             return Ok(None);
         }
@@ -72,16 +73,16 @@ impl Machine {
         let last_writes: BTreeMap<&[u8], &Write> =
             writes.iter().filter_map(|write| Some((write.key.as_deref()?, write))).collect();
         let ties = BTreeSet::from_iter(
-            writes.iter().filter_map(|write| Some((write.key.as_deref()?, write.lease?))),
+            writes.iter().filter_map(|write| Some((write.key.as_deref()?, write.named_lease()?))),
         );
         let (mut added, mut refunds) = (Amounts::default(), Refunds::default());
         for (key, write) in last_writes {
             added.add(cost_of(write));
             // A write that revokes a lease leaves its key reserved, which still counts as a leased key. The last service
             // to update the lease pays for that, and it may be this writer, earlier in the batch.
-            let tied_to = self.leases.token_of(key);
+            let tied_to = self.leases.lease_of(key);
             let revoked = tied_to.filter(|token| {
-                rules >= Rules::V0_2 && write.lease != tied_to && self.leases.is_held_on(*token, key)
+                rules >= Rules::V0_2 && write.named_lease() != tied_to && self.leases.is_lock_on(*token, key)
             });
             let takes_reservation = revoked.is_some_and(|token| ties.contains(&(key, token)));
             if takes_reservation {
@@ -96,6 +97,10 @@ impl Machine {
             }
         }
         Ok(self.excess(writer, added, &refunds, rules))
+    }
+
+    pub(super) fn judge_one_more_lease(&self, writer: &ServiceName, rules: Rules) -> Option<Outcome> {
+        self.excess(writer, RESERVATION, &Refunds::default(), rules)
     }
 
     /// The first limit that this growth would pass: the writer's own quota, the cluster's, or the writer's share.
@@ -120,6 +125,9 @@ impl Machine {
         };
         let over_share = |resource: Resource| {
             let (limit, services) = (self.quota(&cluster)[resource], self.rights.len().max(1) as u64);
+            // Beyond this, what fits depends on the keys' lengths, so no more can be promised.
+            let is_by_length = resource == Resource::LeasedKeys && !self.quotas.is_set(&cluster, resource);
+            let limit = if is_by_length { limit.min(LONGEST_LEASED_KEYS_MAX as u64) } else { limit };
             let share = limit / (2 * services);
             // Overwriting another's keys need not raise the total, but the other may then want its share again.
             let total = self.usage(&cluster)[resource] + added[resource] - refunds.to_cluster[resource];

@@ -4,12 +4,15 @@
 
 mod checkpoint;
 mod follow;
+mod granting;
 mod history;
 mod judge;
 mod leasing;
 mod meter;
 mod results;
 mod retain;
+mod revisions;
+mod transact;
 mod version;
 
 use std::collections::BTreeMap;
@@ -17,6 +20,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 
+pub use self::revisions::Revisions;
 use crate::chain::Chain;
 use crate::codec::Rules;
 use crate::leases::Leases;
@@ -26,8 +30,8 @@ use crate::rows::{Dirty, Row};
 use crate::usage::Usage;
 use crate::versions::Versions;
 use crate::{
-    Answer, Command, Entry, Histories, Lease, Ledger, Limits, Malformed, Operation, Outcome, Payer, Request,
-    RequestKey, Rights, Scope, ServiceName, Write, rights,
+    Answer, Command, Entry, Histories, Lease, LeaseEnd, LeaseId, Ledger, Limits, Malformed, Operation,
+    Outcome, Payer, Request, RequestKey, Rights, Scope, ServiceName, Write, is_control_key, rights,
 };
 
 /// Either error stops the replica: skipping a command that others apply would fork the log.
@@ -45,6 +49,8 @@ pub enum ApplyError<E> {
 pub struct Machine {
     limits: Limits,
     position: u64,
+    /// `None` while entries get no metadata.
+    revisions: Option<Revisions>,
     chain: Chain,
     histories: Histories,
     streams: crate::Streams,
@@ -57,6 +63,7 @@ pub struct Machine {
     versions: Arc<Versions>,
     /// The log is from before release 0.2.0, and has had no command from that release yet. It has no [`Row::Versions`].
     is_unversioned: bool,
+    last_author: Bytes,
     dirty: Dirty,
 }
 
@@ -67,7 +74,10 @@ struct Terms<'a> {
     /// The service to charge, unless the request is from before there were quotas.
     writer: Option<&'a ServiceName>,
     /// The lease whose holder has stopped if the command deletes its key.
-    frees: Option<u64>,
+    frees: Option<LeaseId>,
+    /// As in [`crate::Meta`].
+    author: &'a Bytes,
+    lease_end: Option<LeaseEnd>,
 }
 
 impl Default for Machine {
@@ -82,6 +92,7 @@ impl Machine {
         Self {
             limits,
             position: 0,
+            revisions: None,
             chain: Chain::default(),
             histories: Histories::default(),
             streams: crate::Streams::default(),
@@ -93,6 +104,7 @@ impl Machine {
             usage: Usage::default(),
             versions: Arc::default(),
             is_unversioned: false,
+            last_author: Bytes::new(),
             dirty: Dirty::from([Row::Header, Row::Versions]),
         }
     }
@@ -137,6 +149,9 @@ impl Machine {
         ledger: &mut L,
     ) -> Result<Option<Answer>, ApplyError<L::Error>> {
         let Some(decoded) = self.decode(command)? else { return Ok(None) };
+        if decoded.2 >= Rules::Revisions {
+            self.begin_revisions();
+        }
         self.with_results_hashed(decoded.2, ledger, |machine, ledger| machine.run(decoded, ledger))
     }
 
@@ -153,15 +168,16 @@ impl Machine {
                 let outcome = self.apply_request(&key, request, rules, ledger).map_err(ApplyError::Ledger)?;
                 Ok(Some(Answer { request: key, outcome }))
             }
-            (Command::Expire { token, renewals }, _, rules) => {
-                let is_due = self.leases.get(token).is_some_and(|lease| lease.renewals == renewals);
-                if is_due && token == crate::HOLD_BACK_TOKEN {
-                    self.leases.end_stage(&mut self.dirty);
-                } else if is_due {
-                    let terms = Terms { rules, writer: None, frees: Some(token) };
-                    self.end_lease(token, terms, ledger).map_err(ApplyError::Ledger)?;
-                    self.dirty.insert(Row::Header);
-                }
+            (Command::Expire { token, renewals }, _, rules) => self
+                .expire(LeaseId::Token(token), renewals, rules, ledger)
+                .map(|()| None)
+                .map_err(ApplyError::Ledger),
+            (Command::ExpireGranted { id, renewals }, _, rules) => self
+                .expire(LeaseId::Granted(id), renewals, rules, ledger)
+                .map(|()| None)
+                .map_err(ApplyError::Ledger),
+            (Command::Time { ms }, ..) => {
+                self.change_revisions(|revisions| revisions.time_ms = revisions.time_ms.max(ms));
                 Ok(None)
             }
             (Command::Tick { ticks }, ..) => {
@@ -189,17 +205,25 @@ impl Machine {
         {
             self.tie_own_key(batch);
         }
-        let refusal = self.judge(&request, rules, ledger)?;
+        let (mut refusal, mut steps) = (self.judge(&request, rules, ledger)?, None);
+        if let (None, Operation::Txn { .. }) = (&refusal, &request.operation) {
+            match self.resolve(&mut request, rules, ledger)? {
+                Ok(taken) => steps = Some(taken),
+                Err(Outcome::OverAllowance) => return Ok(Outcome::OverAllowance),
+                Err(outcome) => refusal = Some(outcome),
+            }
+        }
         let has_quotas = rules >= Rules::Quotas;
         // Whoever may forward can make a request in any name, so a denial must cost that name nothing.
         if has_quotas && refusal == Some(Outcome::Denied) {
             return Ok(Outcome::Denied);
         }
         let moves_log = refusal.is_none()
-            && match request.operation {
-                Operation::Append(_) | Operation::Acquire { .. } => true,
-                Operation::Release { token, .. } => self.leases.held(token).is_some(),
-                Operation::Renew { .. } => false,
+            && match &request.operation {
+                Operation::Append(batch) => steps.is_none() || !batch.writes.is_empty(),
+                Operation::Acquire { .. } => true,
+                Operation::Release { token, .. } => self.leases.held(LeaseId::Token(*token)).is_some(),
+                _ => false,
             };
         let (payer, forwarder) =
             (has_quotas.then(|| request.payer().clone()), request.forwarders.last().cloned());
@@ -209,8 +233,11 @@ impl Machine {
         let outcome = match refusal {
             Some(refusal) => refusal,
             None => {
-                let terms = Terms { rules, writer: payer.as_ref(), frees: self.lease_freed_by(&request) };
-                self.carry_out(request, terms, ledger)?
+                let (author, first) = (&self.author_named(&request.service), self.position + 1);
+                let frees = self.lease_freed_by(&request);
+                let terms = Terms { rules, writer: payer.as_ref(), frees, author, lease_end: None };
+                let outcome = self.carry_out(request, terms, ledger)?;
+                steps.map_or(outcome, |steps| self.transacted(first, steps))
             }
         };
         self.requests.record(key, &forwarder, outcome.clone(), &mut self.dirty);
@@ -222,30 +249,53 @@ impl Machine {
         Ok(outcome)
     }
 
+    /// The bytes of a service's name. Its requests tend to come in runs, which then share them.
+    fn author_named(&mut self, service: &ServiceName) -> Bytes {
+        if self.last_author != service.as_str() {
+            self.last_author = Bytes::copy_from_slice(service.as_str().as_bytes());
+        }
+        self.last_author.clone()
+    }
+
     fn carry_out<L: Ledger>(
         &mut self,
         request: Request,
         terms: Terms,
         ledger: &mut L,
     ) -> Result<Outcome, L::Error> {
+        let (first, releasing) = (self.position + 1, Terms { lease_end: Some(LeaseEnd::Released), ..terms });
         match request.operation {
             Operation::Append(batch) => {
-                let first = self.position + 1;
                 self.write(batch.writes, terms, ledger)?;
-                Ok(Outcome::Written { first })
+                return Ok(Outcome::Written { first });
             }
             Operation::Acquire { key, value, ttl_ms, guarded } => {
                 let lease =
                     Lease { key, ttl_ms, guarded, service: Some(request.service), ..Lease::default() };
-                self.acquire(lease, value, terms, ledger)
+                return self.acquire(lease, value, terms, ledger);
             }
-            Operation::Release { token, .. } => self.end_lease(token, terms, ledger),
-            Operation::Renew { token } => Ok(self.renew(token, terms.rules)),
+            Operation::Release { token, .. } => {
+                return self.end_lease(LeaseId::Token(token), releasing, ledger);
+            }
+            Operation::Renew { token } => return Ok(self.renew(token, terms.rules)),
+            Operation::Grant { id, ttl_ms } => return Ok(self.grant(&request, id, ttl_ms)),
+            Operation::KeepAlive { ids } => return Ok(self.keep_alive(&request.service, &ids)),
+            Operation::Revoke { id } => _ = self.end_lease(LeaseId::Granted(id), releasing, ledger)?,
+            Operation::Compact { revision } => self.change_revisions(|it| it.compacted = revision),
+            Operation::SkipToRevision { revision } => {
+                self.change_revisions(|it| it.current = it.current.max(revision))
+            }
+            Operation::Txn { .. } => unreachable!("a transaction has become a batch"),
         }
+        Ok(self.transacted(first, Vec::new()))
     }
 
     /// Appends all of a command's entries: the writes, and after them a delete for each key of any lease that they end.
     fn write<L: Ledger>(&mut self, writes: Vec<Write>, terms: Terms, ledger: &mut L) -> Result<(), L::Error> {
+        if let Some(revisions) = &mut self.revisions {
+            let is_users = |write: &Write| write.key.as_deref().is_some_and(|key| !is_control_key(key));
+            revisions.current += u64::from(writes.iter().any(is_users));
+        }
         let mut latest = None;
         self.write_each(writes, terms, ledger, &mut latest)?;
         latest.map_or(Ok(()), |(entry, payer)| ledger.append(entry, payer))
@@ -267,9 +317,11 @@ impl Machine {
             let charged = writer.filter(|_| write.key.is_some() && write.value.is_some());
             let payer =
                 charged.map(|writer| self.usage.charge(writer, meter::cost_of(&write), &mut self.dirty));
+            let (lease, mut replaced) = (self.lease_for(&write, terms), None);
             if let Some(key) = &write.key {
-                let replaced = ledger.latest(key)?.and_then(|latest| latest.charge);
-                ended.extend(self.replace_key(key, &write, replaced, terms));
+                replaced = ledger.latest(key)?;
+                let charge = replaced.and_then(|latest| latest.charge);
+                ended.extend(self.replace_key(key, write.value.is_none(), lease, charge, terms));
                 if let Some(service) = rights::subject(key) {
                     self.set_rights(service, write.value.as_deref());
                 }
@@ -279,17 +331,21 @@ impl Machine {
                 }
             }
             let fence = self.fence_of_write(&write, terms.rules);
+            let meta = self.meta_of(&write, lease, replaced.as_ref(), terms);
             let Write { key, value, .. } = write;
             self.position += 1;
-            *latest = Some((
-                Entry { position: self.position, key, value, continued: false, fence, meta: None },
-                payer,
-            ));
+            *latest =
+                Some((Entry { position: self.position, key, value, continued: false, fence, meta }, payer));
             latest.iter().for_each(|(entry, _)| self.note_in_streams(entry));
         }
-        for token in ended {
-            let deletes = self.leases.keys_of(token).into_iter().map(Write::delete).collect();
-            self.write_each(deletes, Terms { writer: None, ..terms }, ledger, latest)?;
+        for lease in ended {
+            let lease_end = terms.lease_end.or(Some(LeaseEnd::Released));
+            self.write_each(
+                self.deletes_of(lease),
+                Terms { writer: None, lease_end, ..terms },
+                ledger,
+                latest,
+            )?;
         }
         Ok(())
     }

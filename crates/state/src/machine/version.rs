@@ -46,7 +46,10 @@ impl Machine {
     /// log's first command from 0.2.0. That is the same place for every replica.
     pub(super) fn decode(&mut self, bytes: &Bytes) -> Result<Option<(Command, u64, Rules)>, Malformed> {
         if self.is_unversioned {
-            if codec::claimed_version(bytes) != Some(Rules::V0_2 as u64) {
+            if ![Rules::V0_2, Rules::Revisions]
+                .iter()
+                .any(|rules| codec::claimed_version(bytes) == Some(*rules as u64))
+            {
                 return Ok(codec::decode(bytes).ok().filter(|(.., rules)| *rules < Rules::V0_2));
             }
             self.versions_mut();

@@ -58,10 +58,7 @@ struct Record {
 
 impl Record {
     fn weight(&self) -> usize {
-        match &self.outcome {
-            Outcome::ConditionFailed { current } => 1 + current.len().div_ceil(4),
-            _ => 1,
-        }
+        1 + self.outcome.words().div_ceil(4)
     }
 }
 

@@ -15,18 +15,20 @@ fn hash_after(limits: Limits, operations: impl IntoIterator<Item = Operation>) -
 /// Replicas of two releases compare these numbers, and sessions keep them. If this test fails, mend the code.
 #[test]
 fn the_hash_and_the_names_never_change() {
-    let mut log = Log::default();
-    log.ask(
-        "root",
-        Operation::Append(batch([put("a", "1"), Write::put(None, bytes("2")), Write::delete(bytes("a"))])),
-    );
-    log.ask("root", put_if("a", 1));
-    log.machine.begin_slot(parting(7));
-    log.ask("root", append(put("a", "3")));
-    assert_eq!(
-        [log.machine.results_hash(), log.machine.epoch_at(4).unwrap().name],
-        [317833444657341416, 11878622229228268211]
-    );
+    let numbers_at = |command_version: u8| {
+        let mut log = Log::default();
+        let three = batch([put("a", "1"), Write::put(None, bytes("2")), Write::delete(bytes("a"))]);
+        for (sequence, operation) in
+            (1..).zip([Operation::Append(three), put_if("a", 1), append(put("a", "3"))])
+        {
+            log.machine.begin_slot(parting(7).filter(|_| sequence == 3));
+            let (_, command) = Request { operation, ..Request::append(id(0, 0, sequence), vec![]) }.encode();
+            log.machine.apply(&[&[command_version], &command[1..]].concat().into(), &mut log.ledger).unwrap();
+        }
+        [log.machine.results_hash(), log.machine.epoch_at(4).unwrap().name]
+    };
+    assert_eq!(numbers_at(5), [317833444657341416, 11878622229228268211]);
+    assert_eq!(numbers_at(6), [18042330721903189972, 17219502548622967959]);
 }
 
 #[test]

@@ -9,7 +9,7 @@ fn acquire(key: &str) -> Operation {
 }
 
 fn tied(token: u64, write: Write) -> Operation {
-    append(Write { lease: Some(token), ..write })
+    append(Write { lease: Some(Tie::Token(token)), ..write })
 }
 
 fn request(id: RequestId, after: Option<u64>, operation: Operation) -> Request {

@@ -15,8 +15,8 @@ struct Workload {
     state: u64,
     sequence: u64,
     issued_at: u64,
-    /// Whether to use the operations that release 0.2.0 added.
-    is_new: bool,
+    /// Only the operations that this version of the commands has are used.
+    version: u8,
 }
 
 impl Workload {
@@ -33,7 +33,10 @@ impl Workload {
         let token = position.saturating_sub(self.below(6)).max(1);
         match self.below(12) {
             0 => return Command::Expire { token, renewals: self.below(2) },
-            1 if self.is_new => return Command::Tick { ticks: self.below(3) },
+            1 if self.version >= 5 => return Command::Tick { ticks: self.below(3) },
+            2 if self.version >= 6 && self.below(2) == 0 => {
+                return Command::Time { ms: position + self.below(9) };
+            }
             _ => {}
         }
         self.sequence += self.below(3);
@@ -54,16 +57,41 @@ impl Workload {
         })
     }
 
+    fn operation_with_revisions(&mut self, token: u64, write: Write, flag: bool) -> Operation {
+        let (id, key) = (1 + self.below(3), write.key.clone().unwrap());
+        let keys = if self.below(2) == 0 { Keys::One(key) } else { Keys::prefix(key.slice(..2)) };
+        match self.below(10) {
+            0 => Operation::Grant { id: (!flag).then_some(id), ttl_ms: 1000 },
+            1 => Operation::KeepAlive { ids: vec![id, 9] },
+            2 => Operation::Revoke { id },
+            3 => Operation::Compact { revision: token / 2 },
+            4 => append(Write { lease: Some(if flag { Tie::Ttl(1000) } else { Tie::Granted(id) }), ..write }),
+            _ => {
+                let operand = Operand::Number(self.pick(&[Field::Version, Field::Revision, Field::Lease]), 2);
+                let relation = self.pick(&[Relation::Equal, Relation::Less, Relation::Greater]);
+                let txn = Txn {
+                    compares: vec![Compare { keys: keys.clone(), relation, operand }],
+                    then: vec![Op::Put { write, keeps_value: false, keeps_lease: flag }],
+                    otherwise: vec![Op::Delete { keys, limit: flag.then_some(1) }],
+                };
+                Operation::Txn { txn, holding: None, allowance: self.pick(&[100, 1000]) }
+            }
+        }
+    }
+
     fn operation(&mut self, token: u64) -> Operation {
         let key = format!("{}/{}", self.pick(&["a", "b"]), self.below(8));
         let write = put(&key, &"v".repeat(self.below(200) as usize));
-        let flag = self.below(3) == 0 && self.is_new;
+        let flag = self.below(3) == 0 && self.version >= 5;
+        if self.version >= 6 && self.below(3) == 0 {
+            return self.operation_with_revisions(token, write, flag);
+        }
         match self.below(20) {
             0..4 => append(write),
             4..7 => append(Write::delete(bytes(&key))),
             7 => Operation::Append(batch([Write::put(None, bytes("event")), write])),
             8 => put_if(&key, self.pick(&[0, token])),
-            9 => append(Write { lease: Some(token), ..write }),
+            9 => append(Write { lease: Some(Tie::Token(token)), ..write }),
             10 => Operation::Append(Batch { holding: Some(token), ..batch([write]) }),
             11..15 => {
                 Operation::Acquire { key: bytes(&key), value: bytes("me"), ttl_ms: 1000, guarded: flag }
@@ -86,9 +114,9 @@ impl Workload {
 }
 
 /// Applies the workload, and notes running hashes of its commands, and of their outcomes and entries.
-fn replay(page: &mut Page, is_new: bool, encode: impl Fn(Command) -> Bytes) -> Machine {
+fn replay(page: &mut Page, version: u8, encode: impl Fn(Command) -> Bytes) -> Machine {
     let (mut log, mut workload) =
-        (Log::with(TABLES), Workload { state: 1, sequence: 0, issued_at: 0, is_new });
+        (Log::with(TABLES), Workload { state: 1, sequence: 0, issued_at: 0, version });
     let (mut commands, mut results) = (Xxh3::new(), Xxh3::new());
     for count in 1..=COMMANDS {
         let before = log.machine.position();
@@ -126,15 +154,24 @@ fn commands_of_every_earlier_version_get_the_results_that_release_0_1_gave_them(
     let mut page = Page::default();
     for version in 1..=4 {
         page.note(format_args!("command version {version}"));
-        replay(&mut page, false, |command| encode_old(version, command));
+        replay(&mut page, version, |command| encode_old(version, command));
     }
     assert_eq!(page.text(), include_str!("results-of-0.1.0.txt"));
+}
+
+/// Likewise, by the last build before entries had metadata.
+#[test]
+fn commands_of_version_5_get_the_results_and_the_hash_that_they_had() {
+    let mut page = Page::default();
+    let machine = replay(&mut page, 5, |command| encode_old(5, command));
+    page.note(format_args!("hash chain {:016x}", machine.results_hash()));
+    assert_eq!(page.text(), include_str!("results-of-command-5.txt"));
 }
 
 #[test]
 fn golden_results() {
     quorumline_golden::check("results", |page, version| {
-        let machine = replay(page, true, |command| command.encode_at(version));
+        let machine = replay(page, 6, |command| command.encode_at(version));
         page.note(format_args!("hash chain {:016x}", machine.results_hash()));
         machine
             .rows()
@@ -148,7 +185,7 @@ fn golden_commands() {
     let release = Release { name: "0.3.0".into(), supports };
     let full = Batch {
         writes: vec![
-            Write { lease: Some(7), ..put("key", "value") },
+            Write { lease: Some(Tie::Token(7)), ..put("key", "value") },
             Write::delete(bytes("gone")),
             Write::put(None, bytes("")),
         ],
@@ -170,6 +207,31 @@ fn golden_commands() {
         Command::Request(forwarded),
         Command::Request(request(Operation::Renew { token: 200 })),
     ];
+    let range = Keys::Range(KeyRange { start: bytes("a"), end: None });
+    let compare = |keys, relation, operand| Compare { keys, relation, operand };
+    let txn = Txn {
+        compares: vec![
+            compare(Keys::One(bytes("key")), Relation::NotEqual, Operand::Value(bytes("value"))),
+            compare(Keys::prefix(bytes("a/")), Relation::Greater, Operand::Number(Field::Lease, -1)),
+        ],
+        then: vec![
+            Op::Put { write: put("key", ""), keeps_value: true, keeps_lease: true },
+            Op::put(Write { lease: Some(Tie::Granted(7)), ..put("key", "value") }),
+            Op::put(Write { lease: Some(Tie::Ttl(1000)), ..put("key", "value") }),
+            Op::Delete { keys: range.clone(), limit: Some(5) },
+        ],
+        otherwise: vec![Op::Txn(Txn::of(vec![Op::Read { keys: range, revision: Some(3) }]))],
+    };
+    let operations = [
+        Operation::Txn { txn, holding: Some(9), allowance: 300 },
+        Operation::Grant { id: Some(7), ttl_ms: 1000 },
+        Operation::KeepAlive { ids: vec![7, 300] },
+        Operation::Revoke { id: 7 },
+        Operation::Compact { revision: 300 },
+        Operation::SkipToRevision { revision: 300 },
+    ];
+    commands.extend(operations.map(request).map(Command::Request));
+    commands.extend([Command::Time { ms: 300 }, Command::ExpireGranted { id: 7, renewals: 300 }]);
     for flag in [false, true] {
         let acquire =
             Operation::Acquire { key: bytes("lock"), value: bytes("me"), ttl_ms: 1000, guarded: flag };

@@ -5,7 +5,7 @@ fn acquire() -> Operation {
 }
 
 fn tied(key: &str, token: u64) -> Operation {
-    append(Write { lease: Some(token), ..put(key, "") })
+    append(Write { lease: Some(Tie::Token(token)), ..put(key, "") })
 }
 
 fn fenced(token: u64) -> Operation {
@@ -118,7 +118,7 @@ fn a_lease_that_is_taken_away_has_no_successor_until_its_holder_must_have_stoppe
     let ways = [
         vec![append(delete())],
         vec![append(put("lock", "mine")), append(delete())],
-        vec![Operation::Append(batch([delete(), Write { lease: Some(1), ..put("lock", "") }]))],
+        vec![Operation::Append(batch([delete(), Write { lease: Some(Tie::Token(1)), ..put("lock", "") }]))],
         vec![holding(1, [delete(), put("lock", "")])],
         vec![holding(2, [delete()])],
         vec![tied("lock", 2), release(2, true)],
@@ -250,7 +250,8 @@ fn a_batch_that_updates_a_lease_and_then_revokes_it_needs_quota_for_the_reservat
         "root",
         Operation::Append(batch([put(".rights/app", "write"), put(".quotas/default", "leased_keys 0")])),
     );
-    let take_over = Operation::Append(batch([Write { lease: Some(1), ..put("lock", "") }, delete()]));
+    let take_over =
+        Operation::Append(batch([Write { lease: Some(Tie::Token(1)), ..put("lock", "") }, delete()]));
     assert!(matches!(log.ask("app", take_over), Outcome::OverQuota { .. }));
 }
 

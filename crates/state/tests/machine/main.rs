@@ -3,12 +3,14 @@
 mod chain;
 mod edges;
 mod golden;
+mod granted;
 mod leases;
 mod quotas;
 mod random;
 mod requests;
 mod rights;
 mod tenants;
+mod transactions;
 mod versions;
 
 use bytes::Bytes;
@@ -76,6 +78,10 @@ fn put_if(key: &str, position: u64) -> Operation {
         conditions: vec![Condition { key: bytes(key), position }],
         ..batch([put(key, "")])
     })
+}
+
+fn transact(txn: Txn) -> Operation {
+    Operation::Txn { allowance: txn.first_allowance(), txn, holding: None }
 }
 
 fn held(token: u64) -> Outcome {

@@ -103,7 +103,8 @@ fn one_service_cannot_take_all_the_leased_keys() {
     let mut log = with_services(&["greedy", "other"]);
     let Outcome::Held { fence: Fence { token, .. } } = log.ask("greedy", acquire("lock")) else { panic!() };
     for request in 0..50 {
-        let tied = |number| Write { lease: Some(token), ..put(&format!("{request}/{number}"), "") };
+        let tied =
+            |number| Write { lease: Some(Tie::Token(token)), ..put(&format!("{request}/{number}"), "") };
         let count = if request == 0 { 999 } else { 1000 };
         let outcome = log.ask("greedy", Operation::Append(batch(Vec::from_iter((0..count).map(tied)))));
         assert_eq!(outcome == over(false, Resource::LeasedKeys, 2500), request >= 2);
@@ -123,7 +124,8 @@ fn services_at_their_default_quota_leave_each_of_the_others_its_share() {
         };
         let mut keys = 0..;
         for count in [1000, 100, 10, 1] {
-            let tied = |number| Write { lease: Some(token), ..put(&format!("{service}/{number}"), "") };
+            let tied =
+                |number| Write { lease: Some(Tie::Token(token)), ..put(&format!("{service}/{number}"), "") };
             let mut more = || Operation::Append(batch(Vec::from_iter(keys.by_ref().take(count).map(tied))));
             while matches!(log.ask(service, more()), Outcome::Written { .. }) {}
         }
@@ -160,7 +162,7 @@ fn malformed_quotas_are_told_why() {
         (append(put(".quotas/app", "live_bytes 1")), ".quotas/services/NAME"),
         (append(put(".quotas/cluster", "live_bytes 1GB")), "whole number"),
         (append(put(".quotas/cluster", &"services 1\n".repeat(99))), "size of a quota"),
-        (append(put(".quotas/cluster", "leased_keys 50001")), "the limit is 50000"),
+        (append(put(".quotas/cluster", "leased_keys 300001")), "the limit is 300000"),
         (append(put(".quotas/cluster", "services 4097")), "the limit is 4096"),
         (acquire(".quotas/cluster"), "cannot be leased"),
     ] {
@@ -214,7 +216,7 @@ fn operation() -> impl Strategy<Value = Operation> {
         (key(), 0..300usize, prop::option::weighted(0.3, 4..20u64)).prop_map(
             |(key, size, lease)| match size {
                 0..65 => Write::delete(bytes(key)),
-                _ => Write { lease, ..sized(key, size) },
+                _ => Write { lease: lease.map(Tie::Token), ..sized(key, size) },
             },
         );
     prop_oneof![

@@ -17,10 +17,20 @@ fn operation() -> impl Strategy<Value = Operation> {
         4 => key().prop_map(|key| append(put(key, "v"))),
         1 => key().prop_map(|key| append(Write::delete(bytes(key)))),
         1 => (key(), 0..9u64).prop_map(|(key, position)| put_if(key, position)),
-        2 => (key(), token()).prop_map(|(key, token)| append(Write { lease: Some(token), ..put(key, "") })),
+        2 => (key(), token()).prop_map(|(key, token)| append(Write { lease: Some(Tie::Token(token)), ..put(key, "") })),
         2 => key().prop_map(|key| Operation::Acquire { key: bytes(key), value: bytes(""), ttl_ms: 1000, guarded: false }),
         1 => token().prop_map(|token| Operation::Renew { token }),
         1 => token().prop_map(|token| Operation::Release { token, force: false }),
+        1 => (1..3u64).prop_map(|id| Operation::Grant { id: Some(id), ttl_ms: 1000 }),
+        1 => (1..3u64).prop_map(|id| Operation::Revoke { id }),
+        1 => (1..3u64).prop_map(|id| Operation::KeepAlive { ids: vec![id] }),
+        1 => token().prop_map(|revision| Operation::Compact { revision }),
+        2 => (key(), select(&[Tie::Granted(1), Tie::Granted(2), Tie::Ttl(1000)][..]))
+            .prop_map(|(key, tie)| append(Write { lease: Some(tie), ..put(key, "") })),
+        2 => (key(), any::<bool>()).prop_map(|(key, keeps_lease)| transact(Txn::of(vec![
+            Op::Put { write: put(key, ""), keeps_value: false, keeps_lease },
+            Op::Delete { keys: Keys::Range(KeyRange { start: bytes("b"), end: None }), limit: Some(1) },
+        ]))),
         1 => select(&["write", "write a", ""][..]).prop_map(|rules| append(put(".rights/app", rules))),
     ]
 }

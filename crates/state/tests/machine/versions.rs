@@ -23,7 +23,7 @@ fn old(request: &Request) -> Bytes {
 /// An unknown version, kind and operation, a field too many, every truncation, and noise.
 fn unreadable(command: &Bytes) -> Vec<Bytes> {
     let mut all =
-        [(0, 6), (0, 7), (0, 0), (1, 99), (18, 99)].map(|(at, byte)| with_byte(command, at, byte)).to_vec();
+        [(0, 7), (0, 8), (0, 0), (1, 99), (18, 99)].map(|(at, byte)| with_byte(command, at, byte)).to_vec();
     all.extend((1..command.len()).map(|length| command.slice(..length)));
     all.extend([[command, &[0][..]].concat().into(), Bytes::from("garbage"), vec![0xff; 20].into()]);
     all
@@ -66,11 +66,34 @@ fn a_command_that_this_release_cannot_read_stops_the_machine_and_is_never_skippe
     for bytes in [unreadable(&command), unreadable(&old(&request(1)))].concat() {
         assert!(log.take(&bytes).is_err(), "{bytes:?} was skipped");
     }
-    assert_eq!(log.take(&with_byte(&command, 0, 6)), Err(Malformed::Version(6)));
+    assert_eq!(log.take(&with_byte(&command, 0, 7)), Err(Malformed::Version(7)));
     assert_eq!(log.take(&with_byte(&command, 1, 99)), Err(Malformed::Unknown { what: "kind", number: 99 }));
     let error = log.take(&with_byte(&command, 18, 99)).unwrap_err();
     assert_eq!(error.to_string(), "a command has operation 99, which this release does not know");
     assert!(log.machine.rows().eq(Machine::default().rows()));
+}
+
+/// After an upgrade, one replica applies again some commands that another applied with the earlier build.
+#[test]
+fn entries_have_metadata_from_the_first_command_of_its_rules_on_and_revisions_count_on_from_positions() {
+    let mut log = Log::of_release_0_1();
+    for command in [old(&request(1)), old(&request(2)), request(3).encode().1, old(&request(4))] {
+        log.take(&command).unwrap();
+        log.restart();
+    }
+    let numbers = |entry: &Entry| entry.meta.as_ref().map(|it| (it.revision, it.create_revision, it.version));
+    assert!(log.ledger.log.iter().map(numbers).eq([None, None, Some((3, 2, 2)), Some((4, 2, 3))]));
+}
+
+#[test]
+fn a_cluster_that_release_0_1_founded_gets_the_larger_table_of_leases() {
+    let mut log = Log::with(Limits { leased_keys_max: 50_000, ..Limits::default() });
+    let limit = |log: &Log| log.machine.quota(&Scope::Cluster)[Resource::LeasedKeys];
+    log.take(&old(&request(1))).unwrap();
+    assert_eq!(limit(&log), 50_000);
+    log.take(&request(2).encode().1).unwrap();
+    log.restart();
+    assert_eq!(limit(&log), 300_000);
 }
 
 #[test]

@@ -7,7 +7,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use quorumline_state::{Answer, ApplyError, Entry, Latest, Ledger, Machine, Outcome, Parting, Payer, View};
+use quorumline_state::{Answer, ApplyError, Entry, Latest, Ledger, Machine, Parting, Payer, View};
 
 use super::error::{Error, Result};
 use super::files::{Chunk, Files, Frame};
@@ -228,12 +228,7 @@ impl Ledger for Appender<'_> {
 }
 
 fn row_cost(answer: &Answer) -> u64 {
-    match &answer.outcome {
-        Outcome::ConditionFailed { current } => {
-            REQUEST_ROW_BYTES + CONDITION_ROW_BYTES * current.len() as u64
-        }
-        _ => REQUEST_ROW_BYTES,
-    }
+    REQUEST_ROW_BYTES + CONDITION_ROW_BYTES * answer.outcome.words() as u64
 }
 
 impl Store {

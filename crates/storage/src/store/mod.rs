@@ -70,7 +70,7 @@ use self::memory::Memory;
 pub use self::read::Page;
 use self::retention::{Floors, Listings};
 use self::rows::RowTable;
-pub use self::space::cost_of;
+pub use self::space::{cost_of, cost_of_allowance};
 use self::transfer::Snapshots;
 pub use self::transfer::{Backfill, CatchUp, Progress, Request, Transfer};
 use self::upkeep::{Committer, Maintainer, Scrubbed};

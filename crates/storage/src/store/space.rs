@@ -1,6 +1,7 @@
 //! What the store needs of the [`Budget`], and how it shrinks to fit it.
 
-use quorumline_state::{Entry, Operation, Resource, Scope, Write};
+use quorumline_state::limits::ALLOWANCE_PER_KEY;
+use quorumline_state::{Entry, Keys, Op, Operation, Resource, Scope, Tie, Write};
 
 use super::files::Files;
 use super::index::Run;
@@ -14,12 +15,14 @@ const FRAME_OVERHEAD_BYTES: u64 = 24;
 const ITEM_OVERHEAD_BYTES: u64 = 32;
 /// What one request may add to the tables: its outcome, and a row for its client.
 pub(super) const REQUEST_ROW_BYTES: u64 = 128;
-/// What a failed condition adds to its request's outcome.
+/// What a transaction's outcome adds to that before any operation.
+const TRACE_ROW_BYTES: u64 = 7 * CONDITION_ROW_BYTES;
+/// What each number in a request's outcome adds, such as a failed condition's.
 pub(super) const CONDITION_ROW_BYTES: u64 = 10;
 /// What a lease's fence adds to an entry of its key.
 const FENCE_BYTES: u64 = size_of::<quorumline_state::Fence>() as u64;
 /// What a lease's row holds beyond its key, which is mostly its service's name.
-const LEASE_ROW_BYTES: u64 = 80;
+const LEASE_ROW_BYTES: u64 = 100;
 /// What an entry's metadata adds to its frame, beyond its author's name, while positions and times are below 2^53.
 const META_BYTES: u64 = 46;
 /// The same with the longest name.
@@ -62,19 +65,40 @@ pub fn cost_of(operation: &Operation) -> u64 {
             .map_or(0, |key| deletes_cost(1, key.len()) + 2 * key_cost + FENCE_BYTES);
         entry_cost(key, value) + META_BYTES_MAX + 2 * key_cost + lease_cost
     };
+    let cost = |Write { key, value, lease }: &Write, holding: &Option<u64>, keeps_lease: bool| {
+        write(key.as_deref(), value.as_deref(), lease.is_some() || keeps_lease)
+            + holding.map_or(0, |_| FENCE_BYTES)
+            + if let Some(Tie::Ttl(_)) = lease { LEASE_ROW_BYTES } else { 0 }
+    };
     REQUEST_ROW_BYTES
         + match operation {
             Operation::Append(batch) => {
-                let cost = |Write { key, value, lease }: &Write| {
-                    write(key.as_deref(), value.as_deref(), lease.is_some())
-                        + batch.holding.map_or(0, |_| FENCE_BYTES)
-                };
-                batch.writes.iter().map(cost).sum::<u64>()
+                batch.writes.iter().map(|write| cost(write, &batch.holding, false)).sum::<u64>()
                     + CONDITION_ROW_BYTES * batch.conditions.len() as u64
             }
+            Operation::Txn { txn, holding, allowance } => {
+                let ops = txn.all_ops().map(|op| match op {
+                    Op::Put { write, keeps_lease, .. } => cost(write, holding, *keeps_lease),
+                    Op::Delete { keys: Keys::One(key), .. } => {
+                        CONDITION_ROW_BYTES + write(Some(key), None, false)
+                    }
+                    _ => CONDITION_ROW_BYTES,
+                });
+                TRACE_ROW_BYTES + ops.sum::<u64>() + cost_of_allowance(*allowance)
+            }
             Operation::Acquire { key, value, .. } => write(Some(key), Some(value), true) + LEASE_ROW_BYTES,
+            Operation::Grant { .. } => LEASE_ROW_BYTES,
+            Operation::KeepAlive { ids } => CONDITION_ROW_BYTES * ids.len() as u64,
+            Operation::Revoke { .. } | Operation::Compact { .. } | Operation::SkipToRevision { .. } => {
+                TRACE_ROW_BYTES
+            }
             Operation::Renew { .. } | Operation::Release { .. } => 0,
         }
+}
+
+/// The most that a transaction's range deletes, and the values that it keeps, take from the room.
+pub fn cost_of_allowance(allowance: u64) -> u64 {
+    allowance * deletes_cost(1, 1).div_ceil(ALLOWANCE_PER_KEY).max(4)
 }
 
 /// What the deletes of so many keys, of so many bytes in all, will take: in the log, in the index and in the workspace.

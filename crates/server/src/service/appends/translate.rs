@@ -4,7 +4,7 @@ use bytes::Bytes;
 use quorumline_api::append_request::Lease;
 use quorumline_api::{self as api, AppendRequest, AppendResponse, Code, Error};
 use quorumline_state::{
-    Batch, ClientId, Condition, Operation, Outcome, Request, RequestId, ServiceName, Write,
+    Batch, ClientId, Condition, Operation, Outcome, Request, RequestId, ServiceName, Tie, Write,
 };
 
 use crate::errors::{self, invalid};
@@ -94,7 +94,11 @@ fn write(write: api::Write) -> Result<Write, Error> {
         return Err(invalid("a delete cannot have a value"));
     }
     let key = (!write.key.is_empty()).then(|| Bytes::from(write.key));
-    Ok(Write { key, value: (!write.delete).then_some(write.value), lease: unless_zero(write.lease) })
+    Ok(Write {
+        key,
+        value: (!write.delete).then_some(write.value),
+        lease: unless_zero(write.lease).map(Tie::Token),
+    })
 }
 
 fn unless_zero(number: u64) -> Option<u64> {
@@ -158,6 +162,17 @@ impl Question {
                 Code::IdTooOld,
                 "the request ID is too old to check: not written now, but an earlier attempt may have been",
             ),
+            Outcome::Transacted(_)
+            | Outcome::OverAllowance
+            | Outcome::TooManyKeys
+            | Outcome::KeyAbsent
+            | Outcome::Compacted { .. }
+            | Outcome::FutureRevision { .. }
+            | Outcome::Granted { .. }
+            | Outcome::LeaseExists
+            | Outcome::KeptAlive { .. } => {
+                (Code::OutcomeUnknown, "the outcome is of another kind of request")
+            }
             Outcome::Early if self.is_ordered => (
                 Code::OutOfOrder,
                 "not written: the append before this one is missing; send both again, in order",

@@ -87,7 +87,8 @@ fn a_catch_up_that_starts_from_nothing_keeps_our_own_log() {
 fn a_hole_goes_with_no_peer_as_soon_as_the_log_after_it_is_all_that_must_be_retained() {
     let mut history = History::new(0);
     history.append(vec![put(1)]);
-    let entry_bytes = 18 + key(1).len() as u64 + 30;
+    let (frame_bytes, meta_bytes) = (18, 10);
+    let entry_bytes = frame_bytes + meta_bytes + key(1).len() as u64 + 30;
     let receiver = create_with(Limits { retained_bytes: 10 * entry_bytes, ..limits() });
     history.keep_up(&receiver).unwrap();
     (0..100).for_each(|_| history.append(vec![put(1)]));

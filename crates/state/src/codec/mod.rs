@@ -7,21 +7,27 @@
 //! barrier    (no bytes)
 //! request    version, REQUEST, service, issued_at, nonce (8 bytes), sequence, after?, operation
 //!            version, FORWARDED, count, forwarders, and the same from `service` on
+//!            version, ALLOWANCE, allowance, and either of those from its kind on
 //! advertise  version, ADVERTISE, member, release, oldest and newest cluster version, count, members
 //! raise      version, RAISE, cluster version, count, members
 //! expire     version, EXPIRE, token, renewals
+//!            version, EXPIRE_GRANTED, ID, renewals
 //! tick       version, TICK, ticks
+//! time       version, TIME, milliseconds
 //! ```
 //!
 //! A request's fingerprint is the hash of its encoded operation.
+
+mod txn;
 
 use bytes::{Buf, BufMut, Bytes};
 use quorumline_version::{ClusterVersion, Formats, TooOld, VersionRange, rehearsal};
 use xxhash_rust::xxh3::xxh3_64;
 
+use crate::limits::FIRST_POSITION_MAX;
 use crate::versions::{Release, VersionCommand};
 use crate::{
-    Batch, ClientId, Command, Condition, Operation, Request, RequestId, RequestKey, ServiceName, Write,
+    Batch, ClientId, Command, Condition, Operation, Request, RequestId, RequestKey, ServiceName, Tie, Write,
 };
 
 const REQUEST: u64 = 0;
@@ -32,6 +38,9 @@ const FORWARDED: u64 = 3;
 const ADVERTISE: u64 = 4;
 const RAISE: u64 = 5;
 const TICK: u64 = 8;
+const TIME: u64 = 9;
+const EXPIRE_GRANTED: u64 = 10;
+const ALLOWANCE: u64 = 11;
 
 const APPEND: u64 = 0;
 const ACQUIRE: u64 = 1;
@@ -40,6 +49,16 @@ const RELEASE: u64 = 3;
 // Kinds of their own, not flags, so that a request which is retried across the upgrade from 0.1.0 keeps its fingerprint.
 const ACQUIRE_GUARDED: u64 = 4;
 const RELEASE_FORCED: u64 = 5;
+const TXN: u64 = 6;
+const GRANT: u64 = 7;
+const KEEP_ALIVE: u64 = 8;
+const REVOKE: u64 = 9;
+const COMPACT: u64 = 10;
+const SKIP_TO_REVISION: u64 = 11;
+
+const TIE_TOKEN: u64 = 1;
+const TIE_GRANTED: u64 = 2;
+const TIE_TTL: u64 = 3;
 
 /// Bytes that this version did not write.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -70,8 +89,10 @@ pub(crate) enum Rules {
     Shares = 3,
     /// The rules of release 0.1.0.
     Forwarders = 4,
-    /// The rules of release 0.2.0.
+    /// Fences, guarded locks and cluster versions. Only builds from before release 0.2.0 wrote this.
     V0_2 = 5,
+    /// The rules of release 0.2.0: transactions and granted leases. From the first such command on, entries have metadata.
+    Revisions = 6,
 }
 
 impl Command {
@@ -95,6 +116,16 @@ impl Command {
                 out.version(version).number(TICK).number(ticks);
                 out.0.into()
             }
+            Self::Time { ms } => {
+                let mut out = Writer(Vec::new());
+                out.version(version).number(TIME).number(ms);
+                out.0.into()
+            }
+            Self::ExpireGranted { id, renewals } => {
+                let mut out = Writer(Vec::new());
+                out.version(version).number(EXPIRE_GRANTED).number(id).number(renewals);
+                out.0.into()
+            }
             Self::Expire { token, renewals } => {
                 let mut out = Writer(Vec::new());
                 out.version(version).number(EXPIRE).number(token).number(renewals);
@@ -105,6 +136,13 @@ impl Command {
 
     pub fn decode(bytes: &Bytes) -> Result<Self, Malformed> {
         decode(bytes).map(|(command, ..)| command)
+    }
+
+    /// The [`crate::Allowance`] of an encoded command. It reads only the first few bytes.
+    pub fn allowance_of(bytes: Bytes) -> u64 {
+        let mut input = Reader(bytes);
+        let has_one = input.rules().and_then(|_| input.number()) == Ok(ALLOWANCE);
+        if has_one { input.number().unwrap_or(0) } else { 0 }
     }
 }
 
@@ -121,13 +159,18 @@ impl Request {
             Operation::Append(batch) => {
                 batch.payload_bytes() + 8 * (batch.writes.len() + batch.conditions.len())
             }
+            Operation::Txn { txn, .. } => txn.payload_bytes() + 32,
             _ => 0,
         };
         let names = [&self.service].into_iter().chain(&self.forwarders).map(|name| name.as_str().len());
         let mut out = Writer(Vec::with_capacity(48 + names.sum::<usize>() + size_hint));
+        out.version(version);
+        if let Operation::Txn { allowance: allowance @ 1.., .. } = self.operation {
+            out.number(ALLOWANCE).number(allowance);
+        }
         match self.forwarders.len() {
-            0 => out.version(version).number(REQUEST),
-            count => out.version(version).number(FORWARDED).number(count as u64),
+            0 => out.number(REQUEST),
+            count => out.number(FORWARDED).number(count as u64),
         };
         for name in self.forwarders.iter().chain([&self.service]) {
             out.string(name.as_str().as_bytes());
@@ -156,7 +199,11 @@ pub(crate) fn decode(bytes: &Bytes) -> Result<(Command, u64, Rules), Malformed> 
     }
     let mut input = Reader(bytes.clone());
     let rules = input.rules()?;
-    let (command, fingerprint) = match input.number()? {
+    let (allowance, kind) = match input.number()? {
+        ALLOWANCE if rules >= Rules::Revisions => (input.number()?, input.number()?),
+        kind => (0, kind),
+    };
+    let (mut command, fingerprint) = match kind {
         REQUEST => input.request(Vec::new(), rules)?,
         FORWARDED if rules >= Rules::Shares => {
             let forwarders = match rules {
@@ -166,12 +213,23 @@ pub(crate) fn decode(bytes: &Bytes) -> Result<(Command, u64, Rules), Malformed> 
             input.request(forwarders, rules)?
         }
         TICK if rules >= Rules::V0_2 => (Command::Tick { ticks: input.number()? }, 0),
+        TIME if rules >= Rules::Revisions => (Command::Time { ms: input.number()? }, 0),
+        EXPIRE_GRANTED if rules >= Rules::Revisions => {
+            (Command::ExpireGranted { id: input.number()?, renewals: input.number()? }, 0)
+        }
         LOW_DISK if rules < Rules::V0_2 => return Ok((Command::Barrier, 0, rules)),
         ADVERTISE if rules >= Rules::V0_2 => (Command::Version(input.advertisement()?), 0),
         RAISE if rules >= Rules::V0_2 => (Command::Version(input.raise()?), 0),
         EXPIRE => (Command::Expire { token: input.number()?, renewals: input.number()? }, 0),
         number => return Err(Malformed::Unknown { what: "kind", number }),
     };
+    match &mut command {
+        Command::Request(Request { operation: Operation::Txn { allowance: field, .. }, .. }) => {
+            *field = allowance
+        }
+        _ if allowance > 0 => return Err(Malformed::Garbled),
+        _ => {}
+    }
     if rules >= Rules::V0_2 && command.has_unknown_words() {
         return Err(Malformed::UnknownWords);
     }
@@ -212,20 +270,37 @@ impl Writer {
             Operation::Release { token, force } => {
                 self.number(if *force { RELEASE_FORCED } else { RELEASE }).number(*token)
             }
+            Operation::Txn { txn, holding, .. } => self.number(TXN).txn(txn).optional_number(*holding),
+            Operation::Grant { id, ttl_ms } => self.number(GRANT).optional_number(*id).number(*ttl_ms),
+            Operation::KeepAlive { ids } => {
+                ids.iter().fold(self.number(KEEP_ALIVE).number(ids.len() as u64), |out, id| out.number(*id))
+            }
+            Operation::Revoke { id } => self.number(REVOKE).number(*id),
+            Operation::Compact { revision } => self.number(COMPACT).number(*revision),
+            Operation::SkipToRevision { revision } => self.number(SKIP_TO_REVISION).number(*revision),
         }
     }
 
     fn batch(&mut self, batch: &Batch) -> &mut Self {
         self.number(batch.writes.len() as u64);
         for write in &batch.writes {
-            self.optional_string(write.key.as_deref()).optional_string(write.value.as_deref());
-            self.optional_number(write.lease);
+            self.write(write);
         }
         self.number(batch.conditions.len() as u64);
         for condition in &batch.conditions {
             self.string(&condition.key).number(condition.position);
         }
         self.optional_number(batch.holding)
+    }
+
+    fn write(&mut self, write: &Write) -> &mut Self {
+        self.optional_string(write.key.as_deref()).optional_string(write.value.as_deref());
+        match write.lease {
+            None => self.number(0),
+            Some(Tie::Token(token)) => self.number(TIE_TOKEN).number(token),
+            Some(Tie::Granted(id)) => self.number(TIE_GRANTED).number(id),
+            Some(Tie::Ttl(ttl_ms)) => self.number(TIE_TTL).number(ttl_ms),
+        }
     }
 
     fn number(&mut self, mut number: u64) -> &mut Self {
@@ -264,10 +339,11 @@ impl Reader {
             2 => Rules::Quotas,
             3 => Rules::Shares,
             4 => Rules::Forwarders,
+            5 => Rules::V0_2,
             number => match Formats::find(|formats| formats.command == number) {
-                Some(ClusterVersion::FIRST) => Rules::V0_2,
+                Some(ClusterVersion::FIRST) => Rules::Revisions,
                 Some(next) if rehearsal::is_next(next) && self.number()? == rehearsal::MARKER.into() => {
-                    Rules::V0_2
+                    Rules::Revisions
                 }
                 _ => return Err(Malformed::Version(number)),
             },
@@ -315,8 +391,9 @@ impl Reader {
         let unknown = |number| Err(Malformed::Unknown { what: "operation", number });
         Ok(match self.number()? {
             number @ ACQUIRE_GUARDED.. if rules < Rules::V0_2 => return unknown(number),
+            number @ TXN.. if rules < Rules::Revisions => return unknown(number),
             APPEND => Operation::Append(Batch {
-                writes: self.list(Self::write)?,
+                writes: self.list(|input| input.write(rules))?,
                 conditions: self
                     .list(|input| Ok(Condition { key: input.string()?, position: input.number()? }))?,
                 holding: self.optional_number()?,
@@ -331,19 +408,36 @@ impl Reader {
             kind @ (RELEASE | RELEASE_FORCED) => {
                 Operation::Release { token: self.number()?, force: kind == RELEASE_FORCED }
             }
+            TXN => {
+                Operation::Txn { txn: self.txn(1, rules)?, holding: self.optional_number()?, allowance: 0 }
+            }
+            GRANT => Operation::Grant { id: self.optional_number()?, ttl_ms: self.number()? },
+            KEEP_ALIVE => Operation::KeepAlive { ids: self.list(Self::number)? },
+            REVOKE => Operation::Revoke { id: self.number()? },
+            COMPACT => Operation::Compact { revision: self.number()? },
+            SKIP_TO_REVISION => match self.number()? {
+                revision @ ..=FIRST_POSITION_MAX => Operation::SkipToRevision { revision },
+                _ => return Err(Malformed::Garbled),
+            },
             number => return unknown(number),
         })
     }
 
-    fn write(&mut self) -> Result<Write, Malformed> {
+    fn write(&mut self, rules: Rules) -> Result<Write, Malformed> {
         Ok(Write {
             key: self.optional_string()?,
             value: self.optional_string()?,
-            lease: self.optional_number()?,
+            lease: match self.number()? {
+                0 => None,
+                kind if kind == TIE_TOKEN || rules < Rules::Revisions => Some(Tie::Token(self.number()?)),
+                TIE_GRANTED => Some(Tie::Granted(self.number()?)),
+                TIE_TTL => Some(Tie::Ttl(self.number()?)),
+                number => return Err(Malformed::Unknown { what: "tie", number }),
+            },
         })
     }
 
-    fn list<T>(&mut self, item: fn(&mut Self) -> Result<T, Malformed>) -> Result<Vec<T>, Malformed> {
+    fn list<T>(&mut self, item: impl Fn(&mut Self) -> Result<T, Malformed>) -> Result<Vec<T>, Malformed> {
         (0..self.number()?).map(|_| item(self)).collect()
     }
 

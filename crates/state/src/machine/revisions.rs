@@ -1,0 +1,103 @@
+//! The log's revision, its compaction point and its time, and the metadata that entries get from them.
+
+use serde::{Deserialize, Serialize};
+
+use super::{Machine, Terms};
+use crate::limits::LONGEST_LEASED_KEYS_MAX;
+use crate::rows::Row;
+use crate::{Latest, LeaseId, Limits, Meta, Outcome, Trace, Write};
+
+/// It is one row, which is saved whenever the header is.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Revisions {
+    /// Each request that changes a user's key raises it by one. An empty log has 1, as in etcd.
+    pub current: u64,
+    /// The keys cannot be read as of an earlier revision than this.
+    pub compacted: u64,
+    /// Milliseconds since 1970, or 0 before the first [`crate::Command::Time`].
+    pub time_ms: u64,
+}
+
+impl Machine {
+    /// Until a log has revisions of its own, each position counts as one.
+    pub fn revisions(&self) -> Revisions {
+        self.revisions.unwrap_or(Revisions { current: self.position.max(1), compacted: 0, time_ms: 0 })
+    }
+
+    /// 0 until the log is first compacted.
+    pub fn compacted_revision(&self) -> u64 {
+        self.revisions().compacted
+    }
+
+    /// Why the keys cannot be read as of this revision, if they cannot.
+    pub fn refusal_of_revision(&self, revision: u64) -> Option<Outcome> {
+        let Revisions { current, compacted, .. } = self.revisions();
+        if revision > current {
+            return Some(Outcome::FutureRevision { revision: current });
+        }
+        (revision < compacted).then_some(Outcome::Compacted { revision: compacted })
+    }
+
+    /// For a follower: takes in what its source had at the position that it has just followed it to.
+    pub fn follow_revisions(&mut self, theirs: Revisions) {
+        let ours = self.revisions.get_or_insert(theirs);
+        ours.current = ours.current.max(theirs.current);
+        ours.compacted = ours.compacted.max(theirs.compacted);
+        ours.time_ms = ours.time_ms.max(theirs.time_ms);
+        self.dirty.insert(Row::Header);
+    }
+
+    /// Revisions begin with the first command whose rules have them. No earlier build applies that command, so every
+    /// replica begins at the same one, however much of the log it applies again after its upgrade.
+    pub(super) fn begin_revisions(&mut self) {
+        if self.revisions.is_none() {
+            self.revisions = Some(self.revisions());
+            if self.limits.leased_keys_max == LONGEST_LEASED_KEYS_MAX {
+                self.limits.leased_keys_max = Limits::default().leased_keys_max;
+            }
+            self.dirty.insert(Row::Header);
+        }
+    }
+
+    /// Does nothing before revisions have begun.
+    pub(super) fn change_revisions(&mut self, change: impl FnOnce(&mut Revisions)) {
+        if let Some(revisions) = &mut self.revisions {
+            change(revisions);
+            self.dirty.insert(Row::Header);
+        }
+    }
+
+    pub(super) fn judge_compaction(&self, revision: u64) -> Option<Outcome> {
+        match self.revisions().compacted {
+            compacted if revision <= compacted => Some(Outcome::Compacted { revision: compacted }),
+            _ => self.refusal_of_revision(revision),
+        }
+    }
+
+    /// The outcome of a request that has just been carried out, and whose entries begin at `first`.
+    pub(super) fn transacted(&self, first: u64, steps: Vec<crate::Step>) -> Outcome {
+        Outcome::Transacted(Box::new(Trace {
+            first,
+            revision: self.revisions().current,
+            steps: steps.into(),
+        }))
+    }
+
+    /// The metadata of the entry that `write` makes in place of `replaced`.
+    pub(super) fn meta_of(
+        &self,
+        write: &Write,
+        lease: Option<LeaseId>,
+        replaced: Option<&Latest>,
+        terms: Terms,
+    ) -> Option<Meta> {
+        let Revisions { current: revision, time_ms, .. } = self.revisions?;
+        let (create_revision, version) = match replaced {
+            _ if write.key.is_none() || write.value.is_none() => (0, 0),
+            Some(latest) => (latest.create_revision, latest.version + 1),
+            None => (revision, 1),
+        };
+        let (author, lease_end) = (terms.author.clone(), terms.lease_end);
+        Some(Meta { revision, create_revision, version, lease, author, time_ms, lease_end })
+    }
+}

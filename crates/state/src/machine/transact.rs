@@ -1,0 +1,69 @@
+//! Judging a transaction. It becomes the batch of the writes that it makes now, which is then carried out like any other.
+
+use std::collections::BTreeMap;
+
+use super::Machine;
+use crate::codec::Rules;
+use crate::limits::ALLOWANCE_MAX;
+use crate::txn::plan;
+use crate::{
+    Allowance, Batch, Halt, Keys, LeaseId, Ledger, Level, Op, Operation, Outcome, Request, Rights,
+    ServiceName, Step, Txn, Write,
+};
+
+impl Machine {
+    /// Replaces the request's transaction, which its author has the rights for, with its batch.
+    pub(super) fn resolve<L: Ledger>(
+        &self,
+        request: &mut Request,
+        rules: Rules,
+        ledger: &mut L,
+    ) -> Result<Result<Vec<Step>, Outcome>, L::Error> {
+        let Operation::Txn { ref txn, holding, allowance } = request.operation else {
+            unreachable!("only a transaction is resolved")
+        };
+        let is_gone = |lease: Option<LeaseId>| lease.is_some_and(|lease| self.leases.held(lease).is_none());
+        if is_gone(holding.map(LeaseId::Token)) {
+            return Ok(Err(Outcome::LeaseGone));
+        }
+        let judge = |op: &Op| match op {
+            Op::Put { write, .. } => is_gone(write.named_lease()).then_some(Outcome::LeaseGone),
+            Op::Read { revision, .. } => self.refusal_of_revision((*revision)?),
+            Op::Delete { .. } | Op::Txn(_) => None,
+        };
+        let plan = match plan(txn, ledger, &self.leases, Allowance(allowance), judge) {
+            Ok(plan) => plan,
+            Err(Halt::OverAllowance) if allowance < ALLOWANCE_MAX => return Ok(Err(Outcome::OverAllowance)),
+            Err(Halt::OverAllowance) => return Ok(Err(Outcome::TooManyKeys)),
+            Err(Halt::Refused(refusal)) => return Ok(Err(refusal)),
+            Err(Halt::View(error)) => return Err(error),
+        };
+        let mut batch = Batch { writes: plan.writes, conditions: Vec::new(), holding };
+        self.tie_own_key(&mut batch);
+        if let Some(refusal) = self.judge_tables(&batch.writes, rules) {
+            return Ok(Err(refusal));
+        }
+        request.operation = Operation::Append(batch);
+        Ok(self.judge_growth(request, rules, ledger)?.map_or(Ok(plan.steps), Err))
+    }
+
+    /// Both branches count, so whether it is denied does not depend on any key.
+    pub(super) fn allows_txn(
+        &self,
+        service: &ServiceName,
+        rights: &Rights,
+        txn: &Txn,
+        holding: Option<u64>,
+    ) -> bool {
+        let mut fixed = BTreeMap::new();
+        let mut allows = |write: &Write| self.allows(rights, write, Rules::Revisions, &mut fixed);
+        let mut leases = txn.all_puts().filter_map(Write::named_lease).chain(holding.map(LeaseId::Token));
+        txn.all_read().all(|keys| rights.allow(Level::Read, keys.common_prefix()))
+            && txn.all_puts().all(&mut allows)
+            && txn.all_deleted().all(|keys| match keys {
+                Keys::One(key) => allows(&Write::delete(key.clone())),
+                Keys::Range(_) => rights.allow(Level::Write, keys.common_prefix()),
+            })
+            && leases.all(|lease| self.judge_lease(service, rights, lease) != Some(Outcome::Denied))
+    }
+}

@@ -1,0 +1,219 @@
+//! Transactions: comparisons, and two lists of operations of which one is carried out.
+//!
+//! Every comparison, a nested one too, sees the keys as they were before the transaction. Each operation sees those before it.
+//!
+//! The machine does not carry out reads. It records a [`Trace`], from which any store can tell the position at which each
+//! read happened, and make it afterwards. So an outcome stays small, and a retry gets the same answer.
+
+mod choose;
+mod plan;
+mod trace;
+
+use bytes::Bytes;
+
+pub use self::choose::{Allowance, Halt};
+pub(crate) use self::plan::plan;
+pub use self::trace::{Step, Trace};
+use crate::command::{at_most, require, validate_key};
+use crate::limits::*;
+use crate::{Invalid, Keys, Write, is_control_key};
+
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Txn {
+    pub compares: Vec<Compare>,
+    /// Carried out if every comparison holds.
+    pub then: Vec<Op>,
+    pub otherwise: Vec<Op>,
+}
+
+/// Holds if it does for each of the keys that exist. If none does, a comparison of values fails, and any other sees 0.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Compare {
+    pub keys: Keys,
+    pub relation: Relation,
+    pub operand: Operand,
+}
+
+/// How the key's side must stand to the operand. The numbers are part of the format.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Relation {
+    Equal = 0,
+    NotEqual = 1,
+    Less = 2,
+    Greater = 3,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Operand {
+    Value(Bytes),
+    Number(Field, i64),
+}
+
+/// The numbers are part of the format.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Field {
+    Version = 1,
+    CreateRevision = 2,
+    Revision = 3,
+    Position = 4,
+    /// The ID of a granted lease, or 0.
+    Lease = 5,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Op {
+    /// With a `revision`, the whole transaction is refused unless that can still be read.
+    Read {
+        keys: Keys,
+        revision: Option<u64>,
+    },
+    /// The write has a value. If either flag is set the key must exist, and keeps what it has in place of what the write has.
+    Put {
+        write: Write,
+        keeps_value: bool,
+        keeps_lease: bool,
+    },
+    /// Deletes those of the keys that exist, or the first `limit` of them.
+    Delete {
+        keys: Keys,
+        limit: Option<u32>,
+    },
+    Txn(Txn),
+}
+
+impl Op {
+    pub fn put(write: Write) -> Self {
+        Self::Put { write, keeps_value: false, keeps_lease: false }
+    }
+}
+
+impl Txn {
+    pub fn of(then: Vec<Op>) -> Self {
+        Self { then, ..Self::default() }
+    }
+
+    /// Itself and every transaction within it, on either branch.
+    fn all(&self) -> Vec<&Self> {
+        let (mut all, mut next) = (vec![self], 0);
+        while let Some(&txn) = all.get(next) {
+            all.extend(txn.then.iter().chain(&txn.otherwise).filter_map(|op| match op {
+                Op::Txn(nested) => Some(nested),
+                _ => None,
+            }));
+            next += 1;
+        }
+        all
+    }
+
+    /// Those of every branch.
+    pub fn all_ops(&self) -> impl Iterator<Item = &Op> {
+        self.all().into_iter().flat_map(|txn| txn.then.iter().chain(&txn.otherwise))
+    }
+
+    pub fn all_compares(&self) -> impl Iterator<Item = &Compare> {
+        self.all().into_iter().flat_map(|txn| &txn.compares)
+    }
+
+    pub fn all_puts(&self) -> impl Iterator<Item = &Write> {
+        self.all_ops().filter_map(|op| match op {
+            Op::Put { write, .. } => Some(write),
+            _ => None,
+        })
+    }
+
+    pub fn all_deleted(&self) -> impl Iterator<Item = &Keys> {
+        self.all_ops().filter_map(|op| match op {
+            Op::Delete { keys, .. } => Some(keys),
+            _ => None,
+        })
+    }
+
+    /// What it compares or reads.
+    pub fn all_read(&self) -> impl Iterator<Item = &Keys> {
+        let read = self.all_ops().filter_map(|op| match op {
+            Op::Read { keys, .. } => Some(keys),
+            _ => None,
+        });
+        self.all_compares().map(|compare| &compare.keys).chain(read)
+    }
+
+    pub fn is_read_only(&self) -> bool {
+        self.all_ops().all(|op| matches!(op, Op::Read { .. } | Op::Txn(_)))
+    }
+
+    /// The [`Allowance`] to try first. Most transactions need none.
+    pub fn first_allowance(&self) -> u64 {
+        let is_range = |keys: &Keys| matches!(keys, Keys::Range(_));
+        let for_ops = self.all_ops().map(|op| match op {
+            Op::Delete { keys: Keys::Range(_), limit: Some(limit) } => {
+                u64::from(*limit) * 2 * ALLOWANCE_PER_KEY
+            }
+            Op::Delete { keys: Keys::Range(_), .. } | Op::Put { keeps_value: true, .. } => ALLOWANCE_FIRST,
+            _ => 0,
+        });
+        let for_compares =
+            self.all_compares().any(|compare| is_range(&compare.keys)).then_some(ALLOWANCE_FIRST);
+        for_ops.chain(for_compares).max().unwrap_or(0).min(ALLOWANCE_MAX)
+    }
+
+    pub(crate) fn payload_bytes(&self) -> usize {
+        let puts = self.all_puts().flat_map(|write| [&write.key, &write.value]).flatten().map(Bytes::len);
+        let operands = self.all_compares().map(|compare| match &compare.operand {
+            Operand::Value(value) => value.len(),
+            Operand::Number(..) => 0,
+        });
+        self.all_read().chain(self.all_deleted()).map(Keys::bytes).chain(puts).chain(operands).sum()
+    }
+
+    /// Checks all that does not depend on the state.
+    pub fn validate(&self) -> Result<(), Invalid> {
+        at_most("the depth of nested transactions", self.depth(), TXN_DEPTH_MAX)?;
+        at_most("the number of operations in a transaction", self.all_ops().count(), BATCH_WRITES_MAX)?;
+        at_most("the number of comparisons", self.all_compares().count(), BATCH_CONDITIONS_MAX)?;
+        self.all_read().chain(self.all_deleted()).try_for_each(validate_keys)?;
+        self.all_ops().try_for_each(validate_op)?;
+        at_most("a transaction's size in bytes", self.payload_bytes(), BATCH_BYTES_MAX)
+    }
+
+    fn depth(&self) -> usize {
+        let nested = self.then.iter().chain(&self.otherwise).map(|op| match op {
+            Op::Txn(nested) => nested.depth(),
+            _ => 0,
+        });
+        1 + nested.max().unwrap_or(0)
+    }
+}
+
+fn validate_keys(keys: &Keys) -> Result<(), Invalid> {
+    match keys {
+        Keys::One(key) => validate_key(key),
+        // One more byte lets a range begin just after the longest key.
+        Keys::Range(range) => [&range.start].into_iter().chain(&range.end).try_for_each(|bound| {
+            at_most("the size of a range's bound in bytes", bound.len(), KEY_BYTES_MAX + 1)
+        }),
+    }
+}
+
+fn validate_op(op: &Op) -> Result<(), Invalid> {
+    match op {
+        Op::Put { write, keeps_value, keeps_lease } => {
+            let Some(value) = &write.value else { return Err(Invalid::Malformed("a put needs a value")) };
+            require(!keeps_value || value.is_empty(), "a put that keeps the key's value cannot have one")?;
+            require(
+                !keeps_lease || write.lease.is_none(),
+                "a put that keeps the key's lease cannot name one",
+            )?;
+            require(
+                !(*keeps_value || *keeps_lease)
+                    || write.key.as_deref().is_some_and(|key| !is_control_key(key)),
+                "only an ordinary key can keep its value or its lease",
+            )?;
+            write.validate(TXN_VALUE_BYTES_MAX)
+        }
+        Op::Delete { keys: Keys::One(key), .. } => Write::delete(key.clone()).validate(0),
+        Op::Delete { keys, .. } => {
+            require(!is_control_key(keys.common_prefix()), "rights and quotas are deleted one key at a time")
+        }
+        Op::Read { .. } | Op::Txn(_) => Ok(()),
+    }
+}

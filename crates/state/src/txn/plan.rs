@@ -1,0 +1,117 @@
+//! Turning a transaction into the writes that it makes now. This changes nothing.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Bound;
+
+use bytes::Bytes;
+
+use super::{Allowance, Halt, Op, Step, Txn};
+use crate::leases::Leases;
+use crate::limits::ALLOWANCE_PER_KEY;
+use crate::{Keys, Outcome, Tie, View, Write};
+
+#[derive(Default)]
+pub(crate) struct Plan {
+    pub writes: Vec<Write>,
+    pub steps: Vec<Step>,
+    /// For each key that is written, its last place in `writes`.
+    written: BTreeMap<Bytes, usize>,
+}
+
+/// `judge` is asked about each operation that is reached.
+pub(crate) fn plan<V: View>(
+    txn: &Txn,
+    view: &mut V,
+    leases: &Leases,
+    mut allowance: Allowance,
+    judge: impl Fn(&Op) -> Option<Outcome>,
+) -> Result<Plan, Halt<V::Error>> {
+    let choices = txn.choose(view, &mut allowance)?.into_iter();
+    let mut planner = Planner { view, leases, allowance, choices, judge, plan: Plan::default() };
+    planner.add(txn)?;
+    Ok(planner.plan)
+}
+
+struct Planner<'a, V, J> {
+    view: &'a mut V,
+    leases: &'a Leases,
+    allowance: Allowance,
+    choices: std::vec::IntoIter<bool>,
+    judge: J,
+    plan: Plan,
+}
+
+impl<V: View, J: Fn(&Op) -> Option<Outcome>> Planner<'_, V, J> {
+    fn add(&mut self, txn: &Txn) -> Result<(), Halt<V::Error>> {
+        let holds = self.choices.next().expect("each transaction that is reached has a choice");
+        self.plan.steps.push(Step::Chose(holds));
+        for op in txn.branch(holds) {
+            match op {
+                Op::Put { write, keeps_value: false, keeps_lease: false } => self.plan.push(write.clone()),
+                Op::Put { write, keeps_value, keeps_lease } => {
+                    self.keep(write, *keeps_value, *keeps_lease)?
+                }
+                Op::Delete { keys, limit } => {
+                    self.delete(keys, limit.map_or(usize::MAX, |it| it as usize))?
+                }
+                Op::Txn(nested) => self.add(nested)?,
+                Op::Read { .. } => {}
+            }
+            if let Some(refusal) = (self.judge)(op) {
+                return Err(Halt::Refused(refusal));
+            }
+        }
+        Ok(())
+    }
+
+    fn keep(&mut self, write: &Write, keeps_value: bool, keeps_lease: bool) -> Result<(), Halt<V::Error>> {
+        let key = write.key.as_deref().unwrap_or_default();
+        let (value, lease) = match self.plan.written.get(key).map(|place| &self.plan.writes[*place]) {
+            Some(earlier) => (earlier.value.clone(), earlier.lease),
+            None => match self.view.latest(key)? {
+                Some(latest) if keeps_value => (Some(self.view.value(key, &latest)?), self.tie_of(key)),
+                Some(_) => (write.value.clone(), self.tie_of(key)),
+                None => (None, None),
+            },
+        };
+        let value = value.ok_or(Halt::Refused(Outcome::KeyAbsent))?;
+        self.allowance.spend(if keeps_value { value.len() as u64 } else { 0 })?;
+        self.plan.push(Write {
+            key: write.key.clone(),
+            value: if keeps_value { Some(value) } else { write.value.clone() },
+            lease: if keeps_lease { lease } else { write.lease },
+        });
+        Ok(())
+    }
+
+    fn tie_of(&self, key: &[u8]) -> Option<Tie> {
+        self.leases.lease_of(key).map(Tie::from)
+    }
+
+    fn delete(&mut self, keys: &Keys, limit: usize) -> Result<(), Halt<V::Error>> {
+        let (plan, mut doomed) = (&mut self.plan, BTreeSet::new());
+        self.allowance.scan(self.view, keys, |_, _, key, _| {
+            doomed.extend((!plan.written.contains_key(key)).then(|| key.clone()));
+            Ok(doomed.len() <= limit)
+        })?;
+        for part in keys.parts() {
+            let end = part.end.as_deref().map_or(Bound::Unbounded, Bound::Excluded);
+            for (key, place) in plan.written.range::<[u8], _>((Bound::Included(&part.start[..]), end)) {
+                if let Keys::Range(_) = keys {
+                    self.allowance.spend(key.len() as u64 + ALLOWANCE_PER_KEY)?;
+                }
+                doomed.extend(plan.writes[*place].value.is_some().then(|| key.clone()));
+            }
+        }
+        plan.steps.push(Step::Deleted { count: doomed.len().min(limit) as u32, more: doomed.len() > limit });
+        doomed.into_iter().take(limit).for_each(|key| plan.push(Write::delete(key)));
+        Ok(())
+    }
+}
+
+impl Plan {
+    fn push(&mut self, write: Write) {
+        self.written.extend(write.key.clone().map(|key| (key, self.writes.len())));
+        self.writes.push(write);
+    }
+}
