@@ -8,23 +8,26 @@ import (
 	"sync"
 	"time"
 
+	"quorumline.example/quorumline/internal/limits"
 	"quorumline.example/quorumline/internal/pb"
 	"quorumline.example/quorumline/internal/routing"
 )
 
 // driver runs the router: it feeds it calls, responses and the time, and carries out what it decides.
 type driver struct {
-	ctx       context.Context // Ends when the client is closed.
-	addresses []string
-	began     time.Time // The router's times count from here.
-	woken     chan struct{}
-	history   history
+	ctx        context.Context // Ends when the client is closed.
+	addresses  []string
+	began      time.Time // The router's times count from here.
+	woken      chan struct{}
+	history    history
+	quicWished []chan struct{}
 
-	mu       sync.Mutex
-	router   *routing.Router
-	view     view
-	troubles []string // Why each address has no connection.
-	position uint64   // The highest in any pulse.
+	mu        sync.Mutex
+	router    *routing.Router
+	view      view
+	troubles  []string    // Why each address has no connection.
+	position  uint64      // The highest in any pulse.
+	quicUntil []time.Time // Until when a connection over QUIC to each replica is wanted.
 }
 
 // view is what the driver shows the rest of the client. It changes seldom.
@@ -33,7 +36,10 @@ type view struct {
 	served      bool   // Some replica has said that it can commit, or can forward to one that can.
 	favourite   int
 	connections []*connection // Replaced, never changed. Nil where there is none.
-	outdated    chan struct{}
+	quics       []*connection // The same, for the second connections, which carry only the log.
+	// Replaced, never changed. The view is outdated only when a replica begins or ceases to fail or to be behind.
+	prospects []routing.Prospect
+	outdated  chan struct{}
 }
 
 func newDriver(ctx context.Context, addresses []string, session Session) *driver {
@@ -45,6 +51,11 @@ func newDriver(ctx context.Context, addresses []string, session Session) *driver
 		history:   history{highest: session.Mark},
 		view:      view{cluster: session.Cluster, connections: make([]*connection, len(addresses)), outdated: make(chan struct{})},
 		troubles:  slices.Repeat([]string{"no answer yet"}, len(addresses)),
+	}
+	d.view.quics, d.view.prospects = make([]*connection, len(addresses)), make([]routing.Prospect, len(addresses))
+	d.quicUntil = make([]time.Time, len(addresses))
+	for range addresses {
+		d.quicWished = append(d.quicWished, make(chan struct{}, 1))
 	}
 	d.router = routing.New(len(addresses), d)
 	return d
@@ -63,12 +74,45 @@ func (d *driver) run() {
 		}
 		d.mu.Lock()
 		next := d.router.Tick(time.Since(d.began))
-		if favourite := d.router.Favourite(); favourite != d.view.favourite {
-			d.view.favourite = favourite
-			d.announce()
-		}
+		d.showRoutes()
 		d.mu.Unlock()
 		timer.Reset(next - time.Since(d.began))
+	}
+}
+
+func (d *driver) showRoutes() {
+	isNews := d.router.Favourite() != d.view.favourite
+	prospects := make([]routing.Prospect, len(d.addresses))
+	for replica, before := range d.view.prospects {
+		prospects[replica] = d.router.Prospect(replica)
+		isNews = isNews || before.IsFailing != prospects[replica].IsFailing || before.IsBehind != prospects[replica].IsBehind
+	}
+	if d.view.favourite, d.view.prospects = d.router.Favourite(), prospects; isNews {
+		d.announce()
+	}
+}
+
+func (d *driver) wishForQUIC(replica int) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.quicUntil[replica] = time.Now().Add(limits.HeavyMemory)
+	wake(d.quicWished[replica])
+}
+
+func (d *driver) wantsQUIC(replica int) bool {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return time.Now().Before(d.quicUntil[replica])
+}
+
+// handleQUIC says that the second connection beside tcp has opened, or with nil that it has broken.
+func (d *driver) handleQUIC(replica int, tcp, quic *connection) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if d.view.connections[replica] == tcp {
+		d.view.quics = slices.Clone(d.view.quics)
+		d.view.quics[replica] = quic
+		d.announce()
 	}
 }
 
@@ -142,8 +186,8 @@ func (d *driver) note(pulse *pb.Pulse) {
 }
 
 func (d *driver) show(replica int, c *connection) {
-	d.view.connections = slices.Clone(d.view.connections)
-	d.view.connections[replica] = c
+	d.view.connections, d.view.quics = slices.Clone(d.view.connections), slices.Clone(d.view.quics)
+	d.view.connections[replica], d.view.quics[replica] = c, nil
 	d.announce()
 }
 

@@ -39,6 +39,7 @@ type connection struct {
 	credentials *credentials.TransportCredentials
 	hangUp      context.CancelCauseFunc
 	woken       chan struct{}
+	peer        string // The address that the name led to.
 
 	mu    sync.Mutex
 	queue []*pb.PipelineRequest // Bounded by the router, which hangs up on a replica that confirms nothing.
@@ -65,21 +66,25 @@ func (l *link) run(ctx context.Context) {
 
 // connect keeps a new connection for as long as use runs.
 func (l *link) connect(ctx context.Context, use func(context.Context, *connection) error) error {
-	address := l.driver.addresses[l.replica]
-	socket, err := dial(ctx, address)
+	socket, err := dial(ctx, l.driver.addresses[l.replica])
 	if err != nil {
 		return err
 	}
+	return l.serve(ctx, socket, use)
+}
+
+// serve runs gRPC over a socket for as long as use runs, and then closes it.
+func (l *link) serve(ctx context.Context, socket net.Conn, use func(context.Context, *connection) error) error {
 	defer socket.Close()
 	current := l.security.Load()
-	channel, err := channelOver(socket, address, *current)
+	channel, err := channelOver(socket, l.driver.addresses[l.replica], *current)
 	if err != nil {
 		return err
 	}
 	defer channel.Close()
 	ctx, hangUp := context.WithCancelCause(ctx)
 	defer hangUp(nil)
-	err = use(ctx, &connection{channel: channel, credentials: current, hangUp: hangUp, woken: make(chan struct{}, 1)})
+	err = use(ctx, &connection{channel: channel, credentials: current, peer: socket.RemoteAddr().String(), hangUp: hangUp, woken: make(chan struct{}, 1)})
 	return cmp.Or(context.Cause(ctx), err)
 }
 
@@ -147,6 +152,7 @@ func (l *link) listen(ctx context.Context, c *connection) error {
 	}
 	go c.pump(ctx, pipeline)
 	go l.leaveOnceRenewed(ctx, c)
+	go l.keepQUIC(ctx, c, pulse.Cluster)
 	for {
 		response := &pb.PipelineResponse{}
 		if err := pipeline.RecvMsg(response); err != nil {

@@ -13,7 +13,8 @@ import (
 	"quorumline.example/quorumline/internal/pb"
 )
 
-// stream is one SubscribePaced call on one connection. It ends with a refusal.
+// stream is one SubscribePaced call on one connection. It ends with a refusal. Over QUIC it is a plain Subscribe,
+// because QUIC's own window does the pacing there.
 //
 // The replica takes a late acknowledgement for a queue in the network, and slows down. So the stream reads ahead
 // while its user is busy, and merges what arrives meanwhile into one response. It also puts together a request that
@@ -21,6 +22,7 @@ import (
 type stream struct {
 	replica    int
 	connection *connection
+	isQUIC     bool
 	responses  chan received
 	cancel     context.CancelFunc
 	pieceAt    atomic.Pointer[time.Time] // When the latest piece of an unfinished request came.
@@ -60,13 +62,21 @@ func (s *stream) run(ctx context.Context, request *pb.SubscribeRequest, failures
 	}
 }
 
+func (s *stream) open(ctx context.Context, request *pb.SubscribeRequest) (grpc.ClientStream, error) {
+	method, first := "/quorumline.v1.Log/SubscribePaced", any(&pb.SubscribePacedRequest{Subscribe: request})
+	if s.isQUIC {
+		method, first = "/quorumline.v1.Log/Subscribe", request
+	}
+	call, err := s.connection.channel.NewStream(ctx, &grpc.StreamDesc{ClientStreams: !s.isQUIC, ServerStreams: true}, method)
+	if err == nil {
+		_ = call.SendMsg(first) // Receiving tells why, if sending fails.
+	}
+	return call, err
+}
+
 // receive reads the call, and acknowledges each response that asks for it once it has been taken.
 func (s *stream) receive(ctx context.Context, request *pb.SubscribeRequest, arrivals chan<- received) {
-	kind := &grpc.StreamDesc{ClientStreams: true, ServerStreams: true}
-	call, err := s.connection.channel.NewStream(ctx, kind, "/quorumline.v1.Log/SubscribePaced")
-	if err == nil {
-		_ = call.SendMsg(&pb.SubscribePacedRequest{Subscribe: request}) // Receiving tells why, if sending fails.
-	}
+	call, err := s.open(ctx, request)
 	var pieces []*pb.Entry
 	var piecesBytes int
 	for {

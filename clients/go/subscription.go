@@ -66,6 +66,8 @@ type Subscription struct {
 	mark          *pb.Mark // Of the last response. The session's may lie too far ahead for a replica to check.
 	wantsSnapshot bool     // Until one has ended.
 	snapshotAt    *uint64
+	hasRestarted  bool // A snapshot has had to start again, and has not been finished since.
+	placement     placement
 	stream        *stream
 	events        []Event
 	failures      int
@@ -74,6 +76,7 @@ type Subscription struct {
 	staleness     *time.Duration
 	heardAt       moment
 	doubtedAt     time.Time
+	doubts        int // How often we have doubted the source since we last heard from it.
 	usualGap      time.Duration
 }
 
@@ -83,6 +86,7 @@ func (c *Client) Subscribe(start Start, prefix string) *Subscription {
 	return &Subscription{
 		client: c, start: start, prefix: prefix, next: start.position, position: max(start.position, 1) - 1,
 		uselessBefore: map[int]uint64{}, wantsSnapshot: start.snapshot, heardAt: now, doubtedAt: now.monotonic,
+		placement: placement{source: none, position: max(start.position, 1) - 1},
 	}
 }
 
@@ -126,8 +130,9 @@ func (s *Subscription) nextOrProgress(ctx context.Context) (Event, error) {
 		return Event{}, errorf(ErrInvalid, "the prefix is not UTF-8")
 	}
 	driver := s.client.driver
-	for doubts := 0; len(s.events) == 0; {
+	for len(s.events) == 0 {
 		view, _ := driver.look()
+		s.doubtIfDue()
 		var responses <-chan received
 		if s.follow(view); s.stream != nil {
 			responses = s.stream.responses
@@ -139,16 +144,14 @@ func (s *Subscription) nextOrProgress(ctx context.Context) (Event, error) {
 			}
 			s.mark = cmp.Or(r.response.GetMark(), s.mark)
 			s.client.seeReceived(r)
-			if doubts = 0; r.refusal == nil {
+			if s.doubts = 0; r.refusal == nil {
+				s.placement.handleResponse(time.Now(), s.client.Session().Position, r.response)
 				s.handleResponse(r.response)
 			} else if err := s.handleRefusal(view, r.refusal); err != nil {
 				return Event{}, err
 			}
 		case <-view.outdated:
-		case <-time.After(time.Until(s.doubtDue(doubts))):
-			driver.input(driver.router.HandleDoubt)
-			s.doubtedAt = time.Now()
-			doubts++
+		case <-time.After(time.Until(s.doubtDue())):
 		case <-ctx.Done():
 			return Event{}, ctx.Err()
 		case <-driver.ctx.Done():
@@ -187,27 +190,25 @@ func (s *Subscription) Close() {
 	if s.stream != nil {
 		s.stream.cancel()
 	}
+	s.hasRestarted = s.hasRestarted || s.snapshotAt != nil
 	s.stream, s.snapshotAt = nil, nil
 }
 
 // follow moves the stream to the connection where it belongs.
 func (s *Subscription) follow(view view) {
-	replica := view.favourite
-	if s.snapshotAt != nil || s.stream != nil && s.stream.isGettingPieces() {
-		// A snapshot's own bulk can change the favourite, and following that would start it over for ever.
-		replica = s.stream.replica
-	} else if time.Now().Before(s.detourUntil) && view.connections[s.detour] != nil {
-		replica = s.detour
+	now := time.Now()
+	routes := routes{view.favourite, view.prospects, func(replica int) bool {
+		return view.connections[replica] != nil && !s.isUseless(replica)
+	}}
+	for _, replica := range s.placement.pollWishes(now, routes) {
+		s.client.driver.wishForQUIC(replica)
 	}
-	if s.isUseless(replica) {
-		if other, found := s.standIn(view); found {
-			replica = other
-		}
-	}
-	if s.stream != nil && s.stream.connection != view.connections[replica] {
+	replica, connection := s.wanted(now, view, routes)
+	if s.stream != nil && s.stream.connection != connection {
 		s.Close()
 		s.follow(view)
-	} else if s.stream == nil && view.connections[replica] != nil {
+	} else if s.stream == nil && connection != nil {
+		s.placement.handleOpened(now, routes, replica)
 		request := &pb.SubscribeRequest{From: s.next, Prefix: s.prefix, Snapshot: s.wantsSnapshot, Cluster: view.cluster}
 		if s.wantsSnapshot {
 			request.From = min(s.client.Session().Position, math.MaxUint64-1) + 1
@@ -218,9 +219,31 @@ func (s *Subscription) follow(view view) {
 			}
 		}
 		ctx, cancel := context.WithCancel(s.client.driver.ctx)
-		s.stream = &stream{replica: replica, connection: view.connections[replica], responses: make(chan received), cancel: cancel}
+		s.stream = &stream{replica: replica, connection: connection, isQUIC: connection == view.quics[replica], responses: make(chan received), cancel: cancel}
 		go s.stream.run(ctx, request, s.failures)
 	}
+}
+
+// wanted says where the stream belongs.
+func (s *Subscription) wanted(now time.Time, view view, routes routes) (int, *connection) {
+	replica := s.placement.best(now, routes)
+	if s.snapshotAt != nil || s.stream != nil && s.stream.isGettingPieces() {
+		// A snapshot's own bulk can change the favourite, and following that would start it over for ever.
+		// It starts over once to move from TCP to QUIC, but not each time that UDP comes and goes.
+		if replica = s.stream.replica; s.hasRestarted && s.stream.connection == view.connections[replica] {
+			return replica, s.stream.connection
+		}
+	} else if s.placement.stays(now, routes) && view.connections[s.placement.source] != nil {
+		replica = s.placement.source
+	} else if now.Before(s.detourUntil) && view.connections[s.detour] != nil {
+		replica = s.detour
+	}
+	if s.isUseless(replica) {
+		if other, found := s.standIn(view); found {
+			replica = other
+		}
+	}
+	return replica, cmp.Or(view.quics[replica], view.connections[replica])
 }
 
 func (s *Subscription) isUseless(replica int) bool { return s.next < s.uselessBefore[replica] }
@@ -254,13 +277,38 @@ func (s *Subscription) passesOver(view view, replica int, refusal *pb.Error) (ha
 	return hasHope
 }
 
-// A subscriber makes no calls, so it has the router check on the replica when things go quiet.
-func (s *Subscription) doubtDue(doubts int) time.Time {
-	if doubts > 0 {
-		return s.doubtedAt.Add(limits.Backoff(2 + doubts))
+// A subscriber makes no calls, so it has the router check on the favourite and the source when things go quiet.
+func (s *Subscription) doubtIfDue() {
+	now, driver := time.Now(), s.client.driver
+	if now.Before(s.doubtDue()) {
+		return
 	}
+	driver.input(func(now time.Duration) {
+		if driver.router.HandleDoubt(now); s.stream != nil {
+			driver.router.HandleDoubtOf(now, s.stream.replica)
+		}
+	})
+	s.placement.handleDoubt()
+	if s.doubts++; now.Sub(s.doubtedAt) >= s.routineGap() {
+		s.doubts = 0
+	}
+	s.doubtedAt = now
+}
+
+func (s *Subscription) doubtDue() time.Time {
 	quiet := min(max(s.usualGap*4, limits.ProbeEager), limits.HeartbeatInterval*5/4)
-	return s.doubtedAt.Add(min(max(s.heardAt.monotonic.Sub(s.doubtedAt), 0)+quiet, limits.ProbeActive))
+	if s.doubts > 0 {
+		quiet = limits.Backoff(2 + s.doubts)
+	}
+	return s.doubtedAt.Add(min(max(s.heardAt.monotonic.Sub(s.doubtedAt), 0)+quiet, s.routineGap()))
+}
+
+// A heavy subscription must soon learn that its source has fallen behind, or that its home has caught up.
+func (s *Subscription) routineGap() time.Duration {
+	if s.placement.isHeavy(s.doubtedAt) {
+		return limits.ProbeHeavy
+	}
+	return limits.ProbeActive
 }
 
 func (s *Subscription) handleResponse(response *pb.SubscribeResponse) {
@@ -278,13 +326,14 @@ func (s *Subscription) handleResponse(response *pb.SubscribeResponse) {
 	if s.snapshotAt != nil {
 		s.events = append(s.events, Event{Kind: SnapshotEnd, Position: *s.snapshotAt})
 	}
-	s.wantsSnapshot, s.snapshotAt, s.next = false, nil, max(s.next, position+1)
+	s.wantsSnapshot, s.hasRestarted, s.snapshotAt, s.next = false, false, nil, max(s.next, position+1)
 	s.events = append(s.events, Event{Tail, entries, s.next - 1})
 }
 
 func (s *Subscription) handleRefusal(view view, refusal *pb.Error) error {
 	last := s.stream.replica
 	s.Close()
+	s.placement.source = none
 	s.failures++
 	switch code := refusal.Code; {
 	case (code == pb.Error_UNAVAILABLE || code == pb.Error_BUSY) && s.failures > 2:

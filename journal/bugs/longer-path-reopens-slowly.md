@@ -30,3 +30,11 @@ That queue delays appends and may last, while the crawl delays only the transfer
 
 **Attacked,** the undoing itself. The window's code equals that of `e5b60d3`, the new test fails with the rule put back, and the tests of catch-up, lag and repair on real processes pass. The test that went with the rule asked less of the thin link
 than the open one does. No path was lengthened on real processes.
+
+## Cured for subscribers and followers
+
+Their window no longer takes anything back. It makes an experiment (`feed/src/window/leap.rs`): if the delay has risen by 0.5 s or more, and stays within a fifth while the window shrinks to a third, then the delay is not our queue.
+The window then starts again as a new one, which does no more harm than a subscriber that reconnects. The test passes for that window.
+
+**The two tests nearly contradict each other.** With a threshold of 0.25 s, `it_keeps_the_queue_short_on_a_link_that_got_thinner_just_after_the_path_grew_longer` kept a mean queue of 9 s. Its link falls to a fiftieth, with an endless buffer,
+so any window that is open at that moment has 16 s of queue. It had passed only because the window was still shut. Leaps under 0.5 s are therefore left to the lulls, which reach 0.65 of the link by themselves.

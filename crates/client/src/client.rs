@@ -14,7 +14,7 @@ use tokio::{
 use tonic::transport::Channel;
 
 use crate::{
-    Config, DialQuic, Error, RequestId, Session,
+    Config, Error, RequestId, Session,
     limits::{CALL_OVERHEAD_BYTES, IDENTITY_IDLE, OPEN_BYTES_MAX},
     net::driver::{self, Input, LinkState, Reply, View},
     routing::{CallId, Failure, Order, Origin, Seen, is_settled},
@@ -48,12 +48,12 @@ pub(crate) struct Pending {
 impl Client {
     /// Returns at once and connects in the background. Call it inside a Tokio runtime.
     pub fn new(config: Config) -> Result<Self, Error> {
-        Self::with_quic(config, None)
+        Self::of(config, false)
     }
 
-    pub(crate) fn with_quic(config: Config, dial_quic: Option<DialQuic>) -> Result<Self, Error> {
+    pub(crate) fn of(config: Config, is_follower: bool) -> Result<Self, Error> {
         let shared = Shared {
-            driver: driver::spawn(config.endpoints()?, config.session, dial_quic),
+            driver: driver::spawn(config.endpoints()?, config.session, is_follower),
             seen: Seen::new(config.session.position),
             calls: AtomicU64::default(),
             room: Arc::new(Semaphore::new(OPEN_BYTES_MAX)),

@@ -50,7 +50,6 @@ pub use self::{
     id::RequestId,
     lease::Lease,
     lock::Lock,
-    net::link::{DialQuic, Socket},
     read::{Consistency, Range},
     routing::ConnectionId,
     subscription::{Event, Start, Subscription},

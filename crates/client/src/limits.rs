@@ -85,7 +85,21 @@ pub const CREDENTIALS_INTERVAL: Duration = Duration::from_secs(1);
 pub const IDENTITY_IDLE: Duration = ms(60_000);
 /// How long a subscription stays with another replica when the favourite cannot feed it.
 pub const DETOUR: Duration = ms(5_000);
-/// A follower keeps its source while that takes no longer than this to deliver a position known to exist.
+/// After leaving a replica because it is behind, a subscription stays away for this long, unless that has caught up.
+pub const AWAY_TIME_MIN: Duration = ms(2_000);
+/// If the replica has then overtaken it, the links between the sites are too thin, and it does not try again for this long.
+pub const HOME_TIME_MIN: Duration = ms(20_000);
+/// A subscription is heavy once it has taken a second's worth more than this rate. TCP may carry no more across an ocean.
+pub const HEAVY_BYTES_PER_S: f64 = 128e3;
+/// It stays heavy for this long, and a connection over QUIC is kept for as long after it was last asked for.
+pub const HEAVY_MEMORY: Duration = ms(30_000);
+/// Between a heavy subscription's probes of its source and of the favourite.
+pub const PROBE_HEAVY: Duration = ms(200);
+/// A heavy subscription keeps connections over QUIC ready to this many replicas besides its source.
+pub const STANDBYS: usize = 2;
+/// A new source gets this many round trips at least, for its window to open.
+pub const TRIAL_ROUND_TRIPS: u32 = 10;
+/// A follower or a heavy subscription keeps its source while that takes no longer than this to deliver a position known to exist.
 pub const FOLLOWER_LAG_MAX: Duration = ms(500);
 /// A follower that has changed its source again and again without catching up gives the next one this long.
 pub const FOLLOWER_TRIAL_MAX: Duration = ms(16_000);

@@ -12,7 +12,7 @@ use crate::{
         driver::{Input, LinkState, View},
         feed::Feed,
     },
-    routing::{ConnectionId, Cursor, Routes},
+    routing::{ConnectionId, Cursor, Prospect, Routes},
 };
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -204,7 +204,7 @@ impl Subscription {
         self.cursor.handle_response(self.client.clock(), self.client.seen(), response);
     }
 
-    /// The next response, or `None` as soon as the stream belongs on another connection.
+    /// The next response, or `None` if it is time to choose the source again.
     async fn receive_or_move(&mut self) -> Option<Result<SubscribeResponse, api::Error>> {
         let Self { client, view, cursor, stream, fed_by, mark, .. } = self;
         let chosen_at = client.clock();
@@ -213,6 +213,9 @@ impl Subscription {
         let wanted = {
             let view = view.borrow();
             let wanted = cursor.choose(chosen_at, &*view);
+            for replica in cursor.poll_quic_wishes(chosen_at, &*view) {
+                client.shared.driver.wish_for_quic(replica);
+            }
             stream.take_if(|(_, ours)| Some(*ours) != wanted);
             if let Some(source) = wanted.filter(|_| stream.is_none())
                 && let LinkState::Up { channel, quic, .. } = &view.links[source.replica]
@@ -227,17 +230,16 @@ impl Subscription {
             wanted
         };
         let stays_until = cursor.stays_until();
-        loop {
-            if cursor.poll_doubt(client.clock()) {
-                let _ = client.shared.driver.inputs.try_send(Input::Doubt);
-            }
-            tokio::select! {
-                biased;
-                Some(received) = async { Some(stream.as_mut()?.0.next().await) } => return Some(received),
-                () = sleep_until(client.shared.driver.began + cursor.next_doubt()) => {}
-                () = sleep_until(client.shared.driver.began + stays_until), if chosen_at < stays_until => return None,
-                _ = view.wait_for(|view| cursor.wanted(chosen_at, view) != wanted) => return None,
-            }
+        if cursor.poll_doubt(chosen_at) {
+            let _ = client.shared.driver.inputs.try_send(Input::Doubt(cursor.source()));
+        }
+        let choose_at =
+            cursor.next_doubt().min(if chosen_at < stays_until { stays_until } else { Duration::MAX });
+        tokio::select! {
+            biased;
+            Some(received) = async { Some(stream.as_mut()?.0.next().await) } => Some(received),
+            () = sleep_until(client.shared.driver.began + choose_at) => None,
+            _ = view.wait_for(|view| cursor.wanted(client.clock(), view) != wanted) => None,
         }
     }
 }
@@ -258,6 +260,10 @@ impl Routes for View {
             }
             _ => None,
         }
+    }
+
+    fn prospect(&self, replica: usize) -> Prospect {
+        self.prospects[replica]
     }
 
     fn is_open(&self, connection: ConnectionId) -> bool {

@@ -16,7 +16,7 @@ use quorumline_api::{
 use tokio::{sync::oneshot, time::Instant};
 
 use crate::{
-    Client, Config, Credentials, DialQuic, Error, Subscription,
+    Client, Config, Credentials, Error, Subscription,
     limits::{BACKOFF_MAX, CALL_OVERHEAD_BYTES},
     net::driver::{Input, Reply},
     read::mismatch,
@@ -46,9 +46,9 @@ pub struct FedBy {
 pub struct Upstream(Client);
 
 impl Upstream {
-    /// Calls go over TCP. The log comes over a connection from `dial_quic` while there is one, and otherwise over TCP too.
-    pub fn new(config: Config, dial_quic: DialQuic) -> Result<Self, Error> {
-        Client::with_quic(Config { patience: None, ..config }, Some(dial_quic)).map(Self)
+    /// Calls go over TCP. The log comes over QUIC while UDP gets through, and otherwise over TCP too.
+    pub fn new(config: Config) -> Result<Self, Error> {
+        Client::of(Config { patience: None, ..config }, true).map(Self)
     }
 
     /// Moves to other credentials. Each connection lasts until one with the new ones has been opened.

@@ -52,6 +52,7 @@ impl Log for Scripted {
                 received,
                 overloaded: false,
                 only_forwards: false,
+                behind_at: None,
             };
             Ok(PipelineResponse { answers: answers.collect(), pulse: Some(pulse), mark: None })
         }))))
@@ -280,7 +281,7 @@ async fn a_refusal_that_is_no_outcome_does_not_speak_for_an_attempt_that_is_in_d
         api::answer::Response::Error(api::Error { code, ..Default::default() })
     })
     .await;
-    let upstream = Upstream::new(config, |_| Box::pin(std::future::pending())).unwrap();
+    let upstream = Upstream::new(config).unwrap();
     upstream.trust(upstream.connection_after(0, None).await.unwrap()).await;
     let outcomes =
         [Code::ConditionFailed, Code::IdReused, Code::LeaseGone, Code::TableFull, Code::QuotaExceeded];
@@ -295,7 +296,7 @@ async fn a_refusal_that_is_no_outcome_does_not_speak_for_an_attempt_that_is_in_d
 #[tokio::test]
 async fn a_follower_forwards_only_over_the_very_connection_that_it_has_checked() {
     let (config, _) = replica(obliging).await;
-    let upstream = Upstream::new(config, |_| Box::pin(std::future::pending())).unwrap();
+    let upstream = Upstream::new(config).unwrap();
     let forward = || upstream.forward(api::AppendRequest::default(), false);
     let (waiting, first) = (forward(), upstream.connection_after(0, None).await);
     upstream.trust(first.unwrap()).await;

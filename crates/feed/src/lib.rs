@@ -2,8 +2,8 @@
 //!
 //! A subscriber shares its link with appends, their answers and the replicas' datagrams. Left to TCP, it would fill
 //! the link's queue and then the socket's buffer, and they would all wait behind it. So the subscriber acknowledges
-//! the responses that ask it to, and the server keeps the unacknowledged bytes within a [`DelayWindow`], as it does
-//! for a catch-up transfer. What does not fit stays in the log, and the subscriber lags.
+//! the responses that ask it to, and the server keeps the unacknowledged bytes within a [`DelayWindow`]. What does
+//! not fit stays in the log, and the subscriber lags. Over QUIC, a [`DelayWindow`] is the connection's congestion window.
 //!
 //! This crate does no I/O and reads no clock: `now` is on the clock that all windows share. The server and the simulator
 //! drive a [`FeedWindow`] alike:
@@ -14,13 +14,13 @@
 //! 3. Call [`FeedWindow::handle_ack`] as soon as an acknowledgement arrives.
 
 pub mod limits;
+mod window;
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use quorumline_flow::DelayWindow;
-
 use crate::limits::{ACK_SPACING, BURST_TIME, PACING_GAIN, RESPONSE_BYTES_MIN, SUBSCRIPTION_BYTES_MAX};
+pub use crate::window::DelayWindow;
 
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
 #[error("acknowledge only the responses that have `wants_ack` set, and each of them once")]
@@ -51,7 +51,7 @@ struct Awaited {
 impl Default for FeedWindow {
     fn default() -> Self {
         FeedWindow {
-            window: DelayWindow::for_subscription(),
+            window: DelayWindow::over_tcp(),
             awaited: VecDeque::new(),
             in_flight_bytes: 0,
             unasked_bytes: 0,

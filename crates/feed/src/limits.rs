@@ -7,6 +7,8 @@ pub const SUBSCRIPTION_BYTES_MAX: usize = 256 << 10;
 /// New entries gather for this long between two responses to a subscriber that has caught up.
 pub const FEED_SPACING: Duration = Duration::from_millis(5);
 
+/// Bytes sent and not yet acknowledged, on one connection.
+pub const WINDOW_BYTES_MAX: u32 = 16 << 20;
 /// However slow the link, a response may hold this much: two packets.
 pub const RESPONSE_BYTES_MIN: usize = 2800;
 /// The pacing rate is this many windows in a round trip.

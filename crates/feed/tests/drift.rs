@@ -3,8 +3,8 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use quorumline_feed::DelayWindow;
 use quorumline_feed::FeedWindow;
-use quorumline_flow::DelayWindow;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -116,7 +116,7 @@ fn expect_to_keep_up<S: Sender>(new_sender: fn() -> S) {
 
 #[test]
 fn a_follower_keeps_up_while_the_delay_drifts() {
-    expect_to_keep_up(DelayWindow::for_follower);
+    expect_to_keep_up(DelayWindow::over_quic);
 }
 
 #[test]
@@ -124,16 +124,9 @@ fn a_subscriber_keeps_up_while_the_delay_drifts() {
     expect_to_keep_up(FeedWindow::default);
 }
 
-#[test]
-fn a_catch_up_keeps_up_while_the_delay_drifts() {
-    expect_to_keep_up(DelayWindow::default);
-}
-
-/// The least share of the log that any of the three carries.
+/// The least share of the log that either window carries.
 fn least_share(path: Path) -> f64 {
-    let [follower, catch_up] =
-        [DelayWindow::for_follower(), DelayWindow::default()].map(|it| share_on(it, path));
-    share_on(FeedWindow::default(), path).min(follower).min(catch_up)
+    share_on(FeedWindow::default(), path).min(share_on(DelayWindow::over_quic(), path))
 }
 
 #[test]

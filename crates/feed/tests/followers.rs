@@ -6,7 +6,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use quorumline_flow::DelayWindow;
+use quorumline_feed::DelayWindow;
 use quorumline_network::{Carrier, Conditions, Links, Time};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -228,7 +228,7 @@ fn neither_loss_nor_a_busy_host_makes_it_fall_behind() {
             [(0.1, 0.0), (1.0, 0.0), (10.0, 0.0), (0.0, 4.0), (0.0, 10.0), (0.0, 25.0)]
         {
             let path = Path { round_trip_ms, loss_percent, stall_ms, ..Path::FAST };
-            let figures = path.run(DelayWindow::for_follower);
+            let figures = path.run(DelayWindow::over_quic);
             assert!(figures.lag_ms < 200.0, "{path:?}: {figures:?}");
         }
     }
@@ -236,7 +236,7 @@ fn neither_loss_nor_a_busy_host_makes_it_fall_behind() {
 
 fn mbit_s_on_a_host_crowded_from(crowded_from_s: f64) -> f64 {
     let path = Path { round_trip_ms: 200.0, stall_ms: 25.0, crowded_from_s, seconds: 70.0, ..Path::FAST };
-    path.run(DelayWindow::for_follower).mbit_s
+    path.run(DelayWindow::over_quic).mbit_s
 }
 
 #[test]
@@ -246,10 +246,9 @@ fn a_feed_that_is_open_keeps_up_once_its_hosts_are_crowded() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: its window stays small")]
 fn a_feed_that_begins_on_crowded_hosts_keeps_up() {
     let mbit_s = mbit_s_on_a_host_crowded_from(0.0);
-    assert!(mbit_s > 36.0, "known issue: its window stays small: {mbit_s:.1} Mbit/s of 40");
+    assert!(mbit_s > 36.0, "its window stays small: {mbit_s:.1} Mbit/s of 40");
 }
 
 #[test]
@@ -257,7 +256,7 @@ fn jitter_is_not_taken_for_a_queue() {
     for round_trip_ms in ROUND_TRIPS_MS {
         for jitter_ms in [5, 10, 20] {
             let path = Path { round_trip_ms, jitter_ms, ..Path::FAST };
-            let figures = path.run(DelayWindow::for_follower);
+            let figures = path.run(DelayWindow::over_quic);
             assert!(figures.lag_ms < 200.0, "{path:?}: {figures:?}");
         }
     }
@@ -268,7 +267,7 @@ fn on_a_thin_link_followers_take_what_is_spare_and_keep_its_queue_short() {
     for round_trip_ms in ROUND_TRIPS_MS {
         for (link_mbit_s, followers) in [(20.0, 1), (20.0, 4), (100.0, 4), (100.0, 10)] {
             let path = Path { round_trip_ms, link_mbit_s, followers, ..Path::FAST };
-            let figures = path.run(DelayWindow::for_follower);
+            let figures = path.run(DelayWindow::over_quic);
             assert!(
                 figures.mbit_s > 0.9 * (link_mbit_s - 8.0) && figures.queue_ms < 40.0,
                 "{path:?}: {figures:?}"
@@ -281,81 +280,40 @@ fn on_a_thin_link_followers_take_what_is_spare_and_keep_its_queue_short() {
 fn followers_do_not_take_each_others_queue_for_a_longer_path() {
     for round_trip_ms in ROUND_TRIPS_MS {
         let path = Path { round_trip_ms, link_mbit_s: 100.0, followers: 10, seconds: 100.0, ..Path::FAST };
-        let figures = path.run(DelayWindow::for_follower);
+        let figures = path.run(DelayWindow::over_quic);
         assert!(figures.queue_ms < 40.0, "{path:?}: {figures:?}");
     }
 }
 
 #[test]
-fn neither_followers_nor_catch_ups_fill_a_link_by_taking_each_others_retreats_for_a_drift() {
+fn followers_do_not_fill_a_link_by_taking_each_others_retreats_for_a_drift() {
     let thin = Path { link_mbit_s: 20.0, round_trip_ms: 10.0, followers: 3, seconds: 90.0, ..Path::FAST };
-    let followers = thin.run(DelayWindow::for_follower);
-    let catch_ups = Path { round_trip_ms: 45.0, ..thin }.run(DelayWindow::default);
-    assert!(
-        followers.queue_ms < 30.0 && catch_ups.queue_ms < 60.0,
-        "known issue: they keep a long queue: {followers:?}, {catch_ups:?}"
-    );
+    let followers = thin.run(DelayWindow::over_quic);
+    assert!(followers.queue_ms < 30.0, "they keep a long queue: {followers:?}");
 }
 
 #[test]
 fn many_transfers_on_a_short_thin_link_keep_its_queue_short() {
     let path = Path { link_mbit_s: 20.0, round_trip_ms: 10.0, followers: 8, seconds: 90.0, ..Path::FAST };
-    let queues_ms = [DelayWindow::for_follower, DelayWindow::default].map(|window| path.run(window).queue_ms);
-    assert!(queues_ms.iter().all(|ms| *ms < 40.0), "known issue: they keep a long queue: {queues_ms:?}");
+    let queue_ms = path.run(DelayWindow::over_quic).queue_ms;
+    assert!(queue_ms < 40.0, "they keep a long queue: {queue_ms}");
 }
 
-fn queues_of_six_machines_ms(skew_ms: u64) -> [f64; 2] {
+fn queue_of_six_machines_ms(skew_ms: u64) -> f64 {
     let path =
         Path { link_mbit_s: 20.0, round_trip_ms: 20.0, followers: 6, skew_ms, seconds: 90.0, ..Path::FAST };
-    [DelayWindow::for_follower, DelayWindow::default].map(|window| path.run(window).queue_ms)
+    path.run(DelayWindow::over_quic).queue_ms
 }
 
 #[test]
 fn transfers_from_machines_whose_clocks_nearly_agree_keep_the_queue_short() {
-    let queues_ms = queues_of_six_machines_ms(5);
-    assert!(queues_ms.iter().all(|ms| *ms < 40.0), "{queues_ms:?}");
+    let queue_ms = queue_of_six_machines_ms(5);
+    assert!(queue_ms < 40.0, "{queue_ms:?}");
 }
 
 #[test]
 #[should_panic(expected = "known issue: they keep a long queue")]
 fn transfers_from_machines_whose_clocks_disagree_keep_the_queue_short() {
-    let queues_ms = queues_of_six_machines_ms(200);
-    assert!(queues_ms.iter().all(|ms| *ms < 40.0), "known issue: they keep a long queue: {queues_ms:?}");
-}
-
-#[test]
-#[ignore = "not a test: it prints the journal's table"]
-fn compare_the_windows() {
-    let thin = Path { link_mbit_s: 20.0, ..Path::FAST };
-    let paths = [
-        Path { loss_percent: 1.0, ..Path::FAST },
-        Path { stall_ms: 4.0, ..Path::FAST },
-        Path { stall_ms: 10.0, ..Path::FAST },
-        Path { stall_ms: 25.0, ..Path::FAST },
-        Path { jitter_ms: 10, ..Path::FAST },
-        Path { jitter_ms: 20, ..Path::FAST },
-        Path { stall_ms: 10.0, link_mbit_s: 40.0, ..thin },
-        Path { stall_ms: 2.0, link_mbit_s: 40.0, ..thin },
-        thin,
-        Path { followers: 4, ..thin },
-        Path { link_mbit_s: 10.0, ..thin },
-        Path { link_mbit_s: 100.0, followers: 4, ..thin },
-        Path { link_mbit_s: 100.0, followers: 10, ..thin },
-        Path { stall_ms: 4.0, ..thin },
-    ];
-    for path in paths {
-        for round_trip_ms in [20.0, 90.0, 200.0] {
-            let path = Path { round_trip_ms, seconds: 100.0, ..path };
-            let figures = [DelayWindow::default, DelayWindow::for_subscription, DelayWindow::for_follower]
-                .map(|window| {
-                    let Figures { mbit_s, queue_ms, lag_ms } = path.run(window);
-                    format!("{mbit_s:5.1} Mbit/s, queue {queue_ms:3.0}, lag {lag_ms:5.0}")
-                });
-            let Path { link_mbit_s, loss_percent, jitter_ms, followers, stall_ms, .. } = path;
-            println!(
-                "{link_mbit_s:4} Mbit/s {round_trip_ms:3} ms {loss_percent}% jitter {jitter_ms:2} x{followers:2} stalls {stall_ms:2} | {}",
-                figures.join(" | ")
-            );
-        }
-    }
+    let queue_ms = queue_of_six_machines_ms(200);
+    assert!(queue_ms < 40.0, "known issue: they keep a long queue: {queue_ms:?}");
 }

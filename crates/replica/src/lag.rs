@@ -36,6 +36,15 @@ impl Lag {
         self == Lag::Stopped
     }
 
+    /// A pulse's `behind_at`, when the store is at `position`. Subscribers that have come as far go elsewhere.
+    pub fn behind_at(self, position: u64) -> Option<u64> {
+        match self {
+            Lag::None | Lag::Brief => None,
+            Lag::Behind => Some(position),
+            Lag::Stopped => Some(0),
+        }
+    }
+
     /// Whether the store is too old to judge a caller by: rights and leases may have changed.
     pub fn refuses_to_judge(self) -> bool {
         self != Lag::None

@@ -8,7 +8,7 @@
 //! - **Bulk requests** ([`Transport::request`]) use reliable streams, and only the bandwidth that
 //!   they can take without building a queue.
 //!
-//! Followers are no peers and have no links. They use a [`QuicStream`] to a client port.
+//! Followers and subscribers are no peers and have no links. They use a [`QuicStream`] to a client port.
 //!
 //! | module | holds |
 //! |---|---|
@@ -16,7 +16,7 @@
 //! | `endpoint` | a UDP port and its QUIC connections, guarded against hostile packets |
 //! | `link` | one peer: its connections, and the tasks that dial, write and read them |
 //! | `node` | who may connect, and the table of links |
-//! | `streams` | the followers' replacement for TCP |
+//! | `streams` | the readers' replacement for TCP |
 //! | `versions` | which cluster versions both ends of a connection support |
 //! | `quic`, `certificates` | settings and identities |
 //! | `signatures` | statements signed with a peer's key |
@@ -35,7 +35,7 @@ mod streams;
 mod transport;
 mod versions;
 
-pub use bulk::{Request, RequestError, window_time};
+pub use bulk::{Request, RequestError};
 pub use certificates::{
     Authority, CertificateError, Credentials, Description, Holder, Identity, LIFETIME_DEFAULT, Undated,
     unix_time,
@@ -45,7 +45,7 @@ pub use limits::{BULK_BYTES_MAX, HANDSHAKE_BURST, HANDSHAKE_SPACING, STREAM_UPST
 pub use link::LinkStats;
 pub use short_chains::ShortChains;
 pub use signatures::Signatures;
-pub use streams::{QuicStream, StreamHandshake, StreamListener};
+pub use streams::{QuicStream, StreamHandshake, StreamListener, window_time};
 pub use transport::{Event, StartError, Transport};
 
 /// A member's ID, as its certificate states it.

@@ -91,7 +91,7 @@ impl Purpose {
 }
 
 /// The other end acknowledges after `ack_packets`, or after `ack_delay` if that is sooner.
-fn common_settings(ack_packets: u32, ack_delay: Duration) -> TransportConfig {
+pub fn common_settings(ack_packets: u32, ack_delay: Duration) -> TransportConfig {
     let (mut settings, mut acks) = (TransportConfig::default(), AckFrequencyConfig::default());
     acks.ack_eliciting_threshold(ack_packets.into())
         .max_ack_delay(Some(ack_delay))

@@ -87,6 +87,25 @@ const (
 	IdentityIdle = time.Minute
 	// How long a subscription stays with another replica when the favourite cannot feed it.
 	Detour = 5 * time.Second
+	// After leaving a replica because it is behind, a subscription stays away for AwayTimeMin, unless that has caught
+	// up. If the replica has then overtaken it, it does not try again for HomeTimeMin.
+	AwayTimeMin = 2 * time.Second
+	HomeTimeMin = 20 * time.Second
+	// A subscription is heavy once it has taken a second's worth more than this rate.
+	HeavyBytesPerSecond = 128e3
+	// It stays heavy for this long, and a connection over QUIC is kept for as long after it was last asked for.
+	HeavyMemory = 30 * time.Second
+	// Between a heavy subscription's probes of its source and of the favourite.
+	ProbeHeavy = 200 * time.Millisecond
+	// A heavy subscription keeps connections over QUIC ready to this many replicas besides its source.
+	Standbys = 2
+	// It keeps its source while that takes no longer than this to deliver a position known to exist.
+	LagMax = 500 * time.Millisecond
+	// A new source gets at least TrialRoundTrips. The time doubles with each move in vain, up to TrialMax.
+	TrialRoundTrips = 10
+	TrialMax        = 16 * time.Second
+	// A connection over QUIC fails when nothing has arrived for this long.
+	QUICSilenceMax = 4 * time.Second
 	// How often a listing starts again because its position can no longer be listed.
 	ListRestartsMax = 8
 

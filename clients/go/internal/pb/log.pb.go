@@ -437,7 +437,10 @@ type Pulse struct {
 	Overloaded bool `protobuf:"varint,6,opt,name=overloaded,proto3" json:"overloaded,omitempty"`
 	// It is a follower whose copy is behind, or has stopped for lack of room. It is not `serving`, but passes appends on,
 	// and `position` is a recent one of its sources.
-	OnlyForwards  bool `protobuf:"varint,7,opt,name=only_forwards,json=onlyForwards,proto3" json:"only_forwards,omitempty"`
+	OnlyForwards bool `protobuf:"varint,7,opt,name=only_forwards,json=onlyForwards,proto3" json:"only_forwards,omitempty"`
+	// Set by a replica that has been behind its peers for longer than a commit takes: the last position that it has, or
+	// 0 if it feeds no subscriptions. A subscriber that has come as far would get the next entries sooner elsewhere.
+	BehindAt      *uint64 `protobuf:"varint,20,opt,name=behind_at,json=behindAt,proto3,oneof" json:"behind_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -521,6 +524,13 @@ func (x *Pulse) GetOnlyForwards() bool {
 	return false
 }
 
+func (x *Pulse) GetBehindAt() uint64 {
+	if x != nil && x.BehindAt != nil {
+		return *x.BehindAt
+	}
+	return 0
+}
+
 var File_quorumline_v1_log_proto protoreflect.FileDescriptor
 
 const file_quorumline_v1_log_proto_rawDesc = "" +
@@ -549,7 +559,7 @@ const file_quorumline_v1_log_proto_rawDesc = "" +
 	"\x04list\x18\x05 \x01(\v2\x1b.quorumline.v1.ListResponseH\x00R\x04list\x12,\n" +
 	"\x05error\x18\x0f \x01(\v2\x14.quorumline.v1.ErrorH\x00R\x05errorB\n" +
 	"\n" +
-	"\bresponse\"\xe2\x01\n" +
+	"\bresponse\"\x92\x02\n" +
 	"\x05Pulse\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12\x18\n" +
@@ -559,7 +569,10 @@ const file_quorumline_v1_log_proto_rawDesc = "" +
 	"\n" +
 	"overloaded\x18\x06 \x01(\bR\n" +
 	"overloaded\x12#\n" +
-	"\ronly_forwards\x18\a \x01(\bR\fonlyForwards2\x8d\x04\n" +
+	"\ronly_forwards\x18\a \x01(\bR\fonlyForwards\x12 \n" +
+	"\tbehind_at\x18\x14 \x01(\x04H\x00R\bbehindAt\x88\x01\x01B\f\n" +
+	"\n" +
+	"_behind_at2\x8d\x04\n" +
 	"\x03Log\x12E\n" +
 	"\x06Append\x12\x1c.quorumline.v1.AppendRequest\x1a\x1d.quorumline.v1.AppendResponse\x12<\n" +
 	"\x03Get\x12\x19.quorumline.v1.GetRequest\x1a\x1a.quorumline.v1.GetResponse\x12?\n" +
@@ -659,6 +672,7 @@ func file_quorumline_v1_log_proto_init() {
 		(*Answer_List)(nil),
 		(*Answer_Error)(nil),
 	}
+	file_quorumline_v1_log_proto_msgTypes[4].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -36,6 +36,8 @@ type health struct {
 	heardAt      time.Duration
 	busyUntil    time.Duration
 	isOverloaded bool
+	position     uint64  // From its latest pulse.
+	behindAt     *uint64 // The same.
 	slack        time.Duration
 	unconfirmed  []unconfirmed
 	confirmed    uint64
@@ -62,7 +64,10 @@ func (h *health) handleSent(now time.Duration, calls, bytes int) {
 
 func (h *health) handlePulse(now time.Duration, pulse *pb.Pulse, answers []*pb.Answer) {
 	h.adaptSlack(now)
-	h.isOverloaded = pulse.GetOverloaded()
+	h.isOverloaded, h.position, h.behindAt = pulse.GetOverloaded(), pulse.GetPosition(), nil
+	if pulse != nil {
+		h.behindAt = pulse.BehindAt
+	}
 	for ; h.confirmed < pulse.GetReceived() && len(h.unconfirmed) > 0; h.confirmed++ {
 		message := h.unconfirmed[0]
 		h.unconfirmed = h.unconfirmed[1:]

@@ -109,10 +109,35 @@ func (r *Router) leaveBacklog(id CallID) bool {
 
 // HandleDoubt is for someone who makes no calls, such as a subscriber, and doubts the favourite.
 func (r *Router) HandleDoubt(now time.Duration) {
+	r.HandleDoubtOf(now, r.Favourite())
+}
+
+// HandleDoubtOf is the same for another replica, such as the source of a subscription.
+func (r *Router) HandleDoubtOf(now time.Duration, replica int) {
 	r.activeUntil = now + limits.ProbeIdle
-	if h := &r.replicas.health[r.Favourite()]; h.mayProbe() && h.pulseDue() == Never {
-		r.send(now, r.Favourite(), message{})
+	if h := &r.replicas.health[replica]; h.mayProbe() && h.pulseDue() == Never {
+		r.send(now, replica, message{})
 	}
+}
+
+// Prospect is what the router knows of a replica as the source of a subscription.
+type Prospect struct {
+	IsFailing           bool          // It is silent, or says that it cannot commit.
+	Distance, RoundTrip time.Duration // The least round trip, and the latest.
+	Position            uint64        // How far the log has come, by its latest pulse.
+	IsBehind            bool          // It says that it is behind its peers, at BehindAt.
+	BehindAt            uint64
+}
+
+func (p Prospect) IsLocal() bool { return p.Distance < limits.LocalRoundTripMax }
+
+func (r *Router) Prospect(replica int) Prospect {
+	h := &r.replicas.health[replica]
+	p := Prospect{IsFailing: h.standing < distrusted, Distance: h.distance, RoundTrip: h.roundTrip, Position: h.position}
+	if h.behindAt != nil {
+		p.IsBehind, p.BehindAt = true, *h.behindAt
+	}
+	return p
 }
 
 func (r *Router) HandleConnected(now time.Duration, replica int, roundTrip time.Duration, pulse *pb.Pulse) {

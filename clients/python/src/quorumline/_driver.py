@@ -2,7 +2,7 @@
 
 import asyncio
 import random
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Sequence
 from contextlib import suppress
 from dataclasses import dataclass, field
 from math import inf
@@ -13,6 +13,7 @@ import grpc
 from . import _limits as limits
 from ._credentials import Credentials, Security
 from ._history import MARK_HEADER, OTHER_HISTORY, History
+from ._quic import Tunnel
 from ._routing import Router
 from ._values import Session
 from .v1.log_pb2 import PipelineRequest, PipelineResponse, Pulse
@@ -33,6 +34,7 @@ class _GarbledError(Exception):
 @dataclass(eq=False)
 class Connection:
     channel: grpc.aio.Channel
+    is_quic: bool = False
     pipeline: Any = None
     # Bounded by the router, which hangs up on a replica that does not confirm what it was sent.
     queue: asyncio.Queue[PipelineRequest] = field(default_factory=asyncio.Queue)
@@ -71,7 +73,10 @@ class Driver:
         self.served = False  # Some replica has said that it can commit, or can forward to one that can.
         self.closed = False
         self.connections: list[Connection | None] = [None] * len(addresses)
-        # Resolves, and is replaced, when `served`, `closed`, a connection or the favourite changes.
+        # The second connections, which carry only the log.
+        self.quics: list[Connection | None] = [None] * len(addresses)
+        # Resolves, and is replaced, when `served`, `closed`, a connection or the favourite changes, or a
+        # replica begins or ceases to fail or to be behind.
         self.changed: asyncio.Future[None] = self._loop.create_future()
         # While a subscription waits to learn where the log stands now.
         self.fresh_position: asyncio.Future[int] | None = None
@@ -81,6 +86,9 @@ class Driver:
         self._troubles = ["no answer yet"] * len(addresses)
         self._timer: asyncio.TimerHandle | None = None
         self._woken = False
+        self._routes: object = None  # As last announced.
+        self._quic_until = [-inf] * len(addresses)
+        self._quic_keepers: dict[int, asyncio.Task[None]] = {}
         self._listeners: dict[int, asyncio.Task[str]] = {}
         self._links = [self._loop.create_task(self._link(replica)) for replica in range(len(addresses))]
         self._links.append(self._loop.create_task(self._security.watch()))
@@ -90,9 +98,17 @@ class Driver:
         self.router.handle_close()
         self._give_position()
         self._announce()
-        for link in self._links:
-            link.cancel()
-        await asyncio.wait(self._links)
+        tasks = [*self._links, *self._quic_keepers.values()]
+        for task in tasks:
+            task.cancel()
+        await asyncio.wait(tasks)
+
+    def wish_for_quic(self, replica: int) -> None:
+        """Keeps a second connection to a replica for a while, if UDP gets through, and the first lasts."""
+        self._quic_until[replica] = self.now() + limits.HEAVY_MEMORY
+        keeper = self._quic_keepers.get(replica)
+        if self.connections[replica] and not self.closed and (not keeper or keeper.done()):
+            self._quic_keepers[replica] = self._loop.create_task(self._keep_quic(replica))
 
     def ask_position(self) -> asyncio.Future[int]:
         """Where the log stands at the next pulse. Appends wait for that, so they all come later."""
@@ -123,11 +139,13 @@ class Driver:
         if self._timer:
             self._timer.cancel()
         if not self.closed:
-            favourite = self.router.favourite
             self._timer = self._loop.call_at(
                 self._began + self.router.tick(self.router_time()) / 1e9, self.wake
             )
-            if self.router.favourite != favourite:
+            prospects = map(self.router.prospect, range(len(self._addresses)))
+            routes = self.router.favourite, [(each.is_failing, each.behind_at is None) for each in prospects]
+            if routes != self._routes:
+                self._routes = routes
                 self._announce()
 
     def send(self, replica: int, message: PipelineRequest) -> None:
@@ -173,10 +191,10 @@ class Driver:
             failures = 0 if self.now() - began > limits.CONNECTION_PATIENCE else failures + 1
             await asyncio.sleep(limits.backoff(failures) * random.uniform(0.5, 1.5))
 
-    def _channel(self, address: str) -> grpc.aio.Channel:
+    def _channel(self, address: str, options: Sequence[tuple[str, object]] = ()) -> grpc.aio.Channel:
         if tls := self._security.tls:
-            return grpc.aio.secure_channel(address, tls, CHANNEL_OPTIONS)
-        return grpc.aio.insecure_channel(address, CHANNEL_OPTIONS)
+            return grpc.aio.secure_channel(address, tls, [*CHANNEL_OPTIONS, *options])
+        return grpc.aio.insecure_channel(address, [*CHANNEL_OPTIONS, *options])
 
     async def _listen(self, replica: int, connection: Connection, patience: float) -> str:
         """Returns why the connection ended."""
@@ -245,6 +263,35 @@ class Driver:
                 return bool((await anext(connection.responses(), PipelineResponse())).pulse.cluster)
         return False
 
+    async def _keep_quic(self, replica: int) -> None:
+        address = self._addresses[replica]
+        options = [
+            ("grpc.ssl_target_name_override", address),
+            ("grpc.http2.lookahead_bytes", limits.STREAM_WINDOW_BYTES),
+        ]
+        while self.now() < self._quic_until[replica]:
+            with suppress(OSError, grpc.aio.AioRpcError, _GarbledError), Tunnel(address) as tunnel:
+                async with self._channel(tunnel.address, options) as channel:
+                    await self._listen_quic(replica, Connection(channel, is_quic=True))
+            await asyncio.sleep(limits.REDIAL)
+
+    async def _listen_quic(self, replica: int, connection: Connection) -> None:
+        """Its pipeline carries no calls. It shows that the replica accepts us, and later that it has gone."""
+        connection.open(self.history)
+        if (await anext(connection.responses(), PipelineResponse())).pulse.cluster != self.cluster:
+            return
+        ended = asyncio.Event()
+        connection.pipeline.add_done_callback(lambda _: ended.set())
+        try:
+            self.quics[replica] = connection
+            self._announce()
+            while not ended.is_set() and (left := self._quic_until[replica] - self.now()) > 0:
+                with suppress(TimeoutError):
+                    await asyncio.wait_for(ended.wait(), left)
+        finally:
+            self.quics[replica] = None
+            self._announce()
+
     def _note(self, pulse: Pulse) -> None:
         self.position = max(self.position, pulse.position)
         if pulse.serving or pulse.position:
@@ -255,7 +302,9 @@ class Driver:
         self.wake()
 
     def _show(self, replica: int, connection: Connection | None) -> None:
-        self.connections[replica] = connection
+        self.connections[replica], self.quics[replica] = connection, None
+        if keeper := self._quic_keepers.get(replica):
+            keeper.cancel()
         self._announce()
         self.wake()
 

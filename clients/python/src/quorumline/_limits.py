@@ -35,6 +35,28 @@ CREDENTIALS_INTERVAL = 1.0
 IDENTITY_IDLE = 60.0
 # How long a subscription stays with another replica when the favourite cannot feed it.
 DETOUR = 5.0
+# After leaving a replica because it is behind, a subscription stays away for this long, unless that has
+# caught up. If the replica has then overtaken it, it does not try again for `HOME_TIME_MIN`.
+AWAY_TIME_MIN = 2.0
+HOME_TIME_MIN = 20.0
+# A subscription is heavy once it has taken a second's worth more than this rate.
+HEAVY_BYTES_PER_S = 128e3
+# It stays heavy for this long, and a connection over QUIC is kept for as long after it was last asked for.
+HEAVY_MEMORY = 30.0
+# Between a heavy subscription's probes of its source and of the favourite.
+PROBE_HEAVY = 0.2
+# A heavy subscription keeps connections over QUIC ready to this many replicas besides its source.
+STANDBYS = 2
+# It keeps its source while that takes no longer than this to deliver a position known to exist.
+LAG_MAX = 0.5
+# A new source gets at least so many round trips. The time doubles with each move in vain, up to `TRIAL_MAX`.
+TRIAL_ROUND_TRIPS = 10
+TRIAL_MAX = 16.0
+# A connection over QUIC fails when nothing has arrived for this long, and is tried again after `REDIAL`.
+QUIC_SILENCE_MAX = 4.0
+REDIAL = 1.0
+# Enough for one stream to fill a long, fast link.
+STREAM_WINDOW_BYTES = 8 << 20
 # How often a listing starts again because its position can no longer be listed.
 LIST_RESTARTS_MAX = 8
 

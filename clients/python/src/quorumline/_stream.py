@@ -2,7 +2,7 @@
 
 The replica takes a late acknowledgement for a queue in the network, and slows down. So the task reads ahead,
 and merges what arrives meanwhile into one response. It also puts together a request that comes in pieces, so
-that no event has part of one.
+that no event has part of one. Over QUIC it is a plain `Subscribe`, since QUIC does the pacing there.
 """
 
 import asyncio
@@ -72,12 +72,14 @@ class Stream:
         await self._hold(refusal)
 
     async def _read_all(self, request: SubscribeRequest) -> None:
-        self._call = self.connection.channel.stream_stream(
-            "/quorumline.v1.Log/SubscribePaced",
-            SubscribePacedRequest.SerializeToString,
-            SubscribeResponse.FromString,
-        )()
-        await self._write(SubscribePacedRequest(subscribe=request))
+        channel, parse = self.connection.channel, SubscribeResponse.FromString
+        if self.connection.is_quic:
+            method = "/quorumline.v1.Log/Subscribe"
+            self._call = channel.unary_stream(method, SubscribeRequest.SerializeToString, parse)(request)
+        else:
+            method = "/quorumline.v1.Log/SubscribePaced"
+            self._call = channel.stream_stream(method, SubscribePacedRequest.SerializeToString, parse)()
+            await self._write(SubscribePacedRequest(subscribe=request))
         pieces: list[Entry] = []
         pieces_bytes = 0
         while (response := await self._call.read()) is not grpc.aio.EOF:

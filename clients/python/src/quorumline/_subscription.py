@@ -14,7 +14,8 @@ from . import _limits as limits
 from ._calls import Calls
 from ._history import OTHER_HISTORY
 from ._moment import Moment
-from ._stream import Stream
+from ._placement import Placement, Routes
+from ._stream import Stream, bytes_of
 from ._values import Entry, entries_of
 from .errors import _error_of
 from .v1.error_pb2 import Error
@@ -76,6 +77,8 @@ class Subscription:
         self._mark = Mark()
         self._takes_snapshots = self._wants_snapshot = snapshot
         self._snapshot_at: int | None = None  # While one is under way.
+        self._has_restarted = False  # A snapshot has had to start again, and has not been finished since.
+        self._placement = Placement(self._position)
         self._stream: Stream | None = None
         self._events: deque[Event] = deque()
         self._failures = 0
@@ -83,6 +86,7 @@ class Subscription:
         self._staleness_ms: int | None = None  # What the last response said.
         self._responded = Moment.now()
         self._heard_at = self._doubted_at = self._driver.now()
+        self._doubts = 0  # How often we have doubted the source since we last heard from it.
         self._usual_gap = 0.0
 
     @property
@@ -121,6 +125,7 @@ class Subscription:
         """Frees what the subscription holds at the replica."""
         if self._stream:
             self._stream.cancel()
+        self._has_restarted |= self._snapshot_at is not None
         self._stream = self._snapshot_at = None
 
     def __enter__(self) -> Self:
@@ -140,9 +145,9 @@ class Subscription:
                 return event
 
     async def _next_or_progress(self) -> Event:
-        doubts = 0
         while not self._events:
             self._calls.check_open()
+            self._doubt_if_due()
             waits: list[asyncio.Future[Any]] = [self._driver.changed]
             if self._now and self._now.done():
                 self._next, self._now = self._now.result() + 1, None
@@ -150,32 +155,46 @@ class Subscription:
                 waits.append(self._now)
             elif stream := self._follow():
                 if (received := stream.poll()) is not None:
-                    doubts = 0
+                    self._doubts = 0
                     self._handle(received, stream.replica)
                     continue
                 waits.append(stream.arrival())
-            if (left := self._doubt_due(doubts) - self._driver.now()) > 0:
-                await asyncio.wait(waits, timeout=left, return_when=asyncio.FIRST_COMPLETED)
-            else:
-                self._doubted_at, doubts = self._driver.now(), doubts + 1
-                self._driver.router.handle_doubt(self._driver.router_time())
-                self._driver.wake()
+            left = max(self._doubt_due() - self._driver.now(), 0)
+            await asyncio.wait(waits, timeout=left, return_when=asyncio.FIRST_COMPLETED)
         return self._events.popleft()
 
     def _follow(self) -> Stream | None:
         """Moves the stream to the connection where it belongs."""
-        connections, stream = self._driver.connections, self._stream
+        driver, placement, stream, now = self._driver, self._placement, self._stream, self._driver.now()
+        routes = Routes(
+            driver.router.favourite, range(len(driver.connections)), driver.router.prospect, self._may_feed
+        )
+        for wished in placement.poll_wishes(now, routes):
+            driver.wish_for_quic(wished)
         # A snapshot's own bulk can change the favourite, and following that would start it over for ever.
         is_busy = stream and (self._snapshot_at is not None or stream.is_getting_pieces())
-        if stream and is_busy and stream.connection is connections[stream.replica]:
-            return stream
-        on_detour = self._driver.now() < self._detour_until and connections[self._detour]
-        replica = self._detour if on_detour else self._driver.router.favourite
+        if stream and is_busy and (first := driver.connections[stream.replica]):
+            # It starts over once to move from TCP to QUIC, but not each time that UDP comes and goes.
+            if self._has_restarted and stream.connection is first:
+                return stream
+            replica = stream.replica
+        elif (
+            placement.source is not None
+            and driver.connections[placement.source]
+            and placement.stays(now, routes)
+        ):
+            replica = placement.source
+        elif now < self._detour_until and driver.connections[self._detour]:
+            replica = self._detour
+        else:
+            replica = placement.best(now, routes)
         if self._is_useless(replica) and (stand_in := self._stand_in()) is not None:
             replica = stand_in
-        if stream and stream.connection is not connections[replica]:
+        connection = driver.quics[replica] or driver.connections[replica]
+        if stream and stream.connection is not connection:
             self.close()
-        if not self._stream and (connection := connections[replica]):
+        if not self._stream and connection:
+            placement.handle_opened(now, routes, replica)
             request = SubscribeRequest(
                 prefix=self._prefix, snapshot=self._wants_snapshot, cluster=self._driver.cluster
             )
@@ -188,11 +207,13 @@ class Subscription:
     def _is_useless(self, replica: int) -> bool:
         return self._next < self._useless_before.get(replica, 0)
 
+    def _may_feed(self, replica: int) -> bool:
+        return bool(self._driver.connections[replica]) and not self._is_useless(replica)
+
     def _stand_in(self) -> int | None:
         """A connected replica that may have what we need: the present one if it will do."""
-        connections = self._driver.connections
-        replicas = [*([self._stream.replica] if self._stream else []), *range(len(connections))]
-        return next((each for each in replicas if connections[each] and not self._is_useless(each)), None)
+        replicas = [*([self._stream.replica] if self._stream else []), *range(len(self._driver.connections))]
+        return next(filter(self._may_feed, replicas), None)
 
     def _passes_over(self, replica: int, refusal: Error) -> bool:
         """Notes a refusal which says that a replica lacks what we need. Says if another may have it."""
@@ -205,12 +226,27 @@ class Subscription:
             return self._stand_in() is not None
         return False
 
-    def _doubt_due(self, doubts: int) -> float:
-        """A subscriber makes no calls, so it has the router check on the replica when things go quiet."""
-        if doubts:
-            return self._doubted_at + limits.backoff(2 + doubts)
+    def _doubt_if_due(self) -> None:
+        """A subscriber makes no calls, so it has the router check on its replicas when things go quiet."""
+        if (now := self._driver.now()) < self._doubt_due():
+            return
+        self._doubts = 0 if now >= self._routine_doubt_due() else self._doubts + 1
+        self._doubted_at = now
+        self._placement.handle_doubt()
+        for replica in (None, self._placement.source):
+            self._driver.router.handle_doubt(self._driver.router_time(), replica)
+        self._driver.wake()
+
+    def _doubt_due(self) -> float:
         quiet = min(max(self._usual_gap * 4, limits.PROBE_EAGER), limits.HEARTBEAT_INTERVAL * 5 / 4)
-        return min(max(self._heard_at, self._doubted_at) + quiet, self._doubted_at + limits.PROBE_ACTIVE)
+        if self._doubts:
+            quiet = limits.backoff(2 + self._doubts)
+        return min(max(self._heard_at, self._doubted_at) + quiet, self._routine_doubt_due())
+
+    def _routine_doubt_due(self) -> float:
+        """A heavy subscription must soon learn that its source has fallen behind, or its home caught up."""
+        is_heavy = self._placement.is_heavy(self._doubted_at)
+        return self._doubted_at + (limits.PROBE_HEAVY if is_heavy else limits.PROBE_ACTIVE)
 
     def _handle(self, response: SubscribeResponse | Error, replica: int) -> None:
         if isinstance(response, SubscribeResponse) and response.HasField("mark"):
@@ -224,6 +260,7 @@ class Subscription:
         now, entries, position = self._driver.now(), entries_of(response.entries), response.position
         self._usual_gap = (self._usual_gap * 7 + min(now - self._heard_at, limits.HEARTBEAT_INTERVAL)) / 8
         self._failures, self._heard_at, self._responded = 0, now, Moment.now()
+        self._placement.handle_response(now, self._calls.seen.position, response, bytes_of(response))
         self._head = max(self._head, response.head, response.peers_head)
         self._staleness_ms = response.staleness_ms if response.HasField("staleness_ms") else None
         if self._wants_snapshot and self._snapshot_at is None:
@@ -234,11 +271,12 @@ class Subscription:
         if self._snapshot_at is not None:
             self._events.append(SnapshotEnd(self._snapshot_at))
         self._wants_snapshot, self._snapshot_at, self._next = False, None, max(self._next, position + 1)
+        self._has_restarted = False
         self._events.append(Tail(entries, self._next - 1))
 
     def _handle_refusal(self, refusal: Error, replica: int) -> None:
         self.close()
-        self._failures += 1
+        self._failures, self._placement.source = self._failures + 1, None
         match refusal.code:
             case Error.UNAVAILABLE | Error.BUSY if self._failures > 2:
                 # The favourite may commit well and yet lack the part of the log that we need, or room.

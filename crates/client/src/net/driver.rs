@@ -19,8 +19,9 @@ use tokio::{
 use tonic::transport::{Channel, Endpoint};
 
 use super::history::History;
-use super::link::{Connection, DialQuic, Link};
-use crate::routing::{CallId, ConnectionId, Failure, Order, Output, Router, call_of, is_settled};
+use super::link::{Connection, Link};
+use crate::limits::HEAVY_MEMORY;
+use crate::routing::{CallId, ConnectionId, Failure, Order, Output, Prospect, Router, call_of, is_settled};
 use crate::{Session, Source};
 
 const INPUTS_MAX: usize = 1024;
@@ -32,7 +33,8 @@ pub enum Input {
         order: Order,
         reply: Reply,
     },
-    Doubt,
+    /// A subscription wants the favourite probed, and its source if it has one.
+    Doubt(Option<usize>),
     /// The replica has another history than a follower's copy. `left` is told how many are not shunned.
     Shun {
         replica: usize,
@@ -77,6 +79,8 @@ pub struct View {
     pub served: bool,
     pub favourite: usize,
     pub links: Vec<LinkState>,
+    /// Its watchers are woken only when a replica begins or ceases to fail or to be behind.
+    pub prospects: Vec<Prospect>,
 }
 
 impl View {
@@ -96,7 +100,7 @@ pub enum LinkState {
     Up {
         channel: Channel,
         generation: u64,
-        /// A follower's second connection, which carries only the log, with its own generation.
+        /// A second connection, which carries only the log, with its own generation.
         quic: Option<(Channel, u64)>,
     },
     Down {
@@ -114,9 +118,17 @@ pub struct Handle {
     pub history: History,
     /// How each link connects.
     pub endpoints: Vec<watch::Sender<Endpoint>>,
+    /// Until when each link keeps a connection over QUIC.
+    quic_until: Vec<watch::Sender<Option<Instant>>>,
     /// The router's times count from here.
     pub began: Instant,
     _tasks: JoinSet<()>,
+}
+
+impl Handle {
+    pub fn wish_for_quic(&self, replica: usize) {
+        self.quic_until[replica].send_modify(|until| *until = until.map(|_| Instant::now() + HEAVY_MEMORY));
+    }
 }
 
 struct Driver {
@@ -133,18 +145,21 @@ struct Driver {
     began: Instant,
 }
 
-pub fn spawn(endpoints: Vec<(String, Endpoint)>, session: Session, dial_quic: Option<DialQuic>) -> Handle {
+pub fn spawn(endpoints: Vec<(String, Endpoint)>, session: Session, is_follower: bool) -> Handle {
     let Session { cluster, mark, .. } = session;
-    let history = if dial_quic.is_some() { History::UNCHECKED } else { History::after(mark) };
+    let history = if is_follower { History::UNCHECKED } else { History::after(mark) };
     let (inputs, inbox) = mpsc::channel(INPUTS_MAX);
     let links = vec![LinkState::Connecting; endpoints.len()];
+    let prospects = vec![Prospect::default(); endpoints.len()];
+    let quic_until =
+        Vec::from_iter(endpoints.iter().map(|_| watch::Sender::new((!is_follower).then(Instant::now))));
     let driver = Driver {
         router: Router::new(endpoints.len()),
         connections: endpoints.iter().map(|_| None).collect(),
         shunned_until: vec![Duration::ZERO; endpoints.len()],
         generation: 0,
         replies: HashMap::new(),
-        view: watch::Sender::new(View { cluster, links, ..View::default() }),
+        view: watch::Sender::new(View { cluster, links, prospects, ..View::default() }),
         position: Arc::default(),
         source: Arc::default(),
         history: history.clone(),
@@ -158,12 +173,13 @@ pub fn spawn(endpoints: Vec<(String, Endpoint)>, session: Session, dial_quic: Op
     for (replica, (address, endpoint)) in endpoints.into_iter().enumerate() {
         let (sender, endpoint) = watch::channel(endpoint);
         senders.push(sender);
+        let quic_until = quic_until[replica].subscribe();
         tasks.spawn(
-            Link { replica, address, endpoint, dial_quic, history: history.clone(), driver: inputs.clone() }
+            Link { replica, address, endpoint, quic_until, history: history.clone(), driver: inputs.clone() }
                 .run(),
         );
     }
-    Handle { inputs, view, position, source, history, endpoints: senders, began, _tasks: tasks }
+    Handle { inputs, view, position, source, history, endpoints: senders, quic_until, began, _tasks: tasks }
 }
 
 impl Driver {
@@ -185,13 +201,24 @@ impl Driver {
                 self.carry_out(output);
             }
             *self.source.lock() = self.router.source();
-            let favourite = self.router.favourite();
-            if self.view.borrow().favourite != favourite {
-                tracing::debug!(favourite, "new calls go to another replica");
-                self.view.send_modify(|view| view.favourite = favourite);
-            }
+            self.view.send_if_modified(|view| self.show_routes(view));
             timer.as_mut().reset(self.began + self.router.next_tick());
         }
+    }
+
+    /// Returns whether subscriptions should choose their sources again.
+    fn show_routes(&self, view: &mut View) -> bool {
+        let favourite = self.router.favourite();
+        let mut is_news = std::mem::replace(&mut view.favourite, favourite) != favourite;
+        if is_news {
+            tracing::debug!(favourite, "new calls go to another replica");
+        }
+        for (replica, shown) in view.prospects.iter_mut().enumerate() {
+            let before = std::mem::replace(shown, self.router.prospect(replica));
+            is_news |= before.is_failing != shown.is_failing
+                || before.behind_at.is_some() != shown.behind_at.is_some();
+        }
+        is_news
     }
 
     fn handle_input(&mut self, now: Duration, input: Input) {
@@ -200,7 +227,10 @@ impl Driver {
                 self.replies.insert(id, reply);
                 self.router.handle_order(now, id, order);
             }
-            Input::Doubt => self.router.handle_doubt(now),
+            Input::Doubt(source) => {
+                self.router.handle_doubt(now);
+                source.into_iter().for_each(|source| self.router.handle_doubt_of(now, source));
+            }
             Input::Checked(connection) => {
                 if self.view.borrow().for_calls(connection.replica) == Some(connection) {
                     self.router.handle_checked(now, connection.replica, true);

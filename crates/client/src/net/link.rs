@@ -1,15 +1,17 @@
 //! Keeps one pipeline open to one replica, for as long as the client lives.
 //!
-//! While a follower has that connection, it also keeps a second one over QUIC, for the log alone. The calls stay on TCP,
+//! While a follower or a heavy subscription wants it, it also keeps a second connection over QUIC, for the log alone.
+//! The calls stay on TCP,
 //! where they never wait behind the log's lost packets, and so the log can return there whenever UDP does not get through.
 
-use std::{convert::Infallible, error::Error, io, net::SocketAddr, pin::Pin, time::Duration};
+use std::{convert::Infallible, error::Error, io, net::SocketAddr, time::Duration};
 
 use hyper_util::rt::TokioIo;
 use prost::Message;
 use quorumline_api::{
     Mark, PipelineRequest, PipelineResponse, Pulse, limits::MESSAGE_BYTES_MAX, log_client::LogClient,
 };
+use quorumline_transport::QuicStream;
 use tokio::{
     io::{AsyncRead, AsyncWrite},
     net::TcpStream,
@@ -32,11 +34,8 @@ type AnyError = Box<dyn Error + Send + Sync>;
 type Opened = (Connection, Streaming<PipelineResponse>, mpsc::Sender<()>);
 
 /// A reliable byte stream.
-pub trait Socket: AsyncRead + AsyncWrite + Send + Unpin + 'static {}
+trait Socket: AsyncRead + AsyncWrite + Send + Unpin + 'static {}
 impl<S: AsyncRead + AsyncWrite + Send + Unpin + 'static> Socket for S {}
-
-/// Opens a stream over QUIC to a client port. A follower supplies it, so that other programs need no QUIC library.
-pub type DialQuic = fn(SocketAddr) -> Pin<Box<dyn Future<Output = io::Result<Box<dyn Socket>>> + Send>>;
 
 /// The sending half of an open pipeline. Dropping it hangs up.
 pub struct Connection {
@@ -52,7 +51,8 @@ pub struct Link {
     pub replica: usize,
     pub address: String,
     pub endpoint: watch::Receiver<Endpoint>,
-    pub dial_quic: Option<DialQuic>,
+    /// Until when a connection over QUIC is wanted. `None` is for ever.
+    pub quic_until: watch::Receiver<Option<Instant>>,
     pub history: History,
     pub driver: mpsc::Sender<Input>,
 }
@@ -153,15 +153,41 @@ impl Link {
     }
 
     async fn keep_quic(&self, peer: SocketAddr, endpoint: Endpoint, cluster: u64) -> Infallible {
-        let Some(dial_quic) = self.dial_quic else { return std::future::pending().await };
-        let report = |channel| self.driver.send(Input::Quic { replica: self.replica, channel });
+        let mut wish = self.quic_until.clone();
+        loop {
+            if wish.wait_for(|until| until.is_none_or(|until| until > Instant::now())).await.is_err() {
+                return std::future::pending().await;
+            }
+            tokio::select! {
+                never = self.dial_quic(peer, &endpoint, cluster) => match never {},
+                () = self.until_quic_is_unwanted() => self.report_quic(None).await,
+            }
+        }
+    }
+
+    async fn until_quic_is_unwanted(&self) {
+        loop {
+            let until = *self.quic_until.borrow();
+            match until {
+                None => std::future::pending().await,
+                Some(until) if until > Instant::now() => sleep_until(until).await,
+                Some(_) => return,
+            }
+        }
+    }
+
+    async fn report_quic(&self, channel: Option<Channel>) {
+        let _ = self.driver.send(Input::Quic { replica: self.replica, channel }).await;
+    }
+
+    async fn dial_quic(&self, peer: SocketAddr, endpoint: &Endpoint, cluster: u64) -> Infallible {
         loop {
             // Its pipeline carries no calls. It shows that the replica has accepted us, and later that it has gone.
-            match async { self.open(endpoint.clone(), dial_quic(peer).await?).await }.await {
+            match async { self.open(endpoint.clone(), QuicStream::connect(peer).await?).await }.await {
                 Ok((connection, mut responses, _)) if connection.pulse.cluster == cluster => {
-                    let _ = report(Some(connection.channel.clone())).await;
+                    self.report_quic(Some(connection.channel.clone())).await;
                     while let Ok(Some(_)) = responses.message().await {}
-                    let _ = report(None).await;
+                    self.report_quic(None).await;
                 }
                 Ok(_) => {
                     tracing::warn!(address = self.address, "another cluster answers UDP at this address")

@@ -3,6 +3,9 @@
 //! A subscription is only a position, so it can move to whichever replica is the favourite and ask for what
 //! comes next, with no gap and no repeat. Like the router, this has no I/O, clock or randomness.
 //!
+//! Moving is cheap for a light subscription. A follower or a heavy one (see [`Appetite`]) would lose what is in flight and
+//! its open window, so it stays with a source that keeps up. Either kind avoids a replica that is behind its peers.
+//!
 //! Its driver keeps one stream open, on the connection that [`Cursor::choose`] names, and calls that again
 //! after each response, each error and each change of the [`Routes`].
 
@@ -16,7 +19,8 @@ use quorumline_api::{
     subscribe_response::Part,
 };
 
-use crate::limits::{DETOUR, FOLLOWER_LAG_MAX, FOLLOWER_TRIAL_MAX, PROBE_ACTIVE, PROBE_EAGER, backoff};
+use super::appetite::Appetite;
+use crate::limits::*;
 use crate::{Event, Start};
 
 /// What a subscription needs to know about its client's connections.
@@ -25,11 +29,32 @@ pub trait Routes {
     fn count(&self) -> usize;
     /// The replica that gets new calls.
     fn favourite(&self) -> usize;
-    /// The open connection to a replica, if there is one. Of a follower's two, it is the one over QUIC.
+    /// The open connection to a replica, if there is one. Of two, it is the one over QUIC.
     fn connection(&self, replica: usize) -> Option<ConnectionId>;
+    fn prospect(&self, replica: usize) -> Prospect;
 
     fn is_open(&self, connection: ConnectionId) -> bool {
         self.connection(connection.replica) == Some(connection)
+    }
+}
+
+/// What the router knows of a replica as a source.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Prospect {
+    /// It is silent, or says that it cannot commit.
+    pub is_failing: bool,
+    /// The least round trip, and the latest.
+    pub distance: Duration,
+    pub round_trip: Duration,
+    /// How far the log has come, by its latest pulse.
+    pub position: u64,
+    /// Its last position, if it says that it is behind its peers.
+    pub behind_at: Option<u64>,
+}
+
+impl Prospect {
+    fn is_local(&self) -> bool {
+        self.distance < LOCAL_ROUND_TRIP_MAX
     }
 }
 
@@ -79,9 +104,15 @@ pub struct Cursor {
     useless_before: BTreeMap<usize, u64>,
     /// Whether a tail response without entries is an event too.
     reports_progress: bool,
-    /// When a follower's stream last reached the position that it was after, and the next such position.
+    appetite: Appetite,
+    /// When to ask for connections over QUIC again.
+    wish_due: Duration,
+    moved_at: Duration,
+    /// Until then it neither leaves a replica for being behind, nor goes to one that is.
+    settled_until: Duration,
+    /// When the stream last reached the position that it was after, and the next such position.
     kept_up: Option<(Duration, u64)>,
-    /// When a follower last changed its source, and for how long it then stays. `None` once it has caught up.
+    /// When it last changed its source, and for how long it then stays. `None` once it has caught up.
     trial: Option<(Duration, Duration)>,
     piece_at: Option<Duration>,
     /// A snapshot has had to start again, and has not been finished since.
@@ -89,6 +120,8 @@ pub struct Cursor {
     heard_at: Duration,
     usual_gap: Duration,
     doubted_at: Duration,
+    /// Our position at the last doubt but one, and at the last.
+    doubted_positions: [u64; 2],
     /// How often we have doubted the source since we last heard from it.
     doubts: u32,
 }
@@ -111,6 +144,10 @@ impl Cursor {
             search: None,
             useless_before: BTreeMap::new(),
             reports_progress: false,
+            appetite: Appetite::default(),
+            wish_due: now,
+            moved_at: now,
+            settled_until: now,
             kept_up: None,
             trial: None,
             piece_at: None,
@@ -118,6 +155,7 @@ impl Cursor {
             heard_at: now,
             usual_gap: Duration::ZERO,
             doubted_at: now,
+            doubted_positions: [0; 2],
             doubts: 0,
         }
     }
@@ -160,17 +198,34 @@ impl Cursor {
 
     /// The connection that should feed us now. If the open stream is on any other, close it.
     pub fn choose(&mut self, now: Duration, routes: &impl Routes) -> Option<ConnectionId> {
-        let left = self.source.filter(|source| Some(*source) != self.wanted(now, routes));
+        let wanted = self.wanted(now, routes);
+        let left = self.source.filter(|source| Some(*source) != wanted);
         if left.is_some() {
             self.handle_stream_closed();
         }
-        self.source = self.wanted(now, routes);
-        let has_moved = left.zip(self.source).is_some_and(|(old, new)| old.replica != new.replica);
-        if has_moved && !self.prefixes.is_empty() {
-            let time = self.trial.map_or(FOLLOWER_LAG_MAX, |(_, time)| FOLLOWER_TRIAL_MAX.min(2 * time));
-            self.trial = Some((now, time));
+        // A snapshot that has lost its connection no longer holds the stream to that replica.
+        self.source = if self.has_restarted_snapshot { self.wanted(now, routes) } else { wanted };
+        if let Some((old, new)) = left.zip(self.source).filter(|(old, new)| old.replica != new.replica) {
+            self.handle_moved(now, routes.prospect(old.replica), routes.prospect(new.replica));
         }
         self.source
+    }
+
+    fn handle_moved(&mut self, now: Duration, old: Prospect, new: Prospect) {
+        self.moved_at = now;
+        if new.behind_at.is_some() {
+            self.settled_until = now + HOME_TIME_MIN;
+        } else if old.behind_at.is_some() {
+            self.settled_until = now + AWAY_TIME_MIN;
+        }
+        if self.holds_on(now) {
+            let time = self.trial.map_or(FOLLOWER_LAG_MAX, |(_, time)| 2 * time);
+            self.trial = Some((now, time.max(TRIAL_ROUND_TRIPS * new.distance).min(FOLLOWER_TRIAL_MAX)));
+        }
+    }
+
+    fn holds_on(&self, now: Duration) -> bool {
+        !self.prefixes.is_empty() || self.appetite.is_heavy(now)
     }
 
     /// Where the stream belongs, without moving it there.
@@ -182,9 +237,9 @@ impl Cursor {
         if in_snapshot.is_some_and(|source| self.has_restarted_snapshot && routes.is_open(source)) {
             return in_snapshot;
         }
-        let keeping_up = self
-            .source
-            .filter(|source| now < self.stays_until() && routes.connection(source.replica).is_some());
+        let keeping_up = self.source.filter(|source| {
+            routes.connection(source.replica).is_some() && self.stays(now, routes, source.replica)
+        });
         let detour =
             self.detour.filter(|&(replica, until)| now < until && routes.connection(replica).is_some());
         let held_to = self
@@ -192,9 +247,80 @@ impl Cursor {
             .or(self.next_to_search(now, routes))
             .or(in_snapshot.or(keeping_up).map(|source| source.replica))
             .or(detour.map(|(replica, _)| replica));
-        let replica = held_to.unwrap_or_else(|| routes.favourite());
+        let replica = held_to.unwrap_or_else(|| self.best(now, routes));
         let stand_in = if self.is_useless(replica) { self.stand_in(routes) } else { None };
         stand_in.or_else(|| routes.connection(replica))
+    }
+
+    /// The favourite, unless that is behind. But the favourite is chosen for its appends, and a heavy subscription that
+    /// must leave its site goes to the nearest replica, where its window opens soonest.
+    fn best(&self, now: Duration, routes: &impl Routes) -> usize {
+        let favourite = routes.favourite();
+        let wants_nearest = self.appetite.is_heavy(now) && !routes.prospect(favourite).is_local();
+        if !wants_nearest && !self.avoids(now, routes, favourite) {
+            return favourite;
+        }
+        let rank = |&replica: &usize| {
+            let is_kept = !wants_nearest && Some(replica) == self.source();
+            (!is_kept, routes.prospect(replica).round_trip, replica != favourite)
+        };
+        self.usable(now, routes).min_by_key(rank).unwrap_or(favourite)
+    }
+
+    /// The connected replicas that could feed us at once.
+    fn usable(&self, now: Duration, routes: &impl Routes) -> impl Iterator<Item = usize> {
+        (0..routes.count()).filter(move |&replica| {
+            let is_fit = !routes.prospect(replica).is_failing && !self.avoids(now, routes, replica);
+            is_fit && !self.is_useless(replica) && routes.connection(replica).is_some()
+        })
+    }
+
+    /// A replica that is behind its peers is still of use while it is ahead of us.
+    fn avoids(&self, now: Duration, routes: &impl Routes, replica: usize) -> bool {
+        let Some(position) = routes.prospect(replica).behind_at else { return false };
+        match now < self.settled_until {
+            true => self.source.is_none_or(|source| source.replica != replica),
+            false => position <= self.position(),
+        }
+    }
+
+    /// Whether to keep our source, whichever replica is the favourite.
+    fn stays(&self, now: Duration, routes: &impl Routes, source: usize) -> bool {
+        if self.piece_at.is_some_and(|at| now < at + HEARTBEAT_INTERVAL) {
+            return true;
+        }
+        if now >= self.stays_until() || self.avoids(now, routes, source) {
+            return false;
+        }
+        let (ours, best) = (routes.prospect(source), routes.prospect(self.best(now, routes)));
+        // A replica that has just woken from a pause does not yet know that it is behind.
+        let is_ready = !best.is_failing && best.position >= self.doubted_positions[0];
+        let can_go_home = best.is_local() && is_ready && !ours.is_local();
+        // A lost pulse makes a replica silent too, but its entries then keep coming.
+        let is_quiet = now >= self.heard_at.max(self.moved_at) + PROBE_EAGER + ours.distance;
+        // After several moves in vain it is probably our own link that is slow.
+        let is_patient = self.trial.is_some_and(|(at, time)| now < at + time && time > 8 * FOLLOWER_LAG_MAX);
+        !can_go_home && (!ours.is_failing || !is_quiet || is_patient)
+    }
+
+    /// The replicas to which the driver should keep a connection over QUIC, for [`HEAVY_MEMORY`] from now. Opening one takes
+    /// four round trips, so a heavy subscription has them ready before its source fails. Call this after each response.
+    pub fn poll_quic_wishes(&mut self, now: Duration, routes: &impl Routes) -> Vec<usize> {
+        let is_heavy = self.appetite.is_heavy(now);
+        if now < self.wish_due || !(is_heavy || self.appetite.is_held_back(now)) {
+            return Vec::new();
+        }
+        self.wish_due = now + HEARTBEAT_INTERVAL;
+        let source = self.source();
+        let mut wishes = Vec::from_iter(self.usable(now, routes).filter(|replica| Some(*replica) != source));
+        wishes.sort_by_key(|replica| routes.prospect(*replica).distance);
+        wishes.truncate(if is_heavy && self.pinned.is_none() { STANDBYS } else { 0 });
+        wishes.into_iter().chain(source).filter(|replica| !routes.prospect(*replica).is_local()).collect()
+    }
+
+    /// The replica that the stream is open on.
+    pub fn source(&self) -> Option<usize> {
+        self.source.map(|source| source.replica)
     }
 
     fn is_useless(&self, replica: usize) -> bool {
@@ -250,12 +376,12 @@ impl Cursor {
             .is_none()
     }
 
-    /// Until when a follower stays with its source, whichever replica is the favourite. Choose again at that time.
+    /// Until when it may stay with its source, whichever replica is the favourite. Choose again at that time.
     ///
     /// One lost packet makes a pulse a round trip late, and so changes the favourite. For a call that costs a duplicate.
     /// For the log it would cost all that is in flight, and then many round trips until the new window has grown.
     ///
-    /// A follower that is behind finds every source late. So until it has caught up, each move doubles the stay.
+    /// A subscriber that is behind finds every source late. So until it has caught up, each move doubles the stay.
     pub fn stays_until(&self) -> Duration {
         let keeps_up_until = self.kept_up.map_or(Duration::ZERO, |(at, _)| at + FOLLOWER_LAG_MAX);
         let trial_until = self.trial.map_or(Duration::ZERO, |(at, time)| at + time);
@@ -295,17 +421,23 @@ impl Cursor {
             0 => (self.usual_gap * 4).clamp(PROBE_EAGER, HEARTBEAT_INTERVAL * 5 / 4),
             doubts => backoff(doubts + 2),
         };
-        (self.heard_at.max(self.doubted_at) + quiet).min(self.doubted_at + PROBE_ACTIVE)
+        (self.heard_at.max(self.doubted_at) + quiet).min(self.next_routine_doubt())
     }
 
-    /// Whether to call `Router::handle_doubt` now. A subscriber makes no calls, so it has the router check
-    /// on the replica when the stream goes quiet, and every few seconds in any case.
+    /// A heavy subscription must soon learn that its source has fallen behind, or that its home has caught up.
+    fn next_routine_doubt(&self) -> Duration {
+        self.doubted_at + if self.appetite.is_heavy(self.doubted_at) { PROBE_HEAVY } else { PROBE_ACTIVE }
+    }
+
+    /// Whether to have the router probe the favourite and the source now. A subscriber makes no calls, so it checks
+    /// on them when the stream goes quiet, and every few seconds in any case.
     pub fn poll_doubt(&mut self, now: Duration) -> bool {
         let is_due = now >= self.next_doubt();
         if is_due {
-            let is_routine = now >= self.doubted_at + PROBE_ACTIVE;
+            let is_routine = now >= self.next_routine_doubt();
             self.doubts = if is_routine { 0 } else { self.doubts.saturating_add(1).min(16) };
             self.doubted_at = now;
+            self.doubted_positions = [self.doubted_positions[1], self.position()];
         }
         is_due
     }
@@ -313,6 +445,7 @@ impl Cursor {
     /// `seen` is as for [`Self::request`]. A follower's barriers keep it near the end of the log.
     pub fn handle_response(&mut self, now: Duration, seen: u64, response: SubscribeResponse) {
         (self.failures, self.doubts) = (0, 0);
+        self.appetite.handle_response(now, &response);
         if self.search.take_if(|_| response.position >= self.next).is_some() {
             self.detour = self.source.map(|source| (source.replica, now + DETOUR));
         }
@@ -339,7 +472,7 @@ impl Cursor {
             (Part::Tail, _) => {}
         }
         (self.phase, self.has_restarted_snapshot) = (Phase::Tail, false);
-        if !self.prefixes.is_empty() && self.kept_up.is_none_or(|(_, goal)| position >= goal) {
+        if self.holds_on(now) && self.kept_up.is_none_or(|(_, goal)| position >= goal) {
             self.kept_up = Some((now, seen.max(position + 1)));
         }
         self.next = self.next.max(position + 1);

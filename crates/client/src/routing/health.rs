@@ -46,6 +46,9 @@ pub struct Health {
     pub heard_at: Duration,
     pub busy_until: Duration,
     pub is_overloaded: bool,
+    /// From its latest pulse.
+    pub position: u64,
+    pub behind_at: Option<u64>,
     /// A follower has yet to see that this connection leads to its own history, so it forwards nothing over it.
     pub is_unchecked: bool,
     /// The newest call that it has answered was sent at this time.
@@ -112,6 +115,7 @@ impl Health {
         self.expected_wait =
             (pulse.expected_wait_us > 0).then(|| Duration::from_micros(pulse.expected_wait_us.into()));
         self.is_overloaded = pulse.overloaded;
+        (self.position, self.behind_at) = (pulse.position, pulse.behind_at);
         self.says_serving = pulse.serving;
         self.standing = match pulse.serving {
             true if now < self.distrusted_until => Standing::Distrusted,

@@ -10,6 +10,7 @@
 //!
 //! After any `handle_*`, and at `next_tick`, call `tick` and then drain `poll_output`.
 
+mod appetite;
 mod backlog;
 mod budget;
 mod call;
@@ -37,7 +38,7 @@ use self::{
 };
 pub use self::{
     call::{CallId, Order, Origin, call_of},
-    cursor::{ConnectionId, Cursor, Routes},
+    cursor::{ConnectionId, Cursor, Prospect, Routes},
     outbox::{Failure, Output},
     seen::Seen,
 };
@@ -109,12 +110,21 @@ impl Router {
 
     /// Someone who makes no calls, such as a subscriber, doubts the favourite.
     pub fn handle_doubt(&mut self, now: Duration) {
+        self.handle_doubt_of(now, self.favourite());
+    }
+
+    /// The same for another replica, such as the source of a subscription.
+    pub fn handle_doubt_of(&mut self, now: Duration, replica: usize) {
         self.active_until = now + PROBE_IDLE;
-        let favourite = self.favourite();
-        let health = &mut self.replicas[favourite];
+        let health = &mut self.replicas[replica];
         if health.may_probe() && health.pulse_due().is_none() {
-            self.outbox.probe(now, favourite, health);
+            self.outbox.probe(now, replica, health);
         }
+    }
+
+    pub fn prospect(&self, replica: usize) -> Prospect {
+        let Health { standing, distance, round_trip, position, behind_at, .. } = self.replicas[replica];
+        Prospect { is_failing: standing > Standing::Distrusted, distance, round_trip, position, behind_at }
     }
 
     pub fn handle_connected(&mut self, now: Duration, replica: usize, round_trip: Duration, pulse: &Pulse) {

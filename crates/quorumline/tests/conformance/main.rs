@@ -13,6 +13,7 @@ mod calm;
 mod faults;
 mod histories;
 mod locks;
+mod remote;
 mod renewals;
 mod rust;
 mod sessions;
@@ -61,6 +62,8 @@ mod client {
         sources::a_quiet_subscription_makes_progress,
         sources::spaces_around_an_address_do_not_matter,
         sources::what_a_follower_lacks_is_read_from_a_replica,
+        remote::a_heavy_subscription_uses_quic_while_udp_gets_through,
+        remote::a_heavy_subscription_has_quic_ready_for_a_failover_and_comes_home_again,
         locks::a_holder_whose_connection_freezes_stops_before_another_leads,
         locks::a_lock_is_timed_from_the_first_sending_of_a_retried_request,
         locks::a_late_answer_to_a_renewal_gives_no_extra_time,

@@ -32,7 +32,6 @@ use quorumline_follower::{Error, Follower, Prefixes};
 use quorumline_replica::Anchor;
 use quorumline_storage::disk::{RealDisk, make_durable};
 use quorumline_storage::store::{self, Store};
-use quorumline_transport::QuicStream;
 use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep, timeout};
 use tracing::{info, warn};
@@ -126,9 +125,7 @@ async fn serve(
         session: Session { cluster: follower.cluster(), position: follower.position(), ..Session::default() },
         ..Config::new(&options.sources)
     };
-    let upstream = Upstream::new(config, |address| {
-        Box::pin(async move { Ok(Box::new(QuicStream::connect(address).await?) as _) })
-    })?;
+    let upstream = Upstream::new(config)?;
     let certificates = InUse::default();
     if let Some((folder, files)) = folder().zip(files) {
         let renewal = Renewal::new("service", folder, files, certificates.clone());

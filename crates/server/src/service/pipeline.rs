@@ -310,6 +310,7 @@ impl Pipelines {
             received,
             overloaded,
             only_forwards,
+            behind_at: pulse.lag.behind_at(self.position.get()),
         }
     }
 }

@@ -17,7 +17,7 @@ use tokio::sync::{Semaphore, oneshot};
 use tokio::time::sleep;
 
 use self::window::BulkWindow;
-pub use self::window::{BulkWindows, window_time};
+pub use self::window::BulkWindows;
 use crate::PeerId;
 use crate::endpoint::{Connection, ReadError, RecvStream, SendStream};
 use crate::limits::{BULK_BYTES_MAX, CONNECTIONS_MAX, REQUESTS_SERVED_MAX};

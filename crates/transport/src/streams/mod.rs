@@ -1,7 +1,7 @@
-//! A byte stream over QUIC, which followers use in place of a TCP connection to a client port.
+//! A byte stream over QUIC, which followers and subscribers use in place of a TCP connection to a client port.
 //!
 //! TCP takes every lost packet for congestion, and so cannot fill a long path that loses one in a thousand. This stream
-//! resends what is lost and steers by delay alone, with the window of a subscription ([`DelayWindow`]).
+//! resends what is lost and steers by delay alone, with the window of a subscription ([`quorumline_feed::DelayWindow`]).
 //!
 //! **It replaces TCP and nothing else.** Like TCP, it proves nothing about either end: QUIC's own handshake uses a
 //! throwaway certificate that nobody checks. The client port runs its usual TLS inside the stream, so a caller is
@@ -9,22 +9,25 @@
 
 mod listener;
 mod unverified;
+mod window;
 
 use std::io;
 use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll, ready};
+use std::time::Duration;
 
 use bytes::Bytes;
 use quinn_proto::{EndpointConfig, TransportConfig};
-use quorumline_flow::DelayWindow;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 
 pub use self::listener::{StreamHandshake, StreamListener};
-use crate::endpoint::{Connection, Endpoint, RecvStream, SendStream};
+use self::window::Windows;
+pub use self::window::window_time;
+use crate::endpoint::{Connection, Endpoint, RecvStream, SendStream, Watched};
 use crate::limits::*;
-use crate::quic::{open_socket, reliable_settings};
+use crate::quic::{common_settings, open_socket};
 
 /// Turns written bytes into the buffer that QUIC keeps until they are acknowledged.
 type Hold = Box<dyn Fn(Vec<u8>) -> Bytes + Send + Sync>;
@@ -78,8 +81,13 @@ impl Drop for QuicStream {
 
 /// The settings of an end that buffers up to `receive_bytes` for its reader.
 fn settings(receive_bytes: u32) -> TransportConfig {
-    let mut settings = reliable_settings(DelayWindow::for_follower);
+    let mut settings = common_settings(16, Duration::from_millis(1));
+    // Mostly time tells that a packet is lost. By the usual count, a few milliseconds of reordering look like heavy loss.
     settings
+        .packet_threshold(REORDERED_PACKETS_MAX)
+        .time_threshold(1.25)
+        .congestion_controller_factory(Arc::new(Watched(Arc::new(Windows))))
+        .datagram_receive_buffer_size(None)
         .max_idle_timeout(STREAM_SILENCE_MAX.try_into().ok())
         .stream_receive_window(receive_bytes.into())
         .receive_window(receive_bytes.into());

@@ -11,8 +11,9 @@ use rustls::{DigitallySignedStruct, Error, SignatureScheme};
 
 /// The server name that TLS demands.
 pub const NAME: &str = "quorumline";
-/// For the ALPN names. A peer port does not know them, and this port does not know a peer's.
-const KIND: &str = "stream";
+/// The ALPN name. A peer port does not know it, and this port does not know a peer's. The client libraries use it too,
+/// so it does not follow the cluster version.
+const PROTOCOL: &str = "quorumline-stream/v2";
 const IS_SUPPORTED: &str = "ring has TLS 1.3, ECDSA and the cipher that QUIC starts with";
 
 pub fn server() -> quinn_proto::ServerConfig {
@@ -24,7 +25,7 @@ pub fn server() -> quinn_proto::ServerConfig {
         .with_protocol_versions(&[&TLS13])
         .and_then(|tls| tls.with_no_client_auth().with_single_cert(vec![certificate.into()], key.into()))
         .expect(IS_SUPPORTED);
-    tls.alpn_protocols = crate::versions::protocols(KIND);
+    tls.alpn_protocols = vec![PROTOCOL.into()];
     tls.send_tls13_tickets = 0;
     quinn_proto::ServerConfig::with_crypto(Arc::new(QuicServerConfig::try_from(tls).expect(IS_SUPPORTED)))
 }
@@ -36,7 +37,7 @@ pub fn client() -> quinn_proto::ClientConfig {
         .dangerous()
         .with_custom_certificate_verifier(Arc::new(AnyServer))
         .with_no_client_auth();
-    tls.alpn_protocols = crate::versions::protocols(KIND);
+    tls.alpn_protocols = vec![PROTOCOL.into()];
     quinn_proto::ClientConfig::new(Arc::new(QuicClientConfig::try_from(tls).expect(IS_SUPPORTED)))
 }
 

@@ -2,6 +2,7 @@
 //!
 //! As in the real client, one TCP connection to each replica carries the client's pipeline and its subscription,
 //! so a pulse waits behind whatever was written before it. A connection within a site is a pair of plain queues.
+//! A heavy subscription also has connections over QUIC, which last no longer than the one over TCP to the same replica.
 
 use std::collections::VecDeque;
 
@@ -13,6 +14,7 @@ use quorumline_network::{Kind, Time};
 
 use super::agenda::Actor;
 use super::env::Env;
+use super::quic::Stream;
 
 /// The header of an HTTP/2 frame, and the length that gRPC puts before a message.
 const FRAMING_BYTES: usize = 9 + 5;
@@ -95,6 +97,12 @@ pub struct Ends {
 
 enum Pipe {
     Remote(Box<Channel<Frame>>),
+    /// The streams are by the [`End`] that will receive. Nothing tells a client that the server's process has ended.
+    Quic {
+        streams: Box<[Stream<Frame>; 2]>,
+        has_server: bool,
+        is_closed: bool,
+    },
     /// The queues are by the [`End`] that will receive.
     Local {
         queues: [VecDeque<Frame>; 2],
@@ -120,14 +128,32 @@ impl Connections {
     pub fn status(&self, number: ConnectionNumber, end: End) -> Status {
         match self.pipe(number) {
             Some(Pipe::Remote(channel)) => channel.status(end),
-            Some(Pipe::Local { is_closed: false, .. }) => Status::Open,
+            Some(Pipe::Local { is_closed: false, .. } | Pipe::Quic { is_closed: false, .. }) => Status::Open,
             _ => Status::Reset,
         }
     }
 
     /// Whether the socket would take more bytes now.
     pub fn has_room(&self, number: ConnectionNumber, from: End) -> bool {
-        !matches!(self.pipe(number), Some(Pipe::Remote(channel)) if channel.room(from) == 0)
+        match self.pipe(number) {
+            Some(Pipe::Remote(channel)) => channel.room(from) > 0,
+            Some(Pipe::Quic { streams, .. }) => streams[from.other() as usize].has_room(),
+            _ => true,
+        }
+    }
+
+    pub fn is_quic(&self, number: ConnectionNumber) -> bool {
+        matches!(self.pipe(number), Some(Pipe::Quic { .. }))
+    }
+
+    fn next_wake(&self, number: ConnectionNumber) -> Option<Time> {
+        match self.pipe(number)? {
+            Pipe::Remote(channel) => channel.next_wake(),
+            Pipe::Quic { streams, has_server: true, is_closed: false } => {
+                streams.iter().filter_map(Stream::next_wake).min()
+            }
+            _ => None,
+        }
     }
 
     pub fn channel(&self, number: ConnectionNumber) -> Option<&Channel<Frame>> {
@@ -151,6 +177,17 @@ impl Env {
                 Pipe::Remote(Channel::connect(self.now, home, ends.replica, kind, &mut self.links).into())
             }
         };
+        self.add_connection(ends, pipe)
+    }
+
+    pub fn connect_quic(&mut self, home: Site, ends: Ends, kind: Kind) -> ConnectionNumber {
+        let round_trip = self.round_trip(home, ends.replica);
+        let stream = |(from, to)| Stream::new(self.now, from, to, kind, round_trip);
+        let streams = Box::new([(ends.replica, home), (home, ends.replica)].map(stream));
+        self.add_connection(ends, Pipe::Quic { streams, has_server: true, is_closed: false })
+    }
+
+    fn add_connection(&mut self, ends: Ends, pipe: Pipe) -> ConnectionNumber {
         let number = self.connections.all.len() as ConnectionNumber;
         self.connections.all.push(Some((ends, pipe)));
         self.follow_port(number, self.connections.ports[ends.replica]);
@@ -164,6 +201,11 @@ impl Env {
                 channel.send(self.now, from, frame, bytes, &mut self.links);
                 channel.next_wake()
             }
+            Some(Pipe::Quic { streams, .. }) => {
+                let bytes = frame.bytes();
+                streams[from.other() as usize].write(frame, bytes);
+                Some(self.now)
+            }
             Some(Pipe::Local { queues, .. }) => {
                 queues[from.other() as usize].push_back(frame);
                 Some(self.now)
@@ -176,6 +218,7 @@ impl Env {
     pub fn receive(&mut self, number: ConnectionNumber, at: End) -> Option<Frame> {
         match self.connections.pipe_mut(number)? {
             Pipe::Remote(channel) => channel.receive(self.now, at, &mut self.links),
+            Pipe::Quic { streams, .. } => streams[at as usize].read(),
             Pipe::Local { queues, .. } => queues[at as usize].pop_front(),
         }
     }
@@ -183,7 +226,8 @@ impl Env {
     pub fn close(&mut self, number: ConnectionNumber, end: End) {
         match self.connections.pipe_mut(number) {
             Some(Pipe::Remote(channel)) => channel.abort(self.now, end, &mut self.links),
-            Some(Pipe::Local { is_closed, .. }) => *is_closed = true,
+            Some(Pipe::Quic { has_server, .. }) if end == End::Server => *has_server = false,
+            Some(Pipe::Local { is_closed, .. } | Pipe::Quic { is_closed, .. }) => *is_closed = true,
             None => {}
         }
         self.wake_connection(number, Some(self.now));
@@ -191,15 +235,19 @@ impl Env {
 
     /// Plays the packets and timers that are due.
     pub fn advance_connection(&mut self, number: ConnectionNumber) {
-        if let Some(Pipe::Remote(channel)) = self.connections.pipe_mut(number) {
-            channel.advance(self.now, &mut self.links);
+        match self.connections.pipe_mut(number) {
+            Some(Pipe::Remote(channel)) => channel.advance(self.now, &mut self.links),
+            Some(Pipe::Quic { streams, has_server: true, is_closed: false }) => {
+                streams.iter_mut().for_each(|stream| stream.advance(self.now, &mut self.links))
+            }
+            _ => {}
         }
     }
 
     /// Sets the connection's alarm. If the client has left it and nothing more can happen on it, it is
     /// forgotten instead, and the result is false.
     pub fn keep_connection(&mut self, number: ConnectionNumber) -> bool {
-        let wake = self.connections.channel(number).and_then(Channel::next_wake);
+        let wake = self.connections.next_wake(number);
         if wake.is_none() && self.connections.status(number, End::Client).has_ended() {
             self.connections.all[number as usize] = None;
             return false;
@@ -226,7 +274,7 @@ impl Env {
         if let Some(Pipe::Remote(channel)) = self.connections.pipe_mut(number) {
             channel.set_power(self.now, End::Server, state != PortState::Dark, &mut self.links);
         }
-        if state == PortState::Closed {
+        if state == PortState::Closed || state == PortState::Dark && self.connections.is_quic(number) {
             self.close(number, End::Server);
         }
         self.wake_connection(number, Some(self.now));

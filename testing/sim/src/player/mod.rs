@@ -22,6 +22,7 @@ mod connections;
 mod env;
 mod faults;
 mod load;
+mod quic;
 mod read_back;
 mod record;
 mod replica;

@@ -5,6 +5,7 @@ and the first answer wins. Times are whole nanoseconds, and one that never comes
 """
 
 from .call import Call, Result
+from .health import Prospect
 from .router import Router
 
-__all__ = ["Call", "Result", "Router"]
+__all__ = ["Call", "Prospect", "Result", "Router"]

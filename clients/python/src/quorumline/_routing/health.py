@@ -33,6 +33,17 @@ class Unconfirmed(NamedTuple):
     size: int
 
 
+class Prospect(NamedTuple):
+    """What the router knows of a replica as the source of a subscription. Its times are in seconds."""
+
+    is_failing: bool  # It is silent, or says that it cannot commit.
+    is_local: bool
+    distance: float  # The least round trip, and the latest.
+    round_trip: float
+    position: int  # How far the log has come, by its latest pulse.
+    behind_at: int | None  # Its last position, if it says that it is behind its peers.
+
+
 @dataclass(slots=True)
 class Health:
     standing: Standing = Standing.DISCONNECTED
@@ -42,6 +53,8 @@ class Health:
     heard_at: float = 0
     busy_until: float = 0
     is_overloaded: bool = False
+    position: int = 0  # From its latest pulse, as is the next.
+    behind_at: int | None = None
     slack: float = limits.SLACK_MIN
     unconfirmed: deque[Unconfirmed] = field(default_factory=deque)
     confirmed: int = 0
@@ -55,6 +68,14 @@ class Health:
     distrusted_until: float = 0
     answered_up_to: float = 0  # The newest call that it has answered was sent at this time.
     next_trial: float = 0  # When it may next be sent an overdue call on credit.
+
+    def prospect(self) -> Prospect:
+        is_failing, is_local = (
+            self.standing > Standing.DISTRUSTED,
+            self.distance < limits.LOCAL_ROUND_TRIP_MAX,
+        )
+        distance, round_trip = self.distance / limits.SECOND, self.round_trip / limits.SECOND
+        return Prospect(is_failing, is_local, distance, round_trip, self.position, self.behind_at)
 
     def handle_sent(self, now: float, calls: int, size: int) -> None:
         self.probing |= calls == 0
@@ -82,6 +103,8 @@ class Health:
         self.heard_at = now
         self.expected_wait = pulse.expected_wait_us * 1_000
         self.is_overloaded = pulse.overloaded
+        self.position = pulse.position
+        self.behind_at = pulse.behind_at if pulse.HasField("behind_at") else None
         self.says_serving = pulse.serving
         if not pulse.serving:
             self.standing = Standing.STRANDED

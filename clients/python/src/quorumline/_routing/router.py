@@ -9,7 +9,7 @@ from ..v1.error_pb2 import Error
 from ..v1.log_pb2 import PipelineRequest, PipelineResponse, Pulse
 from . import limits
 from .call import Attempt, Call, Result
-from .health import Health, Standing
+from .health import Health, Prospect, Standing
 from .replicas import Replicas
 from .restraint import Backlog, Budget
 
@@ -81,12 +81,16 @@ class Router:
             self._calls[id] = call
         return call is not None
 
-    def handle_doubt(self, now: float) -> None:
-        """Someone who makes no calls, such as a subscriber, doubts the favourite."""
+    def handle_doubt(self, now: float, replica: int | None = None) -> None:
+        """Someone who makes no calls, such as a subscriber, doubts a replica: by default the favourite."""
         self._active_until = now + limits.PROBE_IDLE
-        health = self._replicas.health[self.favourite]
+        replica = self.favourite if replica is None else replica
+        health = self._replicas.health[replica]
         if health.may_probe() and health.pulse_due() == inf:
-            self._send(now, self.favourite, Message())
+            self._send(now, replica, Message())
+
+    def prospect(self, replica: int) -> Prospect:
+        return self._replicas.health[replica].prospect()
 
     def handle_connected(self, now: float, replica: int, round_trip: float, pulse: Pulse) -> None:
         self._replicas.health[replica] = Health(

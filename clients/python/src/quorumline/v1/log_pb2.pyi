@@ -60,7 +60,7 @@ class Answer(_message.Message):
     def __init__(self, tag: _Optional[int] = ..., append: _Optional[_Union[_append_pb2.AppendResponse, _Mapping]] = ..., get: _Optional[_Union[_read_pb2.GetResponse, _Mapping]] = ..., read: _Optional[_Union[_read_pb2.ReadResponse, _Mapping]] = ..., list: _Optional[_Union[_read_pb2.ListResponse, _Mapping]] = ..., error: _Optional[_Union[_error_pb2.Error, _Mapping]] = ...) -> None: ...
 
 class Pulse(_message.Message):
-    __slots__ = ("cluster", "position", "serving", "expected_wait_us", "received", "overloaded", "only_forwards")
+    __slots__ = ("cluster", "position", "serving", "expected_wait_us", "received", "overloaded", "only_forwards", "behind_at")
     CLUSTER_FIELD_NUMBER: _ClassVar[int]
     POSITION_FIELD_NUMBER: _ClassVar[int]
     SERVING_FIELD_NUMBER: _ClassVar[int]
@@ -68,6 +68,7 @@ class Pulse(_message.Message):
     RECEIVED_FIELD_NUMBER: _ClassVar[int]
     OVERLOADED_FIELD_NUMBER: _ClassVar[int]
     ONLY_FORWARDS_FIELD_NUMBER: _ClassVar[int]
+    BEHIND_AT_FIELD_NUMBER: _ClassVar[int]
     cluster: int
     position: int
     serving: bool
@@ -75,4 +76,5 @@ class Pulse(_message.Message):
     received: int
     overloaded: bool
     only_forwards: bool
-    def __init__(self, cluster: _Optional[int] = ..., position: _Optional[int] = ..., serving: _Optional[bool] = ..., expected_wait_us: _Optional[int] = ..., received: _Optional[int] = ..., overloaded: _Optional[bool] = ..., only_forwards: _Optional[bool] = ...) -> None: ...
+    behind_at: int
+    def __init__(self, cluster: _Optional[int] = ..., position: _Optional[int] = ..., serving: _Optional[bool] = ..., expected_wait_us: _Optional[int] = ..., received: _Optional[int] = ..., overloaded: _Optional[bool] = ..., only_forwards: _Optional[bool] = ..., behind_at: _Optional[int] = ...) -> None: ...

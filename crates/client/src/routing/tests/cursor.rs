@@ -6,7 +6,7 @@ use quorumline_api::{Code, Error, SubscribeResponse, subscribe_response::Part};
 
 use crate::Start;
 use crate::limits::{DETOUR, FOLLOWER_LAG_MAX};
-use crate::routing::{ConnectionId, Cursor, Routes};
+use crate::routing::{ConnectionId, Cursor, Prospect, Routes};
 
 const STEP: Duration = Duration::from_millis(20);
 const TCP: u64 = 0;
@@ -28,6 +28,10 @@ impl Routes for Two {
 
     fn connection(&self, replica: usize) -> Option<ConnectionId> {
         Some(ConnectionId { replica, generation: self.quic })
+    }
+
+    fn prospect(&self, _: usize) -> Prospect {
+        Prospect::default()
     }
 
     fn is_open(&self, connection: ConnectionId) -> bool {
@@ -168,6 +172,10 @@ fn a_follower_waits_only_a_while_for_a_source_that_is_away_before_it_takes_a_sna
 
         fn connection(&self, replica: usize) -> Option<ConnectionId> {
             (replica == 0).then_some(ConnectionId { replica, generation: TCP })
+        }
+
+        fn prospect(&self, _: usize) -> Prospect {
+            Prospect::default()
         }
     }
     let asks = asks_when_trimmed(&FirstOfTwo, [Duration::ZERO, STEP, DETOUR, DETOUR]);

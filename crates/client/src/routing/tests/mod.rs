@@ -4,6 +4,7 @@ mod backlog;
 mod cursor;
 mod minority;
 mod ordered;
+mod placement;
 mod recorder;
 mod situations;
 mod world;

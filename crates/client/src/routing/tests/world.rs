@@ -251,6 +251,7 @@ impl Replica {
             received: self.received,
             overloaded: self.overloaded,
             only_forwards: false,
+            behind_at: None,
         }
     }
 }

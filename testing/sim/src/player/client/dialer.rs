@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use quorumline_client::limits::{CONNECTION_PATIENCE, REDIAL, backoff};
+use quorumline_client::limits::{CONNECTION_PATIENCE, HEAVY_MEMORY, REDIAL, backoff};
 use quorumline_lab::scenario::Site;
 use quorumline_network::tcp::{End, Status};
 use quorumline_network::{Kind, Time};
@@ -32,6 +32,13 @@ enum State {
     },
 }
 
+/// The second connection, which carries only the log.
+#[derive(Clone, Copy)]
+struct Quic {
+    connection: ConnectionNumber,
+    is_up: bool,
+}
+
 pub struct Dialer {
     home: Site,
     pub ends: Ends,
@@ -40,16 +47,39 @@ pub struct Dialer {
     began: Time,
     failures: u32,
     patience: Duration,
+    quic: Option<Quic>,
+    /// Until when it is wanted.
+    quic_until: Time,
 }
 
 impl Dialer {
     pub fn new(home: Site, ends: Ends, kind: Kind) -> Dialer {
         let state = State::Resting { until: Time::ZERO };
-        Dialer { home, ends, kind, state, began: Time::ZERO, failures: 0, patience: CONNECTION_PATIENCE }
+        let (began, patience) = (Time::ZERO, CONNECTION_PATIENCE);
+        Dialer { home, ends, kind, state, began, failures: 0, patience, quic: None, quic_until: Time::ZERO }
     }
 
     pub fn connection(&self) -> Option<ConnectionNumber> {
         if let State::Up { connection } = self.state { Some(connection) } else { None }
+    }
+
+    pub fn quic(&self) -> Option<ConnectionNumber> {
+        self.quic.filter(|quic| quic.is_up).map(|quic| quic.connection)
+    }
+
+    pub fn wish_for_quic(&mut self, env: &mut Env) {
+        self.quic_until = env.now + HEAVY_MEMORY;
+        self.tick_quic(env);
+    }
+
+    fn tick_quic(&mut self, env: &mut Env) {
+        if env.now >= self.quic_until || self.connection().is_none() {
+            self.quic.take().inspect(|quic| env.close(quic.connection, End::Client));
+        } else if self.quic.is_none() {
+            let connection = env.connect_quic(self.home, self.ends, self.kind);
+            env.send(connection, End::Client, Frame::OpenPipeline);
+            self.quic = Some(Quic { connection, is_up: false });
+        }
     }
 
     pub fn next_tick(&self) -> Time {
@@ -62,6 +92,7 @@ impl Dialer {
     }
 
     pub fn tick(&mut self, env: &mut Env) {
+        self.tick_quic(env);
         match self.state {
             _ if env.now < self.next_tick() => {}
             State::Resting { .. } => {
@@ -100,6 +131,7 @@ impl Dialer {
 
     /// If this was the pulse that opens the pipeline, returns the round trip that it took.
     pub fn handle_pulse(&mut self, now: Time, number: ConnectionNumber) -> Option<Duration> {
+        self.quic.iter_mut().for_each(|quic| quic.is_up |= quic.connection == number);
         let State::Opening { connection, since } = self.state else { return None };
         (connection == number).then(|| {
             (self.state, self.patience) = (State::Up { connection }, CONNECTION_PATIENCE);
@@ -112,6 +144,7 @@ impl Dialer {
         self.failures = if env.now - self.began > CONNECTION_PATIENCE { 0 } else { self.failures + 1 };
         let pause = backoff(self.failures).mul_f64(env.rng.random_range(0.5..1.5));
         self.state = State::Resting { until: env.now + pause };
+        self.tick_quic(env);
     }
 
     fn connections(&self) -> impl Iterator<Item = ConnectionNumber> + use<> {

@@ -11,7 +11,7 @@ use quorumline_api::answer::Response;
 use quorumline_api::{PipelineResponse, RequestId};
 use quorumline_client::limits::{CALL_OVERHEAD_BYTES, IDENTITY_IDLE, OPEN_BYTES_MAX};
 use quorumline_client::routing::{
-    CallId, ConnectionId, Failure, Order, Output, Router, Routes, Seen, call_of,
+    CallId, ConnectionId, Failure, Order, Output, Prospect, Router, Routes, Seen, call_of,
 };
 use quorumline_lab::history::Position;
 use quorumline_lab::scenario::{Network, Site};
@@ -80,7 +80,16 @@ impl Routes for View<'_> {
     }
 
     fn connection(&self, replica: usize) -> Option<ConnectionId> {
-        self.1[replica].connection().map(|number| ConnectionId { replica, generation: number.into() })
+        let number = self.1[replica].quic().or(self.1[replica].connection())?;
+        Some(ConnectionId { replica, generation: number.into() })
+    }
+
+    fn prospect(&self, replica: usize) -> Prospect {
+        self.0.prospect(replica)
+    }
+
+    fn is_open(&self, ConnectionId { replica, generation }: ConnectionId) -> bool {
+        [self.1[replica].quic(), self.1[replica].connection()].contains(&Some(generation as ConnectionNumber))
     }
 }
 
@@ -213,8 +222,11 @@ impl Client {
             outputs.into_iter().for_each(|output| self.carry_out(env, output));
             return env.agenda.wake(Actor::Client(self.number as u32), next);
         }
-        if self.subscriber.as_mut().is_some_and(|subscriber| subscriber.poll_doubt(env.now)) {
+        if let Some(subscriber) = &mut self.subscriber
+            && subscriber.cursor.poll_doubt(env.now)
+        {
             self.router.handle_doubt(env.now);
+            subscriber.endpoint().inspect(|&source| self.router.handle_doubt_of(env.now, source));
         }
         let favourite = self.router.favourite();
         self.admit_orders(env.now);
@@ -231,6 +243,9 @@ impl Client {
         let mut next = self.dialers.iter().map(Dialer::next_tick).fold(self.router.next_tick(), Time::min);
         if let Some(subscriber) = &mut self.subscriber {
             next = next.min(subscriber.tick(env, &View(&self.router, &self.dialers), self.seen.position()));
+            for replica in subscriber.cursor.poll_quic_wishes(env.now, &View(&self.router, &self.dialers)) {
+                self.dialers[replica].wish_for_quic(env);
+            }
         }
         if !self.waiting_for_room.is_empty() {
             next = env.now;

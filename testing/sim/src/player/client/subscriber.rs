@@ -19,7 +19,7 @@ pub enum News {
 }
 
 pub struct Subscriber {
-    cursor: Cursor,
+    pub cursor: Cursor,
     source: Option<ConnectionId>,
     /// When to ask the source, if it has yet to be asked.
     opens_at: Option<Time>,
@@ -68,17 +68,12 @@ impl Subscriber {
         }
     }
 
-    /// Whether the router should check on its favourite.
-    pub fn poll_doubt(&mut self, now: Time) -> bool {
-        self.cursor.poll_doubt(now)
-    }
-
     /// Moves the stream to where the cursor wants it. Returns when to look again.
     pub fn tick(&mut self, env: &mut Env, routes: &impl Routes, seen: Position) -> Time {
         let number = |source: ConnectionId| source.generation as ConnectionNumber;
         let wanted = self.cursor.choose(env.now, routes);
         if wanted != self.source {
-            if let Some(old) = self.source.filter(|old| routes.connection(old.replica) == Some(*old)) {
+            if let Some(old) = self.source.filter(|old| routes.is_open(*old)) {
                 env.send(number(old), End::Client, Frame::Unsubscribe);
             }
             (self.source, self.stream) = (wanted, self.stream + 1);
@@ -90,6 +85,8 @@ impl Subscriber {
             let request = self.cursor.request(CLUSTER, seen);
             env.send(number(source), End::Client, Frame::Subscribe { stream: self.stream, request });
         }
-        self.cursor.next_doubt().min(self.opens_at.unwrap_or(Time::MAX))
+        let stays_until =
+            Some(self.cursor.stays_until()).filter(|until| *until > env.now).unwrap_or(Time::MAX);
+        self.cursor.next_doubt().min(stays_until).min(self.opens_at.unwrap_or(Time::MAX))
     }
 }

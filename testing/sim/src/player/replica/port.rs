@@ -120,7 +120,7 @@ impl Port {
                     }
                 }
                 (Frame::Subscribe { stream, request }, Some(session)) => {
-                    session.subscribe(env.now, stream, request.from);
+                    session.subscribe(env.now, stream, request.from, !env.connections.is_quic(number));
                     self.subscribed.insert(number);
                 }
                 (Frame::Ack { stream }, Some(session)) => session.handle_ack(env.now, stream),
@@ -261,6 +261,7 @@ impl Port {
                 overloaded: pulse.overloaded,
                 only_forwards: false,
                 received: 0,
+                behind_at: pulse.lag.behind_at(backend.store.head().position),
             }
         };
         if let Some(session) = self.sessions.get_mut(&number) {

@@ -10,7 +10,7 @@ use quorumline_api::answer::Response;
 use quorumline_api::limits::{HEARTBEAT_INTERVAL, PULSE_INTERVAL};
 use quorumline_api::{Answer, Error, PipelineRequest, PipelineResponse, Pulse, SubscribeResponse};
 use quorumline_feed::FeedWindow;
-use quorumline_feed::limits::FEED_SPACING;
+use quorumline_feed::limits::{FEED_SPACING, SUBSCRIPTION_BYTES_MAX};
 use quorumline_lab::history::Position;
 use quorumline_network::Time;
 use quorumline_network::tcp::End;
@@ -36,7 +36,8 @@ struct Feed {
     position: Position,
     not_before: Time,
     heartbeat_due: Time,
-    window: FeedWindow,
+    /// Over QUIC, the connection does the pacing.
+    window: Option<FeedWindow>,
 }
 
 impl Session {
@@ -65,14 +66,17 @@ impl Session {
         self.timings.push(timing);
     }
 
-    pub fn subscribe(&mut self, now: Time, stream: u64, from: Position) {
-        let window = FeedWindow::default();
+    pub fn subscribe(&mut self, now: Time, stream: u64, from: Position, is_paced: bool) {
+        let window = is_paced.then(FeedWindow::default);
         self.feed = Some(Feed { stream, position: from - 1, not_before: now, heartbeat_due: now, window });
     }
 
     pub fn handle_ack(&mut self, now: Time, stream: u64) {
         if let Some(feed) = self.feed.as_mut().filter(|feed| feed.stream == stream) {
-            feed.window.handle_ack(now).expect("a subscriber acknowledges only when asked");
+            feed.window
+                .as_mut()
+                .and_then(|window| window.handle_ack(now).ok())
+                .expect("a subscriber acknowledges only when asked");
         }
     }
 
@@ -122,13 +126,16 @@ impl Session {
 
 impl Feed {
     fn next_response(&mut self, now: Time, store: &Store) -> Result<SubscribeResponse, Error> {
-        let read = read_log(store, self.position + 1, RESPONSE_ENTRIES_MAX, self.window.response_bytes())?;
+        let bytes_max = self.window.as_ref().map_or(SUBSCRIPTION_BYTES_MAX, FeedWindow::response_bytes);
+        let read = read_log(store, self.position + 1, RESPONSE_ENTRIES_MAX, bytes_max)?;
         self.position = read.next - 1;
         self.not_before = now + FEED_SPACING * u32::from(read.next > read.position);
         self.heartbeat_due = now + HEARTBEAT_INTERVAL;
         let (entries, position, head) = (read.entries, self.position, read.position);
         let response = SubscribeResponse { entries, position, head, ..SubscribeResponse::default() };
-        Ok(SubscribeResponse { wants_ack: self.window.handle_sent(now, response.encoded_len()), ..response })
+        let wants_ack =
+            self.window.as_mut().is_some_and(|window| window.handle_sent(now, response.encoded_len()));
+        Ok(SubscribeResponse { wants_ack, ..response })
     }
 
     fn next_send(&self, store: &Store) -> Time {
@@ -138,6 +145,9 @@ impl Feed {
             // The replica is behind its subscriber, and says nothing until it has caught up.
             std::cmp::Ordering::Less => Time::MAX,
         };
-        self.window.next_send().map_or(Time::MAX, |allowed| allowed.max(due))
+        self.window
+            .as_ref()
+            .map_or(Some(due), FeedWindow::next_send)
+            .map_or(Time::MAX, |allowed| allowed.max(due))
     }
 }
