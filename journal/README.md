@@ -49,6 +49,7 @@ An entry is true as of its writing; [docs](../docs) describes the present.
 - [Estimating a link](estimating-a-link.md): a probe, and paying for a queue once.
 - [One uplink](one-uplink.md): six links take turns at one wire, and a crowded one routes through peers.
 - [Grants for a downlink](downlink-grants.md): only the receiver sees the sum, so it shares it out.
+- [Tunnels](tunnels.md): neighbours forward encrypted packets, in place of a relay for each kind of message.
 - [Lagging voters](lagging-voters.md): when half the replicas are catching up, and what multiplied the load.
 - [Large values ahead](values-ahead.md): six copies of one value no longer hold up the lane.
 - [Late calls](late-calls.md): a client's overdue appends yield to its fresh ones.
@@ -148,8 +149,6 @@ or client, and T is a fault of the tests. Those without a letter were found whil
 - [T3: Four tests that miss their bounds did not run](bugs/t3-missed-bounds-were-hidden.md)
 - [A replica that was away during a `vouch` cannot be the fourth of a restart](bugs/away-during-a-vouch.md)
 - [A follower that starts with half of its sources forwards only once it has caught up](bugs/follower-with-half-its-sources.md)
-- [A lagger that hears only laggers stalls a star or a chain](bugs/chain-of-laggers.md)
-- [A chain is slow after a restart, and a lagger passes on no outcomes](bugs/chains-are-slow.md)
 - [A restart beside three thin replicas can take over 3 s](bugs/restart-beside-thin-replicas.md)
 - [The WAL of a copying voter passes the bound on disk use](bugs/copying-voter-outgrows-the-bound.md)
 - [Transfers from machines whose clocks disagree fill a link's queue](bugs/lulls-need-clocks.md)
@@ -220,6 +219,8 @@ or client, and T is a fault of the tests. Those without a letter were found whil
 - [M2: A majority that included a copying replica refused every append](bugs/m2-copying-replica-gave-no-credit.md)
 - [A majority whose stores are all behind is slow to answer again](bugs/majority-whose-stores-are-all-behind.md)
 - [A slot that trickles in ends a copy of the state](bugs/trickle-ends-a-copy.md)
+- [A lagger that hears only laggers stalls a star or a chain](bugs/chain-of-laggers.md)
+- [A chain is slow after a restart, and a lagger passes on no outcomes](bugs/chains-are-slow.md)
 - [A misled lagger could mislead every replica](bugs/hearsay-spread-a-false-log.md)
 - [The simulator had no operator for a disk that a twin had accused](bugs/twin-needed-an-operator.md)
 - [A new disk asked for its vote without end](bugs/vote-asked-for-without-end.md)

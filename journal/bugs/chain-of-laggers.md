@@ -1,4 +1,6 @@
-# A lagger that hears only laggers stalls a star or a chain (open)
+# A lagger that hears only laggers stalls a star or a chain
+
+[Tunnels](../tunnels.md) have since fixed this, and its tests pass. The rest is as it was written before.
 
 **How it showed.** In two of 260 long seeds, four of seven were linked only as a star or a chain, and one that was far behind heard only a neighbour that was as far behind. While
 that neighbour's copy stood still, the star committed nothing for 50 s, and the chain only after gaps of 1, 3, 7 and 27 s. In the player, where the copies do move, appends waited for up to 11 s.

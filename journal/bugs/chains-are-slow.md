@@ -1,4 +1,6 @@
-# A chain is slow after a restart, and a lagger passes on no outcomes (open)
+# A chain is slow after a restart, and a lagger passes on no outcomes
+
+[Tunnels](../tunnels.md) have since fixed this, and its tests pass. The rest is as it was written before.
 
 The first two remained while [the chain of laggers](chain-of-laggers.md) was cured, by a fix that has been undone. Their figures are from then.
 

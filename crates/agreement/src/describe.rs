@@ -29,9 +29,7 @@ pub fn describe(message: &[u8]) -> String {
         Ok(Message::Status(fields)) => status(&fields),
         Ok(Message::Report(report)) => format!("report: durable at {}", report.durable.slot),
         Ok(Message::Register(fields)) => format!("register {}", vote(&fields)),
-        Ok(Message::Question { vote: fields, unheard }) => {
-            format!("asks {}; unheard {}", vote(&fields), list(unheard))
-        }
+        Ok(Message::Question(fields)) => format!("asks {}", vote(&fields)),
         Ok(Message::Hello(hello)) => {
             let (slot, answer) =
                 (hello.log.map(|log| log.point.slot), hello.answer.map(|answer| answer.finding));
@@ -127,8 +125,8 @@ mod tests {
         let (slot, disk) = (SlotId { number: 5, era: Default::default() }, DiskId(2));
         let vote =
             Vote { slot, disk, register: Register::opened(None), quorum: crate::identity::Quorum::MAJORITY };
-        let question = describe(&encode(&Message::Question { vote: vote.clone(), unheard: Vec::new() }));
-        assert_eq!(question, "asks 5@0000 of disk 2: step 3, first none, best none, prior none; unheard []");
+        let question = describe(&encode(&Message::Question(vote.clone())));
+        assert_eq!(question, "asks 5@0000 of disk 2: step 3, first none, best none, prior none");
         assert!(describe(&encode(&Message::Register(vote))).starts_with("register 5@0000"));
     }
 }

@@ -33,14 +33,10 @@ pub(crate) enum Message<'a> {
     Batch(EncodedBatch<'a>),
     Status(Status),
     Report(Report),
-    /// A synced register that says more than [`Status::backed`] can. Any replica may pass it on.
+    /// A synced register that says more than [`Status::backed`] can.
     Register(Vote),
-    /// The sender is stuck in a slot. The receiver votes there, and answers with its own register and with
-    /// those of the `unheard` voters, to whom it also passes the question on.
-    Question {
-        vote: Vote,
-        unheard: Vec<MemberId>,
-    },
+    /// The sender is stuck in a slot. The receiver votes there, and answers with its own register.
+    Question(Vote),
     Decided {
         slot: SlotId,
         value: Arc<Value>,
@@ -258,8 +254,7 @@ impl<'a> Message<'a> {
             }
             Self::Kept(kept) => kept.voters.len() <= MEMBERS_MAX && kept.prefixes.len() <= LANES_MAX,
             Self::RollCall(routed) => routed.is_in_range(),
-            Self::Register(vote) => is_step(vote),
-            Self::Question { vote, unheard } => is_step(vote) && unheard.len() <= MEMBERS_MAX,
+            Self::Register(vote) | Self::Question(vote) => is_step(vote),
             Self::WantBatches { gaps, .. } | Self::WantOverdueBatches { gaps, .. } => {
                 gaps.len() <= ASKED_GAPS_MAX
             }
@@ -307,7 +302,7 @@ mod tests {
     #[test]
     fn every_list_in_a_message_may_reach_its_limit_and_no_more() {
         type Make = fn(usize) -> Message<'static>;
-        let lists: [(usize, Make); 8] = [
+        let lists: [(usize, Make); 7] = [
             (LANES_MAX, |count| with_status(|status| status.lanes = vec![holding(run(1, 1), 0, 1); count])),
             (PEERS_MAX, |count| {
                 let ids = (0..count as u32).map(MemberId);
@@ -319,7 +314,6 @@ mod tests {
                 let vote_counts = vec![(DiskId(0), VoteCount::new(run(1, 1), 0..0)); count];
                 Message::Report(Report { vote_counts, ..Report::default() })
             }),
-            (MEMBERS_MAX, |count| Message::Question { vote: vote(4), unheard: vec![MemberId(0); count] }),
             (ASKED_GAPS_MAX, |count| Message::WantBatches { run: run(1, 1), gaps: vec![0..1; count] }),
             (ASKED_GAPS_MAX, |count| Message::WantOverdueBatches { run: run(1, 1), gaps: vec![0..1; count] }),
         ];
@@ -334,10 +328,7 @@ mod tests {
             [(OPENING - 1, false), (OPENING, true), (STEP_MAX - 1, true), (STEP_MAX, false)]
         {
             assert_eq!(is_taken(Message::Register(vote(step as usize))), is_valid);
-            assert_eq!(
-                is_taken(Message::Question { vote: vote(step as usize), unheard: Vec::new() }),
-                is_valid
-            );
+            assert_eq!(is_taken(Message::Question(vote(step as usize))), is_valid);
         }
     }
 }

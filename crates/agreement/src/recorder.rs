@@ -15,7 +15,7 @@ use crate::era::{Era, EraId, SlotId, Value};
 use crate::identity::Quorum;
 use crate::lane::Lanes;
 use crate::limits::SLOTS_MAX;
-use crate::members::{DiskId, MemberId};
+use crate::members::DiskId;
 use crate::message::Vote;
 use crate::slot::{OPENING, Register, Step};
 use crate::spans::Spans;
@@ -36,10 +36,6 @@ pub(crate) struct Slot {
     /// The record of the decision, if it was read from the WAL. Nothing keeps that from being deleted.
     pub decided_at: Option<Place>,
     heard: Vec<Heard>,
-    /// When we last passed on a peer's question about this slot.
-    passed_on_at: Option<Duration>,
-    /// Whose question that was, if we lag and so ask none of our own here.
-    pub asked_by: Option<MemberId>,
     /// A peer has hedged here, and needs us to vote one way or the other.
     must_vote: bool,
     /// Our strategy's guess, until we know better.
@@ -144,8 +140,8 @@ impl Recorder {
         self.slot(now, id).expects_handover = true;
     }
 
-    /// Takes another disk's register. If it is a hedge and we `must_vote`, we too will vote in the slot. Returns whether it is news.
-    pub fn hear(&mut self, now: Duration, vote: Vote, must_vote: bool) -> bool {
+    /// Takes another disk's register. If it is a hedge and we `must_vote`, we too will vote in the slot.
+    pub fn hear(&mut self, now: Duration, vote: Vote, must_vote: bool) {
         let Vote { slot: id, disk, register, quorum } = vote;
         if let Some(value) = register.backed() {
             self.hear_opening(now, id, value.clone());
@@ -156,28 +152,12 @@ impl Recorder {
         let is_newer = |old: &Heard| {
             (register.step, &register.best, old.quorum) > (old.register.step, &old.register.best, quorum)
         };
-        let is_news = slot.heard.iter().all(|old| old.disk != disk || is_newer(old));
         match slot.heard.iter_mut().find(|heard| heard.disk == disk) {
             Some(old) if is_newer(old) => *old = Heard { disk, register, quorum, held: false },
             Some(_) => {}
             None => slot.heard.push(Heard { disk, register, quorum, held: false }),
         }
         self.undelivered.insert(id);
-        is_news
-    }
-
-    pub fn note_asked_by(&mut self, now: Duration, id: SlotId, asker: MemberId) {
-        self.slot(now, id).asked_by = Some(asker);
-    }
-
-    /// Whether to pass on a question about this slot, which we do at most once in each `interval`.
-    pub fn should_pass_on(&mut self, now: Duration, id: SlotId, interval: Duration) -> bool {
-        let slot = self.slot(now, id);
-        let is_due = slot.passed_on_at.is_none_or(|at| now >= at + interval);
-        if is_due {
-            slot.passed_on_at = Some(now);
-        }
-        is_due
     }
 
     pub fn decide(&mut self, now: Duration, id: SlotId, value: Arc<Value>) {
@@ -329,11 +309,6 @@ impl Slot {
             .iter()
             .find(|heard| heard.disk == disk && heard.held)
             .map(|heard| (&heard.register, heard.quorum))
-    }
-
-    /// The same for every other disk.
-    pub fn all_delivered(&self) -> impl Iterator<Item = (DiskId, &ValueRegister, Quorum)> {
-        self.heard.iter().filter(|heard| heard.held).map(|heard| (heard.disk, &heard.register, heard.quorum))
     }
 
     pub fn has_heard_a_register(&self) -> bool {

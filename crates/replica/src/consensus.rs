@@ -24,7 +24,7 @@ pub use quorumline_agreement::{
 pub use quorumline_flow::Class;
 use quorumline_flow::{Allowance, Control, Ledger, Room};
 pub use quorumline_strategy::{Mode, PeerStatus, Settings, Status};
-use quorumline_strategy::{Parcel, Strategy};
+use quorumline_strategy::{Parcel, Strategy, Tunnel};
 use quorumline_version::ClusterVersion;
 
 pub use crate::envelope::describe;
@@ -158,6 +158,30 @@ impl Consensus {
         }
         *account += bytes;
         Ok(())
+    }
+
+    /// The same for a message that has come through a tunnel. It says nothing of the link to that peer.
+    pub fn handle_tunnelled(
+        &mut self,
+        now: Duration,
+        from: MemberId,
+        message: Bytes,
+    ) -> Result<(), Malformed> {
+        self.agreement.handle_time(now);
+        match envelope::open(message)? {
+            Opened::Strategy(_) if !self.agreement.listens_to(from) => {}
+            Opened::Strategy(message) => self.strategy.handle_tunnelled_message(now, from, &message)?,
+            Opened::Agreement { message, .. } => {
+                let heard = self.agreement.handle_message(now, from, &message)?;
+                self.strategy.handle_tunnelled_heard(now, from, heard);
+            }
+        }
+        Ok(())
+    }
+
+    /// Says to which peers there is a route through neighbours.
+    pub fn set_tunnels(&mut self, tunnel: impl Fn(MemberId) -> Option<Tunnel>) {
+        self.strategy.set_tunnels(tunnel);
     }
 
     /// The messages that it has taken, by content. Their packets are for the links to count.

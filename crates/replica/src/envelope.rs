@@ -51,6 +51,9 @@ pub fn open(message: Bytes) -> Result<Opened, Malformed> {
 
 /// What a message says, as one line for a trace.
 pub fn describe(message: &[u8]) -> String {
+    if crate::forwarding::is_forwarding_message(message) {
+        return crate::forwarding::describe(message);
+    }
     if !matches!(message, [STRATEGY | PASS_ON, ..]) {
         return quorumline_agreement::describe(message);
     }

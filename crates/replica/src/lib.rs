@@ -12,6 +12,7 @@
 //! | `replica` | the order in which the parts are called |
 //! | [`consensus`] | agreement and its strategy |
 //! | `envelope` | which of those two a peer's message is for |
+//! | `forwarding` | tunnels through neighbours, between members that have no good link |
 //! | `waiters`, `barriers` | admission, and the callers that wait for a command to be applied |
 //! | `ahead` | large values, which are sent to the peers before they enter the lane |
 //! | `outcomes` | the outcomes that replicas send each other, so that one that lags can answer its clients |
@@ -32,6 +33,7 @@ mod clocks;
 pub mod consensus;
 mod disks;
 mod envelope;
+mod forwarding;
 mod lag;
 pub mod limits;
 mod outcomes;
@@ -49,7 +51,7 @@ pub use disks::{Copying, Job, SlotAnswers, apply, backfill, catch_up, parting, s
 pub use lag::Lag;
 pub use quorumline_flow::Urgency;
 pub use repair::Repair;
-pub use replica::{BadInput, Replica, Transmit};
+pub use replica::{BadInput, Replica, Transmit, Way};
 pub use screen::{Append, Price, Screened, screen};
 pub use space::{Space, SpaceStatus};
 pub use status::{Pulse, ReplicaStatus};

@@ -112,3 +112,20 @@ pub const STAMP_INTERVAL: Duration = Duration::from_millis(20);
 pub const CLOCK_REPORT_INTERVAL: Duration = Duration::from_millis(500);
 /// How far a clock may be ahead of the median and still be believed. It covers the delay of the peers' reports.
 pub const CLOCK_AHEAD_MAX: Duration = Duration::from_secs(1);
+
+/// How often the routes through neighbours are chosen again.
+pub const ROUTES_INTERVAL: Duration = Duration::from_millis(10);
+/// Forwarded packets take at most this share of a link, and may run this far ahead of it. More are dropped.
+pub const FORWARDED_SHARE: f64 = 0.4;
+pub const FORWARDED_BURST: Duration = Duration::from_millis(250);
+/// Forwarded packets that wait for one link, or to be decrypted, and the size of each.
+pub const FORWARDED_BYTES_MAX: usize = 256 << 10;
+pub const FORWARDED_PACKET_BYTES_MAX: usize = quorumline_flow::limits::UDP_PAYLOAD_BYTES_MAX as usize;
+/// A replica's tunnels together take at most this share of the thinnest link on their routes.
+pub const TUNNELS_SHARE: f64 = 0.2;
+/// However thin its route is, a tunnel carries a status this often.
+pub const TUNNEL_STATUS_SPACING_MAX: Duration = Duration::from_millis(500);
+/// What one tunnel keeps of messages that lack pieces.
+pub const TUNNEL_KEPT_BYTES_MAX: usize = 256 << 10;
+/// For how long after its last packet we keep a route to a peer that we do not know as a member.
+pub const STRANGER_SOUGHT_FOR: Duration = Duration::from_secs(10);

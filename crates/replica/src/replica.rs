@@ -1,6 +1,7 @@
 //! The parts put together. This is the only module that calls the consensus.
 
 mod receive;
+mod send;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -12,13 +13,15 @@ use crate::consensus::{
     Members, Read, Start, Write,
 };
 use bytes::Bytes;
-use quorumline_flow::{Class, Control, Ledger, Links, Room, Urgency};
+use quorumline_flow::{Control, Ledger, Links, Room, Urgency};
 use quorumline_storage::budget::Budget;
 use quorumline_storage::store;
 
+pub use self::receive::Way;
 use crate::ahead::{Incoming, Outgoing};
 use crate::clocks::Clocks;
 use crate::disks::{Job, SlotAnswers, Unapplied, Unsynced};
+use crate::forwarding::Forwarding;
 use crate::limits::{OVERLOAD_MEMORY, STATUS_AGE_MAX, STATUS_AGE_MIN, STORE_PAUSE_MAX};
 use crate::outcomes::{Forwarded, Outcomes};
 use crate::repair::Repairs;
@@ -53,10 +56,11 @@ pub struct Replica<T> {
     consensus: Consensus,
     /// The consensus has had an input since its last tick. Most turns that only serve a link can skip it.
     has_news: bool,
-    /// The store has made room, for slots or for queued appends.
+    /// The store has made room, for slots or for queued appends, or a link has something new to pull.
     has_room: bool,
     links: Links<MemberId>,
     transmits: VecDeque<Transmit>,
+    forwarding: Forwarding,
     waiters: Waiters<T>,
     incoming: Incoming,
     outcomes: Outcomes,
@@ -126,6 +130,7 @@ impl<T> Replica<T> {
             has_room: false,
             links: Links::new(u32::from_le_bytes([a, b, c, d])),
             transmits: VecDeque::new(),
+            forwarding: Forwarding::new(me),
             waiters: Waiters::default(),
             incoming: Incoming::default(),
             outcomes: Outcomes::default(),
@@ -345,17 +350,7 @@ impl<T> Replica<T> {
                 control.insert(to, Control { messages: [ours, messages].concat(), status });
             }
         }
-        self.links.set_needed_from(|to| self.consensus.needed_from(to));
-        let ahead = &mut self.waiters.ahead;
-        self.transmits.extend(self.links.transmit(now, control, |to, class| {
-            let mut batch = || self.consensus.poll_batch(now, to, class);
-            match class {
-                Class::Lane => Some(ahead.shorten(to, batch()?)),
-                Class::CatchUp => ahead.poll_piece(to).or_else(batch),
-                Class::Repair | Class::Relay => batch(),
-                Class::Forwarded | Class::Bulk => None,
-            }
-        }));
+        self.transmit(now, control);
         while let Some((from, Forwarded { part, skipped, outcomes, position })) = self.outcomes.poll_due(now)
         {
             let (commands, mut outcomes) = (skipped..skipped + outcomes.len(), outcomes.into_iter());
@@ -477,7 +472,8 @@ impl<T> Replica<T> {
         self.outcomes
             .repeat(now, |id, slot| peers.iter().any(|peer| peer.id == id && peer.applied_slot < slot));
         let agreement = self.consensus.agreement();
-        let ahead = peers.iter().filter(|peer| !peer.late && peer.applied_slot > agreement.applied().slot());
+        let ahead =
+            peers.iter().filter(|peer| peer.is_heard() && peer.applied_slot > agreement.applied().slot());
         let run = agreement.run();
         let forgotten = self.outcomes.ask_for_overdue(
             now,
@@ -515,6 +511,7 @@ impl<T> Replica<T> {
         self.outcomes.retain_peers(|peer| self.consensus.members().get(peer).is_some());
         self.clocks.retain_peers(|peer| self.consensus.members().get(peer).is_some());
         self.incoming.retain_peers(|peer| self.consensus.members().get(peer).is_some());
+        self.consensus.set_tunnels(|to| self.forwarding.tunnel(to));
         let consensus = self.consensus.status(now);
         if self.unapplied.is_empty() && (consensus.current || !consensus.connected) {
             self.store_kept_up_at = now;

@@ -42,6 +42,7 @@ mod tests;
 
 pub use lanes::Parcel;
 pub use message::describe;
+pub use peers::Tunnel;
 pub use settings::{Mode, Settings};
 pub use status::{PeerStatus, Status};
 pub use strategy::Strategy;

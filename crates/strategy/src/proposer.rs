@@ -144,7 +144,7 @@ impl Evidence<'_> {
     /// What to propose as one of equals. Each step of such a slot waits for every batch that any proposal names. On full
     /// wires no hedge brings those sooner, so we name only what a majority holds, if we hear enough peers to know that.
     fn cut_as_equal(&self, agreement: &Agreement) -> Cut {
-        let hears_majority = self.peers.responsive().count() + 1 >= agreement.members().quorum();
+        let hears_majority = self.peers.reachable().count() + 1 >= agreement.members().quorum();
         if !self.situation.has_idle_links && hears_majority {
             self.widely_held(agreement)
         } else {
@@ -165,7 +165,7 @@ impl Evidence<'_> {
         };
         if agreement.oldest_uncovered().is_none() {
             // With nothing to do, clear the way for the next append if all can see that it is blocked.
-            let is_blocked = peers.majority_suspects(first.member) && self.is_silent(first, agreement);
+            let is_blocked = peers.is_lost(first.member) && self.is_silent(first, agreement);
             return (is_gone || is_blocked) && is_replaceable();
         }
         let seems_down =
@@ -194,7 +194,7 @@ impl Evidence<'_> {
         let Some(peer) = peers.get(first.member) else { return true };
         let opened_at = agreement.lanes().get(first).map_or(Duration::ZERO, |lane| lane.grew_at());
         let is_quiet_since = |time: Duration| now >= time + self.hedging_delay.max(peer.slack());
-        let Some(since) = peer.suspected_since() else {
+        let Some(since) = peer.suspected_since().filter(|_| !peer.is_reachable()) else {
             return (!peer.is_current() || peer.is_deaf(first.member, agreement))
                 && is_quiet_since(opened_at);
         };

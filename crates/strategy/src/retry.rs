@@ -78,7 +78,7 @@ impl Retry {
             }
             _ => {}
         }
-        let mut sources: Vec<_> = peers.up().filter(|(_, peer)| has_slot(peer, first)).collect();
+        let mut sources: Vec<_> = peers.alive().filter(|(_, peer)| has_slot(peer, first)).collect();
         sources.sort_by_key(|(_, peer)| (peer.is_suspected(), peer.distance()));
         if let Some(&(id, _)) = sources.get(self.attempts % sources.len().max(1)) {
             self.asked = Some((first, id, now));

@@ -19,7 +19,7 @@ pub(crate) struct Situation {
     pub current: bool,
     /// We are over a second of the log at peak load behind, which no loss or slow link explains.
     pub is_catching_up: bool,
-    /// The last slot that any peer that is up has applied.
+    /// The last slot that any peer that is alive has applied.
     pub furthest_applied: u64,
     /// The times that a majority has measured.
     pub pace: Pace,
@@ -34,7 +34,7 @@ pub(crate) struct Situation {
 impl Situation {
     pub fn assess(now: Duration, agreement: &Agreement, peers: &Peers, settings: &Settings) -> Self {
         let pace = *peers.pace();
-        let furthest_applied = peers.up().map(|(_, peer)| peer.applied()).max().unwrap_or(0);
+        let furthest_applied = peers.alive().map(|(_, peer)| peer.applied()).max().unwrap_or(0);
         let applied = agreement.applied().slot();
         let headroom = peers.inbound_headroom();
         Self {
@@ -59,7 +59,7 @@ fn is_heard(agreement: &Agreement, peers: &Peers) -> bool {
     let members = agreement.members();
     let hears_majority =
         |peer: &Peer| members.voters().filter(|(id, _)| !peer.suspects(*id)).count() >= members.quorum();
-    let hearing = peers.responsive().filter(|(_, peer)| peer.is_voting() && !peer.suspects(agreement.me()));
+    let hearing = peers.reachable().filter(|(_, peer)| peer.is_voting() && peer.hears(agreement.me()));
     hearing.count() + 1 >= members.quorum()
         || peers.responsive().any(|(_, peer)| !peer.suspects(agreement.me()) && hears_majority(peer))
 }
@@ -77,9 +77,8 @@ pub(crate) fn hears_majority_of(
 ) -> bool {
     let members = agreement.members();
     let voters = || members.voters().map(|(id, _)| id).filter(|id| count(*id));
-    let is_responsive =
-        |id: &MemberId| peers.get(*id).map_or(*id == agreement.me(), |peer| !peer.is_suspected());
-    voters().filter(is_responsive).count() >= members.quorum()
+    let is_reachable = |id: &MemberId| peers.get(*id).map_or(*id == agreement.me(), Peer::is_reachable);
+    voters().filter(is_reachable).count() >= members.quorum()
         || peers
             .responsive()
             .any(|(_, peer)| voters().filter(|id| !peer.suspects(*id)).count() >= members.quorum())

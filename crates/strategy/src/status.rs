@@ -78,8 +78,10 @@ pub struct PeerStatus {
     pub id: MemberId,
     /// The last round trip measured.
     pub round_trip: Option<Duration>,
-    /// Its heartbeat is overdue.
+    /// Its heartbeat is overdue on our link.
     pub late: bool,
+    /// It is late, but we hear it through a tunnel.
+    pub tunnelled: bool,
     /// It said that it is not catching up.
     pub current: bool,
     /// The last slot that it said it had applied.
@@ -91,12 +93,18 @@ pub struct PeerStatus {
 }
 
 impl PeerStatus {
+    /// Whether we hear it, on our link or through a tunnel.
+    pub fn is_heard(&self) -> bool {
+        !self.late || self.tunnelled
+    }
+
     pub(crate) fn of(id: MemberId, peer: &Peer, wait: Duration, has_asked: bool) -> Self {
         let round_trips = peer.measurements.links.iter();
         Self {
             id,
             round_trip: peer.reported_round_trips().map(|[measured, _]| measured),
             late: peer.is_suspected(),
+            tunnelled: peer.is_tunnelled(),
             current: peer.is_current(),
             applied_slot: peer.applied(),
             round_trips: round_trips.map(|link| (link.to, link.round_trip)).collect(),

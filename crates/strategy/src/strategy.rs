@@ -13,7 +13,7 @@ use crate::lanes::{Arrivals, Fetcher, Parcel, Spread, Supplies};
 use crate::message::{Heartbeat, Message, RelayOrder, Stamp};
 use crate::meters::Meters;
 use crate::order::Ordering;
-use crate::peers::{Pace, Peers};
+use crate::peers::{Pace, Peers, Tunnel};
 use crate::proposer::{Evidence, Proposer};
 use crate::retry::Retry;
 use crate::settings::Settings;
@@ -123,6 +123,41 @@ impl Strategy {
             }
         }
         Ok(())
+    }
+
+    /// Agreement has taken a message that came through a tunnel.
+    pub fn handle_tunnelled_heard(&mut self, now: Duration, from: MemberId, heard: Heard) {
+        self.set_clock(now);
+        match heard {
+            Heard::Removed => self.is_told_removed = true,
+            Heard::Status(status) => self.peers.handle_tunnelled_status(now, from, status),
+            _ => {}
+        }
+    }
+
+    /// Takes a message from a peer's strategy that came through a tunnel. What it says about batches is of no use.
+    pub fn handle_tunnelled_message(
+        &mut self,
+        now: Duration,
+        from: MemberId,
+        message: &[u8],
+    ) -> Result<(), Malformed> {
+        self.set_clock(now);
+        match Message::decode(message)? {
+            Message::Measurements(measurements) => self.peers.handle_measurements(from, measurements),
+            Message::Heartbeat(heartbeat) => {
+                if heartbeat.working {
+                    self.cadence.note_work(now);
+                }
+                self.peers.handle_tunnelled_heartbeat(now, from, heartbeat);
+            }
+        }
+        Ok(())
+    }
+
+    /// Says to which peers there is a route through neighbours.
+    pub fn set_tunnels(&mut self, tunnel: impl Fn(MemberId) -> Option<Tunnel>) {
+        self.peers.set_tunnels(tunnel);
     }
 
     /// The relays that a peer which welcomes hedges asks for without naming them: the lanes whose owners we both have just
@@ -366,16 +401,16 @@ impl Strategy {
         self.copy_patience.has_run_out() || catch_up::should_abandon(asked, agreement, &self.peers)
     }
 
-    /// The replicas that are responsive and current, and that hear us. We may be among them.
+    /// The replicas that are reachable and current, and that hear us. We may be among them.
     pub fn ready(&self, me: MemberId) -> Vec<MemberId> {
-        let peers = self.peers.responsive().filter(|(_, peer)| peer.is_current() && !peer.suspects(me));
+        let peers = self.peers.reachable().filter(|(_, peer)| peer.is_current() && peer.hears(me));
         peers.map(|(id, _)| id).chain(self.situation.current.then_some(me)).collect()
     }
 
     /// The peers that some responsive member hears. Just after our start, the others know better than we do.
     pub fn alive(&self) -> Vec<MemberId> {
         let is_heard =
-            |id: &MemberId| self.peers.responsive().any(|(_, peer)| peer.is_member && !peer.suspects(*id));
+            |id: &MemberId| self.peers.reachable().any(|(_, peer)| peer.is_member && !peer.suspects(*id));
         self.peers.all().map(|(id, _)| id).filter(is_heard).collect()
     }
 

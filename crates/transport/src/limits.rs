@@ -74,3 +74,6 @@ pub const STREAM_UPSTREAM_BYTES_MAX: u32 = 8 << 10;
 pub const STREAM_BUFFERED_WINDOWS: u64 = 4;
 /// A stream fails when nothing has arrived for this long, or for three of QUIC's probe timeouts if that is longer.
 pub const STREAM_SILENCE_MAX: Duration = Duration::from_secs(4);
+
+/// Packets that neighbours have forwarded to us, and that wait for the transport's thread. More are dropped.
+pub const FORWARDED_PACKETS_MAX: usize = 4096;

@@ -5,6 +5,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use bytes::Bytes;
 use parking_lot::{Mutex, RwLock};
 use quinn_proto::{ConnectionError, TransportErrorCode, VarInt};
 use quorumline_version::ClusterVersion;
@@ -15,7 +16,7 @@ use tokio::task::JoinHandle;
 use tracing::{debug, warn};
 
 use crate::certificates::peer_name;
-use crate::endpoint::{Connection, Endpoint, Incoming};
+use crate::endpoint::{Connection, Endpoint, Incoming, forwarded};
 use crate::handshakes::Handshakes;
 use crate::limits::LINKS_MAX;
 use crate::link::Link;
@@ -25,7 +26,7 @@ use crate::{CertificateError, Credentials, Event, Identity, PeerId, Request, bul
 
 const WARNING_SPACING: Duration = Duration::from_secs(5);
 
-pub type Deliver = Box<dyn Fn(PeerId, Event) + Send + Sync>;
+pub type Deliver = Arc<dyn Fn(PeerId, Event) + Send + Sync>;
 
 pub struct Node {
     pub runtime: Handle,
@@ -36,7 +37,7 @@ pub struct Node {
     member: PeerId,
     endpoint: Endpoint,
     tls: RwLock<Tls>,
-    links: RwLock<BTreeMap<PeerId, Arc<Link>>>,
+    links: RwLock<BTreeMap<(Purpose, PeerId), Arc<Link>>>,
     next_warning: Mutex<Instant>,
 }
 
@@ -54,6 +55,8 @@ impl Node {
         deliver: Deliver,
         requests: mpsc::Sender<Request>,
     ) -> Node {
+        let forward = deliver.clone();
+        endpoint.set_forward(Box::new(move |peer, packets| forward(peer, Event::Encrypted(packets))));
         Node {
             runtime: Handle::current(),
             deliver,
@@ -69,9 +72,22 @@ impl Node {
     }
 
     pub fn link(&self, peer: PeerId) -> Option<Arc<Link>> {
-        self.links.read().get(&peer).cloned()
+        self.links.read().get(&(Purpose::Live, peer)).cloned()
     }
 
+    /// Our tunnel to this peer. We open one to any member, and another peer must have opened it.
+    pub fn tunnel(self: &Arc<Self>, peer: PeerId) -> Option<Arc<Link>> {
+        let (mut links, key) = (self.links.write(), (Purpose::Tunnel, peer));
+        if links.get(&(Purpose::Live, peer)).is_some_and(|link| link.is_listed()) {
+            let tunnel = links.entry(key).or_insert_with(|| Link::open(self, peer, Purpose::Tunnel));
+            if !tunnel.is_listed() {
+                tunnel.set_address(Some(forwarded::address_of(peer).to_string()));
+            }
+        }
+        links.get(&key).cloned()
+    }
+
+    /// The tunnels are among them.
     pub fn links(&self) -> Vec<Arc<Link>> {
         self.links.read().values().cloned().collect()
     }
@@ -81,17 +97,19 @@ impl Node {
         self.versions.retain_peers(|peer| addresses.contains_key(&peer));
         let mut links = self.links.write();
         for &peer in addresses.keys() {
-            links.entry(peer).or_insert_with(|| Link::open(self, peer));
+            links.entry((Purpose::Live, peer)).or_insert_with(|| Link::open(self, peer, Purpose::Live));
         }
-        for link in links.values() {
-            link.set_address(addresses.remove(&link.peer));
+        for link in
+            links.values().filter(|link| link.purpose == Purpose::Live || !addresses.contains_key(&link.peer))
+        {
+            link.set_address(addresses.get(&link.peer).cloned());
         }
     }
 
     /// Forgets a link that has no address and no connection, and says whether it did.
     pub fn forget_if_unused(&self, link: &Link) -> bool {
         let mut links = self.links.write();
-        link.is_unused() && links.remove(&link.peer).is_some()
+        link.is_unused() && links.remove(&(link.purpose, link.peer)).is_some()
     }
 
     pub fn reload(&self, credentials: &Credentials) -> Result<(), CertificateError> {
@@ -134,7 +152,7 @@ impl Node {
     }
 
     pub fn can_reach(&self, address: SocketAddr) -> bool {
-        address.is_ipv4() || self.endpoint.local_addr().is_ipv6()
+        address.is_ipv4() || forwarded::peer_at(address).is_some() || self.endpoint.local_addr().is_ipv6()
     }
 
     /// One handshake, for as long as it takes. TLS checks that this very member answers.
@@ -163,6 +181,17 @@ impl Node {
             handshakes.handle_incoming(incoming, member, |incoming| self.greet(incoming));
         };
         self.endpoint.receive(answer).await;
+    }
+
+    /// Takes the packets that neighbours have forwarded. Their handshakes have budgets of their own, which no stranger reaches.
+    pub async fn accept_forwarded(self: Arc<Self>, mut packets: mpsc::Receiver<(PeerId, Bytes)>) {
+        let mut handshakes = Handshakes::default();
+        while let Some((from, packet)) = packets.recv().await {
+            if let Some(incoming) = self.endpoint.handle_forwarded(from, &packet) {
+                let member = self.link(from).is_some_and(|link| link.is_listed()).then_some(from);
+                handshakes.handle_incoming(incoming, member, |incoming| self.greet(incoming));
+            }
+        }
     }
 
     fn greet(self: &Arc<Self>, incoming: Incoming<'_>) -> JoinHandle<()> {
@@ -198,17 +227,21 @@ impl Node {
             }
             None => return Err("the certificate is not a peer's, or is revoked".into()),
         };
+        if forwarded::peer_at(connection.remote_address()).is_some_and(|origin| origin != peer) {
+            return Err(format!("member {peer} has had its packets forwarded in another's name"));
+        }
+        let key = (if purpose == Purpose::Tunnel { purpose } else { Purpose::Live }, peer);
         let mut links = self.links.write();
         self.versions.enforce(connection)?;
-        if matches!(purpose, Purpose::Bulk) && !links.get(&peer).is_some_and(|link| link.is_listed()) {
+        if matches!(purpose, Purpose::Bulk) && !links.get(&key).is_some_and(|link| link.is_listed()) {
             return Err(bulk::NOT_A_MEMBER.into());
         }
-        if links.len() >= LINKS_MAX && !links.contains_key(&peer) {
+        if links.len() >= LINKS_MAX && !links.contains_key(&key) {
             return Err(format!("already linked to {LINKS_MAX} peers"));
         }
-        let link = links.entry(peer).or_insert_with(|| Link::open(self, peer));
+        let link = links.entry(key).or_insert_with(|| Link::open(self, peer, key.0));
         match purpose {
-            Purpose::Live => link.adopt(self, connection.clone()),
+            Purpose::Live | Purpose::Tunnel => link.adopt(self, connection.clone()),
             Purpose::Bulk => bulk::serve(self, link, connection.clone()),
         }
         Ok(())

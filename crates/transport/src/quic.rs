@@ -25,7 +25,7 @@ use socket2::{Domain, Socket, Type};
 
 use crate::bulk::BulkWindows;
 use crate::certificates::{Undated, fingerprint, peer_name};
-use crate::endpoint::{Connection, Endpoint, Incoming, Patient, Watched};
+use crate::endpoint::{Connection, Endpoint, Incoming, Patient, Watched, forwarded};
 use crate::limits::*;
 use crate::{CertificateError, Credentials, Identity, ShortChains, Signatures, versions};
 
@@ -34,17 +34,21 @@ pub const IDLE_TIMEOUT: Duration = Duration::from_secs(20 * 60);
 const CONNECTION_ID_BYTES: usize = 4;
 
 /// What a connection is for.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Purpose {
     Live,
     Bulk,
+    /// Like a live one, but neighbours forward its packets.
+    Tunnel,
 }
 
 impl Purpose {
     /// The two need different settings before TLS has said which is meant, so the dialler also says
     /// it in the first byte of the connection ID that it makes up.
     pub fn of(incoming: &Incoming<'_>) -> Purpose {
-        if incoming.orig_dst_cid().first() == Some(&(Purpose::Bulk as u8)) {
+        if forwarded::peer_at(incoming.remote_address()).is_some() {
+            Purpose::Tunnel
+        } else if incoming.orig_dst_cid().first() == Some(&(Purpose::Bulk as u8)) {
             Purpose::Bulk
         } else {
             Purpose::Live
@@ -62,6 +66,7 @@ impl Purpose {
         match self {
             Purpose::Live => versions::protocols("live"),
             Purpose::Bulk => versions::protocols("bulk"),
+            Purpose::Tunnel => versions::protocols("tunnel"),
         }
     }
 
@@ -74,6 +79,11 @@ impl Purpose {
                     .max_concurrent_bidi_streams(VarInt::from_u32(0))
                     .datagram_send_buffer_size(SEND_BUFFER_BYTES)
                     .datagram_receive_buffer_size(Some(INBOX_BYTES_MAX));
+                settings
+            }
+            Purpose::Tunnel => {
+                let mut settings = Purpose::Live.settings();
+                settings.mtu_discovery_config(None);
                 settings
             }
             Purpose::Bulk => {
@@ -144,7 +154,7 @@ pub struct Tls {
     /// The fingerprints of keys that are not trusted, whoever has certified them.
     pub revoked: Arc<BTreeSet<String>>,
     /// By [`Purpose`].
-    configs: [(quinn_proto::ClientConfig, Arc<quinn_proto::ServerConfig>); 2],
+    configs: [(quinn_proto::ClientConfig, Arc<quinn_proto::ServerConfig>); 3],
 }
 
 impl Tls {
@@ -189,8 +199,8 @@ impl Tls {
             .with_single_cert(chain, key)?;
         // A resumed session would skip the check of a certificate that we may no longer trust.
         server.send_tls13_tickets = 0;
-        let configs =
-            [Purpose::Live, Purpose::Bulk].map(|purpose| configs(purpose, client.clone(), server.clone()));
+        let configs = [Purpose::Live, Purpose::Bulk, Purpose::Tunnel]
+            .map(|purpose| configs(purpose, client.clone(), server.clone()));
         Ok(Tls { signatures, revoked: Arc::default(), configs })
     }
 
@@ -224,7 +234,7 @@ fn configs(
         Arc::new(QuicClientConfig::try_from(client).expect(HAS_AES));
     let mut server: Arc<dyn crypto::ServerConfig> =
         Arc::new(QuicServerConfig::try_from(server).expect(HAS_AES));
-    if purpose == Purpose::Live {
+    if purpose != Purpose::Bulk {
         (client, server) = (Arc::new(Patient(client)), Arc::new(Patient(server)));
     }
     let mut client = quinn_proto::ClientConfig::new(client);

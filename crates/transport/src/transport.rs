@@ -13,9 +13,9 @@ use tokio::runtime::Runtime;
 use tokio::sync::{mpsc, oneshot};
 use tokio::task::JoinSet;
 
-use crate::limits::REQUESTS_MAX;
+use crate::limits::{FORWARDED_PACKETS_MAX, REQUESTS_MAX};
 use crate::node::{Node, hang_up};
-use crate::quic::{self, Tls};
+use crate::quic::{self, Purpose, Tls};
 use crate::{
     CertificateError, Credentials, Identity, LinkStats, PeerId, Request, RequestError, bulk, versions,
 };
@@ -33,7 +33,7 @@ pub enum StartError {
     Thread(#[from] io::Error),
 }
 
-/// News of the live link to one peer.
+/// News of the live link to one peer, or of the tunnel to it.
 #[derive(Debug)]
 pub enum Event {
     /// There is a connection, which takes datagrams of this size. It comes again when the size changes,
@@ -43,6 +43,10 @@ pub enum Event {
     Disconnected,
     /// Datagrams that were read together, and when.
     Datagrams { datagrams: Vec<Bytes>, arrived_at: Instant },
+    /// Packets of the tunnel, which neighbours should forward to the peer.
+    Encrypted(Vec<Bytes>),
+    /// Datagrams that the peer has sent through the tunnel.
+    Decrypted(Vec<Bytes>),
 }
 
 /// A replica's links to its peers. They run on a thread of their own until the last clone is dropped.
@@ -51,6 +55,7 @@ pub struct Transport {
     /// The thread's tasks own the node, so that the port is free once the thread has ended.
     node: Weak<Node>,
     thread: Arc<Thread>,
+    forwarded: mpsc::Sender<(PeerId, Bytes)>,
     member: PeerId,
     local_address: SocketAddr,
 }
@@ -79,10 +84,12 @@ impl Transport {
             quic::bind(listen, credentials, &tls).map_err(|error| StartError::Listen(listen, error))?;
         let local_address = endpoint.local_addr();
         let (requests, incoming_requests) = mpsc::channel(REQUESTS_MAX as usize);
-        let node = Arc::new(Node::new(cluster, member, endpoint, tls, Box::new(deliver), requests));
+        let node = Arc::new(Node::new(cluster, member, endpoint, tls, Arc::new(deliver), requests));
         let thread =
             Arc::new(Thread { node: Arc::downgrade(&node), running: Mutex::new(Some((stop, join))) });
-        let transport = Transport { node: Arc::downgrade(&node), thread, member, local_address };
+        let (forwarded, packets) = mpsc::channel(FORWARDED_PACKETS_MAX);
+        let transport = Transport { node: Arc::downgrade(&node), thread, forwarded, member, local_address };
+        handle.spawn(node.clone().accept_forwarded(packets));
         handle.spawn(node.accept());
         Ok((transport, incoming_requests))
     }
@@ -103,6 +110,19 @@ impl Transport {
         if let Some(link) = self.node.upgrade().and_then(|node| node.link(to)) {
             link.enqueue(datagrams);
         }
+    }
+
+    /// Sends datagrams through the tunnel to a peer, which is a connection whose packets come out as [`Event::Encrypted`].
+    /// The first call begins its handshake, and the datagrams are lost until that has ended.
+    pub fn encrypt(&self, to: PeerId, datagrams: Vec<Bytes>) {
+        if let Some(tunnel) = self.node.upgrade().and_then(|node| node.tunnel(to)) {
+            tunnel.enqueue(datagrams);
+        }
+    }
+
+    /// Takes a packet that neighbours have forwarded. If it really is this peer's, its datagrams come out as [`Event::Decrypted`].
+    pub fn decrypt(&self, from: PeerId, packet: Bytes) {
+        let _ = self.forwarded.try_send((from, packet));
     }
 
     /// Closes every connection with a peer, and tells it why. Either end may dial again.
@@ -159,7 +179,8 @@ impl Transport {
     }
 
     pub fn stats(&self) -> Vec<LinkStats> {
-        self.node.upgrade().map_or(Vec::new(), |node| node.links().iter().map(|link| link.stats()).collect())
+        let links = self.node.upgrade().map_or(Vec::new(), |node| node.links());
+        links.iter().filter(|link| link.purpose == Purpose::Live).map(|link| link.stats()).collect()
     }
 
     pub fn member(&self) -> PeerId {

@@ -14,7 +14,6 @@ use crate::limits::{ASKED_GAPS_MAX, MEMBERS_MAX, OPEN_SLOTS_MAX};
 use crate::members::MemberId;
 use crate::message::Message;
 use crate::slot::{Proposal, ROUND_ONE};
-use crate::tally::Ballot;
 
 /// What a strategy would like the first proposer to propose.
 #[derive(Clone, Debug)]
@@ -147,17 +146,7 @@ impl<'a> Moves<'a> {
         }
         let slot = this.recorder.get(id).expect("the pipeline holds only known slots");
         if slot.synced.step > 0 {
-            // Every era of the pipeline has the members that the tip's has.
-            let ballot = Ballot {
-                id,
-                slot,
-                era: &this.tip.era,
-                own_disk: this.disk(),
-                own_trust: this.identity.trust(),
-                peers: &this.peers,
-            };
-            let vote = this.own_vote(id, slot.synced.clone());
-            let question = Message::Question { vote, unheard: this.tally.unheard(&ballot) };
+            let question = Message::Question(this.own_vote(id, slot.synced.clone()));
             this.peers.broadcast(&encode(&question));
         }
         if this.can_vote() {

@@ -127,14 +127,10 @@ impl Agreement {
             Message::Kept(kept) => self.peers.get_mut(from).expect("it was just heard").kept = Some(kept),
             Message::Register(vote) if self.is_open(vote.slot) => {
                 let must_vote = self.is_out_of_sight(vote.slot, from);
-                let asker =
-                    self.recorder.get(vote.slot).and_then(|slot| slot.asked_by).filter(|it| *it != from);
-                let answer = asker.map(|asker| (asker, Message::Register(vote.clone())));
-                let is_news = self.recorder.hear(self.now, vote, must_vote);
-                answer.filter(|_| is_news).inspect(|(asker, answer)| self.peers.send(*asker, answer));
+                self.recorder.hear(self.now, vote, must_vote);
             }
             Message::Decided { slot, value } if self.is_open(slot) => self.decide(slot, value),
-            Message::Question { vote, unheard } => self.handle_question(from, vote, unheard),
+            Message::Question(vote) => self.handle_question(from, vote),
             Message::WantDecided { from: first } => self.tell_decided(from, first, ASKED_SLOTS_MAX),
             Message::WantBatches { run, gaps } => {
                 return self.handle_request(from, Asker::Strategy, run, gaps);
@@ -171,7 +167,7 @@ impl Agreement {
                 held.is_some_and(|held| held.message() != encoded)
                     || batch.header.opens.as_ref().is_some_and(|(slot, value)| is_other_opening(*slot, value))
             }
-            Message::Register(vote) | Message::Question { vote, .. } => {
+            Message::Register(vote) | Message::Question(vote) => {
                 vote.register.backed().is_some_and(|value| is_other_opening(vote.slot, value))
             }
             Message::Decided { slot, value } => self.is_other_decision(*slot, value),
@@ -240,47 +236,18 @@ impl Agreement {
         Heard::Other
     }
 
-    /// Answers a peer that is stuck in a slot. It may have no link to a majority, so we also carry votes and
-    /// the question between it and the voters that it has not heard. A register means the same whoever
-    /// delivers it.
-    fn handle_question(&mut self, from: MemberId, vote: Vote, mut unheard: Vec<MemberId>) {
+    /// Answers a peer that is stuck in a slot.
+    fn handle_question(&mut self, from: MemberId, vote: Vote) {
         let id = vote.slot;
         if !self.is_open(id) {
             return self.tell_decided(from, id.number, 1);
         }
-        let is_news = self.recorder.hear(self.now, vote.clone(), true);
+        self.recorder.hear(self.now, vote, true);
         let slot = self.recorder.get(id).expect("it was just heard");
         if let Some(value) = slot.decided.clone() {
-            return self.peers.send(from, &Message::Decided { slot: id, value });
-        }
-
-        unheard.retain(|member| *member != self.me() && *member != from);
-        // If we lag, the log may have named disks that we know nothing of.
-        let voters = || self.history.applied().members().voters();
-        let is_heard =
-            |disk| disk == vote.disk || voters().any(|it| it.1 == disk && !unheard.contains(&it.0));
-        let theirs = slot.all_delivered().filter(|(disk, ..)| !is_heard(*disk));
-        let theirs = theirs.map(|(disk, register, quorum)| Vote {
-            slot: id,
-            disk,
-            register: register.clone(),
-            quorum,
-        });
-        let ours = (slot.synced.step > 0).then(|| self.own_vote(id, slot.synced.clone()));
-        for vote in theirs.chain(ours) {
-            self.peers.send(from, &Message::Register(vote));
-        }
-        // A replica that lags asks nothing of its own in this slot. So it must also ask the voters that have been heard,
-        // who may be the only way to the rest, and it hands each answer back as it comes.
-        let lags = self.tip.number + LAG_SLOTS_MAX <= id.number || self.is_behind();
-        let interval = if lags && is_news { Duration::ZERO } else { self.backstop.retry_delay() };
-        if !unheard.is_empty() && self.recorder.should_pass_on(self.now, id, interval) {
-            let question = Message::Question { vote, unheard: unheard.clone() };
-            let asked = if lags { self.peers.ids().filter(|it| *it != from).collect() } else { unheard };
-            asked.into_iter().for_each(|member| self.peers.send(member, &question));
-            if lags {
-                self.recorder.note_asked_by(self.now, id, from);
-            }
+            self.peers.send(from, &Message::Decided { slot: id, value });
+        } else if slot.synced.step > 0 {
+            self.peers.send(from, &Message::Register(self.own_vote(id, slot.synced.clone())));
         }
     }
 

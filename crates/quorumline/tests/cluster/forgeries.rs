@@ -35,7 +35,7 @@ impl Impostor {
         let deliver = move |_, event| match event {
             Event::Datagrams { datagrams, .. } => _ = sender.send(datagrams),
             Event::Connected { .. } => connected.notify_one(),
-            Event::Disconnected => {}
+            _ => {}
         };
         let (address, credentials) =
             (fresh_address().parse().unwrap(), Credentials { authority, certificate, key });
@@ -112,7 +112,10 @@ async fn a_removed_members_key_cannot_forge_a_grant_of_rights() {
         let has_worked = async || is_granted(&cluster, "accomplice").await.then_some(());
         eventually("the forgery works with a member's key", has_worked).await;
     };
+    // The source would forward the real member's packets, and the victim would hear two processes under one key.
+    cluster.pause(MEMBER);
     relay(&cluster, MEMBER, &hideout, with_a_members_key).await;
+    cluster.resume(MEMBER);
 
     let with_a_removed_key = async {
         grant(&cluster, "thief").await;

@@ -31,3 +31,4 @@ mod restores;
 mod results;
 mod stalls;
 mod starting;
+mod tunnels;

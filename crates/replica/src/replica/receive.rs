@@ -4,11 +4,20 @@ use std::time::Duration;
 
 use bytes::Bytes;
 
-use super::{BadInput, Replica};
+use super::{BadInput, Replica, Transmit};
 use crate::clocks::is_clock_message;
 use crate::consensus::MemberId;
+use crate::forwarding::is_forwarding_message;
 use crate::outcomes::is_outcomes_message;
 use crate::space::is_room_message;
+
+/// How a peer's message has come.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Way {
+    Link,
+    /// Through neighbours, which have forwarded its encrypted packets.
+    Tunnel,
+}
 
 impl<T> Replica<T> {
     /// Takes a datagram from a connected peer, which came off the socket at `arrived_at`.
@@ -23,7 +32,7 @@ impl<T> Replica<T> {
         let unpacked = self.unpack(now, from, arrived_at, datagram, &mut messages);
         messages
             .into_iter()
-            .map(|message| self.handle_message(now, from, message))
+            .map(|message| self.handle_message(now, from, Way::Link, message))
             .fold(unpacked, Result::and)
     }
 
@@ -47,8 +56,63 @@ impl<T> Replica<T> {
         Ok(result?)
     }
 
-    /// The second half of [`Self::handle_datagram`].
-    pub fn handle_message(&mut self, now: Duration, from: MemberId, message: Bytes) -> Result<(), BadInput> {
+    /// Datagrams for a peer that has no good link. Encrypt them for it, and give the packets to [`Self::send_encrypted`].
+    pub fn poll_unencrypted(&mut self) -> Option<Transmit> {
+        self.forwarding.poll_unencrypted()
+    }
+
+    /// Has neighbours forward a packet of our encrypted connection to this peer. It may be lost.
+    pub fn send_encrypted(&mut self, now: Duration, to: MemberId, packet: &[u8]) {
+        self.forwarding.send_encrypted(now, to, packet);
+        self.has_room = true;
+    }
+
+    /// A packet that neighbours have forwarded to us, and its alleged sender. Decrypt it for [`Self::handle_decrypted`].
+    pub fn poll_encrypted(&mut self) -> Option<(MemberId, Bytes)> {
+        self.forwarding.poll_encrypted()
+    }
+
+    /// Takes a datagram that has come through a tunnel, from a peer whose ID the transport has verified.
+    pub fn handle_decrypted(
+        &mut self,
+        now: Duration,
+        from: MemberId,
+        datagram: Bytes,
+    ) -> Result<(), BadInput> {
+        let mut messages = Vec::new();
+        let unpacked = self.unpack_decrypted(now, from, datagram, &mut messages);
+        let handle = |message| self.handle_message(now, from, Way::Tunnel, message);
+        messages.into_iter().map(handle).fold(unpacked, Result::and)
+    }
+
+    /// The first half of [`Self::handle_decrypted`].
+    pub fn unpack_decrypted(
+        &mut self,
+        now: Duration,
+        from: MemberId,
+        datagram: Bytes,
+        messages: &mut Vec<Bytes>,
+    ) -> Result<(), BadInput> {
+        let mut unpacked = Vec::new();
+        if let Some(process) = self.forwarding.unpack(from, datagram, &mut unpacked)? {
+            self.consensus.handle_process(now, from, process.into());
+            messages.append(&mut unpacked);
+        }
+        Ok(())
+    }
+
+    /// The second half of [`Self::handle_datagram`] and of [`Self::handle_decrypted`].
+    pub fn handle_message(
+        &mut self,
+        now: Duration,
+        from: MemberId,
+        way: Way,
+        message: Bytes,
+    ) -> Result<(), BadInput> {
+        if way == Way::Link && is_forwarding_message(&message) {
+            self.side_message_bytes += message.len() as u64;
+            return Ok(self.forwarding.handle_message(now, from, &message)?);
+        }
         // All that we take in waits in memory for the disk. If that has hung, go deaf: to the others it
         // is one more cut link.
         if self.unsynced.is_full() {
@@ -62,11 +126,14 @@ impl<T> Replica<T> {
             }
             return Ok(());
         }
-        if is_room_message(&message) || is_outcomes_message(&message) {
+        if way == Way::Link && (is_room_message(&message) || is_outcomes_message(&message)) {
             self.side_message_bytes += message.len() as u64;
         }
         if !is_room_message(&message) && !is_outcomes_message(&message) {
-            return Ok(self.consensus_mut().handle_message(now, from, message)?);
+            return Ok(match way {
+                Way::Link => self.consensus_mut().handle_message(now, from, message),
+                Way::Tunnel => self.consensus_mut().handle_tunnelled(now, from, message),
+            }?);
         }
         if !self.consensus.believes(now, from) {
             return Ok(());

@@ -79,7 +79,10 @@ impl Mailbox {
     /// News of a connection is never dropped. A handshake or a search for the path's packet size comes before each.
     pub fn post_event(&self, peer: MemberId, event: Event) -> Result<(), Busy> {
         self.post(|contents| {
-            if let Event::Datagrams { datagrams, .. } = &event {
+            if let Event::Datagrams { datagrams, .. }
+            | Event::Encrypted(datagrams)
+            | Event::Decrypted(datagrams) = &event
+            {
                 let weight = datagrams.iter().map(|datagram| datagram.len() + ITEM_OVERHEAD_BYTES).sum();
                 charge(&mut contents.datagram_bytes, weight, INBOX_BYTES_MAX)?;
             }

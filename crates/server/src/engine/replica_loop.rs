@@ -108,6 +108,14 @@ impl ReplicaLoop {
             }
             Event::Connected { datagram_bytes } => replica.handle_connected(now, peer, datagram_bytes),
             Event::Disconnected => replica.handle_disconnected(peer),
+            Event::Encrypted(packets) => packets.iter().for_each(|it| replica.send_encrypted(now, peer, it)),
+            Event::Decrypted(datagrams) => {
+                for datagram in datagrams {
+                    if let Err(error) = replica.handle_decrypted(now, peer, datagram) {
+                        self.handle_bad_input(peer, &error);
+                    }
+                }
+            }
             Event::Datagrams { datagrams, arrived_at } => {
                 for datagram in datagrams {
                     if let Err(error) =
@@ -141,6 +149,12 @@ impl ReplicaLoop {
         }
         while let Some(transmit) = replica.poll_transmit() {
             self.shared.transport.send(transmit.to.0, transmit.datagrams);
+        }
+        while let Some(transmit) = replica.poll_unencrypted() {
+            self.shared.transport.encrypt(transmit.to.0, transmit.datagrams);
+        }
+        while let Some((from, packet)) = replica.poll_encrypted() {
+            self.shared.transport.decrypt(from.0, packet);
         }
         while let Some(message) = replica.poll_marks() {
             let _ = self.marks.try_send(message);

@@ -155,7 +155,7 @@ fn map(
     round_trip: impl Fn(&LinkMeasurement) -> Duration,
 ) -> Map {
     let me = agreement.me();
-    let others = peers.all().filter(|(id, peer)| peer.is_member && !peers.majority_suspects(*id));
+    let others = peers.all().filter(|(id, peer)| peer.is_member && !peers.is_lost(*id));
     let sites: Vec<_> = others.map(|(id, peer)| (id, &peer.measurements)).chain([(me, own)]).collect();
     let site = |&(id, measured): &(MemberId, &Measurements)| Site {
         id,
@@ -165,7 +165,7 @@ fn map(
     };
     // A suspected peer's measurements are stale, so the other end of each link speaks for it.
     let measured_s = |from: MemberId, to: MemberId| {
-        let is_fresh = peers.get(from).is_none_or(|peer| !peer.is_suspected());
+        let is_fresh = peers.get(from).is_none_or(|peer| peer.is_reachable());
         let (_, measured) = sites.iter().find(|(id, _)| *id == from && is_fresh)?;
         let trip = measured.link_to(to).map(&round_trip);
         Some(trip.map_or(f64::INFINITY, |trip| trip.as_secs_f64()))

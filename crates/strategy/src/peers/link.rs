@@ -13,7 +13,7 @@ pub(crate) const IDLE_HEARTBEAT: Duration = Duration::from_millis(500);
 /// Lateness is forgotten over about this long.
 const JITTER_MEMORY: Duration = Duration::from_secs(4);
 /// After this much more silence, what a peer last said is no guide.
-const DOWN_AFTER: Duration = Duration::from_millis(1200);
+pub(crate) const DOWN_AFTER: Duration = Duration::from_millis(1200);
 
 #[derive(Debug, Default)]
 pub(crate) struct Link {

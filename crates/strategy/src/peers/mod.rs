@@ -3,11 +3,15 @@
 //! A peer is *suspected* after tens of milliseconds of silence, which is reason enough to route around it.
 //! One that is not suspected is *responsive*. After a second or two it is no longer *up*, and what it last
 //! said stops counting. Every wait that a peer can influence is bounded by the [`Pace`] of a majority.
+//!
+//! All of that is about our link to the peer, which is what batches need. Votes and statuses can also come through a
+//! tunnel, and a peer that is responsive in either way is *reachable*.
 
 mod link;
 mod pace;
 #[cfg(test)]
 mod tests;
+mod tunnel;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -19,6 +23,8 @@ use pace::Timing;
 pub(crate) use pace::{Distance, Pace};
 use quorumline_agreement::{Agreement, MemberId, Prefix, Run, Status};
 use quorumline_flow::WAIT_NORMAL;
+pub use tunnel::Tunnel;
+use tunnel::Tunnelled;
 
 use crate::message::{Headroom, Heartbeat, Measurements, Stamp};
 
@@ -29,6 +35,7 @@ const DISTANCE_UNKNOWN: Duration = Duration::from_secs(1);
 #[derive(Debug, Default)]
 pub(crate) struct Peer {
     link: Link,
+    tunnelled: Tunnelled,
     pace: Pace,
     pub status: Option<Arc<Status>>,
     pub measurements: Measurements,
@@ -58,6 +65,25 @@ impl Peer {
 
     pub fn is_suspected(&self) -> bool {
         self.suspected_since.is_some()
+    }
+
+    /// Whether we hear it through a tunnel, and not on its link.
+    pub fn is_tunnelled(&self) -> bool {
+        self.is_suspected() && self.tunnelled.is_responsive()
+    }
+
+    pub fn is_reachable(&self) -> bool {
+        !self.is_suspected() || self.tunnelled.is_responsive()
+    }
+
+    /// Whether what it last said of the log still counts, by whichever way that came.
+    pub fn is_alive(&self) -> bool {
+        self.is_up || self.tunnelled.heartbeat().is_some()
+    }
+
+    fn latest_heartbeat(&self) -> Option<&Heartbeat> {
+        let tunnelled = self.tunnelled.heartbeat().filter(|_| self.is_suspected());
+        tunnelled.or(self.heartbeat.as_ref().map(|(heartbeat, _)| heartbeat))
     }
 
     /// How much longer than its heartbeats it says that its lane takes to reach us.
@@ -106,7 +132,7 @@ impl Peer {
     }
 
     pub fn is_current(&self) -> bool {
-        self.heartbeat.as_ref().is_some_and(|(heartbeat, _)| heartbeat.current)
+        self.latest_heartbeat().is_some_and(|heartbeat| heartbeat.current)
     }
 
     pub fn welcomes_hedges(&self) -> bool {
@@ -123,7 +149,12 @@ impl Peer {
 
     /// Whether it says that it suspects `other`.
     pub fn suspects(&self, other: MemberId) -> bool {
-        self.heartbeat.as_ref().is_none_or(|(heartbeat, _)| heartbeat.suspects.contains(&other))
+        self.latest_heartbeat().is_none_or(|heartbeat| heartbeat.suspects.contains(&other))
+    }
+
+    /// Whether it hears us, whose ID is `me`. A tunnel's links work both ways.
+    pub fn hears(&self, me: MemberId) -> bool {
+        self.tunnelled.is_responsive() || !self.suspects(me)
     }
 
     /// Whether it says that it hears no other voter. Just after a cut has healed, this tells a peer that cannot
@@ -208,8 +239,21 @@ impl Peers {
         self.all().filter(|(_, peer)| !peer.is_suspected())
     }
 
+    pub fn reachable(&self) -> impl Iterator<Item = (MemberId, &Peer)> + Clone {
+        self.all().filter(|(_, peer)| peer.is_reachable())
+    }
+
+    pub fn alive(&self) -> impl Iterator<Item = (MemberId, &Peer)> + Clone {
+        self.all().filter(|(_, peer)| peer.is_alive())
+    }
+
     pub fn pace(&self) -> &Pace {
         &self.pace
+    }
+
+    /// Whether most suspect `id`, and no tunnel reaches it either.
+    pub fn is_lost(&self, id: MemberId) -> bool {
+        self.majority_suspects(id) && self.get(id).is_some_and(|peer| !peer.is_reachable())
     }
 
     /// Whether we suspect `id`, and so do at least half of the members that we hear.
@@ -233,9 +277,9 @@ impl Peers {
         3 * links.clone().filter(|link| link.headroom.idle_kb_per_s == 0).count() > 2 * links.count()
     }
 
-    /// How much of a prefix that we hold is held by a majority, going by what the responsive peers say.
+    /// How much of a prefix that we hold is held by a majority, going by what the reachable peers say.
     pub fn held_by_majority(&self, Prefix { run, count }: Prefix, agreement: &Agreement) -> u64 {
-        let mut held: Vec<_> = self.responsive().map(|(_, peer)| peer.held(run)).chain([count]).collect();
+        let mut held: Vec<_> = self.reachable().map(|(_, peer)| peer.held(run)).chain([count]).collect();
         held.sort_by(|a, b| b.cmp(a));
         held.get(agreement.members().quorum() - 1).map_or(0, |held| count.min(*held))
     }
@@ -261,6 +305,20 @@ impl Peers {
         peer.link.handle_promise(heartbeat.next_within);
         peer.heartbeat = Some((heartbeat.clone(), now.time));
         true
+    }
+
+    pub fn handle_tunnelled_status(&mut self, now: Duration, id: MemberId, status: Arc<Status>) {
+        self.peers.entry(id).or_insert_with(|| Peer::new(now)).status = Some(status);
+    }
+
+    pub fn handle_tunnelled_heartbeat(&mut self, now: Duration, id: MemberId, heartbeat: Heartbeat) {
+        if let Some(peer) = self.peers.get_mut(&id) {
+            peer.tunnelled.handle_heartbeat(now, heartbeat);
+        }
+    }
+
+    pub fn set_tunnels(&mut self, tunnel: impl Fn(MemberId) -> Option<Tunnel>) {
+        self.peers.iter_mut().for_each(|(id, peer)| peer.tunnelled.tunnel = tunnel(*id));
     }
 
     pub fn handle_measurements(&mut self, id: MemberId, measurements: Measurements) {
@@ -293,10 +351,11 @@ impl Peers {
                 peer.link.is_overdue(now, &self.pace).then(|| peer.suspected_since.unwrap_or(now));
             let misses_us = !peer.is_suspected() && peer.suspects(agreement.me());
             peer.missing_us_since = misses_us.then(|| peer.missing_us_since.unwrap_or(now));
+            peer.tunnelled.tick(now, &self.pace);
             peer.is_up = !peer.link.is_down(now, &self.pace);
         }
 
-        let is_unfit = |(id, peer): &(MemberId, &Peer)| !peer.is_current() || self.majority_suspects(*id);
+        let is_unfit = |(id, peer): &(MemberId, &Peer)| !peer.is_current() || self.is_lost(*id);
         for id in self.all().filter(is_unfit).map(|(id, _)| id).collect::<Vec<_>>() {
             let is_absent =
                 self.majority_suspects(id) && self.responsive().count() + 1 >= agreement.members().quorum();
@@ -315,6 +374,17 @@ impl Peers {
             slack: peer.link.lateness(),
             lane_delay: peer.measurements.link_to(agreement.me()).map_or(Duration::ZERO, |link| link.wait),
         };
-        voters.filter(|peer| !peer.link.is_down(now, &self.pace)).map(timing).collect()
+        let tunnelled = |peer: &Peer| {
+            let tunnel = peer.tunnelled.heartbeat().and(peer.tunnelled.tunnel)?;
+            Some(Timing {
+                round_trip: Some(tunnel.round_trip),
+                slack: Duration::ZERO,
+                lane_delay: Duration::ZERO,
+            })
+        };
+        let either = |peer: &Peer| {
+            if peer.link.is_down(now, &self.pace) { tunnelled(peer) } else { Some(timing(peer)) }
+        };
+        voters.filter_map(either).collect()
     }
 }

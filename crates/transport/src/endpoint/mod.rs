@@ -16,6 +16,7 @@
 
 mod connection;
 mod contain;
+pub mod forwarded;
 mod late;
 mod socket;
 mod state;
@@ -45,6 +46,7 @@ use self::socket::{Batch, Socket};
 use self::state::{Next, Shared, fault};
 pub use self::stream::{ReadError, RecvStream, SendStream};
 pub use self::usage::Watched;
+use crate::PeerId;
 #[cfg(doc)]
 use crate::limits::LINGER;
 use crate::limits::UDP_PAYLOAD_BYTES_MAX;
@@ -133,8 +135,7 @@ impl Endpoint {
             let now = Instant::now();
             for (meta, datagram) in batch.datagrams() {
                 burst += 1;
-                // We have told every peer that we take no larger ones.
-                if datagram.len() <= UDP_PAYLOAD_BYTES_MAX.into()
+                if forwarded::peer_at(meta.addr).is_none()
                     && let Some(first) = self.route(now, meta, datagram)
                 {
                     answer(Incoming { endpoint: self, first });
@@ -147,8 +148,23 @@ impl Endpoint {
         }
     }
 
+    /// Says where the packets go that are sent to a [`forwarded`] address.
+    pub fn set_forward(&self, forward: forwarded::Forward) {
+        self.0.socket.forward.get_or_init(|| forward);
+    }
+
+    /// Takes a packet that neighbours have forwarded, and returns it if it begins a connection.
+    pub fn handle_forwarded(&self, from: PeerId, packet: &[u8]) -> Option<Incoming<'_>> {
+        let meta = RecvMeta { addr: forwarded::address_of(from), ..RecvMeta::default() };
+        Some(Incoming { endpoint: self, first: self.route(Instant::now(), &meta, packet)? })
+    }
+
     /// Gives a datagram to its connection, or returns it if it begins a new one.
     fn route(&self, now: Instant, meta: &RecvMeta, datagram: &[u8]) -> Option<quinn_proto::Incoming> {
+        // We have told every peer that we take no larger ones.
+        if datagram.len() > UDP_PAYLOAD_BYTES_MAX.into() {
+            return None;
+        }
         let (mut table, mut reply) = (self.0.table.lock(), Vec::new());
         let Table { router, connections, is_closed } = &mut *table;
         let (ecn, data) =

@@ -2,12 +2,15 @@
 
 use std::io::{self, IoSliceMut};
 use std::net::SocketAddr;
+use std::sync::OnceLock;
 
+use bytes::Bytes;
 use quinn_proto::Transmit;
 use quinn_udp::{BATCH_SIZE, EcnCodepoint, RecvMeta, UdpSocketState};
 use tokio::io::Interest;
 use tokio::net::UdpSocket;
 
+use super::forwarded::{Forward, peer_at};
 use crate::limits::UDP_PAYLOAD_BYTES_MAX;
 
 /// Datagrams that are given to the kernel as one.
@@ -15,6 +18,8 @@ const SEGMENTS_MAX: usize = 10;
 
 pub struct Socket {
     pub address: SocketAddr,
+    /// Takes what is sent to the address of a forwarded connection.
+    pub forward: OnceLock<Forward>,
     io: UdpSocket,
     offloads: UdpSocketState,
 }
@@ -47,7 +52,12 @@ impl Batch {
 impl Socket {
     pub fn new(socket: std::net::UdpSocket) -> io::Result<Socket> {
         let offloads = UdpSocketState::new((&socket).into())?;
-        Ok(Socket { address: socket.local_addr()?, io: UdpSocket::from_std(socket)?, offloads })
+        Ok(Socket {
+            address: socket.local_addr()?,
+            forward: OnceLock::new(),
+            io: UdpSocket::from_std(socket)?,
+            offloads,
+        })
     }
 
     pub fn may_fragment(&self) -> bool {
@@ -81,6 +91,13 @@ impl Socket {
     }
 
     fn write(&self, transmit: &Transmit, packets: &[u8]) -> io::Result<()> {
+        if let Some(peer) = peer_at(transmit.destination) {
+            let packets = packets[..transmit.size].chunks(transmit.segment_size.unwrap_or(transmit.size));
+            self.forward
+                .get()
+                .inspect(|forward| forward(peer, packets.map(Bytes::copy_from_slice).collect()));
+            return Ok(());
+        }
         let transmit = quinn_udp::Transmit {
             destination: transmit.destination,
             ecn: transmit.ecn.and_then(|ecn| EcnCodepoint::from_bits(ecn as u8)),

@@ -26,6 +26,8 @@ const SUSPECT_AFTER: Duration = Duration::from_secs(1);
 /// An idle link is probed this often, which also keeps address translators open.
 const KEEP_ALIVE: Duration = Duration::from_secs(10);
 const LOOKUP_SPACING: Duration = Duration::from_secs(2);
+/// A tunnel that has carried nothing for this long is closed.
+const TUNNEL_IDLE_MAX: Duration = Duration::from_secs(10);
 
 pub fn is_suspect(path: &Path, now: Instant) -> bool {
     path.silence(now) > SUSPECT_AFTER + 2 * path.connection.rtt()
@@ -35,6 +37,11 @@ pub fn is_suspect(path: &Path, now: Instant) -> bool {
 pub async fn keep_connected(node: Arc<Node>, link: Arc<Link>) {
     let mut dialler = Dialler::default();
     loop {
+        let is_tunnel = link.purpose == Purpose::Tunnel;
+        if is_tunnel && link.used_at.lock().elapsed() > TUNNEL_IDLE_MAX {
+            link.set_address(None);
+            link.connections().iter().for_each(|connection| hang_up(connection, "no longer needed"));
+        }
         link.review(&node);
         let (now, path, address) = (Instant::now(), link.current(), link.address.lock().clone());
         if let Some(path) = &path {
@@ -42,7 +49,10 @@ pub async fn keep_connected(node: Arc<Node>, link: Arc<Link>) {
         }
         match address {
             Some(address) if path.as_ref().is_none_or(|path| is_suspect(path, now)) => {
-                if path.is_none() || dialler.last_attempt.is_none_or(|last| now - last >= REDIAL_SPACING) {
+                // A tunnel's handshakes take their bytes from other members' links, which may be thin.
+                if (path.is_none() && !is_tunnel)
+                    || dialler.last_attempt.is_none_or(|last| now - last >= REDIAL_SPACING)
+                {
                     dialler.attempt(&node, &link, &address).await;
                 }
             }
@@ -94,7 +104,7 @@ impl Dialler {
         let (node, link) = (node.clone(), link.clone());
         self.attempts.spawn(async move {
             if let Ok(Some(connection)) =
-                timeout(lifetime, node.connect(link.peer, address, Purpose::Live)).await
+                timeout(lifetime, node.connect(link.peer, address, link.purpose)).await
             {
                 link.adopt(&node, connection);
             }

@@ -4,6 +4,8 @@
 //! connection, and each writes to the one that last proved to be heard. Silence only starts a search
 //! for another; meanwhile the old one stays in use, since it is the quickest way back if the path
 //! was merely cut.
+//!
+//! A tunnel is a second link to the same peer, whose packets neighbours forward. It is dialled only while it is in use.
 
 mod dial;
 mod path;
@@ -24,6 +26,7 @@ use self::{path::Path, pump::Outbox, stats::Tally};
 use crate::endpoint::Connection;
 use crate::limits::{CONNECTION_BYTES_MAX, CONNECTIONS_MAX, UNLISTED_CONNECTION_BYTES_MAX};
 use crate::node::{Node, hang_up};
+use crate::quic::Purpose;
 use crate::{Event, PeerId, bulk};
 
 /// A connection takes over once its latest answer is this much newer than the current one's.
@@ -31,6 +34,9 @@ const SWITCH_MARGIN: Duration = Duration::from_millis(200);
 
 pub struct Link {
     pub peer: PeerId,
+    pub purpose: Purpose,
+    /// When it last carried a datagram of the caller's.
+    used_at: Mutex<Instant>,
     pub bulk: bulk::Connections,
     address: Mutex<Option<String>>,
     /// What `address` last resolved to.
@@ -46,9 +52,11 @@ pub struct Link {
 
 impl Link {
     /// Starts the link's tasks, which run until the node forgets it.
-    pub fn open(node: &Arc<Node>, peer: PeerId) -> Arc<Link> {
+    pub fn open(node: &Arc<Node>, peer: PeerId, purpose: Purpose) -> Arc<Link> {
         let link = Arc::new(Link {
             peer,
+            purpose,
+            used_at: Mutex::new(Instant::now()),
             bulk: bulk::Connections::default(),
             address: Mutex::default(),
             resolved: Mutex::default(),
@@ -90,6 +98,7 @@ impl Link {
     }
 
     pub fn enqueue(&self, datagrams: Vec<Bytes>) {
+        *self.used_at.lock() = Instant::now();
         self.outbox.lock().push(datagrams);
         self.has_mail.notify_one();
     }
@@ -100,7 +109,10 @@ impl Link {
         let path = Arc::new(Path::new(connection));
         let mut paths = self.paths.lock();
         if paths.is_empty() {
-            info!(peer = self.peer, address = %path.connection.remote_address(), "linked");
+            match self.purpose {
+                Purpose::Tunnel => info!(peer = self.peer, "linked through other replicas"),
+                _ => info!(peer = self.peer, address = %path.connection.remote_address(), "linked"),
+            }
         }
         if paths.len() == CONNECTIONS_MAX
             && let Some(stalest) = (1..paths.len()).min_by_key(|index| *paths[*index].heard.lock())
@@ -115,7 +127,7 @@ impl Link {
             let reason = pump::read(&node, &link, &path).await;
             let mut paths = link.paths.lock();
             paths.retain(|other| !Arc::ptr_eq(other, &path));
-            if paths.is_empty() {
+            if paths.is_empty() && link.purpose == Purpose::Live {
                 info!(peer = link.peer, %reason, "link lost");
             }
             drop(paths);
@@ -145,7 +157,7 @@ impl Link {
     /// Tells the caller if the link has come or gone, or if QUIC has found that the path takes another size.
     fn announce(&self, node: &Node) {
         let size = self.current().and_then(|path| path.connection.max_datagram_size());
-        if std::mem::replace(&mut *self.announced.lock(), size) != size {
+        if std::mem::replace(&mut *self.announced.lock(), size) != size && self.purpose == Purpose::Live {
             let event =
                 size.map_or(Event::Disconnected, |datagram_bytes| Event::Connected { datagram_bytes });
             (node.deliver)(self.peer, event);

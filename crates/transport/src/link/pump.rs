@@ -15,6 +15,7 @@ use crate::Event;
 use crate::endpoint::Connection;
 use crate::limits::{OUTBOX_BYTES_MAX, UNLISTED_DATAGRAM_SPACING};
 use crate::node::Node;
+use crate::quic::Purpose;
 
 /// A connection that takes no datagram for this long loses the rest of its batch.
 const STUCK_AFTER: Duration = Duration::from_millis(100);
@@ -78,7 +79,12 @@ pub async fn read(node: &Node, link: &Link, path: &Path) -> ConnectionError {
         let datagrams: Vec<_> = burst.filter(|datagram| !datagram.is_empty()).collect();
         let count = datagrams.len() as u32;
         if count > 0 {
-            (node.deliver)(link.peer, Event::Datagrams { datagrams, arrived_at });
+            *link.used_at.lock() = arrived_at;
+            let event = match link.purpose {
+                Purpose::Tunnel => Event::Decrypted(datagrams),
+                _ => Event::Datagrams { datagrams, arrived_at },
+            };
+            (node.deliver)(link.peer, event);
         }
         if !link.is_listed() {
             sleep(UNLISTED_DATAGRAM_SPACING * count).await;

@@ -8,4 +8,5 @@ mod messenger;
 mod relay;
 mod streams;
 mod trust;
+mod tunnels;
 mod unlisted;

@@ -7,6 +7,7 @@ use std::mem;
 use std::time::Duration;
 
 use bytes::Bytes;
+use quorumline_replica::Way;
 use quorumline_replica::consensus::{MemberId, Transmit, describe, votes_shown};
 use rand::RngExt;
 
@@ -49,7 +50,7 @@ impl Process {
     /// Connections cost nothing here and never close. As in the server, there is one to each member, and
     /// to anyone else who calls.
     pub(super) fn receive(&mut self, env: &mut Env) {
-        let (me, now) = (self.id.host, self.clock(env));
+        let now = self.clock(env);
         for peer in self.peers().collect::<Vec<_>>() {
             self.replica.handle_connected(now, peer, DATAGRAM_BYTES);
         }
@@ -61,19 +62,32 @@ impl Process {
                 }
                 Arrival::Repeat(messages) => messages,
             };
-            for message in messages {
-                if env.traces(Detail::Messages) {
-                    env.trace(Detail::Messages, me, format_args!("<- {from} {}", describe(&message)));
-                }
-                let result = self.replica.handle_message(now, from, message);
-                // Only a release that a raise has left behind may fail to understand its peers.
-                if env.cluster_version.check().is_err() {
-                    continue;
-                }
-                // A twin's disk may hold other decisions than the messages that were on their way to its replica.
-                if !env.plan.has_twin || self.replica.consensus().agreement().listens_to(from) {
-                    result.expect("a replica's message is well formed");
-                }
+            self.deliver(env, from, Way::Link, messages);
+        }
+        // Tunnels are not encrypted here, and need no handshake.
+        while let Some((from, datagram)) = self.replica.poll_encrypted() {
+            let mut messages = Vec::new();
+            let unpacked = self.replica.unpack_decrypted(now, from, datagram, &mut messages);
+            unpacked.expect("a replica's datagram is well formed");
+            self.deliver(env, from, Way::Tunnel, messages);
+        }
+    }
+
+    fn deliver(&mut self, env: &mut Env, from: MemberId, way: Way, messages: Vec<Bytes>) {
+        let (me, now) = (self.id.host, self.clock(env));
+        for message in messages {
+            if env.traces(Detail::Messages) {
+                let arrow = if way == Way::Link { "<-" } else { "<~" };
+                env.trace(Detail::Messages, me, format_args!("{arrow} {from} {}", describe(&message)));
+            }
+            let result = self.replica.handle_message(now, from, way, message);
+            // Only a release that a raise has left behind may fail to understand its peers.
+            if env.cluster_version.check().is_err() {
+                continue;
+            }
+            // A twin's disk may hold other decisions than the messages that were on their way to its replica.
+            if !env.plan.has_twin || self.replica.consensus().agreement().listens_to(from) {
+                result.expect("a replica's message is well formed");
             }
         }
     }
@@ -131,6 +145,10 @@ impl Process {
         let progress = votes.map(|votes| Progress { of: self.id, votes });
         while let Some(transmit) = self.replica.poll_transmit() {
             env.send(self.id.host, Transmit { to: transmit.to, messages: transmit.datagrams }, progress);
+        }
+        let now = self.clock(env);
+        while let Some(transmit) = self.replica.poll_unencrypted() {
+            transmit.datagrams.iter().for_each(|it| self.replica.send_encrypted(now, transmit.to, it));
         }
     }
 }

@@ -42,9 +42,8 @@ fn a_majority_answers_although_one_of_it_keeps_jumping_to_round_trips_of_six_sec
 }
 
 #[test]
-#[should_panic(expected = "known issue: a chain needs too many slow round trips")]
 fn a_chain_answers_although_its_end_keeps_jumping_to_round_trips_of_six_seconds() {
     let chain = "kind = 'cut', links = [['syd', 'iad'], ['syd', 'lhr']]";
     let case = Case::at_rate(20.0).fault(0.0, FOR_GOOD, chain);
-    expect_answers_while_syd_jumps("known issue: a chain needs too many slow round trips", case, 40.0);
+    expect_answers_while_syd_jumps("the end of a chain jumps", case, 40.0);
 }

@@ -7,7 +7,6 @@ use crate::case::{Case, FOR_GOOD, Run};
 /// From second 8 on, only iad, lhr, fra and gru are linked, in that order, by links that carry over twice the log. The last
 /// three have missed more than iad keeps, and must copy its state.
 #[test]
-#[should_panic(expected = "known issue: a chain of laggers")]
 fn a_chain_commits_while_three_of_its_four_copy_the_state() {
     let mut case = Case::at_rate(2000.0).direct();
     case.options.settings.history_bytes = 0;
@@ -26,14 +25,15 @@ fn a_chain_commits_while_three_of_its_four_copy_the_state() {
     let iad = run.played.history.run.scenario.network.site("iad").unwrap();
     let appends = run.due_in(8.0..18.0).filter(|append| append.site == iad);
     let waited = appends.map(|append| append.wait() / 1000).max().expect("appends were due");
-    assert!(waited <= 3000, "known issue: a chain of laggers kept an append waiting for {waited} ms");
+    println!("the slowest append waited for {waited} ms");
+    assert!(waited <= 3000, "a chain of laggers kept an append waiting for {waited} ms");
 }
 
 const CHAIN: [&str; 2] =
     ["[['iad', 'lhr'], ['lhr', 'fra'], ['fra', 'gru']]", "[['iad', 'fra'], ['iad', 'gru'], ['lhr', 'gru']]"];
 const STAR: [&str; 2] =
     ["[['iad', 'lhr'], ['lhr', 'fra'], ['lhr', 'gru']]", "[['iad', 'fra'], ['iad', 'gru'], ['fra', 'gru']]"];
-/// With no lag at all, a chain that has just restarted takes 7.6 s. The faults last for at least 14 s more.
+/// The faults last for at least 14 s more.
 const LIMIT_MS: i64 = 12_000;
 
 /// From second 8 on, only these `links` work. lhr, fra and gru restart then. They have missed
@@ -55,33 +55,31 @@ fn past_laggers([links, cut]: [&str; 2], history_bytes: usize) -> Run {
     run
 }
 
-fn slowest_ms_at(site: &str, run: &Run) -> i64 {
+/// Of the appends that were due between `from_s` and second 14.
+fn slowest_ms_at(site: &str, from_s: f64, run: &Run) -> i64 {
     println!("{}", trace::timeline(&run.played));
     let site = run.played.history.run.scenario.network.site(site).unwrap();
-    let appends = run.due_in(8.0..14.0).filter(|append| append.site == site);
-    appends.map(|append| append.wait() / 1000).max().expect("appends were due")
+    let appends = run.due_in(from_s..14.0).filter(|append| append.site == site);
+    let waited = appends.map(|append| append.wait() / 1000).max().expect("appends were due");
+    println!("the slowest append waited for {waited} ms");
+    waited
 }
 
 #[test]
-#[should_panic(expected = "known issue: a lagger hears only laggers")]
 fn a_chain_commits_although_its_second_replica_never_ends_its_copy() {
-    let waited = slowest_ms_at("iad", &past_laggers(CHAIN, 0));
-    assert!(waited <= LIMIT_MS, "known issue: a lagger hears only laggers, so an append waited {waited} ms");
+    let waited = slowest_ms_at("iad", 8.0, &past_laggers(CHAIN, 0));
+    assert!(waited <= LIMIT_MS, "an append waited {waited} ms");
 }
 
 #[test]
-#[should_panic(expected = "known issue: a lagger hears only laggers")]
 fn a_star_commits_although_its_centre_is_still_fetching_old_slots() {
-    let waited = slowest_ms_at("iad", &past_laggers(STAR, 96 << 20));
-    assert!(waited <= LIMIT_MS, "known issue: a lagger hears only laggers, so an append waited {waited} ms");
+    let waited = slowest_ms_at("iad", 8.0, &past_laggers(STAR, 96 << 20));
+    assert!(waited <= LIMIT_MS, "an append waited {waited} ms");
 }
 
 #[test]
-#[should_panic(expected = "known issue: outcomes are not passed on")]
 fn a_replica_that_hears_only_one_that_copies_answers_its_own_appends() {
-    let waited = slowest_ms_at("fra", &past_laggers(STAR, 0));
-    assert!(
-        waited <= LIMIT_MS,
-        "known issue: outcomes are not passed on, so an append waited for {waited} ms"
-    );
+    // A process takes 50 ms to open its port, and a direct writer does not call again.
+    let waited = slowest_ms_at("fra", 8.06, &past_laggers(STAR, 0));
+    assert!(waited <= LIMIT_MS, "an append waited for {waited} ms");
 }

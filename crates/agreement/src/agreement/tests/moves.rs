@@ -105,7 +105,7 @@ fn a_retried_slot_gets_our_vote_and_once_that_is_synced_our_question() {
     agreement.hear_register(2, hedger());
     agreement.sync();
     agreement.outbox(1);
-    let question = Message::Question { vote: vote(0, hedger()), unheard: [1, 3, 4].map(MemberId).into() };
+    let question = Message::Question(vote(0, hedger()));
     assert_eq!(retry(&mut agreement, first_slot()), (1, vec![encode(&question)]));
 
     let mut unconfirmed = stuck();

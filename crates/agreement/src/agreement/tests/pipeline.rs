@@ -266,26 +266,6 @@ fn a_decided_slot_that_waits_for_its_batches_is_not_among_the_undecided() {
 }
 
 #[test]
-fn a_question_names_the_voters_whose_votes_at_our_own_step_we_lack() {
-    let unheard = |agreement: &mut Agreement| {
-        agreement.outbox(1);
-        agreement.play(|moves| moves.retry_slot(first_slot()));
-        match Message::decode(&agreement.outbox(1)[0]) {
-            Ok(Message::Question { unheard, .. }) => unheard.iter().map(|id| id.0).collect::<Vec<_>>(),
-            other => panic!("{other:?}"),
-        }
-    };
-    let mut agreement = backer_among(7);
-    agreement.hear(backing(1));
-    agreement.hear_register(2, hedger());
-    assert_eq!(unheard(&mut agreement), [3, 4, 5, 6]);
-    agreement.hear_register(3, at_step(5));
-    agreement.deliver();
-    agreement.sync();
-    assert_eq!(unheard(&mut agreement), [1, 2, 4, 5, 6]);
-}
-
-#[test]
 fn only_a_symmetric_round_waits_for_an_awaited_voter_and_only_at_its_start() {
     let next_step = |order: &[u32], step, third: Option<ValueRegister>| {
         let mut agreement = voter(3, order);

@@ -26,7 +26,7 @@ pub fn work(machines: &mut [Machine], time: Duration) {
     work_over(machines, time, |_, _| true);
 }
 
-/// Runs them with the plainest strategy, and gives each the batches of its neighbours.
+/// Runs them with the plainest strategy, and gives each the batches of its neighbours. Tunnels carry all other messages.
 fn work_over(machines: &mut [Machine], time: Duration, is_linked: impl Fn(u32, u32) -> bool + Copy) {
     for _ in 0..time.as_millis() / 50 {
         let mut batches = Vec::new();
@@ -53,7 +53,7 @@ fn work_over(machines: &mut [Machine], time: Duration, is_linked: impl Fn(u32, u
             }
         }
         let mut agreements: Vec<_> = machines.iter_mut().map(|machine| &mut machine.agreement).collect();
-        let synced = exchange_over(&mut agreements, 1, is_linked);
+        let synced = exchange_over(&mut agreements, 1, |_, _| true);
         machines.iter_mut().zip(synced).for_each(|(machine, records)| machine.wal.extend(records));
     }
 }

@@ -92,8 +92,7 @@ fn news_of_a_slot_is_taken_unless_it_is_settled_or_far_off_with_a_full_table() {
         agreement.keep(&Batch::new(Header { opens, ..header(LANE, 5) }, &[]), None);
         agreement.receive(1, &Message::Decided { slot, value: value(LANE, 1) });
         agreement.receive(1, &Message::Register(Vote { slot, ..vote(1, hedger()) }));
-        agreement
-            .receive(1, &Message::Question { vote: Vote { slot, ..vote(1, hedger()) }, unheard: vec![] });
+        agreement.receive(1, &Message::Question(Vote { slot, ..vote(1, hedger()) }));
         agreement.recorder.get(slot).is_some()
     };
     assert!(!notes(&mut agreement, 1) && notes(&mut agreement, 9 * OPEN_SLOTS_MAX));
@@ -129,30 +128,12 @@ fn a_late_status_does_not_replace_a_newer_one_and_an_earlier_run_is_told_of_the_
 }
 
 #[test]
-fn a_stuck_peer_is_put_in_touch_with_those_that_it_misses() {
+fn a_question_about_a_decided_slot_gets_the_decision() {
     let mut agreement = founder(4);
-    agreement.now = ms(1000);
-    [2, 3]
-        .into_iter()
-        .for_each(|id| _ = agreement.receive(id, &Message::Register(vote(id.into(), hedger()))));
-    agreement.deliver();
-    let question = |unheard: &[u32]| Message::Question {
-        vote: vote(1, hedger()),
-        unheard: unheard.iter().copied().map(MemberId).collect(),
-    };
-    let answers = |agreement: &mut Agreement, message: &Message| {
-        agreement.receive(1, message);
+    let ask = |agreement: &mut Agreement| {
+        agreement.receive(1, &Message::Question(vote(1, hedger())));
         [1, 2, 3].map(|member| agreement.outbox(member))
     };
-    let ask = |agreement: &mut Agreement| answers(agreement, &question(&[0, 1, 2]));
-    let answer = vec![encode(&Message::Register(vote(2, hedger())))];
-    assert!(answers(&mut agreement, &Message::Register(vote(1, hedger()))).iter().all(Vec::is_empty));
-    assert!(answers(&mut agreement, &question(&[0])).iter().all(Vec::is_empty));
-    assert_eq!(ask(&mut agreement), [answer.clone(), vec![encode(&question(&[2]))], Vec::new()]);
-    assert_eq!(ask(&mut agreement), [answer, Vec::new(), Vec::new()], "it has only just asked");
-    agreement.now += agreement.backstop.retry_delay();
-    assert_eq!(ask(&mut agreement).map(|messages| messages.len()), [1, 1, 0]);
-    agreement.now += agreement.backstop.retry_delay();
     agreement.decide(first_slot(), value(LANE, 1));
     let decided = vec![encode(&Message::Decided { slot: first_slot(), value: value(LANE, 1) })];
     assert_eq!(ask(&mut agreement), [decided.clone(), Vec::new(), Vec::new()]);
@@ -164,7 +145,7 @@ fn a_stuck_peer_is_put_in_touch_with_those_that_it_misses() {
 fn a_question_is_answered_with_our_own_vote_only_once_that_is_synced() {
     let mut agreement = voter(3, &[]);
     agreement.hedge_in(first_slot());
-    let question = Message::Question { vote: vote(1, hedger()), unheard: Vec::new() };
+    let question = Message::Question(vote(1, hedger()));
     agreement.receive(1, &question);
     assert!(agreement.outbox(1).is_empty());
     agreement.sync();
@@ -205,7 +186,7 @@ fn a_second_opening_decision_or_batch_is_a_conflict_from_a_peer_and_from_the_wal
         (opening(5, 1), opening(6, 2)),
         (opening(5, 1), batch(LANE, 5).encoded.clone()),
         (opening(5, 1), encode(&Message::Register(backing(2)))),
-        (opening(5, 1), encode(&Message::Question { vote: backing(2), unheard: Vec::new() })),
+        (opening(5, 1), encode(&Message::Question(backing(2)))),
         (decided(1), decided(2)),
     ] {
         let mut agreement = founder(3);
@@ -222,7 +203,7 @@ fn a_second_opening_decision_or_batch_is_a_conflict_from_a_peer_and_from_the_wal
 #[test]
 fn a_hedgers_question_is_taken_in_as_of_its_arrival_and_makes_us_vote() {
     let mut agreement = voter(5, &[]);
-    let question = encode(&Message::Question { vote: vote(1, hedger()), unheard: Vec::new() });
+    let question = encode(&Message::Question(vote(1, hedger())));
     assert!(!agreement.has_peer_hedged());
     agreement.handle_message(ms(7), MemberId(1), &question).unwrap();
     assert!(agreement.has_peer_hedged() && agreement.known_since(first_slot()) == Some(ms(7)));

@@ -140,10 +140,3 @@ fn a_hedge_backs_nothing_and_no_restart_counts_fewer_votes() {
     assert!(!agreement.recorder.backed().contains(first_slot()) && agreement.poll_write().is_none());
     assert_eq!(start(after(0), 3, records[2..].to_vec()).recorder.votes(), 1);
 }
-
-#[test]
-fn repeated_questions_do_not_put_off_passing_one_on_and_are_no_peers_vote() {
-    let mut agreement = founder(3);
-    let passes = [0, 99, 100].map(|now| agreement.recorder.should_pass_on(ms(now), first_slot(), ms(100)));
-    assert_eq!((passes, agreement.has_peer_hedged()), ([true, false, true], false));
-}

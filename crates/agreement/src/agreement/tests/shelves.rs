@@ -258,7 +258,7 @@ fn no_vote_is_cast_in_a_slot_whose_register_is_stowed() {
     let (slot, votes) = (copying.slot(100), copying.agreement.recorder.votes());
     let vote = Vote { slot, ..vote(4, hedger()) };
     copying.agreement.receive(4, &Message::Register(vote.clone()));
-    copying.agreement.receive(4, &Message::Question { vote, unheard: Vec::new() });
+    copying.agreement.receive(4, &Message::Question(vote));
     copying.agreement.handle_restored(copying.after(99));
     copying.agreement.play(|moves| moves.hedge());
     assert!(copying.agreement.recorder.votes() == votes && !copying.agreement.tip.is_open);

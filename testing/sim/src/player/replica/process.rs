@@ -6,7 +6,7 @@ use std::time::Duration;
 use quorumline_lab::scenario::Site;
 use quorumline_network::Time;
 use quorumline_replica::consensus::{MemberId, Write};
-use quorumline_replica::{Anchor, Job, Replica, apply, backfill, catch_up, stored_checkpoint};
+use quorumline_replica::{Anchor, Job, Replica, Transmit, Way, apply, backfill, catch_up, stored_checkpoint};
 use quorumline_storage::store::{self, Store};
 use quorumline_storage::wal::Wal;
 use rand::RngExt;
@@ -152,6 +152,9 @@ impl Process {
                 env.send_datagram(self.site, site, Datagram { from, to, bytes });
             }
         }
+        while let Some(Transmit { to, datagrams }) = self.replica.poll_unencrypted() {
+            datagrams.iter().for_each(|datagram| self.replica.send_encrypted(now, to, datagram));
+        }
         env.tracer.handle_turn(env.now, self.site, self.replica.consensus(), self.replica.ledger());
         self.run_jobs(env)?;
 
@@ -212,8 +215,14 @@ impl Process {
             }
             for message in messages.drain(..).filter(|_| !losing.1) {
                 env.tracer.handle_message(env.now, site, self.site, &message);
-                self.replica.handle_message(now, from, message).expect("a peer's message is sound");
+                self.replica
+                    .handle_message(now, from, Way::Link, message)
+                    .expect("a peer's message is sound");
             }
+        }
+        // Tunnels are not encrypted here, and need no handshake.
+        while let Some((from, datagram)) = self.replica.poll_encrypted() {
+            self.replica.handle_decrypted(now, from, datagram).expect("a peer's message is sound");
         }
     }
 

@@ -1,0 +1,29 @@
+//! What the links are given in each tick: control messages, and whatever they pull.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use quorumline_flow::{Class, Control};
+
+use super::Replica;
+use crate::consensus::MemberId;
+
+impl<T> Replica<T> {
+    pub(super) fn transmit(&mut self, now: Duration, mut control: BTreeMap<MemberId, Control>) {
+        let agreement = self.consensus.agreement();
+        let version = agreement.cluster_version();
+        self.forwarding.tick(now, version, agreement.peers(), &mut self.links, &mut control);
+        self.links.set_needed_from(|to| self.consensus.needed_from(to));
+        let ahead = &mut self.waiters.ahead;
+        self.transmits.extend(self.links.transmit(now, control, |to, class| {
+            let mut batch = || self.consensus.poll_batch(now, to, class);
+            match class {
+                Class::Lane => Some(ahead.shorten(to, batch()?)),
+                Class::CatchUp => ahead.poll_piece(to).or_else(batch),
+                Class::Repair | Class::Relay => batch(),
+                Class::Forwarded => self.forwarding.poll_forwarded(to),
+                Class::Bulk => None,
+            }
+        }));
+    }
+}
