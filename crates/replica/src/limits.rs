@@ -91,7 +91,7 @@ pub const MARKS_MESSAGE_BYTES_MAX: usize = 4 << 10;
 pub const AHEAD_BYTES_MAX: usize = MIB;
 pub const AHEAD_WAIT_MAX: Duration = Duration::from_millis(500);
 /// How many of one peer's pieces and stubs wait for their other halves. A full queue and one more command fit.
-pub const AHEAD_HALVES_MAX: usize = 3 * AHEAD_BYTES_MAX / crate::consensus::limits::BATCH_BYTES_MAX;
+pub const AHEAD_HALVES_MAX: usize = 3 * AHEAD_BYTES_MAX / quorumline_agreement::limits::BATCH_BYTES_MAX;
 
 /// The least time between two barriers, and how many may be in the lane.
 pub const BARRIER_SPACING: Duration = Duration::from_millis(1);
