@@ -28,12 +28,14 @@ fn main() -> Result<(), Box<dyn Error>> {
 
     let descriptors = protox::compile(files, [ROOT])?;
     fs::write(Path::new(&env::var("OUT_DIR")?).join("descriptors.bin"), descriptors.encode_to_vec())?;
-    let append = DescriptorPool::from_file_descriptor_set(descriptors.clone())?
-        .get_message_by_name("quorumline.v1.AppendRequest")
-        .ok_or("there is no AppendRequest")?;
-    fs::write(Path::new(&env::var("OUT_DIR")?).join("append_schema.rs"), schema(&append))?;
+    let pool = DescriptorPool::from_file_descriptor_set(descriptors.clone())?;
+    let schemas = String::from_iter(pool.all_messages().map(|message| schema(&message)));
+    fs::write(Path::new(&env::var("OUT_DIR")?).join("schemas.rs"), schemas)?;
     let mut builder = tonic_prost_build::configure()
         .bytes(".")
+        .boxed(".quorumline.v1.Entry.meta")
+        .boxed(".quorumline.v1.AppendRequest.operation.txn")
+        .boxed(".quorumline.v1.AppendResponse.txn")
         .btree_map(".quorumline.v1.QuotasResponse")
         .codec_path("crate::codec::Codec");
     for message in PRINTED_AS_JSON {
@@ -43,11 +45,13 @@ fn main() -> Result<(), Box<dyn Error>> {
     Ok(())
 }
 
-/// The source of a `Schema`, as `src/unknown_fields.rs` defines that.
+/// The source of a `Schema`, as `src/schema.rs` defines that. Messages can contain themselves, so each is a static.
 fn schema(message: &MessageDescriptor) -> String {
+    let name =
+        |message: &MessageDescriptor| message.full_name().replace("quorumline.v1.", "").replace('.', "_");
     let fields = message.fields().map(|field| match field.kind().as_message() {
-        Some(inner) => format!("({}, Some({})),", field.number(), schema(inner)),
+        Some(inner) => format!("({}, Some(&{})),", field.number(), name(inner)),
         None => format!("({}, None),", field.number()),
     });
-    format!("Schema(&[{}])", String::from_iter(fields))
+    format!("pub static {}: Schema = Schema(&[{}]);\n", name(message), String::from_iter(fields))
 }

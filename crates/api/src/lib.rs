@@ -2,10 +2,13 @@
 
 mod bookmark;
 mod codec;
+mod entry;
 pub mod limits;
 mod mark;
+mod schema;
 mod shown;
 mod status;
+mod txn;
 mod unknown_fields;
 
 pub use bookmark::Bookmark;

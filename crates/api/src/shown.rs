@@ -4,7 +4,10 @@
 //! shows a position. An entry never lies beyond the position of the answer that holds it.
 
 use crate::answer::Response;
-use crate::{AppendResponse, Error, GetResponse, ListResponse, ReadResponse, SubscribeResponse};
+use crate::{
+    AppendResponse, Error, GetResponse, LeasesResponse, ListResponse, QueryResponse, ReadResponse,
+    SubscribeResponse,
+};
 
 impl Response {
     /// `writes` is how many the request had. It matters only with a replica of a release that sends no `as_of`.
@@ -22,6 +25,14 @@ impl Response {
                 awaited_moves: _,
             })
             | Self::Read(ReadResponse { position, entries: _, next: _, staleness_ms: _ })
+            | Self::Query(QueryResponse {
+                position,
+                txn: _,
+                revision: _,
+                compacted_revision: _,
+                staleness_ms: _,
+            })
+            | Self::Leases(LeasesResponse { position, leases: _, next_page: _, revision: _ })
             | Self::List(ListResponse { position, entries: _, next_page: _, staleness_ms: _ }) => *position,
             Self::Error(error) => error.position_shown(),
         }
@@ -39,6 +50,7 @@ impl Error {
             retry_after_ms: _,
             current_omitted: _,
             not_kept: _,
+            revision: _,
         } = self;
         // A log that keeps nothing has its first position one beyond its end.
         let trimmed = first_position.saturating_sub(1);
@@ -66,6 +78,8 @@ impl SubscribeResponse {
             epochs: _,
             moves: _,
             cluster_version: _,
+            revision: _,
+            compacted_revision: _,
         } = self;
         *position.max(head)
     }

@@ -70,9 +70,11 @@ impl From<Error> for Status {
             Code::Invalid => tonic::Code::InvalidArgument,
             Code::Busy | Code::QuotaExceeded | Code::DiskFull => tonic::Code::ResourceExhausted,
             Code::Unavailable => tonic::Code::Unavailable,
-            Code::IdReused => tonic::Code::AlreadyExists,
+            Code::IdReused | Code::LeaseExists => tonic::Code::AlreadyExists,
             Code::OutOfOrder | Code::PageExpired => tonic::Code::Aborted,
-            Code::Trimmed | Code::FuturePosition => tonic::Code::OutOfRange,
+            Code::Trimmed | Code::FuturePosition | Code::Compacted | Code::FutureRevision => {
+                tonic::Code::OutOfRange
+            }
             Code::Denied => tonic::Code::PermissionDenied,
             _ => tonic::Code::FailedPrecondition,
         };

@@ -6,14 +6,10 @@
 use std::any::Any;
 
 use prost::Message;
-use prost::encoding::{DecodeContext, WireType, decode_key, decode_varint, skip_field};
 
+use crate::schema::{of, values_of};
 use crate::{AppendRequest, Code, Error, PipelineRequest};
 
-/// A message's field numbers, each with the field's own schema if that is a message too.
-struct Schema(&'static [(u32, Option<Schema>)]);
-
-const APPEND: Schema = include!(concat!(env!("OUT_DIR"), "/append_schema.rs"));
 /// The numbers of `PipelineRequest.calls` and `Call.append`.
 const CALLS_FIELD: u32 = 1;
 const APPEND_FIELD: u32 = 2;
@@ -25,7 +21,7 @@ pub fn screen(message: &mut (impl Message + Any), bytes: &[u8]) -> Result<(), Er
     // What was dropped shows in the length, so most messages need no second look.
     if let Some(append) = message.downcast_ref::<AppendRequest>()
         && append.encoded_len() != bytes.len()
-        && let Some(number) = unknown_field(&APPEND, bytes)
+        && let Some(number) = of::AppendRequest.unknown_field(bytes)
     {
         let problem =
             format!("not written: the append has a field ({number}) that this release does not know");
@@ -35,37 +31,13 @@ pub fn screen(message: &mut (impl Message + Any), bytes: &[u8]) -> Result<(), Er
         && pipeline.encoded_len() != bytes.len()
     {
         for (call, bytes) in pipeline.calls.iter_mut().zip(values_of(CALLS_FIELD, bytes)) {
-            if values_of(APPEND_FIELD, bytes).any(|append| unknown_field(&APPEND, append).is_some()) {
+            if values_of(APPEND_FIELD, bytes).any(|append| of::AppendRequest.unknown_field(append).is_some())
+            {
                 call.request = None;
             }
         }
     }
     Ok(())
-}
-
-fn unknown_field(schema: &Schema, bytes: &[u8]) -> Option<u32> {
-    fields(bytes).find_map(|(number, value)| match schema.0.iter().find(|(known, _)| *known == number) {
-        Some((_, inner)) => unknown_field(inner.as_ref()?, value),
-        None => Some(number),
-    })
-}
-
-fn values_of(field: u32, bytes: &[u8]) -> impl Iterator<Item = &[u8]> {
-    fields(bytes).filter_map(move |(number, value)| (number == field).then_some(value))
-}
-
-/// Each field's number and value, in a message that is known to decode.
-fn fields(mut bytes: &[u8]) -> impl Iterator<Item = (u32, &[u8])> {
-    std::iter::from_fn(move || {
-        let (number, wire_type) = (!bytes.is_empty()).then(|| decode_key(&mut bytes))?.ok()?;
-        let start = bytes;
-        skip_field(wire_type, number, &mut bytes, DecodeContext::default()).ok()?;
-        let mut value = &start[..start.len() - bytes.len()];
-        if wire_type == WireType::LengthDelimited {
-            decode_varint(&mut value).ok()?;
-        }
-        Some((number, value))
-    })
 }
 
 #[cfg(test)]

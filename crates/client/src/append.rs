@@ -1,9 +1,13 @@
 //! Writing: one atomic batch at a time, or a pipelined stream of them that keeps its order.
 
-use bytes::Bytes;
-use quorumline_api::{AppendRequest, AppendResponse, Condition, Write, answer::Response, call::Request};
+use std::time::Duration;
 
-use crate::{Client, Error, Lease, RequestId, client::Pending, routing::CallId};
+use bytes::Bytes;
+use quorumline_api::{
+    AppendRequest, AppendResponse, Condition, Write, answer::Response, append_request, call::Request,
+};
+
+use crate::{Client, Error, Lease, LeaseId, RequestId, client::Pending, routing::CallId};
 
 const NO_TOKEN: &str = "a lease's token cannot be 0";
 
@@ -59,8 +63,25 @@ impl Append {
 
     /// Adds an entry whose key is deleted when the lease ends, unless it has been written again.
     pub fn put_leased(self, key: impl Into<String>, value: impl Into<Bytes>, lease: Lease) -> Self {
-        self.keyed(Write { key: key.into(), value: value.into(), lease: lease.token, delete: false })
+        self.keyed(Write { key: key.into(), value: value.into(), lease: lease.token, ..Write::default() })
             .require(lease.token != 0, NO_TOKEN)
+    }
+
+    /// The same with a lease from [`Client::grant`].
+    pub fn put_granted(
+        self,
+        key: impl Into<String>,
+        value: impl Into<Bytes>,
+        LeaseId(lease_id): LeaseId,
+    ) -> Self {
+        self.keyed(Write { key: key.into(), value: value.into(), lease_id, ..Write::default() })
+            .require(lease_id != 0, "a lease's ID cannot be 0")
+    }
+
+    /// Adds an entry whose key is deleted after `ttl`, from one second to 366 days, unless it has been written again.
+    pub fn put_expiring(self, key: impl Into<String>, value: impl Into<Bytes>, ttl: Duration) -> Self {
+        let ttl_ms = ttl.as_millis().clamp(1, u64::MAX.into()) as u64;
+        self.keyed(Write { key: key.into(), value: value.into(), ttl_ms, ..Write::default() })
     }
 
     /// Uses an ID from [`Client::request_id`] or [`Error::OutcomeUnknown`]. However often the same
@@ -76,6 +97,13 @@ impl Append {
     /// speaks only of this call.
     pub fn with_unsent_id(self, id: RequestId) -> Self {
         Self { id: Some(id), is_retry: false, ..self }
+    }
+
+    pub(crate) fn of(operation: append_request::Operation) -> Self {
+        Self {
+            request: AppendRequest { operation: Some(operation), ..AppendRequest::default() },
+            ..Self::default()
+        }
     }
 
     fn keyed(mut self, write: Write) -> Self {

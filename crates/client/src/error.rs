@@ -43,6 +43,17 @@ pub enum Error {
     Trimmed { first_position: u64 },
     #[error("{0}")]
     FuturePosition(String),
+    #[error("that revision has been compacted; the keys can be read from revision {revision} on")]
+    Compacted { revision: u64 },
+    #[error("that revision is in the future; the log is at revision {revision}")]
+    FutureRevision { revision: u64 },
+    #[error("a put was to keep the value or the lease of a key that does not exist, so nothing was written")]
+    KeyAbsent,
+    #[error("a lease with that ID exists")]
+    LeaseExists,
+    /// A transaction would compare or delete too much at once.
+    #[error("{0}")]
+    TooManyKeys(String),
     #[error("the listing was read too slowly; start again from its first page")]
     PageExpired,
     #[error("{0}")]
@@ -75,6 +86,11 @@ impl From<api::Error> for Error {
             Code::OutOfOrder => Self::OutOfOrder,
             Code::Trimmed => Self::Trimmed { first_position: error.first_position },
             Code::FuturePosition => Self::FuturePosition(error.message),
+            Code::Compacted => Self::Compacted { revision: error.revision },
+            Code::FutureRevision => Self::FutureRevision { revision: error.revision },
+            Code::KeyAbsent => Self::KeyAbsent,
+            Code::LeaseExists => Self::LeaseExists,
+            Code::TooManyKeys => Self::TooManyKeys(error.message),
             Code::PageExpired => Self::PageExpired,
             Code::Denied => Self::Denied(error.message),
             Code::Invalid | Code::WrongCluster => Self::Invalid(error.message),

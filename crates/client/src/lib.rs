@@ -23,6 +23,7 @@ mod client;
 mod config;
 mod election;
 mod error;
+mod granted;
 mod id;
 mod lease;
 mod lock;
@@ -31,6 +32,7 @@ mod net;
 mod read;
 mod renewal;
 mod subscription;
+mod txn;
 mod upstream;
 
 // The simulator drives these without I/O. They are no part of the supported interface.
@@ -39,7 +41,12 @@ pub mod limits;
 #[doc(hidden)]
 pub mod routing;
 
-pub use quorumline_api::{Bookmark, Condition, Entry, GetResponse, ListResponse, Mark, ReadResponse};
+pub use quorumline_api::compare::{Operand, Relation};
+pub use quorumline_api::meta::LeaseEnd;
+pub use quorumline_api::{
+    Bookmark, Compare, Condition, DeleteOp, Entry, GetResponse, Keys, LeaseInfo, ListResponse, Mark, Meta,
+    Op, OpResult, PutOp, QueryResponse, ReadOp, ReadResponse, Txn, TxnResult,
+};
 
 pub use self::{
     append::{Append, OrderedStream},
@@ -47,11 +54,13 @@ pub use self::{
     config::{Config, Credentials, DEV_ADDRESSES, Session},
     election::{Election, Leader, Observer},
     error::Error,
+    granted::LeaseId,
     id::RequestId,
     lease::Lease,
     lock::Lock,
     read::{Consistency, Range},
     routing::ConnectionId,
-    subscription::{Event, Start, Subscription},
+    subscription::{Event, Start, Subscription, Watch},
+    txn::Committed,
     upstream::{FedBy, Source, Upstream},
 };

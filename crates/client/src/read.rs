@@ -34,6 +34,11 @@ impl Range {
         Self(ReadRequest { limit, ..self.0 })
     }
 
+    /// Entries then have their author, time and revision.
+    pub fn with_meta(self) -> Self {
+        Self(ReadRequest { with_meta: true, ..self.0 })
+    }
+
     /// Only entries whose keys begin with this.
     pub fn prefix(self, prefix: impl Into<String>) -> Self {
         Self(ReadRequest { prefix: prefix.into(), ..self.0 })
@@ -94,11 +99,11 @@ impl Client {
         Ok(response)
     }
 
-    fn demand(&self, consistency: Consistency) -> Option<api::Consistency> {
+    pub(crate) fn demand(&self, consistency: Consistency) -> Option<api::Consistency> {
         Some(api::Consistency { stale: consistency == Consistency::Stale, min_position: self.seen() })
     }
 
-    async fn ask(&self, request: Request) -> Result<Response, Error> {
+    pub(crate) async fn ask(&self, request: Request) -> Result<Response, Error> {
         let pending = self.start(request, None, self.deadline()).await?;
         self.finish(pending, None).await
     }

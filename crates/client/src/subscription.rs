@@ -39,6 +39,22 @@ pub enum Event {
     SnapshotEnd { position: u64 },
 }
 
+/// What [`Client::watch`] is to follow. Its entries have their metadata, which tells an expiry from a delete.
+#[derive(Clone, Debug)]
+pub struct Watch {
+    pub keys: api::Keys,
+    /// Each entry of the log also has the one that it replaced.
+    pub with_previous: bool,
+    /// If not 0, no entry of an earlier revision is delivered, and [`Start::Now`] begins at this one.
+    pub from_revision: u64,
+}
+
+impl Watch {
+    pub fn new(keys: impl Into<api::Keys>) -> Self {
+        Self { keys: keys.into(), with_previous: false, from_revision: 0 }
+    }
+}
+
 pub struct Subscription {
     client: Client,
     view: watch::Receiver<View>,
@@ -54,6 +70,9 @@ pub struct Subscription {
     gaps: Vec<api::Gap>,
     moves: u64,
     cluster_version: u32,
+    watch: Option<Watch>,
+    /// Of the last response: the log's revision, and its compaction point.
+    revisions: (u64, u64),
     /// What the last response said.
     staleness: Option<Duration>,
 }
@@ -62,6 +81,11 @@ impl Client {
     /// Follows the entries whose keys begin with `prefix`; an empty one is the whole log.
     pub fn subscribe(&self, start: Start, prefix: impl Into<String>) -> Subscription {
         Subscription::new(self, Cursor::new(self.clock(), start, prefix.into(), self.pinned))
+    }
+
+    /// Follows one key, a prefix or a range.
+    pub fn watch(&self, start: Start, watch: Watch) -> Subscription {
+        Subscription { watch: Some(watch), ..self.subscribe(start, "") }
     }
 
     fn clock(&self) -> Duration {
@@ -84,6 +108,8 @@ impl Subscription {
             gaps: Vec::new(),
             moves: 0,
             cluster_version: 0,
+            watch: None,
+            revisions: (0, 0),
             staleness: None,
         }
     }
@@ -129,6 +155,16 @@ impl Subscription {
         self.staleness.map(|staleness| staleness + self.heard_at.elapsed())
     }
 
+    /// For a watch or a follower: the log's revision at the end of the last response.
+    pub fn revision(&self) -> u64 {
+        self.revisions.0
+    }
+
+    /// Likewise, the compaction point.
+    pub fn compacted_revision(&self) -> u64 {
+        self.revisions.1
+    }
+
     /// For a follower: the epochs that came with the latest event.
     pub fn epochs(&self) -> &[api::Epoch] {
         self.cursor.epochs()
@@ -172,6 +208,7 @@ impl Subscription {
                 self.mark = response.mark.or(self.mark);
                 self.gaps.clone_from(&response.gaps);
                 self.moves = response.moves;
+                self.revisions = (response.revision, response.compacted_revision);
                 self.cluster_version = response.cluster_version;
                 Ok(response)
             });
@@ -206,7 +243,7 @@ impl Subscription {
 
     /// The next response, or `None` if it is time to choose the source again.
     async fn receive_or_move(&mut self) -> Option<Result<SubscribeResponse, api::Error>> {
-        let Self { client, view, cursor, stream, fed_by, mark, .. } = self;
+        let Self { client, view, cursor, stream, fed_by, mark, watch, .. } = self;
         let chosen_at = client.clock();
         let piece_at = stream.as_ref().and_then(|(feed, _)| feed.piece_at());
         cursor.handle_piece(piece_at.map(|at| at - client.shared.driver.began));
@@ -224,6 +261,16 @@ impl Subscription {
                 let (channel, is_quic) = quic.map_or((channel, false), |(channel, _)| (channel, true));
                 *fed_by = Some(FedBy { address: source.replica, is_quic });
                 let mut request = cursor.request(view.cluster, client.seen());
+                if let Some(Watch { keys, with_previous, from_revision }) = watch.clone() {
+                    let keys = Some(keys);
+                    request = api::SubscribeRequest {
+                        keys,
+                        with_meta: true,
+                        with_previous,
+                        from_revision,
+                        ..request
+                    };
+                }
                 request.marks.extend([*mark, client.shared.driver.history.mark()].into_iter().flatten());
                 *stream = Some((Feed::open(channel.clone(), is_quic, request, cursor.pause()), source));
             }

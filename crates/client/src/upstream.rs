@@ -154,7 +154,30 @@ impl Upstream {
         append: AppendRequest,
         backlog: bool,
     ) -> impl Future<Output = (Result<AppendResponse, api::Error>, Vec<ConnectionId>)> + use<> {
-        let (shared, request) = (&self.0.shared, Request::Append(append));
+        self.pass_on(Request::Append(append), backlog, |response| match response {
+            Response::Append(response) => Some(response),
+            _ => None,
+        })
+    }
+
+    /// The same for a look at leases, which only replicas have.
+    pub fn leases(
+        &self,
+        request: api::LeasesRequest,
+    ) -> impl Future<Output = (Result<api::LeasesResponse, api::Error>, Vec<ConnectionId>)> + use<> {
+        self.pass_on(Request::Leases(request), false, |response| match response {
+            Response::Leases(response) => Some(response),
+            _ => None,
+        })
+    }
+
+    fn pass_on<T>(
+        &self,
+        request: Request,
+        backlog: bool,
+        unwrap: fn(Response) -> Option<T>,
+    ) -> impl Future<Output = (Result<T, api::Error>, Vec<ConnectionId>)> + use<T> {
+        let shared = &self.0.shared;
         let ((to, reply), connections) = (oneshot::channel(), Arc::new(Mutex::default()));
         let room =
             shared.room.clone().try_acquire_many_owned((request.encoded_len() + CALL_OVERHEAD_BYTES) as u32);
@@ -171,8 +194,8 @@ impl Upstream {
                     api::Error::new(Code::Busy, "not done: this follower has too many appends under way");
                 return Err(api::Error { retry_after_ms: (BACKOFF_MAX / 5).as_millis() as u32, ..error });
             }
-            match reply.await {
-                Ok(Ok(Response::Append(response))) => Ok(response),
+            match reply.await.map(|reply| reply.map(unwrap)) {
+                Ok(Ok(Some(response))) => Ok(response),
                 // To its caller all our attempts are one, which "too old" would say was not written.
                 Ok(Err(Failure::Refused { error, may_have_happened }))
                     if !may_have_happened || is_settled(&error) && error.code() != Code::IdTooOld =>

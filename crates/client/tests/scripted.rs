@@ -58,6 +58,14 @@ impl Log for Scripted {
         }))))
     }
 
+    async fn query(&self, _: Request<api::QueryRequest>) -> Result<Response<api::QueryResponse>, Status> {
+        Err(Status::unimplemented("the client uses the pipeline"))
+    }
+
+    async fn leases(&self, _: Request<api::LeasesRequest>) -> Result<Response<api::LeasesResponse>, Status> {
+        Err(Status::unimplemented("the client uses the pipeline"))
+    }
+
     async fn subscribe(
         &self,
         _: Request<SubscribeRequest>,

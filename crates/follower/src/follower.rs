@@ -7,8 +7,8 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use quorumline_state::limits::{KEY_BYTES_MAX, TXN_VALUE_BYTES_MAX};
-use quorumline_state::{Entry, Epoch, Jump, RIGHTS_PREFIX};
+use quorumline_state::limits::{KEY_BYTES_MAX, SERVICE_NAME_BYTES_MAX, TXN_VALUE_BYTES_MAX};
+use quorumline_state::{Entry, Epoch, Jump, RIGHTS_PREFIX, Revisions};
 use quorumline_storage::disk::Disk;
 use quorumline_storage::store::{self, Limits, Rebuild, Store};
 
@@ -16,6 +16,9 @@ use crate::history::{self, Barrier, Standing};
 use crate::limits::CLOCK_NOISE;
 use crate::note::{Note, Uptime};
 use crate::{Error, Prefixes};
+
+/// Revisions jump with positions, and an operator can skip as many again.
+const REVISION_END: u64 = 1 << 56;
 
 /// Times are by a steady clock that starts from the wall clock, and counts suspensions.
 pub struct Follower {
@@ -169,6 +172,16 @@ impl Follower {
         self.review_barrier()
     }
 
+    /// Takes the log's revision at the copy's position, which entries of other prefixes raise too, and its compaction point.
+    pub fn handle_revisions(&mut self, current: u64, compacted: u64) -> Result<(), Error> {
+        ensure(current < REVISION_END, "a revision that no log reaches")?;
+        Ok(self.store.follow_revisions(Revisions {
+            current,
+            compacted: compacted.min(current),
+            time_ms: 0,
+        })?)
+    }
+
     /// Forgets any snapshot that had not ended.
     pub fn handle_snapshot_begin(&mut self) {
         self.snapshot = None;
@@ -265,8 +278,10 @@ impl Follower {
     }
 
     fn check_wanted(&self, entries: &[Entry]) -> Result<(), Error> {
-        let fits = |Entry { key, value, .. }: &Entry| {
-            key.as_ref().map_or(value.is_some(), |key| (1..=KEY_BYTES_MAX).contains(&key.len()))
+        let fits = |Entry { key, value, meta, .. }: &Entry| {
+            meta.as_ref().is_none_or(|meta| {
+                meta.author.len() <= SERVICE_NAME_BYTES_MAX && meta.revision < REVISION_END
+            }) && key.as_ref().map_or(value.is_some(), |key| (1..=KEY_BYTES_MAX).contains(&key.len()))
                 && value.as_ref().is_none_or(|value| value.len() <= TXN_VALUE_BYTES_MAX)
         };
         ensure(entries.iter().all(fits), "an entry that no append can make")?;

@@ -3,38 +3,46 @@
 use std::fmt;
 use std::sync::Arc;
 
-use quorumline_state::Entry;
-use quorumline_storage::store::{Page, ReadError, Store};
+use quorumline_state::{Entry, KeyRange, Keys, key_after};
+use quorumline_storage::store::{self, Page, Query, ReadError, Store};
 use serde::{Deserialize, Serialize};
 
 use crate::limits::{LOOK_AHEAD_BYTES, LOOK_AHEAD_ENTRIES};
 
 /// Sorted, and none begins with another. The empty prefix is the whole log, entries without a key too.
+/// A watch narrows its one prefix to some of its keys.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Prefixes(Arc<[String]>);
+pub struct Prefixes(Arc<[String]>, #[serde(skip)] Option<Arc<Keys>>);
 
 impl Prefixes {
     pub fn new(prefixes: impl IntoIterator<Item = impl Into<String>>) -> Self {
         let mut prefixes: Vec<String> = prefixes.into_iter().map(Into::into).collect();
         prefixes.sort();
         prefixes.dedup_by(|later, earlier| later.starts_with(earlier.as_str()));
-        Self(prefixes.into())
+        Self(prefixes.into(), None)
+    }
+
+    pub fn of_watch(keys: Keys) -> Self {
+        Self([keys.text_prefix().to_owned()].into(), Some(Arc::new(keys)))
     }
 
     pub fn as_slice(&self) -> &[String] {
         &self.0
     }
 
-    /// Whether this key is included, and so every key that it is a prefix of.
+    /// Whether this key is included. Unless it is a watch's, so is every key that it is a prefix of.
     pub fn cover(&self, key: &[u8]) -> bool {
-        self.0.iter().any(|prefix| key.starts_with(prefix.as_bytes()))
+        match &self.1 {
+            Some(keys) => !key.is_empty() && keys.contains(key),
+            None => self.0.iter().any(|prefix| key.starts_with(prefix.as_bytes())),
+        }
     }
 
     pub fn include(&self, entry: &Entry) -> bool {
         self.cover(entry.key.as_deref().unwrap_or_default())
     }
 
-    /// [`Store::list_while`] over all of them, one after another.
+    /// [`Store::range`] over all of them, one after another.
     pub fn list(
         &self,
         store: &Store,
@@ -44,9 +52,13 @@ impl Prefixes {
         bytes_max: usize,
         has_time: impl Fn() -> bool,
     ) -> Result<Page, ReadError> {
-        for (index, prefix) in self.0.iter().enumerate() {
-            let page = store.list_while(prefix.as_bytes(), after, at, count_max, bytes_max, &has_time)?;
-            let is_last = index + 1 == self.0.len();
+        let prefixes = || self.0.iter().map(|prefix| KeyRange::of_prefix(prefix.clone().into())).collect();
+        let ranges = self.1.as_ref().map_or_else(prefixes, |keys| keys.parts());
+        for (index, KeyRange { start, end }) in ranges.iter().enumerate() {
+            let start = after.map(key_after).unwrap_or_default().max(start.clone());
+            let keys = store::Keys { start: &start, end: end.as_deref() };
+            let page = store.range(&Query { keys, at, count_max, bytes_max, keys_only: false }, &has_time)?;
+            let is_last = index + 1 == ranges.len();
             if is_last || page.last_key.is_some() {
                 return Ok(Page { more: page.more || !is_last, ..page });
             }

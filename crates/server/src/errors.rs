@@ -47,6 +47,22 @@ pub fn dropped_position(position: u64) -> Error {
     Error::new(Code::WrongCluster, message)
 }
 
+pub fn compacted(revision: u64) -> Error {
+    let message = format!("not done: the log has been compacted up to revision {revision}");
+    Error { revision, ..Error::new(Code::Compacted, message) }
+}
+
+pub fn future_revision(revision: u64) -> Error {
+    let message = format!("not done: that revision is in the future, and the log is at revision {revision}");
+    Error { revision, ..Error::new(Code::FutureRevision, message) }
+}
+
+pub fn too_many_keys() -> Error {
+    const MESSAGE: &str = "not done: the transaction would compare or delete more than 4 MiB at once, where each key counts \
+        for its length and 64 bytes. Use narrower ranges, or give the delete a `limit` and repeat it";
+    Error::new(Code::TooManyKeys, MESSAGE)
+}
+
 pub fn over_quota(of_cluster: bool, resource: Resource, limit: u64) -> Error {
     let (whose, name) = (if of_cluster { "the cluster" } else { "this service" }, resource.name());
     let remedy = match resource {

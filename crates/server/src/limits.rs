@@ -94,6 +94,14 @@ pub const STORE_READS_MAX: usize = 8;
 /// A response is full at either of these, though its first entry always fits.
 pub const RESPONSE_BYTES_MAX: usize = MIB;
 pub const RESPONSE_ENTRIES_MAX: usize = 4096;
+/// The entries of all of a transaction's results are cut off beyond this. With the last one, it is under gRPC's usual 4 MiB.
+pub const RESULTS_BYTES_MAX: usize = 2 * MIB;
+/// What such an entry counts for beyond its key and value.
+pub const RESULT_ENTRY_OVERHEAD_BYTES: usize = 192;
+/// How long a transaction's reads hold a thread before they let others have it.
+pub const READ_TURN: Duration = Duration::from_millis(20);
+/// How long a transaction whose outcome came from a peer waits for our store. Its caller then tries another replica.
+pub const RESULTS_WAIT_MAX: Duration = Duration::from_secs(1);
 /// `Subscribe` keeps this much of one request in one response: any batch, and with a page more still a valid message.
 pub const UNCUT_REQUEST_BYTES_MAX: usize = 5 * MIB;
 /// While a pipeline's unsent answers take more memory than this, its reads are refused.
@@ -135,6 +143,10 @@ pub const UPKEEP_INTERVAL: Duration = Duration::from_millis(250);
 pub const LEASE_STEP: Duration = Duration::from_millis(200);
 /// The most that one step takes off a lease, however long it lasted.
 pub const LEASE_STEP_CREDIT_MAX: Duration = Duration::from_secs(1);
+/// How long keep-alives gather while the last command of their service is unanswered.
+pub const KEEP_ALIVE_GATHERING: Duration = Duration::from_millis(20);
+/// How many leases, or keys of one, a page has. Applying waits while it is filled.
+pub const LEASES_PER_PAGE: usize = 1000;
 pub const EXPIRIES_PER_STEP_MAX: usize = 2048;
 
 // The client port.

@@ -5,7 +5,9 @@
 
 use bytes::Bytes;
 
-use crate::{QUOTAS_PREFIX, RIGHTS_PREFIX};
+use crate::command::{at_most, validate_key};
+use crate::limits::KEY_BYTES_MAX;
+use crate::{Invalid, QUOTAS_PREFIX, RIGHTS_PREFIX};
 
 /// In order.
 const CONTROL_PREFIXES: [&str; 2] = [QUOTAS_PREFIX, RIGHTS_PREFIX];
@@ -31,7 +33,7 @@ pub struct KeyRange {
 
 impl Keys {
     pub fn prefix(prefix: Bytes) -> Self {
-        Self::Range(KeyRange { end: end_of_prefix(&prefix), start: prefix })
+        Self::Range(KeyRange::of_prefix(prefix))
     }
 
     /// The longest prefix that all of them have. A right to it is a right to all of them.
@@ -40,6 +42,12 @@ impl Keys {
             Self::One(key) => key,
             Self::Range(range) => range.common_prefix(),
         }
+    }
+
+    /// As much of that as is text and could be a key. The prefixes of rights and of followers are, so it has all the same of those.
+    pub fn text_prefix(&self) -> &str {
+        let prefix = self.common_prefix();
+        prefix[..prefix.len().min(KEY_BYTES_MAX)].utf8_chunks().next().map_or("", |chunk| chunk.valid())
     }
 
     pub fn contains(&self, key: &[u8]) -> bool {
@@ -71,7 +79,17 @@ impl Keys {
         parts
     }
 
-    pub(crate) fn bytes(&self) -> usize {
+    pub fn validate(&self) -> Result<(), Invalid> {
+        match self {
+            Self::One(key) => validate_key(key),
+            // One more byte lets a range begin just after the longest key.
+            Self::Range(range) => [&range.start].into_iter().chain(&range.end).try_for_each(|bound| {
+                at_most("the size of a range's bound in bytes", bound.len(), KEY_BYTES_MAX + 1)
+            }),
+        }
+    }
+
+    pub fn bytes(&self) -> usize {
         match self {
             Self::One(key) => key.len(),
             Self::Range(KeyRange { start, end }) => start.len() + end.as_ref().map_or(0, Bytes::len),
@@ -80,6 +98,10 @@ impl Keys {
 }
 
 impl KeyRange {
+    pub fn of_prefix(prefix: Bytes) -> Self {
+        Self { end: end_of_prefix(&prefix), start: prefix }
+    }
+
     fn spans(&self, key: &[u8]) -> bool {
         *key >= self.start && self.end.as_ref().is_none_or(|end| *key < *end)
     }

@@ -175,7 +175,7 @@ impl Rights {
         self.rules.last().is_some_and(|rule| rule.level == Level::Admin)
     }
 
-    pub(crate) fn write_any(&self) -> bool {
+    pub fn write_any(&self) -> bool {
         self.rules.last().is_some_and(|rule| rule.level >= Level::Write)
     }
 

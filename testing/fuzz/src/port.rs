@@ -23,7 +23,7 @@ use crate::Dice;
 /// Some calls wait, as they should. Hanging up on them is part of the test.
 const PATIENCE: Duration = Duration::from_millis(25);
 
-const HTTP_CALLS: [(&str, &str); 15] = [
+const HTTP_CALLS: [(&str, &str); 22] = [
     ("GET /v1/keys/a%2Fb?stale=true&min_position=1", ""),
     ("GET /v1/keys?prefix=a&limit=2&page=AAAAAAAAAAFh", ""),
     ("GET /v1/log?from=1&limit=3&prefix=a&stale=true", ""),
@@ -39,6 +39,19 @@ const HTTP_CALLS: [(&str, &str); 15] = [
     ("POST /v1/log", r#"{"writes":[{"key":"a","value":"\u00e9"},{"key":"b","delete":true}]}"#),
     ("POST /v1/log", r#"{"writes":[{"key":"a","lease":1}],"holding":1}"#),
     ("POST /v1/log", r#"{"writes":[{}],"conditions":[{"key":"c","position":0}]}"#),
+    (
+        "POST /v1/txn",
+        r#"{"if":[{"prefix":"a","is":">","version":0}],"then":[{"txn":{"else":[{"read":{"key":"a"}}]}}]}"#,
+    ),
+    (
+        "POST /v1/txn",
+        r#"{"then":[{"put":{"key_base64":"/w==","ttl_ms":1000}},{"delete":{"end":"b","with_previous":true}}]}"#,
+    ),
+    ("GET /v1/range?start=a&end_base64=ew%3D%3D&count=true&at_revision=2", ""),
+    ("DELETE /v1/range?prefix=a&limit=1", ""),
+    ("GET /v1/subscribe?key=a&from_revision=2&with_previous=true", ""),
+    ("POST /v1/grants", r#"{"ttl_ms":1000,"lease_id":7}"#),
+    ("GET /v1/grants/7?page=YQ", ""),
 ];
 
 pub fn http(dice: &mut Dice) {
@@ -82,7 +95,7 @@ fn grpc_calls() -> Vec<(&'static str, Vec<u8>)> {
         Lease::Acquire(Acquire { key: "l".into(), value: "me".into(), ttl_ms: 1000, guarded: true });
     let on_lease = |lease| AppendRequest { lease: Some(lease), ..AppendRequest::default() }.encode_to_vec();
     let get = GetRequest { key: key(), consistency, with_epochs: false };
-    let read = ReadRequest { from: 1, limit: 3, prefix: key(), consistency };
+    let read = ReadRequest { from: 1, limit: 3, prefix: key(), consistency, with_meta: true };
     let list = ListRequest { prefix: key(), limit: 2, page: "\0\0\0\0\0\0\0\x01a".into(), consistency };
     let subscribe =
         SubscribeRequest { from: 1, snapshot: true, prefixes: vec![key()], ..SubscribeRequest::default() };
@@ -99,6 +112,7 @@ fn grpc_calls() -> Vec<(&'static str, Vec<u8>)> {
         ("Cluster/Status", vec![]),
         ("Cluster/Backup", BackupRequest { stale: true, ..BackupRequest::default() }.encode_to_vec()),
     ];
+    calls.extend(data_model_calls(consistency));
     let requests = [Request::Append(append), Request::Get(get), Request::Read(read), Request::List(list)];
     let pipeline = PipelineRequest {
         mark: None,
@@ -106,6 +120,42 @@ fn grpc_calls() -> Vec<(&'static str, Vec<u8>)> {
     };
     calls.push(("Log/Pipeline", pipeline.encode_to_vec()));
     calls
+}
+
+fn data_model_calls(consistency: Option<Consistency>) -> Vec<(&'static str, Vec<u8>)> {
+    use quorumline_api::append_request::Operation;
+    use quorumline_api::{
+        Compare, DeleteOp, Grant, KeepAlive, Keys, LeasesRequest, PutOp, QueryRequest, ReadOp, Txn,
+    };
+
+    let read = ReadOp { limit: 2, count: true, at_revision: 1, ..ReadOp::new(Keys::range("a", "z")) };
+    let query =
+        Txn::new().when(Compare::value_is(Keys::prefix("a"), "value")).then(ReadOp::new("a")).otherwise(read);
+    let put = PutOp { with_previous: true, lease_id: 7, ..PutOp::new([0xff], "value") };
+    let delete = DeleteOp { with_previous: true, limit: 1, ..DeleteOp::new(Keys::prefix("")) };
+    let txn = Txn::new().when(Compare::exists("a")).then(put).then(query.clone()).otherwise(delete);
+    let operations = [
+        Operation::Txn(Box::new(txn)),
+        Operation::Grant(Grant { ttl_ms: 1000, id: 7 }),
+        Operation::KeepAlive(KeepAlive { ids: vec![7, 8] }),
+        Operation::Revoke(7),
+        Operation::Compact(2),
+    ];
+    let append = |operation| AppendRequest { operation: Some(operation), ..AppendRequest::default() };
+    let lease = Some(quorumline_api::leases_request::Lease::Id(7));
+    let watch = SubscribeRequest {
+        keys: Some(Keys::range("a", "z")),
+        with_previous: true,
+        from_revision: 2,
+        ..Default::default()
+    };
+    let others = [
+        ("Log/Query", QueryRequest { txn: Some(query), consistency, at_position: Some(1) }.encode_to_vec()),
+        ("Log/Leases", LeasesRequest { lease, with_keys: true, ..Default::default() }.encode_to_vec()),
+        ("Log/Leases", LeasesRequest { page: vec![1; 9].into(), ..Default::default() }.encode_to_vec()),
+        ("Log/Subscribe", watch.encode_to_vec()),
+    ];
+    operations.map(|it| ("Log/Append", append(it).encode_to_vec())).into_iter().chain(others).collect()
 }
 
 /// The replica's threads are not the test's, so their panics would go unnoticed.

@@ -12,7 +12,7 @@ const GO_CLIENT: &str = "clients/go";
 const PROJECT: &str = "clients/python/pyproject.toml";
 /// A copy of [`PROJECT`], made once the environment has all that it names.
 const INSTALLED: &str = "target/python/installed.toml";
-const PROTOS: [&str; 4] = ["append", "error", "log", "read"];
+const PROTOS: [&str; 6] = ["append", "error", "lease", "log", "read", "txn"];
 
 /// Makes a Python environment under `target/`. Go fetches its modules by itself.
 pub fn install_missing() -> Result<()> {

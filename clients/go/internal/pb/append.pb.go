@@ -114,7 +114,18 @@ type AppendRequest struct {
 	ForwardedFor string `protobuf:"bytes,9,opt,name=forwarded_for,json=forwardedFor,proto3" json:"forwarded_for,omitempty"`
 	// With `release`: the caller knows that the holder has stopped, so the key is free at once. That also works on a lease
 	// that was revoked, although the answer is then `LEASE_GONE`. With token 0, an administrator ends the hold-back after a restore.
-	Force         bool `protobuf:"varint,10,opt,name=force,proto3" json:"force,omitempty"`
+	Force bool `protobuf:"varint,10,opt,name=force,proto3" json:"force,omitempty"`
+	// In place of writes, conditions and `lease`. Only a transaction can have `holding`.
+	//
+	// Types that are valid to be assigned to Operation:
+	//
+	//	*AppendRequest_Txn
+	//	*AppendRequest_Grant
+	//	*AppendRequest_KeepAlive
+	//	*AppendRequest_Revoke
+	//	*AppendRequest_Compact
+	//	*AppendRequest_SkipToRevision
+	Operation     isAppendRequest_Operation `protobuf_oneof:"operation"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -232,6 +243,67 @@ func (x *AppendRequest) GetForce() bool {
 	return false
 }
 
+func (x *AppendRequest) GetOperation() isAppendRequest_Operation {
+	if x != nil {
+		return x.Operation
+	}
+	return nil
+}
+
+func (x *AppendRequest) GetTxn() *Txn {
+	if x != nil {
+		if x, ok := x.Operation.(*AppendRequest_Txn); ok {
+			return x.Txn
+		}
+	}
+	return nil
+}
+
+func (x *AppendRequest) GetGrant() *Grant {
+	if x != nil {
+		if x, ok := x.Operation.(*AppendRequest_Grant); ok {
+			return x.Grant
+		}
+	}
+	return nil
+}
+
+func (x *AppendRequest) GetKeepAlive() *KeepAlive {
+	if x != nil {
+		if x, ok := x.Operation.(*AppendRequest_KeepAlive); ok {
+			return x.KeepAlive
+		}
+	}
+	return nil
+}
+
+func (x *AppendRequest) GetRevoke() int64 {
+	if x != nil {
+		if x, ok := x.Operation.(*AppendRequest_Revoke); ok {
+			return x.Revoke
+		}
+	}
+	return 0
+}
+
+func (x *AppendRequest) GetCompact() uint64 {
+	if x != nil {
+		if x, ok := x.Operation.(*AppendRequest_Compact); ok {
+			return x.Compact
+		}
+	}
+	return 0
+}
+
+func (x *AppendRequest) GetSkipToRevision() uint64 {
+	if x != nil {
+		if x, ok := x.Operation.(*AppendRequest_SkipToRevision); ok {
+			return x.SkipToRevision
+		}
+	}
+	return 0
+}
+
 type isAppendRequest_Lease interface {
 	isAppendRequest_Lease()
 }
@@ -260,6 +332,51 @@ func (*AppendRequest_Acquire) isAppendRequest_Lease() {}
 func (*AppendRequest_Renew) isAppendRequest_Lease() {}
 
 func (*AppendRequest_Release) isAppendRequest_Lease() {}
+
+type isAppendRequest_Operation interface {
+	isAppendRequest_Operation()
+}
+
+type AppendRequest_Txn struct {
+	// A failed comparison is no error. A retry under the same ID gets the same result, with the same reads.
+	Txn *Txn `protobuf:"bytes,11,opt,name=txn,proto3,oneof"`
+}
+
+type AppendRequest_Grant struct {
+	Grant *Grant `protobuf:"bytes,12,opt,name=grant,proto3,oneof"`
+}
+
+type AppendRequest_KeepAlive struct {
+	KeepAlive *KeepAlive `protobuf:"bytes,13,opt,name=keep_alive,json=keepAlive,proto3,oneof"`
+}
+
+type AppendRequest_Revoke struct {
+	// Ends the granted lease with this ID, and deletes the keys tied to it.
+	Revoke int64 `protobuf:"varint,14,opt,name=revoke,proto3,oneof"`
+}
+
+type AppendRequest_Compact struct {
+	// Gives up reading as of any revision before this one. It takes the right to write every key, and fails with
+	// `COMPACTED` or `FUTURE_REVISION` unless it lies after the compaction point and is reached.
+	Compact uint64 `protobuf:"varint,15,opt,name=compact,proto3,oneof"`
+}
+
+type AppendRequest_SkipToRevision struct {
+	// Makes the log's revision at least this, for clients that come from another store. It takes an admin of the whole log.
+	SkipToRevision uint64 `protobuf:"varint,16,opt,name=skip_to_revision,json=skipToRevision,proto3,oneof"`
+}
+
+func (*AppendRequest_Txn) isAppendRequest_Operation() {}
+
+func (*AppendRequest_Grant) isAppendRequest_Operation() {}
+
+func (*AppendRequest_KeepAlive) isAppendRequest_Operation() {}
+
+func (*AppendRequest_Revoke) isAppendRequest_Operation() {}
+
+func (*AppendRequest_Compact) isAppendRequest_Operation() {}
+
+func (*AppendRequest_SkipToRevision) isAppendRequest_Operation() {}
 
 // Writes an absent key and holds it as a lease, until that is released, runs out or is revoked.
 // A write or delete of the key that does not name the lease, as `lease` or `holding`, revokes it.
@@ -343,7 +460,11 @@ type Write struct {
 	// Deletes the key. The value must be empty.
 	Delete bool `protobuf:"varint,3,opt,name=delete,proto3" json:"delete,omitempty"`
 	// If not 0, the token of a lease whose end deletes the key, unless the key has been written again.
-	Lease         uint64 `protobuf:"varint,4,opt,name=lease,proto3" json:"lease,omitempty"`
+	Lease uint64 `protobuf:"varint,4,opt,name=lease,proto3" json:"lease,omitempty"`
+	// In place of `lease`: the ID of a granted lease.
+	LeaseId int64 `protobuf:"varint,5,opt,name=lease_id,json=leaseId,proto3" json:"lease_id,omitempty"`
+	// In place of either: the key is deleted after so long, from one second to 366 days, unless it has been written again.
+	TtlMs         uint64 `protobuf:"varint,6,opt,name=ttl_ms,json=ttlMs,proto3" json:"ttl_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -406,6 +527,20 @@ func (x *Write) GetLease() uint64 {
 	return 0
 }
 
+func (x *Write) GetLeaseId() int64 {
+	if x != nil {
+		return x.LeaseId
+	}
+	return 0
+}
+
+func (x *Write) GetTtlMs() uint64 {
+	if x != nil {
+		return x.TtlMs
+	}
+	return 0
+}
+
 // Says that a key's latest entry is at a position.
 type Condition struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -462,12 +597,19 @@ func (x *Condition) GetPosition() uint64 {
 
 type AppendResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The position of the first write; the others follow it.
+	// The position of the first write; the others follow it. For a transaction, see `txn`.
 	Position uint64 `protobuf:"varint,1,opt,name=position,proto3" json:"position,omitempty"`
 	// A position of the log that includes all that the append did, such as the deletes that end a lease.
 	AsOf uint64 `protobuf:"varint,2,opt,name=as_of,json=asOf,proto3" json:"as_of,omitempty"`
 	// For `acquire` and `renew`: the lease's fence. A later holder's is greater as a string, across restores too.
-	Fence         string `protobuf:"bytes,3,opt,name=fence,proto3" json:"fence,omitempty"`
+	Fence string `protobuf:"bytes,3,opt,name=fence,proto3" json:"fence,omitempty"`
+	// For `txn`, `revoke`, `compact` and `skip_to_revision`: the log's revision afterwards.
+	Revision uint64     `protobuf:"varint,4,opt,name=revision,proto3" json:"revision,omitempty"`
+	Txn      *TxnResult `protobuf:"bytes,5,opt,name=txn,proto3" json:"txn,omitempty"`
+	// For `grant`.
+	LeaseId int64 `protobuf:"varint,6,opt,name=lease_id,json=leaseId,proto3" json:"lease_id,omitempty"`
+	// For `keep_alive`: each lease's time to live, or 0 if it has ended or is not the caller's.
+	TtlsMs        []uint64 `protobuf:"varint,7,rep,packed,name=ttls_ms,json=ttlsMs,proto3" json:"ttls_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -523,15 +665,43 @@ func (x *AppendResponse) GetFence() string {
 	return ""
 }
 
+func (x *AppendResponse) GetRevision() uint64 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
+}
+
+func (x *AppendResponse) GetTxn() *TxnResult {
+	if x != nil {
+		return x.Txn
+	}
+	return nil
+}
+
+func (x *AppendResponse) GetLeaseId() int64 {
+	if x != nil {
+		return x.LeaseId
+	}
+	return 0
+}
+
+func (x *AppendResponse) GetTtlsMs() []uint64 {
+	if x != nil {
+		return x.TtlsMs
+	}
+	return nil
+}
+
 var File_quorumline_v1_append_proto protoreflect.FileDescriptor
 
 const file_quorumline_v1_append_proto_rawDesc = "" +
 	"\n" +
-	"\x1aquorumline/v1/append.proto\x12\rquorumline.v1\"S\n" +
+	"\x1aquorumline/v1/append.proto\x12\rquorumline.v1\x1a\x19quorumline/v1/lease.proto\x1a\x17quorumline/v1/txn.proto\"S\n" +
 	"\tRequestId\x12\x16\n" +
 	"\x06client\x18\x01 \x01(\x06R\x06client\x12\x12\n" +
 	"\x04born\x18\x02 \x01(\x04R\x04born\x12\x1a\n" +
-	"\bsequence\x18\x03 \x01(\x04R\bsequence\"\xfd\x02\n" +
+	"\bsequence\x18\x03 \x01(\x04R\bsequence\"\xfd\x04\n" +
 	"\rAppendRequest\x12(\n" +
 	"\x02id\x18\x01 \x01(\v2\x18.quorumline.v1.RequestIdR\x02id\x12,\n" +
 	"\x06writes\x18\x02 \x03(\v2\x14.quorumline.v1.WriteR\x06writes\x128\n" +
@@ -545,25 +715,39 @@ const file_quorumline_v1_append_proto_rawDesc = "" +
 	"\arelease\x18\b \x01(\x04H\x00R\arelease\x12#\n" +
 	"\rforwarded_for\x18\t \x01(\tR\fforwardedFor\x12\x14\n" +
 	"\x05force\x18\n" +
-	" \x01(\bR\x05forceB\a\n" +
-	"\x05lease\"b\n" +
+	" \x01(\bR\x05force\x12&\n" +
+	"\x03txn\x18\v \x01(\v2\x12.quorumline.v1.TxnH\x01R\x03txn\x12,\n" +
+	"\x05grant\x18\f \x01(\v2\x14.quorumline.v1.GrantH\x01R\x05grant\x129\n" +
+	"\n" +
+	"keep_alive\x18\r \x01(\v2\x18.quorumline.v1.KeepAliveH\x01R\tkeepAlive\x12\x18\n" +
+	"\x06revoke\x18\x0e \x01(\x03H\x01R\x06revoke\x12\x1a\n" +
+	"\acompact\x18\x0f \x01(\x04H\x01R\acompact\x12*\n" +
+	"\x10skip_to_revision\x18\x10 \x01(\x04H\x01R\x0eskipToRevisionB\a\n" +
+	"\x05leaseB\v\n" +
+	"\toperation\"b\n" +
 	"\aAcquire\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x15\n" +
 	"\x06ttl_ms\x18\x03 \x01(\x04R\x05ttlMs\x12\x18\n" +
-	"\aguarded\x18\x04 \x01(\bR\aguarded\"]\n" +
+	"\aguarded\x18\x04 \x01(\bR\aguarded\"\x8f\x01\n" +
 	"\x05Write\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x16\n" +
 	"\x06delete\x18\x03 \x01(\bR\x06delete\x12\x14\n" +
-	"\x05lease\x18\x04 \x01(\x04R\x05lease\"9\n" +
+	"\x05lease\x18\x04 \x01(\x04R\x05lease\x12\x19\n" +
+	"\blease_id\x18\x05 \x01(\x03R\aleaseId\x12\x15\n" +
+	"\x06ttl_ms\x18\x06 \x01(\x04R\x05ttlMs\"9\n" +
 	"\tCondition\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x1a\n" +
-	"\bposition\x18\x02 \x01(\x04R\bposition\"W\n" +
+	"\bposition\x18\x02 \x01(\x04R\bposition\"\xd3\x01\n" +
 	"\x0eAppendResponse\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x13\n" +
 	"\x05as_of\x18\x02 \x01(\x04R\x04asOf\x12\x14\n" +
-	"\x05fence\x18\x03 \x01(\tR\x05fenceb\x06proto3"
+	"\x05fence\x18\x03 \x01(\tR\x05fence\x12\x1a\n" +
+	"\brevision\x18\x04 \x01(\x04R\brevision\x12*\n" +
+	"\x03txn\x18\x05 \x01(\v2\x18.quorumline.v1.TxnResultR\x03txn\x12\x19\n" +
+	"\blease_id\x18\x06 \x01(\x03R\aleaseId\x12\x17\n" +
+	"\attls_ms\x18\a \x03(\x04R\x06ttlsMsb\x06proto3"
 
 var (
 	file_quorumline_v1_append_proto_rawDescOnce sync.Once
@@ -585,17 +769,25 @@ var file_quorumline_v1_append_proto_goTypes = []any{
 	(*Write)(nil),          // 3: quorumline.v1.Write
 	(*Condition)(nil),      // 4: quorumline.v1.Condition
 	(*AppendResponse)(nil), // 5: quorumline.v1.AppendResponse
+	(*Txn)(nil),            // 6: quorumline.v1.Txn
+	(*Grant)(nil),          // 7: quorumline.v1.Grant
+	(*KeepAlive)(nil),      // 8: quorumline.v1.KeepAlive
+	(*TxnResult)(nil),      // 9: quorumline.v1.TxnResult
 }
 var file_quorumline_v1_append_proto_depIdxs = []int32{
 	0, // 0: quorumline.v1.AppendRequest.id:type_name -> quorumline.v1.RequestId
 	3, // 1: quorumline.v1.AppendRequest.writes:type_name -> quorumline.v1.Write
 	4, // 2: quorumline.v1.AppendRequest.conditions:type_name -> quorumline.v1.Condition
 	2, // 3: quorumline.v1.AppendRequest.acquire:type_name -> quorumline.v1.Acquire
-	4, // [4:4] is the sub-list for method output_type
-	4, // [4:4] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	6, // 4: quorumline.v1.AppendRequest.txn:type_name -> quorumline.v1.Txn
+	7, // 5: quorumline.v1.AppendRequest.grant:type_name -> quorumline.v1.Grant
+	8, // 6: quorumline.v1.AppendRequest.keep_alive:type_name -> quorumline.v1.KeepAlive
+	9, // 7: quorumline.v1.AppendResponse.txn:type_name -> quorumline.v1.TxnResult
+	8, // [8:8] is the sub-list for method output_type
+	8, // [8:8] is the sub-list for method input_type
+	8, // [8:8] is the sub-list for extension type_name
+	8, // [8:8] is the sub-list for extension extendee
+	0, // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_quorumline_v1_append_proto_init() }
@@ -603,10 +795,18 @@ func file_quorumline_v1_append_proto_init() {
 	if File_quorumline_v1_append_proto != nil {
 		return
 	}
+	file_quorumline_v1_lease_proto_init()
+	file_quorumline_v1_txn_proto_init()
 	file_quorumline_v1_append_proto_msgTypes[1].OneofWrappers = []any{
 		(*AppendRequest_Acquire)(nil),
 		(*AppendRequest_Renew)(nil),
 		(*AppendRequest_Release)(nil),
+		(*AppendRequest_Txn)(nil),
+		(*AppendRequest_Grant)(nil),
+		(*AppendRequest_KeepAlive)(nil),
+		(*AppendRequest_Revoke)(nil),
+		(*AppendRequest_Compact)(nil),
+		(*AppendRequest_SkipToRevision)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

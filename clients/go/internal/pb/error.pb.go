@@ -61,6 +61,16 @@ const (
 	Error_QUOTA_EXCEEDED Error_Code = 16
 	// The replicas' disks are nearly full, and take no more values. Reads and deletes still work.
 	Error_DISK_FULL Error_Code = 17
+	// The revision is before the compaction point: see `revision`.
+	Error_COMPACTED Error_Code = 18
+	// The log has not reached the revision: see `revision`.
+	Error_FUTURE_REVISION Error_Code = 19
+	// A put was to keep the value or the lease of a key that does not exist.
+	Error_KEY_ABSENT Error_Code = 20
+	// A lease has the ID that was asked for.
+	Error_LEASE_EXISTS Error_Code = 21
+	// A transaction would compare or delete too much at once. Use narrower ranges, or a delete's `limit`.
+	Error_TOO_MANY_KEYS Error_Code = 22
 )
 
 // Enum value maps for Error_Code.
@@ -84,6 +94,11 @@ var (
 		15: "CIRCLE",
 		16: "QUOTA_EXCEEDED",
 		17: "DISK_FULL",
+		18: "COMPACTED",
+		19: "FUTURE_REVISION",
+		20: "KEY_ABSENT",
+		21: "LEASE_EXISTS",
+		22: "TOO_MANY_KEYS",
 	}
 	Error_Code_value = map[string]int32{
 		"OUTCOME_UNKNOWN":  0,
@@ -104,6 +119,11 @@ var (
 		"CIRCLE":           15,
 		"QUOTA_EXCEEDED":   16,
 		"DISK_FULL":        17,
+		"COMPACTED":        18,
+		"FUTURE_REVISION":  19,
+		"KEY_ABSENT":       20,
+		"LEASE_EXISTS":     21,
+		"TOO_MANY_KEYS":    22,
 	}
 )
 
@@ -151,7 +171,9 @@ type Error struct {
 	// `Pipeline` and HTTP give them all.
 	CurrentOmitted uint32 `protobuf:"varint,20,opt,name=current_omitted,json=currentOmitted,proto3" json:"current_omitted,omitempty"`
 	// With `INVALID`: the read is well formed, but this follower does not keep those keys. A replica would answer it.
-	NotKept       bool `protobuf:"varint,21,opt,name=not_kept,json=notKept,proto3" json:"not_kept,omitempty"`
+	NotKept bool `protobuf:"varint,21,opt,name=not_kept,json=notKept,proto3" json:"not_kept,omitempty"`
+	// With `COMPACTED`, the compaction point. With `FUTURE_REVISION`, the log's revision.
+	Revision      uint64 `protobuf:"varint,22,opt,name=revision,proto3" json:"revision,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -242,11 +264,18 @@ func (x *Error) GetNotKept() bool {
 	return false
 }
 
+func (x *Error) GetRevision() uint64 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
+}
+
 var File_quorumline_v1_error_proto protoreflect.FileDescriptor
 
 const file_quorumline_v1_error_proto_rawDesc = "" +
 	"\n" +
-	"\x19quorumline/v1/error.proto\x12\rquorumline.v1\x1a\x1aquorumline/v1/append.proto\"\xd9\x04\n" +
+	"\x19quorumline/v1/error.proto\x12\rquorumline.v1\x1a\x1aquorumline/v1/append.proto\"\xce\x05\n" +
 	"\x05Error\x12-\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x19.quorumline.v1.Error.CodeR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12$\n" +
@@ -255,7 +284,8 @@ const file_quorumline_v1_error_proto_rawDesc = "" +
 	"\acurrent\x18\x05 \x03(\v2\x18.quorumline.v1.ConditionR\acurrent\x12\x13\n" +
 	"\x05as_of\x18\x06 \x01(\x04R\x04asOf\x12'\n" +
 	"\x0fcurrent_omitted\x18\x14 \x01(\rR\x0ecurrentOmitted\x12\x19\n" +
-	"\bnot_kept\x18\x15 \x01(\bR\anotKept\"\xac\x02\n" +
+	"\bnot_kept\x18\x15 \x01(\bR\anotKept\x12\x1a\n" +
+	"\brevision\x18\x16 \x01(\x04R\brevision\"\x85\x03\n" +
 	"\x04Code\x12\x13\n" +
 	"\x0fOUTCOME_UNKNOWN\x10\x00\x12\v\n" +
 	"\aINVALID\x10\x01\x12\b\n" +
@@ -280,7 +310,13 @@ const file_quorumline_v1_error_proto_rawDesc = "" +
 	"\n" +
 	"\x06CIRCLE\x10\x0f\x12\x12\n" +
 	"\x0eQUOTA_EXCEEDED\x10\x10\x12\r\n" +
-	"\tDISK_FULL\x10\x11b\x06proto3"
+	"\tDISK_FULL\x10\x11\x12\r\n" +
+	"\tCOMPACTED\x10\x12\x12\x13\n" +
+	"\x0fFUTURE_REVISION\x10\x13\x12\x0e\n" +
+	"\n" +
+	"KEY_ABSENT\x10\x14\x12\x10\n" +
+	"\fLEASE_EXISTS\x10\x15\x12\x11\n" +
+	"\rTOO_MANY_KEYS\x10\x16b\x06proto3"
 
 var (
 	file_quorumline_v1_error_proto_rawDescOnce sync.Once

@@ -92,6 +92,8 @@ type Call struct {
 	//	*Call_Get
 	//	*Call_Read
 	//	*Call_List
+	//	*Call_Query
+	//	*Call_Leases
 	Request isCall_Request `protobuf_oneof:"request"`
 	// The append is late already: it was refused as `BUSY`, or has sat out an outage. It then takes only room that
 	// fresh appends leave spare, so that what an overload left behind does not prolong it.
@@ -180,6 +182,24 @@ func (x *Call) GetList() *ListRequest {
 	return nil
 }
 
+func (x *Call) GetQuery() *QueryRequest {
+	if x != nil {
+		if x, ok := x.Request.(*Call_Query); ok {
+			return x.Query
+		}
+	}
+	return nil
+}
+
+func (x *Call) GetLeases() *LeasesRequest {
+	if x != nil {
+		if x, ok := x.Request.(*Call_Leases); ok {
+			return x.Leases
+		}
+	}
+	return nil
+}
+
 func (x *Call) GetBacklog() bool {
 	if x != nil {
 		return x.Backlog
@@ -207,6 +227,14 @@ type Call_List struct {
 	List *ListRequest `protobuf:"bytes,5,opt,name=list,proto3,oneof"`
 }
 
+type Call_Query struct {
+	Query *QueryRequest `protobuf:"bytes,7,opt,name=query,proto3,oneof"`
+}
+
+type Call_Leases struct {
+	Leases *LeasesRequest `protobuf:"bytes,8,opt,name=leases,proto3,oneof"`
+}
+
 func (*Call_Append) isCall_Request() {}
 
 func (*Call_Get) isCall_Request() {}
@@ -214,6 +242,10 @@ func (*Call_Get) isCall_Request() {}
 func (*Call_Read) isCall_Request() {}
 
 func (*Call_List) isCall_Request() {}
+
+func (*Call_Query) isCall_Request() {}
+
+func (*Call_Leases) isCall_Request() {}
 
 // Sent on opening, for a probe, when answers are ready, and otherwise every 20 ms while any call is open.
 type PipelineResponse struct {
@@ -288,6 +320,8 @@ type Answer struct {
 	//	*Answer_Get
 	//	*Answer_Read
 	//	*Answer_List
+	//	*Answer_Query
+	//	*Answer_Leases
 	//	*Answer_Error
 	Response      isAnswer_Response `protobuf_oneof:"response"`
 	unknownFields protoimpl.UnknownFields
@@ -374,6 +408,24 @@ func (x *Answer) GetList() *ListResponse {
 	return nil
 }
 
+func (x *Answer) GetQuery() *QueryResponse {
+	if x != nil {
+		if x, ok := x.Response.(*Answer_Query); ok {
+			return x.Query
+		}
+	}
+	return nil
+}
+
+func (x *Answer) GetLeases() *LeasesResponse {
+	if x != nil {
+		if x, ok := x.Response.(*Answer_Leases); ok {
+			return x.Leases
+		}
+	}
+	return nil
+}
+
 func (x *Answer) GetError() *Error {
 	if x != nil {
 		if x, ok := x.Response.(*Answer_Error); ok {
@@ -403,6 +455,14 @@ type Answer_List struct {
 	List *ListResponse `protobuf:"bytes,5,opt,name=list,proto3,oneof"`
 }
 
+type Answer_Query struct {
+	Query *QueryResponse `protobuf:"bytes,7,opt,name=query,proto3,oneof"`
+}
+
+type Answer_Leases struct {
+	Leases *LeasesResponse `protobuf:"bytes,8,opt,name=leases,proto3,oneof"`
+}
+
 type Answer_Error struct {
 	Error *Error `protobuf:"bytes,15,opt,name=error,proto3,oneof"`
 }
@@ -414,6 +474,10 @@ func (*Answer_Get) isAnswer_Response() {}
 func (*Answer_Read) isAnswer_Response() {}
 
 func (*Answer_List) isAnswer_Response() {}
+
+func (*Answer_Query) isAnswer_Response() {}
+
+func (*Answer_Leases) isAnswer_Response() {}
 
 func (*Answer_Error) isAnswer_Response() {}
 
@@ -535,28 +599,32 @@ var File_quorumline_v1_log_proto protoreflect.FileDescriptor
 
 const file_quorumline_v1_log_proto_rawDesc = "" +
 	"\n" +
-	"\x17quorumline/v1/log.proto\x12\rquorumline.v1\x1a\x1aquorumline/v1/append.proto\x1a\x19quorumline/v1/error.proto\x1a\x18quorumline/v1/read.proto\"e\n" +
+	"\x17quorumline/v1/log.proto\x12\rquorumline.v1\x1a\x1aquorumline/v1/append.proto\x1a\x19quorumline/v1/error.proto\x1a\x19quorumline/v1/lease.proto\x1a\x18quorumline/v1/read.proto\x1a\x17quorumline/v1/txn.proto\"e\n" +
 	"\x0fPipelineRequest\x12)\n" +
 	"\x05calls\x18\x01 \x03(\v2\x13.quorumline.v1.CallR\x05calls\x12'\n" +
-	"\x04mark\x18\x02 \x01(\v2\x13.quorumline.v1.MarkR\x04mark\"\x88\x02\n" +
+	"\x04mark\x18\x02 \x01(\v2\x13.quorumline.v1.MarkR\x04mark\"\xf5\x02\n" +
 	"\x04Call\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x126\n" +
 	"\x06append\x18\x02 \x01(\v2\x1c.quorumline.v1.AppendRequestH\x00R\x06append\x12-\n" +
 	"\x03get\x18\x03 \x01(\v2\x19.quorumline.v1.GetRequestH\x00R\x03get\x120\n" +
 	"\x04read\x18\x04 \x01(\v2\x1a.quorumline.v1.ReadRequestH\x00R\x04read\x120\n" +
-	"\x04list\x18\x05 \x01(\v2\x1a.quorumline.v1.ListRequestH\x00R\x04list\x12\x18\n" +
+	"\x04list\x18\x05 \x01(\v2\x1a.quorumline.v1.ListRequestH\x00R\x04list\x123\n" +
+	"\x05query\x18\a \x01(\v2\x1b.quorumline.v1.QueryRequestH\x00R\x05query\x126\n" +
+	"\x06leases\x18\b \x01(\v2\x1c.quorumline.v1.LeasesRequestH\x00R\x06leases\x12\x18\n" +
 	"\abacklog\x18\x06 \x01(\bR\abacklogB\t\n" +
 	"\arequest\"\x98\x01\n" +
 	"\x10PipelineResponse\x12/\n" +
 	"\aanswers\x18\x01 \x03(\v2\x15.quorumline.v1.AnswerR\aanswers\x12*\n" +
 	"\x05pulse\x18\x02 \x01(\v2\x14.quorumline.v1.PulseR\x05pulse\x12'\n" +
-	"\x04mark\x18\x03 \x01(\v2\x13.quorumline.v1.MarkR\x04mark\"\xa3\x02\n" +
+	"\x04mark\x18\x03 \x01(\v2\x13.quorumline.v1.MarkR\x04mark\"\x92\x03\n" +
 	"\x06Answer\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x127\n" +
 	"\x06append\x18\x02 \x01(\v2\x1d.quorumline.v1.AppendResponseH\x00R\x06append\x12.\n" +
 	"\x03get\x18\x03 \x01(\v2\x1a.quorumline.v1.GetResponseH\x00R\x03get\x121\n" +
 	"\x04read\x18\x04 \x01(\v2\x1b.quorumline.v1.ReadResponseH\x00R\x04read\x121\n" +
-	"\x04list\x18\x05 \x01(\v2\x1b.quorumline.v1.ListResponseH\x00R\x04list\x12,\n" +
+	"\x04list\x18\x05 \x01(\v2\x1b.quorumline.v1.ListResponseH\x00R\x04list\x124\n" +
+	"\x05query\x18\a \x01(\v2\x1c.quorumline.v1.QueryResponseH\x00R\x05query\x127\n" +
+	"\x06leases\x18\b \x01(\v2\x1d.quorumline.v1.LeasesResponseH\x00R\x06leases\x12,\n" +
 	"\x05error\x18\x0f \x01(\v2\x14.quorumline.v1.ErrorH\x00R\x05errorB\n" +
 	"\n" +
 	"\bresponse\"\x92\x02\n" +
@@ -572,12 +640,14 @@ const file_quorumline_v1_log_proto_rawDesc = "" +
 	"\ronly_forwards\x18\a \x01(\bR\fonlyForwards\x12 \n" +
 	"\tbehind_at\x18\x14 \x01(\x04H\x00R\bbehindAt\x88\x01\x01B\f\n" +
 	"\n" +
-	"_behind_at2\x8d\x04\n" +
+	"_behind_at2\x98\x05\n" +
 	"\x03Log\x12E\n" +
 	"\x06Append\x12\x1c.quorumline.v1.AppendRequest\x1a\x1d.quorumline.v1.AppendResponse\x12<\n" +
 	"\x03Get\x12\x19.quorumline.v1.GetRequest\x1a\x1a.quorumline.v1.GetResponse\x12?\n" +
 	"\x04Read\x12\x1a.quorumline.v1.ReadRequest\x1a\x1b.quorumline.v1.ReadResponse\x12?\n" +
-	"\x04List\x12\x1a.quorumline.v1.ListRequest\x1a\x1b.quorumline.v1.ListResponse\x12P\n" +
+	"\x04List\x12\x1a.quorumline.v1.ListRequest\x1a\x1b.quorumline.v1.ListResponse\x12B\n" +
+	"\x05Query\x12\x1b.quorumline.v1.QueryRequest\x1a\x1c.quorumline.v1.QueryResponse\x12E\n" +
+	"\x06Leases\x12\x1c.quorumline.v1.LeasesRequest\x1a\x1d.quorumline.v1.LeasesResponse\x12P\n" +
 	"\tSubscribe\x12\x1f.quorumline.v1.SubscribeRequest\x1a .quorumline.v1.SubscribeResponse0\x01\x12\\\n" +
 	"\x0eSubscribePaced\x12$.quorumline.v1.SubscribePacedRequest\x1a .quorumline.v1.SubscribeResponse(\x010\x01\x12O\n" +
 	"\bPipeline\x12\x1e.quorumline.v1.PipelineRequest\x1a\x1f.quorumline.v1.PipelineResponse(\x010\x01b\x06proto3"
@@ -606,14 +676,18 @@ var file_quorumline_v1_log_proto_goTypes = []any{
 	(*GetRequest)(nil),            // 7: quorumline.v1.GetRequest
 	(*ReadRequest)(nil),           // 8: quorumline.v1.ReadRequest
 	(*ListRequest)(nil),           // 9: quorumline.v1.ListRequest
-	(*AppendResponse)(nil),        // 10: quorumline.v1.AppendResponse
-	(*GetResponse)(nil),           // 11: quorumline.v1.GetResponse
-	(*ReadResponse)(nil),          // 12: quorumline.v1.ReadResponse
-	(*ListResponse)(nil),          // 13: quorumline.v1.ListResponse
-	(*Error)(nil),                 // 14: quorumline.v1.Error
-	(*SubscribeRequest)(nil),      // 15: quorumline.v1.SubscribeRequest
-	(*SubscribePacedRequest)(nil), // 16: quorumline.v1.SubscribePacedRequest
-	(*SubscribeResponse)(nil),     // 17: quorumline.v1.SubscribeResponse
+	(*QueryRequest)(nil),          // 10: quorumline.v1.QueryRequest
+	(*LeasesRequest)(nil),         // 11: quorumline.v1.LeasesRequest
+	(*AppendResponse)(nil),        // 12: quorumline.v1.AppendResponse
+	(*GetResponse)(nil),           // 13: quorumline.v1.GetResponse
+	(*ReadResponse)(nil),          // 14: quorumline.v1.ReadResponse
+	(*ListResponse)(nil),          // 15: quorumline.v1.ListResponse
+	(*QueryResponse)(nil),         // 16: quorumline.v1.QueryResponse
+	(*LeasesResponse)(nil),        // 17: quorumline.v1.LeasesResponse
+	(*Error)(nil),                 // 18: quorumline.v1.Error
+	(*SubscribeRequest)(nil),      // 19: quorumline.v1.SubscribeRequest
+	(*SubscribePacedRequest)(nil), // 20: quorumline.v1.SubscribePacedRequest
+	(*SubscribeResponse)(nil),     // 21: quorumline.v1.SubscribeResponse
 }
 var file_quorumline_v1_log_proto_depIdxs = []int32{
 	1,  // 0: quorumline.v1.PipelineRequest.calls:type_name -> quorumline.v1.Call
@@ -622,33 +696,41 @@ var file_quorumline_v1_log_proto_depIdxs = []int32{
 	7,  // 3: quorumline.v1.Call.get:type_name -> quorumline.v1.GetRequest
 	8,  // 4: quorumline.v1.Call.read:type_name -> quorumline.v1.ReadRequest
 	9,  // 5: quorumline.v1.Call.list:type_name -> quorumline.v1.ListRequest
-	3,  // 6: quorumline.v1.PipelineResponse.answers:type_name -> quorumline.v1.Answer
-	4,  // 7: quorumline.v1.PipelineResponse.pulse:type_name -> quorumline.v1.Pulse
-	5,  // 8: quorumline.v1.PipelineResponse.mark:type_name -> quorumline.v1.Mark
-	10, // 9: quorumline.v1.Answer.append:type_name -> quorumline.v1.AppendResponse
-	11, // 10: quorumline.v1.Answer.get:type_name -> quorumline.v1.GetResponse
-	12, // 11: quorumline.v1.Answer.read:type_name -> quorumline.v1.ReadResponse
-	13, // 12: quorumline.v1.Answer.list:type_name -> quorumline.v1.ListResponse
-	14, // 13: quorumline.v1.Answer.error:type_name -> quorumline.v1.Error
-	6,  // 14: quorumline.v1.Log.Append:input_type -> quorumline.v1.AppendRequest
-	7,  // 15: quorumline.v1.Log.Get:input_type -> quorumline.v1.GetRequest
-	8,  // 16: quorumline.v1.Log.Read:input_type -> quorumline.v1.ReadRequest
-	9,  // 17: quorumline.v1.Log.List:input_type -> quorumline.v1.ListRequest
-	15, // 18: quorumline.v1.Log.Subscribe:input_type -> quorumline.v1.SubscribeRequest
-	16, // 19: quorumline.v1.Log.SubscribePaced:input_type -> quorumline.v1.SubscribePacedRequest
-	0,  // 20: quorumline.v1.Log.Pipeline:input_type -> quorumline.v1.PipelineRequest
-	10, // 21: quorumline.v1.Log.Append:output_type -> quorumline.v1.AppendResponse
-	11, // 22: quorumline.v1.Log.Get:output_type -> quorumline.v1.GetResponse
-	12, // 23: quorumline.v1.Log.Read:output_type -> quorumline.v1.ReadResponse
-	13, // 24: quorumline.v1.Log.List:output_type -> quorumline.v1.ListResponse
-	17, // 25: quorumline.v1.Log.Subscribe:output_type -> quorumline.v1.SubscribeResponse
-	17, // 26: quorumline.v1.Log.SubscribePaced:output_type -> quorumline.v1.SubscribeResponse
-	2,  // 27: quorumline.v1.Log.Pipeline:output_type -> quorumline.v1.PipelineResponse
-	21, // [21:28] is the sub-list for method output_type
-	14, // [14:21] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	10, // 6: quorumline.v1.Call.query:type_name -> quorumline.v1.QueryRequest
+	11, // 7: quorumline.v1.Call.leases:type_name -> quorumline.v1.LeasesRequest
+	3,  // 8: quorumline.v1.PipelineResponse.answers:type_name -> quorumline.v1.Answer
+	4,  // 9: quorumline.v1.PipelineResponse.pulse:type_name -> quorumline.v1.Pulse
+	5,  // 10: quorumline.v1.PipelineResponse.mark:type_name -> quorumline.v1.Mark
+	12, // 11: quorumline.v1.Answer.append:type_name -> quorumline.v1.AppendResponse
+	13, // 12: quorumline.v1.Answer.get:type_name -> quorumline.v1.GetResponse
+	14, // 13: quorumline.v1.Answer.read:type_name -> quorumline.v1.ReadResponse
+	15, // 14: quorumline.v1.Answer.list:type_name -> quorumline.v1.ListResponse
+	16, // 15: quorumline.v1.Answer.query:type_name -> quorumline.v1.QueryResponse
+	17, // 16: quorumline.v1.Answer.leases:type_name -> quorumline.v1.LeasesResponse
+	18, // 17: quorumline.v1.Answer.error:type_name -> quorumline.v1.Error
+	6,  // 18: quorumline.v1.Log.Append:input_type -> quorumline.v1.AppendRequest
+	7,  // 19: quorumline.v1.Log.Get:input_type -> quorumline.v1.GetRequest
+	8,  // 20: quorumline.v1.Log.Read:input_type -> quorumline.v1.ReadRequest
+	9,  // 21: quorumline.v1.Log.List:input_type -> quorumline.v1.ListRequest
+	10, // 22: quorumline.v1.Log.Query:input_type -> quorumline.v1.QueryRequest
+	11, // 23: quorumline.v1.Log.Leases:input_type -> quorumline.v1.LeasesRequest
+	19, // 24: quorumline.v1.Log.Subscribe:input_type -> quorumline.v1.SubscribeRequest
+	20, // 25: quorumline.v1.Log.SubscribePaced:input_type -> quorumline.v1.SubscribePacedRequest
+	0,  // 26: quorumline.v1.Log.Pipeline:input_type -> quorumline.v1.PipelineRequest
+	12, // 27: quorumline.v1.Log.Append:output_type -> quorumline.v1.AppendResponse
+	13, // 28: quorumline.v1.Log.Get:output_type -> quorumline.v1.GetResponse
+	14, // 29: quorumline.v1.Log.Read:output_type -> quorumline.v1.ReadResponse
+	15, // 30: quorumline.v1.Log.List:output_type -> quorumline.v1.ListResponse
+	16, // 31: quorumline.v1.Log.Query:output_type -> quorumline.v1.QueryResponse
+	17, // 32: quorumline.v1.Log.Leases:output_type -> quorumline.v1.LeasesResponse
+	21, // 33: quorumline.v1.Log.Subscribe:output_type -> quorumline.v1.SubscribeResponse
+	21, // 34: quorumline.v1.Log.SubscribePaced:output_type -> quorumline.v1.SubscribeResponse
+	2,  // 35: quorumline.v1.Log.Pipeline:output_type -> quorumline.v1.PipelineResponse
+	27, // [27:36] is the sub-list for method output_type
+	18, // [18:27] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_quorumline_v1_log_proto_init() }
@@ -658,18 +740,24 @@ func file_quorumline_v1_log_proto_init() {
 	}
 	file_quorumline_v1_append_proto_init()
 	file_quorumline_v1_error_proto_init()
+	file_quorumline_v1_lease_proto_init()
 	file_quorumline_v1_read_proto_init()
+	file_quorumline_v1_txn_proto_init()
 	file_quorumline_v1_log_proto_msgTypes[1].OneofWrappers = []any{
 		(*Call_Append)(nil),
 		(*Call_Get)(nil),
 		(*Call_Read)(nil),
 		(*Call_List)(nil),
+		(*Call_Query)(nil),
+		(*Call_Leases)(nil),
 	}
 	file_quorumline_v1_log_proto_msgTypes[3].OneofWrappers = []any{
 		(*Answer_Append)(nil),
 		(*Answer_Get)(nil),
 		(*Answer_Read)(nil),
 		(*Answer_List)(nil),
+		(*Answer_Query)(nil),
+		(*Answer_Leases)(nil),
 		(*Answer_Error)(nil),
 	}
 	file_quorumline_v1_log_proto_msgTypes[4].OneofWrappers = []any{}

@@ -21,6 +21,55 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type Meta_LeaseEnd int32
+
+const (
+	Meta_NONE     Meta_LeaseEnd = 0
+	Meta_EXPIRED  Meta_LeaseEnd = 1
+	Meta_RELEASED Meta_LeaseEnd = 2
+)
+
+// Enum value maps for Meta_LeaseEnd.
+var (
+	Meta_LeaseEnd_name = map[int32]string{
+		0: "NONE",
+		1: "EXPIRED",
+		2: "RELEASED",
+	}
+	Meta_LeaseEnd_value = map[string]int32{
+		"NONE":     0,
+		"EXPIRED":  1,
+		"RELEASED": 2,
+	}
+)
+
+func (x Meta_LeaseEnd) Enum() *Meta_LeaseEnd {
+	p := new(Meta_LeaseEnd)
+	*p = x
+	return p
+}
+
+func (x Meta_LeaseEnd) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Meta_LeaseEnd) Descriptor() protoreflect.EnumDescriptor {
+	return file_quorumline_v1_read_proto_enumTypes[0].Descriptor()
+}
+
+func (Meta_LeaseEnd) Type() protoreflect.EnumType {
+	return &file_quorumline_v1_read_proto_enumTypes[0]
+}
+
+func (x Meta_LeaseEnd) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Meta_LeaseEnd.Descriptor instead.
+func (Meta_LeaseEnd) EnumDescriptor() ([]byte, []int) {
+	return file_quorumline_v1_read_proto_rawDescGZIP(), []int{1, 0}
+}
+
 type SubscribeResponse_Part int32
 
 const (
@@ -53,11 +102,11 @@ func (x SubscribeResponse_Part) String() string {
 }
 
 func (SubscribeResponse_Part) Descriptor() protoreflect.EnumDescriptor {
-	return file_quorumline_v1_read_proto_enumTypes[0].Descriptor()
+	return file_quorumline_v1_read_proto_enumTypes[1].Descriptor()
 }
 
 func (SubscribeResponse_Part) Type() protoreflect.EnumType {
-	return &file_quorumline_v1_read_proto_enumTypes[0]
+	return &file_quorumline_v1_read_proto_enumTypes[1]
 }
 
 func (x SubscribeResponse_Part) Number() protoreflect.EnumNumber {
@@ -66,13 +115,13 @@ func (x SubscribeResponse_Part) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use SubscribeResponse_Part.Descriptor instead.
 func (SubscribeResponse_Part) EnumDescriptor() ([]byte, []int) {
-	return file_quorumline_v1_read_proto_rawDescGZIP(), []int{13, 0}
+	return file_quorumline_v1_read_proto_rawDescGZIP(), []int{16, 0}
 }
 
 type Entry struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Position uint64                 `protobuf:"varint,1,opt,name=position,proto3" json:"position,omitempty"`
-	// Empty for an entry without a key.
+	// Empty for an entry without a key, and for one with a `binary_key`.
 	Key   string `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
 	Value []byte `protobuf:"bytes,3,opt,name=value,proto3" json:"value,omitempty"`
 	// The entry deletes its key.
@@ -83,7 +132,13 @@ type Entry struct {
 	// If the entry acquires a lease on its key, or is the holder's update of that key: the lease's token. Otherwise 0.
 	Token uint64 `protobuf:"varint,6,opt,name=token,proto3" json:"token,omitempty"`
 	// With `token`: the lease's fence. A later holder's is greater as a string, across restores too.
-	Fence         string `protobuf:"bytes,7,opt,name=fence,proto3" json:"fence,omitempty"`
+	Fence string `protobuf:"bytes,7,opt,name=fence,proto3" json:"fence,omitempty"`
+	// In place of `key`, if that is not UTF-8.
+	BinaryKey []byte `protobuf:"bytes,8,opt,name=binary_key,json=binaryKey,proto3" json:"binary_key,omitempty"`
+	// In the results of a transaction or a query, and elsewhere `with_meta`.
+	Meta *Meta `protobuf:"bytes,9,opt,name=meta,proto3" json:"meta,omitempty"`
+	// In a subscription's tail `with_previous`: the entry that this one replaced or deleted, if its key existed.
+	Previous      *Entry `protobuf:"bytes,10,opt,name=previous,proto3" json:"previous,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -167,6 +222,288 @@ func (x *Entry) GetFence() string {
 	return ""
 }
 
+func (x *Entry) GetBinaryKey() []byte {
+	if x != nil {
+		return x.BinaryKey
+	}
+	return nil
+}
+
+func (x *Entry) GetMeta() *Meta {
+	if x != nil {
+		return x.Meta
+	}
+	return nil
+}
+
+func (x *Entry) GetPrevious() *Entry {
+	if x != nil {
+		return x.Previous
+	}
+	return nil
+}
+
+// An entry from before release 0.2.0 has its position as its revision, the version 1, and nothing else.
+type Meta struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The log's revision after the request that made the entry. A request raises it by one if it changes a key, other
+	// than rights and quotas. An empty log has revision 1.
+	Revision uint64 `protobuf:"varint,1,opt,name=revision,proto3" json:"revision,omitempty"`
+	// The revision at which the key last came to exist, and how many puts it has had since, with this one. 0 in a delete.
+	CreateRevision uint64 `protobuf:"varint,2,opt,name=create_revision,json=createRevision,proto3" json:"create_revision,omitempty"`
+	Version        uint64 `protobuf:"varint,3,opt,name=version,proto3" json:"version,omitempty"`
+	// The service that made the request. Empty if a lease ran out.
+	Author string `protobuf:"bytes,4,opt,name=author,proto3" json:"author,omitempty"`
+	// Milliseconds since 1970, or 0. It never falls from one position to the next.
+	TimeMs uint64 `protobuf:"varint,5,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
+	// The lease whose end deletes the key: a granted one, or else a lock or the key's own time to live.
+	LeaseId    int64  `protobuf:"varint,6,opt,name=lease_id,json=leaseId,proto3" json:"lease_id,omitempty"`
+	LeaseToken uint64 `protobuf:"varint,7,opt,name=lease_token,json=leaseToken,proto3" json:"lease_token,omitempty"`
+	// For a delete: whether the end of a lease caused it.
+	LeaseEnd      Meta_LeaseEnd `protobuf:"varint,8,opt,name=lease_end,json=leaseEnd,proto3,enum=quorumline.v1.Meta_LeaseEnd" json:"lease_end,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Meta) Reset() {
+	*x = Meta{}
+	mi := &file_quorumline_v1_read_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Meta) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Meta) ProtoMessage() {}
+
+func (x *Meta) ProtoReflect() protoreflect.Message {
+	mi := &file_quorumline_v1_read_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Meta.ProtoReflect.Descriptor instead.
+func (*Meta) Descriptor() ([]byte, []int) {
+	return file_quorumline_v1_read_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Meta) GetRevision() uint64 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
+}
+
+func (x *Meta) GetCreateRevision() uint64 {
+	if x != nil {
+		return x.CreateRevision
+	}
+	return 0
+}
+
+func (x *Meta) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *Meta) GetAuthor() string {
+	if x != nil {
+		return x.Author
+	}
+	return ""
+}
+
+func (x *Meta) GetTimeMs() uint64 {
+	if x != nil {
+		return x.TimeMs
+	}
+	return 0
+}
+
+func (x *Meta) GetLeaseId() int64 {
+	if x != nil {
+		return x.LeaseId
+	}
+	return 0
+}
+
+func (x *Meta) GetLeaseToken() uint64 {
+	if x != nil {
+		return x.LeaseToken
+	}
+	return 0
+}
+
+func (x *Meta) GetLeaseEnd() Meta_LeaseEnd {
+	if x != nil {
+		return x.LeaseEnd
+	}
+	return Meta_NONE
+}
+
+// A prefix or a range leaves out `.rights/` and `.quotas/`, unless it lies within one of them. Using it takes the right to one
+// prefix that covers it all.
+type Keys struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Types that are valid to be assigned to Kind:
+	//
+	//	*Keys_Key
+	//	*Keys_Prefix
+	//	*Keys_Range
+	Kind          isKeys_Kind `protobuf_oneof:"kind"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Keys) Reset() {
+	*x = Keys{}
+	mi := &file_quorumline_v1_read_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Keys) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Keys) ProtoMessage() {}
+
+func (x *Keys) ProtoReflect() protoreflect.Message {
+	mi := &file_quorumline_v1_read_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Keys.ProtoReflect.Descriptor instead.
+func (*Keys) Descriptor() ([]byte, []int) {
+	return file_quorumline_v1_read_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Keys) GetKind() isKeys_Kind {
+	if x != nil {
+		return x.Kind
+	}
+	return nil
+}
+
+func (x *Keys) GetKey() []byte {
+	if x != nil {
+		if x, ok := x.Kind.(*Keys_Key); ok {
+			return x.Key
+		}
+	}
+	return nil
+}
+
+func (x *Keys) GetPrefix() []byte {
+	if x != nil {
+		if x, ok := x.Kind.(*Keys_Prefix); ok {
+			return x.Prefix
+		}
+	}
+	return nil
+}
+
+func (x *Keys) GetRange() *KeyRange {
+	if x != nil {
+		if x, ok := x.Kind.(*Keys_Range); ok {
+			return x.Range
+		}
+	}
+	return nil
+}
+
+type isKeys_Kind interface {
+	isKeys_Kind()
+}
+
+type Keys_Key struct {
+	Key []byte `protobuf:"bytes,1,opt,name=key,proto3,oneof"`
+}
+
+type Keys_Prefix struct {
+	Prefix []byte `protobuf:"bytes,2,opt,name=prefix,proto3,oneof"`
+}
+
+type Keys_Range struct {
+	Range *KeyRange `protobuf:"bytes,3,opt,name=range,proto3,oneof"`
+}
+
+func (*Keys_Key) isKeys_Kind() {}
+
+func (*Keys_Prefix) isKeys_Kind() {}
+
+func (*Keys_Range) isKeys_Kind() {}
+
+// The keys from `start` on and before `end`, compared as bytes. An empty `end` is no bound.
+type KeyRange struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Start         []byte                 `protobuf:"bytes,1,opt,name=start,proto3" json:"start,omitempty"`
+	End           []byte                 `protobuf:"bytes,2,opt,name=end,proto3" json:"end,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *KeyRange) Reset() {
+	*x = KeyRange{}
+	mi := &file_quorumline_v1_read_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *KeyRange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*KeyRange) ProtoMessage() {}
+
+func (x *KeyRange) ProtoReflect() protoreflect.Message {
+	mi := &file_quorumline_v1_read_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use KeyRange.ProtoReflect.Descriptor instead.
+func (*KeyRange) Descriptor() ([]byte, []int) {
+	return file_quorumline_v1_read_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *KeyRange) GetStart() []byte {
+	if x != nil {
+		return x.Start
+	}
+	return nil
+}
+
+func (x *KeyRange) GetEnd() []byte {
+	if x != nil {
+		return x.End
+	}
+	return nil
+}
+
 // For followers: the positions from `first` on, until the next epoch begins. A copy of a cluster's folders has the
 // cluster's ID, but two logs whose epochs at a position have the same name are the same up to that position.
 type Epoch struct {
@@ -181,7 +518,7 @@ type Epoch struct {
 
 func (x *Epoch) Reset() {
 	*x = Epoch{}
-	mi := &file_quorumline_v1_read_proto_msgTypes[1]
+	mi := &file_quorumline_v1_read_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -193,7 +530,7 @@ func (x *Epoch) String() string {
 func (*Epoch) ProtoMessage() {}
 
 func (x *Epoch) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumline_v1_read_proto_msgTypes[1]
+	mi := &file_quorumline_v1_read_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -206,7 +543,7 @@ func (x *Epoch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Epoch.ProtoReflect.Descriptor instead.
 func (*Epoch) Descriptor() ([]byte, []int) {
-	return file_quorumline_v1_read_proto_rawDescGZIP(), []int{1}
+	return file_quorumline_v1_read_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Epoch) GetFirst() uint64 {
@@ -237,7 +574,7 @@ type Gap struct {
 
 func (x *Gap) Reset() {
 	*x = Gap{}
-	mi := &file_quorumline_v1_read_proto_msgTypes[2]
+	mi := &file_quorumline_v1_read_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -249,7 +586,7 @@ func (x *Gap) String() string {
 func (*Gap) ProtoMessage() {}
 
 func (x *Gap) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumline_v1_read_proto_msgTypes[2]
+	mi := &file_quorumline_v1_read_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -262,7 +599,7 @@ func (x *Gap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Gap.ProtoReflect.Descriptor instead.
 func (*Gap) Descriptor() ([]byte, []int) {
-	return file_quorumline_v1_read_proto_rawDescGZIP(), []int{2}
+	return file_quorumline_v1_read_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Gap) GetFirst() uint64 {
@@ -307,7 +644,7 @@ type Mark struct {
 
 func (x *Mark) Reset() {
 	*x = Mark{}
-	mi := &file_quorumline_v1_read_proto_msgTypes[3]
+	mi := &file_quorumline_v1_read_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -319,7 +656,7 @@ func (x *Mark) String() string {
 func (*Mark) ProtoMessage() {}
 
 func (x *Mark) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumline_v1_read_proto_msgTypes[3]
+	mi := &file_quorumline_v1_read_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -332,7 +669,7 @@ func (x *Mark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mark.ProtoReflect.Descriptor instead.
 func (*Mark) Descriptor() ([]byte, []int) {
-	return file_quorumline_v1_read_proto_rawDescGZIP(), []int{3}
+	return file_quorumline_v1_read_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Mark) GetFirst() uint64 {
@@ -370,7 +707,7 @@ type Consistency struct {
 
 func (x *Consistency) Reset() {
 	*x = Consistency{}
-	mi := &file_quorumline_v1_read_proto_msgTypes[4]
+	mi := &file_quorumline_v1_read_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -382,7 +719,7 @@ func (x *Consistency) String() string {
 func (*Consistency) ProtoMessage() {}
 
 func (x *Consistency) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumline_v1_read_proto_msgTypes[4]
+	mi := &file_quorumline_v1_read_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -395,7 +732,7 @@ func (x *Consistency) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Consistency.ProtoReflect.Descriptor instead.
 func (*Consistency) Descriptor() ([]byte, []int) {
-	return file_quorumline_v1_read_proto_rawDescGZIP(), []int{4}
+	return file_quorumline_v1_read_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Consistency) GetStale() bool {
@@ -424,7 +761,7 @@ type GetRequest struct {
 
 func (x *GetRequest) Reset() {
 	*x = GetRequest{}
-	mi := &file_quorumline_v1_read_proto_msgTypes[5]
+	mi := &file_quorumline_v1_read_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -436,7 +773,7 @@ func (x *GetRequest) String() string {
 func (*GetRequest) ProtoMessage() {}
 
 func (x *GetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumline_v1_read_proto_msgTypes[5]
+	mi := &file_quorumline_v1_read_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -449,7 +786,7 @@ func (x *GetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRequest.ProtoReflect.Descriptor instead.
 func (*GetRequest) Descriptor() ([]byte, []int) {
-	return file_quorumline_v1_read_proto_rawDescGZIP(), []int{5}
+	return file_quorumline_v1_read_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *GetRequest) GetKey() string {
@@ -493,7 +830,7 @@ type GetResponse struct {
 
 func (x *GetResponse) Reset() {
 	*x = GetResponse{}
-	mi := &file_quorumline_v1_read_proto_msgTypes[6]
+	mi := &file_quorumline_v1_read_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -505,7 +842,7 @@ func (x *GetResponse) String() string {
 func (*GetResponse) ProtoMessage() {}
 
 func (x *GetResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumline_v1_read_proto_msgTypes[6]
+	mi := &file_quorumline_v1_read_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -518,7 +855,7 @@ func (x *GetResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetResponse.ProtoReflect.Descriptor instead.
 func (*GetResponse) Descriptor() ([]byte, []int) {
-	return file_quorumline_v1_read_proto_rawDescGZIP(), []int{6}
+	return file_quorumline_v1_read_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *GetResponse) GetEntry() *Entry {
@@ -572,13 +909,14 @@ type ReadRequest struct {
 	// Only entries whose keys begin with this.
 	Prefix        string       `protobuf:"bytes,3,opt,name=prefix,proto3" json:"prefix,omitempty"`
 	Consistency   *Consistency `protobuf:"bytes,4,opt,name=consistency,proto3" json:"consistency,omitempty"`
+	WithMeta      bool         `protobuf:"varint,5,opt,name=with_meta,json=withMeta,proto3" json:"with_meta,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReadRequest) Reset() {
 	*x = ReadRequest{}
-	mi := &file_quorumline_v1_read_proto_msgTypes[7]
+	mi := &file_quorumline_v1_read_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -590,7 +928,7 @@ func (x *ReadRequest) String() string {
 func (*ReadRequest) ProtoMessage() {}
 
 func (x *ReadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumline_v1_read_proto_msgTypes[7]
+	mi := &file_quorumline_v1_read_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -603,7 +941,7 @@ func (x *ReadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadRequest.ProtoReflect.Descriptor instead.
 func (*ReadRequest) Descriptor() ([]byte, []int) {
-	return file_quorumline_v1_read_proto_rawDescGZIP(), []int{7}
+	return file_quorumline_v1_read_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ReadRequest) GetFrom() uint64 {
@@ -634,6 +972,13 @@ func (x *ReadRequest) GetConsistency() *Consistency {
 	return nil
 }
 
+func (x *ReadRequest) GetWithMeta() bool {
+	if x != nil {
+		return x.WithMeta
+	}
+	return false
+}
+
 type ReadResponse struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Entries []*Entry               `protobuf:"bytes,1,rep,name=entries,proto3" json:"entries,omitempty"`
@@ -649,7 +994,7 @@ type ReadResponse struct {
 
 func (x *ReadResponse) Reset() {
 	*x = ReadResponse{}
-	mi := &file_quorumline_v1_read_proto_msgTypes[8]
+	mi := &file_quorumline_v1_read_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -661,7 +1006,7 @@ func (x *ReadResponse) String() string {
 func (*ReadResponse) ProtoMessage() {}
 
 func (x *ReadResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumline_v1_read_proto_msgTypes[8]
+	mi := &file_quorumline_v1_read_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -674,7 +1019,7 @@ func (x *ReadResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadResponse.ProtoReflect.Descriptor instead.
 func (*ReadResponse) Descriptor() ([]byte, []int) {
-	return file_quorumline_v1_read_proto_rawDescGZIP(), []int{8}
+	return file_quorumline_v1_read_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ReadResponse) GetEntries() []*Entry {
@@ -719,7 +1064,7 @@ type ListRequest struct {
 
 func (x *ListRequest) Reset() {
 	*x = ListRequest{}
-	mi := &file_quorumline_v1_read_proto_msgTypes[9]
+	mi := &file_quorumline_v1_read_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -731,7 +1076,7 @@ func (x *ListRequest) String() string {
 func (*ListRequest) ProtoMessage() {}
 
 func (x *ListRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumline_v1_read_proto_msgTypes[9]
+	mi := &file_quorumline_v1_read_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -744,7 +1089,7 @@ func (x *ListRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRequest.ProtoReflect.Descriptor instead.
 func (*ListRequest) Descriptor() ([]byte, []int) {
-	return file_quorumline_v1_read_proto_rawDescGZIP(), []int{9}
+	return file_quorumline_v1_read_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ListRequest) GetPrefix() string {
@@ -791,7 +1136,7 @@ type ListResponse struct {
 
 func (x *ListResponse) Reset() {
 	*x = ListResponse{}
-	mi := &file_quorumline_v1_read_proto_msgTypes[10]
+	mi := &file_quorumline_v1_read_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -803,7 +1148,7 @@ func (x *ListResponse) String() string {
 func (*ListResponse) ProtoMessage() {}
 
 func (x *ListResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumline_v1_read_proto_msgTypes[10]
+	mi := &file_quorumline_v1_read_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -816,7 +1161,7 @@ func (x *ListResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListResponse.ProtoReflect.Descriptor instead.
 func (*ListResponse) Descriptor() ([]byte, []int) {
-	return file_quorumline_v1_read_proto_rawDescGZIP(), []int{10}
+	return file_quorumline_v1_read_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ListResponse) GetEntries() []*Entry {
@@ -863,14 +1208,23 @@ type SubscribeRequest struct {
 	Prefixes []string `protobuf:"bytes,5,rep,name=prefixes,proto3" json:"prefixes,omitempty"`
 	// Up to two: the last that this subscription has had, and the session's. A replica of another history ends the
 	// call with `UNAVAILABLE`.
-	Marks         []*Mark `protobuf:"bytes,10,rep,name=marks,proto3" json:"marks,omitempty"`
+	Marks []*Mark `protobuf:"bytes,10,rep,name=marks,proto3" json:"marks,omitempty"`
+	// In place of `prefix`: only entries of these keys.
+	Keys *Keys `protobuf:"bytes,11,opt,name=keys,proto3" json:"keys,omitempty"`
+	// Entries have their `meta`, and responses their `revision`. Followers always get those.
+	WithMeta bool `protobuf:"varint,12,opt,name=with_meta,json=withMeta,proto3" json:"with_meta,omitempty"`
+	// Entries of the tail have their `previous`. If that is no longer kept, the call ends with `TRIMMED`.
+	WithPrevious bool `protobuf:"varint,13,opt,name=with_previous,json=withPrevious,proto3" json:"with_previous,omitempty"`
+	// If not 0, the first revision wanted, which may lie in the future. With a `from` of 0 it says where to begin, and one before
+	// the compaction point fails with `COMPACTED`.
+	FromRevision  uint64 `protobuf:"varint,14,opt,name=from_revision,json=fromRevision,proto3" json:"from_revision,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SubscribeRequest) Reset() {
 	*x = SubscribeRequest{}
-	mi := &file_quorumline_v1_read_proto_msgTypes[11]
+	mi := &file_quorumline_v1_read_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -882,7 +1236,7 @@ func (x *SubscribeRequest) String() string {
 func (*SubscribeRequest) ProtoMessage() {}
 
 func (x *SubscribeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumline_v1_read_proto_msgTypes[11]
+	mi := &file_quorumline_v1_read_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -895,7 +1249,7 @@ func (x *SubscribeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubscribeRequest.ProtoReflect.Descriptor instead.
 func (*SubscribeRequest) Descriptor() ([]byte, []int) {
-	return file_quorumline_v1_read_proto_rawDescGZIP(), []int{11}
+	return file_quorumline_v1_read_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *SubscribeRequest) GetFrom() uint64 {
@@ -940,6 +1294,34 @@ func (x *SubscribeRequest) GetMarks() []*Mark {
 	return nil
 }
 
+func (x *SubscribeRequest) GetKeys() *Keys {
+	if x != nil {
+		return x.Keys
+	}
+	return nil
+}
+
+func (x *SubscribeRequest) GetWithMeta() bool {
+	if x != nil {
+		return x.WithMeta
+	}
+	return false
+}
+
+func (x *SubscribeRequest) GetWithPrevious() bool {
+	if x != nil {
+		return x.WithPrevious
+	}
+	return false
+}
+
+func (x *SubscribeRequest) GetFromRevision() uint64 {
+	if x != nil {
+		return x.FromRevision
+	}
+	return 0
+}
+
 // The first has `subscribe`. Each later one is empty, and acknowledges one response that had `wants_ack`.
 // Send it as soon as that response arrives, since the replica takes any delay for a queue in the network.
 type SubscribePacedRequest struct {
@@ -951,7 +1333,7 @@ type SubscribePacedRequest struct {
 
 func (x *SubscribePacedRequest) Reset() {
 	*x = SubscribePacedRequest{}
-	mi := &file_quorumline_v1_read_proto_msgTypes[12]
+	mi := &file_quorumline_v1_read_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -963,7 +1345,7 @@ func (x *SubscribePacedRequest) String() string {
 func (*SubscribePacedRequest) ProtoMessage() {}
 
 func (x *SubscribePacedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumline_v1_read_proto_msgTypes[12]
+	mi := &file_quorumline_v1_read_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -976,7 +1358,7 @@ func (x *SubscribePacedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubscribePacedRequest.ProtoReflect.Descriptor instead.
 func (*SubscribePacedRequest) Descriptor() ([]byte, []int) {
-	return file_quorumline_v1_read_proto_rawDescGZIP(), []int{12}
+	return file_quorumline_v1_read_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *SubscribePacedRequest) GetSubscribe() *SubscribeRequest {
@@ -1020,14 +1402,17 @@ type SubscribeResponse struct {
 	// Only with `prefixes`, in order: in the tail the gaps since the previous response's position, and in a snapshot all so far.
 	Gaps []*Gap `protobuf:"bytes,11,rep,name=gaps,proto3" json:"gaps,omitempty"`
 	// Only with `prefixes`: as in `GetResponse`.
-	Moves         uint64 `protobuf:"varint,12,opt,name=moves,proto3" json:"moves,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Moves uint64 `protobuf:"varint,12,opt,name=moves,proto3" json:"moves,omitempty"`
+	// With `with_meta`, and for followers: the log's revision at `position`, and its compaction point.
+	Revision          uint64 `protobuf:"varint,13,opt,name=revision,proto3" json:"revision,omitempty"`
+	CompactedRevision uint64 `protobuf:"varint,14,opt,name=compacted_revision,json=compactedRevision,proto3" json:"compacted_revision,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *SubscribeResponse) Reset() {
 	*x = SubscribeResponse{}
-	mi := &file_quorumline_v1_read_proto_msgTypes[13]
+	mi := &file_quorumline_v1_read_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1039,7 +1424,7 @@ func (x *SubscribeResponse) String() string {
 func (*SubscribeResponse) ProtoMessage() {}
 
 func (x *SubscribeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumline_v1_read_proto_msgTypes[13]
+	mi := &file_quorumline_v1_read_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1052,7 +1437,7 @@ func (x *SubscribeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubscribeResponse.ProtoReflect.Descriptor instead.
 func (*SubscribeResponse) Descriptor() ([]byte, []int) {
-	return file_quorumline_v1_read_proto_rawDescGZIP(), []int{13}
+	return file_quorumline_v1_read_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *SubscribeResponse) GetPart() SubscribeResponse_Part {
@@ -1139,11 +1524,25 @@ func (x *SubscribeResponse) GetMoves() uint64 {
 	return 0
 }
 
+func (x *SubscribeResponse) GetRevision() uint64 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
+}
+
+func (x *SubscribeResponse) GetCompactedRevision() uint64 {
+	if x != nil {
+		return x.CompactedRevision
+	}
+	return 0
+}
+
 var File_quorumline_v1_read_proto protoreflect.FileDescriptor
 
 const file_quorumline_v1_read_proto_rawDesc = "" +
 	"\n" +
-	"\x18quorumline/v1/read.proto\x12\rquorumline.v1\"\xaf\x01\n" +
+	"\x18quorumline/v1/read.proto\x12\rquorumline.v1\"\xa9\x02\n" +
 	"\x05Entry\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\x14\n" +
@@ -1151,7 +1550,34 @@ const file_quorumline_v1_read_proto_rawDesc = "" +
 	"\adeleted\x18\x04 \x01(\bR\adeleted\x12\x1c\n" +
 	"\tcontinued\x18\x05 \x01(\bR\tcontinued\x12\x14\n" +
 	"\x05token\x18\x06 \x01(\x04R\x05token\x12\x14\n" +
-	"\x05fence\x18\a \x01(\tR\x05fence\"1\n" +
+	"\x05fence\x18\a \x01(\tR\x05fence\x12\x1d\n" +
+	"\n" +
+	"binary_key\x18\b \x01(\fR\tbinaryKey\x12'\n" +
+	"\x04meta\x18\t \x01(\v2\x13.quorumline.v1.MetaR\x04meta\x120\n" +
+	"\bprevious\x18\n" +
+	" \x01(\v2\x14.quorumline.v1.EntryR\bprevious\"\xbe\x02\n" +
+	"\x04Meta\x12\x1a\n" +
+	"\brevision\x18\x01 \x01(\x04R\brevision\x12'\n" +
+	"\x0fcreate_revision\x18\x02 \x01(\x04R\x0ecreateRevision\x12\x18\n" +
+	"\aversion\x18\x03 \x01(\x04R\aversion\x12\x16\n" +
+	"\x06author\x18\x04 \x01(\tR\x06author\x12\x17\n" +
+	"\atime_ms\x18\x05 \x01(\x04R\x06timeMs\x12\x19\n" +
+	"\blease_id\x18\x06 \x01(\x03R\aleaseId\x12\x1f\n" +
+	"\vlease_token\x18\a \x01(\x04R\n" +
+	"leaseToken\x129\n" +
+	"\tlease_end\x18\b \x01(\x0e2\x1c.quorumline.v1.Meta.LeaseEndR\bleaseEnd\"/\n" +
+	"\bLeaseEnd\x12\b\n" +
+	"\x04NONE\x10\x00\x12\v\n" +
+	"\aEXPIRED\x10\x01\x12\f\n" +
+	"\bRELEASED\x10\x02\"m\n" +
+	"\x04Keys\x12\x12\n" +
+	"\x03key\x18\x01 \x01(\fH\x00R\x03key\x12\x18\n" +
+	"\x06prefix\x18\x02 \x01(\fH\x00R\x06prefix\x12/\n" +
+	"\x05range\x18\x03 \x01(\v2\x17.quorumline.v1.KeyRangeH\x00R\x05rangeB\x06\n" +
+	"\x04kind\"2\n" +
+	"\bKeyRange\x12\x14\n" +
+	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
+	"\x03end\x18\x02 \x01(\fR\x03end\"1\n" +
 	"\x05Epoch\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x04R\x05first\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\x06R\x04name\"t\n" +
@@ -1181,12 +1607,13 @@ const file_quorumline_v1_read_proto_rawDesc = "" +
 	"\x06epochs\x18\x04 \x03(\v2\x14.quorumline.v1.EpochR\x06epochs\x12\x14\n" +
 	"\x05moves\x18\x05 \x01(\x04R\x05moves\x12#\n" +
 	"\rawaited_moves\x18\x06 \x01(\x04R\fawaitedMovesB\x0f\n" +
-	"\r_staleness_ms\"\x8d\x01\n" +
+	"\r_staleness_ms\"\xaa\x01\n" +
 	"\vReadRequest\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\rR\x05limit\x12\x16\n" +
 	"\x06prefix\x18\x03 \x01(\tR\x06prefix\x12<\n" +
-	"\vconsistency\x18\x04 \x01(\v2\x1a.quorumline.v1.ConsistencyR\vconsistency\"\xa7\x01\n" +
+	"\vconsistency\x18\x04 \x01(\v2\x1a.quorumline.v1.ConsistencyR\vconsistency\x12\x1b\n" +
+	"\twith_meta\x18\x05 \x01(\bR\bwithMeta\"\xa7\x01\n" +
 	"\fReadResponse\x12.\n" +
 	"\aentries\x18\x01 \x03(\v2\x14.quorumline.v1.EntryR\aentries\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12\x12\n" +
@@ -1203,7 +1630,7 @@ const file_quorumline_v1_read_proto_rawDesc = "" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12\x1b\n" +
 	"\tnext_page\x18\x03 \x01(\fR\bnextPage\x12&\n" +
 	"\fstaleness_ms\x18\x04 \x01(\x04H\x00R\vstalenessMs\x88\x01\x01B\x0f\n" +
-	"\r_staleness_ms\"\xbb\x01\n" +
+	"\r_staleness_ms\"\xcb\x02\n" +
 	"\x10SubscribeRequest\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x16\n" +
 	"\x06prefix\x18\x02 \x01(\tR\x06prefix\x12\x1a\n" +
@@ -1211,9 +1638,13 @@ const file_quorumline_v1_read_proto_rawDesc = "" +
 	"\acluster\x18\x04 \x01(\x06R\acluster\x12\x1a\n" +
 	"\bprefixes\x18\x05 \x03(\tR\bprefixes\x12)\n" +
 	"\x05marks\x18\n" +
-	" \x03(\v2\x13.quorumline.v1.MarkR\x05marks\"V\n" +
+	" \x03(\v2\x13.quorumline.v1.MarkR\x05marks\x12'\n" +
+	"\x04keys\x18\v \x01(\v2\x13.quorumline.v1.KeysR\x04keys\x12\x1b\n" +
+	"\twith_meta\x18\f \x01(\bR\bwithMeta\x12#\n" +
+	"\rwith_previous\x18\r \x01(\bR\fwithPrevious\x12#\n" +
+	"\rfrom_revision\x18\x0e \x01(\x04R\ffromRevision\"V\n" +
 	"\x15SubscribePacedRequest\x12=\n" +
-	"\tsubscribe\x18\x01 \x01(\v2\x1f.quorumline.v1.SubscribeRequestR\tsubscribe\"\x81\x04\n" +
+	"\tsubscribe\x18\x01 \x01(\v2\x1f.quorumline.v1.SubscribeRequestR\tsubscribe\"\xcc\x04\n" +
 	"\x11SubscribeResponse\x129\n" +
 	"\x04part\x18\x01 \x01(\x0e2%.quorumline.v1.SubscribeResponse.PartR\x04part\x12.\n" +
 	"\aentries\x18\x02 \x03(\v2\x14.quorumline.v1.EntryR\aentries\x12\x1a\n" +
@@ -1228,7 +1659,9 @@ const file_quorumline_v1_read_proto_rawDesc = "" +
 	"\x04mark\x18\n" +
 	" \x01(\v2\x13.quorumline.v1.MarkR\x04mark\x12&\n" +
 	"\x04gaps\x18\v \x03(\v2\x12.quorumline.v1.GapR\x04gaps\x12\x14\n" +
-	"\x05moves\x18\f \x01(\x04R\x05moves\"\x1e\n" +
+	"\x05moves\x18\f \x01(\x04R\x05moves\x12\x1a\n" +
+	"\brevision\x18\r \x01(\x04R\brevision\x12-\n" +
+	"\x12compacted_revision\x18\x0e \x01(\x04R\x11compactedRevision\"\x1e\n" +
 	"\x04Part\x12\b\n" +
 	"\x04TAIL\x10\x00\x12\f\n" +
 	"\bSNAPSHOT\x10\x01B\x0f\n" +
@@ -1246,45 +1679,54 @@ func file_quorumline_v1_read_proto_rawDescGZIP() []byte {
 	return file_quorumline_v1_read_proto_rawDescData
 }
 
-var file_quorumline_v1_read_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_quorumline_v1_read_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_quorumline_v1_read_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
+var file_quorumline_v1_read_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_quorumline_v1_read_proto_goTypes = []any{
-	(SubscribeResponse_Part)(0),   // 0: quorumline.v1.SubscribeResponse.Part
-	(*Entry)(nil),                 // 1: quorumline.v1.Entry
-	(*Epoch)(nil),                 // 2: quorumline.v1.Epoch
-	(*Gap)(nil),                   // 3: quorumline.v1.Gap
-	(*Mark)(nil),                  // 4: quorumline.v1.Mark
-	(*Consistency)(nil),           // 5: quorumline.v1.Consistency
-	(*GetRequest)(nil),            // 6: quorumline.v1.GetRequest
-	(*GetResponse)(nil),           // 7: quorumline.v1.GetResponse
-	(*ReadRequest)(nil),           // 8: quorumline.v1.ReadRequest
-	(*ReadResponse)(nil),          // 9: quorumline.v1.ReadResponse
-	(*ListRequest)(nil),           // 10: quorumline.v1.ListRequest
-	(*ListResponse)(nil),          // 11: quorumline.v1.ListResponse
-	(*SubscribeRequest)(nil),      // 12: quorumline.v1.SubscribeRequest
-	(*SubscribePacedRequest)(nil), // 13: quorumline.v1.SubscribePacedRequest
-	(*SubscribeResponse)(nil),     // 14: quorumline.v1.SubscribeResponse
+	(Meta_LeaseEnd)(0),            // 0: quorumline.v1.Meta.LeaseEnd
+	(SubscribeResponse_Part)(0),   // 1: quorumline.v1.SubscribeResponse.Part
+	(*Entry)(nil),                 // 2: quorumline.v1.Entry
+	(*Meta)(nil),                  // 3: quorumline.v1.Meta
+	(*Keys)(nil),                  // 4: quorumline.v1.Keys
+	(*KeyRange)(nil),              // 5: quorumline.v1.KeyRange
+	(*Epoch)(nil),                 // 6: quorumline.v1.Epoch
+	(*Gap)(nil),                   // 7: quorumline.v1.Gap
+	(*Mark)(nil),                  // 8: quorumline.v1.Mark
+	(*Consistency)(nil),           // 9: quorumline.v1.Consistency
+	(*GetRequest)(nil),            // 10: quorumline.v1.GetRequest
+	(*GetResponse)(nil),           // 11: quorumline.v1.GetResponse
+	(*ReadRequest)(nil),           // 12: quorumline.v1.ReadRequest
+	(*ReadResponse)(nil),          // 13: quorumline.v1.ReadResponse
+	(*ListRequest)(nil),           // 14: quorumline.v1.ListRequest
+	(*ListResponse)(nil),          // 15: quorumline.v1.ListResponse
+	(*SubscribeRequest)(nil),      // 16: quorumline.v1.SubscribeRequest
+	(*SubscribePacedRequest)(nil), // 17: quorumline.v1.SubscribePacedRequest
+	(*SubscribeResponse)(nil),     // 18: quorumline.v1.SubscribeResponse
 }
 var file_quorumline_v1_read_proto_depIdxs = []int32{
-	5,  // 0: quorumline.v1.GetRequest.consistency:type_name -> quorumline.v1.Consistency
-	1,  // 1: quorumline.v1.GetResponse.entry:type_name -> quorumline.v1.Entry
-	2,  // 2: quorumline.v1.GetResponse.epochs:type_name -> quorumline.v1.Epoch
-	5,  // 3: quorumline.v1.ReadRequest.consistency:type_name -> quorumline.v1.Consistency
-	1,  // 4: quorumline.v1.ReadResponse.entries:type_name -> quorumline.v1.Entry
-	5,  // 5: quorumline.v1.ListRequest.consistency:type_name -> quorumline.v1.Consistency
-	1,  // 6: quorumline.v1.ListResponse.entries:type_name -> quorumline.v1.Entry
-	4,  // 7: quorumline.v1.SubscribeRequest.marks:type_name -> quorumline.v1.Mark
-	12, // 8: quorumline.v1.SubscribePacedRequest.subscribe:type_name -> quorumline.v1.SubscribeRequest
-	0,  // 9: quorumline.v1.SubscribeResponse.part:type_name -> quorumline.v1.SubscribeResponse.Part
-	1,  // 10: quorumline.v1.SubscribeResponse.entries:type_name -> quorumline.v1.Entry
-	2,  // 11: quorumline.v1.SubscribeResponse.epochs:type_name -> quorumline.v1.Epoch
-	4,  // 12: quorumline.v1.SubscribeResponse.mark:type_name -> quorumline.v1.Mark
-	3,  // 13: quorumline.v1.SubscribeResponse.gaps:type_name -> quorumline.v1.Gap
-	14, // [14:14] is the sub-list for method output_type
-	14, // [14:14] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	3,  // 0: quorumline.v1.Entry.meta:type_name -> quorumline.v1.Meta
+	2,  // 1: quorumline.v1.Entry.previous:type_name -> quorumline.v1.Entry
+	0,  // 2: quorumline.v1.Meta.lease_end:type_name -> quorumline.v1.Meta.LeaseEnd
+	5,  // 3: quorumline.v1.Keys.range:type_name -> quorumline.v1.KeyRange
+	9,  // 4: quorumline.v1.GetRequest.consistency:type_name -> quorumline.v1.Consistency
+	2,  // 5: quorumline.v1.GetResponse.entry:type_name -> quorumline.v1.Entry
+	6,  // 6: quorumline.v1.GetResponse.epochs:type_name -> quorumline.v1.Epoch
+	9,  // 7: quorumline.v1.ReadRequest.consistency:type_name -> quorumline.v1.Consistency
+	2,  // 8: quorumline.v1.ReadResponse.entries:type_name -> quorumline.v1.Entry
+	9,  // 9: quorumline.v1.ListRequest.consistency:type_name -> quorumline.v1.Consistency
+	2,  // 10: quorumline.v1.ListResponse.entries:type_name -> quorumline.v1.Entry
+	8,  // 11: quorumline.v1.SubscribeRequest.marks:type_name -> quorumline.v1.Mark
+	4,  // 12: quorumline.v1.SubscribeRequest.keys:type_name -> quorumline.v1.Keys
+	16, // 13: quorumline.v1.SubscribePacedRequest.subscribe:type_name -> quorumline.v1.SubscribeRequest
+	1,  // 14: quorumline.v1.SubscribeResponse.part:type_name -> quorumline.v1.SubscribeResponse.Part
+	2,  // 15: quorumline.v1.SubscribeResponse.entries:type_name -> quorumline.v1.Entry
+	6,  // 16: quorumline.v1.SubscribeResponse.epochs:type_name -> quorumline.v1.Epoch
+	8,  // 17: quorumline.v1.SubscribeResponse.mark:type_name -> quorumline.v1.Mark
+	7,  // 18: quorumline.v1.SubscribeResponse.gaps:type_name -> quorumline.v1.Gap
+	19, // [19:19] is the sub-list for method output_type
+	19, // [19:19] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_quorumline_v1_read_proto_init() }
@@ -1292,17 +1734,22 @@ func file_quorumline_v1_read_proto_init() {
 	if File_quorumline_v1_read_proto != nil {
 		return
 	}
-	file_quorumline_v1_read_proto_msgTypes[6].OneofWrappers = []any{}
-	file_quorumline_v1_read_proto_msgTypes[8].OneofWrappers = []any{}
-	file_quorumline_v1_read_proto_msgTypes[10].OneofWrappers = []any{}
+	file_quorumline_v1_read_proto_msgTypes[2].OneofWrappers = []any{
+		(*Keys_Key)(nil),
+		(*Keys_Prefix)(nil),
+		(*Keys_Range)(nil),
+	}
+	file_quorumline_v1_read_proto_msgTypes[9].OneofWrappers = []any{}
+	file_quorumline_v1_read_proto_msgTypes[11].OneofWrappers = []any{}
 	file_quorumline_v1_read_proto_msgTypes[13].OneofWrappers = []any{}
+	file_quorumline_v1_read_proto_msgTypes[16].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_quorumline_v1_read_proto_rawDesc), len(file_quorumline_v1_read_proto_rawDesc)),
-			NumEnums:      1,
-			NumMessages:   14,
+			NumEnums:      2,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

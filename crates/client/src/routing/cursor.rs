@@ -411,7 +411,7 @@ impl Cursor {
             prefixes: self.prefixes.clone(),
             snapshot,
             cluster,
-            marks: Vec::new(),
+            ..SubscribeRequest::default()
         }
     }
 

@@ -83,5 +83,10 @@ pub(crate) fn is_settled(error: &api::Error) -> bool {
             | Code::LeaseGone
             | Code::TableFull
             | Code::QuotaExceeded
+            | Code::Compacted
+            | Code::FutureRevision
+            | Code::KeyAbsent
+            | Code::LeaseExists
+            | Code::TooManyKeys
     )
 }

@@ -15,6 +15,7 @@ mod outages;
 mod partings;
 mod process;
 mod rights;
+mod transactions;
 mod transports;
 mod unchecked;
 

@@ -5,7 +5,7 @@ use quorumline_client::{Config, Credentials};
 use super::harness::{quorumline, succeed};
 use super::*;
 
-async fn enrol(cluster: &Cluster, service: &str, rights: &str) -> Client {
+pub async fn enrol(cluster: &Cluster, service: &str, rights: &str) -> Client {
     let out = cluster.dir().join(service);
     succeed(quorumline(["certify", service, "--cluster"]).arg(cluster.dir()).arg("--out").arg(&out));
     put(&cluster.client(), &format!(".rights/{service}"), rights).await;
@@ -14,7 +14,7 @@ async fn enrol(cluster: &Cluster, service: &str, rights: &str) -> Client {
 }
 
 /// A follower of the whole log, and behind it one that may forward flags.
-async fn chain(cluster: &Cluster) -> (Follower, Follower) {
+pub async fn chain(cluster: &Cluster) -> (Follower, Follower) {
     put(&cluster.client(), ".rights/hub", "forward").await;
     put(&cluster.client(), ".rights/edge", "read .rights/\nread certs/\nforward flags/").await;
     let hub = Follower::start(cluster, "hub", &cluster.addresses(), &[]);
@@ -22,7 +22,7 @@ async fn chain(cluster: &Cluster) -> (Follower, Follower) {
     (hub, edge)
 }
 
-fn is_denied<T>(result: Result<T, Error>) -> bool {
+pub fn is_denied<T>(result: Result<T, Error>) -> bool {
     matches!(result, Err(Error::Denied(_)))
 }
 

@@ -195,7 +195,8 @@ async fn every_described_operation_exists() {
     for (path, operations) in description["paths"].as_object().unwrap() {
         for method in operations.as_object().unwrap().keys() {
             // An unknown parameter ends even a subscription at once.
-            let path = path.replace("{key}", "a").replace("{token}", "1") + "?unknown";
+            let path =
+                path.replace("{key}", "a").replace("{token}", "1").replace("{lease_id}", "1") + "?unknown";
             let (status, body) = call(&cluster, &method.to_uppercase(), &path, "");
             assert!(body.is_object() && status == 400, "{method} {path}: {status}");
         }

@@ -10,12 +10,15 @@ mod appends;
 mod discovery;
 mod errors;
 mod events;
+mod granted;
 mod http;
 mod leases;
 mod pacing;
 mod preconditions;
 mod reads;
+mod transactions;
 mod uploads;
+mod watches;
 
 use bytes::Bytes;
 use quorumline_api::log_client::LogClient;

@@ -148,7 +148,10 @@ fn handle_event(
     };
     follower.expect_jumps(feed.gaps().iter().map(jump).collect());
     match event {
-        Event::Entries(entries) => follower.handle_entries(&epochs, &from_api(entries), feed.position()),
+        Event::Entries(entries) => {
+            follower.handle_entries(&epochs, &from_api(entries), feed.position())?;
+            follower.handle_revisions(feed.revision(), feed.compacted_revision())
+        }
         Event::SnapshotBegin => {
             info!(
                 position = follower.position(),
@@ -176,16 +179,7 @@ fn barriers(handle: &Handle) -> impl Stream<Item = (Duration, Barrier)> {
 }
 
 fn from_api(entries: Vec<quorumline_api::Entry>) -> Vec<Entry> {
-    let convert =
-        |quorumline_api::Entry { position, key, value, deleted, continued, token: _, fence }| Entry {
-            position,
-            key: (!key.is_empty()).then(|| key.into()),
-            value: (!deleted).then_some(value),
-            continued,
-            fence: quorumline_state::Fence::parse(&fence),
-            meta: None,
-        };
-    entries.into_iter().map(convert).collect()
+    entries.into_iter().map(crate::service::from_api).collect()
 }
 
 async fn log_sources(handle: Handle) {

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use prost::Message;
-use quorumline_api::{AppendRequest, Code, Error, Mark};
+use quorumline_api::{AppendRequest, Code, Error, LeasesRequest, LeasesResponse, Mark};
 use quorumline_client::limits::{CALL_OVERHEAD_BYTES, OPEN_BYTES_MAX};
 use quorumline_follower::Barrier;
 use quorumline_replica::{Pulse, Urgency};
@@ -149,6 +149,26 @@ impl Role for FollowerRole {
 
     fn staleness(&self) -> Option<Duration> {
         self.follower.staleness()
+    }
+
+    fn forwards(&self) -> bool {
+        true
+    }
+
+    fn forward_leases(&self, request: LeasesRequest) -> BoxFuture<'_, Result<LeasesResponse, Error>> {
+        Box::pin(async move {
+            self.check_can_submit()?;
+            let (answer, connections) = self.follower.upstream.leases(request).await;
+            for connection in connections {
+                if !history::confirm(&self.follower, connection).await {
+                    return Err(errors::unavailable(UNCONFIRMED));
+                }
+            }
+            answer.map_err(|error| match error.code() {
+                Code::OutcomeUnknown => errors::unavailable("a follower whose source does not answer"),
+                _ => error,
+            })
+        })
     }
 
     fn append(&self, caller: &Caller, append: AppendRequest, urgency: Urgency, reply: Reply) {

@@ -71,6 +71,14 @@ fn left_by_log(machine: &Machine, lease: &Lease) -> Duration {
 }
 
 impl Timers {
+    /// How long the lease has until this replica proposes its expiry.
+    pub fn left(&self, machine: &Machine, id: LeaseId, lease: &Lease) -> Duration {
+        match self.by_lease.get(&id).filter(|timer| timer.renewals == lease.renewals) {
+            Some(timer) => timer.due.saturating_sub(self.classes[timer.class].elapsed),
+            None => left_by_log(machine, lease),
+        }
+    }
+
     /// Returns the commands to propose. The barrier before a step follows the previous step's commands, so one that
     /// is due again was refused, and is proposed again.
     fn step(&mut self, elapsed: Duration, machine: &Machine) -> Vec<Command> {

@@ -113,9 +113,10 @@ async fn serve(config: &Config, folder: Arc<DataFolder>, mut last_failure: Optio
         let listener = listen(address)?;
         let tls = (!config.access.open).then(|| client_tls(config, &handle)).transpose()?;
         let endpoint = Endpoint { listener, tls, hosts: config.client_hosts()?, memory };
-        let service = Service::new(Arc::new(ReplicaRole::new(handle.clone(), position.clone())), position);
+        let role = ReplicaRole::new(handle.clone(), position.clone());
+        let (timers, service) = (role.timers.clone(), Service::new(Arc::new(role), position));
         let mut tasks = JoinSet::new();
-        tasks.spawn(expiry::run(handle.clone(), service.barriers.clone(), Arc::default()));
+        tasks.spawn(expiry::run(handle.clone(), service.barriers.clone(), timers));
         tasks.spawn(versions::advertise(handle.clone()));
         let routes = observe::routes(handle.clone()).merge(admin::routes(handle.clone(), service.clone()));
         if config.access.open && !address.ip().is_loopback() {

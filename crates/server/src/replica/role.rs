@@ -1,14 +1,21 @@
 //! The replica as the service sees it: appends and barriers go into the replica's own lane.
 
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::BoxFuture;
+use parking_lot::Mutex;
 use quorumline_api::{AppendRequest, AppendResponse, Error, Mark};
 use quorumline_replica::{Append, Lag, Pulse, Repair, Screened, Urgency, Writer, screen};
-use quorumline_state::{ClusterVersion, Command, Request};
+use quorumline_state::limits::{ALLOWANCE_FIRST, ALLOWANCE_GROWTH, ALLOWANCE_MAX};
+use quorumline_state::{ClusterVersion, Command, Lease, LeaseId, Machine, Operation, Outcome, Request};
 use quorumline_storage::budget::Purpose;
 use quorumline_storage::store::Store;
 use tokio::sync::oneshot;
 
+use super::expiry::Timers;
 use crate::disk_calls::DiskCalls;
 use crate::engine::{Call, Handle};
 use crate::errors;
@@ -23,11 +30,12 @@ pub struct ReplicaRole {
     position: Position,
     /// The memory of appends that wait for a barrier. Neither admission nor the port counts those.
     denied_bytes: Pool,
+    pub timers: Arc<Mutex<Timers>>,
 }
 
 impl ReplicaRole {
     pub fn new(engine: Handle, position: Position) -> Self {
-        Self { engine, position, denied_bytes: Pool::new(DENIED_BYTES_MAX) }
+        Self { engine, position, timers: Arc::default(), denied_bytes: Pool::new(DENIED_BYTES_MAX) }
     }
 
     fn check_verified(&self) -> Result<(), Error> {
@@ -69,6 +77,11 @@ impl ReplicaRole {
             (screen(machine, &call.request, append), machine.position())
         });
         let answer = match (screened, may_wait) {
+            (Ok((Screened::Submit(append), _)), _)
+                if matches!(call.request.operation, Operation::Txn { .. }) =>
+            {
+                return self.submit_txn(call, append);
+            }
             (Ok((Screened::Submit(append), _)), _) => {
                 let Checked { writer, urgency, question, reply, .. } = call;
                 let position = self.position.clone();
@@ -89,6 +102,22 @@ impl ReplicaRole {
             (Err(error), _) => Err(error),
         };
         (call.reply)(answer);
+    }
+
+    /// A transaction that turns out to need more than its allowance is submitted again with a higher one.
+    fn submit_txn(&self, Checked { writer, urgency, version, question, reply, .. }: Checked, append: Append) {
+        let (role, runtime, command) =
+            (self.clone(), tokio::runtime::Handle::current(), append.command.clone());
+        let call = Call::Append { writer: writer.clone(), urgency, append };
+        self.engine.call(call, move |answer| match answer {
+            quorumline_replica::Reply::Outcome { outcome: Outcome::OverAllowance, .. } => {
+                runtime.spawn(async move {
+                    let request = with_more_allowance(&command);
+                    role.submit(Checked { writer, urgency, request, version, question, reply }, None)
+                });
+            }
+            answer => reply(respond(question, answer, &role.position)),
+        });
     }
 
     /// Meanwhile the request is kept only as an encoded command. Decoded, it would keep the whole message that it came in alive.
@@ -124,6 +153,16 @@ struct Checked {
     version: ClusterVersion,
     question: Question,
     reply: Reply,
+}
+
+fn with_more_allowance(command: &Bytes) -> Request {
+    let Ok(Command::Request(mut request)) = Command::decode(command) else {
+        unreachable!("we have encoded it")
+    };
+    if let Operation::Txn { allowance, .. } = &mut request.operation {
+        *allowance = ((*allowance).max(ALLOWANCE_FIRST) * ALLOWANCE_GROWTH).min(ALLOWANCE_MAX);
+    }
+    request
 }
 
 fn respond(
@@ -217,6 +256,10 @@ impl Role for ReplicaRole {
             true => Err(errors::unavailable("not connected to a majority, so it may be missing entries")),
             false => Ok(()),
         }
+    }
+
+    fn lease_left(&self, machine: &Machine, id: LeaseId, lease: &Lease) -> Duration {
+        self.timers.lock().left(machine, id, lease)
     }
 
     fn append(&self, caller: &Caller, append: AppendRequest, urgency: Urgency, reply: Reply) {

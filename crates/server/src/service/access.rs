@@ -53,10 +53,34 @@ impl Access {
         level: Level,
         prefix: &str,
     ) -> Result<(), Error> {
-        match self.check(caller, level, prefix) {
+        self.check_all_after_barrier(caller, level, &[prefix]).await
+    }
+
+    pub async fn check_all_after_barrier(
+        &self,
+        caller: &Caller,
+        level: Level,
+        prefixes: &[impl AsRef<str>],
+    ) -> Result<(), Error> {
+        match self.check_all(caller, level, prefixes) {
             Ok(()) => self.barriers.pass().await?,
             Err(_) => self.barriers.pass_unhurried().await?,
         }
-        self.check(caller, level, prefix)
+        self.check_all(caller, level, prefixes)
+    }
+
+    /// With no prefix, any right will do.
+    pub fn check_all(
+        &self,
+        caller: &Caller,
+        level: Level,
+        prefixes: &[impl AsRef<str>],
+    ) -> Result<(), Error> {
+        if prefixes.is_empty()
+            && with_machine(self.role.store(), |machine| machine.rights(&caller.service).is_empty())?
+        {
+            return Err(errors::denied(format!("{} has no rights", caller.service)));
+        }
+        prefixes.iter().try_for_each(|prefix| self.check(caller, level, prefix.as_ref()))
     }
 }

@@ -82,6 +82,16 @@ impl Log for Service {
         Ok(self.reads.list(&caller, list).await?.into())
     }
 
+    async fn query(&self, request: Request<QueryRequest>) -> Reply<QueryResponse> {
+        let (caller, query) = split(request)?;
+        Ok(self.reads.query(&caller, query).await?.into())
+    }
+
+    async fn leases(&self, request: Request<LeasesRequest>) -> Reply<LeasesResponse> {
+        let (caller, leases) = split(request)?;
+        Ok(self.reads.leases(&caller, leases).await?.into())
+    }
+
     async fn subscribe(&self, request: Request<SubscribeRequest>) -> Reply<Self::SubscribeStream> {
         let (caller, subscribe) = split(request)?;
         let responses = self.subscriptions.subscribe(caller, subscribe, UNCUT_REQUEST_BYTES_MAX).await?;

@@ -3,10 +3,10 @@
 use std::time::Instant;
 
 use bytes::{Buf, BufMut, Bytes};
-use quorumline_api::{Entry, Error, ListResponse, Mark, ReadResponse};
+use quorumline_api::{Entry, Error, ListResponse, Mark, ReadResponse, meta};
 use quorumline_follower::Prefixes;
-use quorumline_state::Epoch;
 use quorumline_state::limits::KEY_BYTES_MAX;
+use quorumline_state::{Epoch, Fence, LeaseEnd, LeaseId, Meta};
 use quorumline_storage::store::{ReadError, Store};
 
 use crate::errors;
@@ -16,13 +16,63 @@ use crate::limits::{PAGE_TIME_MAX, RESPONSE_ENTRIES_MAX};
 pub fn to_api(entry: &quorumline_state::Entry) -> Entry {
     Entry {
         position: entry.position,
-        key: String::from_utf8_lossy(entry.key.as_deref().unwrap_or_default()).into_owned(),
         value: Bytes::copy_from_slice(entry.value.as_deref().unwrap_or_default()),
         deleted: entry.value.is_none(),
         continued: false,
         token: entry.fence.map_or(0, |fence| fence.token),
         fence: entry.fence.map(|fence| fence.to_string()).unwrap_or_default(),
+        ..Entry::with_key(entry.key.as_deref().unwrap_or_default())
     }
+}
+
+pub fn to_api_with_meta(entry: &quorumline_state::Entry) -> Entry {
+    let Meta { revision, create_revision, version, lease, author, time_ms, lease_end } = entry.metadata();
+    let lease_end = match lease_end {
+        None => meta::LeaseEnd::None,
+        Some(LeaseEnd::Expired) => meta::LeaseEnd::Expired,
+        Some(LeaseEnd::Released) => meta::LeaseEnd::Released,
+    };
+    let meta = quorumline_api::Meta {
+        revision,
+        create_revision,
+        version,
+        author: String::from_utf8_lossy(&author).into_owned(),
+        time_ms,
+        lease_id: if let Some(LeaseId::Granted(id)) = lease { id.cast_signed() } else { 0 },
+        lease_token: if let Some(LeaseId::Token(token)) = lease { token } else { 0 },
+        lease_end: lease_end.into(),
+    };
+    Entry { meta: Some(Box::new(meta)), ..to_api(entry) }
+}
+
+fn converter(with_meta: bool) -> fn(&quorumline_state::Entry) -> Entry {
+    if with_meta { to_api_with_meta } else { to_api }
+}
+
+/// For a follower: the entry that its source has.
+pub fn from_api(entry: Entry) -> quorumline_state::Entry {
+    let Entry { position, key, binary_key, value, deleted, continued, token: _, fence, meta, previous: _ } =
+        entry;
+    let key = if binary_key.is_empty() { key.into() } else { binary_key };
+    let meta = meta.map(|meta| Meta {
+        revision: meta.revision,
+        create_revision: meta.create_revision,
+        version: meta.version,
+        lease: match (meta.lease_id, meta.lease_token) {
+            (0, 0) => None,
+            (0, token) => Some(LeaseId::Token(token)),
+            (id, _) => Some(LeaseId::Granted(id.cast_unsigned())),
+        },
+        time_ms: meta.time_ms,
+        lease_end: match meta.lease_end() {
+            meta::LeaseEnd::None => None,
+            meta::LeaseEnd::Expired => Some(LeaseEnd::Expired),
+            meta::LeaseEnd::Released => Some(LeaseEnd::Released),
+        },
+        author: meta.author.into(),
+    });
+    let (key, value) = ((!key.is_empty()).then_some(key), (!deleted).then_some(value));
+    quorumline_state::Entry { position, key, value, continued, fence: Fence::parse(&fence), meta }
 }
 
 /// How many of these entries to send together: all the whole requests, or else all, as a piece of one request.
@@ -40,6 +90,7 @@ pub fn read_log(
     prefixes: &Prefixes,
     count_max: usize,
     bytes_max: usize,
+    with_meta: bool,
 ) -> Result<ReadResponse, ReadError> {
     let looked_at_max = if prefixes.cover(b"") { count_max } else { RESPONSE_ENTRIES_MAX };
     let mut start = from.max(1);
@@ -53,7 +104,8 @@ pub fn read_log(
         page.entries.truncate(count_max);
         next = page.entries[count_max - 1].position + 1;
     }
-    let in_log = |entry: &quorumline_state::Entry| Entry { continued: entry.continued, ..to_api(entry) };
+    let in_log =
+        |entry: &quorumline_state::Entry| Entry { continued: entry.continued, ..converter(with_meta)(entry) };
     let mut entries = Vec::from_iter(page.entries.iter().map(in_log));
     if entries.len() < count_max || count_max == RESPONSE_ENTRIES_MAX {
         next = entries.drain(sendable(entries.iter())..).next().map_or(next, |unsent| unsent.position);
@@ -67,6 +119,7 @@ pub fn list_keys(
     page: Option<NextPage>,
     count_max: usize,
     bytes_max: usize,
+    with_meta: bool,
 ) -> Result<ListResponse, ReadError> {
     let (after, at) = page.map(|page| (page.after, page.position)).unzip();
     let deadline = Instant::now() + PAGE_TIME_MAX;
@@ -76,7 +129,7 @@ pub fn list_keys(
     let epoch = store.with_machine(|machine| machine.epoch_at(page.position))?;
     let epoch = epoch.unwrap_or(Epoch::START).name;
     let next_page = last_key.map(|after| NextPage { position: page.position, epoch, after }.encode());
-    let entries = page.entries.iter().map(to_api).collect();
+    let entries = page.entries.iter().map(converter(with_meta)).collect();
     Ok(ListResponse {
         entries,
         position: page.position,

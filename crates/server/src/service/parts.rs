@@ -36,7 +36,7 @@ impl Service {
         let barriers = Barriers::new(role.clone());
         let access = Access::new(role.clone(), barriers.clone());
         let reader = StoreReader::new(role.store().clone(), role.disk_calls().clone());
-        let appends = Arc::new(Appends::new(role.clone(), position.clone()));
+        let appends = Arc::new(Appends::new(role.clone(), position.clone(), reader.clone()));
         let reads = Arc::new(Reads::new(
             role.clone(),
             position.clone(),

@@ -72,7 +72,10 @@ impl Outbox {
             Response::Read(read) => read.entries.len(),
             Response::List(list) => list.entries.len(),
             Response::Error(error) => error.current.len(),
-            Response::Append(_) | Response::Get(_) => 1,
+            Response::Append(append) => 1 + append.txn.as_ref().map_or(0, |txn| txn.parts()),
+            Response::Query(query) => query.txn.as_ref().map_or(0, |txn| txn.parts()),
+            Response::Leases(found) => found.leases.iter().map(|lease| 1 + lease.keys.len()).sum(),
+            Response::Get(_) => 1,
         };
         let answer = Answer { tag, response: Some(response) };
         let bytes = answer.encoded_len() + size_of::<(Answer, Option<Mark>)>() + parts * PART_OVERHEAD_BYTES;
@@ -165,6 +168,9 @@ impl Pipelines {
         let PipelineRequest { calls, mark } = request;
         let parts = calls.iter().map(|call| match &call.request {
             Some(Request::Append(append)) => parts_bytes(append),
+            Some(Request::Query(query)) => {
+                query.txn.as_ref().map_or(0, |txn| txn.parts() * PART_OVERHEAD_BYTES)
+            }
             _ => 0,
         });
         let _decoded = outbox.caller.charge(calls.capacity() * size_of::<Call>() + parts.sum::<usize>());
@@ -224,6 +230,8 @@ impl Pipelines {
                 Some(Request::Get(get)) => reads.get(caller, get).await.map(Response::Get),
                 Some(Request::Read(read)) => reads.read(caller, read).await.map(Response::Read),
                 Some(Request::List(list)) => reads.list(caller, list).await.map(Response::List),
+                Some(Request::Query(query)) => reads.query(caller, query).await.map(Response::Query),
+                Some(Request::Leases(leases)) => reads.leases(caller, leases).await.map(Response::Leases),
                 _ => Err(errors::invalid("the call has a kind or a field that this release does not know")),
             };
             // A client that asks for more than its link carries is slowed down, not disconnected.
@@ -242,6 +250,8 @@ impl Pipelines {
         let consistency = match read {
             Request::Get(get) => get.consistency,
             Request::Read(read) => read.consistency,
+            Request::Query(query) => query.consistency,
+            Request::Leases(_) => None,
             // The first page fixed the position.
             Request::List(list) if list.page.is_empty() => list.consistency,
             Request::List(_) | Request::Append(_) => return false,

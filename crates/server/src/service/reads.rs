@@ -23,11 +23,11 @@ use crate::limits::{
 use crate::port::{Caller, Charge, Pool, Portion};
 
 pub struct Reads {
-    role: Arc<dyn Role>,
+    pub(super) role: Arc<dyn Role>,
     position: Position,
     barriers: Arc<Barriers>,
     access: Access,
-    reader: StoreReader,
+    pub(super) reader: StoreReader,
     /// Places for open reads. Linearizable ones pile up while the replica is cut off, which is just when stale
     /// ones matter most, so each kind has its own.
     stale_places: Pool,
@@ -99,7 +99,9 @@ impl Reads {
     pub async fn read(&self, caller: &Caller, request: ReadRequest) -> Result<ReadResponse, Error> {
         let _place = self.prepare(caller, &request.prefix, request.consistency).await?;
         let (prefix, count_max) = (Prefixes::new([&request.prefix]), count_max(request.limit));
-        let read = move |store: &Store| read_log(store, request.from, &prefix, count_max, RESPONSE_BYTES_MAX);
+        let read = move |store: &Store| {
+            read_log(store, request.from, &prefix, count_max, RESPONSE_BYTES_MAX, request.with_meta)
+        };
         let (response, staleness_ms) = self.fetch(caller, &request.prefix, read).await?;
         Ok(ReadResponse { staleness_ms, ..response })
     }
@@ -111,7 +113,7 @@ impl Reads {
         let _place = self.prepare(caller, &request.prefix, at_page.or(request.consistency)).await?;
         check_marks(self.role.store(), &page.as_ref().map(NextPage::mark))?;
         let (prefix, count_max) = (Prefixes::new([&request.prefix]), count_max(request.limit));
-        let list = move |store: &Store| list_keys(store, &prefix, page, count_max, RESPONSE_BYTES_MAX);
+        let list = move |store: &Store| list_keys(store, &prefix, page, count_max, RESPONSE_BYTES_MAX, false);
         let (response, staleness_ms) = self.fetch(caller, &request.prefix, list).await?;
         Ok(ListResponse { staleness_ms: staleness_ms.filter(|_| at_page.is_none()), ..response })
     }
@@ -123,8 +125,33 @@ impl Reads {
         prefix: &str,
         consistency: Option<Consistency>,
     ) -> Result<(Portion, Charge), Error> {
-        check_length(prefix)?;
-        self.role.check_keeps(prefix)?;
+        self.prepare_all(caller, &[prefix], consistency).await
+    }
+
+    pub(super) fn take_place(
+        &self,
+        caller: &Caller,
+        stale: bool,
+        bytes: usize,
+    ) -> Result<(Portion, Charge), Error> {
+        let places = if stale { &self.stale_places } else { &self.linearizable_places };
+        Ok((places.take(&caller.account.owner, 1)?, caller.charge(READ_OVERHEAD_BYTES + bytes)))
+    }
+
+    /// The same for a read of any number of prefixes. With none, it is one that every follower could answer.
+    pub(super) async fn prepare_all(
+        &self,
+        caller: &Caller,
+        prefixes: &[impl AsRef<str>],
+        consistency: Option<Consistency>,
+    ) -> Result<(Portion, Charge), Error> {
+        for prefix in prefixes {
+            check_length(prefix.as_ref())?;
+            self.role.check_keeps(prefix.as_ref())?;
+        }
+        if prefixes.is_empty() {
+            self.role.check_keeps(RIGHTS_PREFIX)?;
+        }
         let Consistency { stale, min_position } = consistency.unwrap_or_default();
         if min_position > 0
             && with_machine(self.role.store(), |machine| machine.histories().end_of_gap(min_position))?
@@ -132,15 +159,14 @@ impl Reads {
         {
             return Err(errors::dropped_position(min_position));
         }
-        let places = if stale { &self.stale_places } else { &self.linearizable_places };
         let place =
-            (places.take(&caller.account.owner, 1)?, caller.charge(READ_OVERHEAD_BYTES + prefix.len()));
+            self.take_place(caller, stale, prefixes.iter().map(|prefix| prefix.as_ref().len()).sum())?;
         if stale {
             let behind =
                 |_| errors::unavailable(format!("still behind the session's position {min_position}"));
             timeout(STALE_WAIT_MAX, self.position.reached(min_position)).await.map_err(behind)?;
         } else {
-            let allowed = self.access.check_after_barrier(caller, Level::Read, prefix);
+            let allowed = self.access.check_all_after_barrier(caller, Level::Read, prefixes);
             let cut_off = |_| errors::unavailable("not hearing from a majority, or too far behind it");
             timeout(self.barriers.read_timeout(), allowed).await.map_err(cut_off)??;
             let position = self.position.get();
@@ -160,13 +186,19 @@ impl Reads {
         read: impl FnOnce(&Store) -> Result<T, ReadError> + Send + 'static,
     ) -> Result<(T, Option<u64>), Error> {
         let staleness_ms = staleness_ms(&*self.role);
-        // Checking first as well keeps a service with no rights away from the disk.
-        self.access
-            .check(caller, Level::Read, prefix)
-            .map_err(|denial| unless_lagging(&*self.role, denial))?;
+        self.authorize_early(caller, &[prefix])?;
         let response = self.reader.read_for(caller, read).await?;
-        self.access.check(caller, Level::Read, prefix)?;
+        self.authorize(caller, &[prefix])?;
         Ok((response, staleness_ms()))
+    }
+
+    pub(super) fn authorize(&self, caller: &Caller, prefixes: &[impl AsRef<str>]) -> Result<(), Error> {
+        self.access.check_all(caller, Level::Read, prefixes)
+    }
+
+    /// Checking before a read as well keeps a service with no rights away from the disk.
+    pub(super) fn authorize_early(&self, caller: &Caller, prefixes: &[impl AsRef<str>]) -> Result<(), Error> {
+        self.authorize(caller, prefixes).map_err(|denial| unless_lagging(&*self.role, denial))
     }
 }
 

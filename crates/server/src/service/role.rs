@@ -7,10 +7,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::BoxFuture;
-use quorumline_api::{AppendRequest, AppendResponse, Epoch, Error, Gap, Mark};
+use quorumline_api::{AppendRequest, AppendResponse, Epoch, Error, Gap, LeasesRequest, LeasesResponse, Mark};
 use quorumline_follower::Barrier;
 use quorumline_replica::{Lag, Pulse, Urgency};
-use quorumline_state::{Jump, Machine};
+use quorumline_state::{Jump, Lease, LeaseId, Machine};
 use quorumline_storage::store::{ReadError, Store};
 
 use crate::clock::since_boot;
@@ -106,6 +106,21 @@ pub trait Role: Send + Sync {
     /// Fails if the log may have grown for a while without our hearing of it, and [`Self::staleness`] does not say so.
     fn check_hears_the_log(&self) -> Result<(), Error> {
         Ok(())
+    }
+
+    /// Whether it passes appends and looks at leases on to a source.
+    fn forwards(&self) -> bool {
+        false
+    }
+
+    /// Only for a role that [forwards](Self::forwards).
+    fn forward_leases(&self, _: LeasesRequest) -> BoxFuture<'_, Result<LeasesResponse, Error>> {
+        Box::pin(std::future::ready(Err(errors::unavailable("unable to pass a call on"))))
+    }
+
+    /// How long a lease of this machine has left.
+    fn lease_left(&self, _: &Machine, _: LeaseId, lease: &Lease) -> Duration {
+        Duration::from_millis(lease.ttl_ms)
     }
 
     /// Starts an append that has a request ID. Appends of one caller are submitted in the order of these calls.

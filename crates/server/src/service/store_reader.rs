@@ -202,7 +202,8 @@ mod tests {
         store.extend(&[Epoch::START], &entries, 2000, "".into()).unwrap();
         store.checkpoint().unwrap();
         let reader = StoreReader::new(store, DiskCalls::default());
-        let list = |page| reader.read(|store| list_keys(store, &Prefixes::new([""]), page, 4096, usize::MAX));
+        let list =
+            |page| reader.read(|store| list_keys(store, &Prefixes::new([""]), page, 4096, usize::MAX, false));
 
         read_ms.store(10, Relaxed);
         let mut listed = list(None).await.unwrap();

@@ -5,7 +5,8 @@ use bytes::Bytes;
 use super::Machine;
 use crate::rows::Row;
 use crate::{
-    Entry, Epoch, Jump, Keys, LeaseId, Level, Operation, ServiceName, Write, is_control_key, rights,
+    Entry, Epoch, Jump, Keys, LeaseId, Level, Operation, Revisions, ServiceName, Write, is_control_key,
+    rights,
 };
 
 impl Machine {
@@ -22,10 +23,17 @@ impl Machine {
         self.dirty.extend(jumps.iter().map(|jump| self.histories.insert(jump.clone())));
     }
 
-    /// Takes in entries that another machine made, and moves to `position`. Rights are all that can be
+    /// Takes in entries that another machine made, and moves to `position`. Rights and the revision are all that can be
     /// told from entries, so a machine that follows cannot also apply.
     pub fn follow(&mut self, entries: &[Entry], position: u64) {
         for entry in entries {
+            if let Some(meta) = &entry.meta {
+                self.follow_revisions(Revisions {
+                    current: meta.revision,
+                    compacted: 0,
+                    time_ms: meta.time_ms,
+                });
+            }
             if let Some(service) = entry.key.as_deref().and_then(rights::subject) {
                 self.set_rights(service, entry.value.as_deref());
             }

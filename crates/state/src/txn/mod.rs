@@ -14,7 +14,7 @@ use bytes::Bytes;
 pub use self::choose::{Allowance, Halt};
 pub(crate) use self::plan::plan;
 pub use self::trace::{Step, Trace};
-use crate::command::{at_most, require, validate_key};
+use crate::command::{at_most, require};
 use crate::limits::*;
 use crate::{Invalid, Keys, Write, is_control_key};
 
@@ -156,7 +156,7 @@ impl Txn {
         for_ops.chain(for_compares).max().unwrap_or(0).min(ALLOWANCE_MAX)
     }
 
-    pub(crate) fn payload_bytes(&self) -> usize {
+    pub fn payload_bytes(&self) -> usize {
         let puts = self.all_puts().flat_map(|write| [&write.key, &write.value]).flatten().map(Bytes::len);
         let operands = self.all_compares().map(|compare| match &compare.operand {
             Operand::Value(value) => value.len(),
@@ -170,7 +170,7 @@ impl Txn {
         at_most("the depth of nested transactions", self.depth(), TXN_DEPTH_MAX)?;
         at_most("the number of operations in a transaction", self.all_ops().count(), BATCH_WRITES_MAX)?;
         at_most("the number of comparisons", self.all_compares().count(), BATCH_CONDITIONS_MAX)?;
-        self.all_read().chain(self.all_deleted()).try_for_each(validate_keys)?;
+        self.all_read().chain(self.all_deleted()).try_for_each(Keys::validate)?;
         self.all_ops().try_for_each(validate_op)?;
         at_most("a transaction's size in bytes", self.payload_bytes(), BATCH_BYTES_MAX)
     }
@@ -181,16 +181,6 @@ impl Txn {
             _ => 0,
         });
         1 + nested.max().unwrap_or(0)
-    }
-}
-
-fn validate_keys(keys: &Keys) -> Result<(), Invalid> {
-    match keys {
-        Keys::One(key) => validate_key(key),
-        // One more byte lets a range begin just after the longest key.
-        Keys::Range(range) => [&range.start].into_iter().chain(&range.end).try_for_each(|bound| {
-            at_most("the size of a range's bound in bytes", bound.len(), KEY_BYTES_MAX + 1)
-        }),
     }
 }
 

@@ -27,6 +27,12 @@ impl Store {
         Ok(self.0.memory.write().machine.adopt_cluster_version(version)?)
     }
 
+    /// A source had these at the copy's position.
+    pub fn follow_revisions(&self, revisions: quorumline_state::Revisions) -> Result<()> {
+        let memory = &mut *self.0.memory.write();
+        memory.check().map(|()| memory.machine.follow_revisions(revisions))
+    }
+
     /// Moves a copy to `position`, with the epochs on the way and the entries that it keeps, each in order.
     ///
     /// `note` is kept, unread, with the state at this position, as the head's `checkpoint`.

@@ -22,25 +22,27 @@ _runtime_version.ValidateProtobufRuntimeVersion(
 _sym_db = _symbol_database.Default()
 
 
+from quorumline.v1 import lease_pb2 as quorumline_dot_v1_dot_lease__pb2
+from quorumline.v1 import txn_pb2 as quorumline_dot_v1_dot_txn__pb2
 
 
-DESCRIPTOR = _descriptor_pool.Default().AddSerializedFile(b'\n\x1aquorumline/v1/append.proto\x12\rquorumline.v1\";\n\tRequestId\x12\x0e\n\x06\x63lient\x18\x01 \x01(\x06\x12\x0c\n\x04\x62orn\x18\x02 \x01(\x04\x12\x10\n\x08sequence\x18\x03 \x01(\x04\"\xa7\x02\n\rAppendRequest\x12$\n\x02id\x18\x01 \x01(\x0b\x32\x18.quorumline.v1.RequestId\x12$\n\x06writes\x18\x02 \x03(\x0b\x32\x14.quorumline.v1.Write\x12,\n\nconditions\x18\x03 \x03(\x0b\x32\x18.quorumline.v1.Condition\x12\r\n\x05\x61\x66ter\x18\x04 \x01(\x04\x12\x0f\n\x07holding\x18\x05 \x01(\x04\x12)\n\x07\x61\x63quire\x18\x06 \x01(\x0b\x32\x16.quorumline.v1.AcquireH\x00\x12\x0f\n\x05renew\x18\x07 \x01(\x04H\x00\x12\x11\n\x07release\x18\x08 \x01(\x04H\x00\x12\x15\n\rforwarded_for\x18\t \x01(\t\x12\r\n\x05\x66orce\x18\n \x01(\x08\x42\x07\n\x05lease\"F\n\x07\x41\x63quire\x12\x0b\n\x03key\x18\x01 \x01(\t\x12\r\n\x05value\x18\x02 \x01(\x0c\x12\x0e\n\x06ttl_ms\x18\x03 \x01(\x04\x12\x0f\n\x07guarded\x18\x04 \x01(\x08\"B\n\x05Write\x12\x0b\n\x03key\x18\x01 \x01(\t\x12\r\n\x05value\x18\x02 \x01(\x0c\x12\x0e\n\x06\x64\x65lete\x18\x03 \x01(\x08\x12\r\n\x05lease\x18\x04 \x01(\x04\"*\n\tCondition\x12\x0b\n\x03key\x18\x01 \x01(\t\x12\x10\n\x08position\x18\x02 \x01(\x04\"@\n\x0e\x41ppendResponse\x12\x10\n\x08position\x18\x01 \x01(\x04\x12\r\n\x05\x61s_of\x18\x02 \x01(\x04\x12\r\n\x05\x66\x65nce\x18\x03 \x01(\tb\x06proto3')
+DESCRIPTOR = _descriptor_pool.Default().AddSerializedFile(b'\n\x1aquorumline/v1/append.proto\x12\rquorumline.v1\x1a\x19quorumline/v1/lease.proto\x1a\x17quorumline/v1/txn.proto\";\n\tRequestId\x12\x0e\n\x06\x63lient\x18\x01 \x01(\x06\x12\x0c\n\x04\x62orn\x18\x02 \x01(\x04\x12\x10\n\x08sequence\x18\x03 \x01(\x04\"\xef\x03\n\rAppendRequest\x12$\n\x02id\x18\x01 \x01(\x0b\x32\x18.quorumline.v1.RequestId\x12$\n\x06writes\x18\x02 \x03(\x0b\x32\x14.quorumline.v1.Write\x12,\n\nconditions\x18\x03 \x03(\x0b\x32\x18.quorumline.v1.Condition\x12\r\n\x05\x61\x66ter\x18\x04 \x01(\x04\x12\x0f\n\x07holding\x18\x05 \x01(\x04\x12)\n\x07\x61\x63quire\x18\x06 \x01(\x0b\x32\x16.quorumline.v1.AcquireH\x00\x12\x0f\n\x05renew\x18\x07 \x01(\x04H\x00\x12\x11\n\x07release\x18\x08 \x01(\x04H\x00\x12\x15\n\rforwarded_for\x18\t \x01(\t\x12\r\n\x05\x66orce\x18\n \x01(\x08\x12!\n\x03txn\x18\x0b \x01(\x0b\x32\x12.quorumline.v1.TxnH\x01\x12%\n\x05grant\x18\x0c \x01(\x0b\x32\x14.quorumline.v1.GrantH\x01\x12.\n\nkeep_alive\x18\r \x01(\x0b\x32\x18.quorumline.v1.KeepAliveH\x01\x12\x10\n\x06revoke\x18\x0e \x01(\x03H\x01\x12\x11\n\x07\x63ompact\x18\x0f \x01(\x04H\x01\x12\x1a\n\x10skip_to_revision\x18\x10 \x01(\x04H\x01\x42\x07\n\x05leaseB\x0b\n\toperation\"F\n\x07\x41\x63quire\x12\x0b\n\x03key\x18\x01 \x01(\t\x12\r\n\x05value\x18\x02 \x01(\x0c\x12\x0e\n\x06ttl_ms\x18\x03 \x01(\x04\x12\x0f\n\x07guarded\x18\x04 \x01(\x08\"d\n\x05Write\x12\x0b\n\x03key\x18\x01 \x01(\t\x12\r\n\x05value\x18\x02 \x01(\x0c\x12\x0e\n\x06\x64\x65lete\x18\x03 \x01(\x08\x12\r\n\x05lease\x18\x04 \x01(\x04\x12\x10\n\x08lease_id\x18\x05 \x01(\x03\x12\x0e\n\x06ttl_ms\x18\x06 \x01(\x04\"*\n\tCondition\x12\x0b\n\x03key\x18\x01 \x01(\t\x12\x10\n\x08position\x18\x02 \x01(\x04\"\x9c\x01\n\x0e\x41ppendResponse\x12\x10\n\x08position\x18\x01 \x01(\x04\x12\r\n\x05\x61s_of\x18\x02 \x01(\x04\x12\r\n\x05\x66\x65nce\x18\x03 \x01(\t\x12\x10\n\x08revision\x18\x04 \x01(\x04\x12%\n\x03txn\x18\x05 \x01(\x0b\x32\x18.quorumline.v1.TxnResult\x12\x10\n\x08lease_id\x18\x06 \x01(\x03\x12\x0f\n\x07ttls_ms\x18\x07 \x03(\x04\x62\x06proto3')
 
 _globals = globals()
 _builder.BuildMessageAndEnumDescriptors(DESCRIPTOR, _globals)
 _builder.BuildTopDescriptorsAndMessages(DESCRIPTOR, 'quorumline.v1.append_pb2', _globals)
 if not _descriptor._USE_C_DESCRIPTORS:
   DESCRIPTOR._loaded_options = None
-  _globals['_REQUESTID']._serialized_start=45
-  _globals['_REQUESTID']._serialized_end=104
-  _globals['_APPENDREQUEST']._serialized_start=107
-  _globals['_APPENDREQUEST']._serialized_end=402
-  _globals['_ACQUIRE']._serialized_start=404
-  _globals['_ACQUIRE']._serialized_end=474
-  _globals['_WRITE']._serialized_start=476
-  _globals['_WRITE']._serialized_end=542
-  _globals['_CONDITION']._serialized_start=544
-  _globals['_CONDITION']._serialized_end=586
-  _globals['_APPENDRESPONSE']._serialized_start=588
-  _globals['_APPENDRESPONSE']._serialized_end=652
+  _globals['_REQUESTID']._serialized_start=97
+  _globals['_REQUESTID']._serialized_end=156
+  _globals['_APPENDREQUEST']._serialized_start=159
+  _globals['_APPENDREQUEST']._serialized_end=654
+  _globals['_ACQUIRE']._serialized_start=656
+  _globals['_ACQUIRE']._serialized_end=726
+  _globals['_WRITE']._serialized_start=728
+  _globals['_WRITE']._serialized_end=828
+  _globals['_CONDITION']._serialized_start=830
+  _globals['_CONDITION']._serialized_end=872
+  _globals['_APPENDRESPONSE']._serialized_start=875
+  _globals['_APPENDRESPONSE']._serialized_end=1031
 # @@protoc_insertion_point(module_scope)

@@ -1,3 +1,5 @@
+from quorumline.v1 import lease_pb2 as _lease_pb2
+from quorumline.v1 import txn_pb2 as _txn_pb2
 from google.protobuf.internal import containers as _containers
 from google.protobuf import descriptor as _descriptor
 from google.protobuf import message as _message
@@ -17,7 +19,7 @@ class RequestId(_message.Message):
     def __init__(self, client: _Optional[int] = ..., born: _Optional[int] = ..., sequence: _Optional[int] = ...) -> None: ...
 
 class AppendRequest(_message.Message):
-    __slots__ = ("id", "writes", "conditions", "after", "holding", "acquire", "renew", "release", "forwarded_for", "force")
+    __slots__ = ("id", "writes", "conditions", "after", "holding", "acquire", "renew", "release", "forwarded_for", "force", "txn", "grant", "keep_alive", "revoke", "compact", "skip_to_revision")
     ID_FIELD_NUMBER: _ClassVar[int]
     WRITES_FIELD_NUMBER: _ClassVar[int]
     CONDITIONS_FIELD_NUMBER: _ClassVar[int]
@@ -28,6 +30,12 @@ class AppendRequest(_message.Message):
     RELEASE_FIELD_NUMBER: _ClassVar[int]
     FORWARDED_FOR_FIELD_NUMBER: _ClassVar[int]
     FORCE_FIELD_NUMBER: _ClassVar[int]
+    TXN_FIELD_NUMBER: _ClassVar[int]
+    GRANT_FIELD_NUMBER: _ClassVar[int]
+    KEEP_ALIVE_FIELD_NUMBER: _ClassVar[int]
+    REVOKE_FIELD_NUMBER: _ClassVar[int]
+    COMPACT_FIELD_NUMBER: _ClassVar[int]
+    SKIP_TO_REVISION_FIELD_NUMBER: _ClassVar[int]
     id: RequestId
     writes: _containers.RepeatedCompositeFieldContainer[Write]
     conditions: _containers.RepeatedCompositeFieldContainer[Condition]
@@ -38,7 +46,13 @@ class AppendRequest(_message.Message):
     release: int
     forwarded_for: str
     force: bool
-    def __init__(self, id: _Optional[_Union[RequestId, _Mapping]] = ..., writes: _Optional[_Iterable[_Union[Write, _Mapping]]] = ..., conditions: _Optional[_Iterable[_Union[Condition, _Mapping]]] = ..., after: _Optional[int] = ..., holding: _Optional[int] = ..., acquire: _Optional[_Union[Acquire, _Mapping]] = ..., renew: _Optional[int] = ..., release: _Optional[int] = ..., forwarded_for: _Optional[str] = ..., force: _Optional[bool] = ...) -> None: ...
+    txn: _txn_pb2.Txn
+    grant: _lease_pb2.Grant
+    keep_alive: _lease_pb2.KeepAlive
+    revoke: int
+    compact: int
+    skip_to_revision: int
+    def __init__(self, id: _Optional[_Union[RequestId, _Mapping]] = ..., writes: _Optional[_Iterable[_Union[Write, _Mapping]]] = ..., conditions: _Optional[_Iterable[_Union[Condition, _Mapping]]] = ..., after: _Optional[int] = ..., holding: _Optional[int] = ..., acquire: _Optional[_Union[Acquire, _Mapping]] = ..., renew: _Optional[int] = ..., release: _Optional[int] = ..., forwarded_for: _Optional[str] = ..., force: _Optional[bool] = ..., txn: _Optional[_Union[_txn_pb2.Txn, _Mapping]] = ..., grant: _Optional[_Union[_lease_pb2.Grant, _Mapping]] = ..., keep_alive: _Optional[_Union[_lease_pb2.KeepAlive, _Mapping]] = ..., revoke: _Optional[int] = ..., compact: _Optional[int] = ..., skip_to_revision: _Optional[int] = ...) -> None: ...
 
 class Acquire(_message.Message):
     __slots__ = ("key", "value", "ttl_ms", "guarded")
@@ -53,16 +67,20 @@ class Acquire(_message.Message):
     def __init__(self, key: _Optional[str] = ..., value: _Optional[bytes] = ..., ttl_ms: _Optional[int] = ..., guarded: _Optional[bool] = ...) -> None: ...
 
 class Write(_message.Message):
-    __slots__ = ("key", "value", "delete", "lease")
+    __slots__ = ("key", "value", "delete", "lease", "lease_id", "ttl_ms")
     KEY_FIELD_NUMBER: _ClassVar[int]
     VALUE_FIELD_NUMBER: _ClassVar[int]
     DELETE_FIELD_NUMBER: _ClassVar[int]
     LEASE_FIELD_NUMBER: _ClassVar[int]
+    LEASE_ID_FIELD_NUMBER: _ClassVar[int]
+    TTL_MS_FIELD_NUMBER: _ClassVar[int]
     key: str
     value: bytes
     delete: bool
     lease: int
-    def __init__(self, key: _Optional[str] = ..., value: _Optional[bytes] = ..., delete: _Optional[bool] = ..., lease: _Optional[int] = ...) -> None: ...
+    lease_id: int
+    ttl_ms: int
+    def __init__(self, key: _Optional[str] = ..., value: _Optional[bytes] = ..., delete: _Optional[bool] = ..., lease: _Optional[int] = ..., lease_id: _Optional[int] = ..., ttl_ms: _Optional[int] = ...) -> None: ...
 
 class Condition(_message.Message):
     __slots__ = ("key", "position")
@@ -73,11 +91,19 @@ class Condition(_message.Message):
     def __init__(self, key: _Optional[str] = ..., position: _Optional[int] = ...) -> None: ...
 
 class AppendResponse(_message.Message):
-    __slots__ = ("position", "as_of", "fence")
+    __slots__ = ("position", "as_of", "fence", "revision", "txn", "lease_id", "ttls_ms")
     POSITION_FIELD_NUMBER: _ClassVar[int]
     AS_OF_FIELD_NUMBER: _ClassVar[int]
     FENCE_FIELD_NUMBER: _ClassVar[int]
+    REVISION_FIELD_NUMBER: _ClassVar[int]
+    TXN_FIELD_NUMBER: _ClassVar[int]
+    LEASE_ID_FIELD_NUMBER: _ClassVar[int]
+    TTLS_MS_FIELD_NUMBER: _ClassVar[int]
     position: int
     as_of: int
     fence: str
-    def __init__(self, position: _Optional[int] = ..., as_of: _Optional[int] = ..., fence: _Optional[str] = ...) -> None: ...
+    revision: int
+    txn: _txn_pb2.TxnResult
+    lease_id: int
+    ttls_ms: _containers.RepeatedScalarFieldContainer[int]
+    def __init__(self, position: _Optional[int] = ..., as_of: _Optional[int] = ..., fence: _Optional[str] = ..., revision: _Optional[int] = ..., txn: _Optional[_Union[_txn_pb2.TxnResult, _Mapping]] = ..., lease_id: _Optional[int] = ..., ttls_ms: _Optional[_Iterable[int]] = ...) -> None: ...

@@ -9,7 +9,7 @@ from typing import ClassVar as _ClassVar, Optional as _Optional, Union as _Union
 DESCRIPTOR: _descriptor.FileDescriptor
 
 class Error(_message.Message):
-    __slots__ = ("code", "message", "retry_after_ms", "first_position", "current", "as_of", "current_omitted", "not_kept")
+    __slots__ = ("code", "message", "retry_after_ms", "first_position", "current", "as_of", "current_omitted", "not_kept", "revision")
     class Code(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
         __slots__ = ()
         OUTCOME_UNKNOWN: _ClassVar[Error.Code]
@@ -30,6 +30,11 @@ class Error(_message.Message):
         CIRCLE: _ClassVar[Error.Code]
         QUOTA_EXCEEDED: _ClassVar[Error.Code]
         DISK_FULL: _ClassVar[Error.Code]
+        COMPACTED: _ClassVar[Error.Code]
+        FUTURE_REVISION: _ClassVar[Error.Code]
+        KEY_ABSENT: _ClassVar[Error.Code]
+        LEASE_EXISTS: _ClassVar[Error.Code]
+        TOO_MANY_KEYS: _ClassVar[Error.Code]
     OUTCOME_UNKNOWN: Error.Code
     INVALID: Error.Code
     BUSY: Error.Code
@@ -48,6 +53,11 @@ class Error(_message.Message):
     CIRCLE: Error.Code
     QUOTA_EXCEEDED: Error.Code
     DISK_FULL: Error.Code
+    COMPACTED: Error.Code
+    FUTURE_REVISION: Error.Code
+    KEY_ABSENT: Error.Code
+    LEASE_EXISTS: Error.Code
+    TOO_MANY_KEYS: Error.Code
     CODE_FIELD_NUMBER: _ClassVar[int]
     MESSAGE_FIELD_NUMBER: _ClassVar[int]
     RETRY_AFTER_MS_FIELD_NUMBER: _ClassVar[int]
@@ -56,6 +66,7 @@ class Error(_message.Message):
     AS_OF_FIELD_NUMBER: _ClassVar[int]
     CURRENT_OMITTED_FIELD_NUMBER: _ClassVar[int]
     NOT_KEPT_FIELD_NUMBER: _ClassVar[int]
+    REVISION_FIELD_NUMBER: _ClassVar[int]
     code: Error.Code
     message: str
     retry_after_ms: int
@@ -64,4 +75,5 @@ class Error(_message.Message):
     as_of: int
     current_omitted: int
     not_kept: bool
-    def __init__(self, code: _Optional[_Union[Error.Code, str]] = ..., message: _Optional[str] = ..., retry_after_ms: _Optional[int] = ..., first_position: _Optional[int] = ..., current: _Optional[_Iterable[_Union[_append_pb2.Condition, _Mapping]]] = ..., as_of: _Optional[int] = ..., current_omitted: _Optional[int] = ..., not_kept: _Optional[bool] = ...) -> None: ...
+    revision: int
+    def __init__(self, code: _Optional[_Union[Error.Code, str]] = ..., message: _Optional[str] = ..., retry_after_ms: _Optional[int] = ..., first_position: _Optional[int] = ..., current: _Optional[_Iterable[_Union[_append_pb2.Condition, _Mapping]]] = ..., as_of: _Optional[int] = ..., current_omitted: _Optional[int] = ..., not_kept: _Optional[bool] = ..., revision: _Optional[int] = ...) -> None: ...

@@ -1,6 +1,8 @@
 from quorumline.v1 import append_pb2 as _append_pb2
 from quorumline.v1 import error_pb2 as _error_pb2
+from quorumline.v1 import lease_pb2 as _lease_pb2
 from quorumline.v1 import read_pb2 as _read_pb2
+from quorumline.v1 import txn_pb2 as _txn_pb2
 from google.protobuf.internal import containers as _containers
 from google.protobuf import descriptor as _descriptor
 from google.protobuf import message as _message
@@ -18,20 +20,24 @@ class PipelineRequest(_message.Message):
     def __init__(self, calls: _Optional[_Iterable[_Union[Call, _Mapping]]] = ..., mark: _Optional[_Union[_read_pb2.Mark, _Mapping]] = ...) -> None: ...
 
 class Call(_message.Message):
-    __slots__ = ("tag", "append", "get", "read", "list", "backlog")
+    __slots__ = ("tag", "append", "get", "read", "list", "query", "leases", "backlog")
     TAG_FIELD_NUMBER: _ClassVar[int]
     APPEND_FIELD_NUMBER: _ClassVar[int]
     GET_FIELD_NUMBER: _ClassVar[int]
     READ_FIELD_NUMBER: _ClassVar[int]
     LIST_FIELD_NUMBER: _ClassVar[int]
+    QUERY_FIELD_NUMBER: _ClassVar[int]
+    LEASES_FIELD_NUMBER: _ClassVar[int]
     BACKLOG_FIELD_NUMBER: _ClassVar[int]
     tag: int
     append: _append_pb2.AppendRequest
     get: _read_pb2.GetRequest
     read: _read_pb2.ReadRequest
     list: _read_pb2.ListRequest
+    query: _txn_pb2.QueryRequest
+    leases: _lease_pb2.LeasesRequest
     backlog: bool
-    def __init__(self, tag: _Optional[int] = ..., append: _Optional[_Union[_append_pb2.AppendRequest, _Mapping]] = ..., get: _Optional[_Union[_read_pb2.GetRequest, _Mapping]] = ..., read: _Optional[_Union[_read_pb2.ReadRequest, _Mapping]] = ..., list: _Optional[_Union[_read_pb2.ListRequest, _Mapping]] = ..., backlog: _Optional[bool] = ...) -> None: ...
+    def __init__(self, tag: _Optional[int] = ..., append: _Optional[_Union[_append_pb2.AppendRequest, _Mapping]] = ..., get: _Optional[_Union[_read_pb2.GetRequest, _Mapping]] = ..., read: _Optional[_Union[_read_pb2.ReadRequest, _Mapping]] = ..., list: _Optional[_Union[_read_pb2.ListRequest, _Mapping]] = ..., query: _Optional[_Union[_txn_pb2.QueryRequest, _Mapping]] = ..., leases: _Optional[_Union[_lease_pb2.LeasesRequest, _Mapping]] = ..., backlog: _Optional[bool] = ...) -> None: ...
 
 class PipelineResponse(_message.Message):
     __slots__ = ("answers", "pulse", "mark")
@@ -44,20 +50,24 @@ class PipelineResponse(_message.Message):
     def __init__(self, answers: _Optional[_Iterable[_Union[Answer, _Mapping]]] = ..., pulse: _Optional[_Union[Pulse, _Mapping]] = ..., mark: _Optional[_Union[_read_pb2.Mark, _Mapping]] = ...) -> None: ...
 
 class Answer(_message.Message):
-    __slots__ = ("tag", "append", "get", "read", "list", "error")
+    __slots__ = ("tag", "append", "get", "read", "list", "query", "leases", "error")
     TAG_FIELD_NUMBER: _ClassVar[int]
     APPEND_FIELD_NUMBER: _ClassVar[int]
     GET_FIELD_NUMBER: _ClassVar[int]
     READ_FIELD_NUMBER: _ClassVar[int]
     LIST_FIELD_NUMBER: _ClassVar[int]
+    QUERY_FIELD_NUMBER: _ClassVar[int]
+    LEASES_FIELD_NUMBER: _ClassVar[int]
     ERROR_FIELD_NUMBER: _ClassVar[int]
     tag: int
     append: _append_pb2.AppendResponse
     get: _read_pb2.GetResponse
     read: _read_pb2.ReadResponse
     list: _read_pb2.ListResponse
+    query: _txn_pb2.QueryResponse
+    leases: _lease_pb2.LeasesResponse
     error: _error_pb2.Error
-    def __init__(self, tag: _Optional[int] = ..., append: _Optional[_Union[_append_pb2.AppendResponse, _Mapping]] = ..., get: _Optional[_Union[_read_pb2.GetResponse, _Mapping]] = ..., read: _Optional[_Union[_read_pb2.ReadResponse, _Mapping]] = ..., list: _Optional[_Union[_read_pb2.ListResponse, _Mapping]] = ..., error: _Optional[_Union[_error_pb2.Error, _Mapping]] = ...) -> None: ...
+    def __init__(self, tag: _Optional[int] = ..., append: _Optional[_Union[_append_pb2.AppendResponse, _Mapping]] = ..., get: _Optional[_Union[_read_pb2.GetResponse, _Mapping]] = ..., read: _Optional[_Union[_read_pb2.ReadResponse, _Mapping]] = ..., list: _Optional[_Union[_read_pb2.ListResponse, _Mapping]] = ..., query: _Optional[_Union[_txn_pb2.QueryResponse, _Mapping]] = ..., leases: _Optional[_Union[_lease_pb2.LeasesResponse, _Mapping]] = ..., error: _Optional[_Union[_error_pb2.Error, _Mapping]] = ...) -> None: ...
 
 class Pulse(_message.Message):
     __slots__ = ("cluster", "position", "serving", "expected_wait_us", "received", "overloaded", "only_forwards", "behind_at")

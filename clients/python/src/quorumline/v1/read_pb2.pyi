@@ -8,7 +8,7 @@ from typing import ClassVar as _ClassVar, Optional as _Optional, Union as _Union
 DESCRIPTOR: _descriptor.FileDescriptor
 
 class Entry(_message.Message):
-    __slots__ = ("position", "key", "value", "deleted", "continued", "token", "fence")
+    __slots__ = ("position", "key", "value", "deleted", "continued", "token", "fence", "binary_key", "meta", "previous")
     POSITION_FIELD_NUMBER: _ClassVar[int]
     KEY_FIELD_NUMBER: _ClassVar[int]
     VALUE_FIELD_NUMBER: _ClassVar[int]
@@ -16,6 +16,9 @@ class Entry(_message.Message):
     CONTINUED_FIELD_NUMBER: _ClassVar[int]
     TOKEN_FIELD_NUMBER: _ClassVar[int]
     FENCE_FIELD_NUMBER: _ClassVar[int]
+    BINARY_KEY_FIELD_NUMBER: _ClassVar[int]
+    META_FIELD_NUMBER: _ClassVar[int]
+    PREVIOUS_FIELD_NUMBER: _ClassVar[int]
     position: int
     key: str
     value: bytes
@@ -23,7 +26,56 @@ class Entry(_message.Message):
     continued: bool
     token: int
     fence: str
-    def __init__(self, position: _Optional[int] = ..., key: _Optional[str] = ..., value: _Optional[bytes] = ..., deleted: _Optional[bool] = ..., continued: _Optional[bool] = ..., token: _Optional[int] = ..., fence: _Optional[str] = ...) -> None: ...
+    binary_key: bytes
+    meta: Meta
+    previous: Entry
+    def __init__(self, position: _Optional[int] = ..., key: _Optional[str] = ..., value: _Optional[bytes] = ..., deleted: _Optional[bool] = ..., continued: _Optional[bool] = ..., token: _Optional[int] = ..., fence: _Optional[str] = ..., binary_key: _Optional[bytes] = ..., meta: _Optional[_Union[Meta, _Mapping]] = ..., previous: _Optional[_Union[Entry, _Mapping]] = ...) -> None: ...
+
+class Meta(_message.Message):
+    __slots__ = ("revision", "create_revision", "version", "author", "time_ms", "lease_id", "lease_token", "lease_end")
+    class LeaseEnd(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
+        __slots__ = ()
+        NONE: _ClassVar[Meta.LeaseEnd]
+        EXPIRED: _ClassVar[Meta.LeaseEnd]
+        RELEASED: _ClassVar[Meta.LeaseEnd]
+    NONE: Meta.LeaseEnd
+    EXPIRED: Meta.LeaseEnd
+    RELEASED: Meta.LeaseEnd
+    REVISION_FIELD_NUMBER: _ClassVar[int]
+    CREATE_REVISION_FIELD_NUMBER: _ClassVar[int]
+    VERSION_FIELD_NUMBER: _ClassVar[int]
+    AUTHOR_FIELD_NUMBER: _ClassVar[int]
+    TIME_MS_FIELD_NUMBER: _ClassVar[int]
+    LEASE_ID_FIELD_NUMBER: _ClassVar[int]
+    LEASE_TOKEN_FIELD_NUMBER: _ClassVar[int]
+    LEASE_END_FIELD_NUMBER: _ClassVar[int]
+    revision: int
+    create_revision: int
+    version: int
+    author: str
+    time_ms: int
+    lease_id: int
+    lease_token: int
+    lease_end: Meta.LeaseEnd
+    def __init__(self, revision: _Optional[int] = ..., create_revision: _Optional[int] = ..., version: _Optional[int] = ..., author: _Optional[str] = ..., time_ms: _Optional[int] = ..., lease_id: _Optional[int] = ..., lease_token: _Optional[int] = ..., lease_end: _Optional[_Union[Meta.LeaseEnd, str]] = ...) -> None: ...
+
+class Keys(_message.Message):
+    __slots__ = ("key", "prefix", "range")
+    KEY_FIELD_NUMBER: _ClassVar[int]
+    PREFIX_FIELD_NUMBER: _ClassVar[int]
+    RANGE_FIELD_NUMBER: _ClassVar[int]
+    key: bytes
+    prefix: bytes
+    range: KeyRange
+    def __init__(self, key: _Optional[bytes] = ..., prefix: _Optional[bytes] = ..., range: _Optional[_Union[KeyRange, _Mapping]] = ...) -> None: ...
+
+class KeyRange(_message.Message):
+    __slots__ = ("start", "end")
+    START_FIELD_NUMBER: _ClassVar[int]
+    END_FIELD_NUMBER: _ClassVar[int]
+    start: bytes
+    end: bytes
+    def __init__(self, start: _Optional[bytes] = ..., end: _Optional[bytes] = ...) -> None: ...
 
 class Epoch(_message.Message):
     __slots__ = ("first", "name")
@@ -90,15 +142,17 @@ class GetResponse(_message.Message):
     def __init__(self, entry: _Optional[_Union[Entry, _Mapping]] = ..., position: _Optional[int] = ..., staleness_ms: _Optional[int] = ..., epochs: _Optional[_Iterable[_Union[Epoch, _Mapping]]] = ..., moves: _Optional[int] = ..., awaited_moves: _Optional[int] = ...) -> None: ...
 
 class ReadRequest(_message.Message):
-    __slots__ = ("limit", "prefix", "consistency")
+    __slots__ = ("limit", "prefix", "consistency", "with_meta")
     FROM_FIELD_NUMBER: _ClassVar[int]
     LIMIT_FIELD_NUMBER: _ClassVar[int]
     PREFIX_FIELD_NUMBER: _ClassVar[int]
     CONSISTENCY_FIELD_NUMBER: _ClassVar[int]
+    WITH_META_FIELD_NUMBER: _ClassVar[int]
     limit: int
     prefix: str
     consistency: Consistency
-    def __init__(self, limit: _Optional[int] = ..., prefix: _Optional[str] = ..., consistency: _Optional[_Union[Consistency, _Mapping]] = ..., **kwargs) -> None: ...
+    with_meta: bool
+    def __init__(self, limit: _Optional[int] = ..., prefix: _Optional[str] = ..., consistency: _Optional[_Union[Consistency, _Mapping]] = ..., with_meta: _Optional[bool] = ..., **kwargs) -> None: ...
 
 class ReadResponse(_message.Message):
     __slots__ = ("entries", "position", "next", "staleness_ms")
@@ -137,19 +191,27 @@ class ListResponse(_message.Message):
     def __init__(self, entries: _Optional[_Iterable[_Union[Entry, _Mapping]]] = ..., position: _Optional[int] = ..., next_page: _Optional[bytes] = ..., staleness_ms: _Optional[int] = ...) -> None: ...
 
 class SubscribeRequest(_message.Message):
-    __slots__ = ("prefix", "snapshot", "cluster", "prefixes", "marks")
+    __slots__ = ("prefix", "snapshot", "cluster", "prefixes", "marks", "keys", "with_meta", "with_previous", "from_revision")
     FROM_FIELD_NUMBER: _ClassVar[int]
     PREFIX_FIELD_NUMBER: _ClassVar[int]
     SNAPSHOT_FIELD_NUMBER: _ClassVar[int]
     CLUSTER_FIELD_NUMBER: _ClassVar[int]
     PREFIXES_FIELD_NUMBER: _ClassVar[int]
     MARKS_FIELD_NUMBER: _ClassVar[int]
+    KEYS_FIELD_NUMBER: _ClassVar[int]
+    WITH_META_FIELD_NUMBER: _ClassVar[int]
+    WITH_PREVIOUS_FIELD_NUMBER: _ClassVar[int]
+    FROM_REVISION_FIELD_NUMBER: _ClassVar[int]
     prefix: str
     snapshot: bool
     cluster: int
     prefixes: _containers.RepeatedScalarFieldContainer[str]
     marks: _containers.RepeatedCompositeFieldContainer[Mark]
-    def __init__(self, prefix: _Optional[str] = ..., snapshot: _Optional[bool] = ..., cluster: _Optional[int] = ..., prefixes: _Optional[_Iterable[str]] = ..., marks: _Optional[_Iterable[_Union[Mark, _Mapping]]] = ..., **kwargs) -> None: ...
+    keys: Keys
+    with_meta: bool
+    with_previous: bool
+    from_revision: int
+    def __init__(self, prefix: _Optional[str] = ..., snapshot: _Optional[bool] = ..., cluster: _Optional[int] = ..., prefixes: _Optional[_Iterable[str]] = ..., marks: _Optional[_Iterable[_Union[Mark, _Mapping]]] = ..., keys: _Optional[_Union[Keys, _Mapping]] = ..., with_meta: _Optional[bool] = ..., with_previous: _Optional[bool] = ..., from_revision: _Optional[int] = ..., **kwargs) -> None: ...
 
 class SubscribePacedRequest(_message.Message):
     __slots__ = ("subscribe",)
@@ -158,7 +220,7 @@ class SubscribePacedRequest(_message.Message):
     def __init__(self, subscribe: _Optional[_Union[SubscribeRequest, _Mapping]] = ...) -> None: ...
 
 class SubscribeResponse(_message.Message):
-    __slots__ = ("part", "entries", "position", "staleness_ms", "head", "peers_head", "wants_ack", "cluster_version", "epochs", "mark", "gaps", "moves")
+    __slots__ = ("part", "entries", "position", "staleness_ms", "head", "peers_head", "wants_ack", "cluster_version", "epochs", "mark", "gaps", "moves", "revision", "compacted_revision")
     class Part(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
         __slots__ = ()
         TAIL: _ClassVar[SubscribeResponse.Part]
@@ -177,6 +239,8 @@ class SubscribeResponse(_message.Message):
     MARK_FIELD_NUMBER: _ClassVar[int]
     GAPS_FIELD_NUMBER: _ClassVar[int]
     MOVES_FIELD_NUMBER: _ClassVar[int]
+    REVISION_FIELD_NUMBER: _ClassVar[int]
+    COMPACTED_REVISION_FIELD_NUMBER: _ClassVar[int]
     part: SubscribeResponse.Part
     entries: _containers.RepeatedCompositeFieldContainer[Entry]
     position: int
@@ -189,4 +253,6 @@ class SubscribeResponse(_message.Message):
     mark: Mark
     gaps: _containers.RepeatedCompositeFieldContainer[Gap]
     moves: int
-    def __init__(self, part: _Optional[_Union[SubscribeResponse.Part, str]] = ..., entries: _Optional[_Iterable[_Union[Entry, _Mapping]]] = ..., position: _Optional[int] = ..., staleness_ms: _Optional[int] = ..., head: _Optional[int] = ..., peers_head: _Optional[int] = ..., wants_ack: _Optional[bool] = ..., cluster_version: _Optional[int] = ..., epochs: _Optional[_Iterable[_Union[Epoch, _Mapping]]] = ..., mark: _Optional[_Union[Mark, _Mapping]] = ..., gaps: _Optional[_Iterable[_Union[Gap, _Mapping]]] = ..., moves: _Optional[int] = ...) -> None: ...
+    revision: int
+    compacted_revision: int
+    def __init__(self, part: _Optional[_Union[SubscribeResponse.Part, str]] = ..., entries: _Optional[_Iterable[_Union[Entry, _Mapping]]] = ..., position: _Optional[int] = ..., staleness_ms: _Optional[int] = ..., head: _Optional[int] = ..., peers_head: _Optional[int] = ..., wants_ack: _Optional[bool] = ..., cluster_version: _Optional[int] = ..., epochs: _Optional[_Iterable[_Union[Epoch, _Mapping]]] = ..., mark: _Optional[_Union[Mark, _Mapping]] = ..., gaps: _Optional[_Iterable[_Union[Gap, _Mapping]]] = ..., moves: _Optional[int] = ..., revision: _Optional[int] = ..., compacted_revision: _Optional[int] = ...) -> None: ...

@@ -4,7 +4,7 @@
 //! have no right to know.
 
 use quorumline_api::Error;
-use quorumline_state::{Level, Machine, Operation, Request, Rights, is_control_key};
+use quorumline_state::{Keys, Level, Machine, Operation, Request, Rights, Tie, Txn, Write, is_control_key};
 
 use crate::errors;
 
@@ -19,9 +19,17 @@ fn lacking_right(rights: &Rights, operation: &Operation) -> String {
     let batch = match operation {
         Operation::Append(batch) => batch,
         Operation::Acquire { key, .. } => return format!("the right to write {}", quoted(key)),
-        _ => return "the right to write the key of this lease".into(),
+        Operation::Txn { txn, .. } => return lacking_in_txn(rights, txn),
+        Operation::Renew { .. } | Operation::Release { .. } => {
+            return "the right to write the key of this lease".into();
+        }
+        Operation::Grant { .. } | Operation::KeepAlive { .. } => return "the right to write any key".into(),
+        Operation::Revoke { .. } => return "the right to end a lease that is not its own".into(),
+        Operation::Compact { .. } => return "the right to write every key, which a compaction needs".into(),
+        Operation::SkipToRevision { .. } => return "the right to administer the whole log".into(),
     };
     let keys = || batch.writes.iter().map(|write| write.key.as_deref().unwrap_or_default());
+    let is_granted = |write: &Write| matches!(write.lease, Some(Tie::Granted(_)));
     let names_lease = batch.holding.is_some() || batch.writes.iter().any(|write| write.lease.is_some());
     if let Some(key) = keys().find(|key| !is_control_key(key) && !rights.allow(Level::Write, key)) {
         match key {
@@ -32,9 +40,30 @@ fn lacking_right(rights: &Rights, operation: &Operation) -> String {
         format!("the right to read {}, which a condition needs", quoted(&condition.key))
     } else {
         match (&Vec::from_iter(keys().filter(|key| is_control_key(key)))[..], names_lease) {
+            ([], true) if batch.writes.iter().any(is_granted) => {
+                "the right to use a lease that the append names".into()
+            }
             ([], true) => "the right to write the key of a lease that the append names".into(),
             ([key], false) => format!("the admin right that this change of {} needs", quoted(key)),
             _ => "a right that these changes of rights or quotas need".into(),
+        }
+    }
+}
+
+fn lacking_in_txn(rights: &Rights, txn: &Txn) -> String {
+    let put = txn.all_puts().filter_map(|write| write.key.as_deref());
+    let mut written = put.chain(txn.all_deleted().map(Keys::common_prefix));
+    let unwritable = written.find(|key| !is_control_key(key) && !rights.allow(Level::Write, key));
+    let unreadable = || txn.all_read().map(Keys::common_prefix).find(|key| !rights.allow(Level::Read, key));
+    match unwritable.map(|key| ("write", key)).or_else(|| Some(("read", unreadable()?))) {
+        Some((verb, [])) => format!("the right to {verb} every key, which so wide a range needs"),
+        Some((verb, key)) => format!("the right to {verb} {}", quoted(key)),
+        None if !rights.write_any() => {
+            "the right to write any key. A transaction that only reads can be sent as a query".into()
+        }
+        None => {
+            "the right to use a lease that the transaction names, or to make its changes of rights or quotas"
+                .into()
         }
     }
 }

@@ -7,34 +7,41 @@
 //! Both roles check an append with [`Path`] and [`translate`]. Admission control is in `quorumline_replica`.
 
 pub mod denial;
+mod ids;
+mod keep_alives;
 mod path;
+mod results;
 pub mod translate;
 
 use std::sync::Arc;
-use std::time::Instant;
 
-use parking_lot::Mutex;
+use quorumline_api::append_request::Operation;
 use quorumline_api::{AppendRequest, AppendResponse, Error, RequestId};
 use quorumline_replica::Urgency;
 use tokio::sync::oneshot;
 
+use self::ids::Ids;
+use self::keep_alives::KeepAlives;
 pub use self::path::Path;
+use self::results::Results;
 use super::position::Position;
 use super::role::{Reply, Role};
+use super::store_reader::StoreReader;
 use crate::errors;
-use crate::limits::IDENTITY_AGE_MAX;
 use crate::port::Caller;
 
 pub struct Appends {
     role: Arc<dyn Role>,
-    position: Position,
-    /// For callers that bring no request ID: when we made our current client identity, and its last ID.
-    own_identity: Mutex<Option<(Instant, RequestId)>>,
+    ids: Arc<Ids>,
+    keep_alives: Arc<KeepAlives>,
+    results: Arc<Results>,
 }
 
 impl Appends {
-    pub fn new(role: Arc<dyn Role>, position: Position) -> Self {
-        Self { role, position, own_identity: Mutex::default() }
+    pub fn new(role: Arc<dyn Role>, position: Position, reader: StoreReader) -> Self {
+        let ids = Arc::new(Ids::new(role.clone(), position.clone()));
+        let keep_alives = Arc::new(KeepAlives::new(role.clone(), ids.clone()));
+        Self { results: Arc::new(Results { role: role.clone(), position, reader }), role, ids, keep_alives }
     }
 
     pub async fn append(&self, caller: &Caller, append: AppendRequest) -> Result<AppendResponse, Error> {
@@ -48,25 +55,19 @@ impl Appends {
         if let Err(error) = self.role.check_can_submit() {
             return reply(Err(error));
         }
-        append.id.get_or_insert_with(|| self.next_own_id());
+        if let Some(ids) = keep_alives::take_ids(&mut append) {
+            return self.keep_alives.add(caller, append.forwarded_for, ids, reply);
+        }
+        let reply = match &append.operation {
+            Some(Operation::Txn(txn)) => self.results.with_reads(caller, txn, reply),
+            _ => reply,
+        };
+        append.id.get_or_insert_with(|| self.ids.next_own_id());
         self.role.append(caller, append, urgency, reply);
     }
 
     /// The first request ID of a new client identity.
     pub fn new_identity(&self) -> RequestId {
-        let born = self.role.pulse().recent_position(self.position.get());
-        RequestId { client: rand::random(), born, sequence: 1 }
-    }
-
-    /// One identity serves many calls, so that a loop around curl does not flush the table of clients.
-    fn next_own_id(&self) -> RequestId {
-        let mut own = self.own_identity.lock();
-        match &mut *own {
-            Some((made, id)) if made.elapsed() <= IDENTITY_AGE_MAX => {
-                id.sequence += 1;
-                *id
-            }
-            _ => own.insert((Instant::now(), self.new_identity())).1,
-        }
+        self.ids.new_identity()
     }
 }

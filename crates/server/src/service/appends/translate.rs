@@ -1,14 +1,15 @@
 //! From the API's append to the state's request, and from its outcome back.
 
 use bytes::Bytes;
-use quorumline_api::append_request::Lease;
+use quorumline_api::append_request::{Lease, Operation as Other};
 use quorumline_api::{self as api, AppendRequest, AppendResponse, Code, Error};
 use quorumline_state::{
-    Batch, ClientId, Condition, Operation, Outcome, Request, RequestId, ServiceName, Tie, Write,
+    Batch, ClientId, Condition, Operation, Outcome, Request, RequestId, ServiceName, Write,
 };
 
 use crate::errors::{self, invalid};
 use crate::limits::{PART_OVERHEAD_BYTES, RETRY_AFTER_MIN};
+use crate::service::txn::{self, Outline};
 
 /// What an answer needs to know of its request.
 pub struct Question {
@@ -17,6 +18,7 @@ pub struct Question {
     is_acquire: bool,
     is_ordered: bool,
     born: u64,
+    outline: Option<Box<Outline>>,
 }
 
 /// Keys, end to end. A string for each would take ten times what admission counts for a short condition.
@@ -53,6 +55,7 @@ pub fn request(service: ServiceName, append: AppendRequest) -> Result<(Request, 
         is_acquire: matches!(append.lease, Some(Lease::Acquire(_))),
         is_ordered: append.after != 0,
         born: id.client.issued_at,
+        outline: None,
     };
     let condition = |api::Condition { key, position }| Condition { key: key.into(), position };
     let batch = Batch {
@@ -64,7 +67,13 @@ pub fn request(service: ServiceName, append: AppendRequest) -> Result<(Request, 
         return Err(invalid("`force` goes only with the release of a lease"));
     }
     let operation = match append.lease {
-        None => Operation::Append(batch),
+        None => match append.operation {
+            None => Operation::Append(batch),
+            Some(other) => other_operation(other, batch, &mut question)?,
+        },
+        Some(_) if append.operation.is_some() => {
+            return Err(invalid("an append can have only one operation"));
+        }
         Some(_) if batch != Batch::default() => {
             return Err(invalid("a call on a lease cannot also have writes or conditions"));
         }
@@ -84,9 +93,35 @@ pub fn request(service: ServiceName, append: AppendRequest) -> Result<(Request, 
     Ok((request, question))
 }
 
+fn other_operation(other: Other, mut batch: Batch, question: &mut Question) -> Result<Operation, Error> {
+    let operation = match other {
+        Other::Txn(txn) => {
+            question.outline = Some(Box::new(Outline::of(&txn)?));
+            let txn = txn::translate::txn(*txn)?;
+            Operation::Txn { allowance: txn.first_allowance(), txn, holding: batch.holding.take() }
+        }
+        Other::Grant(api::Grant { ttl_ms, id }) => {
+            Operation::Grant { id: unless_zero(id.cast_unsigned()), ttl_ms }
+        }
+        Other::KeepAlive(api::KeepAlive { ids }) => {
+            Operation::KeepAlive { ids: ids.into_iter().map(i64::cast_unsigned).collect() }
+        }
+        Other::Revoke(id) => Operation::Revoke { id: id.cast_unsigned() },
+        Other::Compact(revision) => Operation::Compact { revision },
+        Other::SkipToRevision(revision) => Operation::SkipToRevision { revision },
+    };
+    match batch == Batch::default() {
+        true => Ok(operation),
+        false => Err(invalid(
+            "this operation cannot also have writes or conditions, and only a transaction can have `holding`",
+        )),
+    }
+}
+
 /// The memory that a decoded append takes beyond its keys and values.
 pub fn parts_bytes(append: &AppendRequest) -> usize {
-    (append.writes.len() + append.conditions.len()) * PART_OVERHEAD_BYTES
+    let of_txn = if let Some(Other::Txn(txn)) = &append.operation { txn.parts() } else { 0 };
+    (append.writes.len() + append.conditions.len() + of_txn) * PART_OVERHEAD_BYTES
 }
 
 fn write(write: api::Write) -> Result<Write, Error> {
@@ -94,45 +129,64 @@ fn write(write: api::Write) -> Result<Write, Error> {
         return Err(invalid("a delete cannot have a value"));
     }
     let key = (!write.key.is_empty()).then(|| Bytes::from(write.key));
-    Ok(Write {
-        key,
-        value: (!write.delete).then_some(write.value),
-        lease: unless_zero(write.lease).map(Tie::Token),
-    })
+    let lease = txn::translate::tie(write.lease, write.lease_id, write.ttl_ms)?;
+    Ok(Write { key, value: (!write.delete).then_some(write.value), lease })
 }
 
 fn unless_zero(number: u64) -> Option<u64> {
     (number != 0).then_some(number)
 }
 
+fn held_back(total_ms: u64) -> Error {
+    let message = format!(
+        "not written: the cluster was restored or moved, and grants no such lease in its first {} s, because \
+                     the old cluster's holders may still be acting; try again later",
+        total_ms.div_ceil(1000)
+    );
+    Error::new(Code::ConditionFailed, message)
+}
+
 impl Question {
     pub fn memory_bytes(&self) -> usize {
-        self.condition_keys.text.len() + size_of_val(&self.condition_keys.lengths[..])
+        self.condition_keys.text.len()
+            + size_of_val(&self.condition_keys.lengths[..])
+            + self.outline.as_ref().map_or(0, |it| it.memory_bytes())
     }
 
     /// `as_of` is a position of the log that includes the outcome. It may be far beyond where the log stood when
     /// the append arrived, and beyond our own store if a peer has sent the outcome.
     pub fn answer(self, outcome: Outcome, as_of: u64) -> Result<AppendResponse, Error> {
-        let fence = if let Outcome::Held { fence } = &outcome { fence.to_string() } else { String::new() };
-        match self.position_or_error(outcome, as_of) {
-            Ok(position) => Ok(AppendResponse { position, as_of, fence }),
+        match self.response_or_error(outcome, as_of) {
+            Ok(response) => Ok(AppendResponse { as_of, ..response }),
             Err(error) => Err(Error { as_of, ..error }),
         }
     }
 
-    fn position_or_error(self, outcome: Outcome, as_of: u64) -> Result<u64, Error> {
+    fn response_or_error(self, outcome: Outcome, as_of: u64) -> Result<AppendResponse, Error> {
+        let at = |position| AppendResponse { position, ..AppendResponse::default() };
         let (code, message) = match outcome {
-            Outcome::Written { first } => return Ok(first),
-            Outcome::Renewed => return Ok(self.renewed_token),
-            Outcome::Held { fence } => return Ok(fence.token),
-            Outcome::HeldBack { total_ms } => {
-                let message = format!(
-                    "not written: the cluster was restored or moved, and grants no such lease in its first {} s, because \
-                     the old cluster's holders may still be acting; try again later",
-                    total_ms.div_ceil(1000)
-                );
-                return Err(Error::new(Code::ConditionFailed, message));
+            Outcome::Written { first } => return Ok(at(first)),
+            Outcome::Renewed => return Ok(at(self.renewed_token)),
+            Outcome::Held { fence } => {
+                return Ok(AppendResponse { fence: fence.to_string(), ..at(fence.token) });
             }
+            Outcome::Transacted(trace) => {
+                let txn =
+                    self.outline.map(|outline| Box::new(outline.results(trace.first - 1, &trace.steps)));
+                return Ok(AppendResponse { revision: trace.revision, txn, ..at(0) });
+            }
+            Outcome::Granted { id } => return Ok(AppendResponse { lease_id: id.cast_signed(), ..at(0) }),
+            Outcome::KeptAlive { ttls_ms } => return Ok(AppendResponse { ttls_ms: ttls_ms.into(), ..at(0) }),
+            Outcome::OverAllowance => return Err(errors::busy(RETRY_AFTER_MIN)),
+            Outcome::TooManyKeys => return Err(errors::too_many_keys()),
+            Outcome::Compacted { revision } => return Err(errors::compacted(revision)),
+            Outcome::FutureRevision { revision } => return Err(errors::future_revision(revision)),
+            Outcome::KeyAbsent => (
+                Code::KeyAbsent,
+                "not written: a put was to keep the value or the lease of a key that does not exist",
+            ),
+            Outcome::LeaseExists => (Code::LeaseExists, "not granted: a lease has that ID"),
+            Outcome::HeldBack { total_ms } => return Err(held_back(total_ms)),
             Outcome::ConditionFailed { current } => {
                 let message = if self.is_acquire && *current == [0] {
                     "not written: the key's last lease was revoked, and reserves it until it would have run out"
@@ -162,17 +216,6 @@ impl Question {
                 Code::IdTooOld,
                 "the request ID is too old to check: not written now, but an earlier attempt may have been",
             ),
-            Outcome::Transacted(_)
-            | Outcome::OverAllowance
-            | Outcome::TooManyKeys
-            | Outcome::KeyAbsent
-            | Outcome::Compacted { .. }
-            | Outcome::FutureRevision { .. }
-            | Outcome::Granted { .. }
-            | Outcome::LeaseExists
-            | Outcome::KeptAlive { .. } => {
-                (Code::OutcomeUnknown, "the outcome is of another kind of request")
-            }
             Outcome::Early if self.is_ordered => (
                 Code::OutOfOrder,
                 "not written: the append before this one is missing; send both again, in order",
@@ -199,8 +242,10 @@ mod tests {
         let key = || r"(|k|\.rights/|\.quotas/|\.quotas/cluster|\.quotas/services/)(|a|\PC{0,2})";
         let value = || r"(|read|audit|live_bytes|watchers)(| 5| \PC{0,3})".prop_map(Bytes::from);
         let number = || select(&[0, 0, 0, 0, 1, 127, 128, u64::MAX][..]);
-        let write = (key(), value(), prop::bool::weighted(0.1), number())
-            .prop_map(|(key, value, delete, lease)| api::Write { key, value, delete, lease });
+        let write =
+            (key(), value(), prop::bool::weighted(0.1), number()).prop_map(|(key, value, delete, lease)| {
+                api::Write { key, value, delete, lease, ..Default::default() }
+            });
         let condition = (key(), number()).prop_map(|(key, position)| api::Condition { key, position });
         let batch =
             (vec(write, 0..3), vec(condition, 0..2), number()).prop_map(|(writes, conditions, holding)| {
@@ -218,7 +263,34 @@ mod tests {
             force,
             ..Default::default()
         });
-        (prop_oneof![3 => batch, 1 => on_lease], [(); 4].map(|()| number())).prop_map(
+        let keys = move || {
+            (key(), key(), 0..3).prop_map(|(start, end, kind)| match kind {
+                0 => api::Keys::one(start),
+                1 => api::Keys::prefix(start),
+                _ => api::Keys::range(start, end),
+            })
+        };
+        let op = prop_oneof![
+            keys().prop_map(|keys| api::Op::from(api::ReadOp::new(keys))),
+            keys().prop_map(|keys| api::DeleteOp::new(keys).into()),
+            (key(), value(), number(), prop::bool::weighted(0.1)).prop_map(
+                |(key, value, ttl_ms, keep_lease)| {
+                    api::PutOp { ttl_ms, keep_lease, ..api::PutOp::new(key, value) }.into()
+                }
+            ),
+        ];
+        let txn = (keys(), vec(op, 0..3), 0..40).prop_map(|(keys, then, depth)| {
+            let inner = api::Txn { then, ..api::Txn::new().when(api::Compare::absent(keys)) };
+            Other::Txn(Box::new((0..depth).fold(inner, |inner, _| api::Txn::new().then(inner))))
+        });
+        let other = prop_oneof![
+            4 => txn,
+            1 => (number(), number()).prop_map(|(ttl_ms, id)| Other::Grant(api::Grant { ttl_ms, id: id as i64 })),
+            1 => number().prop_map(Other::SkipToRevision),
+            1 => number().prop_map(Other::Compact),
+        ];
+        let other = other.prop_map(|other| AppendRequest { operation: Some(other), ..Default::default() });
+        (prop_oneof![3 => batch, 1 => on_lease, 3 => other], [(); 4].map(|()| number())).prop_map(
             |(append, [client, born, sequence, after])| AppendRequest {
                 id: Some(api::RequestId { client, born, sequence }),
                 after,

@@ -11,13 +11,13 @@ use axum::response::sse::{Event, Sse};
 use futures::{StreamExt, stream};
 use quorumline_api::subscribe_response::Part;
 use quorumline_api::{Bookmark, Code, Error, SubscribeRequest, SubscribeResponse};
-use serde::Deserialize;
 use serde_json::json;
 
 use super::bookmarks::{self, Seen};
 use super::extract::{InQuery, NoBody};
 use super::json::{self, Refusal};
 use super::reads::with_staleness;
+use super::txn_json::with_keys;
 use crate::errors::invalid;
 use crate::port::Caller;
 use crate::service::Service;
@@ -27,25 +27,40 @@ const NO_PROXY_BUFFERING: [(&str, &str); 1] = [("x-accel-buffering", "no")];
 /// How long an `EventSource` waits before it reconnects after an error that may pass.
 const RECONNECT_AFTER: Duration = Duration::from_secs(1);
 
-#[derive(Default, Deserialize)]
-#[serde(default, deny_unknown_fields)]
-pub struct SubscribeOptions {
+with_keys!(SubscribeOptions {
     #[serde(deserialize_with = "bookmarks::in_query")]
     from: Bookmark,
-    prefix: String,
     snapshot: bool,
-}
+    with_meta: bool,
+    with_previous: bool,
+    from_revision: u64,
+});
 
 pub async fn subscribe(
     State(service): State<Arc<Service>>,
     caller: Caller,
     seen: Seen,
     headers: HeaderMap,
-    InQuery(SubscribeOptions { from, prefix, snapshot }): InQuery<SubscribeOptions>,
+    InQuery(mut options): InQuery<SubscribeOptions>,
     _: NoBody,
 ) -> Result<impl IntoResponse, Refusal> {
-    let mut request =
-        SubscribeRequest { from: from.position, prefix, snapshot, ..SubscribeRequest::default() };
+    // A plain prefix has rights, quotas and entries without a key too.
+    let is_plain = [&options.key, &options.key_base64, &options.prefix_base64].iter().all(|it| it.is_none())
+        && [&options.start, &options.start_base64, &options.end, &options.end_base64]
+            .iter()
+            .all(|it| it.is_none());
+    let (prefix, keys) = (options.prefix.take_if(|_| is_plain).unwrap_or_default(), options.take_keys()?);
+    let SubscribeOptions { from, snapshot, with_meta, with_previous, from_revision, .. } = options;
+    let mut request = SubscribeRequest {
+        from: from.position,
+        prefix,
+        keys,
+        snapshot,
+        with_meta,
+        with_previous,
+        from_revision,
+        ..SubscribeRequest::default()
+    };
     let mut start = from;
     if let Some(last) = headers.get("last-event-id") {
         let last = last.to_str().ok().and_then(|last| last.parse().ok());
@@ -90,6 +105,9 @@ fn event(response: Result<SubscribeResponse, Error>, is_first: bool) -> Event {
                 Part::Tail => Event::default().event("tail").id(event_id(&response)),
             };
             let mut body = json!({ "entries": json::entries(&response.entries), "position": response.position, "head": response.known_head() });
+            if response.revision > 0 {
+                body["revision"] = response.revision.into();
+            }
             if is_first && response.part() == Part::Snapshot {
                 body["begin"] = true.into();
             }

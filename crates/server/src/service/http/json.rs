@@ -39,6 +39,10 @@ struct Write {
     delete: bool,
     #[serde(deserialize_with = "token")]
     lease: u64,
+    #[serde(deserialize_with = "lease_id")]
+    lease_id: i64,
+    #[serde(deserialize_with = "ttl_ms")]
+    ttl_ms: u64,
 }
 
 #[derive(Deserialize)]
@@ -74,8 +78,18 @@ pub fn token<'de, D: Deserializer<'de>>(deserializer: D) -> Result<u64, D::Error
     token.ok_or_else(|| de::Error::custom("no lease has the token 0"))
 }
 
+pub fn lease_id<'de, D: Deserializer<'de>>(deserializer: D) -> Result<i64, D::Error> {
+    let id = Some(i64::deserialize(deserializer)?).filter(|id| *id != 0);
+    id.ok_or_else(|| de::Error::custom("no lease has the ID 0"))
+}
+
+pub fn ttl_ms<'de, D: Deserializer<'de>>(deserializer: D) -> Result<u64, D::Error> {
+    let ttl_ms = Some(u64::deserialize(deserializer)?).filter(|ms| *ms != 0);
+    ttl_ms.ok_or_else(|| de::Error::custom("a time to live cannot be 0: leave it out for a key that stays"))
+}
+
 /// A null value is most likely a variable that was never set, and must not blank the key.
-fn not_null<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Option<String>, D::Error> {
+pub fn not_null<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Option<String>, D::Error> {
     let problem = r#"a value cannot be null: give "" for an empty one, or "delete": true to delete a key"#;
     Option::deserialize(deserializer)?.map(Some).ok_or_else(|| de::Error::custom(problem))
 }
@@ -107,11 +121,11 @@ fn bounded<'de, D: Deserializer<'de>, T: Deserialize<'de>>(deserializer: D) -> R
 
 impl Batch {
     pub fn into_append(self) -> Result<api::AppendRequest, Error> {
-        let write = |Write { key, value: text, value_base64, delete, lease }| {
+        let write = |Write { key, value: text, value_base64, delete, lease, lease_id, ttl_ms }| {
             if delete && (text.is_some() || value_base64.is_some()) {
                 return Err(invalid("a delete cannot have a value"));
             }
-            Ok(api::Write { key, value: value(text, value_base64)?, delete, lease })
+            Ok(api::Write { key, value: value(text, value_base64)?, delete, lease, lease_id, ttl_ms })
         };
         let condition = |Condition { key, position }| api::Condition { key, position };
         Ok(api::AppendRequest {
@@ -135,13 +149,25 @@ impl Acquire {
 }
 
 fn value(text: Option<String>, base64: Option<String>) -> Result<Bytes, Error> {
+    bytes_of("value", text, base64).map(Option::unwrap_or_default)
+}
+
+/// The bytes that came as `name` or as `name_base64`.
+pub fn bytes_of(name: &str, text: Option<String>, base64: Option<String>) -> Result<Option<Bytes>, Error> {
     match (text, base64) {
-        (text, None) => Ok(text.unwrap_or_default().into()),
-        (None, Some(base64)) => STANDARD
-            .decode(base64)
-            .map(Bytes::from)
-            .map_err(|error| invalid(format!("value_base64: {error}"))),
-        _ => Err(invalid("give `value` or `value_base64`, not both")),
+        (text, None) => Ok(text.map(Bytes::from)),
+        (None, Some(base64)) => match STANDARD.decode(base64) {
+            Ok(bytes) => Ok(Some(bytes.into())),
+            Err(error) => Err(invalid(format!("{name}_base64: {error}"))),
+        },
+        _ => Err(invalid(format!("give `{name}` or `{name}_base64`, not both"))),
+    }
+}
+
+pub fn set_bytes(json: &mut Value, name: &str, bytes: &[u8]) {
+    match str::from_utf8(bytes) {
+        Ok(text) => json[name] = text.into(),
+        Err(_) => json[format!("{name}_base64")] = STANDARD.encode(bytes).into(),
     }
 }
 
@@ -161,8 +187,8 @@ pub fn parse_id(text: &str) -> Result<api::RequestId, Error> {
 
 pub fn entry(entry: &api::Entry) -> Value {
     let mut json = json!({ "position": entry.position });
-    if !entry.key.is_empty() {
-        json["key"] = entry.key.as_str().into();
+    if !entry.key_bytes().is_empty() {
+        set_bytes(&mut json, "key", entry.key_bytes());
     }
     if entry.token != 0 {
         json["token"] = entry.token.into();
@@ -171,12 +197,38 @@ pub fn entry(entry: &api::Entry) -> Value {
     if entry.continued {
         json["continued"] = true.into();
     }
-    match str::from_utf8(&entry.value) {
-        _ if entry.deleted => json["deleted"] = true.into(),
-        Ok(text) => json["value"] = text.into(),
-        Err(_) => json["value_base64"] = STANDARD.encode(&entry.value).into(),
+    match entry.deleted {
+        true => json["deleted"] = true.into(),
+        false => set_bytes(&mut json, "value", &entry.value),
+    }
+    entry.meta.iter().for_each(|meta| add_meta(&mut json, meta));
+    if let Some(previous) = &entry.previous {
+        json["previous"] = self::entry(previous);
     }
     json
+}
+
+/// What is 0 or empty is left out.
+fn add_meta(json: &mut Value, meta: &api::Meta) {
+    let lease_end = match meta.lease_end() {
+        api::meta::LeaseEnd::None => "",
+        api::meta::LeaseEnd::Expired => "expired",
+        api::meta::LeaseEnd::Released => "released",
+    };
+    let fields: [(_, Value); 8] = [
+        ("revision", meta.revision.into()),
+        ("create_revision", meta.create_revision.into()),
+        ("version", meta.version.into()),
+        ("author", meta.author.as_str().into()),
+        ("time_ms", meta.time_ms.into()),
+        ("lease_id", meta.lease_id.into()),
+        ("lease_token", meta.lease_token.into()),
+        ("lease_end", lease_end.into()),
+    ];
+    fields
+        .into_iter()
+        .filter(|(_, value)| *value != 0 && *value != "")
+        .for_each(|(name, value)| json[name] = value);
 }
 
 pub fn entries(entries: &[api::Entry]) -> Value {
@@ -188,6 +240,7 @@ pub fn error(error: &Error) -> Value {
     match error.code() {
         Code::Busy => json["retry_after_ms"] = error.retry_after_ms.into(),
         Code::Trimmed => json["first_position"] = error.first_position.into(),
+        Code::Compacted | Code::FutureRevision => json["revision"] = error.revision.into(),
         Code::ConditionFailed => {
             let current = error.current.iter().map(|key| json!({ "key": key.key, "position": key.position }));
             json["current"] = current.collect();
@@ -216,10 +269,10 @@ impl From<Error> for Refusal {
 impl IntoResponse for Refusal {
     fn into_response(self) -> Response {
         let status = match self.0.code() {
-            Code::Invalid => StatusCode::BAD_REQUEST,
+            Code::Invalid | Code::TooManyKeys => StatusCode::BAD_REQUEST,
             Code::Denied => StatusCode::FORBIDDEN,
-            Code::ConditionFailed | Code::LeaseGone => StatusCode::PRECONDITION_FAILED,
-            Code::Trimmed | Code::PageExpired | Code::IdTooOld => StatusCode::GONE,
+            Code::ConditionFailed | Code::LeaseGone | Code::KeyAbsent => StatusCode::PRECONDITION_FAILED,
+            Code::Trimmed | Code::PageExpired | Code::IdTooOld | Code::Compacted => StatusCode::GONE,
             Code::Busy => StatusCode::TOO_MANY_REQUESTS,
             Code::Unavailable => StatusCode::SERVICE_UNAVAILABLE,
             Code::QuotaExceeded | Code::DiskFull => StatusCode::INSUFFICIENT_STORAGE,

@@ -4,10 +4,13 @@ mod bookmarks;
 mod browsers;
 mod events;
 mod extract;
+mod grants;
 mod json;
 pub mod monitoring;
 mod preconditions;
 mod reads;
+mod txn_json;
+mod txns;
 mod unsupported;
 mod writes;
 
@@ -16,7 +19,7 @@ use std::sync::Arc;
 use axum::Router;
 use axum::http::header::CONTENT_TYPE;
 use axum::middleware::{from_fn_with_state, map_request};
-use axum::routing::{any, delete, get, post};
+use axum::routing::{any, get, post};
 
 pub use self::browsers::{Hosts, refuse_web_pages};
 pub use self::extract::NoInput;
@@ -32,9 +35,15 @@ pub fn router(service: &Arc<Service>) -> Router {
         .route("/v1/keys/", any(async || Refusal(errors::empty_key())))
         .route("/v1/keys/{*key}", get(reads::get).put(writes::put).delete(writes::delete))
         .route("/v1/subscribe", get(events::subscribe))
-        .route("/v1/leases", post(writes::acquire))
-        .route("/v1/leases/{token}", delete(writes::release))
+        .route("/v1/leases", get(grants::list).post(writes::acquire))
+        .route("/v1/leases/{token}", get(grants::by_token).delete(writes::release))
         .route("/v1/leases/{token}/renew", post(writes::renew))
+        .route("/v1/grants", post(grants::grant))
+        .route("/v1/grants/{lease_id}", get(grants::by_id).delete(grants::revoke))
+        .route("/v1/grants/{lease_id}/renew", post(grants::renew))
+        .route("/v1/txn", post(txns::txn))
+        .route("/v1/range", get(txns::range).delete(txns::delete))
+        .route("/v1/compact", post(txns::compact))
         .route("/v1/ids", post(writes::new_id))
         .route("/v1/openapi.json", get(async move |_: NoInput| description))
         .route_layer(from_fn_with_state(service.clone(), bookmarks::exchange))

@@ -35,6 +35,7 @@ pub struct ReadOptions {
     from: Bookmark,
     limit: u32,
     prefix: String,
+    with_meta: bool,
     stale: bool,
     #[serde(deserialize_with = "bookmarks::in_query")]
     min_position: Bookmark,
@@ -89,11 +90,13 @@ pub async fn read(
     State(service): State<Arc<Service>>,
     caller: Caller,
     seen: Seen,
-    InQuery(ReadOptions { from, limit, prefix, stale, min_position }): InQuery<ReadOptions>,
+    InQuery(ReadOptions { from, limit, prefix, with_meta, stale, min_position }): InQuery<ReadOptions>,
     _: NoBody,
 ) -> Result<impl IntoResponse, Refusal> {
     let read = |consistency| {
-        service.reads.read(&caller, ReadRequest { from: from.position, limit, prefix, consistency })
+        service
+            .reads
+            .read(&caller, ReadRequest { from: from.position, limit, prefix, consistency, with_meta })
     };
     let response = seen.and(min_position).and_history_of(from).read(&service, stale, read).await?;
     let entries = json::entries(&response.entries);

@@ -26,7 +26,7 @@ type Written = Result<Response, json::Refusal>;
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Id {
-    id: Option<String>,
+    pub id: Option<String>,
 }
 
 #[derive(Default, Deserialize)]
@@ -38,6 +38,10 @@ pub struct PutOptions {
     holding: u64,
     #[serde(deserialize_with = "json::token")]
     lease: u64,
+    #[serde(deserialize_with = "json::lease_id")]
+    lease_id: i64,
+    #[serde(deserialize_with = "json::ttl_ms")]
+    ttl_ms: u64,
 }
 
 #[derive(Default, Deserialize)]
@@ -69,11 +73,11 @@ pub async fn put(
     State(service): State<Arc<Service>>,
     caller: Caller,
     InPath(key): InPath<String>,
-    InQuery(PutOptions { id, if_at, holding, lease }): InQuery<PutOptions>,
+    InQuery(PutOptions { id, if_at, holding, lease, lease_id, ttl_ms }): InQuery<PutOptions>,
     preconditions: Preconditions,
     RawBody(value): RawBody,
 ) -> Written {
-    let append = on_key(id, Write { key, value, delete: false, lease }, holding)?;
+    let append = on_key(id, Write { key, value, delete: false, lease, lease_id, ttl_ms }, holding)?;
     let response = submit_if(&service, &caller, append, &preconditions.and_at(if_at)).await?;
     Ok((etag_header(response.position), written(&response, "position")).into_response())
 }

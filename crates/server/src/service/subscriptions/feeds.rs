@@ -101,8 +101,9 @@ impl Feeds {
 
     async fn read_page(&self, after: u64) {
         let all = Prefixes::new([""]);
-        let read =
-            move |store: &_| read_log(store, after + 1, &all, RESPONSE_ENTRIES_MAX, SUBSCRIPTION_BYTES_MAX);
+        let read = move |store: &_| {
+            read_log(store, after + 1, &all, RESPONSE_ENTRIES_MAX, SUBSCRIPTION_BYTES_MAX, true)
+        };
         match self.reader.read(read).await {
             Ok(read) => {
                 self.tail.lock().publish(Page { after, position: read.next - 1, entries: read.entries });
@@ -153,7 +154,7 @@ impl Tail {
         }
         // The empty key wakes those who follow the whole log, even through a gap in a follower's copy.
         let mut keys: Vec<&[u8]> =
-            page.entries.iter().map(|entry| entry.key.as_bytes()).chain([&b""[..]]).collect();
+            page.entries.iter().map(|entry| entry.key_bytes()).chain([&b""[..]]).collect();
         keys.sort_unstable();
         self.wake(&keys);
         self.position = page.position;

@@ -13,6 +13,7 @@
 
 mod feeds;
 mod pacing;
+mod watch;
 
 use std::sync::Arc;
 
@@ -33,6 +34,7 @@ use tonic::Streaming;
 
 use self::feeds::{Feed, Feeds, Next};
 use self::pacing::Pacing;
+use self::watch::Watch;
 use super::access::Access;
 use super::barrier::Barriers;
 use super::marks::{check_marks, mark_at, settle_marks};
@@ -59,6 +61,7 @@ struct Subscription {
     caller: Caller,
     prefixes: Prefixes,
     is_follower: bool,
+    watch: Watch,
     marks: Vec<Mark>,
     feed: Feed,
     /// The page to list next, while the snapshot lasts.
@@ -128,15 +131,16 @@ impl Subscriptions {
         caller: Caller,
         request: SubscribeRequest,
     ) -> Result<Subscription, Error> {
-        let SubscribeRequest { from, prefix, snapshot, cluster, prefixes, marks } = request;
-        if marks.len() > 2 {
-            return Err(errors::invalid("give at most two `marks`"));
-        }
-        if prefixes.len() > PREFIXES_MAX || !(prefixes.is_empty() || prefix.is_empty()) {
-            return Err(errors::invalid(format!("give either `prefix`, or up to {PREFIXES_MAX} `prefixes`")));
-        }
+        validate(&request)?;
+        let (watch, watched) = Watch::of(&request)?;
+        let SubscribeRequest { from, prefix, snapshot, cluster, prefixes, marks, .. } = request;
+        let prefix = watched.as_ref().map_or(prefix, |watched| watched.as_slice()[0].clone());
         let is_follower = !prefixes.is_empty();
-        let prefixes = if is_follower { Prefixes::new(prefixes) } else { Prefixes::new([&prefix]) };
+        let prefixes = if is_follower {
+            Prefixes::new(prefixes)
+        } else {
+            watched.unwrap_or_else(|| Prefixes::new([&prefix]))
+        };
         for prefix in prefixes.as_slice() {
             check_length(prefix)?;
             self.role.check_keeps(prefix)?;
@@ -145,10 +149,8 @@ impl Subscriptions {
             self.role.check_feeds_followers()?;
         }
         if cluster != 0 && cluster != self.role.cluster() {
-            return Err(Error::new(
-                Code::WrongCluster,
-                "this position belongs to another cluster; start afresh",
-            ));
+            let message = "this position belongs to another cluster; start afresh";
+            return Err(Error::new(Code::WrongCluster, message));
         }
         check_marks(self.role.store(), &marks)?;
         self.check_can_feed()?;
@@ -158,7 +160,10 @@ impl Subscriptions {
                 self.access.check_after_barrier(&caller, Level::Read, prefix).await?;
             }
         }
-        let position = from.checked_sub(1).unwrap_or_else(|| self.position.get());
+        let position = match from {
+            0 => watch.start(&self.reader, self.role.store(), &caller, self.position.get()).await?,
+            _ => from - 1,
+        };
         tokio::select! {
             biased;
             () = self.position.reached(position) => {}
@@ -179,13 +184,13 @@ impl Subscriptions {
             return Err(errors::unreadable(ReadError::Trimmed { first }));
         }
 
-        let feed = self.feeds.join(&prefix);
-        let (all, snapshot) = (self.clone(), snapshot.then_some(None));
+        let (all, feed, snapshot) = (self.clone(), self.feeds.join(&prefix), snapshot.then_some(None));
         Ok(Subscription {
             all,
             caller,
             prefixes,
             is_follower,
+            watch,
             marks,
             feed,
             snapshot,
@@ -231,6 +236,16 @@ impl Subscriptions {
     }
 }
 
+fn validate(SubscribeRequest { marks, prefix, prefixes, .. }: &SubscribeRequest) -> Result<(), Error> {
+    if marks.len() > 2 {
+        return Err(errors::invalid("give at most two `marks`"));
+    }
+    if prefixes.len() > PREFIXES_MAX || !(prefixes.is_empty() || prefix.is_empty()) {
+        return Err(errors::invalid(format!("give either `prefix`, or up to {PREFIXES_MAX} `prefixes`")));
+    }
+    Ok(())
+}
+
 impl Subscription {
     async fn start(mut self) -> Result<impl Stream<Item = Result<SubscribeResponse, Error>> + use<>, Error> {
         let first = self.next().await?;
@@ -255,6 +270,9 @@ impl Subscription {
                 self.pacing.insert(pacing).take_piece()
             }
         };
+        self.watch
+            .add_revisions(&self.all.reader, self.all.role.store(), &self.caller, &mut response)
+            .await?;
         self.all.authorize_all(&self.caller, &self.prefixes)?;
         if self.is_follower {
             self.add_epochs(&mut response)?;
@@ -297,9 +315,10 @@ impl Subscription {
     }
 
     async fn next_of_snapshot(&mut self, page: Option<NextPage>) -> Result<Vec<Entry>, Error> {
-        let prefix = self.prefixes.clone();
-        let list =
-            move |store: &_| list_keys(store, &prefix, page, RESPONSE_ENTRIES_MAX, SUBSCRIPTION_BYTES_MAX);
+        let (prefix, with_meta) = (self.prefixes.clone(), self.watch.with_meta);
+        let list = move |store: &_| {
+            list_keys(store, &prefix, page, RESPONSE_ENTRIES_MAX, SUBSCRIPTION_BYTES_MAX, with_meta)
+        };
         let listed =
             self.all.reader.read_for(&self.caller, list).await.map_err(|error| match error.code() {
                 // To a subscriber this is the same thing as falling behind in the tail.
@@ -322,7 +341,10 @@ impl Subscription {
         let (began, before) = (Instant::now(), self.position);
         let (mut entries, mut bytes, gathered) = (Vec::new(), 0, self.caller.charge(0));
         loop {
-            let more = self.advance().await?;
+            let mut more = self.advance().await?;
+            let cut_at =
+                self.watch.complete(&self.all.reader, self.all.role.store(), &self.caller, &mut more).await?;
+            self.position = cut_at.unwrap_or(self.position);
             self.is_within_request = more.last().map_or(self.is_within_request, |last| last.continued);
             bytes += more.iter().map(Entry::encoded_len).sum::<usize>();
             entries.extend(more);
@@ -357,7 +379,7 @@ impl Subscription {
                 let unsent = page.entries.partition_point(|entry| entry.position <= self.position);
                 let mut wanted = Vec::<Entry>::new();
                 for entry in &page.entries[unsent..] {
-                    if self.prefixes.cover(entry.key.as_bytes()) {
+                    if self.prefixes.cover(entry.key_bytes()) {
                         wanted.push(entry.clone());
                     } else if let Some(last) = wanted.last_mut() {
                         last.continued &= entry.continued;
@@ -381,7 +403,7 @@ impl Subscription {
         let (from, prefix) = (self.position + 1, self.prefixes.clone());
         let read = move |store: &Store| {
             store.check_can_stream(from)?;
-            read_log(store, from, &prefix, RESPONSE_ENTRIES_MAX, SUBSCRIPTION_BYTES_MAX)
+            read_log(store, from, &prefix, RESPONSE_ENTRIES_MAX, SUBSCRIPTION_BYTES_MAX, true)
         };
         let read = self.all.reader.read_for(&self.caller, read).await?;
         self.position = read.next - 1;

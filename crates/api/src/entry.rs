@@ -1,0 +1,20 @@
+//! An entry's key, whichever field holds it.
+
+use bytes::Bytes;
+
+use crate::Entry;
+
+impl Entry {
+    /// Empty for an entry without a key.
+    pub fn key_bytes(&self) -> &[u8] {
+        if self.binary_key.is_empty() { self.key.as_bytes() } else { &self.binary_key }
+    }
+
+    /// An entry that has only a copy of this key.
+    pub fn with_key(key: &[u8]) -> Self {
+        match str::from_utf8(key) {
+            Ok(text) => Self { key: text.into(), ..Self::default() },
+            Err(_) => Self { binary_key: Bytes::copy_from_slice(key), ..Self::default() },
+        }
+    }
+}

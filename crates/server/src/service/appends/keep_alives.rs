@@ -1,0 +1,119 @@
+//! Joining one service's keep-alives, so that many leases are renewed by one command.
+//!
+//! The first goes at once. Those that come while it is under way gather until it is answered, or for [`KEEP_ALIVE_GATHERING`].
+//! A keep-alive joins only a command that has yet to be submitted, so each lease's time starts after its caller asked.
+
+use std::collections::hash_map::{Entry, HashMap};
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use quorumline_api::append_request::Operation;
+use quorumline_api::{AppendRequest, AppendResponse, KeepAlive};
+use quorumline_replica::Urgency;
+use quorumline_state::ServiceName;
+use quorumline_state::limits::KEEP_ALIVE_LEASES_MAX;
+use tokio::sync::oneshot;
+use tokio::time::timeout;
+
+use super::ids::Ids;
+use crate::limits::KEEP_ALIVE_GATHERING;
+use crate::port::Caller;
+use crate::service::role::{Reply, Role};
+
+pub struct KeepAlives {
+    role: Arc<dyn Role>,
+    ids: Arc<Ids>,
+    /// By the caller's service, and whom it forwards for. A key is present while a task serves it.
+    groups: Mutex<HashMap<(ServiceName, String), Option<Gathered>>>,
+}
+
+struct Gathered {
+    /// The first. The command takes its share of the lane.
+    caller: Caller,
+    ids: Vec<i64>,
+    /// Each with how many of the IDs are its own.
+    replies: Vec<(usize, Reply)>,
+}
+
+/// Takes the IDs out of a valid keep-alive. Anything else goes the usual way, which says what is wrong with it.
+pub fn take_ids(append: &mut AppendRequest) -> Option<Vec<i64>> {
+    let AppendRequest {
+        writes, conditions, after: 0, holding: 0, force: false, lease: None, operation, ..
+    } = append
+    else {
+        return None;
+    };
+    let Some(Operation::KeepAlive(KeepAlive { ids })) = operation else { return None };
+    let is_valid =
+        writes.is_empty() && conditions.is_empty() && (1..=KEEP_ALIVE_LEASES_MAX).contains(&ids.len());
+    is_valid.then(|| std::mem::take(ids))
+}
+
+impl KeepAlives {
+    pub fn new(role: Arc<dyn Role>, ids: Arc<Ids>) -> Self {
+        Self { role, ids, groups: Mutex::default() }
+    }
+
+    pub fn add(self: &Arc<Self>, caller: &Caller, forwarded_for: String, ids: Vec<i64>, reply: Reply) {
+        let key = (caller.service.clone(), forwarded_for);
+        let own = Gathered { caller: caller.clone(), replies: vec![(ids.len(), reply)], ids };
+        let mut groups = self.groups.lock();
+        let full = match groups.entry(key.clone()) {
+            Entry::Vacant(place) => {
+                place.insert(Some(own));
+                tokio::spawn(self.clone().serve(key));
+                return;
+            }
+            Entry::Occupied(place) => match place.into_mut() {
+                Some(gathered) if gathered.ids.len() + own.ids.len() <= KEEP_ALIVE_LEASES_MAX => {
+                    gathered.ids.extend(own.ids);
+                    return gathered.replies.extend(own.replies);
+                }
+                place => place.replace(own),
+            },
+        };
+        drop(groups);
+        full.into_iter().for_each(|full| drop(self.submit(&key.1, full)));
+    }
+
+    async fn serve(self: Arc<Self>, key: (ServiceName, String)) {
+        loop {
+            let gathered = {
+                let mut groups = self.groups.lock();
+                let Some(gathered) = groups.get_mut(&key).and_then(Option::take) else {
+                    groups.remove(&key);
+                    return;
+                };
+                gathered
+            };
+            _ = timeout(KEEP_ALIVE_GATHERING, self.submit(&key.1, gathered)).await;
+        }
+    }
+
+    /// The receiver ends when it has been answered.
+    fn submit(
+        &self,
+        forwarded_for: &str,
+        Gathered { caller, ids, replies }: Gathered,
+    ) -> oneshot::Receiver<()> {
+        let (answered, receiver) = oneshot::channel();
+        let share_out: Reply = Box::new(move |result| {
+            let mut ttls_ms = result.iter().flat_map(|response| &response.ttls_ms).copied();
+            for (count, reply) in replies {
+                let ttls_ms = ttls_ms.by_ref().take(count).collect();
+                let own =
+                    |all: &AppendResponse| AppendResponse { as_of: all.as_of, ttls_ms, ..Default::default() };
+                reply(result.as_ref().map(own).map_err(Clone::clone));
+            }
+            drop(answered);
+        });
+        let append = AppendRequest {
+            id: Some(self.ids.next_own_id()),
+            forwarded_for: forwarded_for.into(),
+            operation: Some(Operation::KeepAlive(KeepAlive { ids })),
+            ..AppendRequest::default()
+        };
+        self.role.append(&caller, append, Urgency::Fresh, share_out);
+        receiver
+    }
+}

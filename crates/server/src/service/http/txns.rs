@@ -1,0 +1,178 @@
+//! Transactions, ranges and compaction.
+
+use std::sync::Arc;
+
+use axum::extract::State;
+use axum::response::{IntoResponse, Response};
+use axum::{Extension, Json};
+use quorumline_api::append_request::Operation;
+use quorumline_api::{
+    AppendRequest, AppendResponse, Bookmark, DeleteOp, Error, QueryRequest, QueryResponse, ReadOp, Txn,
+};
+use serde::Deserialize;
+use serde_json::{Value, json};
+
+use super::bookmarks::{self, Seen, Shown};
+use super::extract::{InQuery, JsonBody, NoBody, RawBody};
+use super::json::{self, Refusal};
+use super::reads::with_staleness;
+use super::txn_json::{self, with_keys};
+use super::writes::Id;
+use crate::errors::invalid;
+use crate::port::Caller;
+use crate::service::Service;
+
+type Answered = Result<Response, Refusal>;
+
+#[derive(Default, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct TxnOptions {
+    id: Option<String>,
+    #[serde(deserialize_with = "json::token")]
+    holding: u64,
+    stale: bool,
+    #[serde(deserialize_with = "bookmarks::in_query")]
+    min_position: Bookmark,
+    at_position: Option<u64>,
+}
+
+with_keys!(RangeOptions {
+    limit: u32,
+    keys_only: bool,
+    count: bool,
+    count_only: bool,
+    at_revision: u64,
+    at_position: Option<u64>,
+    stale: bool,
+    #[serde(deserialize_with = "bookmarks::in_query")]
+    min_position: Bookmark,
+});
+
+with_keys!(DeleteOptions {
+    all: bool,
+    limit: u32,
+    with_previous: bool,
+    id: Option<String>,
+    #[serde(deserialize_with = "json::token")]
+    holding: u64,
+});
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Compaction {
+    revision: u64,
+}
+
+/// One that only reads is a query, unless it needs the log to judge a lock or to remember its answer.
+pub async fn txn(
+    State(service): State<Arc<Service>>,
+    caller: Caller,
+    seen: Seen,
+    InQuery(TxnOptions { id, holding, stale, min_position, at_position }): InQuery<TxnOptions>,
+    RawBody(body): RawBody,
+) -> Answered {
+    let txn = txn_json::parse(&body)?;
+    if txn.is_read_only() && id.is_none() && holding == 0 {
+        let response = query(&service, &caller, seen.and(min_position), stale, &txn, at_position).await?;
+        return Ok(queried(
+            txn_json::results(&txn, response.txn.as_ref().unwrap_or(&Default::default())),
+            &response,
+        ));
+    }
+    if stale || min_position != Bookmark::default() || at_position.is_some() {
+        return Err(invalid(
+            "`stale`, `min_position` and `at_position` go only with a transaction that only reads",
+        )
+        .into());
+    }
+    let response = submit(&service, &caller, id, holding, Operation::Txn(Box::new(txn.clone()))).await?;
+    Ok(committed(txn_json::results(&txn, response.txn.as_deref().unwrap_or(&Default::default())), &response))
+}
+
+pub async fn range(
+    State(service): State<Arc<Service>>,
+    caller: Caller,
+    seen: Seen,
+    InQuery(mut options): InQuery<RangeOptions>,
+    _: NoBody,
+) -> Answered {
+    let keys = Some(txn_json::required(options.take_keys()?)?);
+    let RangeOptions {
+        limit,
+        keys_only,
+        count,
+        count_only,
+        at_revision,
+        at_position,
+        stale,
+        min_position,
+        ..
+    } = options;
+    let txn = Txn::new().then(ReadOp { keys, limit, keys_only, count, count_only, at_revision });
+    let response = query(&service, &caller, seen.and(min_position), stale, &txn, at_position).await?;
+    let results = response.txn.iter().flat_map(|txn| &txn.results);
+    Ok(queried(txn.then.iter().zip(results).map(txn_json::op_result).next().unwrap_or_default(), &response))
+}
+
+pub async fn delete(
+    State(service): State<Arc<Service>>,
+    caller: Caller,
+    InQuery(mut options): InQuery<DeleteOptions>,
+    _: NoBody,
+) -> Answered {
+    let keys = Some(txn_json::deleted_keys(options.take_keys()?, options.all)?);
+    let txn = Txn::new().then(DeleteOp { keys, limit: options.limit, with_previous: options.with_previous });
+    let response =
+        submit(&service, &caller, options.id, options.holding, Operation::Txn(Box::new(txn.clone()))).await?;
+    let results = response.txn.iter().flat_map(|txn| &txn.results);
+    Ok(committed(txn.then.iter().zip(results).map(txn_json::op_result).next().unwrap_or_default(), &response))
+}
+
+pub async fn compact(
+    State(service): State<Arc<Service>>,
+    caller: Caller,
+    InQuery(Id { id }): InQuery<Id>,
+    JsonBody(Compaction { revision }): JsonBody<Compaction>,
+) -> Answered {
+    Ok(committed(json!({}), &submit(&service, &caller, id, 0, Operation::Compact(revision)).await?))
+}
+
+pub async fn submit(
+    service: &Service,
+    caller: &Caller,
+    id: Option<String>,
+    holding: u64,
+    operation: Operation,
+) -> Result<AppendResponse, Error> {
+    let id = id.as_deref().map(json::parse_id).transpose()?;
+    let append = AppendRequest { id, holding, operation: Some(operation), ..AppendRequest::default() };
+    service.appends.append(caller, append).await
+}
+
+pub fn committed(mut body: Value, response: &AppendResponse) -> Response {
+    if response.revision > 0 {
+        body["revision"] = response.revision.into();
+    }
+    (json::as_of_header(response.as_of), Json(body)).into_response()
+}
+
+async fn query(
+    service: &Service,
+    caller: &Caller,
+    seen: Seen,
+    stale: bool,
+    txn: &Txn,
+    at_position: Option<u64>,
+) -> Result<QueryResponse, Error> {
+    let request = |consistency| QueryRequest { txn: Some(txn.clone()), consistency, at_position };
+    seen.read(service, stale, |consistency| service.reads.query(caller, request(consistency))).await
+}
+
+/// A range that was read at an earlier revision keeps its own position.
+fn queried(mut body: Value, response: &QueryResponse) -> Response {
+    if body["position"].is_null() {
+        body["position"] = response.position.into();
+    }
+    body["revision"] = response.revision.into();
+    (Extension(Shown(response.position)), Json(with_staleness(body, response.staleness_ms))).into_response()
+}

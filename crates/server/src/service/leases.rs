@@ -1,0 +1,102 @@
+//! Looking leases up. Only replicas have them, so a follower passes the call on.
+
+use bytes::{Buf, BufMut, Bytes};
+use quorumline_api::leases_request::Lease as Wanted;
+use quorumline_api::{Error, LeaseInfo, LeasesRequest, LeasesResponse};
+use quorumline_state::limits::KEY_BYTES_MAX;
+use quorumline_state::{Lease, LeaseId, Level, Machine, Operation, Rights, key_after};
+
+use super::appends::Path;
+use super::reads::Reads;
+use super::role::with_machine;
+use crate::errors::invalid;
+use crate::limits::LEASES_PER_PAGE;
+use crate::port::Caller;
+
+const BAD_PAGE: &str = "`page` must be the `next_page` of the same call";
+
+impl Reads {
+    pub async fn leases(&self, caller: &Caller, request: LeasesRequest) -> Result<LeasesResponse, Error> {
+        let path = Path::of(caller, &request.forwarded_for)?;
+        if request.page.len() > KEY_BYTES_MAX {
+            return Err(invalid(BAD_PAGE));
+        }
+        if request.with_keys && request.lease.is_none() {
+            return Err(invalid("`with_keys` goes only with one lease"));
+        }
+        if self.role.forwards() {
+            let _place = self.take_place(caller, false, request.page.len())?;
+            return self.role.forward_leases(LeasesRequest { forwarded_for: path.encode(), ..request }).await;
+        }
+        self.role.check_is_member()?;
+        let _place = self.prepare_all(caller, &[""; 0], None).await?;
+        let response = with_machine(self.role.store(), |machine| self.look_up(machine, &path, &request))??;
+        caller.meter.handle_outbound(prost::Message::encoded_len(&response));
+        Ok(response)
+    }
+
+    fn look_up(
+        &self,
+        machine: &Machine,
+        path: &Path,
+        request: &LeasesRequest,
+    ) -> Result<LeasesResponse, Error> {
+        path.authorize(machine, &Operation::KeepAlive { ids: Vec::new() })?;
+        let rights = Vec::from_iter(
+            [&path.author].into_iter().chain(&path.followers()).map(|name| machine.rights(name)),
+        );
+        let may_read = |key: &[u8]| rights.iter().all(|rights: &Rights| rights.allow(Level::Read, key));
+        let is_shown = |(id, lease): &(LeaseId, &Lease)| {
+            lease.is_held()
+                && (rights[0].allow(Level::Read, b"") || machine.may_use_lease(&path.author, &rights[0], *id))
+                && (lease.key.is_empty() || may_read(&lease.key))
+        };
+        let describe = |(id, lease): (LeaseId, &Lease)| LeaseInfo {
+            id: if let LeaseId::Granted(id) = id { id.cast_signed() } else { 0 },
+            token: if let LeaseId::Token(token) = id { token } else { 0 },
+            key: lease.key.clone(),
+            ttl_ms: lease.ttl_ms,
+            left_ms: self.role.lease_left(machine, id, lease).as_millis() as u64,
+            owner: lease.owner().map(ToString::to_string).unwrap_or_default(),
+            keys: Vec::new(),
+        };
+        let (position, revision) = (machine.position(), machine.revisions().current);
+        let mut response = LeasesResponse { position, revision, ..LeasesResponse::default() };
+        let id = match request.lease {
+            Some(Wanted::Id(id)) => LeaseId::Granted(id.cast_unsigned()),
+            Some(Wanted::Token(token)) => LeaseId::Token(token),
+            None => {
+                let mut rest = machine.leases_from(first_of_page(&request.page)?);
+                response.leases =
+                    rest.by_ref().take(LEASES_PER_PAGE).filter(is_shown).map(describe).collect();
+                response.next_page = rest.next().map(|(id, _)| page_from(id)).unwrap_or_default();
+                return Ok(response);
+            }
+        };
+        response.leases.extend(machine.lease(id).map(|lease| (id, lease)).filter(is_shown).map(describe));
+        if let Some(info) = response.leases.first_mut().filter(|_| request.with_keys) {
+            // The page names the last key that was shown, and never one that the caller may not read.
+            let first = if request.page.is_empty() { Bytes::new() } else { key_after(&request.page) };
+            let mut keys = machine.keys_of_lease(id, first).filter(|key| may_read(key));
+            info.keys = keys.by_ref().take(LEASES_PER_PAGE).cloned().collect();
+            response.next_page = keys.next().and(info.keys.last()).cloned().unwrap_or_default();
+        }
+        Ok(response)
+    }
+}
+
+fn page_from(id: LeaseId) -> Bytes {
+    let (LeaseId::Token(number) | LeaseId::Granted(number)) = id;
+    let mut page = vec![u8::from(id == LeaseId::Granted(number))];
+    page.put_u64(number);
+    page.into()
+}
+
+fn first_of_page(page: &[u8]) -> Result<LeaseId, Error> {
+    match *page {
+        [] => Ok(LeaseId::Token(0)),
+        [0, ..] if page.len() == 9 => Ok(LeaseId::Token((&page[1..]).get_u64())),
+        [1, ..] if page.len() == 9 => Ok(LeaseId::Granted((&page[1..]).get_u64())),
+        _ => Err(invalid(BAD_PAGE)),
+    }
+}

@@ -1,0 +1,147 @@
+//! Making a transaction's reads, each at the position that its result names.
+//!
+//! A count can take any time. So the reads go in turns, and no thread is held for longer than a page of a listing holds it.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Instant;
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use prost::Message;
+use quorumline_api::{Error, OpResult, TxnResult};
+use quorumline_state::{Entry, KeyRange, Keys, key_after};
+use quorumline_storage::store::{self, Query, ReadError, Store};
+
+use super::outline::{Outline, Read};
+use crate::limits::{READ_TURN, RESPONSE_ENTRIES_MAX, RESULT_ENTRY_OVERHEAD_BYTES, RESULTS_BYTES_MAX};
+use crate::port::Caller;
+use crate::service::pages::to_api_with_meta;
+use crate::service::store_reader::StoreReader;
+
+struct Job {
+    read: Read,
+    /// What is left of a range.
+    parts: VecDeque<KeyRange>,
+    result: OpResult,
+    /// A delete's `count` is known, and its `entries_max` is no cause for a next page.
+    is_delete: bool,
+}
+
+struct Reading {
+    waiting: VecDeque<Job>,
+    done: Vec<OpResult>,
+    bytes_left: usize,
+    seen_position: u64,
+}
+
+/// Fills in the results. One whose position the store no longer has is marked `expired`. The transaction saw the log
+/// at `seen_position`, and the store must have all its entries.
+pub async fn fetch(
+    reader: &StoreReader,
+    caller: &Caller,
+    outline: &Outline,
+    txn: &mut TxnResult,
+    seen_position: u64,
+) -> Result<(), Error> {
+    let mut reads = outline.reads(txn);
+    let jobs = reads.iter_mut().map(|(read, result)| Job {
+        parts: read.keys.parts().into(),
+        is_delete: result.count > 0,
+        read: read.clone(),
+        result: std::mem::take(*result),
+    });
+    let (waiting, bytes_left) = (jobs.collect(), RESULTS_BYTES_MAX);
+    let reading = Arc::new(Mutex::new(Reading { waiting, done: Vec::new(), bytes_left, seen_position }));
+    let held = caller.charge(0);
+    while !reading.lock().waiting.is_empty() {
+        let shared = reading.clone();
+        reader.read_for(caller, move |store| shared.lock().take_turn(store)).await?;
+        held.raise_to(RESULTS_BYTES_MAX - reading.lock().bytes_left);
+    }
+    for ((_, result), done) in reads.into_iter().zip(std::mem::take(&mut reading.lock().done)) {
+        caller.meter.handle_outbound(done.encoded_len());
+        *result = done;
+    }
+    Ok(())
+}
+
+pub fn any_expired(txn: &TxnResult) -> bool {
+    txn.results.iter().any(|OpResult { expired, txn, .. }| *expired || txn.as_ref().is_some_and(any_expired))
+}
+
+impl Reading {
+    fn take_turn(&mut self, store: &Store) -> Result<(), ReadError> {
+        let deadline = Instant::now() + READ_TURN;
+        while let Some(mut job) = self.waiting.pop_front() {
+            match self.advance(&mut job, store, deadline) {
+                Ok(()) if job.parts.is_empty() => self.done.push(job.result),
+                Ok(()) => self.waiting.push_front(job),
+                Err(ReadError::Expired) => {
+                    let OpResult { position, count, more, .. } = job.result;
+                    let count = if job.is_delete { count } else { 0 };
+                    self.done.push(OpResult { position, count, more, expired: true, ..OpResult::default() });
+                }
+                Err(error) => return Err(error),
+            }
+            if Instant::now() >= deadline {
+                break;
+            }
+        }
+        Ok(())
+    }
+
+    /// Reads one key, or one page of a range.
+    fn advance(&mut self, job: &mut Job, store: &Store, deadline: Instant) -> Result<(), ReadError> {
+        if let Some(revision) = job.read.at_revision.take() {
+            job.result.position = store.position_at_revision(revision)?.min(self.seen_position);
+        }
+        let at = Some(job.result.position);
+        let Some(part) = job.parts.pop_front() else { return Ok(()) };
+        if let Keys::One(key) = &job.read.keys {
+            store.get_at(key, at)?.entry.into_iter().for_each(|entry| self.offer(job, entry));
+            return Ok(());
+        }
+        // Once no more entries fit, only the index is read: for the next key, or for the count.
+        let room = if self.has_room(job) { job.read.entries_max - job.result.entries.len() } else { 0 };
+        let count_max = if room == 0 && job.read.counts { usize::MAX } else { room.max(1) };
+        let query = Query {
+            keys: store::Keys { start: &part.start, end: part.end.as_deref() },
+            at,
+            count_max: count_max.min(RESPONSE_ENTRIES_MAX),
+            bytes_max: if room == 0 { RESULTS_BYTES_MAX } else { self.bytes_left },
+            keys_only: job.read.keys_only || room == 0,
+        };
+        let page = store.range(&query, || Instant::now() < deadline)?;
+        page.entries.into_iter().for_each(|entry| self.offer(job, entry));
+        if let Some(last) = page.last_key.filter(|_| page.more) {
+            job.parts.push_front(KeyRange { start: key_after(&last), ..part });
+        }
+        let has_all = job.is_delete && job.result.entries.len() == job.read.entries_max;
+        if has_all || !job.result.next_key.is_empty() && !job.read.counts {
+            job.parts.clear();
+        }
+        Ok(())
+    }
+
+    fn has_room(&self, job: &Job) -> bool {
+        self.bytes_left > 0
+            && job.result.entries.len() < job.read.entries_max
+            && job.result.next_key.is_empty()
+    }
+
+    fn offer(&mut self, job: &mut Job, mut entry: Entry) {
+        job.result.count += u64::from(job.read.counts);
+        if self.has_room(job) {
+            if job.read.keys_only {
+                let meta = quorumline_state::Meta { author: Bytes::new(), time_ms: 0, ..entry.metadata() };
+                (entry.value, entry.fence, entry.meta) = (Some(Bytes::new()), None, Some(meta));
+            }
+            let bytes = [&entry.key, &entry.value].into_iter().flatten().map(Bytes::len).sum::<usize>();
+            self.bytes_left = self.bytes_left.saturating_sub(bytes + RESULT_ENTRY_OVERHEAD_BYTES);
+            job.result.entries.push(to_api_with_meta(&entry));
+        } else if job.result.next_key.is_empty() && job.read.entries_max > 0 {
+            job.result.next_key = Bytes::copy_from_slice(&entry.key.unwrap_or_default());
+        }
+    }
+}

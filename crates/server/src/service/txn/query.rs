@@ -1,0 +1,66 @@
+//! Evaluating the comparisons of a transaction that writes nothing, on the store as of one position.
+
+use bytes::Bytes;
+use quorumline_state::limits::ALLOWANCE_MAX;
+use quorumline_state::{Allowance, Halt, Latest, Step, Txn, View, key_after};
+use quorumline_storage::store::{Keys, Query, ReadError, Store};
+
+struct AsOf<'a> {
+    store: &'a Store,
+    position: u64,
+}
+
+/// The steps that the transaction takes, or `None` if it compares too much.
+pub fn evaluate(store: &Store, txn: &Txn, position: u64) -> Result<Option<Vec<Step>>, ReadError> {
+    match txn.choose(&mut AsOf { store, position }, &mut Allowance(ALLOWANCE_MAX)) {
+        Ok(choices) => Ok(Some(choices.into_iter().map(Step::Chose).collect())),
+        Err(Halt::View(error)) => Err(error),
+        Err(Halt::OverAllowance | Halt::Refused(_)) => Ok(None),
+    }
+}
+
+/// The log's revision at a position. Behind its head, a follower of prefixes may know only a lower one, at which its keys were the same.
+pub fn revision_at(store: &Store, position: u64) -> Result<u64, ReadError> {
+    match store.with_machine(|machine| (machine.position(), machine.revisions().current))? {
+        (head, revision) if head == position => Ok(revision),
+        _ => Ok(store.entry_at_or_before(position)?.map_or(1, |entry| entry.revision())),
+    }
+}
+
+impl View for AsOf<'_> {
+    type Error = ReadError;
+
+    fn latest(&mut self, key: &[u8]) -> Result<Option<Latest>, ReadError> {
+        Ok(self.store.get_at(key, Some(self.position))?.entry.map(|entry| Latest::of(&entry, None)))
+    }
+
+    fn value(&mut self, key: &[u8], _: &Latest) -> Result<Bytes, ReadError> {
+        Ok(self
+            .store
+            .get_at(key, Some(self.position))?
+            .entry
+            .and_then(|entry| entry.value)
+            .unwrap_or_default())
+    }
+
+    fn range(
+        &mut self,
+        start: &[u8],
+        end: Option<&[u8]>,
+        count: usize,
+    ) -> Result<Vec<(Bytes, Latest)>, ReadError> {
+        let (mut found, mut next) = (Vec::new(), Some(Bytes::copy_from_slice(start)));
+        while let Some(start) = next.filter(|_| found.len() < count) {
+            let (keys, at, count_max) =
+                (Keys { start: &start, end }, Some(self.position), count - found.len());
+            let page = self
+                .store
+                .range(&Query { keys, at, count_max, bytes_max: usize::MAX, keys_only: true }, || true)?;
+            found.extend(
+                page.entries.iter().filter_map(|entry| Some((entry.key.clone()?, Latest::of(entry, None)))),
+            );
+            next = page.last_key.filter(|_| page.more).map(|last| key_after(&last));
+        }
+        Ok(found)
+    }
+}
