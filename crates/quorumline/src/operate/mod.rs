@@ -21,7 +21,7 @@ use std::path::PathBuf;
 use anyhow::Result;
 use clap::Subcommand;
 use quorumline_server::config::Config;
-use quorumline_server::setup::{DataFolder, VouchTerms};
+use quorumline_server::setup::DataFolder;
 
 use crate::client::of_read;
 use crate::runtime::block_on;
@@ -56,7 +56,7 @@ pub enum Command {
     ///
     /// It is needed only if no majority is left where it was. Run it for a majority of the replicas, or better for all: on the
     /// new host, as the user that runs the replica, and while that is stopped. They then begin a new history, in which
-    /// positions go on from the time in microseconds. The replica's other folders on this host no longer start. For staging, use
+    /// positions go on from the time in microseconds. Once the folder has started, the replica's other folders on this host no longer do. For staging, use
     /// `backup` and `restore`.
     Vouch {
         /// The replica's configuration.
@@ -65,9 +65,6 @@ pub enum Command {
         /// Vouch even for a folder that is known to be old. Appends that were acknowledged since may be lost.
         #[arg(long)]
         accept_data_loss: bool,
-        /// Vouch for a folder that was copied from another host without `retire`, since its source can never start again.
-        #[arg(long)]
-        source_is_gone: bool,
     },
     /// List, add, remove or replace members.
     Member(member::Arguments),
@@ -115,9 +112,14 @@ pub fn run(command: Command) -> Result<()> {
             eprintln!("Retired. Copy the data folder to its new host, and run `quorumline vouch` there.");
             Ok(())
         }
-        Command::Vouch { config, accept_data_loss, source_is_gone } => {
-            let terms = VouchTerms { accepts_loss: accept_data_loss, is_source_gone: source_is_gone };
-            DataFolder::vouch(&Config::load(&config)?, &config, terms)?;
+        Command::Vouch { config, accept_data_loss } => {
+            let is_source_retired = DataFolder::vouch(&Config::load(&config)?, &config, accept_data_loss)?;
+            if !is_source_retired {
+                eprintln!(
+                    "If this folder was copied from another host, run `quorumline retire` there now, or delete the source. It \
+                     could still start, and would serve the log without any later append."
+                );
+            }
             eprintln!(
                 "Ready. Start the replica as usual, and then delete the folder that this one was copied from."
             );

@@ -151,7 +151,7 @@ async fn a_vouched_volume_from_staging_and_a_replica_that_was_away_do_not_replac
     cluster.kill(&[0, 1, 2]);
     let [original, staging] =
         ["original", "staging"].map(|name| [0, 1].map(|index| cluster.folder(index).join(name)));
-    // Staging has hosts of its own, or its `vouch` would retire the original.
+    // Staging has hosts of its own, or its start would retire the original.
     let run_in = |cluster: &Cluster, index: usize, data: &Path| {
         let anchors =
             if data == staging[index] { data.with_extension("anchors") } else { cluster.anchors(index) };

@@ -95,7 +95,7 @@ async fn with_staging_copy(copy_writes: usize, original_writes: usize) -> Cluste
         let staging = cluster.folder(index).join("staging");
         succeed(Command::new("cp").arg("-r").arg(cluster.data(index)).arg(&staging));
         cluster.configure_data(index, &staging);
-        // On the same host, `vouch` would retire the original.
+        // On the same host, its start would retire the original.
         cluster.configure_path(index, "anchor_dir", &staging.with_extension("anchors"));
         cluster.vouch(index);
     }

@@ -1,12 +1,9 @@
 //! The folders that a move leaves behind must not serve the log as it was.
 
-use std::fs;
 use std::path::PathBuf;
 use std::time::Duration;
 
 use quorumline_client::{Append, Client, Config, Consistency};
-use quorumline_replica::Anchor;
-use quorumline_storage::disk::RealDisk;
 
 use crate::copies::{copy, get, put};
 use crate::harness::{Cluster, refuse, succeed};
@@ -32,10 +29,6 @@ fn copy_to(cluster: &Cluster, index: usize, name: &str) -> PathBuf {
 fn copy_to_another_host(cluster: &Cluster, index: usize, name: &str) {
     let anchors = copy_to(cluster, index, name).with_extension("anchors");
     cluster.configure_path(index, "anchor_dir", &anchors);
-    // In a container, a host with no anchor at all would look rebooted. This one has an earlier folder, which was retired.
-    let name = fs::read_dir(cluster.anchors(index)).unwrap().next().unwrap().unwrap().file_name();
-    let earlier = anchors.join(name.to_str().unwrap().replacen('.', ".earlier.folder.", 1));
-    Anchor::retire(&RealDisk::lock(earlier).unwrap()).unwrap();
 }
 
 fn go_back(cluster: &Cluster, index: usize) {
@@ -86,12 +79,28 @@ async fn nobody_can_vouch_for_a_copy_whose_source_runs_or_has_run_on_this_host()
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_move_to_other_hosts_needs_its_source_retired() {
+async fn a_copy_does_not_start_if_its_source_has_run_since_the_vouch() {
+    let mut cluster = Cluster::start(1).await;
+    cluster.kill(&[0]);
+    let copied = copy_to(&cluster, 0, "copy");
+    cluster.vouch(0);
+    go_back(&cluster, 0);
+    cluster = cluster.started().await;
+    put(&cluster, 0, "kept").await;
+    cluster.configure_data(0, &copied);
+    refuse(&mut cluster.command_for("serve", 0), "cannot open the peer port");
+    cluster.kill(&[0]);
+    refuse(&mut cluster.command_for("serve", 0), "has run on this host since");
+    refuse(&mut cluster.command_for("vouch", 0), "is old");
+
+    go_back(&cluster, 0);
+    assert_eq!(get(&cluster.started().await, 0).await, "kept");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_source_that_was_retired_for_a_move_to_other_hosts_no_longer_starts() {
     let mut cluster = stopped_cluster().await;
     for index in ALL {
-        copy_to_another_host(&cluster, index, "hasty");
-        refuse(&mut cluster.command_for("vouch", index), "`quorumline retire`");
-        go_back(&cluster, index);
         succeed(&mut cluster.command_for("retire", index));
         copy_to_another_host(&cluster, index, "moved");
         refuse(&mut cluster.command_for("serve", index), "`quorumline vouch`");
@@ -109,7 +118,7 @@ async fn a_move_to_other_hosts_needs_its_source_retired() {
 
 /// The limit of the fault model: the old hosts hold the same bytes as after a restart.
 #[tokio::test(flavor = "multi_thread")]
-async fn a_source_that_was_wrongly_said_to_be_gone_serves_only_those_who_have_not_seen_the_move() {
+async fn a_source_on_other_hosts_that_nobody_has_retired_serves_only_those_who_have_not_seen_the_move() {
     let mut cluster = stopped_cluster().await;
     for index in ALL {
         copy_to_another_host(&cluster, index, "moved");

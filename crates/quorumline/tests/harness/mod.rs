@@ -309,7 +309,7 @@ impl Cluster {
 
     /// The operator's step before a stopped replica runs on a copy of its folder as if that were the original.
     pub fn vouch(&self, index: usize) {
-        succeed(self.command_for("vouch", index).arg("--source-is-gone"));
+        succeed(&mut self.command_for("vouch", index));
     }
 
     /// A copy of a stopped, open cluster of one, which is ready to run beside it at another address.

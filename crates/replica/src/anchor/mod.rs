@@ -149,10 +149,10 @@ impl Anchor {
         self.evidence.is_behind_other()
     }
 
-    /// Retires the folder whose anchor is in `disk`. Returns whether that is news.
-    pub fn retire(disk: &dyn Disk) -> io::Result<bool> {
+    /// Retires the folder whose anchor is in `disk`.
+    pub fn retire(disk: &dyn Disk) -> io::Result<()> {
         let record: Record = read(open_if_there(disk, ANCHOR)?.as_deref())?.whole().unwrap_or_default();
-        replace(disk, ANCHOR, &Record { is_retired: true, ..record }).map(|_| !record.is_retired)
+        replace(disk, ANCHOR, &Record { is_retired: true, ..record }).map(drop)
     }
 
     /// A slot that the store has synced. A store that is short of it has gone back, which no crash can bring about. It is

@@ -34,7 +34,7 @@ pub struct Record {
     pub wal_end: u64,
     /// The last slot that the store had synced.
     pub store_slot: u64,
-    /// An operator has since vouched for another folder of the same replica.
+    /// Another folder of the same replica has since been vouched for, and has started.
     pub is_retired: bool,
 }
 

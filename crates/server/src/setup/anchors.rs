@@ -2,7 +2,7 @@
 //!
 //! Each anchor has a folder of its own, named `OWNER.PATH.DEVICE.INODE` for the replica and for where its data lies. A data
 //! folder keeps its anchor as long as it keeps either its path, as across a remount, or its inode, as across a rename. A copy
-//! at another path has neither, so it gets an anchor of its own. Only `vouch` for the copy touches the original's.
+//! at another path has neither, so it gets an anchor of its own. It retires the original's only once it has been vouched for, and starts.
 
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::{DirBuilderExt, MetadataExt};
@@ -11,9 +11,9 @@ use std::sync::Arc;
 use std::time::UNIX_EPOCH;
 use std::{env, fs, io};
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result};
 use nix::unistd::geteuid;
-use quorumline_replica::{Anchor, AnchorPlace};
+use quorumline_replica::AnchorPlace;
 use quorumline_storage::disk::{self, RealDisk};
 use tracing::warn;
 use xxhash_rust::xxh3::xxh3_64;
@@ -73,21 +73,19 @@ pub fn find_anchor(owner: &str, data: &Path, chosen: Option<&Path>) -> Result<An
     })
 }
 
-/// Retires this host's other folders of the same owner, and returns whether any had yet to be. Call [`find_anchor`] first.
-pub fn retire_other_folders(owner: &str, data: &Path, chosen: Option<&Path>) -> Result<bool> {
+/// Locks the anchors of this host's other folders of the same owner, or gives `None` if one of them is in use. Call
+/// [`find_anchor`] first.
+pub fn lock_other_anchors(
+    owner: &str,
+    data: &Path,
+    chosen: Option<&Path>,
+) -> io::Result<Option<Vec<RealDisk>>> {
     let ((roots, _), name) = (roots(chosen), Name::of(owner, data)?);
     let paths = roots.iter().flat_map(|root| root.anchors_of(&name.owner)).map(|(_, path)| path);
-    let lock = |path: PathBuf| match RealDisk::lock(&path) {
-        Err(error) if error.kind() == io::ErrorKind::ResourceBusy => bail!(
-            "another folder of the same replica is in use on this host. If this is a move, stop that replica and copy its \
-             folder again. For staging, use `quorumline backup` and `quorumline restore`"
-        ),
-        locked => Ok(locked?),
-    };
-    let others =
-        paths.filter(|path| !path.ends_with(name.to_string())).map(lock).collect::<Result<Vec<_>>>()?;
-    let retired = others.iter().try_fold(false, |is_news, disk| anyhow::Ok(Anchor::retire(disk)? || is_news));
-    retired.context("cannot retire the replica's other folders on this host")
+    match paths.filter(|path| !path.ends_with(name.to_string())).map(RealDisk::lock).collect() {
+        Err(error) if error.kind() == io::ErrorKind::ResourceBusy => Ok(None),
+        locked => locked.map(Some),
+    }
 }
 
 /// Where to look for anchors, and whether the operator has chosen that.
@@ -248,6 +246,7 @@ impl std::fmt::Display for Name {
 
 #[cfg(test)]
 mod tests {
+    use quorumline_replica::Anchor;
     use quorumline_replica::consensus::DiskState;
 
     use super::*;

@@ -31,7 +31,7 @@ use quorumline_storage::disk::{Disk, RealDisk, make_durable};
 use quorumline_storage::store::{self, Store};
 use quorumline_storage::wal::{self, Recovered, Wal};
 
-use super::anchors::{find_anchor, retire_other_folders};
+use super::anchors::{find_anchor, lock_other_anchors};
 use super::identity::{self, Membership, Unreadable, random_bytes};
 use super::restore::Backup;
 use super::tls::TlsFolder;
@@ -50,15 +50,8 @@ const REPLICATED: &str = "replicated";
 const REMOVED: &str = "removed";
 /// An empty file, which `retire` makes and only `vouch` removes. A copy that has it was taken after its source's last run.
 const RETIRED: &str = "retired";
-
-/// What an operator who vouches for a folder may say besides.
-#[derive(Clone, Copy, Debug)]
-pub struct VouchTerms {
-    /// The folder may lack acknowledged appends.
-    pub accepts_loss: bool,
-    /// The folder that it was copied from can never start, though nothing here shows that.
-    pub is_source_gone: bool,
-}
+/// An empty file, which lasts from `vouch` until the next start has retired the replica's other folders on this host.
+const VOUCHED: &str = "vouched";
 
 /// A data folder that this process holds.
 pub struct DataFolder {
@@ -124,9 +117,9 @@ impl DataFolder {
 
     /// Takes an operator's word that this folder has every vote that its replica has made, and that no other copy of it will run.
     ///
-    /// The source of a move would still start, and a majority of those would serve the log as it was. So it must be retired. We
-    /// see to that on this host, and otherwise want the mark that `retire` leaves.
-    pub fn vouch(config: &Config, config_path: &Path, terms: VouchTerms) -> Result<()> {
+    /// For a folder that is known to lack votes, the operator must also say that `accepts_loss`. Returns whether the folder's
+    /// source was [retired](Self::retire).
+    pub fn vouch(config: &Config, config_path: &Path, accepts_loss: bool) -> Result<bool> {
         let folder = Self::claim(config, config_path)?;
         // The operator may delete the original next.
         folder.parts().try_for_each(|part| make_durable(&folder.path.join(part)))?;
@@ -144,29 +137,29 @@ impl DataFolder {
             records = wal.read_from(next)?;
         }
         let is_marked = folder.path.join(RETIRED).exists();
-        let is_moved = doubt == Some(Doubt::Moved) || anchor.verdict() == DiskState::Moved;
+        let is_moved =
+            doubt == Some(Doubt::Moved) || anchor.verdict() == DiskState::Moved || folder.is_vouched();
         let is_old = doubt == Some(Doubt::Old)
             || anchor.verdict() == DiskState::Old
             || (is_moved && anchor.is_behind_another_folder());
         ensure!(
-            terms.accepts_loss || !is_old,
+            accepts_loss || !is_old,
             "{path} is old: this host or a peer has seen its replica come further, so it may lack acknowledged appends. \
              Bring back the latest folder, or start the other replicas, which then repair this one. If nothing newer is left, \
              add --accept-data-loss"
         );
         ensure!(
-            terms.accepts_loss || !(anchor.is_retired() || (is_marked && anchor.is_matched())),
+            accepts_loss || !(anchor.is_retired() || (is_marked && anchor.is_matched())),
             "{path} was retired, so it lacks whatever a copy of it has acknowledged since. If no copy has run, or none will \
              again and you can do without its appends, add --accept-data-loss"
         );
-        let has_retired_source =
-            retire_other_folders(&folder.owner(), &folder.path, config.anchor_dir.as_deref())?;
         ensure!(
-            !is_moved || is_marked || has_retired_source || terms.is_source_gone || terms.accepts_loss,
-            "the folder that {path} was copied from may still start, and would serve the log without any later append. Run \
-             `quorumline retire` on its host, and copy it again. If it is retired or deleted already, or this is the same \
-             volume, add --source-is-gone"
+            folder.lock_other_anchors(config)?.is_some(),
+            "another folder of the same replica is in use on this host. If this is a move, stop that replica and copy its \
+             folder again. For staging, use `quorumline backup` and `quorumline restore`"
         );
+        folder.root.create(VOUCHED)?;
+        folder.root.sync()?;
         wal.append(&[vouch_record(SystemTime::UNIX_EPOCH.elapsed()?.as_micros().try_into()?)])?;
         anchor.handle_synced(wal.end())?;
         if let Some(problem) = anchor.take_problem().filter(|_| folder.has_anchor_place()) {
@@ -175,7 +168,41 @@ impl DataFolder {
         if is_marked {
             folder.root.remove(RETIRED)?;
         }
-        Ok(folder.root.sync()?)
+        folder.root.sync()?;
+        Ok(is_marked)
+    }
+
+    /// At the first start after `vouch`, retires the replica's other folders on this host. A majority of those would serve the log
+    /// as it was. Call it once the peer port is open, so that a start that fails beside its source decides nothing.
+    pub fn take_over(&self, config: &Config, anchor: &Anchor) -> Result<()> {
+        if !self.is_vouched() {
+            return Ok(());
+        }
+        if let Some(others) = self.lock_other_anchors(config)? {
+            ensure!(
+                !anchor.is_behind_another_folder(),
+                "another folder of the same replica has run on this host since an operator vouched for {}, so this one may lack \
+                 acknowledged appends. Copy that folder again, and vouch for the new copy",
+                self.path.display()
+            );
+            let retired = others.iter().try_for_each(|other| Anchor::retire(other));
+            retired.context("cannot retire the replica's other folders on this host")?;
+        } else {
+            tracing::warn!(
+                "another folder of the same replica is running on this host, so this is a copy of the cluster and no move"
+            );
+        }
+        self.root.remove(VOUCHED)?;
+        Ok(self.root.sync()?)
+    }
+
+    fn is_vouched(&self) -> bool {
+        self.path.join(VOUCHED).exists()
+    }
+
+    fn lock_other_anchors(&self, config: &Config) -> Result<Option<Vec<RealDisk>>> {
+        lock_other_anchors(&self.owner(), &self.path, config.anchor_dir.as_deref())
+            .context("cannot take hold of the anchors of the replica's other folders")
     }
 
     fn owner(&self) -> String {
@@ -259,7 +286,7 @@ impl DataFolder {
         let anchor = self.open_anchor(config, wal_folder, store_folder, &wal)?;
         ensure!(
             !anchor.is_retired(),
-            "{path} was retired when an operator vouched for another folder of the same replica on this host. Set `data_dir` \
+            "{path} was retired when another folder of the same replica, for which an operator had vouched, started on this host. Set `data_dir` \
              to that one, and delete this one. To go back to it instead, run `quorumline vouch` for it"
         );
         wal.pay_from(store.budget());

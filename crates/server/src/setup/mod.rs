@@ -25,7 +25,7 @@ mod tls;
 pub use address::check_new_addresses;
 pub(crate) use anchors::find_anchor;
 pub use cluster::{ClusterFolder, Founding, Issuer, Issuing, parse_lifetime};
-pub use data::{DataFolder, VouchTerms};
+pub use data::DataFolder;
 pub use identity::Membership;
 pub(crate) use identity::random_bytes;
 pub use in_use::{InUse, date};
