@@ -145,6 +145,7 @@ or client, and T is a fault of the tests. Those without a letter were found whil
 - [M11: A short fault gets appends refused when each site has one wire](bugs/m11-backlog-refused.md)
 - [Spikes of delay stall a cluster whose wires are half full](bugs/spikes-of-delay.md)
 - [A replica that a move left running raises a false alert of a fork](bugs/false-fork-after-a-move.md)
+- [The roll call finds no witness just after a removal](bugs/no-witness-after-a-removal.md)
 - [F8: A small disk that the majority needs stops deletes](bugs/f8-a-small-disk-that-is-needed.md)
 - [T3: Four tests that miss their bounds did not run](bugs/t3-missed-bounds-were-hidden.md)
 - [A replica that was away during a `vouch` cannot be the fourth of a restart](bugs/away-during-a-vouch.md)
@@ -173,6 +174,7 @@ or client, and T is a fault of the tests. Those without a letter were found whil
 
 [What the fixes cost together](cost-of-the-fixes.md) has the measurements.
 
+- [A replica that a move left running raises a false alert of a fork](bugs/false-fork-after-a-move.md)
 - [Links of under 0.5 Mbit/s carry far less of the log than their rate](bugs/very-thin-links.md)
 - [M18: Replies that nobody awaited filled a new member's link](bugs/m18-abandoned-replies.md)
 - [A read was refused when no other replica could answer it](bugs/read-refused-with-nowhere-to-go.md)

@@ -38,4 +38,22 @@ appends wait for one more round trip to a majority. A first start counts as a re
 Subscriptions and `/readyz` now count only the votes that count. And in seed 8046 a full WAL spent the room that is left for votes on the counts of its restarting peers, so it no longer writes them.
 In seed 6036 an endless wait was for a lost disk whose replica, a slot ahead of both peers, was not verified and so could not say so. Its hello now says it.
 
+**Where the rest of a 10.2 s stall went.** The independent check saw that once, with 9.3 s after the last start. The player gives the same shape when four far sites reboot and three stay down:
+
+| | before | after |
+|---|--:|--:|
+| From the start until the grace begins | 1.0 s | 0.4 s |
+| The grace | 7.0 s | 7.0 s |
+| Until the votes are sent again, with their smaller quorum, and the open slots are decided | 0.7 s | 0.7 s |
+| First acknowledgement | 8.7 s | 8.1 s |
+
+The grace began once a majority had compared its counts of votes, which is three round trips after they first hear each other. The absent voters were being called all that time, so it now begins at the first hellos. At most a quarter of it can pass
+that way, since whatever holds up a handshake for longer may also keep a witness out. And a replica repeats its open votes as soon as its quorum shrinks, where it waited for the next retry. The two were measured together. With four near sites, 7.8 s became 7.5 s.
+
+*Counting from the boot* is not sound. A restored machine can be up for hours before its replica starts, and would then wait for nobody. Counting from the process's start has the same flaw where the replica has waited alone.
+
+**The seeds** used to write the anchor back before every power loss that could matter, and played restored machines only with the endless wait. They now roll a volume back after a power loss in every kind of seed, provided that the anchor still shows it.
+Where it does not, the seeds with images play it. Those also end with the default grace: a bare majority commits, up to a minority of it is restored, and one witness returns in time while the rest stay away.
+Seed 500006343 showed a fault of the checker, which called a restored machine whole before its witnesses had compared their counts.
+
 **The limit** is `a_restored_machine_can_lose_an_append_if_every_witness_stays_away_for_the_whole_grace`. No protocol can cure it: the four hold the same bytes as if the machine had lost power before it voted.

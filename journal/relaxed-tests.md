@@ -635,3 +635,14 @@ The deleted unit tests of stamps, lineage, rolls, epochs, expiry and `vouch`'s c
 | Restores in older tests pass `--hold-leases 0s` | They test positions, and the hold-back has tests of its own. |
 | The followers' check of epochs in the seeds | It accepts a merged name, but no longer a missing one. |
 | The audit closes gaps before it applies its rules | A new rule wants exactly one gap for each move. |
+
+### Restored since
+
+| weakening above | now |
+|---|---|
+| `may_rename` was never cleared, and excused a doubt | It ends when the replica is whole again, and a whole disk in doubt always fails the run. A restored machine counts as lost until every peer has been in touch with it. |
+| The anchor was synced before each stop, and no witness met a finite grace | [Both are played](rebooted-voters.md). |
+| The chain with slow hellos, and the word that is spent | Both tests are back under their names, on today's rules. |
+| The test that played up to 9,100 seeds | It plays 200. Half of them cut every link before the copy and stop the twin after one slot, and the case must come five times. |
+
+Still as above: the lab's and the player's `power_loss` keeps the boot's ID, and the player's founders start proven. A replica that a clone has accused may give up its data, since it is in doubt like any old disk.

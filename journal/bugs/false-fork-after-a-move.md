@@ -1,9 +1,11 @@
 # A replica that a move left running raises a false alert of a fork
 
-**Open, and only partly traced.** In seed 310000273, two of three replicas are moved and vouched for while the third keeps running behind slow links. The two begin a new
-history and commit. The third then counts a peer as diverged. Until then every replica had applied the reference's log.
+**Fixed.** In seeds 310000273 and 420001351, a majority is moved and vouched for while another replica keeps running behind slow links. That replica then counts a moved peer as diverged.
 
-The last messages that it gets from that peer are a late status of the old process, at slot 42, and a hello of the new one, at slot 63. We suspect that it holds the two against each other.
-We have not seen whether it would recover, since the run ends at the alert.
+**Cause.** A peer whose log is longer and has one more move is a copy of the cluster, if a majority still works here without it. "Works" meant that statuses had arrived within 1.75 s, and went on arriving for that long
+after we met the peer. But a status says nothing of when it was sent. Late ones from the stopped processes made up the majority. Our first guess, that the replica held one peer's old status against its new hello, was wrong: the statuses were the other peers'.
 
-The test replays the seed, so it proves nothing if it comes to pass.
+**Fix.** A round trip replaces the timer. Each hello names the hello that it answers. A replica that meets a peer of another history greets all the others again, and counts only those that answer.
+They were running in our history after the move had been applied elsewhere, which a true move rules out at any delay. A copy is also refused sooner: after a round trip, and not after 1.75 s.
+
+**Test.** `a_replica_that_a_move_left_running_raises_no_alert_of_a_fork` now builds the case, and fails without the fix. It used to replay the seed, which any change of timing could make pass.

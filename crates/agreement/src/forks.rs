@@ -45,8 +45,8 @@ pub(crate) struct Knowledge<'a> {
     pub is_slandered: bool,
     /// A majority of the voters is voting without the sender, as far as we can hear.
     pub has_majority_without_sender: bool,
-    /// The sender's process has been calling for so long that we have heard all of those since it started.
-    pub has_waited: bool,
+    /// They have all answered us since we met the sender's process, so no operator has stopped and moved them.
+    pub has_majority_beside_sender: bool,
     pub is_in_doubt: bool,
 }
 
@@ -76,7 +76,7 @@ impl Knowledge<'_> {
 
         let logs_differ = descent == Some(Descent::Foreign);
         let has_moved_alone = is_spare
-            && self.has_waited
+            && self.has_majority_beside_sender
             && matches!(hello.side, Side::After { id: Some(_), .. })
             && descent.is_none()
             && !self.side.fits(hello.side);

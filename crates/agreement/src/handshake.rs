@@ -17,7 +17,6 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use crate::forks::Judgement;
-use crate::limits::STATUS_LIFETIME;
 use crate::members::{DiskId, MemberId, Members};
 use crate::message::{Answer, Finding, Hello};
 use crate::timeline::Side;
@@ -38,6 +37,8 @@ struct Handshake {
     /// When its first hello came, and its latest.
     met_at: Duration,
     heard_at: Duration,
+    /// How many hellos we had sent when its first came.
+    met_after: u64,
     /// Since when each of its hellos has said that a majority works without us.
     spare_since: Option<Duration>,
     ours: Judgement,
@@ -55,6 +56,11 @@ struct Handshake {
 impl Handshake {
     fn theirs(&self) -> Finding {
         self.hello.as_ref().and_then(|hello| hello.answer).map(|answer| answer.finding).unwrap_or_default()
+    }
+
+    /// Whether it has answered one of our hellos after this many, and so was running after we sent that.
+    fn has_answered_after(&self, hellos: u64) -> bool {
+        self.hello.as_ref().is_some_and(|hello| hello.answer.is_some() && hello.answered > hellos)
     }
 
     fn has_diverged(&self) -> bool {
@@ -109,6 +115,8 @@ pub(crate) struct Handshakes {
     is_verified: bool,
     side: Side,
     is_in_doubt: bool,
+    /// How many hellos we had sent when we last met a peer of another history. We then ask all the others whether they still run.
+    met_outsider_after: Option<u64>,
     peers: BTreeMap<MemberId, Handshake>,
     /// Tests of other parts count every peer as met.
     #[cfg(test)]
@@ -124,6 +132,7 @@ impl Handshakes {
             is_verified: false,
             side: Side::Any,
             is_in_doubt: false,
+            met_outsider_after: None,
             peers: BTreeMap::new(),
             #[cfg(test)]
             is_waived: false,
@@ -255,12 +264,20 @@ impl Handshakes {
         self.peers.iter_mut().for_each(|(id, peer)| peer.is_confirmed = is_confirmed(*id));
     }
 
-    /// Whether every status that still counts came after the first hello of this process.
-    pub fn has_waited_for(&self, now: Duration, id: MemberId, process: u64) -> bool {
-        self.peers.get(&id).is_some_and(|peer| {
-            peer.hello.as_ref().is_some_and(|hello| hello.process == process)
-                && now > peer.met_at + STATUS_LIFETIME
-        })
+    /// Whether `peer` has answered a hello that we sent after we met this `process` of member `met`. No status can show that,
+    /// since it may be a late one from a process that has stopped.
+    pub fn has_run_beside(&self, peer: MemberId, met: MemberId, process: u64) -> bool {
+        let is_known = |met: &&Handshake| met.hello.as_ref().is_some_and(|hello| hello.process == process);
+        let both = self.peers.get(&peer).zip(self.peers.get(&met).filter(is_known));
+        both.is_some_and(|(peer, met)| peer.has_answered_after(met.met_after))
+    }
+
+    /// When we had met this many peers that support us.
+    pub fn met_supporters_at(&self, count: usize) -> Option<Duration> {
+        let supporters = self.peers.values().filter(|peer| peer.supports(self.side));
+        let mut times: Vec<_> = supporters.map(|peer| peer.met_at).collect();
+        times.sort();
+        times.get(count.checked_sub(1)?).copied()
     }
 
     pub fn handle_hello(&mut self, now: Duration, from: MemberId, mut hello: Hello, ours: Judgement) {
@@ -279,7 +296,7 @@ impl Handshakes {
             peer.ours = ours;
         }
         if peer.hello.is_none() {
-            peer.met_at = now;
+            (peer.met_at, peer.met_after) = (now, self.hellos);
         }
         (peer.hello, peer.heard_at) = (Some(hello), now);
         peer.spare_since = peer.theirs().is_spare.then(|| peer.spare_since.unwrap_or(now));
@@ -314,6 +331,9 @@ impl Handshakes {
         members: &Members,
     ) {
         (self.side, self.is_in_doubt) = (side, is_in_doubt);
+        let outsiders =
+            self.peers.values().filter(|peer| peer.side().is_some_and(|theirs| !theirs.fits(side)));
+        self.met_outsider_after = outsiders.map(|peer| peer.met_after).max();
         self.is_verified =
             !is_in_doubt && (self.is_verified || self.has_enough_support(now, own_disk, members));
     }
@@ -370,6 +390,7 @@ impl Handshakes {
 
     fn wants_answer(&self, peer: &Handshake) -> bool {
         !(self.is_verified && peer.knows_us && peer.is_open(self.side))
+            || self.met_outsider_after.is_some_and(|hellos| !peer.has_answered_after(hellos))
     }
 
     fn has_news_for(&self, peer: &Handshake) -> bool {
@@ -394,7 +415,8 @@ impl Handshakes {
         let (answer, is_verified) = (peer.answer(), self.is_verified);
         (peer.owes_hello, peer.sent) = (false, Some((answer, is_verified, now)));
         let (process, number) = (self.process, self.hellos);
-        Hello { process, number, is_verified, answer, wants_answer, ..hello }
+        let answered = peer.hello.as_ref().map_or(0, |hello| hello.number);
+        Hello { process, number, is_verified, answer, answered, wants_answer, ..hello }
     }
 
     /// A majority of the voters that agree with each other and not with us, if there is one, and its history.

@@ -32,6 +32,9 @@ use crate::wal::{Place, Wal};
 const LONE_WAIT_MAX: Duration = Duration::from_millis(3_200);
 /// A voter may answer and yet never vote. So after the grace the quorum shrinks by one in each such part of the grace.
 const STEPS_IN_A_GRACE: u32 = 10;
+/// The grace runs during the handshake with a majority, but at most this part of it does. What has held the handshake up for
+/// longer may have kept the other voters away too.
+const HANDSHAKES_IN_A_GRACE: u32 = 4;
 
 /// What the anchor says of the disk that a replica starts from.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -154,8 +157,9 @@ pub(crate) struct Identity {
     began: (u64, Place),
     /// When a majority had first found nothing wrong with our count.
     confirmed_at: Option<Duration>,
-    /// For how long after that an unproven disk holds out for all voters.
+    /// For how long an unproven disk holds out for all voters, and how much of that had passed by then.
     grace: Duration,
+    head_start: Duration,
 }
 
 /// What the comparison of vote counts calls for.
@@ -179,6 +183,7 @@ impl Identity {
             began: (0, Place::default()),
             confirmed_at: None,
             grace,
+            head_start: Duration::ZERO,
         }
     }
 
@@ -196,7 +201,7 @@ impl Identity {
     }
 
     pub fn restart_grace(&mut self, now: Duration) {
-        self.confirmed_at = self.confirmed_at.map(|_| now);
+        (self.confirmed_at, self.head_start) = (self.confirmed_at.map(|_| now), Duration::ZERO);
     }
 
     pub fn is_grace_over(&self) -> bool {
@@ -224,7 +229,7 @@ impl Identity {
     }
 
     /// Compares our `own` count with what the others remember, and lets us vote once enough of them agree.
-    /// `lost` voters have said that their disks are lost or in doubt.
+    /// `lost` voters have said that their disks are lost or in doubt. `met_at` tells when we first heard from a majority.
     pub fn check(
         &mut self,
         now: Duration,
@@ -232,6 +237,7 @@ impl Identity {
         counts: &mut VoteCounts,
         members: &Members,
         lost: usize,
+        met_at: impl FnOnce() -> Option<Duration>,
     ) -> Verdict {
         let run = own.run;
         counts.merge(self.disk, own, self.disk);
@@ -243,10 +249,12 @@ impl Identity {
             return Verdict::LaterRun(known.run);
         }
         let answered = members.voters().filter(|(_, disk)| known.witnesses.contains(disk)).count();
-        if answered >= members.quorum() {
-            self.confirmed_at.get_or_insert(now);
+        if answered >= members.quorum() && self.confirmed_at.is_none() {
+            let handshake = now.saturating_sub(met_at().unwrap_or(now));
+            (self.confirmed_at, self.head_start) =
+                (Some(now), handshake.min(self.grace / HANDSHAKES_IN_A_GRACE));
         }
-        if let Some(waited) = self.confirmed_at.map(|at| now - at) {
+        if let Some(waited) = self.confirmed_at.map(|at| now - at + self.head_start) {
             let may_have_joiners = members.voters().count() == 1 && self.standing.proven_from.is_none();
             self.may_vote |= !may_have_joiners || waited >= self.grace.min(LONE_WAIT_MAX);
             self.is_grace_over = waited >= self.grace;

@@ -94,6 +94,8 @@ pub(crate) struct Hello {
     pub allies: Vec<MemberId>,
     pub has_majority: bool,
     pub answer: Option<Answer>,
+    /// The number of the hello that this answers.
+    pub answered: u64,
     pub wants_answer: bool,
     /// The disks that vote, as far as the sender has applied the log.
     pub voters: Vec<DiskId>,

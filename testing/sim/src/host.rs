@@ -4,7 +4,8 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use quorumline_replica::consensus::{
-    Checkpoint, DiskId, Malformed, MemberId, Members, SimulatedNotary, Start, genesis_record, vouch_record,
+    Checkpoint, DiskId, DiskState, Malformed, MemberId, Members, SimulatedNotary, Start, genesis_record,
+    vouch_record,
 };
 use quorumline_replica::{Anchor, AnchorPlace};
 use quorumline_storage::disk::{Disk, SimDisk};
@@ -152,6 +153,8 @@ impl Host {
 
     /// Recovers both disks as the server does, replacing whatever is damaged, and starts a process.
     pub fn start(&mut self, env: &mut Env, reference: &Reference) -> Result<(), Exit> {
+        // Taking hold of a folder syncs it.
+        self.write_anchor_back();
         let segment_bytes = env.plan.wal_segment_bytes;
         let open_wal = || self.without_budget(|| Wal::open(self.mount(&self.disks.wal), segment_bytes));
         let (mut wal, recovered) = match open_wal() {
@@ -234,14 +237,25 @@ impl Host {
         Ok(store)
     }
 
-    fn open_anchor(&self, env: &mut Env, wal: &Wal) -> std::io::Result<Anchor> {
+    fn anchor_place(&self) -> AnchorPlace {
         let disk = Some(Arc::new(self.anchors.clone()) as _);
-        let place = AnchorPlace { disk, is_lasting: true, boot: Some(self.boot), ..AnchorPlace::default() };
+        AnchorPlace { disk, is_lasting: true, boot: Some(self.boot), ..AnchorPlace::default() }
+    }
+
+    /// Whether this stopped machine's anchor would show that such a WAL is old. After a power loss it may not.
+    pub fn would_notice(&self, env: &Env, folder: &SimDisk) -> bool {
+        let folder = Arc::new(folder.copy());
+        let (wal, _) = Wal::open(folder.clone(), env.plan.wal_segment_bytes).expect("a backup is sound");
+        let anchor = Anchor::open(self.anchor_place(), folder, None, wal.end(), 0).expect("its disk works");
+        matches!(anchor.verdict(), DiskState::Old | DiskState::Moved)
+    }
+
+    fn open_anchor(&self, env: &mut Env, wal: &Wal) -> std::io::Result<Anchor> {
         // The note and the tag have no budget, so a full volume refuses them as a real one would.
         let mount =
             |part| self.volume().map_or_else(|| self.mount(part), |volume| volume.mount_refusing(part));
         let (folder, store) = (mount(&self.disks.wal), mount(&self.disks.store));
-        Anchor::open(place, folder, Some(store), wal.end(), env.rng.random())
+        Anchor::open(self.anchor_place(), folder, Some(store), wal.end(), env.rng.random())
     }
 
     /// Boots another machine, or an image of this one, with these anchors.

@@ -17,7 +17,7 @@ use crate::process::Process;
 pub struct Witness {
     /// Disks that have forgotten votes, and so must never vote again.
     pub forgetful: BTreeSet<DiskId>,
-    /// Disks that may go on voting for a while, and may give up their IDs at any time.
+    /// Disks that may go on voting for a while, and may give up their IDs until they are whole again.
     pub may_rename: BTreeSet<DiskId>,
     /// What each stopped replica had synced, unless its WAL has been tampered with since.
     left: BTreeMap<MemberId, Votes>,

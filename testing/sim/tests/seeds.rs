@@ -54,6 +54,7 @@ fn two_thousand_seeds_keep_every_promise() {
         "is moved",
         "is moved and vouched for",
         "is rolled back",
+        "is rolled back after a power loss",
         "is whole again",
         "is wiped",
         "joins",
@@ -83,7 +84,10 @@ fn old_and_moved_volumes_need_no_witness_and_no_grace() {
 #[test]
 fn machines_that_are_restored_from_images_lose_nothing_if_the_wait_is_endless() {
     let tally = keeps_every_promise((6_000..6_200).map(Plan::from_seed));
-    assert!(tally["is restored from an image"] >= 50, "{tally:?}");
+    for what in ["is restored from an image", "is restored under the default grace", "returns as a witness"] {
+        assert!(tally.get(what).is_some_and(|count| *count >= 50), "too seldom: a replica {what}; {tally:?}");
+    }
+    assert!(tally["is rolled back by less than its anchor has lost"] >= 3, "{tally:?}");
 }
 
 #[test]
@@ -141,20 +145,30 @@ fn no_disk_from_a_copy_of_the_cluster_passes_for_ours_or_costs_a_vote() {
 
 #[test]
 fn no_disk_from_a_copy_that_only_settled_its_open_slots_passes_for_ours() {
-    let mut unseen = vec![
+    // With every replica proposing and no fault in the way, the two clusters often settle an open slot differently.
+    let split = |plan: Plan| {
+        let plan = plan.at_round_trip(Duration::from_millis(10));
+        let settings = Settings { mode: Mode::Symmetric, ..plan.settings };
+        let (request_gap, value_bytes_max) = (plan.pace() / 5, 100);
+        Plan {
+            replicas: 3,
+            settings,
+            faults: Vec::new(),
+            has_failed_sync: false,
+            request_gap,
+            value_bytes_max,
+            ..plan
+        }
+    };
+    let brief = (7_800..7_900).map(Plan::from_seed).map(split);
+    let tally = keeps_every_promise((7_500..7_600).map(Plan::from_seed).chain(brief));
+    println!("{tally:?}");
+    for what in [
         "starts on a twin's disk that has only settled the open slots",
         "gives up data that nobody can check",
-    ];
-    // About one seed in a thousand shows the first of these, so we go on through such seeds until one has.
-    let further = (2..20).flat_map(|series| (75..80).map(move |hundred| series * 10_000 + hundred * 100));
-    for first in [7_500].into_iter().chain(further) {
-        let tally = keeps_every_promise((first..first + 100).map(Plan::from_seed));
-        unseen.retain(|what| !tally.contains_key(what));
-        if unseen.is_empty() {
-            return;
-        }
+    ] {
+        assert!(tally.get(what).is_some_and(|count| *count >= 5), "too seldom: a replica {what}; {tally:?}");
     }
-    panic!("never: a replica {unseen:?}");
 }
 
 #[test]
@@ -331,11 +345,4 @@ fn no_other_history_of_the_world_with_the_removed_member_stalls() {
 #[test]
 fn three_small_full_disks_delete_their_keys_in_time() {
     does_not_stall(Plan::from_seed(98_008_384).with_old_disks());
-}
-
-#[test]
-#[should_panic(expected = "known issue: an alert of a fork")]
-fn a_replica_that_a_move_left_running_raises_no_alert_of_a_fork() {
-    let failed = sweep([Plan::from_seed(310_000_273)].into_iter(), 1, 1).failed;
-    assert!(failed.is_empty(), "known issue: an alert of a fork");
 }

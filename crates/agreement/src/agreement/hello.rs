@@ -71,7 +71,9 @@ impl Agreement {
             is_informed: self.applied().known && self.may_vote(),
             is_slandered: is_slandered && (!hello.is_proven || self.has_majority_without(from)),
             has_majority_without_sender: self.has_majority_without(from),
-            has_waited: self.handshakes.has_waited_for(self.now, from, hello.process),
+            has_majority_beside_sender: self.has_majority_among(|id| {
+                id != from && (id == self.me() || self.handshakes.has_run_beside(id, from, hello.process))
+            }),
             // Either our disk is old or the sender is a clone, so it must not have our support while we find out which.
             is_in_doubt: self.doubt().is_some() || (is_accused && !is_slandered),
         };
@@ -131,6 +133,7 @@ impl Agreement {
             // This can make a peer stop, which must not be a way for a restored machine to silence a witness.
             has_majority: self.has_majority() && self.proof() == Proof::Given,
             answer: None,
+            answered: 0,
             wants_answer: false,
             voters: self.members().voters().map(|(_, disk)| disk).collect(),
         }

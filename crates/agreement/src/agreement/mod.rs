@@ -170,6 +170,7 @@ impl Agreement {
     /// Votes, decides and applies as far as the inputs allow, and then lets the `strategy` make its moves.
     pub fn tick(&mut self, now: Duration, strategy: impl FnOnce(&mut Moves)) {
         self.handle_time(now);
+        let quorum = self.identity.trust().quorum;
         self.check_identity();
         self.lanes.set_kept_elsewhere(self.kept_by_majority());
         self.deliver();
@@ -177,6 +178,9 @@ impl Agreement {
         self.follow_moves();
         // This comes before anything is sent, so that nothing from after a removal reaches its subject.
         self.review_peers();
+        if self.identity.trust().quorum < quorum && self.identity.standing.proven_from.is_none() {
+            self.repeat_votes();
+        }
         strategy(&mut Moves::new(self));
         self.do_what_is_overdue();
         self.retire();

@@ -119,7 +119,8 @@ impl Agreement {
             let reported = (!self.identity.may_vote()).then(|| self.members_on_reported_disks());
             let members = reported.as_ref().unwrap_or(self.history.applied().members());
             let lost = self.lost_voters();
-            match self.identity.check(self.now, own, &mut self.vote_counts, members, lost) {
+            let met_at = || self.handshakes.met_supporters_at(members.quorum() - 1);
+            match self.identity.check(self.now, own, &mut self.vote_counts, members, lost, met_at) {
                 Verdict::Sound => {}
                 Verdict::LaterRun(run) => self.supersede(run),
                 Verdict::Forgot => self.note_old_disk(),

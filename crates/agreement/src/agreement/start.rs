@@ -40,7 +40,7 @@ pub struct Start {
     pub records: Vec<Bytes>,
     /// What the anchor says of that WAL.
     pub disk: DiskState,
-    /// For how long a rebooted disk holds out for all voters, once a majority has answered it.
+    /// For how long a rebooted disk holds out for all voters, once it has heard from a majority.
     pub start_grace: Duration,
     /// Signs our answers to roll calls. Only a test that plays a few peers by hand leaves it out: every peer is then believed.
     pub notary: Option<Arc<dyn Notary>>,

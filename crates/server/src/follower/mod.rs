@@ -47,7 +47,7 @@ use crate::limits::{
 use crate::memory::Memory;
 use crate::process::{listen, raise_file_limit, runtime, stop_signal};
 use crate::service::{self, Endpoint, Position, Service};
-use crate::setup::{InUse, Renewal, TlsFolder, find_anchor, store_limits};
+use crate::setup::{InUse, Renewal, TlsFolder, find_followers_anchor, store_limits};
 use crate::space;
 
 pub struct Options {
@@ -91,9 +91,10 @@ pub fn run(options: &Options) -> Result<()> {
                 opened => opened.with_context(|| format!("cannot use {}", options.data_dir.display())),
             }?;
             space::watch(follower.store(), &options.data_dir, &*held, 0)?;
+            let is_empty = follower.cluster() == 0;
             let place =
-                anchors.take().map_or_else(|| find_anchor("follower", &options.data_dir, None), Ok)?;
-            let doubted = doubt::check(anchors.insert(place).clone(), held.clone(), follower.cluster() == 0)?;
+                anchors.take().map_or_else(|| find_followers_anchor(&options.data_dir, is_empty), Ok)?;
+            let doubted = doubt::check(anchors.insert(place).clone(), held.clone(), is_empty)?;
             let course = course::load(&*held)?;
             Ok((follower, Folder { disk: held, is_copy: doubted.is_some(), course }, doubted))
         };

@@ -32,10 +32,30 @@ struct Root {
 
 /// Finds or makes the place for the anchor of the folder `data`, and locks it. `chosen` is the operator's folder for anchors.
 pub fn find_anchor(owner: &str, data: &Path, chosen: Option<&Path>) -> Result<AnchorPlace> {
+    find_among(owner, data, chosen, |_| true)
+}
+
+/// The same for a follower. All followers count as one owner, and in containers several may have their data at one path. So an
+/// anchor that has another name is taken only by a folder that has run before, and only if nobody holds it.
+pub fn find_followers_anchor(data: &Path, is_empty: bool) -> Result<AnchorPlace> {
+    find_among("follower", data, None, may_follower_adopt(is_empty))
+}
+
+fn may_follower_adopt(is_empty: bool) -> impl Fn(&Path) -> bool {
+    move |anchor| !is_empty && fs::File::open(anchor).is_ok_and(|folder| folder.try_lock().is_ok())
+}
+
+fn find_among(
+    owner: &str,
+    data: &Path,
+    chosen: Option<&Path>,
+    may_adopt: impl Fn(&Path) -> bool,
+) -> Result<AnchorPlace> {
     let (roots, is_chosen) = roots(chosen);
     let name = Name::of(owner, data)?;
     let known: Vec<_> = roots.iter().flat_map(|root| root.anchors_of(&name.owner)).collect();
     let ours = known.iter().filter_map(|(root, path)| Some((name.likeness(path)?, *root, path)));
+    let ours = ours.filter(|(_, _, path)| path.ends_with(name.to_string()) || may_adopt(path));
     let ours =
         ours.max_by_key(|(likeness, _, path)| (*likeness, path.metadata().and_then(|it| it.modified()).ok()));
 
@@ -230,6 +250,7 @@ impl Name {
     fn likeness(&self, anchor: &Path) -> Option<u8> {
         let mut theirs = anchor.file_name()?.to_str()?.split('.').skip(1);
         match self.place.each_ref().map(|ours| theirs.next() == Some(ours)) {
+            [true, true, true] => Some(3),
             [true, _, true] => Some(2),
             [_, true, true] => Some(1),
             [true, ..] => Some(0),
@@ -250,6 +271,28 @@ mod tests {
     use quorumline_replica::consensus::DiskState;
 
     use super::*;
+
+    /// Each container mounts a volume of its own at the same path.
+    #[test]
+    fn two_followers_with_one_data_path_keep_an_anchor_each_in_one_folder() {
+        let host = tempfile::tempdir().unwrap();
+        let (data, anchors) = (host.path().join("data"), host.path().join("anchors"));
+        let start = |volume: &str, is_empty| {
+            let volume = host.path().join(volume);
+            fs::create_dir_all(&volume).and_then(|()| fs::rename(&volume, &data)).unwrap();
+            let place = find_among("follower", &data, Some(&anchors), may_follower_adopt(is_empty)).unwrap();
+            fs::rename(&data, &volume).unwrap();
+            let mut anchor =
+                Anchor::open(place, Arc::new(RealDisk::lock(volume).unwrap()), None, 0, 1).unwrap();
+            anchor.renew().map(|()| anchor).unwrap()
+        };
+        let running = [start("one", true), start("two", true)];
+        assert_eq!(start("from an earlier release", false).verdict(), DiskState::Rebooted);
+        drop(running);
+        start("three", true);
+        let running = ["one", "two", "three"].map(|volume| start(volume, false));
+        assert!(running.iter().all(|anchor| anchor.verdict() == DiskState::Proven));
+    }
 
     #[test]
     fn a_copy_that_was_made_before_the_upgrade_is_moved_and_its_original_is_not() {

@@ -175,7 +175,8 @@ impl DataFolder {
     /// At the first start after `vouch`, retires the replica's other folders on this host. A majority of those would serve the log
     /// as it was. Call it once the peer port is open, so that a start that fails beside its source decides nothing.
     pub fn take_over(&self, config: &Config, anchor: &Anchor) -> Result<()> {
-        if !self.is_vouched() {
+        // A copy of a vouched folder has the mark too.
+        if !self.is_vouched() || matches!(anchor.verdict(), DiskState::Moved | DiskState::Old) {
             return Ok(());
         }
         if let Some(others) = self.lock_other_anchors(config)? {

@@ -104,10 +104,6 @@ impl World {
         if let Some(process) = &host.process {
             self.witness.handle_stop(&self.env, process);
         }
-        // A volume that is put back to within what its anchor has lost in a power loss is as good as a restored machine.
-        if self.promise.backups.contains_key(&id) || self.env.plan.has_twin {
-            host.write_anchor_back();
-        }
         host.stop(&mut self.env, how);
         let down = if self.chaotic { self.env.a_while() / 2 } else { self.env.plan.pace() };
         self.env.schedule(down, Event::Start(id));
@@ -188,10 +184,7 @@ impl World {
         let has_alert = process.replica.consensus().agreement().diverged().next().is_some();
         assert!(self.env.plan.has_twin || !has_alert, "replica {} raises a false alert of a fork", id.host);
         let agreement = process.replica.consensus().agreement();
-        if agreement.doubt().is_some()
-            && self.promise.is_whole(id.host)
-            && !self.witness.may_rename.contains(&agreement.disk())
-        {
+        if agreement.doubt().is_some() && self.promise.is_whole(id.host) {
             twin::handle_honest_doubt(&mut self.intruders, &mut self.witness, &mut self.env, process);
         }
         self.witness.handle_members(process.replica.members());
@@ -336,12 +329,17 @@ impl World {
             if status.voting && !std::mem::replace(&mut loss.seen_voting, true) {
                 loss.needs_slot = loss.needs_slot.max(status.applied_slot);
             }
+            // A restored machine may learn of it from any peer, however late.
+            let disk = process.replica.consensus().votes().disk;
+            let may_be_accused = self.env.plan.restores_images() && self.witness.may_rename.contains(&disk);
             let is_whole = status.voting
+                && !may_be_accused
                 && status.current
                 && loss.latent.is_none()
                 && durable_slot(id) >= loss.needs_slot;
             if is_whole {
                 self.env.note(id, "is whole again", format_args!(""));
+                self.witness.may_rename.remove(&disk);
             }
             !is_whole
         });

@@ -47,3 +47,16 @@ fn a_chain_answers_although_its_end_keeps_jumping_to_round_trips_of_six_seconds(
     let case = Case::at_rate(20.0).fault(0.0, FOR_GOOD, chain);
     expect_answers_while_syd_jumps("the end of a chain jumps", case, 40.0);
 }
+
+/// The slowest majority of the reference network, for which the handshake takes longest.
+#[test]
+fn a_majority_that_has_rebooted_commits_soon_after_the_grace() {
+    let run = Case::at_rate(100.0)
+        .fault(0.0, 1.0, "kind = 'reboot', sites = ['gru', 'sin', 'syd', 'fra']")
+        .fault(0.0, FOR_GOOD, "kind = 'reboot', sites = ['iad', 'sjc', 'lhr']")
+        .play(15.0);
+    let first_answer =
+        run.due_in(1.0..2.0).map(|append| append.due.saturating_add(append.wait())).min().unwrap();
+    let stall_ms = (first_answer - run.due_in(1.0..2.0).map(|append| append.due).min().unwrap()) / 1_000;
+    assert!((7_000..8_300).contains(&stall_ms), "the stall took {stall_ms} ms");
+}

@@ -1,6 +1,6 @@
 //! A majority of five is moved, and an operator vouches for it.
 
-use super::reboots::{Machine, boot, work};
+use super::reboots::{Machine, boot, work, work_over};
 use super::*;
 use crate::identity::DiskState::{Moved, Proven};
 use crate::wal::vouch_record;
@@ -68,6 +68,59 @@ fn late_statuses_of_stopped_processes_do_not_make_a_vouched_disk_give_up() {
         work(&mut machines, ms(1_000));
         assert!(machines[0].agreement.is_moving() && !machines[0].agreement.is_unprovable());
     }
+}
+
+/// Member 4 runs on while the first three are moved, and their old processes' statuses are slow to reach it.
+#[test]
+fn a_replica_that_a_move_left_running_raises_no_alert_of_a_fork() {
+    let mut founders = founders();
+    let mut machines = staging(&founders);
+    machines.push(founders.remove(4));
+    for number in 1_000..1_005 {
+        for (id, stopped) in (0..).zip(&founders[..3]).skip(1) {
+            machines[3].agreement.hear(Status { run: stopped.agreement.run(), number, ..status(id, 1) });
+        }
+        work_over(&mut machines, ms(1_000), |from, to| from.max(to) < 4 || from.min(to) == 0);
+        assert!(machines.iter().all(|machine| machine.agreement.diverged().next().is_none()));
+    }
+    work(&mut machines, ms(2_000));
+    assert!(machines[3].agreement.is_unprovable());
+}
+
+/// The word was for one move. The disks that it has moved do not start with one that was away, however often they restart.
+#[test]
+fn an_operators_word_lets_a_disk_start_with_any_peers_only_once() {
+    let founders = founders();
+    let mut machines = staging(&founders);
+    machines[2] = restarted(&founders[3]);
+    for _ in 0..3 {
+        (0..2).for_each(|index| machines[index] = restarted(&machines[index]));
+        assert!(!is_anyone_voting(&mut machines) && machines[2].log() == ["shared"]);
+    }
+    // Nor does a second word join them to a disk that has had only one.
+    (0..2).for_each(|index| machines[index] = vouched(&machines[index]));
+    machines[2] = vouched(&machines[2]);
+    assert!(!is_anyone_voting(&mut machines) && machines[2].log() == ["shared"]);
+}
+
+/// Of seven, a chain: staging's volume, two folders that never ran, and a replica that was away. The volume starts last, and
+/// its neighbour's next hellos are slow.
+#[test]
+fn nor_does_a_hello_that_a_second_such_folder_sent_before_it_heard_of_staging() {
+    let start = |me, records: &[Bytes]| boot(me, 7, records, Proven, GRACE);
+    let vouched = |me| start(me, &[vouch_record(77)]);
+    let mut staging = [0, 4, 5, 6].map(vouched);
+    work(&mut staging, ms(2_000));
+    assert!(!staging[0].agreement.is_moving());
+    let mut machines = [start(0, &staging[0].wal), vouched(1), vouched(2), start(3, &[])];
+    let is_chained = |from: u32, to| from.abs_diff(to) == 1;
+    work_over(&mut machines, ms(3_000), |from, to| is_chained(from, to) && from.min(to) > 0);
+    work_over(&mut machines, ms(1_000), |from, to| is_chained(from, to) && (from, to) != (1, 2));
+    work_over(&mut machines, ms(5_000), is_chained);
+    assert!(!machines.iter().any(|machine| machine.agreement.is_verified()));
+    machines[3] = vouched(3);
+    work_over(&mut machines, ms(10_000), is_chained);
+    assert!(machines.iter().all(|machine| machine.agreement.is_verified()));
 }
 
 #[test]

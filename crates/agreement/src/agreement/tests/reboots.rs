@@ -27,7 +27,7 @@ pub fn work(machines: &mut [Machine], time: Duration) {
 }
 
 /// Runs them with the plainest strategy, and gives each the batches of its neighbours. Tunnels carry all other messages.
-fn work_over(machines: &mut [Machine], time: Duration, is_linked: impl Fn(u32, u32) -> bool + Copy) {
+pub fn work_over(machines: &mut [Machine], time: Duration, is_linked: impl Fn(u32, u32) -> bool + Copy) {
     for _ in 0..time.as_millis() / 50 {
         let mut batches = Vec::new();
         for Machine { agreement, wal } in machines.iter_mut() {
