@@ -224,6 +224,8 @@ pub(crate) struct Report {
     pub results: Option<ResultsHash>,
     /// Its WAL has worked since it applied this slot.
     pub synced_slot: u64,
+    /// It votes in no slot up to this one.
+    pub settled_slot: u64,
     pub vote_counts: Vec<(DiskId, VoteCount)>,
 }
 

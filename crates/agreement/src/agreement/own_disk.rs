@@ -133,14 +133,18 @@ impl Agreement {
         self.vote_counts.trim(|id| self.history.applied().is_member(id));
     }
 
-    /// How many voters have told us that the disk that our members name for them will not vote again.
+    /// How many voters have told us that the disk that our members name for them will not vote again, or not in a slot that
+    /// we still need.
     fn lost_voters(&self) -> usize {
+        let furthest = self.claims().map(|status| status.applied).fold(self.applied().slot, u64::max);
         let is_lost = |(id, disk): &(MemberId, DiskId)| {
             // One that is ahead of us may be on a disk that later members name.
             let status = self.peers.status(*id).filter(|status| status.applied <= self.applied().slot);
             self.handshakes.is_in_doubt(*id)
                 || self.handshakes.idle_disk_of(*id).is_some_and(|idle| idle != *disk)
                 || status.is_some_and(|status| status.disk != *disk && !status.voting)
+                // It has dropped its registers for slots that only its store had, and has lost that store.
+                || (status.is_some() && self.peers.get(*id).is_some_and(|it| it.report.settled_slot > furthest))
         };
         self.members().voters().filter(is_lost).count()
     }

@@ -158,6 +158,7 @@ impl Agreement {
             coverage,
             results: self.store.results.latest(),
             synced_slot: self.synced_slot(),
+            settled_slot: self.settled(),
             vote_counts,
         };
         self.peers.broadcast(&encode_at(self.wal.cluster_version, &Message::Report(report)));

@@ -118,6 +118,15 @@ fn all_voters_are_enough_as_a_chain_and_one_that_says_that_it_is_old_is_not_wait
 }
 
 #[test]
+fn a_voter_that_has_lost_the_only_store_with_a_slot_that_it_has_retired_is_not_waited_for() {
+    let mut machines = [0, 1, 2].map(|id| boot(id, 3, &[], Rebooted, Duration::MAX));
+    let retired = crate::cut::LogPoint { slot: 1, ..Default::default() };
+    machines[2].agreement.retirement = crate::retirement::Retirement::new(retired, 0);
+    work(&mut machines, ms(10_000));
+    assert!(are_proven(&machines[..2]));
+}
+
+#[test]
 fn a_rebooted_majority_goes_on_after_the_grace_and_says_so() {
     for voters in [3, 5, 7, 9, 13] {
         let mut machines: Vec<_> =
