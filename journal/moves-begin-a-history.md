@@ -23,7 +23,7 @@ second-hand support.
 | Compare the store's hash chain in the handshake | The handshake must speak for slots that a full or stuck store has not applied. |
 
 **Wrong guesses.** Release 0.1.0 took one peer's word that a majority works without a disk, once that peer's statuses were 1.75 s younger than the disk's process. In seed 9175, with round trips of a second, the
-last statuses of the stopped majority outlasted that, and a vouched disk emptied itself. Now that majority must answer the new process itself, which is also quicker. One peer's word counts only if it lasts for 10 s.
+last statuses of the stopped majority outlasted that, and a vouched disk emptied itself. Now that majority must answer the new process itself, which is also quicker. One peer's word counted only if it lasted for 10 s, [which was wrong too](bugs/false-fork-after-a-move.md).
 
 An empty disk fits any side, and at first "empty" meant "has not voted". In seed 155 two emptied replicas voted before their stores were filled, fell back to the founding side, were told that they
 had missed the move, and emptied themselves again, for ever. The WAL now says that a disk has never had a place in a log.

@@ -43,10 +43,9 @@ pub(crate) struct Knowledge<'a> {
     pub is_informed: bool,
     /// The sender says that our disk is old, although it is proven.
     pub is_slandered: bool,
-    /// A majority of the voters is voting without the sender, as far as we can hear.
+    /// A majority of the voters is voting without the sender. They have all answered us since we met the sender's process, so
+    /// no operator had stopped and moved them by then.
     pub has_majority_without_sender: bool,
-    /// They have all answered us since we met the sender's process, so no operator has stopped and moved them.
-    pub has_majority_beside_sender: bool,
     pub is_in_doubt: bool,
 }
 
@@ -76,7 +75,6 @@ impl Knowledge<'_> {
 
         let logs_differ = descent == Some(Descent::Foreign);
         let has_moved_alone = is_spare
-            && self.has_majority_beside_sender
             && matches!(hello.side, Side::After { id: Some(_), .. })
             && descent.is_none()
             && !self.side.fits(hello.side);

@@ -26,21 +26,14 @@ const HELLO_INTERVAL: Duration = Duration::from_millis(100);
 /// Where the evidence for our log is thin, the other voters get this long after our start to bring more.
 const OBJECTION_WAIT: Duration = Duration::from_secs(2);
 
-/// One peer's word that a majority works without us must last this long. It may rest on late statuses of processes that have stopped.
-const SECOND_HAND_WAIT: Duration = Duration::from_secs(10);
-
 /// Our handshake with the latest process of one peer.
 #[derive(Debug, Default)]
 struct Handshake {
     /// Its latest hello, with an `answer` only if that is to this process of ours.
     hello: Option<Hello>,
-    /// When its first hello came, and its latest.
+    /// When its first hello came, and how many we had sent by then.
     met_at: Duration,
-    heard_at: Duration,
-    /// How many hellos we had sent when its first came.
     met_after: u64,
-    /// Since when each of its hellos has said that a majority works without us.
-    spare_since: Option<Duration>,
     ours: Judgement,
     /// One of us has compared the logs.
     is_compared: bool,
@@ -115,7 +108,7 @@ pub(crate) struct Handshakes {
     is_verified: bool,
     side: Side,
     is_in_doubt: bool,
-    /// How many hellos we had sent when we last met a peer of another history. We then ask all the others whether they still run.
+    /// How many hellos we had sent when we last met a peer that is in doubt, or of another history. We then ask all the others whether they still run.
     met_outsider_after: Option<u64>,
     peers: BTreeMap<MemberId, Handshake>,
     /// Tests of other parts count every peer as met.
@@ -191,18 +184,11 @@ impl Handshakes {
     }
 
     /// The peers that say that a majority works without us, while our disk is in doubt or of another history than theirs.
-    ///
-    /// That majority must say so itself, in answers to this very process, or else one of it must go on saying so.
     fn dismissals(&self) -> impl Iterator<Item = &Handshake> {
         let peers = self.peers.values().filter(|peer| peer.theirs().is_spare && !peer.has_diverged());
         let peers = peers.filter(|peer| self.is_in_doubt || !peer.fits(self.side));
-        peers.clone().filter(move |peer| {
-            let voters = peer.hello.as_ref().map_or(&[][..], |hello| &hello.voters);
-            let hellos = peers.clone().filter_map(|other| other.hello.as_ref());
-            2 * hellos.filter(|hello| voters.contains(&hello.disk)).count() > voters.len()
-                || (peer.spare_since.is_some_and(|since| peer.heard_at >= since + SECOND_HAND_WAIT)
-                    && peer.is_credible_among(peers.clone().count()))
-        })
+        let count = peers.clone().count();
+        peers.filter(move |peer| peer.is_credible_among(count))
     }
 
     /// The history that we should join with our store and under a new disk ID, since a peer there has checked our log.
@@ -298,8 +284,7 @@ impl Handshakes {
         if peer.hello.is_none() {
             (peer.met_at, peer.met_after) = (now, self.hellos);
         }
-        (peer.hello, peer.heard_at) = (Some(hello), now);
-        peer.spare_since = peer.theirs().is_spare.then(|| peer.spare_since.unwrap_or(now));
+        peer.hello = Some(hello);
         peer.is_compared |= peer.ours.finding.is_compared || peer.theirs().is_compared;
         let has_answered = peer.hello.as_ref().is_some_and(|hello| hello.answer.is_some());
         peer.knows_us |= has_answered && peer.is_compared && !peer.has_diverged();
@@ -331,8 +316,8 @@ impl Handshakes {
         members: &Members,
     ) {
         (self.side, self.is_in_doubt) = (side, is_in_doubt);
-        let outsiders =
-            self.peers.values().filter(|peer| peer.side().is_some_and(|theirs| !theirs.fits(side)));
+        let is_outsider = |hello: &Hello| hello.is_in_doubt || !hello.side.fits(side);
+        let outsiders = self.peers.values().filter(|peer| peer.hello.as_ref().is_some_and(is_outsider));
         self.met_outsider_after = outsiders.map(|peer| peer.met_after).max();
         self.is_verified =
             !is_in_doubt && (self.is_verified || self.has_enough_support(now, own_disk, members));

@@ -70,8 +70,7 @@ impl Agreement {
             voting: self.claims().filter(|status| status.voting).filter_map(count).chain(own).collect(),
             is_informed: self.applied().known && self.may_vote(),
             is_slandered: is_slandered && (!hello.is_proven || self.has_majority_without(from)),
-            has_majority_without_sender: self.has_majority_without(from),
-            has_majority_beside_sender: self.has_majority_among(|id| {
+            has_majority_without_sender: self.has_majority_among(|id| {
                 id != from && (id == self.me() || self.handshakes.has_run_beside(id, from, hello.process))
             }),
             // Either our disk is old or the sender is a clone, so it must not have our support while we find out which.

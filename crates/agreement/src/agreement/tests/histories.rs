@@ -62,7 +62,7 @@ fn late_statuses_of_stopped_processes_do_not_make_a_vouched_disk_give_up() {
     let mut machines = founders();
     let stopped = Vec::from_iter(machines.drain(1..3));
     machines[0] = vouched(&machines[0]);
-    for number in 1_000..1_005 {
+    for number in 1_000..1_030 {
         let late = Status { run: stopped[0].agreement.run(), number, ..status(1, 1) };
         machines[1..].iter_mut().for_each(|stayed| stayed.agreement.hear(late.clone()));
         work(&mut machines, ms(1_000));
