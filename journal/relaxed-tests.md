@@ -643,6 +643,6 @@ The deleted unit tests of stamps, lineage, rolls, epochs, expiry and `vouch`'s c
 | `may_rename` was never cleared, and excused a doubt | It ends when the replica is whole again, and a whole disk in doubt always fails the run. A restored machine counts as lost until every peer has been in touch with it. |
 | The anchor was synced before each stop, and no witness met a finite grace | [Both are played](rebooted-voters.md). |
 | The chain with slow hellos, and the word that is spent | Both tests are back under their names, on today's rules. |
-| The test that played up to 9,100 seeds | It plays 200. Half of them cut every link before the copy and stop the twin after one slot, and the case must come five times. |
+| The test that played up to 9,100 seeds | It plays 150. In 50, every link is cut before the copy, and the twin only restarts and settles one slot. The case must come ten times, and came 38 times. A twin that rebooted gave it in 7 seeds of 100, since its change of members was mostly decided at the same moment. |
 
 Still as above: the lab's and the player's `power_loss` keeps the boot's ID, and the player's founders start proven. A replica that a clone has accused may give up its data, since it is in doubt like any old disk.

@@ -160,14 +160,13 @@ fn no_disk_from_a_copy_that_only_settled_its_open_slots_passes_for_ours() {
             ..plan
         }
     };
-    let brief = (7_800..7_900).map(Plan::from_seed).map(split);
+    let brief = (7_900..7_950).map(Plan::from_seed).map(split);
     let tally = keeps_every_promise((7_500..7_600).map(Plan::from_seed).chain(brief));
-    println!("{tally:?}");
     for what in [
         "starts on a twin's disk that has only settled the open slots",
         "gives up data that nobody can check",
     ] {
-        assert!(tally.get(what).is_some_and(|count| *count >= 5), "too seldom: a replica {what}; {tally:?}");
+        assert!(tally.get(what).is_some_and(|count| *count >= 10), "too seldom: a replica {what}; {tally:?}");
     }
 }
 

@@ -144,6 +144,10 @@ impl World {
 
         let mut present = [restored, missing].concat();
         self.heal(&present, Shape::Mesh);
+        // One append at each is enough to fork the log, and seconds of load would take long to play.
+        self.loaded = false;
+        self.run_for(4 * self.env.plan.pace());
+        self.probe(&present, &mut Default::default());
         let absence = self.env.up_to(grace - self.env.plan.pace() * WITNESS_PACES);
         self.run_for(absence);
         self.env.note(witness, "returns as a witness", format_args!(""));
@@ -157,8 +161,7 @@ impl World {
                 world.probe(sound, &mut probes)
             });
         } else {
-            self.loaded = false;
-            self.run_for(2 * grace);
+            self.run_for(grace + grace / 2);
         }
         self.prove_every_machine();
     }
