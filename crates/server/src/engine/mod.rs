@@ -213,6 +213,7 @@ impl Engine {
         let address = config.peer_listen_address()?;
         let (transport, requests) =
             Transport::start(address, &credentials, deliver).map_err(cannot_open_peer_port)?;
+        folder.take_over(config, &anchor)?;
 
         let shared = Arc::new(Shared {
             name: config.name.clone(),
