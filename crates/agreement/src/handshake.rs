@@ -169,6 +169,11 @@ impl Handshakes {
             .is_some_and(|peer| (peer.is_compared || has_answered(peer)) && !peer.has_diverged())
     }
 
+    /// Whether this peer's latest hello is an answer to this very process.
+    pub fn has_answered(&self, id: MemberId) -> bool {
+        self.peers.get(&id).is_some_and(|peer| peer.has_answered_after(0)) || self.is_waived_for(id)
+    }
+
     pub fn is_in_doubt(&self, id: MemberId) -> bool {
         self.peers.get(&id).and_then(|peer| peer.hello.as_ref()).is_some_and(|hello| hello.is_in_doubt)
     }

@@ -87,7 +87,7 @@ fn machines_that_are_restored_from_images_lose_nothing_if_the_wait_is_endless() 
     for what in ["is restored from an image", "is restored under the default grace", "returns as a witness"] {
         assert!(tally.get(what).is_some_and(|count| *count >= 50), "too seldom: a replica {what}; {tally:?}");
     }
-    assert!(tally["is rolled back by less than its anchor has lost"] >= 3, "{tally:?}");
+    assert!(tally["is rolled back by less than its anchor has lost"] >= 20, "{tally:?}");
 }
 
 #[test]

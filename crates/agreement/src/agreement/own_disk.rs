@@ -146,7 +146,8 @@ impl Agreement {
                 // It has dropped its registers for slots that only its store had, and has lost that store.
                 || (status.is_some() && self.peers.get(*id).is_some_and(|it| it.report.settled_slot > furthest))
         };
-        self.members().voters().filter(is_lost).count()
+        // A late message may be from before that voter was repaired, and went on to witness the votes that we have lost.
+        self.members().voters().filter(|(id, _)| self.handshakes.has_answered(*id)).filter(is_lost).count()
     }
 
     /// Writes down a move that the log has applied.

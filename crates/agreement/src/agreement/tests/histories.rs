@@ -1,6 +1,6 @@
 //! A majority of five is moved, and an operator vouches for it.
 
-use super::reboots::{Machine, boot, work, work_over};
+use super::reboots::{Machine, boot, work, work_directly};
 use super::*;
 use crate::identity::DiskState::{Moved, Proven};
 use crate::wal::vouch_record;
@@ -80,7 +80,7 @@ fn a_replica_that_a_move_left_running_raises_no_alert_of_a_fork() {
         for (id, stopped) in (0..).zip(&founders[..3]).skip(1) {
             machines[3].agreement.hear(Status { run: stopped.agreement.run(), number, ..status(id, 1) });
         }
-        work_over(&mut machines, ms(1_000), |from, to| from.max(to) < 4 || from.min(to) == 0);
+        work_directly(&mut machines, ms(1_000), |from, to| from.max(to) < 4 || from.min(to) == 0);
         assert!(machines.iter().all(|machine| machine.agreement.diverged().next().is_none()));
     }
     work(&mut machines, ms(2_000));
@@ -114,12 +114,12 @@ fn nor_does_a_hello_that_a_second_such_folder_sent_before_it_heard_of_staging() 
     assert!(!staging[0].agreement.is_moving());
     let mut machines = [start(0, &staging[0].wal), vouched(1), vouched(2), start(3, &[])];
     let is_chained = |from: u32, to| from.abs_diff(to) == 1;
-    work_over(&mut machines, ms(3_000), |from, to| is_chained(from, to) && from.min(to) > 0);
-    work_over(&mut machines, ms(1_000), |from, to| is_chained(from, to) && (from, to) != (1, 2));
-    work_over(&mut machines, ms(5_000), is_chained);
+    work_directly(&mut machines, ms(3_000), |from, to| is_chained(from, to) && from.min(to) > 0);
+    work_directly(&mut machines, ms(1_000), |from, to| is_chained(from, to) && (from, to) != (1, 2));
+    work_directly(&mut machines, ms(5_000), is_chained);
     assert!(!machines.iter().any(|machine| machine.agreement.is_verified()));
     machines[3] = vouched(3);
-    work_over(&mut machines, ms(10_000), is_chained);
+    work_directly(&mut machines, ms(10_000), is_chained);
     assert!(machines.iter().all(|machine| machine.agreement.is_verified()));
 }
 

@@ -27,7 +27,21 @@ pub fn work(machines: &mut [Machine], time: Duration) {
 }
 
 /// Runs them with the plainest strategy, and gives each the batches of its neighbours. Tunnels carry all other messages.
-pub fn work_over(machines: &mut [Machine], time: Duration, is_linked: impl Fn(u32, u32) -> bool + Copy) {
+fn work_over(machines: &mut [Machine], time: Duration, is_linked: impl Fn(u32, u32) -> bool + Copy) {
+    play(machines, time, is_linked, |_, _| true);
+}
+
+/// The same while there are no tunnels yet.
+pub fn work_directly(machines: &mut [Machine], time: Duration, is_linked: impl Fn(u32, u32) -> bool + Copy) {
+    play(machines, time, is_linked, is_linked);
+}
+
+fn play(
+    machines: &mut [Machine],
+    time: Duration,
+    is_linked: impl Fn(u32, u32) -> bool + Copy,
+    reaches: impl Fn(u32, u32) -> bool + Copy,
+) {
     for _ in 0..time.as_millis() / 50 {
         let mut batches = Vec::new();
         for Machine { agreement, wal } in machines.iter_mut() {
@@ -53,7 +67,7 @@ pub fn work_over(machines: &mut [Machine], time: Duration, is_linked: impl Fn(u3
             }
         }
         let mut agreements: Vec<_> = machines.iter_mut().map(|machine| &mut machine.agreement).collect();
-        let synced = exchange_over(&mut agreements, 1, |_, _| true);
+        let synced = exchange_over(&mut agreements, 1, reaches);
         machines.iter_mut().zip(synced).for_each(|(machine, records)| machine.wal.extend(records));
     }
 }
@@ -124,6 +138,19 @@ fn a_voter_that_has_lost_the_only_store_with_a_slot_that_it_has_retired_is_not_w
     machines[2].agreement.retirement = crate::retirement::Retirement::new(retired, 0);
     work(&mut machines, ms(10_000));
     assert!(are_proven(&machines[..2]));
+}
+
+/// That voter may have been repaired since, and be the only witness of the votes that a restored machine has lost.
+#[test]
+fn a_late_hello_from_a_disk_that_was_in_doubt_does_not_end_the_wait_for_its_voter() {
+    let mut earlier = boot(2, 3, &[], DiskState::Old, Duration::MAX).agreement;
+    earlier.play(|_| {});
+    let mut machines = [0, 1].map(|id| boot(id, 3, &[], Rebooted, Duration::MAX));
+    for (to, hello) in earlier.take_hellos() {
+        machines[to.0 as usize].agreement.handle_message(NOW, MemberId(2), &hello).unwrap();
+    }
+    work(&mut machines, ms(10_000));
+    assert!(have_decided_nothing(&machines));
 }
 
 #[test]
