@@ -301,6 +301,7 @@ or client, and T is a fault of the tests. Those without a letter were found whil
 - [A majority waited for batches that a deaf peer would never send](bugs/unsent-at-a-deaf-owner.md)
 - [The last member of a cluster deleted its damaged store](bugs/last-member-deleted-its-store.md)
 - [A copy whose round took over a minute never ended under load](bugs/long-round-never-exact.md)
+- [A client behind a load balancer stayed with a replica that was cut off](bugs/stuck-behind-a-balancer.md)
 - [A large error lost its code](bugs/errors-overflowed-the-trailers.md)
 - [A read ended at one node that lacked the data](bugs/reads-ended-at-a-node-that-lacked-them.md)
 - [Replicas claimed to serve while nothing could commit](bugs/serving-while-nothing-commits.md)

@@ -112,7 +112,7 @@ func watchFiles(ctx context.Context, current *security, config *tls.Config) {
 func (l *link) leaveOnceRenewed(ctx context.Context, old *connection) {
 	for rest(ctx, limits.CredentialsInterval) {
 		// The links take turns, so that the others carry the calls meanwhile.
-		if l.security.Load() != old.credentials && rest(ctx, time.Duration(l.replica)*limits.Redial) && l.isAnswered(ctx) {
+		if l.security.Load() != old.credentials && rest(ctx, time.Duration(l.replica)*limits.Redial) && l.probe(ctx) != nil {
 			old.hangUp(errRenewed)
 		}
 	}

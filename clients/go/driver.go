@@ -92,6 +92,12 @@ func (d *driver) showRoutes() {
 	}
 }
 
+func (d *driver) isFavouriteServing() bool {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return !d.router.Prospect(d.router.Favourite()).IsFailing
+}
+
 func (d *driver) wishForQUIC(replica int) {
 	d.mu.Lock()
 	defer d.mu.Unlock()

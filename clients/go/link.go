@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc"
@@ -23,6 +24,7 @@ var (
 	errHandshake = errors.New("no answer to the handshake")
 	errOvertaken = errors.New("a later handshake was answered first")
 	errRenewed   = errors.New("it has new credentials")
+	errStranded  = errors.New("another replica serves at this address")
 )
 
 // link keeps one pipeline open to one replica, for as long as the client lives.
@@ -39,7 +41,8 @@ type connection struct {
 	credentials *credentials.TransportCredentials
 	hangUp      context.CancelCauseFunc
 	woken       chan struct{}
-	peer        string // The address that the name led to.
+	peer        string      // The address that the name led to.
+	isServing   atomic.Bool // By its latest pulse.
 
 	mu    sync.Mutex
 	queue []*pb.PipelineRequest // Bounded by the router, which hangs up on a replica that confirms nothing.
@@ -117,21 +120,39 @@ func (l *link) tryAfresh(ctx context.Context, slow *connection) {
 		case <-ctx.Done():
 			return
 		}
-		if l.isAnswered(ctx) {
+		if l.probe(ctx) != nil {
 			slow.hangUp(errOvertaken)
 		}
 	}
 }
 
-// isAnswered makes one short attempt to connect, and hangs up again.
-func (l *link) isAnswered(ctx context.Context) bool {
+// probe makes one short attempt to connect, and hangs up again. It returns the first pulse, or nil.
+func (l *link) probe(ctx context.Context) (pulse *pb.Pulse) {
 	attempt, cancel := context.WithTimeout(ctx, limits.ConnectionPatience)
 	defer cancel()
-	err := l.connect(attempt, func(ctx context.Context, c *connection) error {
-		_, _, _, err := l.open(ctx, c)
+	err := l.connect(attempt, func(ctx context.Context, c *connection) (err error) {
+		_, pulse, _, err = l.open(ctx, c)
 		return err
 	})
-	return err == nil && ctx.Err() == nil
+	if err != nil || ctx.Err() != nil {
+		return nil
+	}
+	return pulse
+}
+
+// leaveIfStranded is for an address that is a load balancer's, or a name of several replicas. While neither this
+// connection nor any other serves, it tries new ones, and ends this one once another leads to a replica that does.
+func (l *link) leaveIfStranded(ctx context.Context, c *connection, cluster uint64) {
+	isStranded := func() bool { return !c.isServing.Load() && !l.driver.isFavouriteServing() }
+	for pause := limits.Redial; rest(ctx, pause/2+rand.N(pause)); {
+		if !isStranded() {
+			pause = limits.Redial
+		} else if pulse := l.probe(ctx); pulse.GetServing() && pulse.Cluster == cluster && isStranded() {
+			c.hangUp(errStranded)
+		} else {
+			pause = min(2*pause, limits.StrandedPauseMax)
+		}
+	}
 }
 
 func (l *link) listen(ctx context.Context, c *connection) error {
@@ -152,6 +173,8 @@ func (l *link) listen(ctx context.Context, c *connection) error {
 	}
 	go c.pump(ctx, pipeline)
 	go l.leaveOnceRenewed(ctx, c)
+	c.isServing.Store(pulse.Serving)
+	go l.leaveIfStranded(ctx, c, pulse.Cluster)
 	go l.keepQUIC(ctx, c, pulse.Cluster)
 	for {
 		response := &pb.PipelineResponse{}
@@ -161,6 +184,7 @@ func (l *link) listen(ctx context.Context, c *connection) error {
 		if err := l.driver.history.admit(response.Mark); err != nil {
 			return err
 		}
+		c.isServing.Store(response.Pulse.GetServing())
 		l.driver.handleResponse(l.replica, response)
 	}
 }
@@ -220,7 +244,7 @@ func dial(ctx context.Context, address string) (net.Conn, error) {
 	defer cancel()
 	results := make(chan result)
 	attempt := func(timeout time.Duration) {
-		socket, err := (&net.Dialer{Timeout: timeout}).DialContext(ctx, "tcp", address)
+		socket, err := dialAny(ctx, address, timeout)
 		if err != nil && timeout > 0 {
 			return
 		}
@@ -242,4 +266,22 @@ func dial(ctx context.Context, address string) (net.Conn, error) {
 		case <-time.After(limits.Redial):
 		}
 	}
+}
+
+// dialAny tries a name's addresses in random order. In a fixed one, a first address that is silent or cannot commit
+// would hide the others. A timeout of 0 is none.
+func dialAny(ctx context.Context, address string, timeout time.Duration) (socket net.Conn, err error) {
+	if timeout > 0 {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, timeout)
+		defer cancel()
+	}
+	host, port, _ := net.SplitHostPort(address) // New has checked it.
+	found, err := net.DefaultResolver.LookupHost(ctx, host)
+	for _, index := range rand.Perm(len(found)) {
+		if socket, err = new(net.Dialer).DialContext(ctx, "tcp", net.JoinHostPort(found[index], port)); err == nil {
+			break
+		}
+	}
+	return socket, err
 }

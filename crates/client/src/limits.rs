@@ -79,6 +79,8 @@ pub const BACKOFF_MAX: Duration = ms(500);
 pub const CONNECTION_PATIENCE: Duration = ms(4_000);
 /// Between fresh attempts to open a socket, while the first is still under way.
 pub const REDIAL: Duration = ms(1_000);
+/// While no replica serves, each link looks for another behind its address. Its pauses double from `REDIAL` up to this.
+pub const STRANDED_PAUSE_MAX: Duration = Duration::from_secs(8);
 /// How often the folder of credentials is read again.
 pub const CREDENTIALS_INTERVAL: Duration = Duration::from_secs(1);
 /// An identity unused for this long is replaced, since the cluster may have forgotten it.

@@ -79,6 +79,8 @@ const (
 	ConnectionPatience = 4 * time.Second
 	// Between fresh attempts to open a socket, while the first is still under way.
 	Redial = time.Second
+	// StrandedPauseMax bounds the pauses, which double from Redial, between tries for a replica that serves.
+	StrandedPauseMax = 8 * time.Second
 	// CredentialsInterval is how often the folder of credentials is read again.
 	CredentialsInterval = time.Second
 	// How long a call is tried, unless the caller says otherwise.

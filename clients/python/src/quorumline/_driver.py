@@ -24,6 +24,8 @@ CHANNEL_OPTIONS = [
     ("grpc.enable_retries", False),
     # Otherwise a new channel would inherit the last one's socket, or its back-off.
     ("grpc.use_local_subchannel_pool", True),
+    # In a fixed order, a name's first address would hide the others while it is silent or cannot commit.
+    ("grpc.service_config", '{"loadBalancingConfig": [{"pick_first": {"shuffleAddressList": true}}]}'),
 ]
 
 
@@ -35,6 +37,7 @@ class _GarbledError(Exception):
 class Connection:
     channel: grpc.aio.Channel
     is_quic: bool = False
+    is_serving: bool = False  # By its latest pulse.
     pipeline: Any = None
     # Bounded by the router, which hangs up on a replica that does not confirm what it was sent.
     queue: asyncio.Queue[PipelineRequest] = field(default_factory=asyncio.Queue)
@@ -172,7 +175,11 @@ class Driver:
             async with self._channel(self._addresses[replica]) as channel:
                 listener = self._loop.create_task(self._listen(replica, Connection(channel), patience))
                 self._listeners[replica] = listener
-                leaving = self._loop.create_task(self._leave_once_renewed(replica, self._security.tls))
+                leavers = (
+                    self._leave_once_renewed(replica, self._security.tls),
+                    self._leave_if_stranded(replica),
+                )
+                leaving = [self._loop.create_task(leaver) for leaver in leavers]
                 try:
                     self._troubles[replica] = await listener
                     patience = limits.CONNECTION_PATIENCE
@@ -182,9 +189,11 @@ class Driver:
                 except asyncio.CancelledError:
                     if self._links[replica].cancelling():
                         raise
-                    self._troubles[replica] = "it has new credentials" if leaving.done() else "it fell silent"
+                    has_left = any(task.done() for task in leaving)
+                    self._troubles[replica] = "it is being dialled again" if has_left else "it fell silent"
                 finally:
-                    leaving.cancel()
+                    for task in leaving:
+                        task.cancel()
                 if self.connections[replica]:
                     self.router.handle_disconnected(replica)
                     self._show(replica, None)
@@ -212,7 +221,7 @@ class Driver:
                 return "it sent no pulse"
             if self.cluster not in (0, pulse.cluster):
                 return f"it belongs to cluster {pulse.cluster:016x}, and this session to {self.cluster:016x}"
-            self.cluster = pulse.cluster
+            self.cluster, connection.is_serving = pulse.cluster, pulse.serving
             self._note(pulse)
             self._show(replica, connection)
             now = self.router_time()
@@ -220,6 +229,7 @@ class Driver:
             async for response in responses:
                 if not self.history.admits(response.mark):
                     return OTHER_HISTORY
+                connection.is_serving = response.pulse.serving
                 self._note(response.pulse)
                 self.router.handle_response(self.router_time(), replica, response)
             return "it closed the connection"
@@ -239,7 +249,7 @@ class Driver:
         while patience > limits.CONNECTION_PATIENCE:
             await asyncio.sleep(next_at - self.now())
             next_at = self.now() + limits.CONNECTION_PATIENCE
-            if await self._is_answered(replica) and not limit.expired():
+            if (await self._probe(replica)).cluster and not limit.expired():
                 return limit.reschedule(self.now())
 
     async def _leave_once_renewed(self, replica: int, tls: grpc.ChannelCredentials | None) -> None:
@@ -249,19 +259,44 @@ class Driver:
             if self._security.tls is not tls:
                 # The links take turns, so that the others carry the calls meanwhile.
                 await asyncio.sleep(replica * limits.CREDENTIALS_INTERVAL)
-                if await self._is_answered(replica):
+                if (await self._probe(replica)).cluster:
                     self._listeners[replica].cancel()
                     return
 
-    async def _is_answered(self, replica: int) -> bool:
-        """Makes one short attempt to connect, and hangs up again."""
+    async def _leave_if_stranded(self, replica: int) -> None:
+        """An address may be a load balancer's, or a name of several replicas.
+
+        So while no connection serves, this tries new ones, and hangs up once one of them does.
+        """
+
+        def is_stranded() -> bool:
+            connection, favourite = self.connections[replica], self.router.prospect(self.router.favourite)
+            return connection is not None and not connection.is_serving and favourite.is_failing
+
+        pause = limits.REDIAL
+        while True:
+            await asyncio.sleep(pause * random.uniform(0.5, 1.5))
+            if not is_stranded():
+                pause = limits.REDIAL
+            elif (
+                (pulse := await self._probe(replica)).serving
+                and pulse.cluster == self.cluster
+                and is_stranded()
+            ):
+                self._listeners[replica].cancel()
+                return
+            else:
+                pause = min(2 * pause, limits.STRANDED_PAUSE_MAX)
+
+    async def _probe(self, replica: int) -> Pulse:
+        """Makes one short attempt to connect, and hangs up again. The pulse is empty if none has come."""
         with suppress(TimeoutError, grpc.aio.AioRpcError, _GarbledError):
             limit = asyncio.timeout(limits.CONNECTION_PATIENCE)
             async with self._channel(self._addresses[replica]) as channel, limit:
                 connection = Connection(channel)
                 connection.open(self.history)
-                return bool((await anext(connection.responses(), PipelineResponse())).pulse.cluster)
-        return False
+                return (await anext(connection.responses(), PipelineResponse())).pulse
+        return Pulse()
 
     async def _keep_quic(self, replica: int) -> None:
         address = self._addresses[replica]

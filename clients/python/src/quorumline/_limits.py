@@ -29,6 +29,8 @@ CONNECTION_PATIENCE = router.CONNECTION_PATIENCE / router.SECOND
 
 # How long a call is tried, unless the caller says otherwise.
 PATIENCE = 20.0
+# While no replica serves, each link looks for another behind its address. Its pauses double up to this.
+STRANDED_PAUSE_MAX = 8.0
 # How often the folder of credentials is read again.
 CREDENTIALS_INTERVAL = 1.0
 # An identity unused for this long is replaced, since the cluster may have forgotten it.

@@ -175,8 +175,16 @@ pub fn spawn(endpoints: Vec<(String, Endpoint)>, session: Session, is_follower: 
         senders.push(sender);
         let quic_until = quic_until[replica].subscribe();
         tasks.spawn(
-            Link { replica, address, endpoint, quic_until, history: history.clone(), driver: inputs.clone() }
-                .run(),
+            Link {
+                replica,
+                address,
+                endpoint,
+                quic_until,
+                history: history.clone(),
+                source: source.clone(),
+                driver: inputs.clone(),
+            }
+            .run(),
         );
     }
     Handle { inputs, view, position, source, history, endpoints: senders, quic_until, began, _tasks: tasks }

@@ -4,14 +4,20 @@
 //! The calls stay on TCP,
 //! where they never wait behind the log's lost packets, and so the log can return there whenever UDP does not get through.
 
+use std::sync::{
+    Arc,
+    atomic::{AtomicBool, Ordering::Relaxed},
+};
 use std::{convert::Infallible, error::Error, io, net::SocketAddr, time::Duration};
 
 use hyper_util::rt::TokioIo;
+use parking_lot::Mutex;
 use prost::Message;
 use quorumline_api::{
     Mark, PipelineRequest, PipelineResponse, Pulse, limits::MESSAGE_BYTES_MAX, log_client::LogClient,
 };
 use quorumline_transport::QuicStream;
+use rand::seq::SliceRandom;
 use tokio::{
     io::{AsyncRead, AsyncWrite},
     net::TcpStream,
@@ -27,7 +33,8 @@ use tonic::{
 
 use super::driver::Input;
 use super::history::History;
-use crate::limits::{CONNECTION_PATIENCE, REDIAL, backoff};
+use crate::Source;
+use crate::limits::{CONNECTION_PATIENCE, REDIAL, STRANDED_PAUSE_MAX, backoff};
 
 type AnyError = Box<dyn Error + Send + Sync>;
 /// With its responses, and a sender that closes when the connection is dropped.
@@ -54,6 +61,8 @@ pub struct Link {
     /// Until when a connection over QUIC is wanted. `None` is for ever.
     pub quic_until: watch::Receiver<Option<Instant>>,
     pub history: History,
+    /// The favourite among all links.
+    pub source: Arc<Mutex<Option<Source>>>,
     pub driver: mpsc::Sender<Input>,
 }
 
@@ -79,15 +88,41 @@ impl Link {
         loop {
             let ((connection, responses, held), peer) = opened;
             let quic = self.keep_quic(peer, endpoints.borrow().clone(), connection.pulse.cluster);
+            let (cluster, is_serving) = (connection.pulse.cluster, AtomicBool::new(connection.pulse.serving));
             let _ = self.driver.send(Input::Connected { replica: self.replica, connection }).await;
-            opened = tokio::select! {
-                error = self.listen(responses) => return Err(error),
+            let (next, reason) = tokio::select! {
+                error = self.listen(responses, &is_serving) => return Err(error),
                 never = quic => match never {},
                 () = held.closed() => return Ok(()),
-                Some(renewed) = self.renew(&mut endpoints, patience) => renewed,
+                Some(renewed) = self.renew(&mut endpoints, patience) => (renewed, "it has new credentials"),
+                other = self.find_serving(cluster, &is_serving) => (other, "another replica serves at this address"),
             };
-            let reason = "it has new credentials".into();
+            opened = next;
+            let reason = reason.into();
             let _ = self.driver.send(Input::Disconnected { replica: self.replica, reason }).await;
+        }
+    }
+
+    /// An address may be a load balancer's, or a name of several replicas. So while neither this connection nor any other
+    /// serves, it tries new ones, until one leads to a replica that does.
+    async fn find_serving(&self, cluster: u64, is_serving: &AtomicBool) -> (Opened, SocketAddr) {
+        let is_stranded = || !is_serving.load(Relaxed) && !self.source.lock().is_some_and(|it| it.serving);
+        let mut pause = REDIAL;
+        loop {
+            sleep(pause.mul_f64(rand::random_range(0.5..1.5))).await;
+            if !is_stranded() {
+                pause = REDIAL;
+                continue;
+            }
+            let endpoint = self.endpoint.borrow().clone();
+            let attempt = async { self.open_tcp(endpoint, dial(&self.address).await?).await };
+            if let Ok(Ok(opened)) = timeout(CONNECTION_PATIENCE, attempt).await {
+                let ((Connection { pulse, .. }, ..), _) = &opened;
+                if pulse.serving && pulse.cluster == cluster && is_stranded() {
+                    return opened;
+                }
+            }
+            pause = STRANDED_PAUSE_MAX.min(2 * pause);
         }
     }
 
@@ -224,13 +259,14 @@ impl Link {
         Ok((Connection { messages, channel, round_trip: began.elapsed(), pulse, _held }, responses, held))
     }
 
-    async fn listen(&self, mut responses: Streaming<PipelineResponse>) -> AnyError {
+    async fn listen(&self, mut responses: Streaming<PipelineResponse>, is_serving: &AtomicBool) -> AnyError {
         loop {
             match responses.message().await {
                 Ok(Some(response)) => {
                     if let Err(refusal) = self.history.admit(response.mark) {
                         return refusal.message.into();
                     }
+                    response.pulse.iter().for_each(|pulse| is_serving.store(pulse.serving, Relaxed));
                     let _ = self.driver.send(Input::Response { replica: self.replica, response }).await;
                 }
                 Ok(None) => return "it closed the connection".into(),
@@ -271,7 +307,10 @@ async fn resolve(address: &str) -> io::Result<Vec<SocketAddr>> {
     let ((found, answer), address) = (tokio::sync::oneshot::channel(), address.to_owned());
     let look_up = move || found.send(std::net::ToSocketAddrs::to_socket_addrs(&address).map(Vec::from_iter));
     std::thread::Builder::new().name("lookup".into()).spawn(look_up)?;
-    answer.await.map_err(io::Error::other)?
+    let mut found = answer.await.map_err(io::Error::other)??;
+    // In a fixed order, a first address that is silent or cannot commit would hide the others.
+    found.shuffle(&mut rand::rng());
+    Ok(found)
 }
 
 fn root_cause(mut error: &(dyn Error + 'static)) -> String {

@@ -9,6 +9,7 @@ mod harness;
 mod follower;
 
 mod adapter;
+mod balancers;
 mod calm;
 mod faults;
 mod histories;
@@ -37,6 +38,7 @@ macro_rules! for_each_language {
 
 mod client {
     for_each_language! {
+        balancers::a_client_leaves_a_replica_that_is_cut_off_behind_its_one_address,
         calm::batches_conditions_and_request_ids,
         calm::empty_keys_and_tokens_are_errors,
         calm::large_values_and_long_listings,
