@@ -38,6 +38,16 @@ enum Task {
     Recordings,
     /// Record the golden bytes of each format again. See docs/versions.md for when that is allowed.
     Golden,
+    /// Load three real replicas with small keys, restart them, refill one, check every key, and print the figures.
+    ///
+    /// The three need about 500 bytes of disk for each key, under `target/`.
+    Keys {
+        #[arg(default_value_t = 10_000_000)]
+        count: u64,
+        /// The most keys to write in a second [default: as many as they take]
+        #[arg(long)]
+        rate: Option<u64>,
+    },
     /// Fuzz the decoders, guided by coverage.
     Fuzz(fuzz::Arguments),
     /// Run the deterministic simulator: many seeds, or a replay of one.
@@ -69,6 +79,11 @@ fn main() -> Result<()> {
         Task::Stubs => ports::generate_stubs(),
         Task::Recordings => ports::record_and_replay(),
         Task::Golden => test::record_golden_bytes(),
+        Task::Keys { count, rate } => run(cargo(
+            "test --profile sim --package quorumline --test cluster many_keys -- --nocapture --quiet",
+        )
+        .env("QUORUMLINE_KEYS", count.to_string())
+        .envs(rate.map(|rate| ("QUORUMLINE_KEYS_PER_SECOND", rate.to_string())))),
         Task::Fuzz(arguments) => fuzz::fuzz(arguments),
         Task::Mutants { arguments } => {
             run(cargo("run --release --package quorumline-mutants --").args(arguments))
