@@ -170,6 +170,7 @@ async fn three_replicas_keep_many_keys_through_a_restart_and_a_refill() {
 
     cluster.kill(&[2]);
     std::fs::remove_dir_all(cluster.data(2)).unwrap();
+    crate::harness::succeed(&mut cluster.command_for("rejoin", 2));
     cluster.spawn(2);
     let (client, mut batch) = (cluster.client(), 0);
     let overwrite = async || {
