@@ -37,7 +37,7 @@ impl World {
         }
     }
 
-    /// A store keeps all of its retention, unless the entry before its log is one that every other store lacks too.
+    /// A store keeps all of its retention, unless every other store lacks a part of the request before its log too.
     /// Even then it keeps as much as the smallest disk does.
     pub(super) fn check_retention(&mut self, id: MemberId) {
         let Some(first) = self.process(id).map(|process| process.store.status().first) else { return };
@@ -45,12 +45,16 @@ impl World {
         if std::mem::replace(&mut host.checked_first, first) == first || first == 1 {
             return;
         }
-        let has_entry = |other: &MemberId| {
+        // A log begins with a whole request, so the end of one whose start is gone everywhere is of no use to it.
+        let earlier = self.reference.entries(1..=first - 1).iter().rev().skip(1);
+        let request = earlier.take_while(|entry| entry.continued).last().map_or(first - 1, |it| it.position)..first;
+        let has_request = |other: &MemberId| {
             self.process(*other).is_some_and(|process| {
-                process.store.status().first < first && !process.log().lacks(first - 1, &self.reference)
+                let log = process.log();
+                process.store.status().first < first && !request.clone().any(|at| log.lacks(at, &self.reference))
             })
         };
-        let disk_bytes = match self.hosts.keys().any(has_entry) {
+        let disk_bytes = match self.hosts.keys().any(has_request) {
             true => self.env.plan.disk_bytes(id),
             false => self.env.plan.disks.iter().copied().min(),
         };
