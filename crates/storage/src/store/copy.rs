@@ -12,7 +12,7 @@ use quorumline_version::ClusterVersion;
 
 use super::error::{Error, Result};
 use super::files::{Bounds, Files, Folder, Frame, Segment, SegmentWriter, kind};
-use super::index::Memtable;
+use super::index::{self, Memtable};
 use super::limits::ENTRY_OVERHEAD_BYTES;
 use super::memory::{Appender, Memory};
 use super::retention::{Floors, Retention};
@@ -170,6 +170,9 @@ impl Rebuild {
                     .thinned
                     .push(std::mem::replace(&mut segment, self.segment_from(position)?).seal(position)?);
                 files.runs.extend(std::mem::take(&mut memtable).write(folder, limits)?);
+                if !self.store.is_short_of_space() {
+                    index::merge_in_bulk(&mut files.runs, folder, limits)?;
+                }
             }
             segment.push(&frame)?;
             memtable.insert(&frame);

@@ -10,6 +10,8 @@ pub(super) const ENTRY_OVERHEAD_BYTES: u64 = 160;
 pub(super) const BUFFER_BYTES: usize = 256 << 10;
 /// Long writes sync this often, so that the WAL's syncs never queue behind a large one.
 pub(super) const UNSYNCED_BYTES_MAX: u64 = 8 << 20;
+/// One step of a merge writes no more than this, unless one key has more versions.
+const TREE_BYTES_MAX: u64 = 32 << 20;
 /// How much one call of `scrub` verifies.
 pub(super) const SCRUB_BYTES: u64 = 1 << 20;
 /// How many keys one page of a listing may look at, the deleted ones among them.
@@ -114,6 +116,12 @@ impl Limits {
     /// Every key can be read as of any position since which writes have superseded less than this.
     pub(super) fn history_bytes(&self) -> u64 {
         self.retained_bytes / 8
+    }
+
+    /// The size of the trees that merges write. A merge needs room for a few, so they are small beside the index.
+    pub(super) fn tree_bytes(&self, index_bytes: u64) -> u64 {
+        let least = self.segment_bytes.saturating_mul(2).max(8 * self.index_node_bytes as u64);
+        (index_bytes / 32).max(least).min(TREE_BYTES_MAX)
     }
 
     /// Apply waits for trimming once the log is this long, which bounds the disk as well as memory.

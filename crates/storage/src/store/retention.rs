@@ -110,6 +110,10 @@ impl Retention {
         Self { floors, snapshots: Vec::new() }
     }
 
+    pub fn everything() -> Self {
+        Self::new(Floors::flat(0))
+    }
+
     /// Whether the entry of `key` at `position` is needed. `is_latest_at` says whether it is still its key's latest at a position
     /// that is not before its own.
     pub fn keeps(

@@ -4,7 +4,7 @@ use quorumline_state::limits::ALLOWANCE_PER_KEY;
 use quorumline_state::{Entry, Keys, Op, Operation, Resource, Scope, Tie, Write};
 
 use super::files::Files;
-use super::index::Run;
+use super::index::{self, Run};
 use super::memory::Memory;
 use super::{Limits, Store};
 use crate::budget::{self, Budget, StoreNeeds};
@@ -113,6 +113,8 @@ pub(super) struct FileSizes {
     all: u64,
     log: u64,
     index: u64,
+    /// The part of the index that unfinished merges have added.
+    merging: u64,
     largest_segment: u64,
     /// A checkpoint may write the tables afresh, and writes a manifest beside the old one.
     rewritten: u64,
@@ -129,10 +131,14 @@ impl FileSizes {
         let floors = files.retention.floors.steps.iter().map(|(key, _)| key.len() as u64);
         let manifest =
             manifest + floors.chain(files.superseded.0.iter().map(|_| 0)).map(|key| key + 16).sum::<u64>();
+        let ends = files.runs.iter().flat_map(|run| &run.trees).flat_map(|tree| &tree.layout.end);
+        let borders = ends.chain(files.runs.iter().map(|run| &run.start));
+        let manifest = manifest + borders.map(|key| key.len() as u64).sum::<u64>();
         Self {
             all: files.all().map(|(_, bytes)| bytes).sum(),
             log: files.log_bytes(),
             index: runs.map(Run::bytes).sum(),
+            merging: index::bytes_in_progress(&files.runs),
             largest_segment: segments.map(|segment| segment.extent.file_bytes()).max().unwrap_or(0),
             rewritten: files.rows.bytes + 2 * manifest,
         }
@@ -142,7 +148,7 @@ impl FileSizes {
 impl Memory {
     pub fn needs(&self) -> StoreNeeds {
         let (sizes, unwritten_index) = (&self.file_sizes, self.recent.index_cost());
-        let index = sizes.index + unwritten_index;
+        let index = sizes.index - sizes.merging + unwritten_index;
         let (leased_keys, leased_bytes) = self.machine.leased_keys();
         let leases = deletes_cost(leased_keys, leased_bytes);
         let live_bytes = self.machine.usage(&Scope::Cluster)[Resource::LiveBytes];
@@ -150,7 +156,7 @@ impl Memory {
             file_bytes: sizes.all,
             log_bytes: sizes.log,
             promised: self.recent.unwritten_cost + unwritten_index + sizes.rewritten,
-            workspace: index.max(sizes.largest_segment) + leases,
+            workspace: index.saturating_sub(sizes.merging).max(sizes.largest_segment) + leases,
             // The index may be mostly of deleted keys, which a copy leaves out.
             state_bytes: live_bytes + (2 * index).min(3 * live_bytes) + 2 * sizes.rewritten + leases,
         }

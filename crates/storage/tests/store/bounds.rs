@@ -182,10 +182,9 @@ fn a_listing_outlasts_a_flood_of_small_overwrites() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: live keys take over twice their size")]
 fn long_keys_without_values_stay_within_the_bound() {
     const KEYS: u64 = 30_000;
     let peak = peak_under_long_keys(KEYS, |key| Write::put(Some(key), Bytes::new()), false);
     let bound = RETAINED_BYTES * 3 / 2 + 2 * KEYS * (KEY_BYTES as u64 + 64);
-    assert!(peak <= bound, "known issue: live keys take over twice their size: {peak} against {bound}");
+    assert!(peak <= bound, "live keys take over twice their size: {peak} against {bound}");
 }

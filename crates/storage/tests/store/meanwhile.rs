@@ -41,7 +41,7 @@ fn applying_never_waits_for_a_reader_and_the_reader_sees_nothing_of_it() {
     let readers: [(_, Reader); 4] = [
         ("index", |store| store.get(&name(0)).unwrap().entry.unwrap().position == 1),
         ("index", |store| store.list(b"", None, None, 1, 999).unwrap().entries[0].position == 1),
-        ("index", |store| store.maintain().unwrap() && store.maintain().unwrap()),
+        ("index", |store| store.maintain().unwrap()),
         ("log", |store| store.read(1, 99, 9999).unwrap().entries.len() == 21),
     ];
     for (kind, reader) in readers {

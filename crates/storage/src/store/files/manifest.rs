@@ -3,8 +3,8 @@
 //! It is replaced whole, by a rename, once all that it names is synced. So recovery has no cases:
 //! whatever it names must read back, or is damaged, and whatever else is there is litter.
 
+use std::convert::Infallible;
 use std::io::ErrorKind;
-use std::ops::Range;
 use std::sync::Arc;
 
 use quorumline_version::ClusterVersion;
@@ -14,7 +14,7 @@ use super::folder::Folder;
 use super::segment::{Extent, Rest, Segment};
 use super::{Bounds, Files, LogName, Stage, Staged, schema};
 use crate::store::error::{Error, Result};
-use crate::store::index::Run;
+use crate::store::index::{Layout, Run, Tree};
 use crate::store::migrate::decode_old_manifest;
 use crate::store::retention::{Floors, Retention, Superseded};
 use crate::store::rows::RowsFile;
@@ -30,8 +30,7 @@ const PROTOBUF_FORMAT: u32 = 6;
 const VERSION_FEATURE: &str = "cluster version ";
 
 pub(super) type Segments = Vec<(String, Extent, Rest)>;
-/// Where each run's root lies, which is at its end.
-pub(super) type Runs = Vec<(String, Range<u64>)>;
+pub(super) type Runs = Vec<Run<(String, Layout)>>;
 
 /// [`Files`], with names in place of open files.
 pub(in crate::store) struct Manifest {
@@ -57,7 +56,8 @@ impl Manifest {
         let segments = |segments: &[Arc<Segment>]| {
             segments.iter().map(|it| (it.file.name.clone(), it.extent.clone(), it.rest)).collect()
         };
-        let runs = |runs: &[Run]| runs.iter().map(|run| (run.file.name.clone(), run.root.clone())).collect();
+        let tree = |tree: &Arc<Tree>| Ok::<_, Infallible>((tree.file.name.clone(), tree.layout.clone()));
+        let runs = |runs: &[Run]| runs.iter().flat_map(|run| run.try_map(tree)).collect();
         let staged = |staged: &Staged| (staged.stage.clone(), segments(&staged.segments), runs(&staged.runs));
         Self {
             head: files.head.clone(),
@@ -150,7 +150,7 @@ impl Manifest {
     pub fn names_mut(&mut self) -> impl Iterator<Item = (&mut String, u64)> {
         let segments = self.log.iter_mut().chain(&mut self.thinned);
         (segments.map(|(name, extent, _)| (name, extent.file_bytes())))
-            .chain(self.runs.iter_mut().map(|(name, root)| (name, root.end)))
+            .chain(self.runs.iter_mut().flat_map(|run| &mut run.trees).map(|(name, tree)| (name, tree.root.end)))
             .chain([(&mut self.rows.0, self.rows.1)])
     }
 
@@ -159,9 +159,9 @@ impl Manifest {
             Segment::open(folder.open(&name, extent.file_bytes())?, extent, rest, limits.mark_bytes)
                 .map(Arc::new)
         };
-        let run = |(name, root): (String, Range<u64>)| Ok(Run { file: folder.open(&name, root.end)?, root });
+        let tree = |(name, layout): &(String, Layout)| Tree::open(folder.open(name, layout.root.end)?, layout.clone());
         let segments = |list: Segments| list.into_iter().map(segment).collect::<Result<_>>();
-        let runs = |list: Runs| list.into_iter().map(run).collect::<Result<_>>();
+        let runs = |list: Runs| list.iter().map(|run| run.try_map(tree)).collect::<Result<_>>();
         let staged = self.staged.map(|(stage, staged_segments, staged_runs)| -> Result<_> {
             Ok(Staged {
                 stage,

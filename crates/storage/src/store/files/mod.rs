@@ -115,7 +115,7 @@ impl Files {
             head,
             cluster_version: ClusterVersion::OLDEST,
             bounds: Bounds::NONE,
-            retention: Retention::new(Floors::flat(0)).into(),
+            retention: Retention::everything().into(),
             superseded: Superseded::default(),
             log: Vec::new(),
             thinned: Vec::new(),
@@ -134,7 +134,7 @@ impl Files {
             self.log.iter().chain(&self.thinned).chain(staged.clone().flat_map(|staged| &staged.segments));
         let runs = self.runs.iter().chain(staged.flat_map(|staged| &staged.runs));
         (segments.map(|segment| (&*segment.file, segment.extent.file_bytes())))
-            .chain(runs.map(|run| (&*run.file, run.bytes())))
+            .chain(runs.flat_map(|run| &run.trees).map(|tree| (&*tree.file, tree.bytes())))
             .chain([(&*self.rows.file, self.rows.bytes)])
     }
 

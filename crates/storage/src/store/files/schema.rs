@@ -5,8 +5,6 @@
 //!
 //! Never reuse a tag.
 
-use std::ops::Range;
-
 use bytes::Bytes;
 use prost::Message;
 
@@ -14,6 +12,7 @@ use super::manifest::{Manifest, Runs, Segments};
 use super::segment::{Extent, Rest};
 use super::{Bounds, LogName, Stage};
 use crate::store::Head;
+use crate::store::index::{Layout, Merge, Run};
 use crate::store::retention::{Floors, Superseded};
 
 /// The one field that is read before the others, whose meaning may depend on it.
@@ -102,6 +101,7 @@ struct StoredSegment {
     rest_bytes: u64,
 }
 
+/// One tree. An entry without a name stands for a run that has none.
 #[derive(Message)]
 struct StoredRun {
     #[prost(string, tag = "1")]
@@ -110,6 +110,19 @@ struct StoredRun {
     root_start: u64,
     #[prost(uint64, tag = "3")]
     root_end: u64,
+    #[prost(uint64, optional, tag = "4")]
+    filter_start: Option<u64>,
+    #[prost(bytes = "bytes", optional, tag = "5")]
+    end: Option<Bytes>,
+    /// It belongs to the run of the one before it. Otherwise it begins a run, which the next fields describe.
+    #[prost(bool, tag = "6")]
+    continues: bool,
+    #[prost(bytes = "bytes", tag = "7")]
+    start: Bytes,
+    #[prost(uint32, tag = "8")]
+    merge_inputs: u32,
+    #[prost(uint64, tag = "9")]
+    merge_input_bytes: u64,
 }
 
 #[derive(Message)]
@@ -197,7 +210,7 @@ pub fn decode(bytes: &[u8]) -> Option<Manifest> {
         let bounds = load_bounds(stored.bounds?);
         let floors = load_floors(stored.floors, bounds)?;
         let stage = Stage { base_slot, positions: start..end, bounds, floors, deletes_needed_from };
-        staged = Some((stage, load_segments(stored.segments)?, load_runs(stored.runs)));
+        staged = Some((stage, load_segments(stored.segments)?, load_runs(stored.runs)?));
         staged_history = stored.history.map(|StoredHistory { position, epoch }| LogName { position, epoch });
     }
     let bounds = load_bounds(stored.bounds?);
@@ -215,7 +228,7 @@ pub fn decode(bytes: &[u8]) -> Option<Manifest> {
         superseded,
         log: load_segments(stored.log)?,
         thinned: load_segments(stored.thinned)?,
-        runs: load_runs(stored.runs),
+        runs: load_runs(stored.runs)?,
         rows: (stored.rows_name, stored.rows_bytes),
         staged,
         staged_history,
@@ -272,14 +285,44 @@ fn load_segments(segments: Vec<StoredSegment>) -> Option<Segments> {
 }
 
 fn store_runs(runs: &Runs) -> Vec<StoredRun> {
-    let store = |(name, root): &(String, Range<u64>)| StoredRun {
+    let store_tree = |(name, Layout { root, filter_start, end }): &(String, Layout)| StoredRun {
         name: name.clone(),
         root_start: root.start,
         root_end: root.end,
+        filter_start: *filter_start,
+        end: end.clone(),
+        continues: true,
+        ..StoredRun::default()
     };
-    runs.iter().map(store).collect()
+    let mut stored = Vec::new();
+    for run in runs {
+        let mut trees = run.trees.iter().map(store_tree);
+        stored.push(StoredRun {
+            continues: false,
+            start: run.start.clone(),
+            merge_inputs: run.merge.map_or(0, |merge| merge.inputs as u32),
+            merge_input_bytes: run.merge.map_or(0, |merge| merge.input_bytes),
+            ..trees.next().unwrap_or_default()
+        });
+        stored.extend(trees);
+    }
+    stored
 }
 
-fn load_runs(runs: Vec<StoredRun>) -> Runs {
-    runs.into_iter().map(|run| (run.name, run.root_start..run.root_end)).collect()
+fn load_runs(trees: Vec<StoredRun>) -> Option<Runs> {
+    // How many more inputs the latest merge has.
+    let (mut runs, mut owed) = (Runs::new(), 0usize);
+    for stored in trees {
+        if !stored.continues {
+            let (inputs, input_bytes) = (stored.merge_inputs as usize, stored.merge_input_bytes);
+            owed = if owed == 0 { inputs } else { (inputs == 0).then_some(owed - 1)? };
+            let merge = (inputs > 0).then_some(Merge { inputs, input_bytes });
+            runs.push(Run { start: stored.start, trees: Vec::new(), merge });
+        }
+        if !stored.name.is_empty() {
+            let StoredRun { name, root_start, root_end, filter_start, end, .. } = stored;
+            runs.last_mut()?.trees.push((name, Layout { root: root_start..root_end, filter_start, end }));
+        }
+    }
+    (owed == 0).then_some(runs)
 }

@@ -9,6 +9,7 @@ use std::sync::Arc;
 use super::Version;
 use super::node::{Node, NodeCache};
 use super::run::Run;
+use super::tree::Tree;
 use crate::store::error::Result;
 
 /// A cursor that must skip more items than this searches from the root instead.
@@ -24,6 +25,8 @@ struct Step {
 /// Stands at one item of a run. A method that moves it says whether there was one left.
 pub(super) struct Cursor<'a> {
     run: &'a Run,
+    /// The tree that it is in, and those that follow.
+    trees: &'a [Arc<Tree>],
     /// A merge reads each node once, and would only flush the cache.
     cache: Option<&'a NodeCache>,
     /// Of two items that are the same version, the one from the newer run counts.
@@ -33,7 +36,11 @@ pub(super) struct Cursor<'a> {
     pub position: u64,
 }
 
-impl Cursor<'_> {
+impl<'a> Cursor<'a> {
+    fn tree(&self) -> &'a Tree {
+        &self.trees[0]
+    }
+
     /// The encoded version.
     pub fn body(&self) -> &[u8] {
         let leaf = self.path.last().expect("it stands at an item");
@@ -41,7 +48,7 @@ impl Cursor<'_> {
     }
 
     pub fn version(&self) -> Result<Version> {
-        Version::decode(self.body()).ok_or_else(|| self.run.garbled())
+        Version::decode(self.body()).ok_or_else(|| self.tree().garbled())
     }
 
     fn is_before(&self, key: &[u8], position: u64) -> bool {
@@ -49,7 +56,7 @@ impl Cursor<'_> {
     }
 
     fn enter(&mut self, place: Range<u64>) -> Result<&mut Step> {
-        let (offset, file) = (place.start, &self.run.file);
+        let (offset, file) = (place.start, &self.tree().file);
         let node = match self.cache {
             Some(cache) => cache.node(file, place)?,
             None => Arc::new(Node::read(file, place)?),
@@ -59,18 +66,21 @@ impl Cursor<'_> {
     }
 
     fn seek(&mut self, key: &[u8], position: u64) -> Result<bool> {
-        let (run, mut place) = (self.run, self.run.root.clone());
+        let (key, position) = if *key < self.run.start[..] { (&self.run.start[..], u64::MAX) } else { (key, position) };
+        self.trees = &self.run.trees[self.run.trees_before(key)..];
+        let Some(tree) = self.trees.first() else { return Ok(false) };
+        let mut place = tree.layout.root.clone();
         self.path.clear();
         loop {
             let step = self.enter(place)?;
-            step.index = step.node.seek(key, position).ok_or_else(|| run.garbled())?;
+            step.index = step.node.seek(key, position).ok_or_else(|| tree.garbled())?;
             if step.node.is_leaf || step.index == step.node.count {
                 break;
             }
-            place = run.child(&step.node, step.index, step.offset)?;
+            place = tree.child(&step.node, step.index, step.offset)?;
         }
         match self.settle()? {
-            true if self.is_before(key, position) => Err(run.garbled()),
+            true if self.is_before(key, position) => Err(tree.garbled()),
             is_left => Ok(is_left),
         }
     }
@@ -95,17 +105,22 @@ impl Cursor<'_> {
         while let Some(Step { node, offset, index }) = self.path.last() {
             if *index == node.count {
                 self.path.pop();
-                self.path.last_mut().into_iter().for_each(|parent| parent.index += 1);
+                if let Some(parent) = self.path.last_mut() {
+                    parent.index += 1;
+                } else if self.trees.len() > 1 {
+                    self.trees = &self.trees[1..];
+                    self.enter(self.tree().layout.root.clone())?;
+                }
             } else if node.is_leaf {
                 let item = node.item(*index).and_then(|item| Some((item.suffix, item.position()?)));
-                let (suffix, position) = item.ok_or_else(|| self.run.garbled())?;
+                let (suffix, position) = item.ok_or_else(|| self.tree().garbled())?;
                 self.key.clear();
                 self.key.extend_from_slice(node.prefix());
                 self.key.extend_from_slice(suffix);
                 self.position = position;
                 return Ok(true);
             } else {
-                self.enter(self.run.child(node, *index, *offset)?)?;
+                self.enter(self.tree().child(node, *index, *offset)?)?;
             }
         }
         Ok(false)
@@ -141,7 +156,7 @@ impl<'a> Merged<'a> {
     pub fn new(runs: &'a [Run], cache: Option<&'a NodeCache>, from: &[u8]) -> Result<Self> {
         let mut cursors = Vec::with_capacity(runs.len());
         for (newness, run) in runs.iter().enumerate() {
-            let mut cursor = Cursor { run, cache, newness, path: Vec::new(), key: Vec::new(), position: 0 };
+            let mut cursor = Cursor { run, trees: &[], cache, newness, path: Vec::new(), key: Vec::new(), position: 0 };
             if cursor.seek(from, u64::MAX)? {
                 cursors.push(Box::new(cursor));
             }

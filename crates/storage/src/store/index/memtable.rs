@@ -5,7 +5,8 @@ use std::ops::Bound::{Included, Unbounded};
 use std::sync::Arc;
 
 use super::Version;
-use super::run::{Run, RunWriter};
+use super::run::Run;
+use super::tree::TreeWriter;
 use crate::store::error::Result;
 use crate::store::files::{Folder, Frame};
 use crate::store::limits::{ENTRY_OVERHEAD_BYTES, Limits};
@@ -84,7 +85,7 @@ impl Memtable {
         if self.keys.is_empty() {
             return Ok(None);
         }
-        let (mut run, mut body) = (RunWriter::create(folder, limits)?, Vec::new());
+        let (mut run, mut body) = (TreeWriter::create(folder, limits)?, Vec::new());
         for (key, versions) in &self.keys {
             for version in versions.iter().rev() {
                 body.clear();
@@ -92,7 +93,7 @@ impl Memtable {
                 run.push(key, &body)?;
             }
         }
-        run.finish()
+        Ok(run.finish(None)?.map(Run::of))
     }
 }
 

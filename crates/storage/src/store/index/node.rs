@@ -1,4 +1,4 @@
-//! One block of a run, and the cache of those recently read.
+//! One block of a tree, and the cache of those recently read.
 //!
 //! A node's payload is its layout and height (1 byte, 0 for a leaf), the number of its items and the length of the prefix
 //! that their keys share (2 bytes each), that prefix, each item's offset (2 bytes), and the items. An item is the rest

@@ -17,6 +17,7 @@ use serde::Deserialize;
 
 use crate::store::Head;
 use crate::store::files::{Bounds, Extent, Manifest, Rest, Unreadable};
+use crate::store::index::{Layout, Run};
 use crate::store::retention::{Floors, Superseded};
 
 /// The first position, the horizon, and where deletes are kept from.
@@ -60,6 +61,7 @@ pub(in crate::store) fn decode_old_manifest(format: u32, bytes: &[u8]) -> Result
         };
         old.into_iter().map(convert).collect()
     };
+    let run = |(name, root)| Run::of((name, Layout { root, filter_start: None, end: None }));
     let ((slot, position, checkpoint), (first, horizon, deletes_from)) = (common.head, common.bounds);
     Ok(Manifest {
         cluster_version: quorumline_version::ClusterVersion::FIRST,
@@ -69,7 +71,7 @@ pub(in crate::store) fn decode_old_manifest(format: u32, bytes: &[u8]) -> Result
         superseded: Superseded::unknown_to(position),
         log: segments(common.log, &rests),
         thinned: segments(common.thinned, &Rests::new()),
-        runs: common.runs,
+        runs: common.runs.into_iter().map(run).collect(),
         rows: common.rows,
         staged: None,
         staged_history: None,

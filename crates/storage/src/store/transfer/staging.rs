@@ -85,16 +85,12 @@ impl Staging {
         }
         let put: BTreeSet<_> =
             piece.frames.iter().filter(|frame| !frame.is_delete()).map(Frame::key).collect();
-        // The staged runs are not merged. Unless they fit the cache, searching them for each delete would take minutes.
-        let limits = &self.store.0.limits;
-        let index_bytes: u64 = self.staged.runs.iter().map(index::Run::bytes).sum();
-        let is_searchable = index_bytes <= (limits.cached_nodes * limits.index_node_bytes) as u64;
         let mut frames = Vec::with_capacity(piece.frames.len());
         for frame in &piece.frames {
             let may_matter = Some(frame.position()) >= self.stage().deletes_needed_from;
             if !frame.is_delete()
                 || put.contains(&frame.key())
-                || (may_matter && (!is_searchable || self.holds(frame.key().unwrap_or_default())?))
+                || (may_matter && self.holds(frame.key().unwrap_or_default())?)
             {
                 frames.push(frame);
             }
@@ -142,6 +138,9 @@ impl Staging {
         self.staged.history = self.staged.history.max(Some(piece.history));
         if self.is_full() {
             self.seal()?;
+            if !self.store.is_short_of_space() {
+                index::merge_in_bulk(&mut self.staged.runs, &self.folder, &self.store.0.limits)?;
+            }
             self.note()?;
         }
         Ok(())

@@ -19,12 +19,15 @@ use crate::store::{Limits, Store, index};
 /// stay within twice the live state, and a byte is seldom copied.
 const SUPERSEDED_PERCENT_MIN: u64 = 40;
 
-/// Under overload there is always something to trim, so the other jobs are owed turns: enough to merge
-/// a run, and to free more in thinned segments than the trim added to them.
+/// Under overload there is always something to trim, so the other jobs are owed turns: enough to free more in thinned
+/// segments than the trim added to them.
 const TURNS_PER_TRIM: u32 = 5;
 
 /// While the disk is short of space, a segment gets this many times the samples, so that little garbage is missed.
 const SHORT_SAMPLES_FACTOR: u64 = 8;
+
+/// Merging goes on beside the other jobs, by up to this many steps for each.
+const MERGE_STEPS_PER_JOB: usize = 2;
 
 const HOT_KEYS_MAX: usize = 4096;
 
@@ -132,25 +135,36 @@ impl Files {
 }
 
 impl Store {
-    /// Does one job of maintenance, and says whether there was one.
+    /// Does a little maintenance, and says whether there was any to do.
     pub fn maintain(&self) -> Result<bool> {
         self.watch(|| {
             let maintainer = &mut *self.0.maintainer.lock();
-            let can_trim = self.files()?.can_trim(&self.fitted_limits());
-            let is_trims_turn = can_trim && maintainer.turns_owed == 0;
-            if !is_trims_turn && self.tidy(maintainer)? {
-                maintainer.turns_owed = maintainer.turns_owed.saturating_sub(1);
-                return Ok(true);
-            }
-            let trim = |files: &Files| {
-                files.log.first().filter(|oldest| oldest.is_sealed()).map(|oldest| self.trim(oldest, files))
+            let merge = |files: &Files| {
+                Some(self.merge_runs(index::ripe(&files.runs).or(index::unfinished(&files.runs))?, files))
             };
-            if can_trim && self.attempt(trim)? {
-                maintainer.turns_owed = TURNS_PER_TRIM;
-                return Ok(true);
+            let mut steps = 0;
+            while steps < MERGE_STEPS_PER_JOB && self.attempt(merge)? {
+                steps += 1;
             }
-            Ok(is_trims_turn && self.tidy(maintainer)?)
+            Ok(self.trim_or_tidy(maintainer)? || steps > 0)
         })
+    }
+
+    fn trim_or_tidy(&self, maintainer: &mut Maintainer) -> Result<bool> {
+        let can_trim = self.files()?.can_trim(&self.fitted_limits());
+        let is_trims_turn = can_trim && maintainer.turns_owed == 0;
+        if !is_trims_turn && self.tidy(maintainer)? {
+            maintainer.turns_owed = maintainer.turns_owed.saturating_sub(1);
+            return Ok(true);
+        }
+        let trim = |files: &Files| {
+            files.log.first().filter(|oldest| oldest.is_sealed()).map(|oldest| self.trim(oldest, files))
+        };
+        if can_trim && self.attempt(trim)? {
+            maintainer.turns_owed = TURNS_PER_TRIM;
+            return Ok(true);
+        }
+        Ok(is_trims_turn && self.tidy(maintainer)?)
     }
 
     /// Does the first job, other than trimming, that is due and that the budget allows.
@@ -168,8 +182,7 @@ impl Store {
                     files.repeated_by_log().map(|index| drop(files.thinned.remove(index)))
                 }),
             )
-        })? || self.attempt(|files| Some(self.merge_runs(index::ripe(&files.runs)?, files)))?
-            || self.attempt(|files| {
+        })? || self.attempt(|files| {
                 let segment = files.oldest_with_excess_deletes(limits, delete_bytes_max)?;
                 let deletes_from = segment.end().min(files.bounds.horizon + 1);
                 Some(self.rewrite(std::slice::from_ref(segment), files, deletes_from))
@@ -187,9 +200,7 @@ impl Store {
                 } else {
                     has_aged && files.is_index_mostly_garbage()
                 };
-                is_due.then(|| {
-                    self.merge_runs(0, files).inspect(|()| *index_swept_by = Some(files.retention.clone()))
-                })
+                (is_due && index::unfinished(&files.runs).is_none()).then(|| self.merge_runs(0, files).inspect(|()| *index_swept_by = Some(files.retention.clone())))
             })?)
     }
 
@@ -266,13 +277,11 @@ impl Store {
     }
 
     fn merge_runs(&self, from: usize, files: &Files) -> Result<()> {
-        let merged =
-            index::merge(&files.runs, from, &files.retention, &self.upkeep_folder(), &self.0.limits)?;
-        let inputs = &files.runs[from..];
+        let (folder, old) = (self.upkeep_folder(), &files.runs);
+        let new = index::merge_step(old, from, &files.retention, &folder, &self.0.limits)?;
         self.replace_inputs(|files| {
-            let start = files.runs.iter().position(|run| Arc::ptr_eq(&run.file, &inputs[0].file))?;
-            files.runs.splice(start..start + inputs.len(), merged);
-            Some(())
+            let is_unchanged = files.runs.get(..old.len())?.iter().zip(old).all(|(run, old)| run.is_same(old));
+            is_unchanged.then(|| drop(files.runs.splice(..old.len(), new)))
         })
     }
 
