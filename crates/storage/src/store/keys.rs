@@ -5,7 +5,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use quorumline_state::{Charge, Entry, Latest, Meta};
+use quorumline_state::{Entry, Latest, Meta};
 
 use super::error::{ReadError, Result};
 use super::files::{Files, Frame};
@@ -169,7 +169,7 @@ impl Store {
             let (mut next, mut count) = (Some(keys.start.to_vec()), 0);
             while let Some(start) = next {
                 let keys = Keys { start: &start, ..keys };
-                let (excerpt, files) = self.excerpt(keys, at, EXCERPT_KEYS_MAX)?;
+                let (excerpt, files) = self.excerpt(keys, at, EXCERPT_KEYS_MAX, usize::MAX)?;
                 excerpt.scan(&files.runs, &self.0.cache, keys, |_, version| {
                     count += u64::from(version.is_some_and(|version| !version.is_delete));
                     true
@@ -180,10 +180,10 @@ impl Store {
         })
     }
 
-    fn excerpt(&self, keys: Keys, at: u64, count: usize) -> Result<(Excerpt, Arc<Files>), ReadError> {
+    pub(super) fn excerpt(&self, keys: Keys, at: u64, count: usize, bytes: usize) -> Result<(Excerpt, Arc<Files>), ReadError> {
         let memory = self.memory()?;
         memory.readable(keys, Some(at))?;
-        Ok((Excerpt::take(memory.recent.memtables(), keys, at, count), Arc::clone(&memory.files)))
+        Ok((Excerpt::take(memory.recent.memtables(), keys, at, count, bytes), Arc::clone(&memory.files)))
     }
 
     /// The first keys of the range, up to the one that passes `count` or `bytes`.
@@ -195,12 +195,12 @@ impl Store {
         bytes: usize,
         keys_only: bool,
     ) -> Result<Batch, ReadError> {
-        let (excerpt, files) = self.excerpt(keys, at, count.saturating_add(8).min(EXCERPT_KEYS_MAX))?;
+        let (excerpt, files) = self.excerpt(keys, at, count.saturating_add(8).min(EXCERPT_KEYS_MAX), if keys_only { usize::MAX } else { bytes })?;
         let (mut found, mut live, mut weight) = (Vec::new(), 0, 0);
         let is_whole = excerpt.scan(&files.runs, &self.0.cache, keys, |key, version| {
             let version = version.filter(|version| !version.is_delete);
             if let Some(version) = version {
-                let value = version.bytes.saturating_sub(Charge::bytes_of(key, &[])) as usize;
+                let value = version.value_bytes(key);
                 (live, weight) = (live + 1, weight + key.len() + if keys_only { 0 } else { value });
             }
             found.push((Bytes::copy_from_slice(key), version.map(|version| version.latest)));

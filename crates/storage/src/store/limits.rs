@@ -124,6 +124,11 @@ impl Limits {
         (index_bytes / 32).max(least).min(TREE_BYTES_MAX)
     }
 
+    /// How many keys upkeep looks at in one go, to learn which entries are live.
+    pub(super) fn keys_per_scan(&self) -> u64 {
+        (self.memtable_bytes / 64).max(1)
+    }
+
     /// Apply waits for trimming once the log is this long, which bounds the disk as well as memory.
     pub(super) fn log_bytes_max(&self) -> u64 {
         self.retained_bytes.saturating_add(self.retained_bytes / 4 + self.unwritten_bytes_max)

@@ -8,11 +8,13 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use quorumline_state::{Answer, ApplyError, Entry, Latest, Ledger, Machine, Parting, Payer, View};
+use parking_lot::Mutex;
 
 use super::error::{Error, Result};
 use super::files::{Chunk, Files, Frame};
 use super::index::{self, Excerpt, Keys, Memtable, NodeCache, Version};
 use super::limits::{ENTRY_OVERHEAD_BYTES, EXCERPT_KEYS_MAX};
+use super::liveness::Liveness;
 use super::space::{CONDITION_ROW_BYTES, FileSizes, REQUEST_ROW_BYTES, cost_of_entry, index_cost, log_cost};
 use super::{Head, Store};
 use crate::budget::Purpose;
@@ -26,6 +28,8 @@ pub(super) struct Memory {
     pub recent: Recent,
     pub files: Arc<Files>,
     pub file_sizes: FileSizes,
+    /// Nobody takes another lock while holding this one.
+    pub liveness: Arc<Mutex<Liveness>>,
     /// Set for good by the first error: a slot may be half applied, or a sync's data lost.
     pub failure: Option<Error>,
 }
@@ -39,6 +43,7 @@ impl Memory {
             machine,
             recent,
             file_sizes: FileSizes::of(&files),
+liveness: Arc::new(Mutex::new(Liveness::new(files.head.position))),
             files,
             failure: None,
         }
@@ -62,6 +67,8 @@ pub(super) struct Recent {
     pub spent_bytes: u64,
     /// What the unwritten entries have [superseded](super::retention::Superseded).
     pub superseded_bytes: u64,
+    /// The positions of those puts.
+    pub superseded: Vec<u64>,
     pub memtable: Memtable,
     /// The memtable before, while a checkpoint writes it.
     pub frozen: Option<Arc<Memtable>>,
@@ -86,6 +93,7 @@ impl Recent {
         let frame = Frame::after(self.tail.back(), entry, payer);
         let item_bytes = entry.key.as_ref().map_or(0, |key| index_cost(key.len()));
         let replaced = previous.filter(|previous| !previous.is_delete);
+        self.superseded.extend(replaced.map(|replaced| replaced.position()));
         self.superseded_bytes += replaced.map_or(0, |replaced| u64::from(replaced.bytes) + item_bytes);
         self.superseded_bytes += if frame.is_delete() { frame.size() + item_bytes } else { 0 };
         self.memtable.insert(&frame);
@@ -208,7 +216,7 @@ impl View for Appender<'_> {
         while let Some(start) = next.filter(|_| found.len() < count) {
             let (keys, wanted) =
                 (Keys { start: &start, end }, (count - found.len()).clamp(8, EXCERPT_KEYS_MAX));
-            let excerpt = Excerpt::take(self.recent.memtables(), keys, u64::MAX, wanted);
+            let excerpt = Excerpt::take(self.recent.memtables(), keys, u64::MAX, wanted, usize::MAX);
             excerpt.scan(&self.files.runs, self.cache, keys, |key, version| {
                 found.extend(
                     version.and_then(Version::live).map(|latest| (Bytes::copy_from_slice(key), latest)),

@@ -11,7 +11,7 @@
 //! ```
 //!
 //! - `memory` applies slots, and `read`, `keys` and `timeline` answer from memory and files together. `glance` waits for neither.
-//! - `retention` says how much of the keys' past is kept.
+//! - `retention` says how much of the keys' past is kept, and `liveness` which entries that leaves.
 //! - `upkeep` writes checkpoints, trims and scrubs. `files`, `index` and `rows` are what it writes.
 //! - `space` says what all of that needs of the disk's budget.
 //! - `transfer` catches up from peers, and `backup` copies the store to a stream and back.
@@ -32,6 +32,7 @@ mod glance;
 mod index;
 mod keys;
 mod limits;
+mod liveness;
 mod memory;
 mod migrate;
 mod read;

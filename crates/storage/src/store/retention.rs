@@ -10,6 +10,7 @@
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -128,6 +129,12 @@ impl Retention {
         Ok(position > floor || is_latest_at(snapshot.unwrap_or(floor))?)
     }
 
+    /// The first position at which any key can be read.
+    pub fn oldest(&self) -> u64 {
+        let floors = self.floors.steps.iter().map(|(_, floor)| floor);
+        floors.chain(&self.snapshots).fold(self.floors.first, |oldest, position| oldest.min(*position))
+    }
+
     pub fn can_read(&self, keys: Keys, at: u64) -> bool {
         at >= self.floors.highest(keys) || self.snapshots.contains(&at)
     }
@@ -195,6 +202,10 @@ impl Superseded {
 
     pub fn handle_horizon(&mut self, horizon: u64) {
         self.0.retain(|(position, _)| *position > horizon);
+    }
+
+    pub fn may_stop_within(&self, positions: Range<u64>) -> bool {
+        self.0.iter().any(|(position, _)| positions.contains(position))
     }
 
     /// The horizon that leaves at most this much. 0 if the present one does.

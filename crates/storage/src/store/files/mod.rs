@@ -214,8 +214,7 @@ impl Files {
 
     /// The entry at a position up to the head, unless trimming has dropped it.
     pub fn try_frame(&self, position: u64) -> Result<Option<Frame>> {
-        let chunk = self.segment(position)?.chunk(position)?;
-        Ok(chunk.frames.first().filter(|frame| frame.position() == position).map(Frame::detached))
+        self.segment(position)?.frame(position)
     }
 }
 

@@ -121,6 +121,10 @@ impl Segment {
         Ok(chunk)
     }
 
+    pub fn frame(&self, position: u64) -> Result<Option<Frame>> {
+        Ok(self.chunk(position)?.frames.first().filter(|frame| frame.position() == position).map(Frame::detached))
+    }
+
     /// The entry that holds this byte: a sample in which each entry counts by its size.
     pub fn frame_holding(&self, offset: u64) -> Result<Frame> {
         let mark = self.marks.partition_point(|mark| mark.offset <= offset) - 1;

@@ -39,18 +39,25 @@ pub(in crate::store) struct Excerpt {
 }
 
 impl Excerpt {
-    /// Looks at no more than `count` keys of each memtable. They come newest first.
+    /// Looks at no more than `count` keys of each memtable, and stops once their values pass `bytes`. They come newest first.
     pub fn take<'a>(
         memtables: impl Iterator<Item = &'a Memtable>,
         keys: Keys,
         at: u64,
         count: usize,
+        bytes: usize,
     ) -> Self {
         let (mut versions, mut rest) = (Vec::new(), None::<Arc<[u8]>>);
         for memtable in memtables {
             let mut found = memtable.versions_from(keys.start, at).take_while(|(key, _)| keys.contain(key));
-            let first = found.by_ref().take(count);
-            versions.extend(first.filter_map(|(key, version)| Some((Arc::clone(key), version?))));
+            let mut weight = 0;
+            for (key, version) in found.by_ref().take(count) {
+                versions.extend(version.map(|version| (Arc::clone(key), version)));
+                weight += version.map_or(0, |version| version.value_bytes(key));
+                if weight > bytes {
+                    break;
+                }
+            }
             rest = rest.into_iter().chain(found.next().map(|(key, _)| Arc::clone(key))).min();
         }
         versions.retain(|(key, _)| rest.as_ref().is_none_or(|rest| key < rest));

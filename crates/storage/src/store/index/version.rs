@@ -44,6 +44,10 @@ impl Version {
         self.latest.position
     }
 
+    pub fn value_bytes(&self, key: &[u8]) -> usize {
+        self.bytes.saturating_sub(Charge::bytes_of(key, &[])) as usize
+    }
+
     /// `None` for a delete.
     pub fn live(self) -> Option<Latest> {
         (!self.is_delete).then_some(self.latest)

@@ -10,6 +10,7 @@ use crate::store::error::{ReadError, Result};
 use crate::store::files::{Frame, LogName};
 use crate::store::read::Density;
 use crate::store::retention::{Floors, Retention};
+use crate::store::upkeep::Sieve;
 use crate::store::{Keys, Store, rows};
 
 /// A reply may scan this many times more than it may send.
@@ -18,20 +19,18 @@ const SCANNED_PER_SENT: u64 = 16;
 const LOOKUP_BYTES: u64 = 256;
 
 /// Chooses the entries that a catch-up needs: each key's latest as of `at`, and the history that is pinned.
-struct Selection {
+struct Selection<'a> {
     at: u64,
-    retention: Retention,
+    retention: &'a Retention,
+    sieve: Sieve<'a>,
     superseded: Vec<(u64, u64)>,
 }
 
-impl Selection {
+impl Selection<'_> {
     fn takes(&mut self, store: &Store, frame: &Frame) -> Result<bool> {
-        let Some(key) = frame.key() else { return Ok(false) };
-        let is_latest_at = |at| Ok(frame.is_named_by(store.latest_position(key, at)?));
-        let position = frame.position();
-        let is_kept = self.retention.keeps(key, position, is_latest_at)?;
-        if !is_kept || frame.is_delete() || self.retention.floors.at(key) == self.at || is_latest_at(self.at)?
-        {
+        let (key, position, is_kept) = (frame.key().unwrap_or_default(), frame.position(), self.sieve.keeps(frame)?);
+        let is_pinned = is_kept && !frame.is_delete() && self.retention.floors.at(key) < self.at;
+        if !is_pinned || self.sieve.is_latest_at(frame, key, self.at)? {
             return Ok(is_kept);
         }
         // Another source may be asked for the delete that supersedes this put, and may have forgotten it. So the
@@ -122,12 +121,13 @@ impl Store {
         Ok(Reply::Rows(Rows { head, tail_from, changes, more, digest, history }))
     }
 
-    fn select(&self, at: u64) -> Result<Selection> {
+    /// What a catch-up to this position is to get.
+    fn retention_for(&self, at: u64) -> Result<Retention> {
         // A round is of no use unless its head stays readable, so it counts as a listing.
         self.0.listings.lock().handle_page(at);
         let files = self.files()?;
         let floors = files.retention.floors.raised(at, &self.pins()?).lower(&Floors::flat(at));
-        Ok(Selection { at, retention: Retention::new(floors), superseded: Vec::new() })
+        Ok(Retention::new(floors))
     }
 
     fn serve_entries(
@@ -140,7 +140,11 @@ impl Store {
         if positions.is_empty() || latest_at > Some(self.memory()?.head.position) {
             return Ok(Reply::Unavailable);
         }
-        let mut selection = latest_at.map(|at| self.select(at)).transpose()?;
+        let retention = latest_at.map(|at| self.retention_for(at)).transpose()?;
+        let mut selection = match latest_at.zip(retention.as_ref()) {
+            None => None,
+            Some((at, retention)) => Some(Selection { at, retention, sieve: Sieve::new(self, retention, 0)?, superseded: Vec::new() }),
+        };
         let density = if latest_at.is_some() { Density::Thinned } else { Density::Every };
         let (mut frames, mut scanned, mut end) = (Vec::new(), 0, positions.start);
         let cost = |frames: &Vec<u8>, scanned: u64| (frames.len() as u64).max(scanned / SCANNED_PER_SENT);
@@ -166,7 +170,7 @@ impl Store {
         let (mut bounds, log_bytes) = (files.bounds, files.retained_log_bytes());
         let (floors, superseded) = match selection {
             None => (Floors::flat(0), Vec::new()),
-            Some(Selection { at, retention, superseded }) => {
+            Some(Selection { at, retention, superseded, .. }) => {
                 // A state that the log no longer follows would need another catch-up at once, so another round is cheaper.
                 let is_exact = files.retention.can_read(Keys::default(), at) && bounds.first <= at + 1;
                 bounds.horizon = if is_exact { at } else { bounds.horizon.max(bounds.first - 1) };

@@ -42,6 +42,7 @@ struct Unwritten {
     /// What was promised for them.
     cost: u64,
     superseded_bytes: u64,
+    superseded: Vec<u64>,
     /// Present if the segment is to be sealed.
     memtable: Option<Arc<Memtable>>,
     rows: RowsUpdate,
@@ -144,13 +145,18 @@ impl Store {
         unwritten: Unwritten,
         expiry: Option<Expiry>,
     ) -> Result<Arc<Files>> {
-        let Unwritten { head, cluster_version, frames, cost, superseded_bytes, memtable, rows } = unwritten;
+        let Unwritten { head, cluster_version, frames, cost, superseded_bytes, mut superseded, memtable, rows } = unwritten;
         let mut files = Files { head, cluster_version, rows: rows.write(&self.0.folder)?, ..old.clone() };
         if let Some(Expiry { horizon, retention }) = expiry {
             (files.bounds.horizon, files.retention) = (horizon, retention.into());
         }
         files.superseded.handle_horizon(files.bounds.horizon);
         files.superseded.add(files.head.position, superseded_bytes, self.fitted_limits().history_bytes());
+        // Both are true of what has been applied, so they may come first, and again if this checkpoint fails.
+        superseded.sort_unstable();
+        let liveness = Arc::clone(&self.memory()?.liveness);
+        liveness.lock().handle_written(&frames, &superseded, files.head.position, &files.superseded);
+        liveness.lock().handle_horizon(files.bounds.horizon);
         files.staged.take_if(|staged| staged.stage.base_slot < files.head.slot);
         self.extend_log(&mut files, old.head.position + 1, &frames, memtable.is_some())?;
         if let Some(memtable) = &memtable {
@@ -160,13 +166,14 @@ impl Store {
             memory.recent.frozen = None;
             memory.recent.unwritten_cost -= cost;
             memory.recent.superseded_bytes -= superseded_bytes;
+            memory.recent.superseded.drain(..superseded.len());
             memory.recent.handle_written(&frames, self.0.limits.tail_bytes)
         })
     }
 
     fn take_unwritten(&self, files: &Files, seal: bool) -> Result<Unwritten> {
         let limits = &self.fitted_limits();
-        let (table, head, (cluster_version, frames, (cost, superseded_bytes), memtable)) =
+        let (table, head, (cluster_version, frames, (cost, superseded_bytes, superseded), memtable)) =
             self.sync_rows(|memory| {
                 let recent = &mut memory.recent;
                 let frames: Vec<_> = recent.frames_from(files.head.position + 1).collect();
@@ -175,7 +182,7 @@ impl Store {
                 if seal || bytes >= limits.segment_bytes || recent.memtable.bytes() >= limits.memtable_bytes {
                     recent.frozen = Some(Arc::new(std::mem::take(&mut recent.memtable)));
                 }
-                let counts = (recent.unwritten_cost, recent.superseded_bytes);
+                let counts = (recent.unwritten_cost, recent.superseded_bytes, recent.superseded.clone());
                 (memory.machine.cluster_version(), frames, counts, recent.frozen.clone())
             })?;
         let rows = table.update_for(
@@ -184,7 +191,7 @@ impl Store {
             limits.segment_bytes / 2,
             self.is_short_of_space(),
         );
-        Ok(Unwritten { head, cluster_version, frames, cost, superseded_bytes, memtable, rows })
+        Ok(Unwritten { head, cluster_version, frames, cost, superseded_bytes, superseded, memtable, rows })
     }
 
     fn extend_log(&self, files: &mut Files, start: u64, frames: &[Frame], seal: bool) -> Result<()> {

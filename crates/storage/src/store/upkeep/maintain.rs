@@ -6,9 +6,10 @@
 //!
 //! While the disk is short of space, every job accepts a smaller gain. The log is never trimmed below its retention.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
+use super::Sieve;
 use crate::budget::Spender;
 use crate::store::error::{Error, Result};
 use crate::store::files::{self, Bounds, Files, Folder, Frame, Segment, SegmentWriter, kind};
@@ -29,8 +30,6 @@ const SHORT_SAMPLES_FACTOR: u64 = 8;
 /// Merging goes on beside the other jobs, by up to this many steps for each.
 const MERGE_STEPS_PER_JOB: usize = 2;
 
-const HOT_KEYS_MAX: usize = 4096;
-
 /// The thinned segments that have been found worth keeping, by their files' numbers, and by what standard.
 #[derive(Default)]
 struct Surveys {
@@ -45,38 +44,6 @@ pub(in crate::store) struct Maintainer {
     turns_owed: u32,
     /// The retention by which the index was last merged for its garbage alone.
     index_swept_by: Option<Arc<Retention>>,
-}
-
-/// Tells the entries that outlive the log from those that do not.
-struct Sieve<'a> {
-    store: &'a Store,
-    retention: &'a Retention,
-    deletes_from: u64,
-    /// Most entries are of a few hot keys, and the index need be asked about each only once. This has the position that
-    /// was asked about, and the answer.
-    hot: BTreeMap<Box<[u8]>, (u64, Option<u64>)>,
-}
-
-impl<'a> Sieve<'a> {
-    fn new(store: &'a Store, retention: &'a Retention, deletes_from: u64) -> Self {
-        Self { store, retention, deletes_from, hot: BTreeMap::new() }
-    }
-
-    fn keeps(&mut self, frame: &Frame) -> Result<bool> {
-        let Some(key) = frame.key() else { return Ok(false) };
-        let is_forgotten = frame.is_delete() && frame.position() < self.deletes_from;
-        self.retention.keeps(key, frame.position(), |at| {
-            if is_forgotten {
-                return Ok(false);
-            }
-            let known = self.hot.get(key).filter(|(asked, _)| *asked == at).map(|(_, latest)| *latest);
-            let latest = known.map_or_else(|| self.store.latest_position(key, at), Ok)?;
-            if !frame.is_named_by(latest) && known.is_none() && self.hot.len() < HOT_KEYS_MAX {
-                self.hot.insert(key.into(), (at, latest));
-            }
-            Ok(frame.is_named_by(latest))
-        })
-    }
 }
 
 impl Files {
@@ -146,7 +113,7 @@ impl Store {
             while steps < MERGE_STEPS_PER_JOB && self.attempt(merge)? {
                 steps += 1;
             }
-            Ok(self.trim_or_tidy(maintainer)? || steps > 0)
+            Ok(self.learn_liveness()? | self.trim_or_tidy(maintainer)? || steps > 0)
         })
     }
 
@@ -266,11 +233,13 @@ impl Store {
         let (start, end) = (segments[0].start(), segments[segments.len() - 1].end());
         let mut thinned =
             SegmentWriter::create(&self.upkeep_folder(), kind::THINNED, start, self.0.limits.mark_bytes)?;
-        let mut sieve = Sieve::new(self, retention, deletes_from);
-        for frame in segments.iter().flat_map(|segment| segment.frames()) {
-            let frame = frame?;
-            if sieve.keeps(&frame)? {
-                thinned.push(&frame)?;
+        let mut sieve = Sieve::new(self, retention, deletes_from)?;
+        for segment in segments {
+            let few = sieve.few_in(segment);
+            let mut offer = |frame: Frame| if sieve.keeps(&frame)? { thinned.push(&frame) } else { Ok(()) };
+            match few {
+                Some(few) => few.into_iter().try_for_each(|at| segment.frame(at)?.map_or(Ok(()), &mut offer))?,
+                None => segment.frames().try_for_each(|frame| offer(frame?))?,
             }
         }
         thinned.seal(end)
@@ -315,7 +284,7 @@ impl Store {
     fn superseded(&self, segment: &Segment, files: &Files, samples: u64) -> Result<u64> {
         let (bytes, mut superseded) = (segment.extent.entry_bytes, 0);
         let (at, mut sieve) =
-            (files.bounds.horizon, Sieve::new(self, &files.retention, files.bounds.deletes_from));
+            (files.bounds.horizon, Sieve::new(self, &files.retention, files.bounds.deletes_from)?);
         for sample in (0..samples).filter(|_| bytes > 0) {
             // One from each stretch of the file, at a place that no pattern of writes will match.
             let jitter = u64::from(crc32c::crc32c(&(at ^ sample << 56).to_le_bytes())) % bytes;

@@ -6,7 +6,9 @@
 mod checkpoint;
 mod maintain;
 mod scrub;
+mod sieve;
 
 pub(super) use self::checkpoint::Committer;
 pub(super) use self::maintain::Maintainer;
 pub(super) use self::scrub::Scrubbed;
+pub(super) use self::sieve::Sieve;

@@ -1,0 +1,138 @@
+//! Which puts are still their key's latest, by position, so that trimming and a catch-up's source need not ask the index.
+//!
+//! Applying finds out what each write supersedes, and checkpoints pass that on. It is only in memory: after a start or a
+//! catch-up, upkeep fills it in from the index, and until then the index answers for older puts. It takes at most a bit for
+//! each position, or about two bytes for each key where keys are far apart.
+
+use std::ops::Range;
+
+use roaring::RoaringTreemap;
+
+use super::Store;
+use super::error::{ReadError, Result};
+use super::files::Frame;
+use super::index::Keys;
+use super::limits::EXCERPT_KEYS_MAX;
+use super::retention::Superseded;
+
+/// The puts that were superseded after position `after`, and by position `by`.
+struct Generation {
+    after: u64,
+    by: u64,
+    puts: RoaringTreemap,
+}
+
+pub(super) struct Liveness {
+    /// The puts that are their key's latest as of `position`.
+    latest: RoaringTreemap,
+    position: u64,
+    /// Oldest first. They end where the horizon will stop, and are dropped once it has.
+    generations: Vec<Generation>,
+    /// A put that is in none of those sets had been superseded by this position, unless its key is unscanned.
+    settled: u64,
+    /// The first key that has yet to be looked for in the index.
+    unscanned: Option<Vec<u8>>,
+}
+
+impl Liveness {
+    pub fn new(position: u64) -> Self {
+        let unscanned = (position > 0).then(Vec::new);
+        Self { latest: RoaringTreemap::new(), position, generations: Vec::new(), settled: position, unscanned }
+    }
+
+    /// Takes the entries up to `position`, and the puts that they have superseded.
+    pub fn handle_written(&mut self, frames: &[Frame], superseded: &[u64], position: u64, steps: &Superseded) {
+        let puts = frames.iter().filter(|frame| frame.key().is_some() && !frame.is_delete());
+        self.latest.extend(puts.map(Frame::position));
+        let after = std::mem::replace(&mut self.position, position);
+        let is_again = frames.first().is_some_and(|frame| frame.position() <= after);
+        let after = if is_again { frames[0].position() - 1 } else { after };
+        let Some(puts) = Some(RoaringTreemap::from_iter(superseded)).filter(|puts| !puts.is_empty()) else { return };
+        self.latest -= &puts;
+        match self.generations.last_mut() {
+            Some(last) if !steps.may_stop_within(last.by..position) => {
+                last.by = position;
+                last.puts |= puts;
+            }
+            _ => self.generations.push(Generation { after, by: position, puts }),
+        }
+    }
+
+    pub fn handle_horizon(&mut self, horizon: u64) {
+        let passed = self.generations.partition_point(|generation| generation.by <= horizon);
+        self.settled = self.generations.drain(..passed).next_back().map_or(self.settled, |last| last.by);
+    }
+
+    /// Whether the put at `position` is its key's latest as of the later position `at`, if that is known.
+    pub fn is_latest_at(&self, position: u64, at: u64) -> Option<bool> {
+        if self.latest.contains(position) {
+            return (at <= self.position).then_some(true);
+        }
+        match self.generations.iter().find(|generation| generation.puts.contains(position)) {
+            Some(generation) => (at <= generation.after || at >= generation.by).then_some(at < generation.by),
+            None => self.knows(position, at).then_some(false),
+        }
+    }
+
+    fn knows(&self, position: u64, at: u64) -> bool {
+        self.unscanned.is_none() && position <= self.position && at >= self.settled
+    }
+
+    /// In order, the puts among these positions that may be their key's latest at `at` or later. `None` if that is unknown,
+    /// or if there are more than `count_max`.
+    pub fn candidates(&self, positions: Range<u64>, at: u64, count_max: u64) -> Option<Vec<u64>> {
+        let sets = || self.generations.iter().map(|generation| &generation.puts).chain([&self.latest]);
+        let count: u64 = sets().map(|set| set.range_cardinality(positions.clone())).sum();
+        if count > count_max || positions.end > at + 1 || !self.knows(positions.end - 1, at) {
+            return None;
+        }
+        let mut candidates = Vec::new();
+        for mut set in sets().map(RoaringTreemap::iter) {
+            set.advance_to(positions.start);
+            candidates.extend(set.take_while(|position| *position < positions.end));
+        }
+        candidates.sort_unstable();
+        Some(candidates)
+    }
+
+    /// The index has named these puts as of position `at`, and has more keys from `rest` on.
+    fn handle_scanned(&mut self, puts: &[u64], at: u64, rest: Option<Vec<u8>>) {
+        // Otherwise it has forgotten which of them were superseded meanwhile, and they are scanned again.
+        if self.settled <= at {
+            let mut puts = RoaringTreemap::from_iter(puts);
+            self.generations.iter().filter(|it| it.by > at).for_each(|generation| puts -= &generation.puts);
+            self.latest |= puts;
+            self.unscanned = rest;
+        }
+    }
+}
+
+impl Store {
+    /// Scans some more of the index, and says whether any was left.
+    pub(super) fn learn_liveness(&self) -> Result<bool> {
+        let liveness = self.memory()?.liveness.clone();
+        let (unscanned, at) = {
+            let liveness = liveness.lock();
+            (liveness.unscanned.clone(), liveness.position)
+        };
+        let Some(start) = unscanned else { return Ok(false) };
+        let keys = Keys { start: &start, end: None };
+        let (excerpt, files) = match self.excerpt(keys, at, EXCERPT_KEYS_MAX, usize::MAX) {
+            Err(ReadError::Failed(error)) => return Err(error),
+            Err(_) => return Ok(true),
+            Ok(excerpt) => excerpt,
+        };
+        let (mut puts, mut left, mut rest) = (Vec::new(), self.0.limits.keys_per_scan(), None);
+        excerpt.scan(&files.runs, &self.0.cache, keys, |key, version| {
+            match left.checked_sub(1) {
+                None => rest = Some(key.to_vec()),
+                Some(less) => left = less,
+            }
+            puts.extend(version.filter(|it| !it.is_delete).map(|version| version.position()));
+            rest.is_none()
+        })?;
+        puts.sort_unstable();
+        liveness.lock().handle_scanned(&puts, at, rest.or(excerpt.rest.map(|rest| rest.to_vec())));
+        Ok(true)
+    }
+}
