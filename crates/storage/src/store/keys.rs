@@ -38,6 +38,8 @@ pub struct Query<'a> {
 /// Some keys in order, each with its latest version unless it does not exist.
 struct Batch {
     keys: Vec<(Bytes, Option<Latest>)>,
+    /// How many of them are within the page's limits.
+    fitting: usize,
     files: Arc<Files>,
     /// Where the next batch begins. `None` at the end of the range.
     next: Option<Vec<u8>>,
@@ -144,11 +146,13 @@ impl Store {
             let (count, bytes) = filling.room();
             let batch =
                 self.batch(Keys { start: &start, ..query.keys }, at, count, bytes, query.keys_only)?;
-            for (key, latest) in batch.keys {
-                let entry = match latest {
-                    None => None,
-                    Some(latest) if query.keys_only => Some(without_value(key.clone(), latest)),
-                    Some(latest) => Some(self.frame(&batch.files, latest.position)?.entry()),
+            let mut frames = if query.keys_only { Vec::new() } else { self.fetch(&batch, &has_time)? };
+            for (index, (key, latest)) in batch.keys.into_iter().enumerate() {
+                let entry = match (latest, frames.get_mut(index).and_then(Option::take)) {
+                    (None, _) => None,
+                    (_, Some(frame)) => Some(frame.entry()),
+                    (Some(latest), _) if query.keys_only => Some(without_value(key.clone(), latest)),
+                    (Some(latest), _) => Some(self.frame(&batch.files, latest.position)?.entry()),
                 };
                 if entry.is_some_and(|entry| !filling.offer(entry)) {
                     return Ok(filling.page);
@@ -210,7 +214,30 @@ impl Store {
             true => excerpt.rest.map(|rest| rest.to_vec()),
             false => found.last().map(|(key, _)| successor(key)),
         };
-        Ok(Batch { keys: found, files, next })
+        let fitting = found.len() - usize::from(live > count || weight > bytes);
+        Ok(Batch { keys: found, fitting, files, next })
+    }
+
+    /// The frames of a batch's keys, as far as it gets while it `has_time`. They are read in order of position, since
+    /// neighbours then share a read.
+    fn fetch(&self, batch: &Batch, has_time: impl Fn() -> bool) -> Result<Vec<Option<Frame>>> {
+        let live = batch.keys.iter().take(batch.fitting).enumerate();
+        let mut wanted = Vec::from_iter(live.filter_map(|(index, (_, latest))| Some((latest.as_ref()?.position, index))));
+        wanted.sort_unstable();
+        let mut frames = vec![None; batch.keys.len()];
+        let memory = self.memory()?;
+        while let Some(frame) = wanted.last().and_then(|(position, _)| memory.recent.frame(*position)) {
+            frames[wanted.pop().expect("it has a last").1] = Some(frame.clone());
+        }
+        drop(memory);
+        let written = wanted.iter().map(|(position, _)| *position).take_while(|it| *it <= batch.files.head.position);
+        let (positions, mut done) = (Vec::from_iter(written), 0);
+        while done < positions.len() && has_time() {
+            for frame in batch.files.segment(positions[done])?.frames_at(&positions[done..])? {
+                (frames[wanted[done].1], done) = (frame, done + 1);
+            }
+        }
+        Ok(frames)
     }
 
     /// An entry that the index named while the store had these files.

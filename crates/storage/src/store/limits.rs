@@ -17,7 +17,7 @@ pub(super) const SCRUB_BYTES: u64 = 1 << 20;
 /// How many keys one page of a listing may look at, the deleted ones among them.
 pub(super) const LISTED_KEYS_MAX: usize = 1 << 14;
 /// How many keys a reader copies from a memtable at once, while apply waits.
-pub(super) const EXCERPT_KEYS_MAX: usize = 1 << 10;
+pub(super) const EXCERPT_KEYS_MAX: usize = 1 << 14;
 /// How much one page of a range's changes may scan.
 pub(super) const CHANGES_SCANNED_BYTES_MAX: u64 = 16 << 20;
 /// A slot whose applying has kept a reader out for this many tries of the lock counts as hung.
@@ -71,7 +71,7 @@ impl Limits {
             segment_bytes: (retained_bytes / 32).clamp(16 << 10, 32 << 20),
             thinned_bytes: 64 << 20,
             samples: 32,
-            mark_bytes: 16 << 10,
+            mark_bytes: 4 << 10,
             unwritten_bytes_max: 128 << 20,
             tail_bytes: 8 << 20,
             memtable_bytes: 16 << 20,

@@ -40,13 +40,12 @@ impl Liveness {
         Self { latest: RoaringTreemap::new(), position, generations: Vec::new(), settled: position, unscanned }
     }
 
-    /// Takes the entries up to `position`, and the puts that they have superseded.
-    pub fn handle_written(&mut self, frames: &[Frame], superseded: &[u64], position: u64, steps: &Superseded) {
+    /// Takes the entries from position `after` up to `position`, and the puts that they have superseded. It may be given
+    /// the same again, with more.
+    pub fn handle_written(&mut self, frames: &[Frame], superseded: &[u64], (after, position): (u64, u64), steps: &Superseded) {
         let puts = frames.iter().filter(|frame| frame.key().is_some() && !frame.is_delete());
         self.latest.extend(puts.map(Frame::position));
-        let after = std::mem::replace(&mut self.position, position);
-        let is_again = frames.first().is_some_and(|frame| frame.position() <= after);
-        let after = if is_again { frames[0].position() - 1 } else { after };
+        self.position = position;
         let Some(puts) = Some(RoaringTreemap::from_iter(superseded)).filter(|puts| !puts.is_empty()) else { return };
         self.latest -= &puts;
         match self.generations.last_mut() {

@@ -219,7 +219,7 @@ impl Store {
             applying: Mutex::default(),
             exports: Mutex::default(),
             lost: Mutex::default(),
-            cache: NodeCache::new(limits.cached_nodes),
+            cache: NodeCache::new(&limits),
             listings: Mutex::default(),
             pins: Mutex::new(Floors::flat(u64::MAX)),
             folder,

@@ -2,14 +2,17 @@
 
 use std::sync::Arc;
 
-use quorumline_storage::store::{Limits, Store};
+use quorumline_storage::store::{CatchUp, Limits, Store};
 
+use crate::network::Network;
 use crate::plain::*;
 use crate::spy::Op::{Read, Sync, Write};
 use crate::spy::{FOLDER, Spy};
 use crate::twin::{History, limits, upkeep};
 
 const MIB: usize = 1 << 20;
+/// For a thousand keys.
+const FILTER_BYTES: usize = 1512;
 
 #[test]
 fn opening_or_reading_a_key_fetches_little_and_the_newest_entries_nothing() {
@@ -23,7 +26,7 @@ fn opening_or_reading_a_key_fetches_little_and_the_newest_entries_nothing() {
     assert_eq!((first.count(Read, "index"), again.sizes(Read, "")), (3, vec![1000]));
     assert_eq!(spy.during(|| store.list(b"", None, None, 1, 999)).count(Read, "log"), 2);
     assert_eq!([998, 999].map(|from| spy.during(|| store.read(from, 9, 999)).count(Read, "")), [1, 0]);
-    assert!(spy.during(|| Store::open(Arc::new(spy.clone()), limits).unwrap()).bytes(Read, "") < 1000);
+    assert!(spy.during(|| Store::open(Arc::new(spy.clone()), limits).unwrap()).bytes(Read, "") < 1000 + FILTER_BYTES);
 }
 
 #[test]
@@ -173,13 +176,51 @@ fn room_and_the_wish_for_a_checkpoint_follow_the_unwritten_bytes_and_the_log() {
 }
 
 #[test]
-fn a_trim_asks_the_index_once_about_a_hot_key_for_a_few_thousand_such_keys() {
-    let index_reads = |keys, times| {
-        let limits = Limits { retained_bytes: 0, cached_nodes: 1, ..trimming() };
-        let (spy, store) = Spy::create(limits);
-        put(&store, (0..times).flat_map(|_| 0..keys), 24);
-        (0..2).for_each(|_| _ = store.checkpoint().unwrap());
-        spy.during(|| store.maintain()).count(Read, "index") as u64 / keys
-    };
-    assert!(index_reads(4096, 9) < 9 && index_reads(9000, 9) > 18);
+fn a_trim_asks_the_index_nothing_and_reads_only_the_few_entries_that_it_keeps() {
+    let limits = Limits { retained_bytes: 0, cached_nodes: 1, ..trimming() };
+    for is_reopened in [false, true] {
+        let (spy, mut store) = Spy::create(Limits { retained_bytes: 1 << 30, ..limits });
+        put(&store, (0..9000).map(|number| if number % 3000 == 0 { number } else { 1 + number % 999 }), 100);
+        store.checkpoint().unwrap();
+        if is_reopened {
+            store = Store::open(Arc::new(spy.clone()), Limits { retained_bytes: 1 << 30, ..limits }).unwrap();
+            upkeep(&store).unwrap();
+        }
+        put(&store, 1..1000, 100);
+        upkeep(&store).unwrap();
+        store.fit_retention(0);
+        store.checkpoint().unwrap();
+        let calls = spy.during(|| store.maintain());
+        assert_eq!((store.status().first, calls.count(Read, "index"), calls.count(Read, "log")), (9001, 0, 3));
+        assert_eq!(store.list(b"", None, None, 9999, 1 << 20).unwrap().entries.len(), 1002);
+    }
+}
+
+#[test]
+fn a_new_key_seldom_costs_a_read_and_neighbours_in_the_log_share_one() {
+    let (spy, store) = Spy::create(Limits { segment_bytes: 1, cached_nodes: 1, ..roomy() });
+    put(&store, (0..5000).map(|number| number * 7919 % 5000 * 2), 100);
+    store.checkpoint().unwrap();
+    assert_eq!(spy.during(|| store.list(b"", None, None, 5000, 1 << 20)).count(Read, "log"), 2);
+    assert!(spy.during(|| put(&store, (0..5000).map(|number| 2 * number + 1), 100)).count(Read, "") < 200);
+}
+
+#[test]
+fn no_job_of_a_large_merge_writes_much_and_a_catch_up_leaves_few_runs() {
+    let limits = Limits { segment_bytes: 4000, memtable_bytes: 10_000, reply_bytes: 2000, ..roomy() };
+    let (spy, source) = Spy::create(limits);
+    let mut most = 0;
+    for batch in 0..200 {
+        put(&source, (0..100).map(|number| (100 * batch + number) * 7919 % 20_000), 40);
+        source.checkpoint().unwrap();
+        let mut is_busy = true;
+        while is_busy {
+            most = most.max(spy.during(|| is_busy = source.maintain().unwrap()).bytes(Write, "index"));
+        }
+    }
+    assert!(most < spy.files("index").iter().sum::<u64>() as usize / 8, "{most}");
+    let (spy, receiver) = Spy::create(limits);
+    Network::new([source], 0).run(CatchUp::new(receiver.clone(), vec![0])).unwrap();
+    let runs = spy.during(|| receiver.list(b"01", None, None, 1, 99)).count(Read, "index") / 2;
+    assert!(runs < 50, "{runs}");
 }

@@ -90,16 +90,19 @@ fn a_slot_whose_applying_has_hung_does_not_hang_those_who_look_at_the_store() {
 #[test]
 fn a_listing_whose_position_expires_on_the_way_does_not_pass_for_complete() {
     let (spy, store) = written();
-    put(&store, 20..2000, 100);
+    put(&store, 20..20_000, 100);
     during_read(&spy, "log", &store, |store| {
-        delete(store, 0..2000);
+        delete(store, 0..20_000);
         (0..9).for_each(|_| {
             put(store, [0; 99], 100);
             upkeep(store).unwrap();
         });
     });
-    // Its first thousand keys come from the files of one moment, and the rest would need those of another.
-    assert!(matches!(store.list(b"", None, None, 9999, 999_999), Err(ReadError::Expired)));
+    // A page comes from the files of one moment, so it is whole. The next would need those of another.
+    let page = store.list(b"", None, None, usize::MAX, usize::MAX).unwrap();
+    assert!(page.more && page.entries.iter().map(|entry| entry.position).eq(1..=1 << 14));
+    let next = store.list(b"", page.last_key.as_deref(), Some(page.position), usize::MAX, usize::MAX);
+    assert!(matches!(next, Err(ReadError::Expired)));
 }
 
 #[test]

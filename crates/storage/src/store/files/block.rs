@@ -58,9 +58,14 @@ impl Block {
 
     /// Takes the first block off `bytes`, unless it is cut short or damaged.
     pub fn split_from(bytes: &mut Bytes) -> Option<Self> {
+        Self::checked_length(bytes).map(|length| Self(bytes.split_to(length)))
+    }
+
+    /// The length of the first block of `bytes`, unless it is cut short or damaged.
+    pub fn checked_length(bytes: &[u8]) -> Option<usize> {
         let length = Self::claimed_length(bytes)?;
         let (mut checksum, rest) = bytes.get(..length)?.split_at(4);
-        (checksum.get_u32_le() == crc32c::crc32c(rest)).then(|| Self(bytes.split_to(length)))
+        (checksum.get_u32_le() == crc32c::crc32c(rest)).then_some(length)
     }
 
     pub fn bytes(&self) -> &Bytes {

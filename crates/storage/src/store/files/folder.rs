@@ -156,7 +156,8 @@ impl BlockFile {
         Block::split_from(buffer).ok_or_else(|| self.damaged("a checksum is wrong"))
     }
 
-    fn read(&self, range: Range<u64>) -> Result<Bytes> {
+    /// The bytes have not been checked.
+    pub(super) fn read(&self, range: Range<u64>) -> Result<Bytes> {
         let mut bytes = BytesMut::zeroed(range.end.saturating_sub(range.start) as usize);
         match self.file.read_at(range.start, &mut bytes) {
             Ok(()) => Ok(bytes.freeze()),

@@ -13,6 +13,10 @@ use super::block::Block;
 use super::folder::{BlockFile, Folder, Writer};
 use super::frame::Frame;
 use crate::store::error::Result;
+use crate::store::limits::BUFFER_BYTES;
+
+/// A reader of consecutive entries gets those of so many marks at once.
+const CHUNK_MARKS: usize = 4;
 
 /// What the manifest says of a segment.
 #[derive(Clone, Debug)]
@@ -63,7 +67,11 @@ impl Segment {
         let mut marks = Vec::new();
         if segment.is_sealed() {
             let block = segment.file.block(segment.extent.entry_bytes..segment.extent.file_bytes())?;
-            marks = block.decode().ok_or_else(|| segment.file.damaged("its marks are garbled"))?;
+            let is_valid = |marks: &Vec<Mark>| {
+                marks.is_sorted_by(|one, next| one.position < next.position && one.offset < next.offset)
+                    && marks.last().is_none_or(|last| last.offset < segment.extent.entry_bytes)
+            };
+            marks = block.decode().filter(is_valid).ok_or_else(|| segment.file.damaged("its marks are garbled"))?;
         } else {
             let mut offset = 0;
             for frame in segment.frames() {
@@ -113,23 +121,57 @@ impl Segment {
         self.frames_in(0..self.extent.entry_bytes, self.extent.positions.clone())
     }
 
-    /// The entries from `position` to the next mark.
+    /// Some entries from `position` on.
     pub fn chunk(&self, position: u64) -> Result<Chunk> {
-        let mark = self.marks.partition_point(|mark| mark.position <= position).saturating_sub(1);
-        let mut chunk = self.chunk_at(mark)?;
+        let mark = self.mark_of(position);
+        let end = (mark + 1..mark + CHUNK_MARKS).find(|end| self.mark(end + 1).offset - self.mark(mark).offset > BUFFER_BYTES as u64);
+        let mut chunk = self.chunk_at(mark..end.unwrap_or(mark + CHUNK_MARKS))?;
         chunk.frames.retain(|frame| frame.position() >= position);
         Ok(chunk)
     }
 
+    /// The entry at this position, unless trimming has dropped it.
     pub fn frame(&self, position: u64) -> Result<Option<Frame>> {
-        Ok(self.chunk(position)?.frames.first().filter(|frame| frame.position() == position).map(Frame::detached))
+        Ok(self.frames_at(&[position])?.pop().flatten())
+    }
+
+    /// The same for the first of these rising positions, and for as many of the next as one read can fetch with it.
+    pub fn frames_at(&self, positions: &[u64]) -> Result<Vec<Option<Frame>>> {
+        let first = self.mark_of(positions[0]);
+        let (start, mut marks) = (self.mark(first).offset, vec![first]);
+        for position in positions[1..].iter().take_while(|position| **position < self.end()) {
+            let last = marks[marks.len() - 1];
+            let near = (last..last + 3).find(|mark| *position < self.mark(mark + 1).position);
+            let Some(mark) = near.filter(|mark| self.mark(mark + 1).offset - start <= BUFFER_BYTES as u64) else { break };
+            marks.push(mark);
+        }
+        let bytes = self.file.read(start..self.mark(marks[marks.len() - 1] + 1).offset)?;
+        let (mut frames, mut offset) = (Vec::with_capacity(marks.len()), 0);
+        for (position, mark) in positions.iter().zip(marks) {
+            let [from, to] = [mark, mark + 1].map(|mark| (self.mark(mark).offset - start) as usize);
+            offset = offset.max(from);
+            // The length of each entry on the way is believed only once its checksum is.
+            while offset < to && Frame::claimed_position(&bytes[offset..to]) < Some(*position) {
+                offset += Block::checked_length(&bytes[offset..to]).ok_or_else(|| self.file.damaged("a checksum is wrong"))?;
+            }
+            let frame = (offset < to).then(|| Block::split_from(&mut bytes.slice(offset..to)).and_then(Frame::parse));
+            let frame = frame.map(|frame| frame.ok_or_else(|| self.file.damaged("a checksum is wrong"))).transpose()?;
+            let frame = frame.filter(|frame| frame.position() == *position);
+            offset += frame.as_ref().map_or(0, |frame| frame.size() as usize);
+            frames.push(frame);
+        }
+        // A few small entries must not keep a large buffer alive.
+        if 2 * frames.iter().flatten().map(Frame::size).sum::<u64>() < bytes.len() as u64 {
+            frames.iter_mut().flatten().for_each(|frame| *frame = frame.detached());
+        }
+        Ok(frames)
     }
 
     /// The entry that holds this byte: a sample in which each entry counts by its size.
     pub fn frame_holding(&self, offset: u64) -> Result<Frame> {
         let mark = self.marks.partition_point(|mark| mark.offset <= offset) - 1;
         let mut end = self.marks[mark].offset;
-        let mut frames = self.chunk_at(mark)?.frames.into_iter();
+        let mut frames = self.chunk_at(mark..mark + 1)?.frames.into_iter();
         let holder = frames.find(|frame| {
             end += frame.size();
             offset < end
@@ -137,9 +179,17 @@ impl Segment {
         Ok(holder.expect("the offset lies in the segment"))
     }
 
-    fn chunk_at(&self, mark: usize) -> Result<Chunk> {
-        let past_last = Mark { position: self.end(), offset: self.extent.entry_bytes };
-        let [from, to] = [mark, mark + 1].map(|mark| *self.marks.get(mark).unwrap_or(&past_last));
+    fn mark_of(&self, position: u64) -> usize {
+        self.marks.partition_point(|mark| mark.position <= position).saturating_sub(1)
+    }
+
+    /// The end of the segment stands in for all marks after the last.
+    fn mark(&self, index: usize) -> Mark {
+        self.marks.get(index).copied().unwrap_or(Mark { position: self.end(), offset: self.extent.entry_bytes })
+    }
+
+    fn chunk_at(&self, marks: Range<usize>) -> Result<Chunk> {
+        let [from, to] = [marks.start, marks.end].map(|mark| self.mark(mark));
         let frames = self.frames_in(from.offset..to.offset, from.position..to.position);
         Ok(Chunk { frames: frames.collect::<Result<_>>()?, end: to.position })
     }

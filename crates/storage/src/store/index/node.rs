@@ -8,12 +8,16 @@
 //! position are a *separator*: no item of the child is after it, and every item of the next child is.
 
 use std::cmp::{Ordering, Reverse};
+use std::hash::{BuildHasherDefault, Hasher};
 use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::{Buf, BufMut};
-use parking_lot::Mutex;
+use quick_cache::sync::{Cache, DefaultLifecycle};
+use quick_cache::{OptionsBuilder, Weighter};
+use xxhash_rust::xxh3::xxh3_64;
 
+use crate::store::Limits;
 use crate::store::error::Result;
 use crate::store::files::{Block, BlockFile, varint};
 use crate::store::migrate::convert_old_node;
@@ -21,6 +25,9 @@ use crate::store::migrate::convert_old_node;
 /// In the high half of the first byte. Formats 1 to 6 had 0 there.
 const LAYOUT: u8 = 1 << 4;
 const HEADER_BYTES: usize = 5;
+/// The memory that a cached node takes beyond its block.
+const NODE_OVERHEAD_BYTES: usize = 160;
+const CACHE_SHARDS: usize = 8;
 /// The largest size at which a node may be closed, so that its offsets fit 16 bits.
 pub(super) const NODE_BYTES_MAX: usize = 16 << 10;
 
@@ -180,26 +187,49 @@ impl Node {
 
 /// A file's number, and an offset in it.
 type Address = (u64, u64);
-type Seat = Mutex<Option<(Address, Arc<Node>)>>;
 
-/// Each node has one seat, and takes it from whichever sat there. That needs no bookkeeping, and a
-/// miss usually costs only a read from the operating system's cache.
-pub(in crate::store) struct NodeCache(Vec<Seat>);
+/// The cache's own hasher is random, and a simulation must read the same blocks each time.
+#[derive(Default)]
+struct AddressHasher(u64);
+
+impl Hasher for AddressHasher {
+    fn write(&mut self, bytes: &[u8]) {
+        self.0 = self.0.rotate_left(17) ^ xxh3_64(bytes);
+    }
+
+    fn finish(&self) -> u64 {
+        self.0
+    }
+}
+
+#[derive(Clone)]
+struct ByMemory;
+
+impl Weighter<Address, Arc<Node>> for ByMemory {
+    fn weight(&self, _: &Address, node: &Arc<Node>) -> u64 {
+        (node.block.bytes().len() + NODE_OVERHEAD_BYTES) as u64
+    }
+}
+
+/// The nodes that are read most. A scan, or a stream of lookups of different keys, does not evict them.
+pub(in crate::store) struct NodeCache(Cache<Address, Arc<Node>, ByMemory, BuildHasherDefault<AddressHasher>>);
 
 impl NodeCache {
-    pub fn new(nodes: usize) -> Self {
-        Self((0..nodes.max(1)).map(|_| Mutex::new(None)).collect())
+    pub fn new(limits: &Limits) -> Self {
+        let (nodes, mut options) = (limits.cached_nodes.max(1), OptionsBuilder::new());
+        let bytes = nodes * (limits.index_node_bytes + NODE_OVERHEAD_BYTES);
+        options.shards(CACHE_SHARDS).estimated_items_capacity(nodes).weight_capacity(bytes as u64);
+        let options = options.build().expect("it has a capacity");
+        Self(Cache::with_options(options, ByMemory, Default::default(), DefaultLifecycle::default()))
     }
 
     pub(super) fn node(&self, file: &BlockFile, range: Range<u64>) -> Result<Arc<Node>> {
         let address = (file.number, range.start);
-        let hash = (file.number.rotate_left(40) ^ range.start).wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 40;
-        let seat = &self.0[hash as usize % self.0.len()];
-        if let Some((_, node)) = seat.lock().as_ref().filter(|(seated, _)| *seated == address) {
-            return Ok(Arc::clone(node));
+        if let Some(node) = self.0.get(&address) {
+            return Ok(node);
         }
         let node = Arc::new(Node::read(file, range)?);
-        *seat.lock() = Some((address, Arc::clone(&node)));
+        self.0.insert(address, Arc::clone(&node));
         Ok(node)
     }
 }

@@ -155,7 +155,7 @@ impl Store {
         // Both are true of what has been applied, so they may come first, and again if this checkpoint fails.
         superseded.sort_unstable();
         let liveness = Arc::clone(&self.memory()?.liveness);
-        liveness.lock().handle_written(&frames, &superseded, files.head.position, &files.superseded);
+        liveness.lock().handle_written(&frames, &superseded, (old.head.position, files.head.position), &files.superseded);
         liveness.lock().handle_horizon(files.bounds.horizon);
         files.staged.take_if(|staged| staged.stage.base_slot < files.head.slot);
         self.extend_log(&mut files, old.head.position + 1, &frames, memtable.is_some())?;

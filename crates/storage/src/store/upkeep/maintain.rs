@@ -90,12 +90,15 @@ impl Files {
         self.runs.iter().map(index::Run::bytes).sum::<u64>() > 2 * entry_bytes.sum::<u64>()
     }
 
-    /// Joining only neighbours of like size copies each byte a logarithmic number of times.
+    /// Joining only neighbours of like size copies each byte a logarithmic number of times. The result stays
+    /// small beside the state, since it needs room beside its inputs.
     fn small_neighbours(&self, limits: &Limits) -> Option<&[Arc<Segment>]> {
+        let thinned_bytes: u64 = self.thinned.iter().map(|segment| segment.extent.file_bytes()).sum();
+        let bytes_max = (thinned_bytes / 32).max(limits.segment_bytes).min(limits.thinned_bytes / 4);
         self.thinned.windows(2).find(|pair| {
             let [older, newer] = [0, 1].map(|index| pair[index].extent.file_bytes());
             pair[0].end() == pair[1].start()
-                && older.max(newer) < limits.thinned_bytes / 4
+                && older.max(newer) < bytes_max
                 && older <= 2 * newer
         })
     }
@@ -106,6 +109,7 @@ impl Store {
     pub fn maintain(&self) -> Result<bool> {
         self.watch(|| {
             let maintainer = &mut *self.0.maintainer.lock();
+            let has_worked = self.trim_or_tidy(maintainer)? | self.learn_liveness()?;
             let merge = |files: &Files| {
                 Some(self.merge_runs(index::ripe(&files.runs).or(index::unfinished(&files.runs))?, files))
             };
@@ -113,7 +117,7 @@ impl Store {
             while steps < MERGE_STEPS_PER_JOB && self.attempt(merge)? {
                 steps += 1;
             }
-            Ok(self.learn_liveness()? | self.trim_or_tidy(maintainer)? || steps > 0)
+            Ok(has_worked || steps > 0)
         })
     }
 
@@ -233,7 +237,7 @@ impl Store {
         let (start, end) = (segments[0].start(), segments[segments.len() - 1].end());
         let mut thinned =
             SegmentWriter::create(&self.upkeep_folder(), kind::THINNED, start, self.0.limits.mark_bytes)?;
-        let mut sieve = Sieve::new(self, retention, deletes_from)?;
+        let sieve = Sieve::new(self, retention, deletes_from)?;
         for segment in segments {
             let few = sieve.few_in(segment);
             let mut offer = |frame: Frame| if sieve.keeps(&frame)? { thinned.push(&frame) } else { Ok(()) };
@@ -283,7 +287,7 @@ impl Store {
     /// How many of so many samples of a segment's bytes are in entries that are no longer needed.
     fn superseded(&self, segment: &Segment, files: &Files, samples: u64) -> Result<u64> {
         let (bytes, mut superseded) = (segment.extent.entry_bytes, 0);
-        let (at, mut sieve) =
+        let (at, sieve) =
             (files.bounds.horizon, Sieve::new(self, &files.retention, files.bounds.deletes_from)?);
         for sample in (0..samples).filter(|_| bytes > 0) {
             // One from each stretch of the file, at a place that no pattern of writes will match.

@@ -1,6 +1,5 @@
 //! Telling the entries that a [`Retention`] keeps from those that it does not, with few lookups.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
@@ -11,43 +10,33 @@ use crate::store::files::{Frame, Segment};
 use crate::store::liveness::Liveness;
 use crate::store::retention::Retention;
 
-const HOT_KEYS_MAX: usize = 4096;
-
 pub(in crate::store) struct Sieve<'a> {
     store: &'a Store,
     retention: &'a Retention,
     /// Earlier deletes are kept only as history.
     deletes_from: u64,
     liveness: Arc<Mutex<Liveness>>,
-    /// Most entries are of a few hot keys, and the index need be asked about each only once. This has the position that
-    /// was asked about, and the answer.
-    hot: BTreeMap<Box<[u8]>, (u64, Option<u64>)>,
 }
 
 impl<'a> Sieve<'a> {
     pub fn new(store: &'a Store, retention: &'a Retention, deletes_from: u64) -> Result<Self> {
         let liveness = Arc::clone(&store.memory()?.liveness);
-        Ok(Self { store, retention, deletes_from, liveness, hot: BTreeMap::new() })
+        Ok(Self { store, retention, deletes_from, liveness })
     }
 
-    pub fn keeps(&mut self, frame: &Frame) -> Result<bool> {
+    pub fn keeps(&self, frame: &Frame) -> Result<bool> {
         let Some(key) = frame.key() else { return Ok(false) };
         let is_forgotten = frame.is_delete() && frame.position() < self.deletes_from;
         self.retention.keeps(key, frame.position(), |at| Ok(!is_forgotten && self.is_latest_at(frame, key, at)?))
     }
 
-    pub fn is_latest_at(&mut self, frame: &Frame, key: &[u8], at: u64) -> Result<bool> {
+    pub fn is_latest_at(&self, frame: &Frame, key: &[u8], at: u64) -> Result<bool> {
         if !frame.is_delete()
             && let Some(is_latest) = self.liveness.lock().is_latest_at(frame.position(), at)
         {
             return Ok(is_latest);
         }
-        let known = self.hot.get(key).filter(|(asked, _)| *asked == at).map(|(_, latest)| *latest);
-        let latest = known.map_or_else(|| self.store.latest_position(key, at), Ok)?;
-        if !frame.is_named_by(latest) && known.is_none() && self.hot.len() < HOT_KEYS_MAX {
-            self.hot.insert(key.into(), (at, latest));
-        }
-        Ok(frame.is_named_by(latest))
+        Ok(frame.is_named_by(self.store.latest_position(key, at)?))
     }
 
     /// The only positions of a segment that may be kept, if they are so few that they are better read one by one.
