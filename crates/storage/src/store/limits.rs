@@ -124,6 +124,11 @@ impl Limits {
         (index_bytes / 32).max(least).min(TREE_BYTES_MAX)
     }
 
+    /// For the latest versions of the keys that applying has met: at 128 bytes each, 262,144 on a real replica.
+    pub fn latest_bytes(&self) -> usize {
+        2 * self.memtable_bytes as usize
+    }
+
     /// How many keys upkeep looks at in one go, to learn which entries are live.
     pub(super) fn keys_per_scan(&self) -> u64 {
         (self.memtable_bytes / 64).max(1)

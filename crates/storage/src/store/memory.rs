@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 
 use super::error::{Error, Result};
 use super::files::{Chunk, Files, Frame};
-use super::index::{self, Excerpt, Keys, Memtable, NodeCache, Version};
+use super::index::{self, Excerpt, Key, Keys, LatestVersions, Memtable, NodeCache, Version};
 use super::limits::{ENTRY_OVERHEAD_BYTES, EXCERPT_KEYS_MAX};
 use super::liveness::Liveness;
 use super::space::{CONDITION_ROW_BYTES, FileSizes, REQUEST_ROW_BYTES, cost_of_entry, index_cost, log_cost};
@@ -69,6 +69,7 @@ pub(super) struct Recent {
     pub superseded_bytes: u64,
     /// The positions of those puts.
     pub superseded: Vec<u64>,
+    latest: LatestVersions,
     pub memtable: Memtable,
     /// The memtable before, while a checkpoint writes it.
     pub frozen: Option<Arc<Memtable>>,
@@ -89,14 +90,12 @@ impl Recent {
     }
 
     /// `previous` is the latest version of its key until now.
-    fn push(&mut self, entry: &Entry, payer: Option<Payer>, previous: Option<Version>) {
-        let frame = Frame::after(self.tail.back(), entry, payer);
+    fn push(&mut self, entry: &Entry, frame: Frame, previous: Option<Version>) {
         let item_bytes = entry.key.as_ref().map_or(0, |key| index_cost(key.len()));
         let replaced = previous.filter(|previous| !previous.is_delete);
         self.superseded.extend(replaced.map(|replaced| replaced.position()));
         self.superseded_bytes += replaced.map_or(0, |replaced| u64::from(replaced.bytes) + item_bytes);
         self.superseded_bytes += if frame.is_delete() { frame.size() + item_bytes } else { 0 };
-        self.memtable.insert(&frame);
         self.tail_bytes += weight(&frame);
         self.unwritten_bytes += weight(&frame);
         self.tail.push_back(frame);
@@ -166,32 +165,35 @@ pub(super) struct Appender<'a> {
     recent: &'a mut Recent,
     files: &'a Files,
     cache: &'a NodeCache,
-    /// The last key that was looked up, which as a rule is the next to be written, and what was found.
-    last_key: Vec<u8>,
-    last_found: Option<Version>,
+    latest_bytes: usize,
 }
 
 impl<'a> Appender<'a> {
-    pub fn new(recent: &'a mut Recent, files: &'a Files, cache: &'a NodeCache) -> Self {
-        Self { recent, files, cache, last_key: Vec::new(), last_found: None }
+    pub fn new(recent: &'a mut Recent, files: &'a Files, store: &'a Store) -> Self {
+        Self { recent, files, cache: &store.0.cache, latest_bytes: store.0.limits.latest_bytes() }
     }
 
     fn version(&mut self, key: &[u8]) -> Result<Option<Version>> {
-        if self.last_key != key {
-            self.last_found = match self.recent.version(key, u64::MAX) {
-                None => index::version_in(&self.files.runs, self.cache, key, u64::MAX)?,
-                found => found,
-            };
-            key.clone_into(&mut self.last_key);
+        if let Some(known) = self.recent.latest.get(key) {
+            return Ok(known);
         }
-        Ok(self.last_found)
+        let version = match self.recent.version(key, u64::MAX) {
+            None => index::version_in(&self.files.runs, self.cache, key, u64::MAX)?,
+            found => found,
+        };
+        self.recent.latest.set(key, version, self.latest_bytes);
+        Ok(version)
     }
 
     pub fn push(&mut self, entry: &Entry, payer: Option<Payer>) -> Result<()> {
-        let previous = entry.key.as_ref().map(|key| self.version(key)).transpose()?.flatten();
-        self.recent.push(entry, payer, previous);
-        self.last_key.clear();
-        self.last_found = None;
+        let (frame, mut previous) = (Frame::after(self.recent.tail.back(), entry, payer), None);
+        if let Some(key) = &entry.key {
+            let version = Version::of(&frame);
+            previous = self.version(key)?;
+            self.recent.latest.set(key, Some(version), self.latest_bytes);
+            self.recent.memtable.insert_version(key, version);
+        }
+        self.recent.push(entry, frame, previous);
         Ok(())
     }
 }
@@ -212,7 +214,7 @@ impl View for Appender<'_> {
     }
 
     fn range(&mut self, start: &[u8], end: Option<&[u8]>, count: usize) -> Result<Vec<(Bytes, Latest)>> {
-        let (mut found, mut next) = (Vec::new(), Some(Arc::from(start)));
+        let (mut found, mut next) = (Vec::new(), Some(Key::from_slice(start)));
         while let Some(start) = next.filter(|_| found.len() < count) {
             let (keys, wanted) =
                 (Keys { start: &start, end }, (count - found.len()).clamp(8, EXCERPT_KEYS_MAX));
@@ -267,7 +269,7 @@ impl Store {
         assert!(slot > memory.head.slot, "slot {slot} was applied after slot {}", memory.head.slot);
         let _applying = self.begin_applying(memory);
         memory.machine.begin_slot(parting);
-        let mut ledger = Appender::new(&mut memory.recent, &memory.files, &self.0.cache);
+        let mut ledger = Appender::new(&mut memory.recent, &memory.files, self);
         let answers = commands.into_iter().map(|command| memory.machine.apply(command, &mut ledger));
         match answers.collect::<Result<Vec<_>, _>>() {
             Ok(answers) => {

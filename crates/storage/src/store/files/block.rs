@@ -68,6 +68,11 @@ impl Block {
         (checksum.get_u32_le() == crc32c::crc32c(rest)).then_some(length)
     }
 
+    /// Bytes for which [`Self::checked_length`] has given all of their length.
+    pub(super) fn checked(bytes: Bytes) -> Self {
+        Self(bytes)
+    }
+
     pub fn bytes(&self) -> &Bytes {
         &self.0
     }

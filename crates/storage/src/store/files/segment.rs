@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use super::block::Block;
 use super::folder::{BlockFile, Folder, Writer};
 use super::frame::Frame;
-use crate::store::error::Result;
+use crate::store::error::{Error, Result};
 use crate::store::limits::BUFFER_BYTES;
 
 /// A reader of consecutive entries gets those of so many marks at once.
@@ -146,19 +146,26 @@ impl Segment {
             marks.push(mark);
         }
         let bytes = self.file.read(start..self.mark(marks[marks.len() - 1] + 1).offset)?;
-        let (mut frames, mut offset) = (Vec::with_capacity(marks.len()), 0);
-        for (position, mark) in positions.iter().zip(marks) {
-            let [from, to] = [mark, mark + 1].map(|mark| (self.mark(mark).offset - start) as usize);
-            offset = offset.max(from);
-            // The length of each entry on the way is believed only once its checksum is.
-            while offset < to && Frame::claimed_position(&bytes[offset..to]) < Some(*position) {
-                offset += Block::checked_length(&bytes[offset..to]).ok_or_else(|| self.file.damaged("a checksum is wrong"))?;
+        let mut frames = vec![None; marks.len()];
+        let mut wanted = positions.iter().zip(&mut frames).peekable();
+        marks.dedup();
+        for mark in marks {
+            let [from, to] = [mark, mark + 1].map(|mark| self.mark(mark));
+            let mut rest = &bytes[(from.offset - start) as usize..(to.offset - start) as usize];
+            let mut possible = from.position..to.position;
+            while !rest.is_empty() {
+                let block = Block::checked_length(rest).and_then(|length| rest.split_off(..length));
+                let block = block.ok_or_else(|| self.file.damaged("a checksum is wrong"))?;
+                let position = Frame::claimed_position(block).filter(|position| possible.contains(position));
+                let position = position.ok_or_else(|| self.out_of_place())?;
+                possible.start = position + 1;
+                while let Some((at, frame)) = wanted.next_if(|(at, _)| **at <= position) {
+                    if *at == position {
+                        let block = Block::checked(bytes.slice_ref(block));
+                        *frame = Some(Frame::parse(block).ok_or_else(|| self.out_of_place())?);
+                    }
+                }
             }
-            let frame = (offset < to).then(|| Block::split_from(&mut bytes.slice(offset..to)).and_then(Frame::parse));
-            let frame = frame.map(|frame| frame.ok_or_else(|| self.file.damaged("a checksum is wrong"))).transpose()?;
-            let frame = frame.filter(|frame| frame.position() == *position);
-            offset += frame.as_ref().map_or(0, |frame| frame.size() as usize);
-            frames.push(frame);
         }
         // A few small entries must not keep a large buffer alive.
         if 2 * frames.iter().flatten().map(Frame::size).sum::<u64>() < bytes.len() as u64 {
@@ -177,6 +184,10 @@ impl Segment {
             offset < end
         });
         Ok(holder.expect("the offset lies in the segment"))
+    }
+
+    fn out_of_place(&self) -> Error {
+        self.file.damaged("an entry is out of place")
     }
 
     fn mark_of(&self, position: u64) -> usize {
@@ -202,7 +213,7 @@ impl Segment {
     ) -> impl Iterator<Item = Result<Frame>> {
         self.file.blocks(offsets).map(move |block| {
             let frame = Frame::parse(block?).filter(|frame| positions.contains(&frame.position()));
-            let frame = frame.ok_or_else(|| self.file.damaged("an entry is out of place"))?;
+            let frame = frame.ok_or_else(|| self.out_of_place())?;
             positions.start = frame.position() + 1;
             Ok(frame)
         })

@@ -2,9 +2,11 @@
 
 use std::collections::BTreeMap;
 use std::ops::Bound::{Included, Unbounded};
-use std::sync::Arc;
+
+use smallvec::SmallVec;
 
 use super::Version;
+use super::filter::{self, Filter};
 use super::run::Run;
 use super::tree::TreeWriter;
 use crate::store::error::Result;
@@ -12,10 +14,14 @@ use crate::store::files::{Folder, Frame};
 use crate::store::limits::{ENTRY_OVERHEAD_BYTES, Limits};
 use crate::store::space::index_cost;
 
+/// Most keys lie in place, so that comparing them follows no pointer.
+pub(in crate::store) type Key = SmallVec<[u8; 40]>;
+
 #[derive(Default)]
 pub(in crate::store) struct Memtable {
     /// Oldest version first.
-    keys: BTreeMap<Arc<[u8]>, Vec<Version>>,
+    keys: BTreeMap<Key, SmallVec<[Version; 1]>>,
+    filter: Filter,
     bytes: u64,
     cost: u64,
 }
@@ -40,23 +46,34 @@ impl Memtable {
     /// It replaces a version at the same position.
     pub fn insert_version(&mut self, key: &[u8], version: Version) {
         self.cost += index_cost(key.len());
-        if let Some(versions) = self.keys.get_mut(key) {
-            match versions.binary_search_by_key(&version.position(), Version::position) {
+        let versions = self.keys.entry(Key::from_slice(key)).or_default();
+        let is_new = versions.is_empty();
+        match versions.last().filter(|last| last.position() >= version.position()) {
+            None => versions.push(version),
+            Some(_) => match versions.binary_search_by_key(&version.position(), Version::position) {
                 Ok(index) => versions[index] = version,
                 Err(index) => versions.insert(index, version),
-            }
-            self.bytes += size_of::<Version>() as u64;
-        } else {
-            self.keys.insert(key.into(), vec![version]);
-            self.bytes += key.len() as u64 + ENTRY_OVERHEAD_BYTES;
+            },
         }
+        self.bytes += if is_new { key.len() as u64 + ENTRY_OVERHEAD_BYTES } else { size_of::<Version>() as u64 };
+        match is_new {
+            true if self.keys.len() > self.filter.capacity() => self.refill_filter(),
+            true => self.filter.insert(filter::hash(key)),
+            false => {}
+        }
+    }
+
+    fn refill_filter(&mut self) {
+        self.filter = Filter::for_keys(8 * self.keys.len());
+        self.keys.keys().for_each(|key| self.filter.insert(filter::hash(key)));
     }
 
     /// Takes back the entries of the memtable before this one.
     pub fn put_back(&mut self, older: &Self) {
         for (key, versions) in &older.keys {
-            self.keys.entry(key.clone()).or_default().splice(..0, versions.iter().copied());
+            self.keys.entry(key.clone()).or_default().insert_from_slice(0, versions);
         }
+        self.refill_filter();
         self.bytes += older.bytes;
         self.cost += older.cost;
     }
@@ -67,7 +84,8 @@ impl Memtable {
 
     /// The key's latest version at or before `at`, and the position of the next.
     pub fn around(&self, key: &[u8], at: u64) -> (Option<Version>, Option<u64>) {
-        self.keys.get(key).map_or((None, None), |versions| around(versions, at))
+        let versions = self.filter.may_hold(filter::hash(key)).then(|| self.keys.get(key));
+        versions.flatten().map_or((None, None), |versions| around(versions, at))
     }
 
     /// Each key from `start` on, with its latest version at or before `at`.
@@ -75,7 +93,7 @@ impl Memtable {
         &self,
         start: &[u8],
         at: u64,
-    ) -> impl Iterator<Item = (&Arc<[u8]>, Option<Version>)> {
+    ) -> impl Iterator<Item = (&Key, Option<Version>)> {
         let keys = self.keys.range::<[u8], _>((Included(start), Unbounded));
         keys.map(move |(key, versions)| (key, around(versions, at).0))
     }

@@ -6,6 +6,7 @@
 
 mod cursor;
 mod filter;
+mod latest;
 mod memtable;
 mod merge;
 mod node;
@@ -14,7 +15,8 @@ mod scan;
 mod tree;
 mod version;
 
-pub(super) use self::memtable::Memtable;
+pub(super) use self::latest::LatestVersions;
+pub(super) use self::memtable::{Key, Memtable};
 pub(super) use self::merge::{bytes_in_progress, merge_in_bulk, merge_step, ripe, unfinished};
 pub(super) use self::node::{Draft, NodeCache};
 pub(super) use self::run::{Merge, Run};

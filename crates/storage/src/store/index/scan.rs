@@ -1,9 +1,7 @@
 //! The keys of a range as of one position, from the memtables and the runs together.
 
-use std::sync::Arc;
-
 use super::cursor::Merged;
-use super::{Memtable, NodeCache, Run, Version};
+use super::{Key, Memtable, NodeCache, Run, Version};
 use crate::store::error::Result;
 
 /// The keys from `start` on, and before `end` if there is one.
@@ -32,9 +30,9 @@ impl<'a> Keys<'a> {
 
 /// What the memtables say of the first keys of a range. It is a copy, so that nobody holds their lock while the runs are read.
 pub(in crate::store) struct Excerpt {
-    versions: Vec<(Arc<[u8]>, Version)>,
+    versions: Vec<(Key, Version)>,
     /// The first key of the range that it does not cover.
-    pub rest: Option<Arc<[u8]>>,
+    pub rest: Option<Key>,
     at: u64,
 }
 
@@ -47,18 +45,18 @@ impl Excerpt {
         count: usize,
         bytes: usize,
     ) -> Self {
-        let (mut versions, mut rest) = (Vec::new(), None::<Arc<[u8]>>);
+        let (mut versions, mut rest) = (Vec::new(), None::<Key>);
         for memtable in memtables {
             let mut found = memtable.versions_from(keys.start, at).take_while(|(key, _)| keys.contain(key));
             let mut weight = 0;
             for (key, version) in found.by_ref().take(count) {
-                versions.extend(version.map(|version| (Arc::clone(key), version)));
+                versions.extend(version.map(|version| (Key::from_slice(key), version)));
                 weight += version.map_or(0, |version| version.value_bytes(key));
                 if weight > bytes {
                     break;
                 }
             }
-            rest = rest.into_iter().chain(found.next().map(|(key, _)| Arc::clone(key))).min();
+            rest = rest.into_iter().chain(found.next().map(|(key, _)| Key::from_slice(key))).min();
         }
         versions.retain(|(key, _)| rest.as_ref().is_none_or(|rest| key < rest));
         versions.sort_by(|(one, _), (other, _)| one.cmp(other));
@@ -81,7 +79,7 @@ impl Excerpt {
         let (mut recent, mut key) = (self.versions.iter().peekable(), Vec::new());
         loop {
             let written = merged.first().filter(|first| keys.end.is_none_or(|end| first.key[..] < *end));
-            let is_first = |(key, _): &&(Arc<[u8]>, Version)| written.is_none_or(|it| key[..] <= it.key[..]);
+            let is_first = |(key, _): &&(Key, Version)| written.is_none_or(|it| key[..] <= it.key[..]);
             key.clear();
             let version = match (recent.next_if(is_first), written) {
                 (Some((recent, version)), _) => {
