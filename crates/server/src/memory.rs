@@ -143,7 +143,9 @@ mod tests {
             ("the store's tail", (store.unwritten_bytes_max / 8 + store.tail_bytes) as usize),
             (
                 "the store's index",
-                2 * store.memtable_bytes as usize + store.latest_bytes() / 4 * 5 + store.cached_nodes * store.index_node_bytes,
+                2 * store.memtable_bytes as usize
+                    + store.latest_bytes() / 4 * 5
+                    + store.cached_nodes * store.index_node_bytes,
             ),
             ("every voter's lane", 7 * ADMITTED_BYTES_MAX),
             ("the links' symbols", KEPT_BYTES_MAX + 6 * LINK_BYTES_MAX),

@@ -119,7 +119,10 @@ fn fill(store: &Store, load: &Load, folder: &Path) -> Result<String> {
     let (status, written) = (store.status(), figure("/proc/self/io", "wchar:"));
     let [checkpoints, maintenance] = upkeep.map(|time| time.div_f64(status.position as f64));
     let [disk, peak] = [status.disk_bytes, disk_bytes_max.into_inner()].map(|bytes| bytes / 1_000_000);
-    println!("disk: {disk} MB, at most {peak} MB; {} bytes written for each write", written / status.position);
+    println!(
+        "disk: {disk} MB, at most {peak} MB; {} bytes written for each write",
+        written / status.position
+    );
     let memory = figure("/proc/self/status", "VmHWM:") / 1000;
     Ok(format!("{}, checkpoint {checkpoints:.2?}, maintain {maintenance:.2?}; memory {memory} MB", applied?))
 }
@@ -136,7 +139,8 @@ struct Tally {
 
 impl std::fmt::Display for Tally {
     fn fmt(&self, f: &mut std::fmt::Formatter) -> std::fmt::Result {
-        let (rate, each) = (self.writes as f64 / self.elapsed.as_secs_f64(), self.applying.div_f64(self.writes as f64));
+        let (rate, each) =
+            (self.writes as f64 / self.elapsed.as_secs_f64(), self.applying.div_f64(self.writes as f64));
         write!(f, "{rate:.0} writes a second, longest stall {:.0?}; for each: apply {each:.2?}", self.longest)
     }
 }
@@ -152,7 +156,8 @@ fn apply(store: &Store, load: &Load) -> Result<Tally> {
             });
             Write::put(Some(key.clone()), value(&key, load))
         });
-        let (request, client) = (first / load.batch, ClientId { issued_at: 0, nonce: first / load.batch % CLIENTS });
+        let (request, client) =
+            (first / load.batch, ClientId { issued_at: 0, nonce: first / load.batch % CLIENTS });
         Request::append(RequestId { client, sequence: request / CLIENTS }, writes.collect()).encode().1
     };
     let (started, step) = (Instant::now(), SLOT_WRITES.next_multiple_of(load.batch));
@@ -181,7 +186,8 @@ fn apply(store: &Store, load: &Load) -> Result<Tally> {
 
 fn read(store: &Store, load: &Load) -> Result {
     const GETS: u32 = 20_000;
-    let is_right = |entry: &quorumline_state::Entry| entry.value == entry.key.as_ref().map(|key| value(key, load));
+    let is_right =
+        |entry: &quorumline_state::Entry| entry.value == entry.key.as_ref().map(|key| value(key, load));
     let keys: Vec<_> = (0..GETS).map(|number| key(u64::from(number) * 7919 % load.keys)).collect();
     let (found, gets) = timed(|| Vec::from_iter(keys.iter().map(|key| store.get(key).expect("get").entry)));
     assert!(found.iter().all(|entry| entry.as_ref().is_some_and(is_right)));
@@ -208,7 +214,9 @@ fn transfer(name: &str, mut transfer: impl Transfer, source: &Store) -> Result {
         }
     }
     let megabytes = transfer.progress().received_bytes / 1_000_000;
-    println!("{name}: {megabytes} MB in {round_trips} round trips; source {serving:.1?}, receiver {receiving:.1?}");
+    println!(
+        "{name}: {megabytes} MB in {round_trips} round trips; source {serving:.1?}, receiver {receiving:.1?}"
+    );
     Ok(())
 }
 

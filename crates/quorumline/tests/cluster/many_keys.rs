@@ -39,7 +39,8 @@ impl Written {
     async fn write(&self, client: &Client, batch: u64) {
         let version = self.0[batch as usize].lock().unwrap().0 + 1;
         let numbers = batch * BATCH_KEYS..(batch + 1) * BATCH_KEYS;
-        let append = numbers.fold(Append::new(), |append, number| append.put(key(number), value(number, version)));
+        let append =
+            numbers.fold(Append::new(), |append, number| append.put(key(number), value(number, version)));
         let append = append.with_id(client.request_id().await.unwrap());
         let position = loop {
             match client.append(append.clone()).await {
@@ -65,7 +66,11 @@ impl Written {
                     let (since, slowest) = &mut *tenths.lock().unwrap();
                     let rate = (batches * BATCH_KEYS / 10) as f64 / since.elapsed().as_secs_f64();
                     (*since, *slowest) = (Instant::now(), slowest.min(rate));
-                    println!("{} keys, {rate:.0} a second, {} MiB", (batch + 1) * BATCH_KEYS, memory_mib(cluster));
+                    println!(
+                        "{} keys, {rate:.0} a second, {} MiB",
+                        (batch + 1) * BATCH_KEYS,
+                        memory_mib(cluster)
+                    );
                 }
             }
         };
@@ -82,7 +87,9 @@ impl Written {
                     let number: u64 = entry.key[15..].parse().unwrap();
                     let (version, first) = *self.0[(number / BATCH_KEYS) as usize].lock().unwrap();
                     assert_eq!(entry.position, first + number % BATCH_KEYS, "{}", entry.key);
-                    assert!(entry.value == value(number, version) && entry.key == key(number) && entry.key > last);
+                    assert!(
+                        entry.value == value(number, version) && entry.key == key(number) && entry.key > last
+                    );
                     (count, last) = (count + 1, entry.key);
                 }
                 page = listed.next_page;
@@ -177,7 +184,8 @@ async fn three_replicas_keep_many_keys_through_a_restart_and_a_refill() {
         batch = (batch + 7919) % batches;
         tokio::join!(written.write(&client, batch), tokio::time::sleep(Duration::from_millis(100)));
     };
-    let (refill, refilling) = with_bystander(&cluster, beside(until_current(&cluster, 2, keys), overwrite)).await;
+    let (refill, refilling) =
+        with_bystander(&cluster, beside(until_current(&cluster, 2, keys), overwrite)).await;
     println!("restarted in {:.1?}, refilled in {refill:.1?}; checking every key", restart.unwrap());
 
     written.check(&cluster.client_of(2)).await;

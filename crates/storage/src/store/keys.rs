@@ -184,7 +184,13 @@ impl Store {
         })
     }
 
-    pub(super) fn excerpt(&self, keys: Keys, at: u64, count: usize, bytes: usize) -> Result<(Excerpt, Arc<Files>), ReadError> {
+    pub(super) fn excerpt(
+        &self,
+        keys: Keys,
+        at: u64,
+        count: usize,
+        bytes: usize,
+    ) -> Result<(Excerpt, Arc<Files>), ReadError> {
         let memory = self.memory()?;
         memory.readable(keys, Some(at))?;
         Ok((Excerpt::take(memory.recent.memtables(), keys, at, count, bytes), Arc::clone(&memory.files)))
@@ -199,7 +205,12 @@ impl Store {
         bytes: usize,
         keys_only: bool,
     ) -> Result<Batch, ReadError> {
-        let (excerpt, files) = self.excerpt(keys, at, count.saturating_add(8).min(EXCERPT_KEYS_MAX), if keys_only { usize::MAX } else { bytes })?;
+        let (excerpt, files) = self.excerpt(
+            keys,
+            at,
+            count.saturating_add(8).min(EXCERPT_KEYS_MAX),
+            if keys_only { usize::MAX } else { bytes },
+        )?;
         let (mut found, mut live, mut weight) = (Vec::new(), 0, 0);
         let is_whole = excerpt.scan(&files.runs, &self.0.cache, keys, |key, version| {
             let version = version.filter(|version| !version.is_delete);
@@ -222,7 +233,8 @@ impl Store {
     /// neighbours then share a read.
     fn fetch(&self, batch: &Batch, has_time: impl Fn() -> bool) -> Result<Vec<Option<Frame>>> {
         let live = batch.keys.iter().take(batch.fitting).enumerate();
-        let mut wanted = Vec::from_iter(live.filter_map(|(index, (_, latest))| Some((latest.as_ref()?.position, index))));
+        let mut wanted =
+            Vec::from_iter(live.filter_map(|(index, (_, latest))| Some((latest.as_ref()?.position, index))));
         wanted.sort_unstable();
         let mut frames = vec![None; batch.keys.len()];
         let memory = self.memory()?;
@@ -230,7 +242,8 @@ impl Store {
             frames[wanted.pop().expect("it has a last").1] = Some(frame.clone());
         }
         drop(memory);
-        let written = wanted.iter().map(|(position, _)| *position).take_while(|it| *it <= batch.files.head.position);
+        let written =
+            wanted.iter().map(|(position, _)| *position).take_while(|it| *it <= batch.files.head.position);
         let (positions, mut done) = (Vec::from_iter(written), 0);
         while done < positions.len() && has_time() {
             for frame in batch.files.segment(positions[done])?.frames_at(&positions[done..])? {

@@ -37,16 +37,30 @@ pub(super) struct Liveness {
 impl Liveness {
     pub fn new(position: u64) -> Self {
         let unscanned = (position > 0).then(Vec::new);
-        Self { latest: RoaringTreemap::new(), position, generations: Vec::new(), settled: position, unscanned }
+        Self {
+            latest: RoaringTreemap::new(),
+            position,
+            generations: Vec::new(),
+            settled: position,
+            unscanned,
+        }
     }
 
     /// Takes the entries from position `after` up to `position`, and the puts that they have superseded. It may be given
     /// the same again, with more.
-    pub fn handle_written(&mut self, frames: &[Frame], superseded: &[u64], (after, position): (u64, u64), steps: &Superseded) {
+    pub fn handle_written(
+        &mut self,
+        frames: &[Frame],
+        superseded: &[u64],
+        (after, position): (u64, u64),
+        steps: &Superseded,
+    ) {
         let puts = frames.iter().filter(|frame| frame.key().is_some() && !frame.is_delete());
         self.latest.extend(puts.map(Frame::position));
         self.position = position;
-        let Some(puts) = Some(RoaringTreemap::from_iter(superseded)).filter(|puts| !puts.is_empty()) else { return };
+        let Some(puts) = Some(RoaringTreemap::from_iter(superseded)).filter(|puts| !puts.is_empty()) else {
+            return;
+        };
         self.latest -= &puts;
         match self.generations.last_mut() {
             Some(last) if !steps.may_stop_within(last.by..position) => {

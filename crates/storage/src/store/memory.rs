@@ -7,8 +7,8 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use quorumline_state::{Answer, ApplyError, Entry, Latest, Ledger, Machine, Parting, Payer, View};
 use parking_lot::Mutex;
+use quorumline_state::{Answer, ApplyError, Entry, Latest, Ledger, Machine, Parting, Payer, View};
 
 use super::error::{Error, Result};
 use super::files::{Chunk, Files, Frame};
@@ -43,7 +43,7 @@ impl Memory {
             machine,
             recent,
             file_sizes: FileSizes::of(&files),
-liveness: Arc::new(Mutex::new(Liveness::new(files.head.position))),
+            liveness: Arc::new(Mutex::new(Liveness::new(files.head.position))),
             files,
             failure: None,
         }

@@ -26,7 +26,10 @@ fn opening_or_reading_a_key_fetches_little_and_the_newest_entries_nothing() {
     assert_eq!((first.count(Read, "index"), again.sizes(Read, "")), (3, vec![1000]));
     assert_eq!(spy.during(|| store.list(b"", None, None, 1, 999)).count(Read, "log"), 2);
     assert_eq!([998, 999].map(|from| spy.during(|| store.read(from, 9, 999)).count(Read, "")), [1, 0]);
-    assert!(spy.during(|| Store::open(Arc::new(spy.clone()), limits).unwrap()).bytes(Read, "") < 1000 + FILTER_BYTES);
+    assert!(
+        spy.during(|| Store::open(Arc::new(spy.clone()), limits).unwrap()).bytes(Read, "")
+            < 1000 + FILTER_BYTES
+    );
 }
 
 #[test]
@@ -191,7 +194,10 @@ fn a_trim_asks_the_index_nothing_and_reads_only_the_few_entries_that_it_keeps() 
         store.fit_retention(0);
         store.checkpoint().unwrap();
         let calls = spy.during(|| store.maintain());
-        assert_eq!((store.status().first, calls.count(Read, "index"), calls.count(Read, "log")), (9001, 0, 3));
+        assert_eq!(
+            (store.status().first, calls.count(Read, "index"), calls.count(Read, "log")),
+            (9001, 0, 3)
+        );
         assert_eq!(store.list(b"", None, None, 9999, 1 << 20).unwrap().entries.len(), 1002);
     }
 }

@@ -47,11 +47,13 @@ impl World {
         }
         // A log begins with a whole request, so the end of one whose start is gone everywhere is of no use to it.
         let earlier = self.reference.entries(1..=first - 1).iter().rev().skip(1);
-        let request = earlier.take_while(|entry| entry.continued).last().map_or(first - 1, |it| it.position)..first;
+        let request =
+            earlier.take_while(|entry| entry.continued).last().map_or(first - 1, |it| it.position)..first;
         let has_request = |other: &MemberId| {
             self.process(*other).is_some_and(|process| {
                 let log = process.log();
-                process.store.status().first < first && !request.clone().any(|at| log.lacks(at, &self.reference))
+                process.store.status().first < first
+                    && !request.clone().any(|at| log.lacks(at, &self.reference))
             })
         };
         let disk_bytes = match self.hosts.keys().any(has_request) {

@@ -150,7 +150,9 @@ impl Manifest {
     pub fn names_mut(&mut self) -> impl Iterator<Item = (&mut String, u64)> {
         let segments = self.log.iter_mut().chain(&mut self.thinned);
         (segments.map(|(name, extent, _)| (name, extent.file_bytes())))
-            .chain(self.runs.iter_mut().flat_map(|run| &mut run.trees).map(|(name, tree)| (name, tree.root.end)))
+            .chain(
+                self.runs.iter_mut().flat_map(|run| &mut run.trees).map(|(name, tree)| (name, tree.root.end)),
+            )
             .chain([(&mut self.rows.0, self.rows.1)])
     }
 
@@ -159,7 +161,9 @@ impl Manifest {
             Segment::open(folder.open(&name, extent.file_bytes())?, extent, rest, limits.mark_bytes)
                 .map(Arc::new)
         };
-        let tree = |(name, layout): &(String, Layout)| Tree::open(folder.open(name, layout.root.end)?, layout.clone());
+        let tree = |(name, layout): &(String, Layout)| {
+            Tree::open(folder.open(name, layout.root.end)?, layout.clone())
+        };
         let segments = |list: Segments| list.into_iter().map(segment).collect::<Result<_>>();
         let runs = |list: Runs| list.iter().map(|run| run.try_map(tree)).collect::<Result<_>>();
         let staged = self.staged.map(|(stage, staged_segments, staged_runs)| -> Result<_> {

@@ -71,7 +71,10 @@ impl Segment {
                 marks.is_sorted_by(|one, next| one.position < next.position && one.offset < next.offset)
                     && marks.last().is_none_or(|last| last.offset < segment.extent.entry_bytes)
             };
-            marks = block.decode().filter(is_valid).ok_or_else(|| segment.file.damaged("its marks are garbled"))?;
+            marks = block
+                .decode()
+                .filter(is_valid)
+                .ok_or_else(|| segment.file.damaged("its marks are garbled"))?;
         } else {
             let mut offset = 0;
             for frame in segment.frames() {
@@ -124,7 +127,8 @@ impl Segment {
     /// Some entries from `position` on.
     pub fn chunk(&self, position: u64) -> Result<Chunk> {
         let mark = self.mark_of(position);
-        let end = (mark + 1..mark + CHUNK_MARKS).find(|end| self.mark(end + 1).offset - self.mark(mark).offset > BUFFER_BYTES as u64);
+        let end = (mark + 1..mark + CHUNK_MARKS)
+            .find(|end| self.mark(end + 1).offset - self.mark(mark).offset > BUFFER_BYTES as u64);
         let mut chunk = self.chunk_at(mark..end.unwrap_or(mark + CHUNK_MARKS))?;
         chunk.frames.retain(|frame| frame.position() >= position);
         Ok(chunk)
@@ -142,7 +146,10 @@ impl Segment {
         for position in positions[1..].iter().take_while(|position| **position < self.end()) {
             let last = marks[marks.len() - 1];
             let near = (last..last + 3).find(|mark| *position < self.mark(mark + 1).position);
-            let Some(mark) = near.filter(|mark| self.mark(mark + 1).offset - start <= BUFFER_BYTES as u64) else { break };
+            let Some(mark) = near.filter(|mark| self.mark(mark + 1).offset - start <= BUFFER_BYTES as u64)
+            else {
+                break;
+            };
             marks.push(mark);
         }
         let bytes = self.file.read(start..self.mark(marks[marks.len() - 1] + 1).offset)?;
@@ -196,7 +203,10 @@ impl Segment {
 
     /// The end of the segment stands in for all marks after the last.
     fn mark(&self, index: usize) -> Mark {
-        self.marks.get(index).copied().unwrap_or(Mark { position: self.end(), offset: self.extent.entry_bytes })
+        self.marks
+            .get(index)
+            .copied()
+            .unwrap_or(Mark { position: self.end(), offset: self.extent.entry_bytes })
     }
 
     fn chunk_at(&self, marks: Range<usize>) -> Result<Chunk> {

@@ -66,7 +66,8 @@ impl<'a> Cursor<'a> {
     }
 
     fn seek(&mut self, key: &[u8], position: u64) -> Result<bool> {
-        let (key, position) = if *key < self.run.start[..] { (&self.run.start[..], u64::MAX) } else { (key, position) };
+        let (key, position) =
+            if *key < self.run.start[..] { (&self.run.start[..], u64::MAX) } else { (key, position) };
         self.trees = &self.run.trees[self.run.trees_before(key)..];
         let Some(tree) = self.trees.first() else { return Ok(false) };
         let mut place = tree.layout.root.clone();
@@ -156,7 +157,8 @@ impl<'a> Merged<'a> {
     pub fn new(runs: &'a [Run], cache: Option<&'a NodeCache>, from: &[u8]) -> Result<Self> {
         let mut cursors = Vec::with_capacity(runs.len());
         for (newness, run) in runs.iter().enumerate() {
-            let mut cursor = Cursor { run, trees: &[], cache, newness, path: Vec::new(), key: Vec::new(), position: 0 };
+            let mut cursor =
+                Cursor { run, trees: &[], cache, newness, path: Vec::new(), key: Vec::new(), position: 0 };
             if cursor.seek(from, u64::MAX)? {
                 cursors.push(Box::new(cursor));
             }

@@ -66,12 +66,15 @@ impl Filter {
     }
 
     pub fn encode(&self) -> Block {
-        Block::new(&[Vec::from_iter(self.0.iter().map(|line| line.0.map(u32::to_le_bytes))).as_flattened().as_flattened()])
+        Block::new(&[Vec::from_iter(self.0.iter().map(|line| line.0.map(u32::to_le_bytes)))
+            .as_flattened()
+            .as_flattened()])
     }
 
     pub fn decode(block: &Block) -> Option<Self> {
         let (lines, rest) = block.payload().as_chunks::<LINE_BYTES>();
-        let line = |bytes: &[u8; LINE_BYTES]| Line(std::array::from_fn(|word| (&bytes[4 * word..]).get_u32_le()));
+        let line =
+            |bytes: &[u8; LINE_BYTES]| Line(std::array::from_fn(|word| (&bytes[4 * word..]).get_u32_le()));
         (!lines.is_empty() && rest.is_empty()).then(|| Self(lines.iter().map(line).collect()))
     }
 }

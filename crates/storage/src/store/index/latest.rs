@@ -77,7 +77,11 @@ impl LatestVersions {
     /// Starts again with a larger table, which happens only a few times.
     fn grow(&mut self, bytes_max: usize) {
         let sets = (8 * self.sets.len()).max(8).min(bytes_max.div_ceil(WAYS * size_of::<Known>()));
-        *self = Self { sets: vec![Set::default(); sets], known: vec![Known::default(); sets * WAYS], ..Self::default() };
+        *self = Self {
+            sets: vec![Set::default(); sets],
+            known: vec![Known::default(); sets * WAYS],
+            ..Self::default()
+        };
     }
 }
 
@@ -93,7 +97,8 @@ mod tests {
                 cache.set(key(position % keys).as_bytes(), Some(Version::delete(position)), 1 << 19);
             }
             let known = (0..keys).filter_map(|number| Some((number, cache.get(key(number).as_bytes())??)));
-            let count = known.inspect(|(number, version)| assert_eq!(version.position(), 4 * keys + number)).count();
+            let count =
+                known.inspect(|(number, version)| assert_eq!(version.position(), 4 * keys + number)).count();
             assert!(count >= known_min && cache.long_bytes <= 1 << 17, "{count}");
         }
     }

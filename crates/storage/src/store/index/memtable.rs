@@ -55,7 +55,8 @@ impl Memtable {
                 Err(index) => versions.insert(index, version),
             },
         }
-        self.bytes += if is_new { key.len() as u64 + ENTRY_OVERHEAD_BYTES } else { size_of::<Version>() as u64 };
+        self.bytes +=
+            if is_new { key.len() as u64 + ENTRY_OVERHEAD_BYTES } else { size_of::<Version>() as u64 };
         match is_new {
             true if self.keys.len() > self.filter.capacity() => self.refill_filter(),
             true => self.filter.insert(filter::hash(key)),
@@ -89,11 +90,7 @@ impl Memtable {
     }
 
     /// Each key from `start` on, with its latest version at or before `at`.
-    pub fn versions_from(
-        &self,
-        start: &[u8],
-        at: u64,
-    ) -> impl Iterator<Item = (&Key, Option<Version>)> {
+    pub fn versions_from(&self, start: &[u8], at: u64) -> impl Iterator<Item = (&Key, Option<Version>)> {
         let keys = self.keys.range::<[u8], _>((Included(start), Unbounded));
         keys.map(move |(key, versions)| (key, around(versions, at).0))
     }

@@ -72,7 +72,8 @@ pub(in crate::store) fn merge_step(
     let tree_bytes = limits.tree_bytes(runs.iter().map(Run::bytes).sum());
     let mut runs = runs.to_vec();
     let merge = runs[from].merge.unwrap_or_else(|| {
-        let merge = Merge { inputs: runs.len() - from, input_bytes: runs[from..].iter().map(Run::bytes).sum() };
+        let merge =
+            Merge { inputs: runs.len() - from, input_bytes: runs[from..].iter().map(Run::bytes).sum() };
         runs.insert(from, Run { start: Bytes::new(), trees: Vec::new(), merge: Some(merge) });
         merge
     });

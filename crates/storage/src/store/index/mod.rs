@@ -20,9 +20,9 @@ pub(super) use self::memtable::{Key, Memtable};
 pub(super) use self::merge::{bytes_in_progress, merge_in_bulk, merge_step, ripe, unfinished};
 pub(super) use self::node::{Draft, NodeCache};
 pub(super) use self::run::{Merge, Run};
-pub(super) use self::tree::{Layout, Tree};
 pub(super) use self::scan::Excerpt;
 pub use self::scan::Keys;
+pub(super) use self::tree::{Layout, Tree};
 pub(super) use self::version::Version;
 use super::error::Result;
 

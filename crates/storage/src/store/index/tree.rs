@@ -38,7 +38,8 @@ pub(in crate::store) struct Tree {
 impl Tree {
     pub fn open(file: Arc<BlockFile>, layout: Layout) -> Result<Arc<Self>> {
         let read = |start| {
-            Filter::decode(&file.block(start..layout.root.start)?).ok_or_else(|| file.damaged("its filter is garbled"))
+            Filter::decode(&file.block(start..layout.root.start)?)
+                .ok_or_else(|| file.damaged("its filter is garbled"))
         };
         let filter = layout.filter_start.map(read).transpose()?;
         Ok(Arc::new(Self { file, layout, filter }))

@@ -60,7 +60,8 @@ fn write_as(format: u32, disk: &SimDisk, files: &Files) {
             (name, it.positions, it.entry_bytes, it.delete_bytes, it.marks_bytes)
         }))
     };
-    let runs = Vec::from_iter(files.runs.iter().map(|run| (&run.trees[0].file.name, &run.trees[0].layout.root)));
+    let runs =
+        Vec::from_iter(files.runs.iter().map(|run| (&run.trees[0].file.name, &run.trees[0].layout.root)));
     let (head, bounds, rows) = (&files.head, files.bounds, (&files.rows.file.name, files.rows.bytes));
     let start =
         (head.slot, head.position, &head.checkpoint, bounds.first, bounds.horizon, bounds.deletes_from);

@@ -28,7 +28,8 @@ struct Selection<'a> {
 
 impl Selection<'_> {
     fn takes(&mut self, store: &Store, frame: &Frame) -> Result<bool> {
-        let (key, position, is_kept) = (frame.key().unwrap_or_default(), frame.position(), self.sieve.keeps(frame)?);
+        let (key, position, is_kept) =
+            (frame.key().unwrap_or_default(), frame.position(), self.sieve.keeps(frame)?);
         let is_pinned = is_kept && !frame.is_delete() && self.retention.floors.at(key) < self.at;
         if !is_pinned || self.sieve.is_latest_at(frame, key, self.at)? {
             return Ok(is_kept);
@@ -143,7 +144,12 @@ impl Store {
         let retention = latest_at.map(|at| self.retention_for(at)).transpose()?;
         let mut selection = match latest_at.zip(retention.as_ref()) {
             None => None,
-            Some((at, retention)) => Some(Selection { at, retention, sieve: Sieve::new(self, retention, 0)?, superseded: Vec::new() }),
+            Some((at, retention)) => Some(Selection {
+                at,
+                retention,
+                sieve: Sieve::new(self, retention, 0)?,
+                superseded: Vec::new(),
+            }),
         };
         let density = if latest_at.is_some() { Density::Thinned } else { Density::Every };
         let (mut frames, mut scanned, mut end) = (Vec::new(), 0, positions.start);

@@ -145,7 +145,16 @@ impl Store {
         unwritten: Unwritten,
         expiry: Option<Expiry>,
     ) -> Result<Arc<Files>> {
-        let Unwritten { head, cluster_version, frames, cost, superseded_bytes, mut superseded, memtable, rows } = unwritten;
+        let Unwritten {
+            head,
+            cluster_version,
+            frames,
+            cost,
+            superseded_bytes,
+            mut superseded,
+            memtable,
+            rows,
+        } = unwritten;
         let mut files = Files { head, cluster_version, rows: rows.write(&self.0.folder)?, ..old.clone() };
         if let Some(Expiry { horizon, retention }) = expiry {
             (files.bounds.horizon, files.retention) = (horizon, retention.into());
@@ -155,7 +164,12 @@ impl Store {
         // Both are true of what has been applied, so they may come first, and again if this checkpoint fails.
         superseded.sort_unstable();
         let liveness = Arc::clone(&self.memory()?.liveness);
-        liveness.lock().handle_written(&frames, &superseded, (old.head.position, files.head.position), &files.superseded);
+        liveness.lock().handle_written(
+            &frames,
+            &superseded,
+            (old.head.position, files.head.position),
+            &files.superseded,
+        );
         liveness.lock().handle_horizon(files.bounds.horizon);
         files.staged.take_if(|staged| staged.stage.base_slot < files.head.slot);
         self.extend_log(&mut files, old.head.position + 1, &frames, memtable.is_some())?;

@@ -97,9 +97,7 @@ impl Files {
         let bytes_max = (thinned_bytes / 32).max(limits.segment_bytes).min(limits.thinned_bytes / 4);
         self.thinned.windows(2).find(|pair| {
             let [older, newer] = [0, 1].map(|index| pair[index].extent.file_bytes());
-            pair[0].end() == pair[1].start()
-                && older.max(newer) < bytes_max
-                && older <= 2 * newer
+            pair[0].end() == pair[1].start() && older.max(newer) < bytes_max && older <= 2 * newer
         })
     }
 }
@@ -154,11 +152,10 @@ impl Store {
                 }),
             )
         })? || self.attempt(|files| {
-                let segment = files.oldest_with_excess_deletes(limits, delete_bytes_max)?;
-                let deletes_from = segment.end().min(files.bounds.horizon + 1);
-                Some(self.rewrite(std::slice::from_ref(segment), files, deletes_from))
-            })?
-            || self.attempt(|files| Some(self.rewrite(files.small_neighbours(limits)?, files, 0)))?
+            let segment = files.oldest_with_excess_deletes(limits, delete_bytes_max)?;
+            let deletes_from = segment.end().min(files.bounds.horizon + 1);
+            Some(self.rewrite(std::slice::from_ref(segment), files, deletes_from))
+        })? || self.attempt(|files| Some(self.rewrite(files.small_neighbours(limits)?, files, 0)))?
             || self.attempt(|files| {
                 let segment = self.survey(files, surveys).transpose()?;
                 Some(segment.and_then(|segment| self.rewrite(&[segment], files, 0)))
@@ -171,7 +168,9 @@ impl Store {
                 } else {
                     has_aged && files.is_index_mostly_garbage()
                 };
-                (is_due && index::unfinished(&files.runs).is_none()).then(|| self.merge_runs(0, files).inspect(|()| *index_swept_by = Some(files.retention.clone())))
+                (is_due && index::unfinished(&files.runs).is_none()).then(|| {
+                    self.merge_runs(0, files).inspect(|()| *index_swept_by = Some(files.retention.clone()))
+                })
             })?)
     }
 
@@ -242,7 +241,9 @@ impl Store {
             let few = sieve.few_in(segment);
             let mut offer = |frame: Frame| if sieve.keeps(&frame)? { thinned.push(&frame) } else { Ok(()) };
             match few {
-                Some(few) => few.into_iter().try_for_each(|at| segment.frame(at)?.map_or(Ok(()), &mut offer))?,
+                Some(few) => {
+                    few.into_iter().try_for_each(|at| segment.frame(at)?.map_or(Ok(()), &mut offer))?
+                }
                 None => segment.frames().try_for_each(|frame| offer(frame?))?,
             }
         }
@@ -253,7 +254,8 @@ impl Store {
         let (folder, old) = (self.upkeep_folder(), &files.runs);
         let new = index::merge_step(old, from, &files.retention, &folder, &self.0.limits)?;
         self.replace_inputs(|files| {
-            let is_unchanged = files.runs.get(..old.len())?.iter().zip(old).all(|(run, old)| run.is_same(old));
+            let is_unchanged =
+                files.runs.get(..old.len())?.iter().zip(old).all(|(run, old)| run.is_same(old));
             is_unchanged.then(|| drop(files.runs.splice(..old.len(), new)))
         })
     }

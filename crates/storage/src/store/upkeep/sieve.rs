@@ -27,7 +27,8 @@ impl<'a> Sieve<'a> {
     pub fn keeps(&self, frame: &Frame) -> Result<bool> {
         let Some(key) = frame.key() else { return Ok(false) };
         let is_forgotten = frame.is_delete() && frame.position() < self.deletes_from;
-        self.retention.keeps(key, frame.position(), |at| Ok(!is_forgotten && self.is_latest_at(frame, key, at)?))
+        self.retention
+            .keeps(key, frame.position(), |at| Ok(!is_forgotten && self.is_latest_at(frame, key, at)?))
     }
 
     pub fn is_latest_at(&self, frame: &Frame, key: &[u8], at: u64) -> Result<bool> {
@@ -43,6 +44,7 @@ impl<'a> Sieve<'a> {
     pub fn few_in(&self, segment: &Segment) -> Option<Vec<u64>> {
         let count_max = segment.extent.entry_bytes / (2 * self.store.0.limits.mark_bytes);
         let (positions, oldest) = (segment.extent.positions.clone(), self.retention.oldest());
-        (segment.extent.delete_bytes == 0).then(|| self.liveness.lock().candidates(positions, oldest, count_max))?
+        (segment.extent.delete_bytes == 0)
+            .then(|| self.liveness.lock().candidates(positions, oldest, count_max))?
     }
 }
