@@ -42,6 +42,11 @@ Keeping the cluster's name too would have been simplest, and would let the old r
 New service certificates use the old name as well, so there is only ever one, and followers need no setting. What cannot be had: a client whose files are unchanged must still trust an old `server.pem` at its own host names.
 It is not the default, because a staging copy would then issue certificates that are good in production.
 
+## Tests
+
+These guards were removed in one build, and the test of each then failed at that guard: the peers' blindness to dates, the closing of connections, the peers' check of the list, and each client's watch of its files.
+The move from certificates until 4096 was also made by hand, on a cluster that the earlier binary had founded.
+
 ## What the libraries did not do
 
 - `rcgen` with `ring` reads only PKCS #8 keys, and cert-manager writes PKCS #1 or SEC 1 by default. The authority signs through `rustls`.

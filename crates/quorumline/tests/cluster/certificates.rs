@@ -144,10 +144,14 @@ async fn a_revoked_certificate_loses_its_connections_at_replicas_and_followers_f
     for client in thieves.iter().chain(&owners) {
         eventually("it may read", async || client.get("web/a", Stale).await.ok()).await;
     }
-    assert!(
-        metric(&cluster, &follower.address, "quorumline_follower_certificate_left_seconds{role=\"service\"}")
-            > 0
+    let alerts = include_str!("../../../../deploy/alerts.yml").split_whitespace();
+    let names = Vec::from_iter(
+        alerts.filter_map(|word| Some(&word[word.find("quorumline_follower_certificate_")?..])),
     );
+    assert!(!names.is_empty());
+    for name in names {
+        assert!(metric(&cluster, &follower.address, &format!("{name}{{role=\"service\"}}")) > 0);
+    }
 
     refuse(
         cluster

@@ -73,7 +73,10 @@ async fn cut_off_it_serves_what_it_has_and_says_how_stale_even_after_a_restart()
     assert!(metrics.contains("quorumline_follower_serving 0"));
     let alerts =
         include_str!("../../../../deploy/alerts.yml").split(|c: char| !c.is_ascii_alphanumeric() && c != '_');
-    for name in alerts.filter(|word| word.starts_with("quorumline_follower_")) {
+    // This follower is open, and has no certificate. The test of revocation checks those metrics.
+    for name in
+        alerts.filter(|word| word.starts_with("quorumline_follower_") && !word.contains("_certificate_"))
+    {
         assert!(metrics.contains(&format!("\n{name} ")), "no metric is named {name}");
     }
 
