@@ -56,7 +56,7 @@ that way, since whatever holds up a handshake for longer may also keep a witness
 Where it does not, the seeds with images play it. Those also end with the default grace: a bare majority commits, up to a minority of it is restored, and one witness returns in time while the rest stay away.
 In seed 500006171 the endless wait was for a voter that had retired a slot and then lost the only store that had it, so it could never vote there. It now counts as a lost disk.
 **Seed 6145 forked the log.** A voter had been in doubt, was repaired, and then witnessed the votes that a restored machine lost. A late hello from its time of doubt reached that machine, which took it for a lost disk and did not wait for it.
-A voter's word that its disk is lost now counts only in an answer to the present process.
+A voter's word that its disk is lost now counts only once it has answered the present process. Asking that of its latest hello stalled seeds 6001 and 6028, where that one answered a late hello of an earlier process.
 Seed 500006343 showed a fault of the checker, which called a restored machine whole before its witnesses had compared their counts.
 
 **The limit** is `a_restored_machine_can_lose_an_append_if_every_witness_stays_away_for_the_whole_grace`. No protocol can cure it: the four hold the same bytes as if the machine had lost power before it voted.

@@ -34,6 +34,8 @@ struct Handshake {
     /// When its first hello came, and how many we had sent by then.
     met_at: Duration,
     met_after: u64,
+    /// The latest of our hellos that it has answered. Its last hello may answer a late one from an earlier process of ours.
+    answered: u64,
     ours: Judgement,
     /// One of us has compared the logs.
     is_compared: bool,
@@ -53,7 +55,7 @@ impl Handshake {
 
     /// Whether it has answered one of our hellos after this many, and so was running after we sent that.
     fn has_answered_after(&self, hellos: u64) -> bool {
-        self.hello.as_ref().is_some_and(|hello| hello.answer.is_some() && hello.answered > hellos)
+        self.answered > hellos
     }
 
     fn has_diverged(&self) -> bool {
@@ -169,7 +171,7 @@ impl Handshakes {
             .is_some_and(|peer| (peer.is_compared || has_answered(peer)) && !peer.has_diverged())
     }
 
-    /// Whether this peer's latest hello is an answer to this very process.
+    /// Whether this peer's process has answered ours.
     pub fn has_answered(&self, id: MemberId) -> bool {
         self.peers.get(&id).is_some_and(|peer| peer.has_answered_after(0)) || self.is_waived_for(id)
     }
@@ -281,6 +283,7 @@ impl Handshakes {
             _ => {}
         }
         hello.answer.take_if(|answer| answer.process != self.process);
+        peer.answered = peer.answered.max(hello.answer.map_or(0, |_| hello.answered));
         peer.owes_hello |= hello.wants_answer || hello.answer.is_none();
         // We may no longer have the checksum that showed a difference.
         if !peer.ours.logs_differ {
@@ -379,8 +382,8 @@ impl Handshakes {
     }
 
     fn wants_answer(&self, peer: &Handshake) -> bool {
-        !(self.is_verified && peer.knows_us && peer.is_open(self.side))
-            || self.met_outsider_after.is_some_and(|hellos| !peer.has_answered_after(hellos))
+        let has_answered = peer.has_answered_after(self.met_outsider_after.unwrap_or(0));
+        !(self.is_verified && peer.knows_us && peer.is_open(self.side) && has_answered)
     }
 
     fn has_news_for(&self, peer: &Handshake) -> bool {
