@@ -67,6 +67,7 @@ An entry is true as of its writing; [docs](../docs) describes the present.
 - [The client port](client-port.md): bounding what clients can make a replica hold.
 - [A fair client port](fair-port.md): charging services, and not connections.
 - [Subscribers over QUIC](subscribers-over-quic.md): why a subscriber lagged by 24 s after a failover, and its five cures.
+- [Many watchers](fan-out.md): pages that are encoded once, and turns in place of evictions.
 - [One tail for all subscribers](shared-tail.md): a subscription that is not read costs the others nothing.
 - [A budget for handshakes](handshake-budget.md): strangers get a bounded part of the links' thread.
 

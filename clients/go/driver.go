@@ -174,7 +174,7 @@ func (d *driver) handleDisconnected(replica int, reason error) {
 
 // Send and HangUp are the router's network, so they run under the lock.
 func (d *driver) Send(replica int, message *pb.PipelineRequest) {
-	message.Mark = d.history.mark().message()
+	message.Mark, message.IsLocal = d.history.mark().message(), d.router.Prospect(replica).IsLocal()
 	d.view.connections[replica].send(message)
 }
 

@@ -9,7 +9,7 @@ use std::marker::PhantomData;
 use bytes::Buf;
 use prost::{DecodeError, Message};
 use tonic::Status;
-use tonic::codec::{DecodeBuf, Decoder};
+use tonic::codec::{BufferSettings, DecodeBuf, Decoder};
 use tonic_prost::ProstEncoder;
 
 use crate::limits::MESSAGE_PARTS_MAX;
@@ -44,6 +44,14 @@ impl<T: Message + 'static, U: Message + Default + 'static> tonic::codec::Codec f
 impl<T, U: Message + Default + 'static> Decoder for Codec<T, U> {
     type Item = U;
     type Error = Status;
+
+    /// Each open subscription keeps its buffer, and reads only empty acknowledgements.
+    fn buffer_settings(&self) -> BufferSettings {
+        match TypeId::of::<U>() == TypeId::of::<SubscribePacedRequest>() {
+            true => BufferSettings::new(256, 256),
+            false => BufferSettings::default(),
+        }
+    }
 
     fn decode(&mut self, buffer: &mut DecodeBuf<'_>) -> Result<Option<U>, Status> {
         let bytes = buffer.copy_to_bytes(buffer.remaining());
@@ -111,7 +119,7 @@ mod tests {
                 2
             ];
         assert_eq!(
-            count_parts::<PipelineRequest>(&PipelineRequest { calls, mark: None }.encode_to_vec()),
+            count_parts::<PipelineRequest>(&PipelineRequest { calls, ..Default::default() }.encode_to_vec()),
             16
         );
     }

@@ -19,7 +19,7 @@ mod window;
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use crate::limits::{ACK_SPACING, BURST_TIME, PACING_GAIN, RESPONSE_BYTES_MIN, SUBSCRIPTION_BYTES_MAX};
+use crate::limits::*;
 pub use crate::window::DelayWindow;
 
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
@@ -29,6 +29,7 @@ pub struct UnwantedAck;
 /// The server's flow control for one subscription.
 pub struct FeedWindow {
     window: DelayWindow,
+    is_local: bool,
     /// The responses that asked for an acknowledgement and have had none, oldest first.
     awaited: VecDeque<Awaited>,
     /// Sent and not yet acknowledged.
@@ -52,6 +53,7 @@ impl Default for FeedWindow {
     fn default() -> Self {
         FeedWindow {
             window: DelayWindow::over_tcp(),
+            is_local: false,
             awaited: VecDeque::new(),
             in_flight_bytes: 0,
             unasked_bytes: 0,
@@ -63,15 +65,28 @@ impl Default for FeedWindow {
 }
 
 impl FeedWindow {
+    /// Within a site, a late acknowledgement means a busy subscriber and not a queue. The window is then fixed, and only
+    /// bounds what a subscriber that has stopped reading is sent.
+    pub fn set_local(&mut self, is_local: bool) {
+        self.is_local = is_local;
+    }
+
+    fn window_bytes(&self) -> u64 {
+        if self.is_local { LOCAL_WINDOW_BYTES } else { self.window.bytes() }
+    }
+
     /// The earliest time for the next response, or `None` if it must wait for an acknowledgement.
     pub fn next_send(&self) -> Option<Duration> {
         // If the window has shrunk below what was sent without asking, only another response can ask.
-        let has_room = self.in_flight_bytes < self.window.bytes() || self.awaited.is_empty();
+        let has_room = self.in_flight_bytes < self.window_bytes() || self.awaited.is_empty();
         has_room.then(|| self.paced_until.saturating_sub(BURST_TIME))
     }
 
     /// How many bytes of entries the next response may hold.
     pub fn response_bytes(&self) -> usize {
+        if self.is_local {
+            return SUBSCRIPTION_BYTES_MAX;
+        }
         let burst = self.bytes_per_s().map_or(0.0, |rate| rate * BURST_TIME.as_secs_f64()) as u64;
         let room = self.window.bytes().saturating_sub(self.in_flight_bytes);
         (burst.min(room) as usize).clamp(RESPONSE_BYTES_MIN, SUBSCRIPTION_BYTES_MAX)
@@ -98,6 +113,9 @@ impl FeedWindow {
     pub fn handle_ack(&mut self, now: Duration) -> Result<(), UnwantedAck> {
         let Awaited { sent_at, bytes } = self.awaited.pop_front().ok_or(UnwantedAck)?;
         self.in_flight_bytes -= bytes;
+        if self.is_local {
+            return Ok(());
+        }
         self.window.handle_ack(sent_at, bytes);
         self.window.handle_end_of_acks(now, self.in_flight_bytes);
         let sample = now.saturating_sub(sent_at);
@@ -107,6 +125,9 @@ impl FeedWindow {
 
     /// The window steers by about eight delays in a round trip. A short round trip makes do with two.
     fn wants_ack(&self, now: Duration) -> bool {
+        if self.is_local {
+            return self.unasked_bytes >= LOCAL_WINDOW_BYTES / 4;
+        }
         let Some(asked_at) = self.asked_at else { return true };
         let share = if now >= asked_at + ACK_SPACING { 16 } else { 2 };
         self.unasked_bytes >= self.window.bytes() / share
@@ -114,7 +135,7 @@ impl FeedWindow {
 
     /// The pacing rate. Without one, a slot's entries would leave in a burst as large as the window.
     fn bytes_per_s(&self) -> Option<f64> {
-        let round_trip = self.round_trip?.max(Duration::from_micros(1));
+        let round_trip = self.round_trip.filter(|_| !self.is_local)?.max(Duration::from_micros(1));
         Some(PACING_GAIN * self.window.bytes() as f64 / round_trip.as_secs_f64())
     }
 }

@@ -2,13 +2,13 @@
 
 use std::time::Duration;
 
-/// The most bytes of entries in one response. A subscription's buffer lasts as long as it does, so this is small.
+/// The most bytes of entries in one response.
 pub const SUBSCRIPTION_BYTES_MAX: usize = 256 << 10;
-/// New entries gather for this long between two responses to a subscriber that has caught up.
-pub const FEED_SPACING: Duration = Duration::from_millis(5);
 
 /// Bytes sent and not yet acknowledged, on one connection.
 pub const WINDOW_BYTES_MAX: u32 = 16 << 20;
+/// The window of a subscriber at the replica's own site.
+pub const LOCAL_WINDOW_BYTES: u64 = 1 << 20;
 /// However slow the link, a response may hold this much: two packets.
 pub const RESPONSE_BYTES_MIN: usize = 2800;
 /// The pacing rate is this many windows in a round trip.

@@ -11,7 +11,7 @@ use crate::limits::{LOOK_AHEAD_BYTES, LOOK_AHEAD_ENTRIES};
 
 /// Sorted, and none begins with another. The empty prefix is the whole log, entries without a key too.
 /// A watch narrows its one prefix to some of its keys.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Prefixes(Arc<[String]>, #[serde(skip)] Option<Arc<Keys>>);
 
 impl Prefixes {

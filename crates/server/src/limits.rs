@@ -106,8 +106,46 @@ pub const RESULTS_WAIT_MAX: Duration = Duration::from_secs(1);
 pub const UNCUT_REQUEST_BYTES_MAX: usize = 5 * MIB;
 /// While a pipeline's unsent answers take more memory than this, its reads are refused.
 pub const PIPELINE_UNSENT_BYTES_MAX: usize = 8 * MIB;
-/// The newest pages of the log that are kept for all subscribers: 80 ms of a busy log, and at most 25 MiB.
-pub const FEED_PAGES_MAX: usize = 16;
+
+// Subscriptions. `service::subscriptions::room` says how their memory is counted.
+
+/// One caller may have `SUBSCRIPTION_GREED` times as many as are still free, and so four fifths of them.
+pub const SUBSCRIPTIONS_MAX: usize = 32 << 10;
+pub const SUBSCRIPTION_GREED: usize = 4;
+/// What an idle subscription is taken to cost, in place of `REQUEST_OVERHEAD_BYTES`.
+pub const SUBSCRIPTION_OVERHEAD_BYTES: usize = 6 * KIB;
+/// The newest pages of the log that are kept for all subscribers: over a second of the log at 5,000 appends a second.
+/// As many again are kept with metadata, if any subscriber wants that.
+pub const TAIL_BYTES_MAX: usize = 8 * MIB;
+/// The older ones that unsent responses may keep alive.
+pub const PINNED_BYTES_MAX: usize = 16 * MIB;
+/// A subscriber looks at so many of them for one response.
+pub const TAIL_PAGES_AT_ONCE_MAX: usize = 64;
+/// The tail rests for this long for each subscriber that it has woken, if that comes to a pause between these two.
+pub const WAKE_TIME: Duration = Duration::from_micros(4);
+pub const TAIL_PAUSE_MIN: Duration = Duration::from_millis(1);
+pub const TAIL_PAUSE_MAX: Duration = Duration::from_millis(20);
+/// The pages that subscribers have read from the store, and what their unsent responses have copied.
+pub const PAGES_BYTES_MAX: usize = 48 * MIB;
+pub const COPIES_BYTES_MAX: usize = 24 * MIB;
+/// One caller may have one part in this many of each.
+pub const SHARE_DIVISOR: usize = 3;
+/// What is set aside for a page beyond its nominal size, until it has been read: one large value, or thousands of tiny entries.
+pub const PAGE_OVERHEAD_BYTES: usize = MIB;
+/// What an entry takes in JSON beyond its key and its value.
+pub const JSON_ENTRY_BYTES: usize = 64;
+/// A response that copies less waits for nothing, and is charged to its connection.
+pub const SMALL_RESPONSE_BYTES_MAX: usize = 2 * KIB;
+/// A shorter run of entries is copied into its response.
+pub const SLICE_BYTES_MIN: usize = 16 * KIB;
+/// A subscriber that has waited this long for an acknowledgement gives back its page of the store.
+pub const IDLE_LOAN_TIME_MAX: Duration = Duration::from_millis(250);
+/// While others wait for memory, a response that the socket has not taken in this time costs its connection.
+pub const UNSENT_TIME_MAX: Duration = Duration::from_secs(10);
+/// Large responses that may be leaving at once. One caller may have half of that, and one connection a quarter.
+pub const TURN_BYTES_MAX: usize = 8 * MIB;
+/// A response that has not left by then no longer counts. So clients that do not read still leave the rest 160 MB/s.
+pub const TURN_TIME_MAX: Duration = Duration::from_millis(50);
 
 // Followers.
 
@@ -176,7 +214,8 @@ pub const DISCOVERY_REQUEST_BYTES_MAX: usize = 4 * KIB;
 /// What a connection over QUIC is taken to cost beyond its unacknowledged bytes. That is its receive buffer, the
 /// packets that this pins, the handshake and QUIC's tables.
 pub const QUIC_OVERHEAD_BYTES: usize = 128 * KIB;
-pub const CONNECTION_STREAMS_MAX: u32 = 4096;
+/// More than the subscriptions that a caller may have. A client would wait in silence for a stream, where it gets a refusal.
+pub const CONNECTION_STREAMS_MAX: u32 = SUBSCRIPTIONS_MAX as u32;
 /// Enough for one client to send 40 MB/s over a round trip of 200 ms.
 pub const CONNECTION_WINDOW_BYTES: u32 = 8 << 20;
 pub const HEADERS_BYTES_MAX: usize = 32 * KIB;

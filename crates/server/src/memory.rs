@@ -9,7 +9,7 @@
 //!
 //! | with less free than | this happens |
 //! |---|---|
-//! | 768 MiB | The client port may hold only `free / 3`, and at least 32 MiB. |
+//! | 768 MiB | The client port may hold only `free / 3`, and at least 32 MiB. The subscriptions' pages and copies shrink in proportion. |
 //! | half of the limit | The allocator returns unused pages to the system at once, and not after a second. |
 //! | an eighth of the limit | Memory is **short**. A replica keeps no slot that a majority has stored, and its store writes before it applies more. |
 //!

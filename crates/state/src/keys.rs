@@ -18,14 +18,14 @@ pub fn is_control_key(key: &[u8]) -> bool {
 }
 
 /// One key, or a range of them.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub enum Keys {
     One(Bytes),
     Range(KeyRange),
 }
 
 /// The keys from `start` on and before `end`, compared as bytes. It is empty if `end` is not after `start`.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub struct KeyRange {
     pub start: Bytes,
     pub end: Option<Bytes>,

@@ -115,6 +115,7 @@ fn grpc_calls() -> Vec<(&'static str, Vec<u8>)> {
     calls.extend(data_model_calls(consistency));
     let requests = [Request::Append(append), Request::Get(get), Request::Read(read), Request::List(list)];
     let pipeline = PipelineRequest {
+        is_local: false,
         mark: None,
         calls: requests.map(|it| Call { tag: 1, request: Some(it), backlog: false }).into(),
     };

@@ -33,7 +33,9 @@ type PipelineRequest struct {
 	Calls []*Call `protobuf:"bytes,1,rep,name=calls,proto3" json:"calls,omitempty"`
 	// The highest that the session has had. A replica of another history ends the stream, and starts and answers no more
 	// calls. Send it also as the header `quorumline-mark-bin`, and such a replica refuses before its first pulse.
-	Mark          *Mark `protobuf:"bytes,2,opt,name=mark,proto3" json:"mark,omitempty"`
+	Mark *Mark `protobuf:"bytes,2,opt,name=mark,proto3" json:"mark,omitempty"`
+	// The client has measured a round trip of under 5 ms. Its subscriptions on this connection are then not paced.
+	IsLocal       bool `protobuf:"varint,3,opt,name=is_local,json=isLocal,proto3" json:"is_local,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -80,6 +82,13 @@ func (x *PipelineRequest) GetMark() *Mark {
 		return x.Mark
 	}
 	return nil
+}
+
+func (x *PipelineRequest) GetIsLocal() bool {
+	if x != nil {
+		return x.IsLocal
+	}
+	return false
 }
 
 type Call struct {
@@ -599,10 +608,11 @@ var File_quorumline_v1_log_proto protoreflect.FileDescriptor
 
 const file_quorumline_v1_log_proto_rawDesc = "" +
 	"\n" +
-	"\x17quorumline/v1/log.proto\x12\rquorumline.v1\x1a\x1aquorumline/v1/append.proto\x1a\x19quorumline/v1/error.proto\x1a\x19quorumline/v1/lease.proto\x1a\x18quorumline/v1/read.proto\x1a\x17quorumline/v1/txn.proto\"e\n" +
+	"\x17quorumline/v1/log.proto\x12\rquorumline.v1\x1a\x1aquorumline/v1/append.proto\x1a\x19quorumline/v1/error.proto\x1a\x19quorumline/v1/lease.proto\x1a\x18quorumline/v1/read.proto\x1a\x17quorumline/v1/txn.proto\"\x80\x01\n" +
 	"\x0fPipelineRequest\x12)\n" +
 	"\x05calls\x18\x01 \x03(\v2\x13.quorumline.v1.CallR\x05calls\x12'\n" +
-	"\x04mark\x18\x02 \x01(\v2\x13.quorumline.v1.MarkR\x04mark\"\xf5\x02\n" +
+	"\x04mark\x18\x02 \x01(\v2\x13.quorumline.v1.MarkR\x04mark\x12\x19\n" +
+	"\bis_local\x18\x03 \x01(\bR\aisLocal\"\xf5\x02\n" +
 	"\x04Call\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x126\n" +
 	"\x06append\x18\x02 \x01(\v2\x1c.quorumline.v1.AppendRequestH\x00R\x06append\x12-\n" +

@@ -154,6 +154,7 @@ class Driver:
     def send(self, replica: int, message: PipelineRequest) -> None:
         if connection := self.connections[replica]:
             message.mark.CopyFrom(self.history.mark)
+            message.is_local = self.router.prospect(replica).is_local
             connection.queue.put_nowait(message)
 
     def hang_up(self, replica: int) -> None:

@@ -319,8 +319,8 @@ impl Driver {
         match output {
             Output::Send { replica, message } => {
                 if let Some(connection) = &self.connections[replica] {
-                    let _ =
-                        connection.messages.send(PipelineRequest { mark: self.history.mark(), ..message });
+                    let (mark, is_local) = (self.history.mark(), self.router.prospect(replica).is_local());
+                    let _ = connection.messages.send(PipelineRequest { mark, is_local, ..message });
                 }
             }
             Output::HangUp { replica } => {

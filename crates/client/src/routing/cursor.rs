@@ -53,7 +53,7 @@ pub struct Prospect {
 }
 
 impl Prospect {
-    fn is_local(&self) -> bool {
+    pub fn is_local(&self) -> bool {
         self.distance < LOCAL_ROUND_TRIP_MAX
     }
 }

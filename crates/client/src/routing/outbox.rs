@@ -82,7 +82,7 @@ impl Outbox {
                 calls.push(call);
                 if bytes >= MESSAGE_FILL_BYTES || unsent.peek().is_none() {
                     replicas[replica].handle_sent(now, calls.len(), mem::take(&mut bytes));
-                    let message = PipelineRequest { calls: mem::take(&mut calls), mark: None };
+                    let message = PipelineRequest { calls: mem::take(&mut calls), ..Default::default() };
                     self.ready.push_back(Output::Send { replica, message });
                 }
             }

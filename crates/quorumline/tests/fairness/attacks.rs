@@ -213,6 +213,7 @@ impl Stream {
 
 fn calls(count: usize, request: Request) -> Bytes {
     frame(&PipelineRequest {
+        is_local: false,
         calls: vec![Call { request: Some(request), ..Call::default() }; count],
         mark: None,
     })

@@ -17,6 +17,7 @@ mod handshakes;
 mod latency;
 mod memory;
 mod subscribers;
+mod watchers;
 
 use std::time::{Duration, Instant};
 

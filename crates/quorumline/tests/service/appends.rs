@@ -52,7 +52,8 @@ async fn a_flood_is_refused_with_a_time_to_retry_and_nothing_refused_is_written(
 
     let call =
         |tag| Call { tag, request: Some(call::Request::Append(put("flood", vec![0; MIB]))), backlog: false };
-    let calls = stream::iter(0..FLOOD).map(move |tag| PipelineRequest { calls: vec![call(tag)], mark: None });
+    let calls = stream::iter(0..FLOOD)
+        .map(move |tag| PipelineRequest { calls: vec![call(tag)], ..Default::default() });
     let mut responses = flooder.pipeline(calls).await.unwrap().into_inner();
     let mut answers = Vec::new();
     loop {

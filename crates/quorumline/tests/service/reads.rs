@@ -128,8 +128,10 @@ async fn a_cut_off_replica_serves_stale_reads_however_many_others_wait_and_lets_
         }
     };
     let pipelines = (0..20).map(async |_| {
-        let calls =
-            futures::stream::iter([PipelineRequest { calls: (0..=WAITING).map(read).collect(), mark: None }]);
+        let calls = futures::stream::iter([PipelineRequest {
+            calls: (0..=WAITING).map(read).collect(),
+            ..Default::default()
+        }]);
         let mut responses = log.clone().pipeline(calls).await.unwrap().into_inner();
         let mut answered = 0;
         while let Some(response) = responses.message().await.unwrap() {

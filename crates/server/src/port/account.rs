@@ -8,8 +8,9 @@ use quorumline_api::Error;
 use quorumline_state::ServiceName;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, SemaphorePermit};
 
+use super::turns::Turns;
 use crate::errors;
-use crate::limits::{RETRY_AFTER_MIN, STORE_READS_MAX};
+use crate::limits::*;
 
 /// The unit of fairness. Opening more connections gains an owner nothing.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -29,12 +30,25 @@ pub struct Account {
     pub owner: Owner,
     threads: Semaphore,
     store_reads: Arc<Semaphore>,
+    /// Its shares of the subscriptions' memory, in bytes.
+    pub pages: Arc<Semaphore>,
+    pub copies: Arc<Semaphore>,
+    pub(super) turns: Turns,
 }
 
 impl Account {
     pub(super) fn new(owner: Owner, threads: usize) -> Arc<Self> {
         let store_reads = Arc::new(Semaphore::new(STORE_READS_MAX / 2));
-        Arc::new(Self { owner, threads: Semaphore::new(threads.div_ceil(2)), store_reads })
+        let [pages, copies] =
+            [PAGES_BYTES_MAX, COPIES_BYTES_MAX].map(|all| Arc::new(Semaphore::new(all / SHARE_DIVISOR)));
+        Arc::new(Self {
+            owner,
+            threads: Semaphore::new(threads.div_ceil(2)),
+            store_reads,
+            pages,
+            copies,
+            turns: Turns::new(TURN_BYTES_MAX / 2),
+        })
     }
 
     /// Waits until the account may use one more of the threads that read the store.
@@ -58,6 +72,7 @@ pub struct Pool(Arc<Mutex<Holdings>>);
 
 struct Holdings {
     free: usize,
+    greed: usize,
     held: HashMap<Owner, usize>,
 }
 
@@ -70,14 +85,19 @@ pub struct Portion {
 
 impl Pool {
     pub fn new(capacity: usize) -> Self {
-        Self(Arc::new(Mutex::new(Holdings { free: capacity, held: HashMap::new() })))
+        Self::with_greed(capacity, 1)
+    }
+
+    /// An owner may hold `greed` times what is still free.
+    pub fn with_greed(capacity: usize, greed: usize) -> Self {
+        Self(Arc::new(Mutex::new(Holdings { free: capacity, greed, held: HashMap::new() })))
     }
 
     /// Fails with `BUSY`.
     pub fn take(&self, owner: &Owner, amount: usize) -> Result<Portion, Error> {
         let mut pool = self.0.lock();
         let held = pool.held.get(owner).copied().unwrap_or(0);
-        if held + amount > pool.free {
+        if amount > pool.free || held + amount > pool.greed * pool.free {
             return Err(errors::busy(RETRY_AFTER_MIN));
         }
         pool.free -= amount;

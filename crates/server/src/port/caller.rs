@@ -1,14 +1,18 @@
 //! What a handler knows about who made its request.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 use axum::http::Extensions;
 use quorumline_api::{Code, Error};
 use quorumline_state::ServiceName;
+use tokio::task::JoinHandle;
 
 use super::account::Account;
 use super::connections::Charge;
 use super::meter::Meter;
+use super::turns::Turn;
+use crate::limits::CONNECTIONS_BYTES_MAX;
 
 /// The port adds one to each request, unless the connection has no service's certificate.
 #[derive(Clone)]
@@ -39,8 +43,36 @@ impl Caller {
     }
 
     /// Starts a task on the caller's share of the threads. It ends with the caller's connection, if not before.
-    pub fn spawn(&self, work: impl Future<Output: Send> + Send + 'static) {
-        tokio::spawn(self.meter.connection.run(work));
+    pub fn spawn<T: Send + 'static>(
+        &self,
+        work: impl Future<Output = T> + Send + 'static,
+    ) -> JoinHandle<Option<T>> {
+        tokio::spawn(self.meter.connection.run(work))
+    }
+
+    /// Waits for the turn to send so many bytes. Keep the result until the socket has taken them.
+    pub async fn send_turn(&self, bytes: usize) -> [Turn; 3] {
+        let [ours, all] = self.meter.connection.turns();
+        [ours.take(bytes).await, self.account.turns.take(bytes).await, all.take(bytes).await]
+    }
+
+    /// Whether the client has said that it is at our own site.
+    pub fn is_local(&self) -> bool {
+        self.meter.connection.is_local.load(Relaxed)
+    }
+
+    pub fn set_local(&self, is_local: bool) {
+        self.meter.connection.is_local.store(is_local, Relaxed);
+    }
+
+    /// By what factor the port's memory has been cut, because the process is short of it: 1 to 8.
+    pub fn scarcity(&self) -> usize {
+        (CONNECTIONS_BYTES_MAX / self.meter.connection.port_bytes_max().max(1)).max(1)
+    }
+
+    /// Closes the caller's connection.
+    pub fn hang_up(&self) {
+        self.meter.connection.close();
     }
 }
 

@@ -11,7 +11,7 @@ use crate::limits::{ITEM_OVERHEAD_BYTES, REQUEST_OVERHEAD_BYTES};
 /// until it ends. Whatever else it holds for a while, such as a queue of answers, has a [`Charge`] of its own.
 pub struct Meter {
     pub(super) connection: Arc<Connection>,
-    _head: Charge,
+    head: Charge,
     inbound: Charge,
     outbound: Charge,
 }
@@ -24,10 +24,15 @@ impl Meter {
             + head.uri.authority().map_or(0, |authority| authority.as_str().len());
         Arc::new(Self {
             connection: connection.clone(),
-            _head: connection.charge(REQUEST_OVERHEAD_BYTES + uri_bytes + header_bytes),
+            head: connection.charge(REQUEST_OVERHEAD_BYTES + uri_bytes + header_bytes),
             inbound: connection.charge(0),
             outbound: connection.charge(0),
         })
+    }
+
+    /// The request is a subscription, which has none of the buffers that a call's overhead allows for.
+    pub fn handle_subscription(&self, overhead_bytes: usize) {
+        self.head.lower_by(REQUEST_OVERHEAD_BYTES - overhead_bytes);
     }
 
     /// A message of this size is being received.

@@ -7,7 +7,8 @@
 //! |---|---|---|
 //! | connections and memory, which can be taken back | the owner with the most loses a connection | `connections` |
 //! | threads, for which work can wait | no owner uses more than half, and owners take turns | `account` |
-//! | places for reads and forwarded appends | an owner that holds more than is free gets `BUSY` | [`Pool`] |
+//! | subscriptions' memory, for which they can wait | no owner uses more than a third, and the rest wait in order | `account` |
+//! | places for subscriptions, reads and forwarded appends | an owner that holds more than is free gets `BUSY` | [`Pool`] |
 //!
 //! `inbound`, `outbound`, `quic` and `meter` measure the memory, and `descriptors` the open files. The port knows nothing of what its routes do.
 
@@ -21,6 +22,7 @@ mod meter;
 mod outbound;
 mod quic;
 mod tls;
+mod turns;
 
 use std::io;
 use std::net::SocketAddr;
@@ -45,7 +47,7 @@ use tokio_util::task::TaskTracker;
 use tower::ServiceExt;
 use tracing::{debug, warn};
 
-pub use self::account::{Owner, Pool, Portion};
+pub use self::account::{Account, Owner, Pool, Portion};
 pub use self::caller::Caller;
 use self::caller::Unidentified;
 pub use self::connections::Charge;
@@ -55,7 +57,9 @@ use self::inbound::Inbound;
 pub use self::inbound::is_grpc;
 use self::meter::Meter;
 use self::outbound::Outbound;
+pub use self::outbound::Prepaid;
 pub use self::tls::Tls;
+pub use self::turns::Turn;
 use crate::limits::*;
 use crate::memory::Memory;
 

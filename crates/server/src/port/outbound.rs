@@ -15,7 +15,12 @@ use super::connections::Charge;
 use super::meter::Meter;
 use crate::limits::CHUNK_OVERHEAD_BYTES;
 
+/// An extension of a response whose body charges for its own pieces.
+#[derive(Clone)]
+pub struct Prepaid;
+
 pub struct Outbound {
+    is_prepaid: bool,
     body: axum::body::Body,
     meter: Arc<Meter>,
     /// Each unsent piece has a clone, so this counts them.
@@ -39,7 +44,12 @@ impl Outbound {
     pub fn respond(response: Response<axum::body::Body>, meter: Arc<Meter>) -> Response<Self> {
         let (mut head, body) = response.into_parts();
         meter.handle_outbound(body.size_hint().lower() as usize);
-        let body = Self { body, meter, pieces: Arc::default() };
+        let body = Self {
+            is_prepaid: head.extensions.get::<Prepaid>().is_some(),
+            body,
+            meter,
+            pieces: Arc::default(),
+        };
         if body.is_end_stream() {
             body.track_headers(&mut head.headers);
         }
@@ -79,7 +89,7 @@ impl Body for Outbound {
             if let Some(trailers) = frame.trailers_mut() {
                 self.track_headers(trailers);
             }
-            frame.map_data(|data| self.track(data))
+            frame.map_data(|data| if self.is_prepaid { data } else { self.track(data) })
         })
     }
 

@@ -1,9 +1,15 @@
 //! The gRPC services: the log, health and reflection.
 
+use std::convert::Infallible;
 use std::sync::Arc;
 
-use futures::StreamExt;
-use futures::stream::BoxStream;
+use axum::body::Body;
+use axum::http::HeaderMap;
+use futures::stream::{self, BoxStream};
+use futures::{Stream, StreamExt};
+use http_body_util::StreamBody;
+use hyper::body::Frame;
+use parking_lot::Mutex;
 use prost::Message;
 use quorumline_api::limits::MESSAGE_BYTES_MAX;
 use quorumline_api::log_server::{Log, LogServer};
@@ -16,9 +22,10 @@ use tonic_health::server::HealthReporter;
 use super::marks::check_marks;
 use super::parts::Service;
 use super::role::Role;
+use super::subscriptions::{Delivery, Format};
 use crate::errors;
-use crate::limits::{DISCOVERY_REQUEST_BYTES_MAX, HOUSEKEEPING_INTERVAL, UNCUT_REQUEST_BYTES_MAX};
-use crate::port::Caller;
+use crate::limits::{DISCOVERY_REQUEST_BYTES_MAX, HOUSEKEEPING_INTERVAL};
+use crate::port::{Caller, Prepaid};
 
 type Reply<T> = Result<Response<T>, Status>;
 
@@ -36,7 +43,7 @@ pub fn router(service: &Arc<Service>) -> (axum::Router, HealthReporter) {
         .add_service(health.max_decoding_message_size(DISCOVERY_REQUEST_BYTES_MAX))
         .add_service(v1.max_decoding_message_size(DISCOVERY_REQUEST_BYTES_MAX))
         .add_service(v1alpha.max_decoding_message_size(DISCOVERY_REQUEST_BYTES_MAX));
-    (routes.into_axum_router(), reporter)
+    (routes.into_axum_router().layer(axum::middleware::map_response(send_deliveries)), reporter)
 }
 
 /// Keeps the standard health service up to date. Never returns.
@@ -54,6 +61,37 @@ pub async fn report_health(role: Arc<dyn Role>, reporter: HealthReporter) {
 
 fn split<T>(request: Request<T>) -> Result<(Caller, T), Error> {
     Ok((Caller::of(request.extensions())?, request.into_inner()))
+}
+
+/// A subscription's body. Tonic would copy each response into a buffer of the stream's own, and keep that at its largest.
+/// So it gets no messages to encode, and [`send_deliveries`] puts this in their place.
+#[derive(Clone)]
+struct Deliveries(Arc<Mutex<Body>>);
+
+fn with_deliveries(
+    deliveries: impl Stream<Item = Result<Delivery, Error>> + Send + 'static,
+) -> Response<BoxStream<'static, Result<SubscribeResponse, Status>>> {
+    let frames = deliveries.flat_map(|delivery| {
+        let (pieces, error) =
+            delivery.map_or_else(|error| (None, Some(error)), |it| (Some(it.into_grpc()), None));
+        let trailers = error.map(|error| {
+            let mut trailers = HeaderMap::new();
+            Status::from(error).add_header(&mut trailers).expect("tonic escapes what a header cannot hold");
+            Frame::trailers(trailers)
+        });
+        stream::iter(pieces.into_iter().flatten().map(Frame::data).chain(trailers).map(Ok::<_, Infallible>))
+    });
+    let mut response = Response::new(stream::empty().boxed());
+    response.extensions_mut().insert(Deliveries(Arc::new(Body::new(StreamBody::new(frames)).into())));
+    response
+}
+
+async fn send_deliveries(mut response: axum::response::Response) -> axum::response::Response {
+    if let Some(Deliveries(body)) = response.extensions_mut().remove() {
+        *response.body_mut() = std::mem::take(&mut *body.lock());
+        response.extensions_mut().insert(Prepaid);
+    }
+    response
 }
 
 #[tonic::async_trait]
@@ -94,8 +132,7 @@ impl Log for Service {
 
     async fn subscribe(&self, request: Request<SubscribeRequest>) -> Reply<Self::SubscribeStream> {
         let (caller, subscribe) = split(request)?;
-        let responses = self.subscriptions.subscribe(caller, subscribe, UNCUT_REQUEST_BYTES_MAX).await?;
-        Ok(responses.map(|response| Ok(response?)).boxed().into())
+        Ok(with_deliveries(self.subscriptions.subscribe(caller, subscribe, Format::Grpc).await?))
     }
 
     async fn subscribe_paced(
@@ -103,8 +140,7 @@ impl Log for Service {
         request: Request<Streaming<SubscribePacedRequest>>,
     ) -> Reply<Self::SubscribeStream> {
         let (caller, requests) = split(request)?;
-        let responses = self.subscriptions.subscribe_paced(caller, requests).await?;
-        Ok(responses.map(|response| Ok(response?)).boxed().into())
+        Ok(with_deliveries(self.subscriptions.subscribe_paced(caller, requests).await?))
     }
 
     async fn pipeline(&self, request: Request<Streaming<PipelineRequest>>) -> Reply<Self::PipelineStream> {

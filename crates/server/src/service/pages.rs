@@ -76,7 +76,7 @@ pub fn from_api(entry: Entry) -> quorumline_state::Entry {
 }
 
 /// How many of these entries to send together: all the whole requests, or else all, as a piece of one request.
-pub fn sendable<'a>(entries: impl DoubleEndedIterator<Item = &'a Entry> + ExactSizeIterator) -> usize {
+fn sendable<'a>(entries: impl DoubleEndedIterator<Item = &'a Entry> + ExactSizeIterator) -> usize {
     let (count, mut entries) = (entries.len(), entries);
     entries.rposition(|entry| !entry.continued).map_or(count, |last| last + 1)
 }
@@ -149,6 +149,11 @@ impl NextPage {
     /// The history that the earlier pages were of.
     pub fn mark(&self) -> Mark {
         Mark { first: self.position, position: self.position, epoch: self.epoch }
+    }
+
+    /// The token for the keys beyond `key`, for use within this process: it names no history.
+    pub fn after(position: u64, key: &[u8]) -> Bytes {
+        NextPage { position, epoch: 0, after: Bytes::copy_from_slice(key) }.encode()
     }
 
     fn encode(&self) -> Bytes {

@@ -165,7 +165,8 @@ impl Pipelines {
     /// The first append waits until the message's mark is checked, and so do all later calls. The mark is then ahead of
     /// the store, so none of that session's reads could be answered either.
     async fn start_calls(&self, request: PipelineRequest, ahead: &mut Option<Mark>, outbox: &Arc<Outbox>) {
-        let PipelineRequest { calls, mark } = request;
+        let PipelineRequest { calls, mark, is_local } = request;
+        outbox.caller.set_local(is_local);
         let parts = calls.iter().map(|call| match &call.request {
             Some(Request::Append(append)) => parts_bytes(append),
             Some(Request::Query(query)) => {

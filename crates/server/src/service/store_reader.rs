@@ -39,14 +39,25 @@ impl StoreReader {
         caller: &Caller,
         read: impl FnOnce(&Store) -> Result<T, ReadError> + Send + 'static,
     ) -> Result<T, Error> {
-        let (account, meter, reader) = (caller.account.clone(), caller.meter.clone(), self.clone());
+        let meter = caller.meter.clone();
+        let read = move |store: &Store| {
+            read(store).inspect(|response| meter.handle_outbound(response.encoded_len()))
+        };
+        self.read_in_turn(caller, read).await
+    }
+
+    /// The same for a read whose memory is paid for already.
+    pub async fn read_in_turn<T: Send + 'static>(
+        &self,
+        caller: &Caller,
+        read: impl FnOnce(&Store) -> Result<T, ReadError> + Send + 'static,
+    ) -> Result<T, Error> {
+        let (account, reader) = (caller.account.clone(), self.clone());
         // A read that has begun cannot be stopped, so it keeps the turn and the account even if its caller leaves.
         let turn = (self.unless_hung(account.store_turn()).await?, account);
         let read = move |store: &Store| Ok((read(store)?, turn));
         // The caller's own task may wait long for a service thread, and must not hold one of ours meanwhile.
-        let reading = AbortOnDropHandle::new(tokio::spawn(async move {
-            reader.read(read).await.inspect(|(response, _)| meter.handle_outbound(response.encoded_len()))
-        }));
+        let reading = AbortOnDropHandle::new(tokio::spawn(async move { reader.read(read).await }));
         Ok(reading.await.map_err(|_| errors::unavailable("shutting down"))??.0)
     }
 

@@ -12,12 +12,14 @@ from typing import ClassVar as _ClassVar, Optional as _Optional, Union as _Union
 DESCRIPTOR: _descriptor.FileDescriptor
 
 class PipelineRequest(_message.Message):
-    __slots__ = ("calls", "mark")
+    __slots__ = ("calls", "mark", "is_local")
     CALLS_FIELD_NUMBER: _ClassVar[int]
     MARK_FIELD_NUMBER: _ClassVar[int]
+    IS_LOCAL_FIELD_NUMBER: _ClassVar[int]
     calls: _containers.RepeatedCompositeFieldContainer[Call]
     mark: _read_pb2.Mark
-    def __init__(self, calls: _Optional[_Iterable[_Union[Call, _Mapping]]] = ..., mark: _Optional[_Union[_read_pb2.Mark, _Mapping]] = ...) -> None: ...
+    is_local: bool
+    def __init__(self, calls: _Optional[_Iterable[_Union[Call, _Mapping]]] = ..., mark: _Optional[_Union[_read_pb2.Mark, _Mapping]] = ..., is_local: _Optional[bool] = ...) -> None: ...
 
 class Call(_message.Message):
     __slots__ = ("tag", "append", "get", "read", "list", "query", "leases", "backlog")

@@ -10,8 +10,8 @@
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, HashMap};
 use std::net::{IpAddr, Ipv6Addr};
-use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicUsize};
 use std::sync::{Arc, Weak};
 use std::task::Poll;
 
@@ -21,7 +21,8 @@ use tokio_util::sync::CancellationToken;
 use tracing::debug;
 
 use super::account::{Account, Owner};
-use crate::limits::RESERVE_DIVISOR;
+use super::turns::Turns;
+use crate::limits::{RESERVE_DIVISOR, TURN_BYTES_MAX};
 
 pub struct Connections {
     count_max: AtomicUsize,
@@ -30,6 +31,7 @@ pub struct Connections {
     table: Mutex<Table>,
     /// Includes what closed connections have yet to free.
     bytes: AtomicUsize,
+    turns: Turns,
 }
 
 #[derive(Default)]
@@ -56,6 +58,8 @@ pub struct Connection {
     account: Mutex<Arc<Account>>,
     bytes: AtomicUsize,
     closed: CancellationToken,
+    turns: Turns,
+    pub is_local: AtomicBool,
 }
 
 /// Memory that counts against a connection until this is dropped.
@@ -67,7 +71,14 @@ pub struct Charge {
 impl Connections {
     pub fn new(count_max: usize, bytes_max: usize, threads: usize) -> Arc<Self> {
         let (count_max, bytes_max) = (count_max.into(), bytes_max.into());
-        Arc::new(Self { count_max, bytes_max, threads, table: Mutex::default(), bytes: 0.into() })
+        Arc::new(Self {
+            count_max,
+            bytes_max,
+            threads,
+            table: Mutex::default(),
+            bytes: 0.into(),
+            turns: Turns::new(TURN_BYTES_MAX),
+        })
     }
 
     /// A new connection is never refused, since we cannot know yet whose it is. Another makes way if need be.
@@ -82,6 +93,8 @@ impl Connections {
             account: Mutex::new(table.holder(Owner::Arriving, self.threads).account.clone()),
             bytes: 0.into(),
             closed: CancellationToken::new(),
+            turns: Turns::new(TURN_BYTES_MAX / 4),
+            is_local: false.into(),
         });
         table.insert(Owner::Arriving, &connection);
         connection
@@ -218,6 +231,15 @@ impl Connection {
         self.account.lock().clone()
     }
 
+    /// Its own, and the whole port's.
+    pub fn turns(&self) -> [&Turns; 2] {
+        [&self.turns, &self.all.turns]
+    }
+
+    pub fn port_bytes_max(&self) -> usize {
+        self.all.bytes_max.load(Relaxed)
+    }
+
     /// Moves the connection, and all that it holds, to the account of its real owner.
     pub fn identify(self: &Arc<Self>, owner: &Owner) {
         if self.account().owner != *owner {
@@ -271,6 +293,12 @@ impl Connection {
 }
 
 impl Charge {
+    pub fn lower_by(&self, bytes: usize) {
+        self.bytes.fetch_sub(bytes, Relaxed);
+        self.connection.bytes.fetch_sub(bytes, Relaxed);
+        self.connection.all.bytes.fetch_sub(bytes, Relaxed);
+    }
+
     /// Does nothing if the charge is that high already.
     pub fn raise_to(&self, bytes: usize) {
         let more = bytes.saturating_sub(self.bytes.fetch_max(bytes, Relaxed));

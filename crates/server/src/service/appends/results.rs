@@ -45,7 +45,7 @@ impl Results {
                 caller.clone().spawn(async move {
                     reply(results.add_reads(&caller, &outline, response).await);
                     drop(held);
-                })
+                });
             }
         })
     }

@@ -4,10 +4,11 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
+use axum::Extension;
+use axum::body::Body;
 use axum::extract::State;
 use axum::http::{HeaderMap, header};
 use axum::response::IntoResponse;
-use axum::response::sse::{Event, Sse};
 use futures::{StreamExt, stream};
 use quorumline_api::subscribe_response::Part;
 use quorumline_api::{Bookmark, Code, Error, SubscribeRequest, SubscribeResponse};
@@ -19,11 +20,13 @@ use super::json::{self, Refusal};
 use super::reads::with_staleness;
 use super::txn_json::with_keys;
 use crate::errors::invalid;
-use crate::port::Caller;
+use crate::port::{Caller, Prepaid};
 use crate::service::Service;
+use crate::service::subscriptions::Format;
 
-/// Without this header, nginx holds events back until it has a full buffer of them.
-const NO_PROXY_BUFFERING: [(&str, &str); 1] = [("x-accel-buffering", "no")];
+/// Without the last, nginx holds events back until it has a full buffer of them.
+const HEADERS: [(&str, &str); 3] =
+    [("content-type", "text/event-stream"), ("cache-control", "no-cache"), ("x-accel-buffering", "no")];
 /// How long an `EventSource` waits before it reconnects after an error that may pass.
 const RECONNECT_AFTER: Duration = Duration::from_secs(1);
 
@@ -68,7 +71,7 @@ pub async fn subscribe(
         (request.from, request.snapshot) = (start.position.saturating_add(1), false);
     }
     request.marks = seen.and_history_of(start).marks;
-    let responses = match service.subscriptions.subscribe(caller, request, usize::MAX).await {
+    let responses = match service.subscriptions.subscribe(caller, request, Format::Json).await {
         Ok(responses) => responses.left_stream(),
         // An `EventSource` gives up for good on any status but 200, and reconnects when a stream ends.
         Err(error) if is_transient(&error) && is_event_source(&headers) => {
@@ -76,9 +79,11 @@ pub async fn subscribe(
         }
         Err(error) => return Err(error.into()),
     };
-    let events =
-        responses.enumerate().map(|(index, response)| Ok::<_, Infallible>(event(response, index == 0)));
-    Ok((NO_PROXY_BUFFERING, Sse::new(events)))
+    let events = responses.enumerate().map(|(index, delivery)| match delivery {
+        Ok(delivery) => delivery.into_bytes(|response| event(&response, index == 0).into()),
+        Err(error) => error_event(&error).into(),
+    });
+    Ok((HEADERS, Extension(Prepaid), Body::from_stream(events.map(Ok::<_, Infallible>))))
 }
 
 fn is_transient(error: &Error) -> bool {
@@ -97,25 +102,25 @@ fn event_id(response: &SubscribeResponse) -> String {
 
 /// Only the tail has event IDs, so a client that reconnects in mid-snapshot takes it again. The new snapshot's first
 /// event has `begin`, which tells the client to forget the keys of the old one.
-fn event(response: Result<SubscribeResponse, Error>, is_first: bool) -> Event {
-    match response {
-        Ok(response) => {
-            let event = match response.part() {
-                Part::Snapshot => Event::default().event("snapshot"),
-                Part::Tail => Event::default().event("tail").id(event_id(&response)),
-            };
-            let mut body = json!({ "entries": json::entries(&response.entries), "position": response.position, "head": response.known_head() });
-            if response.revision > 0 {
-                body["revision"] = response.revision.into();
-            }
-            if is_first && response.part() == Part::Snapshot {
-                body["begin"] = true.into();
-            }
-            event.data(with_staleness(body, response.staleness_ms).to_string())
-        }
-        Err(error) => {
-            let event = Event::default().event("error").data(json::error(&error).to_string());
-            if is_transient(&error) { event.retry(RECONNECT_AFTER) } else { event }
-        }
+/// JSON has no line breaks, so an event's data is one line.
+fn event(response: &SubscribeResponse, is_first: bool) -> String {
+    let mut body = json!({ "position": response.position, "head": response.known_head() });
+    body["entries"] = json::entries(&response.entries);
+    if response.revision > 0 {
+        body["revision"] = response.revision.into();
     }
+    if is_first && response.part() == Part::Snapshot {
+        body["begin"] = true.into();
+    }
+    let data = with_staleness(body, response.staleness_ms).to_string();
+    match response.part() {
+        Part::Snapshot => ["event: snapshot\ndata: ", &data, "\n\n"].concat(),
+        Part::Tail => ["event: tail\nid: ", &event_id(response), "\ndata: ", &data, "\n\n"].concat(),
+    }
+}
+
+fn error_event(error: &Error) -> String {
+    let retry =
+        if is_transient(error) { format!("retry: {}\n", RECONNECT_AFTER.as_millis()) } else { String::new() };
+    format!("event: error\ndata: {}\n{retry}\n", json::error(error))
 }

@@ -1,6 +1,6 @@
 //! Reading the tail of the log once for all subscribers.
 //!
-//! One task follows the log and keeps its newest pages, which all subscribers share. It copies nothing for any of
+//! One task follows the log and keeps its newest pages, encoded, which all subscribers share. It copies nothing for any of
 //! them: each takes what it wants from a page on its own account's share of the threads, and one that has fallen
 //! behind the pages reads the store for itself.
 //!
@@ -11,30 +11,26 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use quorumline_api::Entry;
 use quorumline_api::limits::HEARTBEAT_INTERVAL;
-use quorumline_feed::limits::{FEED_SPACING, SUBSCRIPTION_BYTES_MAX};
+use quorumline_feed::limits::SUBSCRIPTION_BYTES_MAX;
 use quorumline_follower::Prefixes;
 use tokio::sync::{Notify, oneshot};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
-use crate::limits::{FEED_PAGES_MAX, RESPONSE_ENTRIES_MAX};
-use crate::service::pages::read_log;
+use super::page::Page;
+use super::room::Room;
+use super::watch::Watch;
+use crate::limits::*;
 use crate::service::position::Position;
 use crate::service::store_reader::StoreReader;
 
-/// Every entry that lies beyond `after`, up to and including `position`.
-pub struct Page {
-    after: u64,
-    pub position: u64,
-    pub entries: Vec<Entry>,
-}
-
 /// What follows a subscriber's position.
 pub enum Next {
-    Page(Arc<Page>),
+    /// Consecutive, and enough for a response. Each ends with a request.
+    Pages(Vec<Arc<Page>>),
     /// No entry up to this position has the subscriber's prefix.
-    NothingUntil(u64),
+    /// With metadata, the revision there follows if it is known.
+    NothingUntil(u64, Option<u64>),
     /// Entries that only the store has.
     Behind,
 }
@@ -42,6 +38,8 @@ pub enum Next {
 pub struct Feeds {
     log_position: Position,
     reader: StoreReader,
+    room: Arc<Room>,
+    watch: Watch,
     /// Each [`Feed`] has a clone, so this counts them.
     tail: Arc<Mutex<Tail>>,
     joined: Notify,
@@ -58,17 +56,27 @@ type WaiterKey = (Arc<[u8]>, u64);
 
 #[derive(Default)]
 struct Tail {
-    /// Consecutive, and the last ends at `position`.
-    pages: VecDeque<Arc<Page>>,
+    /// They have every entry beyond `after`, up to and including `position`. Each comes with its size.
+    pages: VecDeque<(Arc<Page>, usize)>,
+    bytes: usize,
+    after: u64,
     position: u64,
-    /// Each is told the position up to which there was nothing for it.
-    waiters: BTreeMap<WaiterKey, oneshot::Sender<u64>>,
+    revision: Option<u64>,
+    /// Each is told the position and the revision up to which there was nothing for it.
+    waiters: BTreeMap<WaiterKey, oneshot::Sender<(u64, Option<u64>)>>,
     last_number: u64,
 }
 
 impl Feeds {
-    pub fn new(log_position: Position, reader: StoreReader) -> Self {
-        Self { log_position, reader, tail: Arc::default(), joined: Notify::new() }
+    pub fn new(log_position: Position, reader: StoreReader, room: Arc<Room>, with_meta: bool) -> Self {
+        Self {
+            log_position,
+            reader,
+            room,
+            watch: Watch::of_tail(with_meta),
+            tail: Arc::default(),
+            joined: Notify::new(),
+        }
     }
 
     pub fn join(&self, prefix: &str) -> Feed {
@@ -100,18 +108,23 @@ impl Feeds {
     }
 
     async fn read_page(&self, after: u64) {
-        let all = Prefixes::new([""]);
+        let watch = self.watch;
         let read = move |store: &_| {
-            read_log(store, after + 1, &all, RESPONSE_ENTRIES_MAX, SUBSCRIPTION_BYTES_MAX, true)
+            Page::of_log(store, after + 1, &Prefixes::new([""]), watch, UNCUT_REQUEST_BYTES_MAX)
         };
-        match self.reader.read(read).await {
-            Ok(read) => {
-                self.tail.lock().publish(Page { after, position: read.next - 1, entries: read.entries });
-                if read.next > read.position {
-                    sleep(FEED_SPACING).await;
-                }
-            }
-            Err(_) => self.tail.lock().jump(self.log_position.get()),
+        // Subscribers read a request that is too large for the tail from the store, each in its turn.
+        let Some(mut page) = self.reader.read(read).await.ok().filter(|page| !page.ends_within_request())
+        else {
+            return self.tail.lock().jump(self.log_position.get());
+        };
+        page.payment = Some(Box::new(self.room.count_tail(page.bytes())));
+        let is_at_head =
+            page.encoded_len() < SUBSCRIPTION_BYTES_MAX / 2 && page.entries.len() < RESPONSE_ENTRIES_MAX / 2;
+        let woken = self.tail.lock().publish(after, page);
+        // While thousands are being served, the next entries may as well gather, and make fewer and larger responses.
+        let pause = WAKE_TIME * woken as u32;
+        if pause >= TAIL_PAUSE_MIN && is_at_head {
+            sleep(pause.min(TAIL_PAUSE_MAX)).await;
         }
     }
 }
@@ -122,8 +135,7 @@ impl Feed {
         let mut woken = {
             let mut tail = self.tail.lock();
             if position < tail.position {
-                let page = tail.pages.iter().rfind(|page| page.after <= position);
-                return page.cloned().map_or(Next::Behind, Next::Page);
+                return tail.pages_after(position).map_or(Next::Behind, Next::Pages);
             }
             let (waker, woken) = oneshot::channel();
             tail.waiters.insert(self.key.clone(), waker);
@@ -133,10 +145,15 @@ impl Feed {
             Ok(quiet_until) => quiet_until.ok(),
             Err(_) => {
                 let mut tail = self.tail.lock();
-                tail.waiters.remove(&self.key).map(|_| tail.position).or_else(|| woken.try_recv().ok())
+                tail.waiters
+                    .remove(&self.key)
+                    .map(|_| (tail.position, tail.revision))
+                    .or_else(|| woken.try_recv().ok())
             }
         };
-        Next::NothingUntil(position.max(quiet_until.unwrap_or(0)))
+        let (position, revision) =
+            quiet_until.filter(|(until, _)| *until >= position).unwrap_or((position, None));
+        Next::NothingUntil(position, revision)
     }
 }
 
@@ -147,21 +164,37 @@ impl Drop for Feed {
 }
 
 impl Tail {
-    fn publish(&mut self, page: Page) {
+    fn pages_after(&self, position: u64) -> Option<Vec<Arc<Page>>> {
+        let first = self.pages.partition_point(|(page, _)| page.position <= position);
+        let mut bytes = 0;
+        let needed = self.pages.range(first..).take(TAIL_PAGES_AT_ONCE_MAX).take_while(|(page, _)| {
+            let is_needed = bytes < 2 * SUBSCRIPTION_BYTES_MAX;
+            bytes += page.encoded_len();
+            is_needed
+        });
+        (position >= self.after).then(|| needed.map(|(page, _)| page.clone()).collect())
+    }
+
+    /// Adds the page that follows `after`, and returns how many it woke.
+    fn publish(&mut self, after: u64, page: Page) -> usize {
         // The tail may have jumped while the page was being read.
-        if page.after != self.position {
-            return;
+        if after != self.position {
+            return 0;
         }
         // The empty key wakes those who follow the whole log, even through a gap in a follower's copy.
         let mut keys: Vec<&[u8]> =
             page.entries.iter().map(|entry| entry.key_bytes()).chain([&b""[..]]).collect();
         keys.sort_unstable();
+        let (waiting, bytes) = (self.waiters.len(), page.bytes() + CHUNK_OVERHEAD_BYTES);
         self.wake(&keys);
-        self.position = page.position;
-        if self.pages.len() == FEED_PAGES_MAX {
-            self.pages.pop_front();
+        (self.position, self.revision, self.bytes) = (page.position, page.revision, self.bytes + bytes);
+        while self.bytes > TAIL_BYTES_MAX
+            && let Some((oldest, bytes)) = self.pages.pop_front()
+        {
+            (self.after, self.bytes) = (oldest.position, self.bytes - bytes);
         }
-        self.pages.push_back(Arc::new(page));
+        self.pages.push_back((Arc::new(page), bytes));
+        waiting - self.waiters.len()
     }
 
     /// Wakes each waiter whose prefix begins one of these sorted keys.
@@ -175,7 +208,7 @@ impl Tail {
             let Some(key) = keys.get(keys.partition_point(|key| *key < prefix)) else { return };
             if key.starts_with(prefix) {
                 from = waiter.clone();
-                _ = self.waiters.remove(&from).map(|waker| waker.send(self.position));
+                _ = self.waiters.remove(&from).map(|waker| waker.send((self.position, self.revision)));
             } else {
                 // The next prefix that can match is the shortest one of this key that sorts after the waiter's.
                 let common = key.iter().zip(prefix).take_while(|(ours, theirs)| ours == theirs).count();
@@ -186,14 +219,18 @@ impl Tail {
 
     /// Skips ahead. Each subscriber finds a gap, and fills it from the store or learns why it cannot.
     fn jump(&mut self, position: u64) {
-        std::mem::take(&mut self.waiters).into_values().for_each(|waker| _ = waker.send(self.position));
+        std::mem::take(&mut self.waiters)
+            .into_values()
+            .for_each(|waker| _ = waker.send((self.position, self.revision)));
         self.pages.clear();
-        self.position = position;
+        (self.bytes, self.after, self.position, self.revision) = (0, position, position, None);
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use quorumline_api::Entry;
+
     use super::*;
 
     #[test]
@@ -213,7 +250,7 @@ mod tests {
             }
             let entries =
                 subset(keys).rev().map(|key| Entry { key: key.into(), ..Entry::default() }).collect();
-            tail.publish(Page { after: 0, position: 1, entries });
+            tail.publish(0, Page::new(entries, 1, Default::default()));
             for (prefix, mut woken) in waiters {
                 let is_wanted = prefix.is_empty() || subset(keys).any(|key| key.starts_with(prefix));
                 assert_eq!(woken.try_recv().is_ok(), is_wanted, "{prefix:?} among {prefixes:b} by {keys:b}");

@@ -1,22 +1,20 @@
 //! What a subscription adds to the plain entries if it is asked: metadata, previous values and revisions.
 
-use std::sync::Arc;
-
-use parking_lot::Mutex;
 use prost::Message;
-use quorumline_api::{Code, Entry, Error, SubscribeRequest, SubscribeResponse, subscribe_response::Part};
+use quorumline_api::{Code, Entry, Error, SubscribeRequest};
+use quorumline_feed::limits::SUBSCRIPTION_BYTES_MAX;
 use quorumline_follower::Prefixes;
-use quorumline_storage::store::{Keys, Store};
+use quorumline_storage::store::{Keys, ReadError, Store};
 
 use crate::errors::{self, invalid};
-use crate::limits::RESPONSE_BYTES_MAX;
+use crate::limits::RESPONSE_ENTRIES_MAX;
 use crate::port::Caller;
-use crate::service::pages::to_api_with_meta;
+use crate::service::pages::{read_log, to_api_with_meta};
 use crate::service::role::with_machine;
 use crate::service::store_reader::StoreReader;
-use crate::service::txn::{revision_at, translate};
+use crate::service::txn::translate;
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub struct Watch {
     pub with_meta: bool,
     with_previous: bool,
@@ -63,70 +61,58 @@ impl Watch {
         }
     }
 
-    /// Takes the next entries of the tail, which have their metadata. If their previous values would make them too large, it
-    /// keeps only the first few, and returns the position of the last of those.
-    pub async fn complete(
+    pub fn of_tail(with_meta: bool) -> Self {
+        Self { with_meta, with_previous: false, from_revision: 0 }
+    }
+
+    /// Whether the shared tail can only tell that there are entries, which must then be read from the store.
+    pub fn needs_store(self) -> bool {
+        self.with_previous || self.from_revision != 0
+    }
+
+    /// Revisions never fall, so no later entry is too early.
+    pub fn handle_entries_sent(&mut self) {
+        self.from_revision = 0;
+    }
+
+    /// One page of the log, and the position to go on from. This may wait for the disk.
+    pub fn read_log(
         self,
-        reader: &StoreReader,
         store: &Store,
-        caller: &Caller,
-        entries: &mut Vec<Entry>,
-    ) -> Result<Option<u64>, Error> {
+        from: u64,
+        prefixes: &Prefixes,
+    ) -> Result<(Vec<Entry>, u64), ReadError> {
+        let with_meta = self.with_meta || self.needs_store();
+        let read = read_log(store, from, prefixes, RESPONSE_ENTRIES_MAX, SUBSCRIPTION_BYTES_MAX, with_meta)?;
+        let (mut entries, mut next) = (read.entries, read.next);
         entries.retain(|entry| entry.meta.as_ref().is_none_or(|meta| meta.revision >= self.from_revision));
-        let count = entries.len();
-        if self.with_previous && count > 0 {
-            let shared = Arc::new(Mutex::new(std::mem::take(entries)));
-            let lent = shared.clone();
-            let add = move |store: &Store| {
-                let (mut entries, mut bytes, mut kept) = (lent.lock(), 0, 0);
-                while let Some(entry) = entries.get_mut(kept).filter(|_| bytes < RESPONSE_BYTES_MAX) {
-                    let is_new =
-                        entry.meta.as_ref().is_some_and(|meta| meta.version == 1 && !meta.author.is_empty());
-                    if !is_new && !entry.key_bytes().is_empty() {
-                        let previous = store.get_at(entry.key_bytes(), Some(entry.position - 1))?.entry;
-                        entry.previous = previous.map(|previous| Box::new(to_api_with_meta(&previous)));
-                    }
-                    (bytes, kept) =
-                        (bytes + entry.previous.as_ref().map_or(0, Message::encoded_len), kept + 1);
-                }
-                entries.truncate(kept);
-                Ok(())
-            };
-            reader.read_for(caller, add).await.map_err(|error| previous_gone(store, error))?;
-            *entries = std::mem::take(&mut *shared.lock());
+        if self.with_previous {
+            let completed = add_previous(store, &mut entries)?;
+            next = entries.drain(completed..).next().map_or(next, |unsent| unsent.position);
         }
         if !self.with_meta {
             entries.iter_mut().for_each(|entry| entry.meta = None);
         }
-        Ok(entries.last().filter(|_| entries.len() < count).map(|last| last.position))
-    }
-
-    pub async fn add_revisions(
-        self,
-        reader: &StoreReader,
-        store: &Store,
-        caller: &Caller,
-        response: &mut SubscribeResponse,
-    ) -> Result<(), Error> {
-        if !self.with_meta {
-            return Ok(());
-        }
-        let (head, revisions) = with_machine(store, |machine| (machine.position(), machine.revisions()))?;
-        let position = response.position;
-        let last =
-            response.entries.last().filter(|last| last.position == position && response.part() == Part::Tail);
-        response.compacted_revision = revisions.compacted;
-        response.revision = match last.and_then(|last| last.meta.as_ref()) {
-            _ if position == head => revisions.current,
-            Some(meta) => meta.revision,
-            None => reader.read_for(caller, move |store| revision_at(store, position)).await?,
-        };
-        Ok(())
+        Ok((entries, next))
     }
 }
 
+/// Stops once the previous values fill a page, and returns how many entries have theirs.
+fn add_previous(store: &Store, entries: &mut [Entry]) -> Result<usize, ReadError> {
+    let (mut bytes, mut completed) = (0, 0);
+    while let Some(entry) = entries.get_mut(completed).filter(|_| bytes < SUBSCRIPTION_BYTES_MAX) {
+        let is_new = entry.meta.as_ref().is_some_and(|meta| meta.version == 1 && !meta.author.is_empty());
+        if !is_new && !entry.key_bytes().is_empty() {
+            let previous = store.get_at(entry.key_bytes(), Some(entry.position - 1))?.entry;
+            entry.previous = previous.map(|previous| Box::new(to_api_with_meta(&previous)));
+        }
+        (bytes, completed) = (bytes + entry.previous.as_ref().map_or(0, Message::encoded_len), completed + 1);
+    }
+    Ok(completed)
+}
+
 /// To a subscriber this is the same thing as falling behind the log.
-fn previous_gone(store: &Store, error: Error) -> Error {
+pub fn previous_gone(store: &Store, error: Error) -> Error {
     if error.code() != Code::PageExpired {
         return error;
     }

@@ -33,7 +33,7 @@ impl Direct {
         self.open.insert(call, order.give_up_at.unwrap_or(Time::MAX));
         let (tag, backlog) = (call << u16::BITS | 1, self.marking == Marking::Backlog);
         let calls = vec![Call { tag, backlog, request: Some(order.request) }];
-        Output::Send { replica: 0, message: PipelineRequest { calls, mark: None } }
+        Output::Send { replica: 0, message: PipelineRequest { calls, ..Default::default() } }
     }
 
     pub fn handle_answer(&mut self, answer: Answer) -> Option<Output> {

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use quorumline_api::answer::Response;
-use quorumline_api::{PipelineResponse, RequestId};
+use quorumline_api::{PipelineRequest, PipelineResponse, RequestId};
 use quorumline_client::limits::{CALL_OVERHEAD_BYTES, IDENTITY_IDLE, OPEN_BYTES_MAX};
 use quorumline_client::routing::{
     CallId, ConnectionId, Failure, Order, Output, Prospect, Router, Routes, Seen, call_of,
@@ -272,7 +272,8 @@ impl Client {
                 let Some(number) = self.dialers[replica].connection() else { return };
                 let (site, channel) = (self.dialers[replica].ends.replica, env.connections.channel(number));
                 env.tracer.handle_calls_sent(env.now, site, &message, channel);
-                env.send(number, End::Client, Frame::Calls { request: message, sent_at: env.now });
+                let request = PipelineRequest { is_local: site == self.home, ..message };
+                env.send(number, End::Client, Frame::Calls { request, sent_at: env.now });
             }
             Output::HangUp { replica } => {
                 self.dialers[replica].hang_up(env);

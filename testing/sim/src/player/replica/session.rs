@@ -10,7 +10,7 @@ use quorumline_api::answer::Response;
 use quorumline_api::limits::{HEARTBEAT_INTERVAL, PULSE_INTERVAL};
 use quorumline_api::{Answer, Error, PipelineRequest, PipelineResponse, Pulse, SubscribeResponse};
 use quorumline_feed::FeedWindow;
-use quorumline_feed::limits::{FEED_SPACING, SUBSCRIPTION_BYTES_MAX};
+use quorumline_feed::limits::SUBSCRIPTION_BYTES_MAX;
 use quorumline_lab::history::Position;
 use quorumline_network::Time;
 use quorumline_network::tcp::End;
@@ -25,6 +25,7 @@ pub struct Session {
     timings: Vec<Timing>,
     open_calls: usize,
     received: u64,
+    is_local: bool,
     wants_pulse: bool,
     pulse_due: Time,
     feed: Option<Feed>,
@@ -34,7 +35,6 @@ struct Feed {
     stream: u64,
     /// Everything up to here has been sent.
     position: Position,
-    not_before: Time,
     heartbeat_due: Time,
     /// Over QUIC, the connection does the pacing.
     window: Option<FeedWindow>,
@@ -48,6 +48,7 @@ impl Session {
             timings,
             open_calls: 0,
             received: 0,
+            is_local: false,
             wants_pulse: true,
             pulse_due: Time::ZERO,
             feed: None,
@@ -55,7 +56,7 @@ impl Session {
     }
 
     pub fn handle_request(&mut self, request: &PipelineRequest) {
-        self.received += 1;
+        (self.received, self.is_local) = (self.received + 1, request.is_local);
         self.open_calls += request.calls.len();
         self.wants_pulse |= request.calls.is_empty();
     }
@@ -68,7 +69,7 @@ impl Session {
 
     pub fn subscribe(&mut self, now: Time, stream: u64, from: Position, is_paced: bool) {
         let window = is_paced.then(FeedWindow::default);
-        self.feed = Some(Feed { stream, position: from - 1, not_before: now, heartbeat_due: now, window });
+        self.feed = Some(Feed { stream, position: from - 1, heartbeat_due: now, window });
     }
 
     pub fn handle_ack(&mut self, now: Time, stream: u64) {
@@ -108,6 +109,9 @@ impl Session {
             env.send(number, End::Server, Frame::Answers { response, timings: mem::take(&mut self.timings) });
             (self.wants_pulse, self.pulse_due) = (false, env.now + PULSE_INTERVAL);
         }
+        if let Some(Feed { window: Some(window), .. }) = &mut self.feed {
+            window.set_local(self.is_local);
+        }
         while has_room(env)
             && let Some(feed) = self.feed.as_mut().filter(|feed| feed.next_send(store) <= env.now)
         {
@@ -129,7 +133,6 @@ impl Feed {
         let bytes_max = self.window.as_ref().map_or(SUBSCRIPTION_BYTES_MAX, FeedWindow::response_bytes);
         let read = read_log(store, self.position + 1, RESPONSE_ENTRIES_MAX, bytes_max)?;
         self.position = read.next - 1;
-        self.not_before = now + FEED_SPACING * u32::from(read.next > read.position);
         self.heartbeat_due = now + HEARTBEAT_INTERVAL;
         let (entries, position, head) = (read.entries, self.position, read.position);
         let response = SubscribeResponse { entries, position, head, ..SubscribeResponse::default() };
@@ -140,7 +143,7 @@ impl Feed {
 
     fn next_send(&self, store: &Store) -> Time {
         let due = match store.head().position.cmp(&self.position) {
-            std::cmp::Ordering::Greater => self.not_before,
+            std::cmp::Ordering::Greater => Time::ZERO,
             std::cmp::Ordering::Equal => self.heartbeat_due,
             // The replica is behind its subscriber, and says nothing until it has caught up.
             std::cmp::Ordering::Less => Time::MAX,

@@ -1,0 +1,71 @@
+//! Lets large responses leave a few at a time: of one connection, of one owner, and of the whole port.
+//!
+//! If thousands of subscriptions each handed over a large value at once, every other call would wait for a thread behind
+//! all of their encryption. And HTTP/2 interleaves the streams of a connection, so none would be complete until nearly
+//! all were, the client would hold them all, and its pulses would wait behind them.
+
+use std::collections::VecDeque;
+use std::sync::{Arc, Weak};
+
+use parking_lot::Mutex;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::time::{Instant, sleep_until};
+
+use crate::limits::TURN_TIME_MAX;
+
+pub struct Turns {
+    bytes_max: usize,
+    bytes: Arc<Semaphore>,
+    /// Only the first in this queue waits for bytes. It guards the turns that were given, oldest first, with their ends.
+    queue: tokio::sync::Mutex<VecDeque<(Instant, Weak<Permit>)>>,
+}
+
+type Permit = Mutex<Option<OwnedSemaphorePermit>>;
+
+/// It ends when it is dropped, or after [`TURN_TIME_MAX`], since a slow client must not hold up the others.
+pub struct Turn(#[expect(dead_code, reason = "it is kept to be dropped")] Arc<Permit>);
+
+impl Turns {
+    pub fn new(bytes_max: usize) -> Turns {
+        Turns { bytes_max, bytes: Arc::new(Semaphore::new(bytes_max)), queue: Default::default() }
+    }
+
+    pub async fn take(&self, bytes: usize) -> Turn {
+        let mut given = self.queue.lock().await;
+        let mut acquiring =
+            std::pin::pin!(self.bytes.clone().acquire_many_owned(bytes.min(self.bytes_max) as u32));
+        let permit = loop {
+            let now = Instant::now();
+            while let Some((_, turn)) =
+                given.pop_front_if(|(end, turn)| *end <= now || turn.strong_count() == 0)
+            {
+                turn.upgrade().inspect(|permit| *permit.lock() = None);
+            }
+            let next_end = given.front().map_or(now + TURN_TIME_MAX, |(end, _)| *end);
+            tokio::select! {
+                biased;
+                permit = &mut acquiring => break Arc::new(Mutex::new(permit.ok())),
+                () = sleep_until(next_end) => {}
+            }
+        };
+        given.push_back((Instant::now() + TURN_TIME_MAX, Arc::downgrade(&permit)));
+        Turn(permit)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::FutureExt;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_response_waits_for_those_before_it_but_not_for_ever() {
+        let (turns, began) = (Turns::new(100), Instant::now());
+        let _unread = turns.take(1000).await;
+        let second = turns.take(60).await;
+        assert!(began.elapsed() >= TURN_TIME_MAX);
+        drop(second);
+        assert!(turns.take(60).now_or_never().is_some());
+    }
+}

@@ -1,0 +1,54 @@
+//! What all of a node's subscriptions use.
+
+use std::sync::Arc;
+
+use quorumline_api::Error;
+use quorumline_follower::Prefixes;
+use quorumline_replica::Lag;
+use quorumline_state::Level;
+use tokio_util::sync::CancellationToken;
+
+use super::room::Room;
+use super::shelf::Shelf;
+use crate::errors;
+use crate::port::Caller;
+use crate::service::access::Access;
+use crate::service::position::Position;
+use crate::service::role::Role;
+use crate::service::store_reader::StoreReader;
+
+pub struct Common {
+    pub role: Arc<dyn Role>,
+    pub position: Position,
+    pub access: Access,
+    pub reader: StoreReader,
+    pub room: Arc<Room>,
+    pub shelf: Shelf,
+    pub shutdown: CancellationToken,
+}
+
+impl Common {
+    pub fn check_can_feed(&self) -> Result<(), Error> {
+        match self.role.pulse().lag.refuses_subscriptions() {
+            true => Err(errors::unavailable(Lag::REASON)),
+            false => Ok(()),
+        }
+    }
+
+    /// For waits that only the subscriber can end.
+    pub async fn unless_shutting_down<T>(
+        &self,
+        wait: impl Future<Output = Result<T, Error>>,
+    ) -> Result<T, Error> {
+        // Most waits end at once, and then do not contend for the token's lock.
+        tokio::select! {
+            biased;
+            ended = wait => ended,
+            () = async { Box::pin(self.shutdown.cancelled()).await } => Err(errors::unavailable("shutting down")),
+        }
+    }
+
+    pub fn authorize_all(&self, caller: &Caller, prefixes: &Prefixes) -> Result<(), Error> {
+        prefixes.as_slice().iter().try_for_each(|prefix| self.access.check(caller, Level::Read, prefix))
+    }
+}

@@ -1,0 +1,164 @@
+//! The pages that subscribers read from the store: those of snapshots, and of the log before the tail.
+//!
+//! A page is read in its owner's turn for memory. Subscribers of that owner who want the same page meanwhile, or while
+//! any of them still has it, share it. So thousands that start at once read it once.
+
+use std::collections::HashMap;
+use std::sync::{Arc, Weak};
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use quorumline_api::{Code, Error};
+use quorumline_feed::limits::SUBSCRIPTION_BYTES_MAX;
+use quorumline_follower::Prefixes;
+use quorumline_storage::store::{ReadError, Store};
+use tokio::sync::OnceCell;
+
+use super::page::Page;
+use super::room::Room;
+use super::watch::Watch;
+use crate::limits::{PAGE_OVERHEAD_BYTES, RESPONSE_ENTRIES_MAX};
+use crate::port::{Caller, Owner};
+use crate::service::pages::{NextPage, list_keys};
+use crate::service::store_reader::StoreReader;
+
+#[derive(Clone, PartialEq, Eq, Hash)]
+pub enum Wanted {
+    /// The log from a position on. A request is kept in one page up to this size.
+    Log { from: u64, request_bytes_max: usize },
+    /// An encoded [`NextPage`], which is empty for the first.
+    Snapshot(Bytes),
+}
+
+type Key = (Owner, Prefixes, Watch, Wanted);
+type Places = Mutex<HashMap<Key, Weak<Place>>>;
+
+pub struct Shelf {
+    reader: StoreReader,
+    room: Arc<Room>,
+    places: Arc<Places>,
+}
+
+struct Place {
+    page: OnceCell<Arc<Page>>,
+    key: Key,
+    places: Arc<Places>,
+}
+
+/// Others can find the page for as long as this is kept.
+pub struct Loan {
+    pub page: Arc<Page>,
+    _place: Arc<Place>,
+}
+
+impl Shelf {
+    pub fn new(reader: StoreReader, room: Arc<Room>) -> Shelf {
+        Shelf { reader, room, places: Arc::default() }
+    }
+
+    /// `position_min` keeps a new snapshot from sharing a page that is older than its subscription.
+    pub async fn borrow(
+        &self,
+        caller: &Caller,
+        prefixes: &Prefixes,
+        watch: Watch,
+        wanted: Wanted,
+        position_min: u64,
+    ) -> Result<Loan, Error> {
+        let key = (caller.account.owner.clone(), prefixes.clone(), watch, wanted);
+        let mut stale = None;
+        loop {
+            let place = self.find(&key, stale.as_ref());
+            let page = place.page.get_or_try_init(|| self.read(caller, &key)).await?.clone();
+            // The second place was made after we asked.
+            if page.position >= position_min || stale.is_some() {
+                return Ok(Loan { page, _place: place });
+            }
+            stale = Some(Arc::downgrade(&place));
+        }
+    }
+
+    fn find(&self, key: &Key, stale: Option<&Weak<Place>>) -> Arc<Place> {
+        let mut places = self.places.lock();
+        let known = places.get(key).filter(|known| stale.is_none_or(|stale| !stale.ptr_eq(known)));
+        known.and_then(Weak::upgrade).unwrap_or_else(|| {
+            let place =
+                Arc::new(Place { page: OnceCell::new(), key: key.clone(), places: self.places.clone() });
+            places.insert(key.clone(), Arc::downgrade(&place));
+            place
+        })
+    }
+
+    async fn read(&self, caller: &Caller, (_, prefixes, watch, wanted): &Key) -> Result<Arc<Page>, Error> {
+        let watch = *watch;
+        let (from, request_bytes_max) = match wanted {
+            Wanted::Log { from, request_bytes_max } => (*from, *request_bytes_max),
+            Wanted::Snapshot(token) => {
+                let (prefixes, token) = (prefixes.clone(), NextPage::decode(token.clone())?);
+                let list = move |store: &Store| {
+                    let listed = list_keys(
+                        store,
+                        &prefixes,
+                        token,
+                        RESPONSE_ENTRIES_MAX,
+                        SUBSCRIPTION_BYTES_MAX,
+                        watch.with_meta,
+                    )?;
+                    Page::new(listed.entries, listed.position, listed.next_page).with_revision(store, watch)
+                };
+                return self.read_paid(caller, SUBSCRIPTION_BYTES_MAX, list).await;
+            }
+        };
+        // Few requests are larger than a page. For one that is, we give back our memory and wait for more.
+        let mut bytes = SUBSCRIPTION_BYTES_MAX;
+        loop {
+            let (prefixes, limit) = (prefixes.clone(), bytes.min(request_bytes_max));
+            let read = move |store: &Store| {
+                store.check_can_stream(from)?;
+                Page::of_log(store, from, &prefixes, watch, limit)
+            };
+            let page = self.read_paid(caller, bytes, read).await?;
+            if !page.ends_within_request() || limit == request_bytes_max || page.encoded_len() < limit {
+                return Ok(page);
+            }
+            bytes = request_bytes_max.min(4 * page.encoded_len());
+        }
+    }
+
+    async fn read_paid(
+        &self,
+        caller: &Caller,
+        bytes: usize,
+        read: impl FnOnce(&Store) -> Result<Page, ReadError> + Send + 'static,
+    ) -> Result<Arc<Page>, Error> {
+        let (mut grant, payer) =
+            (self.room.for_page(caller, bytes + PAGE_OVERHEAD_BYTES).await, caller.clone());
+        let read = move |store: &Store| {
+            let mut page = read(store)?;
+            grant.settle(&payer, page.bytes());
+            page.payment = Some(Box::new(grant));
+            Ok(Arc::new(page))
+        };
+        self.reader.read_in_turn(caller, read).await
+    }
+}
+
+/// To a subscriber, a snapshot that has expired is the same thing as falling behind in the tail.
+pub fn expired_as_trimmed(store: &Store, error: Error) -> Error {
+    match error.code() {
+        Code::PageExpired => Error {
+            first_position: store.status().first,
+            ..Error::new(Code::Trimmed, "the snapshot was read too slowly; take another")
+        },
+        _ => error,
+    }
+}
+
+impl Drop for Place {
+    fn drop(&mut self) {
+        let mut places = self.places.lock();
+        if places.get(&self.key).is_some_and(|known| known.strong_count() == 0) {
+            places.remove(&self.key);
+        }
+    }
+}
