@@ -50,6 +50,7 @@ An entry is true as of its writing; [docs](../docs) describes the present.
 - [One uplink](one-uplink.md): six links take turns at one wire, and a crowded one routes through peers.
 - [Grants for a downlink](downlink-grants.md): only the receiver sees the sum, so it shares it out.
 - [Tunnels](tunnels.md): neighbours forward encrypted packets, in place of a relay for each kind of message.
+- [One transport](one-transport.md): copies of the state are the lowest class on the links, with no controller of their own.
 - [Lagging voters](lagging-voters.md): when half the replicas are catching up, and what multiplied the load.
 - [Large values ahead](values-ahead.md): six copies of one value no longer hold up the lane.
 - [Late calls](late-calls.md): a client's overdue appends yield to its fresh ones.
@@ -154,7 +155,6 @@ or client, and T is a fault of the tests. Those without a letter were found whil
 - [A restart beside three thin replicas can take over 3 s](bugs/restart-beside-thin-replicas.md)
 - [The WAL of a copying voter passes the bound on disk use](bugs/copying-voter-outgrows-the-bound.md)
 - [Transfers from machines whose clocks disagree fill a link's queue](bugs/lulls-need-clocks.md)
-- [A transfer crawls for a minute after its path has grown a second longer](bugs/longer-path-reopens-slowly.md)
 - [Long keys with short values take over twice their size on disk](bugs/long-keys-outgrow-the-bound.md)
 - [A subscriber cannot begin among old entries whose batches are unmarked](bugs/requests-from-before-the-upgrade.md)
 - [An earlier restore that keeps running reaches the positions of a later one](bugs/restores-meet.md)
@@ -162,7 +162,6 @@ or client, and T is a fault of the tests. Those without a letter were found whil
 - [Three seeds stall for reasons that are not traced](bugs/three-seeds-stall.md)
 - [Heavy loss under jitter cut good links to nothing](bugs/busy-after-heavy-loss.md)
 - [Replicas stay behind for minutes when the log takes half of their downlink](bugs/laggers-stay-behind.md)
-- [A catch-up crawls under deep jitter](bugs/streams-under-deep-jitter.md)
 - [Two old stores wait for each other if the one that must go first retains most](bugs/longest-log-must-go-first.md)
 - [A crowded replica deletes its store, and then answers no stale read](bugs/discard-stops-stale-reads.md)
 - [At a replica that cannot catch up, appends that the log refused keep their credit](bugs/refusals-keep-their-credit.md)
@@ -230,6 +229,8 @@ or client, and T is a fault of the tests. Those without a letter were found whil
 - [A copy passed over its only source for ever](bugs/copy-passes-over-its-only-source.md)
 - [M3: A voter that copied for long stopped voting](bugs/m3-copying-voter.md)
 - [M4: A catch-up never ended while the rows changed quickly](bugs/m4-rows-never-exact.md)
+- [A transfer crawls for a minute after its path has grown a second longer](bugs/longer-path-reopens-slowly.md)
+- [A catch-up crawls under deep jitter](bugs/streams-under-deep-jitter.md)
 - [M5: Jitter that reordered packets got appends refused](bugs/m5-deep-jitter.md)
 - [A link to a peer that did not hear the replica shut its lane](bugs/deaf-peer-shut-the-lane.md)
 - [Deep reordering could take a replica past 1 GiB](bugs/links-outside-the-memory-sum.md)

@@ -1,4 +1,6 @@
-# A transfer crawls for a minute after its path has grown a second longer (open)
+# A transfer crawls for a minute after its path has grown a second longer
+
+Copies of the state have since moved to [the links](../one-transport.md), which cured this. The rest is as it was written before.
 
 **How it showed.** In a packet model, while [the lulls](drifting-delay.md) were attacked. A round trip of 90 ms, on a link of 8 Mbit/s, grew for good. These are a catch-up's shares of the link over 30 s, with the lulls and before them:
 

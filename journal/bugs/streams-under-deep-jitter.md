@@ -1,4 +1,6 @@
-# A catch-up crawls under deep jitter (open)
+# A catch-up crawls under deep jitter
+
+Copies of the state have since moved to [the links](../one-transport.md), which cured this. The rest is as it was written before.
 
 **How it showed.** Over real QUIC with 300 ms of jitter and no loss, a bulk request sent 2.4 MB in 15 s. Followers use the same streams, and were not measured.
 

@@ -6,7 +6,7 @@ use std::ops::AddAssign;
 /// messages, the padding that measures a link, and the pieces of messages that never became whole.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Ledger {
-    /// Whole packets, with the headers of QUIC, UDP and IP. Transfers of a store's state are not among them.
+    /// Whole packets, with the headers of QUIC, UDP and IP.
     pub total: u64,
     /// Batches that the replica lacked.
     pub first_copies: u64,
@@ -16,16 +16,19 @@ pub struct Ledger {
     pub control: u64,
     /// Packets of forward error correction.
     pub error_correction: u64,
+    /// Copies of a store's state and of its old log.
+    pub transfers: u64,
 }
 
 impl Ledger {
     /// Each total under the name that metrics give it.
-    pub fn by_content(&self) -> [(&'static str, u64); 4] {
+    pub fn by_content(&self) -> [(&'static str, u64); 5] {
         [
             ("first_copies", self.first_copies),
             ("second_copies", self.second_copies),
             ("control", self.control),
             ("error_correction", self.error_correction),
+            ("transfers", self.transfers),
         ]
     }
 }
@@ -37,5 +40,6 @@ impl AddAssign for Ledger {
         self.second_copies += other.second_copies;
         self.control += other.control;
         self.error_correction += other.error_correction;
+        self.transfers += other.transfers;
     }
 }

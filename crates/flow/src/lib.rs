@@ -10,10 +10,8 @@
 //! | `link` | the link to one peer: messages to datagrams and back, with error correction and a scheduler |
 //! | `site` | all the [`Links`] of one replica, which share its site's uplink and downlink |
 //! | `admission` | which append enters this replica's lane next, which waits and which is refused |
-//! | `bulk` | the congestion window of catch-up transfers, which share the links |
 
 mod admission;
-mod bulk;
 mod ledger;
 pub mod limits;
 mod link;
@@ -24,7 +22,6 @@ mod site;
 mod tests;
 
 pub use admission::{Admission, Size, Urgency, Verdict};
-pub use bulk::DelayWindow;
 pub use ledger::Ledger;
 pub use link::{Class, Control, LinkStats, Malformed, Unpacker, pack, packet_bytes};
 pub use room::{Allowance, Room, WAIT_NORMAL};

@@ -46,9 +46,6 @@ pub const PIECES_MAX: usize = 64;
 /// of this many symbols, we send it only a trickle.
 pub const UNANSWERED_SYMBOLS_MAX: u64 = 32 << 10;
 
-/// Bulk bytes sent and not yet acknowledged, on one connection.
-pub const BULK_WINDOW_BYTES_MAX: u32 = 16 << 20;
-
 // The largest message fits even if it starts in a symbol's last byte and each header takes 16 bytes.
 const _: () = assert!((PIECES_MAX - 1) * (DATAGRAM_BYTES_MIN - 16) >= MESSAGE_BYTES_MAX);
 // A report fits one datagram, and names a symbol by its distance from the end in 16 bits.

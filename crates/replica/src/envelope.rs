@@ -53,6 +53,8 @@ pub fn open(message: Bytes) -> Result<Opened, Malformed> {
 pub fn describe(message: &[u8]) -> String {
     if crate::forwarding::is_forwarding_message(message) {
         return crate::forwarding::describe(message);
+    } else if crate::bulk::is_bulk_message(message) {
+        return crate::bulk::describe(message);
     }
     if !matches!(message, [STRATEGY | PASS_ON, ..]) {
         return quorumline_agreement::describe(message);

@@ -22,6 +22,7 @@
 //! | `space` | what this replica's disk can pay for, and what a majority's can |
 //! | `screen` | what is refused before it is replicated, and what an append costs |
 //! | `transfers` | when the store copies a peer's state, or fetches the old log |
+//! | `bulk` | the requests and responses of those transfers |
 //! | `repair` | how far a lost disk has been made up for |
 //! | `status` | what the replica says of itself, to operators and to clients |
 //! | `versions` | when the replica advertises its release, and whether the cluster version may be raised |
@@ -29,6 +30,7 @@
 mod ahead;
 mod anchor;
 mod barriers;
+mod bulk;
 mod clocks;
 pub mod consensus;
 mod disks;
@@ -47,6 +49,7 @@ mod versions;
 mod waiters;
 
 pub use anchor::{Anchor, AnchorPlace};
+pub use bulk::{Question, Response};
 pub use disks::{Copying, Job, SlotAnswers, apply, backfill, catch_up, parting, stored_checkpoint};
 pub use lag::Lag;
 pub use quorumline_flow::Urgency;
@@ -55,6 +58,5 @@ pub use replica::{BadInput, Replica, Transmit, Way};
 pub use screen::{Append, Price, Screened, screen};
 pub use space::{Space, SpaceStatus};
 pub use status::{Pulse, ReplicaStatus};
-pub use transfers::Patience;
 pub use versions::{RaiseRefused, advertisement, raise};
 pub use waiters::{Reply, Writer};

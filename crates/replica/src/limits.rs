@@ -1,5 +1,6 @@
 //! Every bound and interval of a replica, beyond those of its consensus and its flow control.
 
+use std::ops::Range;
 use std::time::Duration;
 
 const MIB: usize = 1 << 20;
@@ -18,6 +19,27 @@ pub const SOURCES_WAIT_MAX: Duration = Duration::from_secs(2);
 /// The least time for which a transfer waits for a response, and its pause before it asks again.
 pub const TRANSFER_PATIENCE_MIN: Duration = Duration::from_secs(10);
 pub const TRANSFER_RETRY_PAUSE: Duration = Duration::from_millis(100);
+/// A request fails sooner if its source's link has been silent for this long and four round trips.
+pub const BULK_SILENCE_MAX: Duration = Duration::from_secs(2);
+/// An asker tells each source what it lacks twice in a round trip, within these bounds.
+pub const BULK_WANTS_INTERVAL: Range<Duration> = Duration::from_millis(20)..Duration::from_millis(500);
+/// A source forgets the requests of a peer that has not said so for this long.
+pub const BULK_ASKER_SILENCE_MAX: Duration = Duration::from_secs(10);
+/// The requests that are open at one source, the gaps that each may name, and the bodies in one message.
+pub const BULK_REQUESTS_MAX: usize = 64;
+pub const BULK_GAPS_MAX: usize = 32;
+pub const BULK_BODIES_BYTES_MAX: usize = 16 << 10;
+/// The largest response.
+pub const BULK_RESPONSE_BYTES_MAX: usize = 16 * MIB;
+/// A piece of a response is what its link carries in this time, within these bounds.
+pub const BULK_PIECE_TIME: Duration = Duration::from_millis(2);
+pub const BULK_PIECE_BYTES: Range<usize> = 1 << 10..32 << 10;
+/// The store serves this many requests at once, so that live traffic keeps the disk and the processor.
+pub const BULK_SERVED_MAX: usize = 2;
+/// It begins no request of a peer while the first amount waits for that peer's link, or while that peer has its share of the
+/// second in responses that are not acknowledged.
+pub const BULK_UNSENT_BYTES_MAX: usize = 2 * MIB;
+pub const BULK_KEPT_BYTES_MAX: usize = 64 * MIB;
 /// After a catch-up has run out of room, the next waits for as long as that one took, and at least this.
 pub const COPY_PAUSE_MIN: Duration = Duration::from_secs(1);
 /// It waits this many times longer while the peers' keys seem too large for the disk.

@@ -2,6 +2,7 @@
 
 mod receive;
 mod send;
+mod transfer;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -19,6 +20,7 @@ use quorumline_storage::store;
 
 pub use self::receive::Way;
 use crate::ahead::{Incoming, Outgoing};
+use crate::bulk::Bulk;
 use crate::clocks::Clocks;
 use crate::disks::{Job, SlotAnswers, Unapplied, Unsynced};
 use crate::forwarding::Forwarding;
@@ -71,6 +73,7 @@ pub struct Replica<T> {
     store_kept_up_at: Duration,
     space: Space,
     transfers: Transfers,
+    bulk: Bulk,
     repairs: Repairs,
     /// How far our own disks took us, before the handshake.
     first_slot: u64,
@@ -78,8 +81,8 @@ pub struct Replica<T> {
     is_short_of_memory: bool,
     overloaded_until: Duration,
     messages_dropped: u64,
-    /// The messages that were not for the consensus: outcomes, and reports of disk space.
-    side_message_bytes: u64,
+    /// The messages that were not for the consensus: outcomes, reports of disk space, forwarded packets and transfers.
+    side_messages: Ledger,
     status: Arc<ReplicaStatus>,
 }
 
@@ -97,7 +100,7 @@ impl<T> Replica<T> {
         now: Duration,
         read_from: impl FnMut(u64) -> Result<Vec<Bytes>, E>,
     ) -> Result<Self, E> {
-        let (me, [.., a, b, c, d]) = (start.me, start.seed);
+        let (me, [.., w, x, y, z, a, b, c, d]) = (start.me, start.seed);
         let space = Space::new(budget, start.checkpoint.slot());
         let first_slot = start.checkpoint.slot();
         let mut repairs = Repairs::new(me, &start.checkpoint);
@@ -140,13 +143,14 @@ impl<T> Replica<T> {
             store_kept_up_at: now,
             space,
             transfers: Transfers::default(),
+            bulk: Bulk::new(u32::from_le_bytes([w, x, y, z])),
             repairs,
             first_slot,
             is_draining: false,
             is_short_of_memory: false,
             overloaded_until: Duration::ZERO,
             messages_dropped: 0,
-            side_message_bytes: 0,
+            side_messages: Ledger::default(),
             status: Arc::new(status),
         };
         replica.waiters.ahead = Outgoing::new(replica.consensus.agreement().run().nonce);
@@ -265,12 +269,14 @@ impl<T> Replica<T> {
         self.consensus_mut().restore(now, checkpoint);
         self.waiters.handle_restored();
         self.transfers.handle_ended(now, is_out_of_room, &self.space);
+        self.bulk.asker.cancel();
         self.store_kept_up_at = now;
     }
 
     /// A [`Job::Backfill`] has ended, finished or not.
     pub fn handle_backfilled(&mut self, now: Duration) {
         self.transfers.handle_ended(now, false, &self.space);
+        self.bulk.asker.cancel();
         self.has_room = true;
     }
 
@@ -374,6 +380,7 @@ impl<T> Replica<T> {
             self.links.next_transmit(),
             self.waiters.next_tick(),
             self.outcomes.next_due(),
+            self.bulk.asker.next_tick(),
             Some(self.consensus.next_tick()),
         ];
         parts.into_iter().flatten().fold(self.status.as_of + STATUS_AGE_MAX, Duration::min)
@@ -426,7 +433,7 @@ impl<T> Replica<T> {
 
     /// What this run has received from its peers.
     pub fn ledger(&self) -> Ledger {
-        let mut ledger = Ledger { control: self.side_message_bytes, ..Ledger::default() };
+        let mut ledger = self.side_messages;
         ledger += self.links.ledger();
         ledger += self.consensus.ledger();
         ledger

@@ -15,7 +15,7 @@ use quorumline_storage::store;
 
 use crate::consensus::{Consensus, MemberId, Members};
 use crate::disks::{Copying, Job};
-use crate::limits::{COPY_PAUSE_FACTOR, COPY_PAUSE_MIN, SOURCES_WAIT_MAX, TRANSFER_PATIENCE_MIN};
+use crate::limits::{COPY_PAUSE_FACTOR, COPY_PAUSE_MIN, SOURCES_WAIT_MAX};
 use crate::space::Space;
 use crate::status::ReplicaStatus;
 
@@ -153,46 +153,5 @@ impl Transfers {
             }
             Some(Running::Discard) | None => false,
         }
-    }
-}
-
-/// How long a transfer waits for a response. It stays at least twice as long as any recent wait, so a network that is
-/// merely slow cannot stop a transfer, and comes down slowly with each answer.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Patience(Duration);
-
-impl Default for Patience {
-    fn default() -> Self {
-        Self(TRANSFER_PATIENCE_MIN)
-    }
-}
-
-impl Patience {
-    pub fn get(self) -> Duration {
-        self.0
-    }
-
-    /// A request has ended after this wait, with an answer or without.
-    pub fn handle_ended(&mut self, waited: Duration, is_answered: bool) {
-        let eased = if is_answered { self.0 * 15 / 16 } else { self.0 };
-        self.0 = eased.max(waited * 2).max(TRANSFER_PATIENCE_MIN);
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn patience_outgrows_any_slow_network_and_shrinks_again() {
-        let exchange = |mut patience: Patience, needed: Duration| {
-            patience.handle_ended(needed.min(patience.get()), needed <= patience.get());
-            patience
-        };
-        let slow = Duration::from_secs(1000);
-        let patience = (0..10).fold(Patience::default(), |patience, _| exchange(patience, slow));
-        assert!(patience.get() > slow);
-        let patience = (0..200).fold(patience, |patience, _| exchange(patience, Duration::from_millis(300)));
-        assert_eq!(patience.get(), TRANSFER_PATIENCE_MIN);
     }
 }

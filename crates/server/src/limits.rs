@@ -25,9 +25,6 @@ pub const CALLS_BYTES_MAX: usize = 32 * MIB;
 /// Changes of members that the replica loop has yet to see. More are refused.
 pub const CHANGES_MAX: usize = 16;
 
-/// Peers' requests for the Store's contents that are served at once.
-pub const TRANSFERS_SERVED_MAX: usize = 2;
-
 pub const CHECKPOINT_INTERVAL: Duration = Duration::from_secs(1);
 /// How often background threads look for work, or for a reason to give it up.
 pub const CHORE_INTERVAL: Duration = Duration::from_millis(20);

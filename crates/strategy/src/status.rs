@@ -60,14 +60,9 @@ pub struct Status {
 }
 
 impl Status {
-    /// Whether this member may copy from the replica's store.
+    /// Whether this member has accepted the replica's history, and is confirmed to be a member still.
     pub fn may_serve(&self, member: MemberId) -> bool {
-        self.speaks_to.contains(&member) && self.may_copy(member)
-    }
-
-    /// Whether the replica's store may take what this member sends. A transfer must count any other's response as a failure.
-    pub fn may_copy(&self, member: MemberId) -> bool {
-        self.confirmed.contains(&member)
+        self.speaks_to.contains(&member) && self.confirmed.contains(&member)
     }
 }
 
@@ -88,8 +83,6 @@ pub struct PeerStatus {
     pub applied_slot: u64,
     /// Its own round trips to the peers that it hears.
     pub round_trips: Vec<(MemberId, Duration)>,
-    /// Our link to it is full, or has yet to take batches that it has asked for.
-    pub do_batches_wait: bool,
 }
 
 impl PeerStatus {
@@ -98,7 +91,7 @@ impl PeerStatus {
         !self.late || self.tunnelled
     }
 
-    pub(crate) fn of(id: MemberId, peer: &Peer, wait: Duration, has_asked: bool) -> Self {
+    pub(crate) fn of(id: MemberId, peer: &Peer) -> Self {
         let round_trips = peer.measurements.links.iter();
         Self {
             id,
@@ -108,7 +101,6 @@ impl PeerStatus {
             current: peer.is_current(),
             applied_slot: peer.applied(),
             round_trips: round_trips.map(|link| (link.to, link.round_trip)).collect(),
-            do_batches_wait: has_asked || wait > quorumline_flow::WAIT_NORMAL,
         }
     }
 }

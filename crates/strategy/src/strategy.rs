@@ -447,11 +447,7 @@ impl Strategy {
             }),
             floor: connected.then_some(floor),
             unapplied_bytes: agreement.unapplied_bytes(),
-            peers: members
-                .map(|(id, peer)| {
-                    PeerStatus::of(id, peer, self.supplies.wait(id), agreement.has_requests_from(id))
-                })
-                .collect(),
+            peers: members.map(|(id, peer)| PeerStatus::of(id, peer)).collect(),
         }
     }
 

@@ -24,7 +24,7 @@ fn main() {
     let (mb_per_s, loss) = argument(1).zip(argument(2)).expect("give MB/s and loss, such as 0.8 0.01");
     let authority = Authority::generate("test").unwrap();
     let start = |member| {
-        Messenger::start(([127, 0, 0, 1], 0).into(), &authority.issue_peer(member).unwrap(), |_, _| {}).0
+        Messenger::start(([127, 0, 0, 1], 0).into(), &authority.issue_peer(member).unwrap(), |_, _| {})
     };
     let hub = start(0);
     // The last two threads are the hub's: one runs its transport, and one its links.

@@ -22,7 +22,6 @@ const STATUS_BYTES: usize = 200;
 
 struct Case {
     live_mb_per_s: f64,
-    has_bulk: bool,
     /// Seconds of each weather, in turn.
     phases: Vec<(u64, Weather)>,
 }
@@ -32,25 +31,18 @@ fn case(name: &str) -> Option<Case> {
         Weather { jitter: Duration::from_millis(5), mbit_s: Some(200.0), ..Weather::round_trip_ms(200) };
     let (calm, lossy) = (Weather::round_trip_ms(80), Weather { loss: 0.01, ..ocean });
     let between = |seconds, weather| vec![(3, calm), (seconds, weather), (8, calm)];
-    let (live_mb_per_s, has_bulk, phases) = match name {
-        "lossy" => (0.8, false, vec![(20, lossy)]),
-        "tenfold" => (8.0, false, vec![(20, lossy)]),
-        "spike" => (0.8, false, between(8, Weather::round_trip_ms(3000))),
-        "blackout" => (8.0, false, between(900, Weather::cut())),
-        "thin" => (0.8, false, between(15, Weather { mbit_s: Some(2.0), ..calm })),
-        "very-lossy" => (0.8, false, between(15, Weather { loss: 0.3, ..calm })),
-        "very-thin" => (0.8, false, between(15, Weather { mbit_s: Some(0.25), ..calm })),
-        "very-slow" => (0.008, false, vec![(60, Weather::round_trip_ms(30_000))]),
-        "bulk" => (0.8, true, vec![(20, lossy)]),
-        "bulk-jittery" => (0.8, true, vec![(20, Weather { jitter: Duration::from_millis(50), ..lossy })]),
-        "bulk-reordered" => (0.8, true, vec![(12, Weather { reorders: true, ..lossy })]),
-        "bulk-thin" => (0.8, true, vec![(15, Weather { mbit_s: Some(20.0), ..lossy })]),
-        "bulk-rerouted" => {
-            (0.8, true, vec![(8, lossy), (15, Weather { delay: lossy.delay.mul_f64(1.2), ..lossy })])
-        }
+    let (live_mb_per_s, phases) = match name {
+        "lossy" => (0.8, vec![(20, lossy)]),
+        "tenfold" => (8.0, vec![(20, lossy)]),
+        "spike" => (0.8, between(8, Weather::round_trip_ms(3000))),
+        "blackout" => (8.0, between(900, Weather::cut())),
+        "thin" => (0.8, between(15, Weather { mbit_s: Some(2.0), ..calm })),
+        "very-lossy" => (0.8, between(15, Weather { loss: 0.3, ..calm })),
+        "very-thin" => (0.8, between(15, Weather { mbit_s: Some(0.25), ..calm })),
+        "very-slow" => (0.008, vec![(60, Weather::round_trip_ms(30_000))]),
         _ => return None,
     };
-    Some(Case { live_mb_per_s, has_bulk, phases })
+    Some(Case { live_mb_per_s, phases })
 }
 
 /// What arrived in one second.
@@ -59,7 +51,6 @@ struct Seen {
     status_delays: Vec<Duration>,
     first_status: Option<Instant>,
     live_bytes: usize,
-    bulk_bytes: usize,
 }
 
 #[tokio::main(flavor = "current_thread")]
@@ -77,8 +68,8 @@ async fn main() {
         }
     };
     let any = ([127, 0, 0, 1], 0).into();
-    let (source, mut requests) = Messenger::start(any, &authority.issue_peer(1).unwrap(), |_, _| {});
-    let (target, _) = Messenger::start(any, &authority.issue_peer(2).unwrap(), deliver);
+    let source = Messenger::start(any, &authority.issue_peer(1).unwrap(), |_, _| {});
+    let target = Messenger::start(any, &authority.issue_peer(2).unwrap(), deliver);
     let (source, target) = (Arc::new(source), Arc::new(target));
     let relay = Relay::start([source.local_address(), target.local_address()], case.phases[0].1);
     source.set_peers([(2, relay.addresses[0].to_string())]);
@@ -86,21 +77,6 @@ async fn main() {
 
     tokio::spawn(send(source.clone(), 2, case.live_mb_per_s, zero));
     tokio::spawn(send(target.clone(), 1, case.live_mb_per_s, zero));
-    tokio::spawn(async move {
-        let response = Bytes::from(vec![7; 1 << 20]);
-        while let Some(request) = requests.recv().await {
-            request.respond(response.clone());
-        }
-    });
-    for _ in 0..if case.has_bulk { 16 } else { 0 } {
-        let (target, seen) = (target.clone(), seen.clone());
-        tokio::spawn(async move {
-            loop {
-                let response = target.request(1, Bytes::new()).await;
-                seen.lock().bulk_bytes += response.map_or(0, |response| response.len());
-            }
-        });
-    }
     for (seconds, weather) in case.phases {
         relay.set(weather);
         println!("-- {seconds} s of {weather:?}");
@@ -133,13 +109,12 @@ async fn print_second(source: &Messenger, seen: &Mutex<Seen>) {
     let delay_ms =
         |percent: usize| seen.status_delays.get(count * percent / 100).map_or(0, Duration::as_millis);
     println!(
-        "statuses {count:3} (first at {:3} ms), delay p50 {:4} p99 {:4} ms; live {:.2} MB, bulk {:3} Mbit; \
+        "statuses {count:3} (first at {:3} ms), delay p50 {:4} p99 {:4} ms; live {:.2} MB; \
          sent {:.2} MB, capacity {:.2} MB, loss {:.3}, connections {}",
         seen.first_status.map_or(0, |first| (first - start).as_millis()),
         delay_ms(50),
         delay_ms(99),
         seen.live_bytes as f64 / 1e6,
-        seen.bulk_bytes * 8 / 1_000_000,
         (after.sent_bytes - before.sent_bytes) as f64 / 1e6,
         source.link_stats(2).capacity_bytes_per_s / 1e6,
         source.link_stats(2).loss,

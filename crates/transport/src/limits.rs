@@ -2,8 +2,6 @@
 
 use std::time::Duration;
 
-pub use quorumline_flow::limits::BULK_WINDOW_BYTES_MAX;
-
 /// Datagrams that wait for the transport's thread, for each peer. More are dropped.
 pub const OUTBOX_BYTES_MAX: usize = 16 << 20;
 /// Datagrams that wait in QUIC for the socket, on one connection.
@@ -24,7 +22,7 @@ pub const LINKS_MAX: usize = 256;
 /// A connection of a peer that is not a member is read at one datagram in this time. That is enough to tell a
 /// removed member so, or to hear from a new one, and too little to crowd out the members' datagrams.
 pub const UNLISTED_DATAGRAM_SPACING: Duration = Duration::from_micros(200);
-/// Live connections kept for each peer, and as many for the bulk requests that it makes.
+/// Connections kept for each link.
 pub const CONNECTIONS_MAX: usize = 4;
 /// Unfinished handshakes that were paid from one budget. The oldest gives way.
 pub const HANDSHAKES_MAX: usize = 512;
@@ -51,15 +49,6 @@ pub const UNLISTED_CONNECTION_BYTES_MAX: usize = 1 << 20;
 pub const LINGER: Duration = Duration::from_secs(1);
 /// Certificates that a caller may show beside its own. Our authority signs directly, and needs none.
 pub const INTERMEDIATES_MAX: usize = 2;
-
-/// The largest bulk request or response.
-pub const BULK_BYTES_MAX: usize = 16 << 20;
-/// The pieces in which it may arrive: twenty times as many as it has packets.
-pub const BULK_PIECES_MAX: usize = BULK_BYTES_MAX / 64;
-/// Requests in flight to one peer. More wait their turn.
-pub const REQUESTS_MAX: u32 = 64;
-/// Requests of one connection that are with the handler, or whose responses wait for the window.
-pub const REQUESTS_SERVED_MAX: usize = 4;
 
 /// What a follower's stream holds for its reader, and so the most that is unacknowledged. A lost packet holds up those
 /// behind it for about three round trips, so this carries 75 Mbit/s at a round trip of 300 ms.

@@ -22,7 +22,7 @@ use crate::limits::LINKS_MAX;
 use crate::link::Link;
 use crate::quic::{Purpose, Tls};
 use crate::versions::Versions;
-use crate::{CertificateError, Credentials, Event, Identity, PeerId, Request, bulk};
+use crate::{CertificateError, Credentials, Event, Identity, PeerId};
 
 const WARNING_SPACING: Duration = Duration::from_secs(5);
 
@@ -31,7 +31,6 @@ pub type Deliver = Arc<dyn Fn(PeerId, Event) + Send + Sync>;
 pub struct Node {
     pub runtime: Handle,
     pub deliver: Deliver,
-    pub requests: mpsc::Sender<Request>,
     pub versions: Arc<Versions>,
     cluster: String,
     member: PeerId,
@@ -47,20 +46,12 @@ pub fn hang_up(connection: &Connection, reason: &str) {
 }
 
 impl Node {
-    pub fn new(
-        cluster: String,
-        member: PeerId,
-        endpoint: Endpoint,
-        tls: Tls,
-        deliver: Deliver,
-        requests: mpsc::Sender<Request>,
-    ) -> Node {
+    pub fn new(cluster: String, member: PeerId, endpoint: Endpoint, tls: Tls, deliver: Deliver) -> Node {
         let forward = deliver.clone();
         endpoint.set_forward(Box::new(move |peer, packets| forward(peer, Event::Encrypted(packets))));
         Node {
             runtime: Handle::current(),
             deliver,
-            requests,
             versions: Arc::default(),
             cluster,
             member,
@@ -230,20 +221,13 @@ impl Node {
         if forwarded::peer_at(connection.remote_address()).is_some_and(|origin| origin != peer) {
             return Err(format!("member {peer} has had its packets forwarded in another's name"));
         }
-        let key = (if purpose == Purpose::Tunnel { purpose } else { Purpose::Live }, peer);
+        let key = (purpose, peer);
         let mut links = self.links.write();
         self.versions.enforce(connection)?;
-        if matches!(purpose, Purpose::Bulk) && !links.get(&key).is_some_and(|link| link.is_listed()) {
-            return Err(bulk::NOT_A_MEMBER.into());
-        }
         if links.len() >= LINKS_MAX && !links.contains_key(&key) {
             return Err(format!("already linked to {LINKS_MAX} peers"));
         }
-        let link = links.entry(key).or_insert_with(|| Link::open(self, peer, key.0));
-        match purpose {
-            Purpose::Live | Purpose::Tunnel => link.adopt(self, connection.clone()),
-            Purpose::Bulk => bulk::serve(self, link, connection.clone()),
-        }
+        links.entry(key).or_insert_with(|| Link::open(self, peer, purpose)).adopt(self, connection.clone());
         Ok(())
     }
 

@@ -10,20 +10,18 @@ use std::net::{SocketAddr, UdpSocket};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use quinn_proto::RandomConnectionIdGenerator;
 use quinn_proto::congestion::{Controller, ControllerFactory};
 use quinn_proto::crypto;
 use quinn_proto::crypto::rustls::{QuicClientConfig, QuicServerConfig};
-use quinn_proto::{AckFrequencyConfig, ConnectionId, EndpointConfig};
-use quinn_proto::{ConnectionIdGenerator, RandomConnectionIdGenerator};
+use quinn_proto::{AckFrequencyConfig, EndpointConfig};
 use quinn_proto::{MtuDiscoveryConfig, TransportConfig, VarInt};
-use quorumline_flow::DelayWindow;
 use rustls::client::{WebPkiServerVerifier, danger::ServerCertVerifier};
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, UnixTime, pem::PemObject};
 use rustls::server::{WebPkiClientVerifier, danger::ClientCertVerifier};
 use rustls::sign::CertifiedKey;
 use socket2::{Domain, Socket, Type};
 
-use crate::bulk::BulkWindows;
 use crate::certificates::{Undated, fingerprint, peer_name};
 use crate::endpoint::{Connection, Endpoint, Incoming, Patient, Watched, forwarded};
 use crate::limits::*;
@@ -37,66 +35,34 @@ const CONNECTION_ID_BYTES: usize = 4;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Purpose {
     Live,
-    Bulk,
     /// Like a live one, but neighbours forward its packets.
     Tunnel,
 }
 
 impl Purpose {
-    /// The two need different settings before TLS has said which is meant, so the dialler also says
-    /// it in the first byte of the connection ID that it makes up.
     pub fn of(incoming: &Incoming<'_>) -> Purpose {
-        if forwarded::peer_at(incoming.remote_address()).is_some() {
-            Purpose::Tunnel
-        } else if incoming.orig_dst_cid().first() == Some(&(Purpose::Bulk as u8)) {
-            Purpose::Bulk
-        } else {
-            Purpose::Live
-        }
-    }
-
-    fn connection_id(self) -> ConnectionId {
-        let mut id = RandomConnectionIdGenerator::new(16).generate_cid();
-        id[0] = self as u8;
-        id
+        if forwarded::peer_at(incoming.remote_address()).is_some() { Purpose::Tunnel } else { Purpose::Live }
     }
 
     /// The ALPN names to offer.
     fn protocols(self) -> Vec<Vec<u8>> {
         match self {
             Purpose::Live => versions::protocols("live"),
-            Purpose::Bulk => versions::protocols("bulk"),
             Purpose::Tunnel => versions::protocols("tunnel"),
         }
     }
 
     fn settings(self) -> TransportConfig {
-        match self {
-            Purpose::Live => {
-                let mut settings = common_settings(128, Duration::from_millis(100));
-                settings
-                    .congestion_controller_factory(Arc::new(Watched(Arc::new(NoWindow::default()))))
-                    .max_concurrent_bidi_streams(VarInt::from_u32(0))
-                    .datagram_send_buffer_size(SEND_BUFFER_BYTES)
-                    .datagram_receive_buffer_size(Some(INBOX_BYTES_MAX));
-                settings
-            }
-            Purpose::Tunnel => {
-                let mut settings = Purpose::Live.settings();
-                settings.mtu_discovery_config(None);
-                settings
-            }
-            Purpose::Bulk => {
-                let mut settings = reliable_settings(DelayWindow::default);
-                settings
-                    .keep_alive_interval(Some(Duration::from_millis(500)))
-                    .max_concurrent_bidi_streams(REQUESTS_MAX.into())
-                    .send_window(BULK_WINDOW_BYTES_MAX.into())
-                    .stream_receive_window(BULK_WINDOW_BYTES_MAX.into())
-                    .receive_window((2 * BULK_WINDOW_BYTES_MAX).into());
-                settings
-            }
+        let mut settings = common_settings(128, Duration::from_millis(100));
+        settings
+            .congestion_controller_factory(Arc::new(Watched(Arc::new(NoWindow::default()))))
+            .max_concurrent_bidi_streams(VarInt::from_u32(0))
+            .datagram_send_buffer_size(SEND_BUFFER_BYTES)
+            .datagram_receive_buffer_size(Some(INBOX_BYTES_MAX));
+        if self == Purpose::Tunnel {
+            settings.mtu_discovery_config(None);
         }
+        settings
     }
 }
 
@@ -114,18 +80,6 @@ pub fn common_settings(ack_packets: u32, ack_delay: Duration) -> TransportConfig
         .mtu_discovery_config(Some(mtu))
         .max_idle_timeout(IDLE_TIMEOUT.try_into().ok())
         .max_concurrent_uni_streams(VarInt::from_u32(0));
-    settings
-}
-
-/// For connections that carry streams, within a window that steers by delay.
-pub fn reliable_settings(new_window: fn() -> DelayWindow) -> TransportConfig {
-    let mut settings = common_settings(16, Duration::from_millis(1));
-    // Mostly time tells that a packet is lost. By the usual count, a few milliseconds of reordering look like heavy loss.
-    settings
-        .packet_threshold(REORDERED_PACKETS_MAX)
-        .time_threshold(1.25)
-        .congestion_controller_factory(Arc::new(Watched(Arc::new(BulkWindows(new_window)))))
-        .datagram_receive_buffer_size(None);
     settings
 }
 
@@ -154,7 +108,7 @@ pub struct Tls {
     /// The fingerprints of keys that are not trusted, whoever has certified them.
     pub revoked: Arc<BTreeSet<String>>,
     /// By [`Purpose`].
-    configs: [(quinn_proto::ClientConfig, Arc<quinn_proto::ServerConfig>); 3],
+    configs: [(quinn_proto::ClientConfig, Arc<quinn_proto::ServerConfig>); 2],
 }
 
 impl Tls {
@@ -199,8 +153,8 @@ impl Tls {
             .with_single_cert(chain, key)?;
         // A resumed session would skip the check of a certificate that we may no longer trust.
         server.send_tls13_tickets = 0;
-        let configs = [Purpose::Live, Purpose::Bulk, Purpose::Tunnel]
-            .map(|purpose| configs(purpose, client.clone(), server.clone()));
+        let configs =
+            [Purpose::Live, Purpose::Tunnel].map(|purpose| configs(purpose, client.clone(), server.clone()));
         Ok(Tls { signatures, revoked: Arc::default(), configs })
     }
 
@@ -230,18 +184,11 @@ fn configs(
     client.alpn_protocols = purpose.protocols();
     server.alpn_protocols = client.alpn_protocols.clone();
     let settings = Arc::new(purpose.settings());
-    let mut client: Arc<dyn crypto::ClientConfig> =
-        Arc::new(QuicClientConfig::try_from(client).expect(HAS_AES));
-    let mut server: Arc<dyn crypto::ServerConfig> =
-        Arc::new(QuicServerConfig::try_from(server).expect(HAS_AES));
-    if purpose != Purpose::Bulk {
-        (client, server) = (Arc::new(Patient(client)), Arc::new(Patient(server)));
-    }
-    let mut client = quinn_proto::ClientConfig::new(client);
-    client
-        .transport_config(settings.clone())
-        .initial_dst_cid_provider(Arc::new(move || purpose.connection_id()));
-    let mut server = quinn_proto::ServerConfig::with_crypto(server);
+    let client: Arc<dyn crypto::ClientConfig> = Arc::new(QuicClientConfig::try_from(client).expect(HAS_AES));
+    let server: Arc<dyn crypto::ServerConfig> = Arc::new(QuicServerConfig::try_from(server).expect(HAS_AES));
+    let mut client = quinn_proto::ClientConfig::new(Arc::new(Patient(client)));
+    client.transport_config(settings.clone());
+    let mut server = quinn_proto::ServerConfig::with_crypto(Arc::new(Patient(server)));
     // A Retry's token comes back after a round trip, however long that is.
     server.transport_config(settings).retry_token_lifetime(IDLE_TIMEOUT);
     (client, Arc::new(server))

@@ -11,14 +11,11 @@ use parking_lot::Mutex;
 use quorumline_version::{ClusterVersion, TooOld};
 use tokio::runtime::Runtime;
 use tokio::sync::{mpsc, oneshot};
-use tokio::task::JoinSet;
 
-use crate::limits::{FORWARDED_PACKETS_MAX, REQUESTS_MAX};
+use crate::limits::FORWARDED_PACKETS_MAX;
 use crate::node::{Node, hang_up};
 use crate::quic::{self, Purpose, Tls};
-use crate::{
-    CertificateError, Credentials, Identity, LinkStats, PeerId, Request, RequestError, bulk, versions,
-};
+use crate::{CertificateError, Credentials, Identity, LinkStats, PeerId, versions};
 
 /// Time for our goodbyes to leave.
 const CLOSING_TIME: Duration = Duration::from_millis(20);
@@ -63,13 +60,12 @@ pub struct Transport {
 impl Transport {
     /// Listens as the member that the credentials name. Any peer of the same cluster may connect.
     ///
-    /// `deliver` gets events on the transport's thread, and must not block. Bulk requests come
-    /// out of the returned channel.
+    /// `deliver` gets events on the transport's thread, and must not block.
     pub fn start(
         listen: SocketAddr,
         credentials: &Credentials,
         deliver: impl Fn(PeerId, Event) + Send + Sync + 'static,
-    ) -> Result<(Transport, mpsc::Receiver<Request>), StartError> {
+    ) -> Result<Transport, StartError> {
         let tls = Tls::new(credentials)?;
         let Some(Identity::Peer { cluster, member }) = credentials.identity() else {
             return Err(CertificateError::NotAPeer.into());
@@ -83,19 +79,18 @@ impl Transport {
         let endpoint =
             quic::bind(listen, credentials, &tls).map_err(|error| StartError::Listen(listen, error))?;
         let local_address = endpoint.local_addr();
-        let (requests, incoming_requests) = mpsc::channel(REQUESTS_MAX as usize);
-        let node = Arc::new(Node::new(cluster, member, endpoint, tls, Arc::new(deliver), requests));
+        let node = Arc::new(Node::new(cluster, member, endpoint, tls, Arc::new(deliver)));
         let thread =
             Arc::new(Thread { node: Arc::downgrade(&node), running: Mutex::new(Some((stop, join))) });
         let (forwarded, packets) = mpsc::channel(FORWARDED_PACKETS_MAX);
         let transport = Transport { node: Arc::downgrade(&node), thread, forwarded, member, local_address };
         handle.spawn(node.clone().accept_forwarded(packets));
         handle.spawn(node.accept());
-        Ok((transport, incoming_requests))
+        Ok(transport)
     }
 
     /// Says whom to dial, at which `host:port`. A peer that is left out may still connect and exchange
-    /// datagrams, which we read at a limited rate, but it may make no bulk request.
+    /// datagrams, which we read at a limited rate.
     pub fn set_peers(&self, peers: impl IntoIterator<Item = (PeerId, String)>) {
         if let Some(node) = self.node.upgrade() {
             node.set_peers(peers.into_iter().collect());
@@ -130,23 +125,6 @@ impl Transport {
         if let Some(link) = self.node.upgrade().and_then(|node| node.link(peer)) {
             link.connections().iter().for_each(|connection| hang_up(connection, reason));
         }
-    }
-
-    /// Says whether batches wait for the link to this peer, so that our responses to it give way. Repeat it while they do.
-    pub fn set_batches_waiting(&self, peer: PeerId, do_batches_wait: bool) {
-        if let Some(link) = self.node.upgrade().and_then(|node| node.link(peer)) {
-            link.bulk.set_batches_waiting(do_batches_wait);
-        }
-    }
-
-    /// Asks a peer, and waits for as long as it shows signs of life. Drop the future to cancel.
-    ///
-    /// To fill a link, keep responses worth two round trips in flight.
-    pub async fn request(&self, to: PeerId, body: Bytes) -> Result<Bytes, RequestError> {
-        let node = self.node.upgrade().ok_or(RequestError::Closed)?;
-        let (runtime, mut task) = (node.runtime.clone(), JoinSet::new());
-        task.spawn_on(bulk::request(node, to, body), &runtime);
-        task.join_next().await.and_then(Result::ok).unwrap_or(Err(RequestError::Closed))
     }
 
     /// Uses new credentials for the same member, and drops connections that they do not trust.

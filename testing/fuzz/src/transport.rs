@@ -1,4 +1,4 @@
-//! Live datagrams: sources, repairs and reports. Bulk requests have no framing but QUIC's, and carry `transfers`.
+//! A link's datagrams: sources, repairs and reports.
 
 use std::time::Duration;
 

@@ -14,7 +14,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 use crate::followers;
 use crate::network::Network;
 use crate::plan::{Moment, Plan};
-use crate::process::{Call, Input};
+use crate::process::Input;
 use crate::promise::Progress;
 
 /// A run that needs more work than this fails, so that a sweep always ends. An event, a message and a
@@ -56,8 +56,6 @@ pub enum Event {
         to: MemberId,
         messages: Vec<Bytes>,
     },
-    /// A transfer's request reaches its source.
-    Serve(Call),
     /// Void if the process has ended since.
     Input(ProcessId, Input),
     Start(MemberId),

@@ -108,11 +108,6 @@ impl Agreement {
         }
     }
 
-    /// Whether batches that this peer has asked for have yet to be sent.
-    pub fn has_requests_from(&self, id: MemberId) -> bool {
-        self.peers.get(id).is_some_and(|peer| !peer.requests.is_empty())
-    }
-
     fn status(&self, number: u64) -> Status {
         let applied = self.history.applied();
         let unsealed =

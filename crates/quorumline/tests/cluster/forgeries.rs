@@ -39,7 +39,7 @@ impl Impostor {
         };
         let (address, credentials) =
             (fresh_address().parse().unwrap(), Credentials { authority, certificate, key });
-        let (transport, _) = Transport::start(address, &credentials, deliver).unwrap();
+        let transport = Transport::start(address, &credentials, deliver).unwrap();
         // Members are numbered from 1.
         let peer = to as u32 + 1;
         transport.set_peers([(peer, at.to_owned())]);

@@ -8,7 +8,7 @@ use std::ops::Range;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use bytes::Bytes;
-use quorumline_transport::{STREAM_UPSTREAM_BYTES_MAX, StreamListener, Transport};
+use quorumline_transport::{STREAM_UPSTREAM_BYTES_MAX, StreamListener};
 
 use super::harness::{Proxy, eventually};
 use super::*;
@@ -155,28 +155,4 @@ async fn a_caller_is_charged_for_each_gap_in_its_stream() {
         (metered.load(Relaxed) > 900 * 150).then_some(())
     })
     .await;
-}
-
-#[tokio::test]
-async fn a_bulk_request_in_too_many_pieces_is_refused() {
-    let authority = Authority::generate("test").unwrap();
-    let [one, two] = [1, 2].map(|member| authority.issue_peer(member).unwrap());
-    let (port, mut requests) = Transport::start(([127, 0, 0, 1], 0).into(), &one, |_, _| {}).unwrap();
-    port.set_peers([(2, harness::fresh_address())]);
-    let mut caller = connect(|| {
-        let mut caller = Caller::new(&port.local_address().to_string(), &tls("bulk", Some(&two)), &[]);
-        // The first byte says that the connection is for bulk requests.
-        caller.aim_at(&[&[1], &*caller.their_id].concat());
-        caller
-    });
-    // 150,000 odd bytes, and then the whole, of which each even byte is a new piece.
-    let odd = (0..1000).map(|packet| gapped_bytes(150 * packet, 150));
-    let whole = (0..300).map(|packet| frame(&[0x0e + packet / 299, 0, 1000 * packet, 1000], &[0; 1000]));
-    for frames in odd.chain(whole) {
-        caller.send_frames(Level::Data, &frames);
-        caller.catch_up();
-    }
-    caller.send_frames(Level::Data, &frame(&[0x0f, 4, 0, 4], b"next"));
-    let request = tokio::time::timeout(PATIENCE, requests.recv()).await.unwrap().unwrap();
-    assert!(request.body == "next", "a request of {} bytes was taken", request.body.len());
 }

@@ -4,7 +4,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 
+use super::transfer::Peers;
 use super::{BadInput, Replica, Transmit};
+use crate::bulk::is_bulk_message;
 use crate::clocks::is_clock_message;
 use crate::consensus::MemberId;
 use crate::forwarding::is_forwarding_message;
@@ -110,8 +112,13 @@ impl<T> Replica<T> {
         message: Bytes,
     ) -> Result<(), BadInput> {
         if way == Way::Link && is_forwarding_message(&message) {
-            self.side_message_bytes += message.len() as u64;
+            self.side_messages.control += message.len() as u64;
             return Ok(self.forwarding.handle_message(now, from, &message)?);
+        }
+        if way == Way::Link && is_bulk_message(&message) {
+            self.side_messages.transfers += message.len() as u64;
+            let peers = Peers { now, links: &self.links, agreement: self.consensus.agreement() };
+            return Ok(self.bulk.handle_message(now, from, &message, &peers)?);
         }
         // All that we take in waits in memory for the disk. If that has hung, go deaf: to the others it
         // is one more cut link.
@@ -120,14 +127,14 @@ impl<T> Replica<T> {
             return Ok(());
         }
         if is_clock_message(&message) {
-            self.side_message_bytes += message.len() as u64;
+            self.side_messages.control += message.len() as u64;
             if self.consensus.members().get(from).is_some() {
                 self.clocks.handle_message(now, from, &message)?;
             }
             return Ok(());
         }
         if way == Way::Link && (is_room_message(&message) || is_outcomes_message(&message)) {
-            self.side_message_bytes += message.len() as u64;
+            self.side_messages.control += message.len() as u64;
         }
         if !is_room_message(&message) && !is_outcomes_message(&message) {
             return Ok(match way {

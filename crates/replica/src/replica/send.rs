@@ -6,6 +6,7 @@ use std::time::Duration;
 use quorumline_flow::{Class, Control};
 
 use super::Replica;
+use super::transfer::Peers;
 use crate::consensus::MemberId;
 
 impl<T> Replica<T> {
@@ -13,6 +14,7 @@ impl<T> Replica<T> {
         let agreement = self.consensus.agreement();
         let version = agreement.cluster_version();
         self.forwarding.tick(now, version, agreement.peers(), &mut self.links, &mut control);
+        self.bulk.tick(now, version, &Peers { now, links: &self.links, agreement }, &mut control);
         self.links.set_needed_from(|to| self.consensus.needed_from(to));
         let ahead = &mut self.waiters.ahead;
         self.transmits.extend(self.links.transmit(now, control, |to, class| {
@@ -22,7 +24,7 @@ impl<T> Replica<T> {
                 Class::CatchUp => ahead.poll_piece(to).or_else(batch),
                 Class::Repair | Class::Relay => batch(),
                 Class::Forwarded => self.forwarding.poll_forwarded(to),
-                Class::Bulk => None,
+                Class::Bulk => self.bulk.source.poll_piece(now, version, to),
             }
         }));
     }

@@ -211,8 +211,7 @@ impl Engine {
             }
         };
         let address = config.peer_listen_address()?;
-        let (transport, requests) =
-            Transport::start(address, &credentials, deliver).map_err(cannot_open_peer_port)?;
+        let transport = Transport::start(address, &credentials, deliver).map_err(cannot_open_peer_port)?;
         folder.take_over(config, &anchor)?;
 
         let shared = Arc::new(Shared {
@@ -238,7 +237,6 @@ impl Engine {
             draining: CancellationToken::new(),
             halt: Halt::default(),
         });
-        tokio::spawn(transfer::serve(shared.clone(), requests));
         let mut engine = Engine { shared, threads: Vec::new() };
         engine.spawn_all(config, wal, folder, listener, credentials);
         Ok(engine)

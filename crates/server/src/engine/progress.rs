@@ -1,9 +1,8 @@
 //! Which transfer from peers is under way, a catch-up or a backfill, and how far it has come.
 
-use std::sync::atomic::AtomicBool;
 use std::time::{Duration, Instant};
 
-use parking_lot::Mutex;
+use parking_lot::{Condvar, Mutex};
 use quorumline_storage::store;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -36,8 +35,8 @@ impl Progress {
 /// The replica runs one transfer at a time.
 #[derive(Default)]
 pub struct Transfers {
-    /// The replica has given up on the one that it asked for.
-    pub is_abandoned: AtomicBool,
+    /// The replica has a response for it. Wait with the replica's lock.
+    pub responded: Condvar,
     progress: Mutex<Option<Progress>>,
 }
 

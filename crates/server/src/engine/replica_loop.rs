@@ -16,7 +16,7 @@ use quorumline_transport::Event;
 
 use super::mailbox::{Call, Inputs};
 use super::shared::{Replica, Shared};
-use super::status;
+use super::{status, transfer};
 use crate::failure::{Failure, Forked};
 
 pub struct ReplicaLoop {
@@ -50,11 +50,6 @@ impl ReplicaLoop {
                 shared.metrics.bursts_dropped.inc_by(status.messages_dropped - previous.messages_dropped);
                 status::log_changes(&previous, &status);
                 shared.transport.check_welcome(status.members.list.len())?;
-                // The later word about a peer is the one that counts.
-                for (status, do_batches_wait) in [(&previous, false), (&status, true)] {
-                    let full = status.consensus.peers.iter().filter(|peer| peer.do_batches_wait);
-                    full.for_each(|peer| shared.transport.set_batches_waiting(peer.id.0, do_batches_wait));
-                }
             }
             shared.metrics.turn_seconds.observe((shared.now() - now).as_secs_f64());
             inputs = shared.mailbox.take(shared.epoch + next_turn);
@@ -159,7 +154,12 @@ impl ReplicaLoop {
         while let Some(message) = replica.poll_marks() {
             let _ = self.marks.try_send(message);
         }
-        self.shared.transfers.is_abandoned.store(replica.should_abandon_transfer(), SeqCst);
+        if replica.has_response() {
+            self.shared.transfers.responded.notify_one();
+        }
+        while let Some(question) = replica.poll_question(now) {
+            transfer::serve(&self.shared, question);
+        }
         while let Some(job) = replica.poll_job(now) {
             if let Job::Apply(slot) = &job {
                 for admitted in

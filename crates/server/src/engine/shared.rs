@@ -28,7 +28,7 @@ pub struct Shared {
     pub certificates: InUse,
     /// Time zero of the replica's clock.
     pub epoch: Instant,
-    /// The replica loop, the applier and the backfill lock it, and none holds it over any I/O.
+    /// The replica loop, the applier and the transfers lock it, and none holds it over any I/O.
     pub replica: Mutex<Replica>,
     pub mailbox: Arc<Mailbox>,
     pub store: Store,

@@ -1,46 +1,40 @@
-//! Carries the requests of the Store's catch-up and backfill to peers, and answers theirs.
+//! Runs the Store's catch-up and backfill, and answers the requests of the peers' own.
 //!
-//! The Store's machines decide what to ask of whom. The transport notices a source that falls silent,
-//! but not one whose disk has hung, so this module also gives up on an answer once its [`Patience`] has run out.
+//! The Store's machines decide what to ask of whom. The replica carries the requests and the responses on its links, and
+//! gives up on those that take too long.
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering::SeqCst;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
-use bytes::Bytes;
-use quorumline_replica::Patience;
-use quorumline_replica::consensus::MemberId;
-use quorumline_replica::limits::TRANSFER_RETRY_PAUSE;
-use quorumline_storage::store::{Request, Transfer};
-use quorumline_transport::Transport;
-use tokio::sync::{Semaphore, mpsc};
-use tokio::task::JoinSet;
-use tokio::time::{sleep, timeout};
+use quorumline_replica::Question;
+use quorumline_storage::store::Transfer;
 
 use super::progress::{Phase, Progress};
 use super::shared::Shared;
 use crate::failure::Failure;
-use crate::limits::{CHORE_INTERVAL, TRANSFERS_SERVED_MAX};
+use crate::limits::CHORE_INTERVAL;
 
 /// Runs a transfer on this thread, until it ends or the replica abandons it.
 pub fn drive(shared: &Shared, phase: Phase, transfer: &mut impl Transfer) -> Result<(), Failure> {
     tracing::info!(?phase, "fetching from peers");
-    let _runtime = shared.runtime.enter();
     let mut progress = Progress { phase, so_far: transfer.progress(), started: Instant::now() };
-    let mut patience = Patience::default();
-    let mut asked = JoinSet::new();
-    while !transfer.is_done() && !shared.halt.is_raised() && !shared.transfers.is_abandoned.load(SeqCst) {
-        while let Some(request) = transfer.poll_request() {
-            asked.spawn(ask(shared.transport.clone(), request, patience.get()));
+    while !transfer.is_done() && !shared.halt.is_raised() {
+        let requests = Vec::from_iter(std::iter::from_fn(|| transfer.poll_request()));
+        let mut replica = shared.replica.lock();
+        if replica.should_abandon_transfer() {
+            break;
         }
-        match shared.runtime.block_on(timeout(CHORE_INTERVAL, asked.join_next())) {
-            Ok(Some(Ok(reply))) => {
-                patience.handle_ended(reply.waited, reply.body.is_some());
-                let may_copy = shared.status().consensus.may_copy(reply.source);
-                transfer.handle_response(reply.id, reply.body.filter(|_| may_copy))?;
-            }
-            Ok(_) => _ = shared.halt.sleep(CHORE_INTERVAL),
-            Err(_nothing_yet) => {}
+        for request in requests {
+            replica.ask(shared.now(), request);
+            shared.mailbox.wake();
+        }
+        if !replica.has_response() {
+            shared.transfers.responded.wait_for(&mut replica, CHORE_INTERVAL);
+        }
+        let response = replica.poll_response();
+        drop(replica);
+        if let Some(response) = response {
+            transfer.handle_response(response.id, response.into_body())?;
         }
         progress.so_far = transfer.progress();
         shared.transfers.set_progress(Some(progress));
@@ -58,42 +52,12 @@ pub fn drive(shared: &Shared, phase: Phase, transfer: &mut impl Transfer) -> Res
     Ok(())
 }
 
-struct Reply {
-    id: u64,
-    source: MemberId,
-    body: Option<Bytes>,
-    waited: Duration,
-}
-
-async fn ask(transport: Transport, request: Request, patience: Duration) -> Reply {
-    if request.retry {
-        sleep(TRANSFER_RETRY_PAUSE).await;
-    }
-    let started = Instant::now();
-    let body = timeout(patience, transport.request(request.peer, request.bytes)).await;
-    Reply {
-        id: request.id,
-        source: MemberId(request.peer),
-        body: body.ok().and_then(Result::ok),
-        waited: started.elapsed(),
-    }
-}
-
-/// Answers members' requests, a few at a time so that live traffic keeps the disk and the processor.
-pub async fn serve(shared: Arc<Shared>, mut requests: mpsc::Receiver<quorumline_transport::Request>) {
-    let turns = Arc::new(Semaphore::new(TRANSFERS_SERVED_MAX));
-    while let Some(request) = requests.recv().await {
-        // A removed member's certificate is still good.
-        let (status, from) = (shared.status(), MemberId(request.from));
-        if status.members.get(from).is_none() || !status.consensus.may_serve(from) {
-            continue;
-        }
-        let turn = turns.clone().acquire_owned().await;
-        let (store, replicated_to) = (shared.store.clone(), shared.status().consensus.replicated_to);
-        tokio::task::spawn_blocking(move || {
-            let response = store.serve(&request.body, replicated_to);
-            request.respond(response);
-            drop(turn);
-        });
-    }
+/// Has the Store answer a peer's request on another thread. The replica hands out only a few at a time.
+pub fn serve(shared: &Arc<Shared>, Question { ticket, body }: Question) {
+    let (runtime, shared) = (&shared.runtime, shared.clone());
+    runtime.spawn_blocking(move || {
+        let answer = shared.store.serve(&body, shared.status().consensus.replicated_to);
+        shared.replica.lock().handle_answer(ticket, answer);
+        shared.mailbox.wake();
+    });
 }

@@ -7,11 +7,9 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use quinn_proto::congestion::Controller;
 use quinn_proto::{ConnectionError, ConnectionStats, Dir, SendDatagramError, StreamId, VarInt};
 
 use super::state::{Machine, Shared, State, Wait};
-use super::usage::copy_of_watched;
 
 /// Dropping the last clone, and the last of its streams, closes the connection.
 #[derive(Clone)]
@@ -104,11 +102,6 @@ impl Connection {
 
     pub fn rtt(&self) -> Duration {
         self.shared().state.lock().machine.rtt()
-    }
-
-    /// A copy of its congestion controller, if that is of this type.
-    pub fn controller<T: Controller + 'static>(&self) -> Option<Box<T>> {
-        copy_of_watched(self.shared().state.lock().machine.congestion_state())
     }
 
     pub fn stats(&self) -> ConnectionStats {

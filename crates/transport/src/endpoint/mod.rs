@@ -33,7 +33,7 @@ use std::time::Instant;
 
 use bytes::BytesMut;
 use parking_lot::Mutex;
-use quinn_proto::{ClientConfig, ConnectionError, ConnectionHandle, ConnectionId, DatagramEvent};
+use quinn_proto::{ClientConfig, ConnectionError, ConnectionHandle, DatagramEvent};
 use quinn_proto::{EcnCodepoint, EndpointConfig, EndpointEvent, ServerConfig, VarInt};
 use quinn_udp::RecvMeta;
 use tokio::sync::Notify;
@@ -44,7 +44,7 @@ pub use self::contain::is_panic_contained;
 pub use self::late::Patient;
 use self::socket::{Batch, Socket};
 use self::state::{Next, Shared, fault};
-pub use self::stream::{ReadError, RecvStream, SendStream};
+pub use self::stream::{RecvStream, SendStream};
 pub use self::usage::Watched;
 use crate::PeerId;
 #[cfg(doc)]
@@ -216,11 +216,6 @@ impl Incoming<'_> {
     /// Whether the caller has proved its address, by answering a Retry.
     pub fn remote_address_validated(&self) -> bool {
         self.first.remote_address_validated()
-    }
-
-    /// The connection ID that the caller made up for us.
-    pub fn orig_dst_cid(&self) -> &ConnectionId {
-        self.first.orig_dst_cid()
     }
 
     /// Answers, with these settings or else the endpoint's: see [`Connection::established`].

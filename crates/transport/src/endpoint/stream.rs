@@ -1,6 +1,5 @@
 //! The two halves of a QUIC stream.
 
-use std::future::poll_fn;
 use std::io;
 use std::sync::Arc;
 use std::task::{Context, Poll, ready};
@@ -10,12 +9,9 @@ use quinn_proto::{Chunk, ConnectionError, StreamId, VarInt, WriteError};
 
 use super::connection::Connection;
 use super::state::{State, Wait};
-use crate::limits::BULK_PIECES_MAX;
 
 #[derive(Debug, thiserror::Error)]
 pub enum ReadError {
-    #[error("the stream is too long")]
-    TooLong,
     #[error("the peer reset the stream")]
     Reset,
     #[error(transparent)]
@@ -74,12 +70,6 @@ impl Connection {
 }
 
 impl SendStream {
-    /// Sends this stream's bytes before those of later streams.
-    pub fn go_by_age(&self) {
-        let priority = -i32::try_from(self.id.index()).unwrap_or(i32::MAX);
-        let _ = self.connection.change(|machine| machine.send_stream(self.id).set_priority(priority));
-    }
-
     /// Takes from `data` what it has written, and is ready once that is all of it.
     pub fn poll_write(&mut self, context: &Context<'_>, data: &mut Bytes) -> Poll<io::Result<()>> {
         while !data.is_empty() {
@@ -102,13 +92,6 @@ impl SendStream {
         self.is_finished |=
             self.connection.change(|machine| machine.send_stream(self.id).finish()) == Ok(Ok(()));
     }
-
-    /// Writes `body` as the whole stream.
-    pub async fn write_to_end(mut self, mut body: Bytes) {
-        if poll_fn(|context| self.poll_write(context, &mut body)).await.is_ok() {
-            self.finish();
-        }
-    }
 }
 
 impl Drop for SendStream {
@@ -121,12 +104,8 @@ impl Drop for SendStream {
 }
 
 impl RecvStream {
-    /// The next piece, or `None` at the end. Once a piece was read out of order, all must be.
-    pub fn poll_piece(
-        &mut self,
-        context: &Context<'_>,
-        in_order: bool,
-    ) -> Poll<Result<Option<Chunk>, ReadError>> {
+    /// The next piece, or `None` at the end.
+    pub fn poll_piece(&mut self, context: &Context<'_>) -> Poll<Result<Option<Chunk>, ReadError>> {
         if self.is_finished {
             return Poll::Ready(Ok(None));
         }
@@ -135,7 +114,7 @@ impl RecvStream {
             let piece = state.with(|machine| {
                 let mut stream = machine.recv_stream(self.id);
                 // It is gone if it was reset, and we have said so before.
-                let Ok(mut pieces) = stream.read(in_order) else { return Some(Err(ReadError::Reset)) };
+                let Ok(mut pieces) = stream.read(true) else { return Some(Err(ReadError::Reset)) };
                 let piece = pieces.next(usize::MAX);
                 if pieces.finalize().should_transmit() {
                     shared.has_work.notify_one();
@@ -154,24 +133,6 @@ impl RecvStream {
         let piece = ready!(shared.poll(context, Wait::Readable(self.id), attempt))??;
         self.is_finished = piece.is_none();
         Poll::Ready(Ok(piece))
-    }
-
-    /// Takes pieces as they come, so that a lost packet does not hold up the flow-control window.
-    pub async fn read_to_end(&mut self, bytes_max: usize) -> Result<Bytes, ReadError> {
-        let (mut body, mut pieces) = (Vec::new(), 0);
-        while let Some(Chunk { offset, bytes }) = poll_fn(|context| self.poll_piece(context, false)).await? {
-            let end = offset + bytes.len() as u64;
-            let end = usize::try_from(end).ok().filter(|end| *end <= bytes_max).ok_or(ReadError::TooLong)?;
-            // QUIC keeps a record of each gap. An honest piece fills most of a packet.
-            pieces += 1;
-            if pieces > BULK_PIECES_MAX {
-                return Err(ReadError::TooLong);
-            }
-            body.resize(body.len().max(end), 0);
-            body[end - bytes.len()..end].copy_from_slice(&bytes);
-        }
-        body.shrink_to_fit();
-        Ok(body.into())
     }
 }
 

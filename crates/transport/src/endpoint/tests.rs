@@ -14,21 +14,16 @@ use crate::quic::{Purpose, Tls};
 /// Two endpoints, of which the first dials the second.
 struct Pair {
     tls: Tls,
-    purpose: Purpose,
     ends: [Endpoint; 2],
     accepted: mpsc::UnboundedReceiver<Result<Connection, ConnectionError>>,
     readers: tokio::task::JoinSet<()>,
 }
 
 impl Pair {
-    fn start(adjust: impl FnOnce(&mut ServerConfig)) -> Pair {
-        Pair::start_for(Purpose::Live, adjust)
-    }
-
     /// The second has each caller prove its address.
-    fn start_for(purpose: Purpose, adjust: impl FnOnce(&mut ServerConfig)) -> Pair {
+    fn start(adjust: impl FnOnce(&mut ServerConfig)) -> Pair {
         let tls = Tls::new(&Authority::generate("test").unwrap().issue_peer(1).unwrap()).unwrap();
-        let mut server = ServerConfig::clone(&tls.server(purpose));
+        let mut server = ServerConfig::clone(&tls.server(Purpose::Live));
         adjust(&mut server);
         let ends = [None, Some(server)].map(|server| {
             let socket = std::net::UdpSocket::bind("127.0.0.1:0").unwrap();
@@ -42,11 +37,11 @@ impl Pair {
             };
             readers.spawn(async move { end.receive(answer).await });
         }
-        Pair { tls, purpose, ends, accepted, readers }
+        Pair { tls, ends, accepted, readers }
     }
 
     fn dial(&self) -> Connection {
-        let (config, name) = (self.tls.client(self.purpose), peer_name("test", 1));
+        let (config, name) = (self.tls.client(Purpose::Live), peer_name("test", 1));
         self.ends[0].connect(config, self.ends[1].local_addr(), &name).unwrap()
     }
 
@@ -107,7 +102,7 @@ async fn the_meter_hears_of_packets_that_are_not_acknowledged() {
 /// A caller can cause this, by opening its window a byte at a time and acknowledging all but the first.
 #[tokio::test]
 async fn the_meter_hears_of_each_small_write_until_it_is_acknowledged() {
-    let mut pair = Pair::start_for(Purpose::Bulk, |_| {});
+    let mut pair = Pair::start(|server| server.transport = Arc::default());
     let ([sender, _receiver], (meter, mut metered)) = (pair.connect().await, tokio::sync::watch::channel(0));
     sender.set_meter(move |bytes| _ = meter.send(bytes));
     let (mut stream, _answer) = sender.open_bi().await.unwrap();

@@ -140,11 +140,6 @@ impl ControllerFactory for Watched {
     }
 }
 
-/// A copy of the controller that a [`Watched`] factory has wrapped, if it is of this type.
-pub fn copy_of_watched<T: Controller + 'static>(controller: &dyn Controller) -> Option<Box<T>> {
-    controller.clone_box().into_any().downcast::<Watcher>().ok()?.inner.into_any().downcast().ok()
-}
-
 struct Watcher {
     inner: Box<dyn Controller>,
     latest: Acknowledged,

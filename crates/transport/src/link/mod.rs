@@ -27,7 +27,7 @@ use crate::endpoint::Connection;
 use crate::limits::{CONNECTION_BYTES_MAX, CONNECTIONS_MAX, UNLISTED_CONNECTION_BYTES_MAX};
 use crate::node::{Node, hang_up};
 use crate::quic::Purpose;
-use crate::{Event, PeerId, bulk};
+use crate::{Event, PeerId};
 
 /// A connection takes over once its latest answer is this much newer than the current one's.
 const SWITCH_MARGIN: Duration = Duration::from_millis(200);
@@ -37,7 +37,6 @@ pub struct Link {
     pub purpose: Purpose,
     /// When it last carried a datagram of the caller's.
     used_at: Mutex<Instant>,
-    pub bulk: bulk::Connections,
     address: Mutex<Option<String>>,
     /// What `address` last resolved to.
     resolved: Mutex<Vec<SocketAddr>>,
@@ -57,7 +56,6 @@ impl Link {
             peer,
             purpose,
             used_at: Mutex::new(Instant::now()),
-            bulk: bulk::Connections::default(),
             address: Mutex::default(),
             resolved: Mutex::default(),
             paths: Mutex::default(),
@@ -76,9 +74,6 @@ impl Link {
     }
 
     pub fn set_address(&self, address: Option<String>) {
-        if address.is_none() {
-            self.bulk.stop_serving(bulk::NOT_A_MEMBER);
-        }
         *self.address.lock() = address;
     }
 
@@ -103,9 +98,9 @@ impl Link {
         self.has_mail.notify_one();
     }
 
-    /// Takes a live connection into use, whichever end dialled it.
+    /// Takes a connection into use, whichever end dialled it.
     pub fn adopt(self: &Arc<Self>, node: &Arc<Node>, connection: Connection) {
-        self.count(&connection);
+        self.tally.lock().add(connection.clone());
         let path = Arc::new(Path::new(connection));
         let mut paths = self.paths.lock();
         if paths.is_empty() {
@@ -164,18 +159,8 @@ impl Link {
         }
     }
 
-    /// Where the peer is known to be, and how far away.
-    pub fn route(&self) -> Option<(SocketAddr, Duration)> {
-        self.current().map(|path| (path.connection.remote_address(), path.connection.rtt()))
-    }
-
     pub fn is_unused(&self) -> bool {
         self.address.lock().is_none() && self.connections().is_empty()
-    }
-
-    /// Includes a connection, live or bulk, in the statistics and in [`Self::connections`].
-    pub fn count(&self, connection: &Connection) {
-        self.tally.lock().add(connection.clone());
     }
 
     /// Those that are open.

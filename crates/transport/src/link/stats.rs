@@ -12,7 +12,7 @@ pub struct LinkStats {
     /// There is a live connection, and the peer answers on it.
     pub connected: bool,
     pub round_trip: Option<Duration>,
-    /// Whole IP packets, live and bulk.
+    /// Whole IP packets.
     pub sent_bytes: u64,
     pub received_bytes: u64,
     pub connections_opened: u64,

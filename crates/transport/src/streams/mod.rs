@@ -103,7 +103,7 @@ impl AsyncRead for QuicStream {
         let room = buffer.remaining();
         while buffer.remaining() > 0 {
             if self.unread.is_empty() {
-                match self.receive.poll_piece(context, true) {
+                match self.receive.poll_piece(context) {
                     Poll::Ready(Ok(Some(piece))) => self.unread = piece.bytes,
                     // The stream says the same again at the next read.
                     _ if buffer.remaining() < room => break,

@@ -6,8 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use quorumline_transport::{Authority, Credentials, LinkStats, PeerId, Request};
-use tokio::sync::mpsc;
+use quorumline_transport::{Authority, Credentials, LinkStats, PeerId};
 
 use crate::messenger::Messenger;
 use crate::relay::{Relay, Weather};
@@ -30,8 +29,7 @@ impl Peer {
         let sink = inbox.clone();
         let deliver =
             move |from, messages: Vec<Bytes>| sink.lock().extend(messages.into_iter().map(|m| (from, m)));
-        let (transport, requests) = Messenger::start(address, credentials, deliver);
-        tokio::spawn(answer(requests));
+        let transport = Messenger::start(address, credentials, deliver);
         Peer { transport, inbox }
     }
 
@@ -52,19 +50,6 @@ impl Peer {
             other.inbox.lock().contains(&expected)
         })
         .await;
-    }
-}
-
-/// Echoes requests, but for two words.
-async fn answer(mut requests: mpsc::Receiver<Request>) {
-    let mut held = Vec::new();
-    while let Some(request) = requests.recv().await {
-        let body = request.body.clone();
-        match &body[..] {
-            b"refuse" => drop(request),
-            b"hold" => held.push(request),
-            _ => request.respond(body),
-        }
     }
 }
 

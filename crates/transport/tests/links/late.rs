@@ -7,7 +7,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use quorumline_transport::{Authority, Event, Transport};
 
-use crate::harness::{Pair, pattern, until};
+use crate::harness::until;
 use crate::relay::{Relay, Weather};
 
 /// Each burst is twice as long as QUIC's window, so QUIC alone delivers under two thirds of it.
@@ -24,9 +24,7 @@ async fn datagrams_that_hundreds_have_overtaken_arrive_once() {
                 *arrivals.lock().entry((it[0], u16::from_be_bytes([it[1], it[2]]))).or_default() += 1;
             }
         };
-        Transport::start(([127, 0, 0, 1], 0).into(), &authority.issue_peer(member).unwrap(), deliver)
-            .unwrap()
-            .0
+        Transport::start(([127, 0, 0, 1], 0).into(), &authority.issue_peer(member).unwrap(), deliver).unwrap()
     });
     let relay = Relay::start([one.local_address(), two.local_address()], Weather::default());
     one.set_peers([(2, relay.addresses[0].to_string())]);
@@ -52,19 +50,4 @@ async fn datagrams_that_hundreds_have_overtaken_arrive_once() {
     }
     assert!(counts.contains(&BURST), "of {BURST} in each burst, these arrived: {counts:?}");
     assert!(arrivals.lock().values().all(|copies| *copies == 1));
-}
-
-/// The path loses nothing and has no cap. A log at the peak load grows by this much in under two seconds.
-#[tokio::test]
-#[should_panic(expected = "known issue: a stream crawls")]
-async fn a_bulk_request_keeps_its_pace_when_packets_are_overtaken() {
-    let pair = Pair::connect(Weather::round_trip_ms(40)).await;
-    pair.relay.set(Weather {
-        jitter: Duration::from_millis(300),
-        reorders: true,
-        ..Weather::round_trip_ms(40)
-    });
-    let echo = pair.one.transport.request(2, pattern(8 << 20));
-    let answer = tokio::time::timeout(Duration::from_secs(15), echo).await;
-    assert!(answer.is_ok_and(|answer| answer.is_ok()), "known issue: a stream crawls");
 }

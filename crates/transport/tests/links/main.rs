@@ -1,6 +1,5 @@
 //! Real transports on loopback, through a relay that makes the weather.
 
-mod bulk;
 mod harness;
 mod late;
 mod live;

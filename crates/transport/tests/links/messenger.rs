@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use quorumline_flow::{Class, Control, LinkStats, Links};
-use quorumline_transport::{Credentials, Event, PeerId, Request, Transport};
+use quorumline_transport::{Credentials, Event, PeerId, Transport};
 
 /// Messages up to this size are pushed, as statuses are. Longer ones wait for the link to pull them, as batches do.
 const CONTROL_BYTES_MAX: usize = 200;
@@ -35,16 +35,16 @@ impl Messenger {
         address: SocketAddr,
         credentials: &Credentials,
         deliver: impl Fn(PeerId, Vec<Bytes>) + Send + 'static,
-    ) -> (Messenger, tokio::sync::mpsc::Receiver<Request>) {
+    ) -> Messenger {
         let (epoch, (inputs, received)) = (Instant::now(), mpsc::channel());
         let events = inputs.clone();
         let post = move |peer, event| _ = events.send(Input::Event(peer, event));
-        let (transport, requests) = Transport::start(address, credentials, post).unwrap();
+        let transport = Transport::start(address, credentials, post).unwrap();
         let links = Arc::new(Mutex::new(Links::new(RandomState::new().hash_one(()) as u32)));
         let messenger = Messenger { transport: transport.clone(), inputs, links };
         let links = messenger.links.clone();
         std::thread::spawn(move || run(epoch, &transport, &links, &received, deliver));
-        (messenger, requests)
+        messenger
     }
 
     /// Sends messages, where [`Transport::send`] sends datagrams.

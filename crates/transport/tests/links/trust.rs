@@ -1,5 +1,4 @@
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU8, Ordering};
 
 use quinn::crypto::rustls::QuicClientConfig;
 use quorumline_transport::{Authority, CertificateError, Credentials, StartError, Transport};
@@ -9,9 +8,6 @@ use tokio::time::timeout;
 use crate::harness::{FOR_EVER, Peer, until};
 
 const LIVE: &str = "quorumline-live/v2";
-const BULK: &str = "quorumline-bulk/v2";
-
-static INTRUSIONS: AtomicU8 = AtomicU8::new(0);
 
 /// Dials member 1 with bare QUIC, sends a datagram, and returns why the connection ended.
 async fn intrude(
@@ -30,12 +26,7 @@ async fn intrude(
     let chain = CertificateDer::pem_slice_iter(credentials.certificate.as_bytes()).map(Result::unwrap);
     let mut tls = tls.with_client_auth_cert(chain.collect(), key).unwrap();
     tls.alpn_protocols = vec![protocol.into()];
-    let mut config = quinn::ClientConfig::new(Arc::new(QuicClientConfig::try_from(tls).unwrap()));
-    // The first byte says which kind of connection is meant.
-    let purpose = u8::from(protocol.contains("bulk"));
-    let id =
-        quinn::ConnectionId::new(&[purpose, INTRUSIONS.fetch_add(1, Ordering::Relaxed), 0, 0, 0, 0, 0, 0]);
-    config.initial_dst_cid_provider(Arc::new(move || id));
+    let config = quinn::ClientConfig::new(Arc::new(QuicClientConfig::try_from(tls).unwrap()));
 
     let endpoint = quinn::Endpoint::client(([127, 0, 0, 1], 0).into()).unwrap();
     let handshake =
@@ -57,7 +48,7 @@ async fn only_peers_of_this_cluster_and_version_get_in() {
     let namesake = Authority::generate("test").unwrap().issue_peer(2).unwrap();
     let foreign = Credentials { authority: authority.certificate_pem().into(), ..namesake };
     for (ours, other) in
-        [(LIVE, "quorumline-live/9"), (LIVE, "quorumline-live/v3"), (BULK, "quorumline-bulk/v3")]
+        [(LIVE, "quorumline-live/9"), (LIVE, "quorumline-live/v3"), (LIVE, "quorumline-tunnel/v2")]
     {
         let cases = [
             (authority.issue_service("2.peer.test.quorumline.internal").unwrap(), ours, "is no peer"),

@@ -28,7 +28,7 @@ impl End {
             other => panic!("a tunnel is no link: {other:?}"),
         };
         let credentials = authority.issue_peer(member).unwrap();
-        let transport = Transport::start(([127, 0, 0, 1], 0).into(), &credentials, deliver).unwrap().0;
+        let transport = Transport::start(([127, 0, 0, 1], 0).into(), &credentials, deliver).unwrap();
         let void = std::net::UdpSocket::bind("127.0.0.1:0").unwrap();
         transport.set_peers((1..=3).map(|peer| (peer, void.local_addr().unwrap().to_string())));
         End { transport, encrypted, decrypted, _void: void }

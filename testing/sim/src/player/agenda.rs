@@ -16,7 +16,6 @@ pub enum Actor {
     Connection(u32),
     Client(u32),
     Replica(u32),
-    Transfer(u32),
 }
 
 const UNSET: u64 = u64::MAX;
@@ -26,7 +25,7 @@ pub struct Agenda {
     /// In nanoseconds. An entry that no longer matches its actor's alarm is skipped when it comes up.
     queue: BinaryHeap<Reverse<(u64, Actor)>>,
     /// By kind of actor, and then by its number.
-    alarms: [Vec<u64>; 6],
+    alarms: [Vec<u64>; 5],
 }
 
 impl Agenda {
@@ -64,8 +63,7 @@ impl Agenda {
             Actor::Connection(number) => (1, number),
             Actor::Client(number) => (2, number),
             Actor::Replica(number) => (3, number),
-            Actor::Transfer(number) => (4, number),
-            Actor::Downlink(number) => (5, number),
+            Actor::Downlink(number) => (4, number),
         };
         let (alarms, number) = (&mut self.alarms[kind], number as usize);
         if alarms.len() <= number {

@@ -19,7 +19,6 @@ use super::trace::Tracer;
 /// The kinds of traffic that a link counts apart.
 pub mod traffic {
     pub const REPLICAS: super::Kind = "replicas";
-    pub const CATCH_UP: super::Kind = "catch-up";
     pub const CALLS: super::Kind = "calls";
     pub const STALE_READS: super::Kind = "stale reads";
     pub const SUBSCRIBERS: super::Kind = "subscribers";
@@ -100,10 +99,6 @@ impl Env {
     /// Gives the site's replica a turn soon after `at`, and never at the present instant.
     pub fn wake_replica(&mut self, site: Site, at: Time) {
         self.agenda.wake(Actor::Replica(site as u32), next_step(at.max(self.now)));
-    }
-
-    pub fn wake_transfer(&mut self, site: Site, at: Time) {
-        self.agenda.wake(Actor::Transfer(site as u32), next_step(at.max(self.now)));
     }
 
     pub fn send_datagram(&mut self, from: Site, to: Site, datagram: Datagram) {

@@ -116,8 +116,7 @@ impl<'a> Run<'a> {
         let sites = 0..self.hosts.len();
         let links = sites.clone().flat_map(|from| sites.clone().map(move |to| (from, to)));
         let counters = links.map(|(from, to)| self.env.links.link(from, to).counters());
-        let peer_bytes =
-            counters.map(|it| it.of(traffic::REPLICAS).bytes + it.of(traffic::CATCH_UP).bytes).sum();
+        let peer_bytes = counters.map(|it| it.of(traffic::REPLICAS).bytes).sum();
         let mut notes =
             vec!["This run was simulated, so it has no figures for memory or processor time.".to_owned()];
 
@@ -185,11 +184,6 @@ impl<'a> Run<'a> {
             Actor::Client(client) => load.client_turn(env, record, client as usize),
             Actor::Replica(site) => hosts[site as usize].turn(env),
             Actor::Downlink(site) => env.land_datagrams(site as usize),
-            Actor::Transfer(site) => {
-                let sources: Vec<_> =
-                    hosts.iter().map(|host| host.running().map(Process::as_source)).collect();
-                hosts[site as usize].transfer_turn(env, &sources);
-            }
             Actor::Connection(number) => {
                 let Some(ends) = env.connections.ends(number) else { return };
                 env.advance_connection(number);

@@ -1,15 +1,11 @@
-//! Drives the store's catch-up and backfill over the simulated links.
+//! Drives the store's catch-up and backfill and serves those of peers.
 
-use std::time::Duration;
-
-use bytes::Bytes;
 use quorumline_replica::Copying;
 use quorumline_replica::consensus::MemberId;
 use quorumline_storage::store::Transfer;
-use rand::RngExt;
 
-use super::{Exit, Input, Process};
-use crate::env::{Env, Event, ProcessId};
+use super::{Exit, Process};
+use crate::env::Env;
 use crate::host::Log;
 use crate::plan::Moment;
 use crate::reference::Reference;
@@ -17,8 +13,6 @@ use crate::reference::Reference;
 #[derive(Default)]
 pub struct Transfers {
     running: Option<(Kind, Box<dyn Transfer>)>,
-    /// Tells the running transfer's responses from those of earlier ones.
-    started: u64,
 }
 
 #[derive(PartialEq, Eq)]
@@ -30,43 +24,6 @@ enum Kind {
 impl Transfers {
     pub fn is_catching_up(&self) -> bool {
         matches!(self.running, Some((Kind::CatchUp, _)))
-    }
-}
-
-/// A request on its way to a source.
-pub struct Call {
-    caller: ProcessId,
-    pub source: MemberId,
-    transfer: u64,
-    id: u64,
-    bytes: Bytes,
-}
-
-impl Call {
-    /// Has the source answer, if it can. Otherwise the caller gives up after a while.
-    pub fn serve(self, env: &mut Env, source: Option<&Process>) {
-        let willing = |source: &&Process| {
-            env.now >= source.paused_until.max(source.store_stalled_until)
-                && source.replica.members().get(self.caller.host).is_some()
-                && source.status(env).may_serve(self.caller.host)
-        };
-        let bytes = source
-            .filter(willing)
-            .map(|source| source.store.serve(&self.bytes, source.status(env).replicated_to));
-        let transit =
-            env.transit(self.source, self.caller.host).filter(|_| !env.rng.random_bool(env.plan.loss / 4.0));
-        let (after, bytes) = match (transit, bytes) {
-            (Some(transit), Some(bytes)) => (transit, Some(bytes)),
-            _ => (env.plan.pace(), None),
-        };
-        if bytes.is_some() {
-            env.reach(self.source, Moment::Serves);
-        }
-        env.absorb(bytes.as_deref().unwrap_or_default());
-        env.schedule(
-            after,
-            Event::Input(self.caller, Input::Response { transfer: self.transfer, id: self.id, bytes }),
-        );
     }
 }
 
@@ -114,28 +71,29 @@ impl Process {
         self.replica.handle_restored(self.clock(env), checkpoint, transfer.is_out_of_room());
     }
 
-    pub(super) fn handle_response(
-        &mut self,
-        env: &mut Env,
-        reference: &Reference,
-        started: u64,
-        id: u64,
-        bytes: Option<Bytes>,
-    ) -> Result<(), Exit> {
-        let Some((kind, transfer)) =
-            self.transfers.running.as_mut().filter(|_| started == self.transfers.started)
-        else {
-            return Ok(());
-        };
-        transfer.handle_response(id, bytes)?;
-        if !transfer.is_done() {
-            self.send_requests(env);
-            return Ok(());
+    pub(super) fn serve_peers(&mut self, env: &mut Env) {
+        while let Some(question) = self.replica.poll_question(self.clock(env)) {
+            let answer = self.store.serve(&question.body, self.status(env).replicated_to);
+            env.reach(self.id.host, Moment::Serves);
+            self.replica.handle_answer(question.ticket, answer);
         }
+    }
+
+    pub(super) fn take_responses(&mut self, env: &mut Env, reference: &Reference) -> Result<(), Exit> {
+        let transfer = loop {
+            let Some((_, transfer)) = &mut self.transfers.running else { return Ok(()) };
+            let Some(response) = self.replica.poll_response() else { return Ok(()) };
+            self.has_taken_response = true;
+            transfer.handle_response(response.id, response.into_body())?;
+            if transfer.is_done() {
+                break transfer;
+            }
+            self.send_requests(env);
+        };
         let head = self.store.head();
         if transfer.is_out_of_room() {
             env.note(self.id.host, "has no room for a transfer", format_args!(""));
-        } else if matches!(kind, Kind::CatchUp) {
+        } else if self.transfers.is_catching_up() {
             env.note(self.id.host, "has caught up", format_args!("to slot {}", head.slot));
             env.reach(self.id.host, Moment::CatchesUp);
         } else {
@@ -153,27 +111,15 @@ impl Process {
     fn begin(&mut self, env: &mut Env, kind: Kind, transfer: Box<dyn Transfer>) {
         assert!(self.transfers.running.is_none(), "replica {} runs two transfers at once", self.id.host);
         let is_done = transfer.is_done();
-        self.transfers = Transfers { running: Some((kind, transfer)), started: self.transfers.started + 1 };
+        self.transfers.running = Some((kind, transfer));
         if is_done { self.end_transfer(env) } else { self.send_requests(env) }
     }
 
-    fn send_requests(&mut self, env: &mut Env) {
+    fn send_requests(&mut self, env: &Env) {
         while let Some(request) =
             self.transfers.running.as_mut().and_then(|(_, transfer)| transfer.poll_request())
         {
-            let (source, transfer, id) = (MemberId(request.peer), self.transfers.started, request.id);
-            let pause = if request.retry { env.plan.pace() } else { Duration::ZERO };
-            let may_copy = self.replica.status().consensus.may_copy(source);
-            match env.transit(self.id.host, source).filter(|_| may_copy) {
-                Some(transit) => {
-                    let call = Call { caller: self.id, source, transfer, id, bytes: request.bytes };
-                    env.schedule(pause + transit, Event::Serve(call));
-                }
-                None => env.schedule(
-                    env.plan.pace(),
-                    Event::Input(self.id, Input::Response { transfer, id, bytes: None }),
-                ),
-            }
+            self.replica.ask(self.clock(env), request);
         }
     }
 }

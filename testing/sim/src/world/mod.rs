@@ -129,10 +129,6 @@ impl World {
                     process.handle_repeat(&mut self.env, from, messages);
                 }
             }
-            Event::Serve(call) => {
-                let source = self.hosts.get(&call.source).and_then(|host| host.process.as_ref());
-                call.serve(&mut self.env, source);
-            }
             Event::Input(id, input) if self.is_intruder(id.host) => self.handle_intruders_input(id, input),
             Event::Input(id, input) => self.handle_input(id, input),
             Event::Start(id) => self.start(id),
@@ -173,12 +169,11 @@ impl World {
         let process = self.hosts.get_mut(&id.host).and_then(|host| host.process.as_mut());
         let Some(process) = process.filter(|process| process.id == id) else { return };
         let is_checkpoint = matches!(input, Input::Checkpoint);
-        let is_response = matches!(input, Input::Response { .. });
         let applied_before = self.reference.slot();
         let release = self.upgrade.play(id.host);
         let result = process.handle_input(&mut self.env, &mut self.reference, input);
         drop(release);
-        if is_response {
+        if std::mem::take(&mut process.has_taken_response) {
             self.witness.note_trimming(process);
         }
         let has_alert = process.replica.consensus().agreement().diverged().next().is_some();

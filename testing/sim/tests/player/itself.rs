@@ -111,12 +111,12 @@ fn a_links_trace_tells_its_messages_apart() {
     case.options.opened_links = vec![(1, 0)];
     let run = case.play(2.0);
     let table = trace::link(&run.played, (1, 0));
-    let [own_lane, other_lanes, duplicates, statuses, other] =
+    let [own_lane, other_lanes, duplicates, statuses, catch_up, other] =
         run.played.samples.seconds.last().unwrap().links[1][0].contents.unwrap();
     // The sender's lane has a seventh of the appends, and a healthy link carries no other lane.
     let lane_bytes = run.played.journeys.iter().filter(|append| append.site == 1).count() as u64 * 1024;
     assert!((lane_bytes..lane_bytes * 3 / 2).contains(&own_lane), "{own_lane} of {lane_bytes}\n{table}");
-    assert!(statuses > 0 && other_lanes + duplicates + other < own_lane / 10, "{table}");
+    assert!(statuses > 0 && other_lanes + duplicates + catch_up + other < own_lane / 10, "{table}");
     assert!(table.contains("own lane"), "{table}");
 }
 

@@ -212,7 +212,7 @@ fn register_peers(registry: &mut Registry, status: &StatusResponse, engine: &Han
     for (content, bytes) in replica_status.received.by_content() {
         by_content.get_or_create(&[("content", content)]).inc_by(bytes);
     }
-    registry.register("replication_received_bytes", "Packets from all peers, without state transfers", total);
+    registry.register("replication_received_bytes", "Packets from all peers", total);
     registry.register(
         "replication_content_bytes",
         "What those packets carried. The rest is framing",

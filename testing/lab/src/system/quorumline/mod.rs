@@ -209,7 +209,7 @@ impl System for Quorumline {
             metrics.lines().find_map(|line| line.strip_prefix(&name)?.parse().ok())
         };
         Some(history::Replication {
-            total: counter("received_bytes_total")?,
+            total: counter("received_bytes_total")? - counter(r#"content_bytes_total{content="transfers"}"#)?,
             first_copies: counter(r#"content_bytes_total{content="first_copies"}"#)?,
             second_copies: counter(r#"content_bytes_total{content="second_copies"}"#)?,
         })

@@ -4,16 +4,13 @@
 //! |---|---|
 //! | `process` | the server's threads around the shipped replica, store and WAL |
 //! | `port`, `session`, `calls` | the client port: pipelines, pulses, reads and subscriptions |
-//! | `transfers`, `bulk` | catch-up and backfill, over a model of their QUIC connections |
 //! | `disk` | the file system |
 
-mod bulk;
 mod calls;
 mod disk;
 mod port;
 mod process;
 mod session;
-mod transfers;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -31,7 +28,6 @@ use rand::RngExt;
 
 use self::disk::SparseDisk;
 pub use self::process::Process;
-pub use self::transfers::Source;
 use super::connections::{ConnectionNumber, PortState};
 use super::env::Env;
 
@@ -188,7 +184,6 @@ impl Host {
     pub fn set_paused(&mut self, env: &mut Env, is_paused: bool) {
         if std::mem::replace(&mut self.is_paused, is_paused) && !is_paused {
             env.wake_replica(self.site, env.now);
-            env.wake_transfer(self.site, env.now);
             self.process.as_ref().inspect(|_| env.set_port(self.site, PortState::Listening));
         }
     }
@@ -214,11 +209,6 @@ impl Host {
         if let Some(process) = self.running_mut() {
             process.serve_connection(env, number);
         }
-    }
-
-    pub fn transfer_turn(&mut self, env: &mut Env, sources: &[Option<Source>]) {
-        let result = self.running_mut().map_or(Ok(()), |process| process.transfer_turn(env, sources));
-        self.survive(env, result);
     }
 
     /// Like the server, sets a damaged store aside and starts again.

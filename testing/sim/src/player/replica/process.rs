@@ -7,13 +7,12 @@ use quorumline_lab::scenario::Site;
 use quorumline_network::Time;
 use quorumline_replica::consensus::{MemberId, Write};
 use quorumline_replica::{Anchor, Job, Replica, Transmit, Way, apply, backfill, catch_up, stored_checkpoint};
-use quorumline_storage::store::{self, Store};
+use quorumline_storage::store::{self, Store, Transfer};
 use quorumline_storage::wal::Wal;
 use rand::RngExt;
 
 use super::port::{Backend, Port, Token};
 use super::site_of;
-use super::transfers::{Kind, Source, Transfers};
 use crate::player::connections::ConnectionNumber;
 use crate::player::env::{Datagram, Env};
 
@@ -35,6 +34,12 @@ struct Peer {
     site: Site,
     /// When the handshake will end, if it has yet to.
     connects_at: Option<Time>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Kind {
+    CatchUp,
+    Backfill,
 }
 
 pub struct Process {
@@ -59,7 +64,7 @@ pub struct Process {
     socket: Vec<(Site, Time, Datagram)>,
     socket_bytes: usize,
     port: Port,
-    transfers: Transfers,
+    transfer: Option<(Kind, Box<dyn Transfer>)>,
 }
 
 impl Process {
@@ -91,7 +96,7 @@ impl Process {
             socket: Vec::new(),
             socket_bytes: 0,
             port: Port::default(),
-            transfers: Transfers::default(),
+            transfer: None,
         }
     }
 
@@ -103,7 +108,7 @@ impl Process {
 
     /// Whether it holds the whole retained log.
     pub fn is_whole(&self) -> bool {
-        !self.transfers.is_running() && self.store.status().missing == 0
+        self.transfer.is_none() && self.store.status().missing == 0
     }
 
     pub fn serve_connection(&mut self, env: &mut Env, number: ConnectionNumber) {
@@ -228,11 +233,7 @@ impl Process {
 
     fn run_jobs(&mut self, env: &mut Env) -> Result<(), store::Error> {
         let now = env.now - self.started_at;
-        if self.replica.should_abandon_transfer()
-            && let Some(kind) = self.transfers.abandon()
-        {
-            self.end_transfer(env, kind);
-        }
+        self.run_transfers(env)?;
         while self.store.has_room()
             && let Some(job) = self.replica.poll_job(now)
         {
@@ -246,12 +247,12 @@ impl Process {
                 Job::CatchUp(copying) => {
                     env.tracer.note_replica(env.now, self.site, "begins to copy a peer's state");
                     let transfer = catch_up(&self.store, &copying).expect("a checkpoint decodes");
-                    self.transfers.begin(Kind::CatchUp, Box::new(transfer));
-                    env.wake_transfer(self.site, env.now);
+                    self.transfer = Some((Kind::CatchUp, Box::new(transfer)));
+                    env.wake_replica(self.site, env.now);
                 }
                 Job::Backfill(peers) => {
-                    self.transfers.begin(Kind::Backfill, Box::new(backfill(&self.store, &peers)));
-                    env.wake_transfer(self.site, env.now);
+                    self.transfer = Some((Kind::Backfill, Box::new(backfill(&self.store, &peers))));
+                    env.wake_replica(self.site, env.now);
                 }
                 Job::DiscardStore => unreachable!("no scenario fills a disk"),
             }
@@ -298,15 +299,23 @@ impl Process {
         }
     }
 
-    pub fn as_source(&self) -> Source {
-        let status = self.replica.status().clone();
-        Source { site: self.site, started_at: self.started_at, store: self.store.clone(), status }
-    }
-
-    pub fn transfer_turn(&mut self, env: &mut Env, sources: &[Option<Source>]) -> Result<(), store::Error> {
-        if let Some(kind) = self.transfers.turn(env, &self.as_source(), sources)? {
-            self.end_transfer(env, kind);
+    /// Serves the peers' transfers, and moves our own on.
+    fn run_transfers(&mut self, env: &mut Env) -> Result<(), store::Error> {
+        let now = env.now - self.started_at;
+        while let Some(question) = self.replica.poll_question(now) {
+            let answer = self.store.serve(&question.body, self.replica.status().consensus.replicated_to);
+            self.replica.handle_answer(question.ticket, answer);
         }
+        let Some((kind, transfer)) = &mut self.transfer else { return Ok(()) };
+        let is_abandoned = self.replica.should_abandon_transfer();
+        while !is_abandoned && !transfer.is_done() {
+            std::iter::from_fn(|| transfer.poll_request()).for_each(|request| self.replica.ask(now, request));
+            let Some(response) = self.replica.poll_response() else { return Ok(()) };
+            transfer.handle_response(response.id, response.into_body())?;
+        }
+        let kind = *kind;
+        self.transfer = None;
+        self.end_transfer(env, kind);
         Ok(())
     }
 

@@ -80,7 +80,7 @@ impl Samples {
             sent: grown(|it| it.count(None).bytes),
             dropped: grown(|it| it.count(None).dropped_bytes),
             replication: Some(Replication {
-                total: grown(|it| it.received.total),
+                total: grown(|it| it.received.total - it.received.transfers),
                 first_copies: grown(|it| it.received.first_copies),
                 second_copies: grown(|it| it.received.second_copies),
             }),
@@ -100,8 +100,8 @@ pub fn ledger(played: &Played) -> String {
     let row = |((second, pair), mut waits_ms): ((usize, &[Second]), Vec<Micros>)| {
         let grown = |field: &dyn Fn(&Second) -> u64| (field(&pair[1]) - field(&pair[0])) as f64;
         let carried = |kind| grown(&|it| it.count(kind).carried_bytes);
-        let [first, twice, control, repairs] =
-            [0, 1, 2, 3].map(|content| grown(&|it| it.received.by_content()[content].1));
+        let [first, twice, control, repairs, copy] =
+            [0, 1, 2, 3, 4].map(|content| grown(&|it| it.received.by_content()[content].1));
         let received = grown(&|it| it.received.total);
         let two_lanes = grown(&|it| it.repeated_command_bytes) * (sites - 1.0);
         let bytes = [
@@ -111,10 +111,10 @@ pub fn ledger(played: &Played) -> String {
             twice,
             control,
             repairs,
-            received - (first + twice + control + repairs),
+            received - (first + twice + control + repairs + copy),
             carried(Some(traffic::REPLICAS)) - received,
             carried(Some(traffic::CALLS)),
-            carried(Some(traffic::CATCH_UP)),
+            copy,
             carried(Some(traffic::STALE_READS)) + carried(Some(traffic::SUBSCRIBERS)),
         ];
         waits_ms.sort();

@@ -40,7 +40,7 @@ pub fn founder_of(lane: &str) -> Option<usize> {
 }
 
 /// What the messages that arrive on a link are counted as.
-pub const CONTENTS: [&str; 5] = ["own lane", "other lanes", "duplicate", "statuses", "other"];
+pub const CONTENTS: [&str; 6] = ["own lane", "other lanes", "duplicate", "statuses", "catch-up", "other"];
 
 /// How the descriptions begin of the messages that a replica sends at intervals, whatever the load.
 const STATUSES: [&str; 4] = ["status", "report", "heartbeat", "measurements"];
@@ -59,7 +59,8 @@ impl Sorter {
             Some(batch) if !self.seen.insert(batch.name.clone()) => 2,
             Some(batch) => usize::from(!batch.is_of(from)),
             None if STATUSES.iter().any(|word| description.starts_with(word)) => 3,
-            None => 4,
+            None if description.starts_with("bytes") => 4,
+            None => 5,
         }
     }
 }

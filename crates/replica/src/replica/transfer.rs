@@ -1,0 +1,59 @@
+//! The requests of our store's transfers, and those of the peers'.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use quorumline_agreement::Agreement;
+use quorumline_flow::{Links, Room};
+use quorumline_storage::store::Request;
+
+use super::Replica;
+use crate::bulk::{self, Question, Response};
+use crate::consensus::MemberId;
+
+impl<T> Replica<T> {
+    /// Sends a request of the transfer that is under way. It gets one [`Response`], unless the transfer ends before that.
+    pub fn ask(&mut self, now: Duration, request: Request) {
+        self.bulk.asker.ask(now, request);
+    }
+
+    pub fn has_response(&self) -> bool {
+        self.bulk.asker.has_response()
+    }
+
+    pub fn poll_response(&mut self) -> Option<Response> {
+        self.bulk.asker.poll_response()
+    }
+
+    /// A peer's request. Have the store serve it, on any thread, and then call [`Self::handle_answer`].
+    pub fn poll_question(&mut self, now: Duration) -> Option<Question> {
+        self.bulk.source.poll_question(now)
+    }
+
+    pub fn handle_answer(&mut self, ticket: u64, answer: Bytes) {
+        self.bulk.source.handle_answer(ticket, answer);
+        self.has_room = true;
+    }
+}
+
+/// The peers as a transfer sees them.
+pub(super) struct Peers<'a> {
+    pub now: Duration,
+    pub links: &'a Links<MemberId>,
+    pub agreement: &'a Agreement,
+}
+
+impl bulk::Peers for Peers<'_> {
+    fn room(&self, peer: MemberId) -> Option<Room> {
+        self.links.rooms(self.now).find_map(|(id, room)| (id == peer).then_some(room))
+    }
+
+    fn may_copy(&self, peer: MemberId) -> bool {
+        self.agreement.is_confirmed(peer)
+    }
+
+    /// A removed member's certificate is still good.
+    fn may_serve(&self, peer: MemberId) -> bool {
+        self.agreement.members().get(peer).is_some() && self.agreement.speaks_to(peer) && self.may_copy(peer)
+    }
+}
