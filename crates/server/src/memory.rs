@@ -50,7 +50,9 @@ impl Allowance {
 impl Memory {
     pub fn watch(limit: usize) -> Result<Self> {
         let resident = resident_bytes().context("cannot read this process's memory use: mount /proc")?;
-        let (allowance, memory) = watch::channel(Allowance::of(limit.saturating_sub(resident), limit));
+        // The thread logs a shortage when it begins, so it must be the first to find one.
+        let first = Allowance { is_short: false, ..Allowance::of(limit.saturating_sub(resident), limit) };
+        let (allowance, memory) = watch::channel(first);
         let thread = std::thread::Builder::new().name("memory".into());
         thread.spawn(move || measure(limit, resident, &allowance)).context("cannot start a thread")?;
         Ok(Self(memory))
