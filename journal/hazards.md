@@ -16,7 +16,7 @@ A seed's history changes with every commit, so each hazard also has tests that n
 | 7. A disk that has forgotten | `a_register_counts_only_from_a_disk_that_the_era_names`, `a_status_backs_a_slot_only_with_the_disk_that_the_era_names`, `a_disk_that_forgot_takes_a_new_id_and_run_and_keeps_them_over_a_restart`, `a_rebooted_disk_that_remembers_no_other_voter_still_waits_for_objections`, `no_flipped_bit_shortens_or_changes_the_log` |
 | 8. Snapshots that loop | `a_catch_up_that_outlasts_the_log_many_times_converges_without_starting_again`, `a_copy_that_is_old_when_it_arrives_goes_on_with_the_slots_heard_meanwhile` |
 | 9. An idle cluster | `a_retried_slot_gets_our_vote_and_once_that_is_synced_our_question`, `a_quiet_replica_asks_everyone_for_a_slot_that_it_knows_only_from_a_status`, `a_status_is_due_at_intervals_whatever_the_strategy_thinks` |
-| 10. The transport's own timeouts | `a_connection_outlives_a_long_blackout`, `a_handshake_and_a_request_finish_on_a_very_slow_path` |
+| 10. The transport's own timeouts | `a_connection_outlives_a_long_blackout`, `a_handshake_finishes_on_a_very_slow_path` |
 | 11. A minority that misbehaves for ever | `a_majority_finds_again_the_decision_that_only_a_deaf_peer_knows`, `a_deaf_peer_that_still_has_the_next_slot_does_not_block_a_catch_up`, `a_slot_that_one_peer_claims_to_have_applied_is_still_retried_with_all_the_others`, `memory_is_bounded_as_soon_as_one_peer_has_dropped_our_next_slot` |
 | 12. A certificate that outlives its welcome | `removed_members_are_not_heard_even_in_a_stall_and_few_are_told_at_once`, `a_removed_member_cannot_forge_a_slot`, `a_removed_member_cannot_forge_a_slot_for_a_replica_that_hears_nobody_else`, `a_revoked_subscriber_sees_nothing_written_after_its_revocation`, `a_follower_that_loses_its_right_gets_nothing_more_over_quic` |
 | 13. One tenant that exhausts something for all | `a_tenant_that_fills_small_disks_stops_no_replica_and_its_deletes_free_space`, `one_service_cannot_take_all_the_leased_keys`, `denied_appends_in_invented_names_cost_honest_services_no_ids`, `readers_that_never_read_hold_bounded_memory` |
@@ -36,7 +36,7 @@ Each guard was removed, and its tests were seen to fail.
 | A subscriber that outlives its rights | the check on each response | `a_revoked_subscriber_sees_nothing_written_after_its_revocation` |
 | A congestion window that holds live messages | the windowless controller (Cubic instead) | `megabytes_flow_while_no_acknowledgement_comes_back` |
 | An idle timeout during a cut | the long timeout (30 s instead) | `a_connection_outlives_a_long_blackout` |
-| A limit on a handshake over a slow path | attempts of growing lifetime (5 s instead) | `a_handshake_and_a_request_finish_on_a_very_slow_path` |
+| A limit on a handshake over a slow path | attempts of growing lifetime (5 s instead) | `a_handshake_finishes_on_a_very_slow_path` |
 | Unacknowledged packets that pile up during a cut | the trickle | `a_long_blackout_leaves_few_packets_to_remember_and_ends_in_a_round_trip` |
 | A message longer than a thin link's queue | the pacer | `a_message_longer_than_a_thin_links_queue_gets_through` |
 | A client's limit on a handshake over a slow path | its doubling | `a_handshake_slower_than_the_first_limit_still_succeeds` |
