@@ -229,7 +229,8 @@ fn a_replica_that_missed_a_removal_sends_that_member_no_value() {
     let received = &attack.twin.node(4).received;
     assert!(!received.iter().any(|message| message.windows(6).any(|bytes| bytes == b"secret")));
     assert!(
-        !attack.cluster.status(1).may_serve(MemberId(4)) && !attack.cluster.status(1).may_copy(MemberId(4))
+        !attack.cluster.status(1).may_serve(MemberId(4))
+            && !attack.cluster.status(1).confirmed.contains(&MemberId(4))
     );
 }
 
