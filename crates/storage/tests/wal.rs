@@ -8,6 +8,9 @@ use quorumline_storage::wal::{OpenError, Recovered, Wal};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
+/// The smallest segments that have spares.
+const WITH_SPARES: u64 = 64 << 10;
+
 fn open(disk: &SimDisk, segment_bytes: u64) -> Result<(Wal, Recovered), OpenError> {
     Wal::open(Arc::new(disk.clone()), segment_bytes)
 }
@@ -30,6 +33,15 @@ fn is_damaged(disk: &SimDisk) -> bool {
 
 #[test]
 fn synced_records_survive_any_crash_and_no_crash_looks_like_damage() {
+    crash_again_and_again(3_000, 900);
+}
+
+#[test]
+fn so_do_those_of_segments_with_spares() {
+    crash_again_and_again(WITH_SPARES, 6_000);
+}
+
+fn crash_again_and_again(segment_bytes: u64, record_bytes: usize) {
     for seed in 0..2_000 {
         let mut rng = ChaCha8Rng::seed_from_u64(seed);
         let mut disk = SimDisk::new();
@@ -38,7 +50,7 @@ fn synced_records_survive_any_crash_and_no_crash_looks_like_damage() {
         for _ in 0..12 {
             let fault = [Fault::Dead, Fault::Full, Fault::SyncFails][rng.random_range(0..3)];
             disk.fail_after(rng.random_range(0..40), fault);
-            match open(&disk, 3_000) {
+            match open(&disk, segment_bytes) {
                 Err(OpenError::Io(_)) => {}
                 Err(error) => panic!("seed {seed}: {error}"),
                 Ok((mut wal, Recovered { first_record, records })) => {
@@ -49,7 +61,7 @@ fn synced_records_survive_any_crash_and_no_crash_looks_like_damage() {
                         synced = wal.end();
                         keep_from = keep_from.max(synced.saturating_sub(rng.random_range(0..30)));
                         let group: Vec<Bytes> = (0..rng.random_range(1..4))
-                            .map(|_| vec![rng.random(); rng.random_range(0..900)].into())
+                            .map(|_| vec![rng.random(); rng.random_range(0..record_bytes)].into())
                             .collect();
                         written.extend_from_slice(&group);
                         if wal.trim(keep_from).and_then(|()| wal.append(&group)).is_err() {
@@ -95,6 +107,15 @@ fn a_disk_that_refuses_even_to_overwrite_only_makes_the_log_wait() {
 
 #[test]
 fn what_a_settled_log_holds_outlasts_any_run_of_refusals_failed_syncs_and_crashes() {
+    refuse_and_crash(300);
+}
+
+#[test]
+fn so_does_what_a_log_with_spares_holds() {
+    refuse_and_crash(WITH_SPARES);
+}
+
+fn refuse_and_crash(segment_bytes: u64) {
     let fail_soon = |disk: &SimDisk, rng: &mut ChaCha8Rng| {
         let fault = [Fault::Refuses, Fault::Refuses, Fault::SyncFails, Fault::Dead][rng.random_range(0..4)];
         disk.fail_after(rng.random_range(0..25) * rng.random_range(0..2), fault);
@@ -103,7 +124,7 @@ fn what_a_settled_log_holds_outlasts_any_run_of_refusals_failed_syncs_and_crashe
         let (mut rng, mut disk, mut told) = (ChaCha8Rng::seed_from_u64(seed), SimDisk::new(), Vec::new());
         for _ in 0..30 {
             fail_soon(&disk, &mut rng);
-            match open(&disk, 300) {
+            match open(&disk, segment_bytes) {
                 Ok((mut wal, Recovered { mut records, .. })) => {
                     assert!(records.starts_with(&told), "seed {seed}");
                     while let Ok(is_settled) = wal.settle() {
@@ -186,6 +207,38 @@ fn damage_to_the_last_group_after_a_power_loss_is_no_torn_tail() {
             assert!(is_damaged(&after), "group {group}, bit {bit}");
         }
     }
+}
+
+/// The power fails during the next group, or before it. So the mark of the last may be missing, and a spare may be torn.
+#[test]
+fn a_group_that_took_one_sync_outlasts_a_power_loss_and_then_the_loss_of_any_sector_or_of_the_tail() {
+    let records: Vec<Bytes> = (0..5).map(|number| vec![number; 700].into()).collect();
+    let mut repaired = 0;
+    for (steps, seed) in (0..4).flat_map(|steps| (0..16).map(move |seed| (steps, seed))) {
+        let disk = SimDisk::new();
+        let (mut wal, _) = open(&disk, WITH_SPARES).unwrap();
+        records[..4].chunks(1).for_each(|group| wal.append(group).unwrap());
+        disk.fail_after(steps, Fault::Dead);
+        wal.append(&records[4..]).unwrap_err();
+        let (after, name) = (disk.after_power_loss(seed), disk.list().unwrap().remove(0));
+        let synced = if steps == 3 { 5 } else { 4 };
+        for sector in 0..after.open(&name).unwrap().size().unwrap() / 512 {
+            let (zeroed, shortened) = (after.copy(), after.copy());
+            zeroed.open(&name).unwrap().write_at(sector * 512, &[0; 512]).unwrap();
+            shortened.open(&name).unwrap().resize(sector * 512).unwrap();
+            // A file that has lost its spares too has lost its first frame.
+            for damaged in [zeroed, shortened] {
+                match open(&damaged, WITH_SPARES) {
+                    Ok((_, recovered)) => {
+                        assert!(recovered.records.starts_with(&records[..synced]), "sector {sector}");
+                        repaired += 1;
+                    }
+                    Err(error) => assert!(matches!(error, OpenError::Damaged { .. }), "{error}"),
+                }
+            }
+        }
+    }
+    assert!(repaired > 0);
 }
 
 #[test]
@@ -276,10 +329,10 @@ fn what_is_appended_after_a_failed_sync_and_a_restart_survives_a_reboot() {
 #[test]
 fn another_version_is_refused_and_not_taken_for_damage() {
     let (disk, _) = three_segments();
-    let mut head = b"qlinewal\x03\0\0\0".to_vec();
+    let mut head = b"qlinewal\x04\0\0\0".to_vec();
     head.extend(crc32c::crc32c(&head).to_le_bytes());
     disk.open(&disk.list().unwrap()[2]).unwrap().write_at(0, &head).unwrap();
-    assert!(matches!(open(&disk, 100), Err(OpenError::UnknownVersion { version: 3, .. })));
+    assert!(matches!(open(&disk, 100), Err(OpenError::UnknownVersion { version: 4, .. })));
 }
 
 #[test]

@@ -4,16 +4,20 @@
 //! head of the segment is set to say so, and is synced too. The mark is what lets recovery tell a torn tail from
 //! damage to records that someone relied on. One sync cannot do for both, since a disk may keep the mark and tear the group.
 //!
+//! A small group costs one sync, since it is written twice: see `spare`.
+//!
 //! Invariants:
 //! - A mark never claims more than is synced.
-//! - Nobody is told of a record before a synced mark claims it.
-//! - Records are appended only where the file ends, so never over bytes whose sync may have failed.
+//! - Nobody is told of a record before a synced mark claims it, or a synced spare holds it.
+//! - Records are appended only where the file ends, or over filler that this process has synced. So they are never written
+//!   over bytes whose sync may have failed.
 //! - A segment gets its name only once its head and first group are synced.
 //! - A segment is deleted only once a synced mark says that it is not needed.
 
 mod reader;
 mod recovery;
 mod segment;
+mod spare;
 
 use std::collections::VecDeque;
 use std::io;
@@ -46,7 +50,7 @@ pub struct Wal {
     starts: VecDeque<u64>,
     /// The last of `starts`.
     newest: Option<Segment>,
-    /// The mark last synced.
+    /// The mark last written. Its `keep_from` is synced.
     mark: Mark,
     keep_from: u64,
     /// What recovery has yet to write, because the disk was full.
@@ -79,7 +83,7 @@ impl Wal {
     /// Like [`Self::append`], if the budget and the file system have room. If not, this returns false, and may be tried again.
     pub fn try_append(&mut self, records: &[Bytes]) -> io::Result<bool> {
         let budget = self.budget.clone();
-        let bytes = segment::FRAMES_OFFSET + records.iter().map(segment::frame_bytes).sum::<usize>();
+        let bytes = segment::head_bytes(self.fitted_segment_bytes()) + records.iter().map(segment::frame_bytes).sum::<usize>();
         if let Some(_payment) = budget.pay(Spender::Wal, bytes as u64)
             && self.append_unless_full(records)?
         {
@@ -137,32 +141,48 @@ impl Wal {
         self.trim(self.keep_from)
     }
 
+    fn fitted_segment_bytes(&self) -> u64 {
+        self.segment_bytes.min(self.budget.balance().room.unit)
+    }
+
     fn write_group(&mut self, records: &[Bytes]) -> io::Result<bool> {
         let start = self.end();
         let frames = segment::encode_frames(start, records);
         let mark = Mark { end: start + records.len() as u64, keep_from: self.keep_from };
-        let segment_bytes = self.segment_bytes.min(self.budget.balance().room.unit);
+        let segment_bytes = self.fitted_segment_bytes();
+        let is_short = self.budget.balance().is_short;
+        let wants_spares = !is_short && spare::fits(&frames) && segment::gets_spares(segment_bytes);
         match &mut self.newest {
-            Some(segment) if segment.size() < segment_bytes => {
-                let appended = segment.append_marked(&frames, mark);
-                if self.budget.unless_full(&self.disk, frames.len(), appended)?.is_none() {
-                    return segment.cut_off_after(0).map(|()| false);
+            Some(segment) if segment.size() < segment_bytes && (segment.has_spares() || !wants_spares) => {
+                let length = segment.length();
+                // Segments may be deleted only once the mark that gives them up is synced.
+                let filler = segment.filler_after(&frames, segment_bytes).filter(|_| mark.keep_from == self.mark.keep_from);
+                let appended = match filler {
+                    Some(filler) => segment.append_with_spare(start, &frames, if is_short { 0 } else { filler }, mark),
+                    None => segment.append_marked(&frames, mark),
+                };
+                let is_appended = self.budget.unless_full(&self.disk, frames.len(), appended)?.is_some();
+                if !is_appended {
+                    segment.cut_off_after(0)?;
+                }
+                self.bytes = (self.bytes + segment.length()).saturating_sub(length);
+                if !is_appended {
+                    return Ok(false);
                 }
             }
             newest => {
-                let created = Segment::create(&*self.disk, start, mark, &frames);
+                let created = Segment::create(&*self.disk, start, mark, &frames, segment_bytes);
                 let Some(segment) = self.budget.unless_full(&self.disk, frames.len(), created)? else {
                     return Segment::remove_draft(&*self.disk).map(|()| false);
                 };
                 self.starts.push_back(start);
-                self.bytes += segment::FRAMES_OFFSET as u64;
+                self.bytes += segment.length();
                 // The closed segment now claims records that it lacks, and so reveals the loss of the new one.
                 if let Some(mut closed) = newest.replace(segment) {
                     closed.sync_mark(mark)?;
                 }
             }
         }
-        self.bytes += frames.len() as u64;
         self.budget.set_wal_bytes(self.bytes);
         self.mark = mark;
         Ok(true)

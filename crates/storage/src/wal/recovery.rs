@@ -7,7 +7,7 @@
 //! | a draft segment                                       | a crash while starting it   | ignore it          |
 //! | segments wholly below the mark's `keep_from`          | a crash while deleting them | delete them        |
 //! | whole records beyond the mark's `end`                 | their sync may have failed  | copy them: see below |
-//! | a broken frame beyond the mark's `end`                | a torn write                | cut it off         |
+//! | a broken frame beyond the mark's `end`                | a torn write, or damage     | take its spare, or else cut it off |
 //! | a record in `keep_from..end` broken or missing        | damage                      | refuse             |
 //! | a broken head                                         | damage                      | refuse             |
 //! | a broken mark in the newest segment                   | damage, and more may hide   | refuse             |
@@ -23,7 +23,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 
-use super::segment::{self, FRAMES_OFFSET, Mark, Segment};
+use super::segment::{self, Mark, Segment};
 use super::{FAILED_EARLIER, Wal};
 use crate::budget::Budget;
 use crate::disk::{self, Disk};
@@ -135,7 +135,8 @@ impl Wal {
         let (Some(unsettled), Some(newest)) = (&mut self.unsettled, &mut self.newest) else { return Ok(()) };
         unsettled.mark_closed(self.mark)?;
         if !unsettled.frames.is_empty() {
-            match Segment::create(&*self.disk, unsettled.start, self.mark, &unsettled.frames) {
+            // It gets no spares, since the disk may be nearly full.
+            match Segment::create(&*self.disk, unsettled.start, self.mark, &unsettled.frames, 0) {
                 Ok(segment) => {
                     let old = std::mem::replace(newest, segment);
                     // If the old segment had no marked record, the new one has taken its name.
@@ -183,7 +184,7 @@ impl Wal {
 fn recover(disk: &dyn Disk, starts: &[u64]) -> Result<(Segment, Unsettled, Mark, Vec<Bytes>), OpenError> {
     let (&newest_start, closed) = starts.split_last().expect("there is a segment");
     let newest = read(disk, newest_start)?;
-    let (mark, turn) = Mark::decode_latest(&newest)
+    let (mark, _) = Mark::decode_latest(&newest)
         .filter(|(mark, _)| mark.keep_from <= mark.end && newest_start <= mark.end)
         .filter(|_| Mark::are_both_whole(&newest))
         .ok_or_else(|| damaged(newest_start, "has a broken mark".into()))?;
@@ -206,34 +207,28 @@ fn recover(disk: &dyn Disk, starts: &[u64]) -> Result<(Segment, Unsettled, Mark,
         let mut whole = segment::decode_frames(start, &bytes);
         require(start, &whole, next)?;
         whole.truncate((next - start) as usize);
-        previous = Some((start, size_with(&whole), Mark::decode_latest(&bytes).map_or(0, |(_, turn)| turn)));
+        previous = Some(Segment::resume(disk, start, &bytes, &whole)?);
         hold(start, whole);
     }
-    let whole = segment::decode_frames(newest_start, &newest);
+    let mut whole = segment::decode_frames(newest_start, &newest);
     require(newest_start, &whole, mark.end)?;
+    segment::extend_from_spares(newest_start, &newest, &mut whole);
 
     let (marked, unmarked) = whole.split_at((mark.end - newest_start) as usize);
     let frames = segment::encode_frames(mark.end, unmarked);
-    let resume =
-        |(start, size, turn)| disk.open(&segment::name(start)).map(|file| Segment::resume(file, size, turn));
-    let segment = resume((newest_start, size_with(marked), turn))?;
-    let unsettled = Unsettled { frames, start: mark.end, closed: previous.map(resume).transpose()? };
+    let segment = Segment::resume(disk, newest_start, &newest, marked)?;
+    let unsettled = Unsettled { frames, start: mark.end, closed: previous };
 
     let settled = Mark { end: mark.end + unmarked.len() as u64, ..mark };
     hold(newest_start, whole);
     Ok((segment, unsettled, settled, records))
 }
 
-/// The size of a segment that holds just these records.
-fn size_with(records: &[Bytes]) -> u64 {
-    (FRAMES_OFFSET + records.iter().map(segment::frame_bytes).sum::<usize>()) as u64
-}
-
 fn read(disk: &dyn Disk, start: u64) -> Result<Bytes, OpenError> {
     let file = segment::name(start);
     let bytes = disk.open(&file)?.read_all()?;
     match segment::decode_version(&bytes) {
-        Some(segment::FIRST_VERSION | segment::VERSION) => Ok(bytes.into()),
+        Some(segment::FIRST_VERSION..=segment::VERSION) => Ok(bytes.into()),
         Some(version) => Err(OpenError::UnknownVersion { file, version }),
         None => Err(damaged(start, "has a broken head".into())),
     }

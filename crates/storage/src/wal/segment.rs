@@ -3,10 +3,12 @@
 //! ```text
 //! head:   magic (8) | version (4) | crc32c (4)
 //! marks:  end (8) | keep_from (8) | crc32c (4)       twice, written in turn: the later one counts
+//! spares: see `spare`                                from version 3
 //! frames: length (4) | crc32c (4) | record           the sum covers the record's number too
+//! filler: bytes of 0xff                              from version 3
 //! ```
 //!
-//! The two versions have the same layout.
+//! Versions 1 and 2 have the same layout. A small segment has no room for spares, and is still written in version 2.
 
 use std::io;
 use std::sync::Arc;
@@ -14,15 +16,23 @@ use std::sync::Arc;
 use bytes::{Buf, BufMut, Bytes};
 use crc32c::{crc32c, crc32c_append};
 
+use super::spare;
 use crate::disk::{Disk, File};
 
 pub const VERSION: u32 = quorumline_version::same_at_every_version!(wal);
 pub const FIRST_VERSION: u32 = 1;
+const PLAIN_VERSION: u32 = 2;
 const MAGIC: &[u8; 8] = b"qlinewal";
 const HEAD_BYTES: usize = 16;
 const MARK_BYTES: usize = 20;
 const FRAME_HEAD_BYTES: usize = 8;
-pub const FRAMES_OFFSET: usize = HEAD_BYTES + 2 * MARK_BYTES;
+const MARKS_END: usize = HEAD_BYTES + 2 * MARK_BYTES;
+/// A segment that is closed before it has this size gets no spares.
+const SPARES_FROM_BYTES: u64 = 64 << 10;
+/// Syncing a write that leaves the file's length alone takes half the time, so small groups are written over filler.
+const FILLER_BYTES_MAX: u64 = 256 << 10;
+/// No frame begins with this, since none is so long.
+const FILLER: u8 = 0xff;
 
 /// What a segment is called until it is synced.
 const DRAFT: &str = "wal-draft";
@@ -79,8 +89,25 @@ fn without_sum(bytes: &[u8]) -> Option<&[u8]> {
     (crc32c(fields) == u32::from_le_bytes(*sum)).then_some(fields)
 }
 
-fn encode_head() -> Vec<u8> {
-    with_sum([&MAGIC[..], &VERSION.to_le_bytes()].concat())
+fn encode_head(version: u32) -> Vec<u8> {
+    with_sum([&MAGIC[..], &version.to_le_bytes()].concat())
+}
+
+fn has_spares(file: &[u8]) -> bool {
+    decode_version(file).is_some_and(|version| version > PLAIN_VERSION)
+}
+
+fn frames_offset(has_spares: bool) -> usize {
+    if has_spares { spare::END } else { MARKS_END }
+}
+
+/// The size of a segment without frames, if it is to be closed at `segment_bytes`.
+pub fn head_bytes(segment_bytes: u64) -> usize {
+    frames_offset(gets_spares(segment_bytes))
+}
+
+pub fn gets_spares(segment_bytes: u64) -> bool {
+    segment_bytes >= SPARES_FROM_BYTES
 }
 
 /// The version that a segment declares, unless its head is damaged.
@@ -108,7 +135,21 @@ pub fn encode_frames(start: u64, records: &[Bytes]) -> Vec<u8> {
 
 /// The records of a segment, up to the first frame that is not whole.
 pub fn decode_frames(start: u64, file: &Bytes) -> Vec<Bytes> {
-    let mut rest = file.slice(FRAMES_OFFSET.min(file.len())..);
+    decode_run(start, file.slice(frames_offset(has_spares(file)).min(file.len())..))
+}
+
+/// Adds the records that follow `records`, and that only a spare has whole.
+pub fn extend_from_spares(start: u64, file: &Bytes, records: &mut Vec<Bytes>) {
+    for (first, frames) in spare::decode_all(file).into_iter().filter(|_| has_spares(file)) {
+        let (group, known) = (decode_run(first, frames), first.checked_sub(start));
+        // A group that found the disk full may have been replaced by another.
+        if let Some(rest) = known.and_then(|known| group.strip_prefix(records.get(known as usize..)?)) {
+            records.extend_from_slice(rest);
+        }
+    }
+}
+
+fn decode_run(start: u64, mut rest: Bytes) -> Vec<Bytes> {
     let decode = |number| {
         let length = rest.try_get_u32_le().ok()? as usize;
         let sum = rest.try_get_u32_le().ok()?;
@@ -121,17 +162,24 @@ pub fn decode_frames(start: u64, file: &Bytes) -> Vec<Bytes> {
 #[derive(Debug)]
 pub struct Segment {
     file: Arc<dyn File>,
+    /// Where its frames end.
     size: u64,
-    /// Which mark was written last.
+    /// Where its filler ends, if it has any.
+    filled_to: u64,
+    /// Which mark was written last. A group's spare has the turn of its mark.
     turn: usize,
+    has_spares: bool,
 }
 
 impl Segment {
     /// Makes a segment durable with its first group, whole or not at all.
-    pub fn create(disk: &dyn Disk, start: u64, mark: Mark, frames: &[u8]) -> io::Result<Self> {
-        let head = encode_head();
-        let mut segment = Self::resume(disk.create(DRAFT)?, 0, 0);
-        segment.append(&[&head, &mark.encode(), &mark.encode(), frames].concat())?;
+    pub fn create(disk: &dyn Disk, start: u64, mark: Mark, frames: &[u8], segment_bytes: u64) -> io::Result<Self> {
+        let has_spares = gets_spares(segment_bytes);
+        let mut bytes = [encode_head(if has_spares { VERSION } else { PLAIN_VERSION }), mark.encode(), mark.encode()].concat();
+        bytes.resize(frames_offset(has_spares), FILLER);
+        bytes.extend_from_slice(frames);
+        let mut segment = Self { file: disk.create(DRAFT)?, size: 0, filled_to: 0, turn: 0, has_spares };
+        segment.append(&bytes)?;
         disk.rename(DRAFT, &name(start))?;
         disk.sync()?;
         Ok(segment)
@@ -143,8 +191,42 @@ impl Segment {
             .or_else(|error| if error.kind() == io::ErrorKind::NotFound { Ok(()) } else { Err(error) })
     }
 
-    pub fn resume(file: Arc<dyn File>, size: u64, turn: usize) -> Self {
-        Self { file, size, turn }
+    /// Opens the segment that has these `bytes`, to append after these of its `records`.
+    pub fn resume(disk: &dyn Disk, start: u64, bytes: &[u8], records: &[Bytes]) -> io::Result<Self> {
+        let (has_spares, turn) = (has_spares(bytes), Mark::decode_latest(bytes).map_or(0, |(_, turn)| turn));
+        let size = (frames_offset(has_spares) + records.iter().map(frame_bytes).sum::<usize>()) as u64;
+        Ok(Self { file: disk.open(&name(start))?, size, filled_to: 0, turn, has_spares })
+    }
+
+    pub fn has_spares(&self) -> bool {
+        self.has_spares
+    }
+
+    /// The file's length.
+    pub fn length(&self) -> u64 {
+        self.size.max(self.filled_to)
+    }
+
+    /// If this group can have a spare, how much filler to write after it.
+    pub fn filler_after(&self, frames: &[u8], segment_bytes: u64) -> Option<usize> {
+        let is_filled = self.size + frames.len() as u64 <= self.filled_to;
+        let bytes = if is_filled { 0 } else { FILLER_BYTES_MAX.min(segment_bytes / 16) };
+        (self.has_spares && spare::fits(frames)).then_some(bytes as usize)
+    }
+
+    /// Like [`Self::append_marked`], with one sync. The mark is written, and the next sync makes it durable.
+    pub fn append_with_spare(&mut self, start: u64, frames: &[u8], filler: usize, mark: Mark) -> io::Result<()> {
+        let end = self.size + frames.len() as u64;
+        self.file.write_at(self.size, frames)?;
+        if filler > 0 {
+            self.file.write_at(end, &vec![FILLER; filler])?;
+            self.filled_to = end + filler as u64;
+        }
+        self.file.write_at(spare::offset(self.turn ^ 1) as u64, &spare::encode(start, frames))?;
+        self.file.sync()?;
+        self.write_mark(mark)?;
+        self.size = end;
+        Ok(())
     }
 
     pub fn size(&self) -> u64 {
@@ -166,7 +248,8 @@ impl Segment {
     }
 
     /// Removes what a torn or refused write has left behind, but for so many bytes.
-    pub fn cut_off_after(&self, bytes: usize) -> io::Result<()> {
+    pub fn cut_off_after(&mut self, bytes: usize) -> io::Result<()> {
+        self.filled_to = 0;
         self.file.resize(self.size + bytes as u64)
     }
 
@@ -180,8 +263,13 @@ impl Segment {
 
     /// Overwrites the older mark, and syncs.
     pub fn sync_mark(&mut self, mark: Mark) -> io::Result<()> {
+        self.write_mark(mark)?;
+        self.file.sync()
+    }
+
+    fn write_mark(&mut self, mark: Mark) -> io::Result<()> {
         self.file.write_at(mark_offset(self.turn ^ 1) as u64, &mark.encode())?;
         self.turn ^= 1;
-        self.file.sync()
+        Ok(())
     }
 }
