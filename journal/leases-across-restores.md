@@ -21,8 +21,11 @@ The request itself has the missing number: contenders for a key nearly always ru
 | Count the lease ticks | They are a lower bound that runs about a fifth slow, which would lengthen the ordinary 30 s too. |
 | **Let the hold-back go on in stages**, each a quarter of the time so far | Uses the timers that leases have. 36 stages reach a day. A lease waits at most a quarter too long. |
 
+At first this held for plain leases too. But a script that ran `lease acquire --ttl 1h` straight after a restore, as it could with release 0.1.0, then waited for an hour.
+A plain lease is a token, whose holder is stopped by fencing. A lock promises that its holder stops by itself. So the stages apply to locks alone.
+
 What stays is a key whose old holder had a longer TTL than both the backup and the new holder know. Only a day without locks covers that.
-`a_new_history_holds_a_longer_lease_back_for_its_own_time_to_live` fails without the stages.
+`a_new_history_holds_a_longer_lock_back_for_its_own_time_to_live` fails without the stages.
 
 The price: one lease of a day, long ago, makes the default a day. So the error names the way out, `lease resume`, and `restore` takes `--hold-leases`.
 

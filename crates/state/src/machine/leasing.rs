@@ -102,7 +102,7 @@ impl Machine {
     }
 
     /// Grants no lease for this long, because holders from another history may still be acting. By default that is the
-    /// longest time to live that this log has granted, and at least [`LEASE_HOLD_BACK_MS_MIN`]. A longer lease then
+    /// longest time to live that this log has granted, and at least [`LEASE_HOLD_BACK_MS_MIN`]. A longer lock then
     /// waits for its own time to live, since its program may have come into use after the backup.
     pub fn hold_back_leases(&mut self, chosen_ms: Option<u64>) {
         let ms = chosen_ms.unwrap_or_else(|| self.leases.longest_ttl_ms().max(LEASE_HOLD_BACK_MS_MIN));
@@ -112,13 +112,13 @@ impl Machine {
     pub(super) fn judge_acquire<L: Ledger>(
         &self,
         key: &[u8],
-        ttl_ms: u64,
+        lock_ttl_ms: Option<u64>,
         ledger: &mut L,
     ) -> Result<Option<Outcome>, L::Error> {
         let position = ledger.latest(key)?.map_or(0, |latest| latest.position);
         Ok(if position != 0 || self.leases.is_reserved(key) {
             Some(Outcome::ConditionFailed { current: [position].into() })
-        } else if let Some(total_ms) = self.leases.held_back_ms(ttl_ms) {
+        } else if let Some(total_ms) = self.leases.held_back_ms(lock_ttl_ms.unwrap_or(crate::limits::LEASE_TTL_MS_MIN)) {
             Some(Outcome::HeldBack { total_ms })
         } else {
             (!self.leases.has_room(1, key.len(), &self.limits)).then_some(Outcome::TableFull)

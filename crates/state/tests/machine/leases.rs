@@ -257,7 +257,7 @@ fn a_batch_that_updates_a_lease_and_then_revokes_it_needs_quota_for_the_reservat
 
 /// The old cluster may have granted the same program a lease that the backup knows nothing of.
 #[test]
-fn a_new_history_holds_a_longer_lease_back_for_its_own_time_to_live() {
+fn a_new_history_holds_a_longer_lock_back_for_its_own_time_to_live() {
     let acquire = |log: &Log, ttl_ms| {
         log.clone()
             .ask("root", Operation::Acquire { key: bytes("job"), value: bytes(""), ttl_ms, guarded: true })
