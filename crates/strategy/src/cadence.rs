@@ -1,5 +1,7 @@
 //! When to send. All peers are sent to together: news at most once in each slot spacing, and a heartbeat
 //! when there has been none for a while.
+//!
+//! Spacing saves work only if much is under way. While little is, as in one room, news leaves at once.
 
 use std::time::Duration;
 
@@ -11,8 +13,34 @@ const HEARTBEAT: Duration = Duration::from_millis(8);
 /// Heartbeats stay fast for this long after the last work, so that sparse appends are watched too.
 const LINGER: Duration = Duration::from_millis(1500);
 
+/// Between sparse appends only the first proposer needs watching. So once there has been no work for this long, the others
+/// slow down to the second interval.
+const WATCHED_LINGER: Duration = Duration::from_millis(50);
+const UNWATCHED_HEARTBEAT: Duration = Duration::from_millis(100);
+
+/// While fewer slots than this are open, and fewer of our batches wait for one, commands leave at once. So do votes, up to
+/// twice as many. Decisions then clock the sends, and what arrives meanwhile makes the next batch.
+const PROMPT_SLOTS: u64 = 2;
+/// A vote may leave this many times sooner than other news. Openings come once in a spacing, so our sends then fall in step
+/// with our votes, and are hardly more.
+const VOTE_HASTE: u32 = 2;
 /// News is spaced this many times closer during a handover.
 const HANDOVER_HASTE: u32 = 4;
+
+/// What decides whether news can wait.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Backlog {
+    /// The undecided slots before the tip.
+    pub open_slots: u64,
+    /// Commands wait for our lane, and it has room.
+    pub has_commands: bool,
+    /// The batches of our lane that nobody has applied.
+    pub own_batches: u64,
+    /// We have a slot to open.
+    pub has_opening: bool,
+    /// How many votes our disk has synced.
+    pub votes: Option<u64>,
+}
 
 #[derive(Debug, Default)]
 pub(crate) struct Cadence {
@@ -25,7 +53,13 @@ pub(crate) struct Cadence {
     promised: Duration,
     next_tick: Duration,
     is_first_proposer: bool,
+    suspects_first: bool,
     hastens_until: Duration,
+    /// So little is under way that the news leaves at once.
+    is_prompt: bool,
+    /// Our synced votes, and how many of them we have sent.
+    votes: Option<u64>,
+    sent_votes: Option<u64>,
 }
 
 impl Cadence {
@@ -48,6 +82,22 @@ impl Cadence {
         self.hastens_until = situation.now + situation.pace.floor;
     }
 
+    /// Says what is under way, before each [`Self::take_turn`].
+    pub fn note_backlog(&mut self, Backlog { open_slots, has_commands, own_batches, has_opening, votes }: Backlog) {
+        self.votes = votes;
+        let lane_is_clear = has_opening || has_commands && own_batches < PROMPT_SLOTS;
+        self.is_prompt = lane_is_clear && open_slots < PROMPT_SLOTS || self.has_vote() && open_slots < 2 * PROMPT_SLOTS;
+    }
+
+    /// The first proposer is suspected, and its peers must hear that soon if they are to replace it before the next append.
+    pub fn note_suspicion(&mut self, suspects_first: bool) {
+        self.suspects_first = suspects_first;
+    }
+
+    fn has_vote(&self) -> bool {
+        self.votes != self.sent_votes
+    }
+
     pub fn next_tick(&self) -> Duration {
         self.next_tick
     }
@@ -61,13 +111,21 @@ impl Cadence {
     pub fn take_turn(&mut self, situation: &Situation, has_news: bool) -> bool {
         let now = situation.now;
         let is_busy = self.worked_at.is_some_and(|at| now < at + LINGER);
+        let is_watched =
+            self.is_first_proposer || self.suspects_first || self.worked_at.is_some_and(|at| now < at + WATCHED_LINGER);
         let interval = if is_busy {
-            (situation.pace.floor / 32).clamp(HEARTBEAT, IDLE_HEARTBEAT / 2)
+            (situation.pace.floor / 32).clamp(if is_watched { HEARTBEAT } else { UNWATCHED_HEARTBEAT }, IDLE_HEARTBEAT / 2)
         } else {
             IDLE_HEARTBEAT
         };
         let beat_at = self.sent_at.map_or(now, |at| at + interval.min(self.promised));
-        let spacing = situation.spacing / if now < self.hastens_until { HANDOVER_HASTE } else { 1 };
+        let spacing = match () {
+            _ if self.is_prompt => Duration::ZERO,
+            _ if now < self.hastens_until => situation.spacing / HANDOVER_HASTE,
+            // The first proposer's own vote would only hurry its next opening.
+            _ if self.has_vote() && !self.is_first_proposer => situation.spacing / VOTE_HASTE,
+            _ => situation.spacing,
+        };
         let due = if has_news { beat_at.min(self.flushed_at + spacing) } else { beat_at };
         if now < due {
             self.next_tick = due;
@@ -76,6 +134,7 @@ impl Cadence {
         if has_news {
             self.flushed_at = now;
         }
+        self.sent_votes = self.votes;
         (self.sent_at, self.promised, self.next_tick) = (Some(now), interval, now + interval);
         true
     }

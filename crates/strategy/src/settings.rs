@@ -20,7 +20,7 @@ pub enum Mode {
 pub struct Settings {
     /// Who proposes first.
     pub mode: Mode,
-    /// The least time between two batches, slots or votes of one replica. Less costs CPU.
+    /// The least time between two batches, slots or votes of one replica, while several slots are open. Less costs CPU.
     pub slot_spacing: Duration,
     /// The least silence from the first proposer before we hedge. Jitter lengthens it.
     pub hedging_delay: Duration,

@@ -7,7 +7,7 @@ use quorumline_agreement::limits::FLUSH_BYTES_MAX;
 use quorumline_agreement::{Agreement, EraId, Heard, Malformed, MemberId, Moves, Prefix, Run};
 use quorumline_flow::{Allowance, Class, Room};
 
-use crate::cadence::Cadence;
+use crate::cadence::{Backlog, Cadence};
 use crate::catch_up;
 use crate::lanes::{Arrivals, Fetcher, Parcel, Spread, Supplies};
 use crate::message::{Heartbeat, Message, RelayOrder, Stamp};
@@ -294,6 +294,15 @@ impl Strategy {
         }
         let extends_lane = (moves.has_queued_commands() || opening.is_some()) && self.lane_has_room(moves);
         let has_news = extends_lane || moves.has_news();
+        self.cadence.note_backlog(Backlog {
+            open_slots: moves.tip().undecided.len() as u64,
+            has_commands: extends_lane,
+            own_batches: self.unapplied_batches(moves),
+            has_opening: extends_lane && opening.is_some(),
+            votes: moves.synced_votes(),
+        });
+        let first = moves.tip().era.first().and_then(|first| self.peers.get(first.member));
+        self.cadence.note_suspicion(first.is_some_and(|first| first.is_suspected()));
         let sends = self.cadence.take_turn(&self.situation, has_news);
         if sends && extends_lane {
             let covered = opening.is_some().then(|| moves.tip().covered.clone());
@@ -344,9 +353,12 @@ impl Strategy {
     }
 
     fn lane_has_room(&self, agreement: &Agreement) -> bool {
+        agreement.lane_has_room() && (!self.is_cut_off() || self.unapplied_batches(agreement) < CUT_OFF_BATCHES_MAX)
+    }
+
+    fn unapplied_batches(&self, agreement: &Agreement) -> u64 {
         let Prefix { run, count } = agreement.own_lane();
-        let unapplied = count.saturating_sub(agreement.lanes().applied_somewhere().count(run));
-        agreement.lane_has_room() && (!self.is_cut_off() || unapplied < CUT_OFF_BATCHES_MAX)
+        count.saturating_sub(agreement.lanes().applied_somewhere().count(run))
     }
 
     /// A sudden leap in delay is a short silence for us, and then as long again for the peers' word that they hear us.

@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use super::{Scene, ms};
-use crate::cadence::Cadence;
+use crate::cadence::{Backlog, Cadence};
 use crate::meters::Meters;
 use crate::peers::Pace;
 use crate::situation::Situation;
@@ -19,6 +19,7 @@ fn turns(cadence: &mut Cadence, time: Range<u64>, has_news: bool) -> Vec<u64> {
 #[test]
 fn heartbeats_are_quick_from_the_first_work_until_a_while_after_the_last() {
     let mut cadence = Cadence::default();
+    cadence.note_first_proposer(true);
     assert_eq!(turns(&mut cadence, 1000..2100, false), [1000, 1500, 2000]);
     assert_eq!((cadence.next_tick(), cadence.promised()), (ms(2500), ms(500)));
     cadence.note_work(ms(2100));
@@ -82,4 +83,33 @@ fn a_burst_of_demand_is_forgotten_in_the_first_measurement_after_it() {
         meters.measurements(ms(now), &Default::default(), &Default::default()).commands_per_s
     });
     assert_eq!(rates, [20_000, 20]);
+}
+
+#[test]
+fn news_leaves_at_once_only_while_little_is_under_way() {
+    let sends = |backlog: Backlog| {
+        let mut cadence = Cadence::default();
+        assert_eq!(turns(&mut cadence, 1000..1001, true), [1000]);
+        cadence.note_backlog(backlog);
+        turns(&mut cadence, 1001..1005, true)[0] - 1000
+    };
+    let commands = Backlog { has_commands: true, open_slots: 1, own_batches: 1, ..Backlog::default() };
+    assert_eq!(sends(commands), 1);
+    assert_eq!([Backlog { open_slots: 2, ..commands }, Backlog { own_batches: 2, ..commands }].map(sends), [4, 4]);
+    assert_eq!(sends(Backlog { own_batches: 9, has_opening: true, ..commands }), 1);
+    let vote = |open_slots| Backlog { votes: Some(1), open_slots, ..Backlog::default() };
+    assert_eq!([vote(3), vote(4), Backlog::default()].map(sends), [1, 2, 4]);
+}
+
+#[test]
+fn between_appends_only_the_first_proposer_and_whoever_suspects_it_beat_quickly() {
+    let interval = |is_first, suspects_first| {
+        let mut cadence = Cadence::default();
+        cadence.note_first_proposer(is_first);
+        cadence.note_suspicion(suspects_first);
+        cadence.note_work(ms(1000));
+        [1000, 1200].map(|now| cadence.take_turn(&at(now), false).then(|| cadence.promised()).unwrap())
+    };
+    assert_eq!([interval(true, false), interval(false, true)], [[ms(8); 2]; 2]);
+    assert_eq!(interval(false, false), [ms(8), ms(100)]);
 }
