@@ -15,6 +15,7 @@ An entry is true as of its writing; [docs](../docs) describes the present.
 - [Slow links](slow-links.md): lanes and votes go around them.
 - [Hedging order](hedging-order.md): computing who goes first.
 - [Slot spacing](slot-spacing.md): how often to open a slot.
+- [Sends that decisions clock](self-clocked-sends.md): why one room needs no spacing.
 - [Client failover](client-failover.md): noticing a lost replica before an answer is late.
 - [Client timers](client-timers.md): a deadline for each call that no minority can put off.
 - [Packet loss](packet-loss.md): a sliding-window code, so that loss costs no round trip.
@@ -76,6 +77,8 @@ An entry is true as of its writing; [docs](../docs) describes the present.
 
 - [The engine](engine.md): threads, queues and stopping.
 - [The server's modules](module-order.md): one direction, checked by a lint.
+- [Who takes a turn](who-takes-a-turn.md): fewer wake-ups, in one room and across regions.
+- [One sync for a small group](one-sync.md): a second copy in place of a second sync.
 - [The write-ahead log](write-ahead-log.md): telling a torn tail from damage.
 - [The store](store-layout.md): one log, thinned, with an index of positions.
 - [Catch-up](catch-up.md): returning without a snapshot.

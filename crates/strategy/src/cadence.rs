@@ -83,10 +83,14 @@ impl Cadence {
     }
 
     /// Says what is under way, before each [`Self::take_turn`].
-    pub fn note_backlog(&mut self, Backlog { open_slots, has_commands, own_batches, has_opening, votes }: Backlog) {
+    pub fn note_backlog(
+        &mut self,
+        Backlog { open_slots, has_commands, own_batches, has_opening, votes }: Backlog,
+    ) {
         self.votes = votes;
         let lane_is_clear = has_opening || has_commands && own_batches < PROMPT_SLOTS;
-        self.is_prompt = lane_is_clear && open_slots < PROMPT_SLOTS || self.has_vote() && open_slots < 2 * PROMPT_SLOTS;
+        self.is_prompt =
+            lane_is_clear && open_slots < PROMPT_SLOTS || self.has_vote() && open_slots < 2 * PROMPT_SLOTS;
     }
 
     /// The first proposer is suspected, and its peers must hear that soon if they are to replace it before the next append.
@@ -111,10 +115,12 @@ impl Cadence {
     pub fn take_turn(&mut self, situation: &Situation, has_news: bool) -> bool {
         let now = situation.now;
         let is_busy = self.worked_at.is_some_and(|at| now < at + LINGER);
-        let is_watched =
-            self.is_first_proposer || self.suspects_first || self.worked_at.is_some_and(|at| now < at + WATCHED_LINGER);
+        let is_watched = self.is_first_proposer
+            || self.suspects_first
+            || self.worked_at.is_some_and(|at| now < at + WATCHED_LINGER);
         let interval = if is_busy {
-            (situation.pace.floor / 32).clamp(if is_watched { HEARTBEAT } else { UNWATCHED_HEARTBEAT }, IDLE_HEARTBEAT / 2)
+            (situation.pace.floor / 32)
+                .clamp(if is_watched { HEARTBEAT } else { UNWATCHED_HEARTBEAT }, IDLE_HEARTBEAT / 2)
         } else {
             IDLE_HEARTBEAT
         };

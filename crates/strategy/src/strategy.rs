@@ -353,7 +353,8 @@ impl Strategy {
     }
 
     fn lane_has_room(&self, agreement: &Agreement) -> bool {
-        agreement.lane_has_room() && (!self.is_cut_off() || self.unapplied_batches(agreement) < CUT_OFF_BATCHES_MAX)
+        agreement.lane_has_room()
+            && (!self.is_cut_off() || self.unapplied_batches(agreement) < CUT_OFF_BATCHES_MAX)
     }
 
     fn unapplied_batches(&self, agreement: &Agreement) -> u64 {

@@ -102,16 +102,20 @@ impl Transport {
     /// They may be lost or reordered, but never cut short or repeated. They are dropped if there is no
     /// connection to the peer, or if they are longer than it takes.
     pub fn send(&self, to: PeerId, datagrams: Vec<Bytes>) {
-        if let Some(link) = self.node.upgrade().and_then(|node| node.link(to)) {
-            link.enqueue(datagrams);
+        if let Some(node) = self.node.upgrade()
+            && let Some(link) = node.link(to)
+        {
+            link.send(&node, datagrams);
         }
     }
 
     /// Sends datagrams through the tunnel to a peer, which is a connection whose packets come out as [`Event::Encrypted`].
     /// The first call begins its handshake, and the datagrams are lost until that has ended.
     pub fn encrypt(&self, to: PeerId, datagrams: Vec<Bytes>) {
-        if let Some(tunnel) = self.node.upgrade().and_then(|node| node.tunnel(to)) {
-            tunnel.enqueue(datagrams);
+        if let Some(node) = self.node.upgrade()
+            && let Some(tunnel) = node.tunnel(to)
+        {
+            tunnel.send(&node, datagrams);
         }
     }
 

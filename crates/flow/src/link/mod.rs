@@ -76,6 +76,9 @@ const ROUND_TRIPS_MAX: usize = 8;
 const TRICKLE_AFTER: Duration = Duration::from_secs(1);
 const TRICKLE_SPACING: Duration = Duration::from_millis(50);
 
+/// On a busy link the next message follows within this, so a repair or a report that falls due sooner leaves with it.
+const RIDE_WAIT: Duration = Duration::from_millis(5);
+
 /// A link's state, and its totals since it was made.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct LinkStats {
@@ -354,12 +357,16 @@ impl Link {
             && loss.is_some()
             && self.scheduler.lack().is_none()
             && budget.of(Tier::Extra).min(uplink.of(Tier::Spare)) > 0;
-        payloads.extend(self.sender.poll_repair(now, loss.unwrap_or(0.0), has_room));
+        let is_leaving = !messages.is_empty() || now >= self.transmitted_at + RIDE_WAIT;
+        payloads.extend(
+            is_leaving.then(|| self.sender.poll_repair(now, loss.unwrap_or(0.0), has_room)).flatten(),
+        );
         payloads.extend(self.sender.poll_withdrawn());
         self.transmitted_at = if messages.is_empty() { self.transmitted_at } else { now };
         self.unanswered_since = self.unanswered_since.or((!messages.is_empty()).then_some(now));
         resent.append(&mut payloads);
-        let report = self.receiver.poll_report(now, grant, REPORT_SHARE * self.capacity_bytes_per_s());
+        let report_bytes_per_s = REPORT_SHARE * self.capacity_bytes_per_s();
+        let report = is_leaving.then(|| self.receiver.poll_report(now, grant, report_bytes_per_s)).flatten();
         self.pacer.handle_sent(now, resent.iter().chain(&report).map(|payload| packet_bytes(payload)).sum());
         let mut payloads = self.scheduler.pace(now, resent, self.capacity_bytes_per_s());
         // Last, since only the last packet of a batch that the kernel takes in one call may be short.
@@ -404,14 +411,15 @@ impl Link {
             let uplink = uplink.map_or(Duration::ZERO, |uplink| uplink.room_at(tier));
             self.pacer.room_at(tier).max(uplink).max(self.scheduler.next_release().unwrap_or_default())
         };
+        let or_with_next_message = |due: Duration| due.max(self.transmitted_at + RIDE_WAIT);
         let pull = self.scheduler.lack().map(room_at);
         let resend = (self.sender.sent.lost_bytes() > 0).then(|| room_at(Tier::Needed));
         let due = [
             pull,
             resend,
             self.scheduler.next_release(),
-            self.sender.next_repair(),
-            self.receiver.next_report(),
+            self.sender.next_repair().map(or_with_next_message),
+            self.receiver.next_report().map(or_with_next_message),
         ];
         due.into_iter().flatten().min().filter(|_| self.is_connected())
     }

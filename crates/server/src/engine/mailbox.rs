@@ -77,8 +77,9 @@ struct Contents {
 
 impl Mailbox {
     /// News of a connection is never dropped. A handshake or a search for the path's packet size comes before each.
+    /// It wakes nobody.
     pub fn post_event(&self, peer: MemberId, event: Event) -> Result<(), Busy> {
-        self.post(|contents| {
+        self.post_quietly(|contents| {
             if let Event::Datagrams { datagrams, .. }
             | Event::Encrypted(datagrams)
             | Event::Decrypted(datagrams) = &event
@@ -124,8 +125,9 @@ impl Mailbox {
         });
     }
 
+    /// It wakes nobody.
     pub fn post_synced(&self, records_end: u64) {
-        self.post(|contents| contents.inputs.synced = Some(records_end));
+        self.post_quietly(|contents| contents.inputs.synced = Some(records_end));
     }
 
     pub fn post_stored(&self, store: store::Status) {
@@ -147,19 +149,30 @@ impl Mailbox {
     }
 
     fn post<T>(&self, put: impl FnOnce(&mut Contents) -> T) -> T {
-        let mut contents = self.contents.lock();
-        let result = put(&mut contents);
-        contents.has_news = true;
-        drop(contents);
+        let result = self.post_quietly(|contents| {
+            contents.has_news = true;
+            put(contents)
+        });
         self.posted.notify_one();
         result
     }
 
-    /// Waits for news or for the deadline, and takes whatever has come.
-    pub fn take(&self, deadline: Instant) -> Inputs {
+    fn post_quietly<T>(&self, put: impl FnOnce(&mut Contents) -> T) -> T {
+        put(&mut self.contents.lock())
+    }
+
+    /// Waits for news or for the deadline. It sleeps on a condition variable, since the runtime's timers have a grain of a millisecond.
+    pub fn wait(&self, deadline: Instant) {
         let mut contents = self.contents.lock();
         self.posted.wait_while_until(&mut contents, |contents| !contents.has_news, deadline);
-        std::mem::take(&mut *contents).inputs
+        contents.has_news = false;
+    }
+
+    /// Takes whatever has come.
+    pub fn take(&self) -> Inputs {
+        let contents = &mut *self.contents.lock();
+        (contents.datagram_bytes, contents.call_bytes) = (0, 0);
+        std::mem::take(&mut contents.inputs)
     }
 }
 
@@ -185,7 +198,7 @@ mod tests {
         assert_eq!(post(), (true, true));
         assert_eq!(post(), (false, false));
         assert_eq!(mailbox.post_event(MemberId(1), Event::Disconnected), Ok(()));
-        assert_eq!(mailbox.take(Instant::now()).calls.len(), 1);
+        assert_eq!(mailbox.take().calls.len(), 1);
         assert_eq!(post(), (true, true));
     }
 }

@@ -26,6 +26,7 @@ mod replica_loop;
 mod shared;
 mod status;
 mod transfer;
+mod turns;
 mod wal_reader;
 mod wal_writer;
 
@@ -44,7 +45,7 @@ use quorumline_replica::consensus::{
 use quorumline_replica::{Anchor, Pulse, Reply, stored_checkpoint};
 use quorumline_storage::store::Store;
 use quorumline_storage::wal::Wal;
-use quorumline_transport::{Credentials, LinkStats, Transport};
+use quorumline_transport::{Credentials, Event, LinkStats, Transport};
 use tokio::sync::oneshot;
 use tokio_util::sync::CancellationToken;
 
@@ -65,6 +66,7 @@ use progress::Transfers;
 pub use progress::{Phase, Progress};
 use replica_loop::ReplicaLoop;
 use shared::{Replica, Shared};
+use turns::Turns;
 
 /// What the services see of the engine. No call waits for the replica loop.
 #[derive(Clone)]
@@ -204,12 +206,8 @@ impl Engine {
         report_findings(&mut replica, &folder, &store, &mut anchor, whole_under)?;
 
         let (mailbox, metrics) = (Arc::new(Mailbox::default()), Metrics::default());
-        let (inbox, dropped) = (mailbox.clone(), metrics.bursts_dropped.clone());
-        let deliver = move |peer, event| {
-            if inbox.post_event(MemberId(peer), event).is_err() {
-                dropped.inc();
-            }
-        };
+        let turns = Arc::new(Turns::new(mailbox.clone()));
+        let deliver = deliverer(mailbox.clone(), turns.clone(), &metrics);
         let address = config.peer_listen_address()?;
         let transport = Transport::start(address, &credentials, deliver).map_err(cannot_open_peer_port)?;
         folder.take_over(config, &anchor)?;
@@ -220,6 +218,7 @@ impl Engine {
             certificates: InUse::default(),
             epoch,
             mailbox,
+            turns,
             store,
             anchor: Mutex::new(anchor),
             disk_calls: DiskCalls::default(),
@@ -263,7 +262,7 @@ impl Engine {
         let (shared, routes) = (self.shared.clone(), config.routes.clone());
         let replica_loop =
             ReplicaLoop { shared, routes, writes, reads, jobs, backfills, marks, dialled: Vec::new() };
-        self.spawn("replica", move |_| replica_loop.run());
+        self.spawn("replica", move |shared| shared.turns.run(shared, replica_loop));
         let reader = wal.reader();
         self.spawn("wal-reader", move |shared| wal_reader::run(shared, &reader, &to_read));
         self.spawn("wal", move |shared| wal_writer::run(shared, wal, &to_write));
@@ -316,6 +315,19 @@ impl Engine {
         self.shared.halt.take_failure().map_or(Ok(()), Err)?;
         let slot = self.shared.store.checkpoint()?;
         Ok(self.shared.update_anchor(|anchor| anchor.handle_stored(slot, false))?)
+    }
+}
+
+/// What the transport calls with each event.
+fn deliverer(inbox: Arc<Mailbox>, turns: Arc<Turns>, metrics: &Metrics) -> impl Fn(u32, Event) + use<> {
+    let dropped = metrics.bursts_dropped.clone();
+    move |peer, event| {
+        // The transport may hold its locks while it tells of anything else.
+        let is_datagrams = matches!(event, Event::Datagrams { .. });
+        if inbox.post_event(MemberId(peer), event).is_err() {
+            dropped.inc();
+        }
+        if is_datagrams { turns.take_or_wake() } else { inbox.wake() }
     }
 }
 

@@ -1,13 +1,12 @@
-//! The thread that takes the [`Replica`](quorumline_replica::Replica)'s turns: every input, a tick, every output.
+//! One turn of the [`Replica`](quorumline_replica::Replica): every input, a tick, every output.
 //!
-//! It touches no disk and no socket, and sleeps on a condition variable and not on the runtime's timer
-//! wheel, whose millisecond grain is half the spacing of slots.
+//! It waits for no disk and no socket.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::mpsc::Sender;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use quorumline_replica::consensus::{Member, MemberId, Read, Write};
@@ -32,29 +31,36 @@ pub struct ReplicaLoop {
     pub dialled: Vec<Member>,
 }
 
-impl ReplicaLoop {
-    pub fn run(mut self) -> Result<(), Failure> {
-        let (shared, mut inputs) = (self.shared.clone(), Inputs::default());
-        while !shared.halt.is_raised() {
-            let mut replica = shared.replica.lock();
-            let now = shared.now();
-            self.handle_inputs(&mut replica, now, inputs);
-            replica.tick(now);
-            check_history(&replica)?;
-            self.poll_outputs(&mut replica, now);
-            let (status, next_turn) = (replica.status().clone(), replica.next_tick());
-            shared.answer(replica);
+/// What a turn tells whoever plans the next.
+pub struct Turn {
+    pub took: Duration,
+    /// When the next is due, if nothing comes in before.
+    pub next: Instant,
+    /// To a majority, while we hear one.
+    pub round_trip: Option<Duration>,
+}
 
-            let previous = std::mem::replace(&mut *shared.status.lock(), status.clone());
-            if !Arc::ptr_eq(&previous, &status) {
-                shared.metrics.bursts_dropped.inc_by(status.messages_dropped - previous.messages_dropped);
-                status::log_changes(&previous, &status);
-                shared.transport.check_welcome(status.members.list.len())?;
-            }
-            shared.metrics.turn_seconds.observe((shared.now() - now).as_secs_f64());
-            inputs = shared.mailbox.take(shared.epoch + next_turn);
+impl ReplicaLoop {
+    pub fn take_turn(&mut self, inputs: Inputs) -> Result<Turn, Failure> {
+        let shared = self.shared.clone();
+        let mut replica = shared.replica.lock();
+        let now = shared.now();
+        self.handle_inputs(&mut replica, now, inputs);
+        replica.tick(now);
+        check_history(&replica)?;
+        self.poll_outputs(&mut replica, now);
+        let (status, next_turn) = (replica.status().clone(), replica.next_tick());
+        shared.answer(replica);
+
+        let previous = std::mem::replace(&mut *shared.status.lock(), status.clone());
+        if !Arc::ptr_eq(&previous, &status) {
+            shared.metrics.bursts_dropped.inc_by(status.messages_dropped - previous.messages_dropped);
+            status::log_changes(&previous, &status);
+            shared.transport.check_welcome(status.members.list.len())?;
         }
-        Ok(())
+        let took = shared.now() - now;
+        shared.metrics.turn_seconds.observe(took.as_secs_f64());
+        Ok(Turn { took, next: shared.epoch + next_turn, round_trip: status.consensus.floor })
     }
 
     fn handle_inputs(&self, replica: &mut Replica, now: Duration, inputs: Inputs) {

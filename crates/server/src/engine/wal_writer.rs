@@ -46,8 +46,9 @@ pub fn run(shared: &Shared, mut wal: Wal, writes: &Receiver<Write>) -> Result<()
             }
         }
         shared.update_anchor(|anchor| anchor.handle_synced(end))?;
-        shared.mailbox.post_synced(end);
         shared.metrics.wal_sync_seconds.observe(started.elapsed().as_secs_f64());
+        shared.mailbox.post_synced(end);
+        shared.turns.take_or_wake();
         shared.disk_calls.watch(|| wal.trim(keep_from))?;
     }
 }

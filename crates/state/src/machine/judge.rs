@@ -32,7 +32,9 @@ impl Machine {
         }
         let refusal = match (self.judge_without_keys(&rights, request, rules), &request.operation) {
             (None, Operation::Append(batch)) => judge_conditions(batch, ledger)?,
-            (None, Operation::Acquire { key, ttl_ms, guarded, .. }) => self.judge_acquire(key, guarded.then_some(*ttl_ms), ledger)?,
+            (None, Operation::Acquire { key, ttl_ms, guarded, .. }) => {
+                self.judge_acquire(key, guarded.then_some(*ttl_ms), ledger)?
+            }
             (refusal, _) => refusal,
         };
         match refusal {

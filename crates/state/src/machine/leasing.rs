@@ -118,7 +118,9 @@ impl Machine {
         let position = ledger.latest(key)?.map_or(0, |latest| latest.position);
         Ok(if position != 0 || self.leases.is_reserved(key) {
             Some(Outcome::ConditionFailed { current: [position].into() })
-        } else if let Some(total_ms) = self.leases.held_back_ms(lock_ttl_ms.unwrap_or(crate::limits::LEASE_TTL_MS_MIN)) {
+        } else if let Some(total_ms) =
+            self.leases.held_back_ms(lock_ttl_ms.unwrap_or(crate::limits::LEASE_TTL_MS_MIN))
+        {
             Some(Outcome::HeldBack { total_ms })
         } else {
             (!self.leases.has_room(1, key.len(), &self.limits)).then_some(Outcome::TableFull)

@@ -83,7 +83,8 @@ impl Wal {
     /// Like [`Self::append`], if the budget and the file system have room. If not, this returns false, and may be tried again.
     pub fn try_append(&mut self, records: &[Bytes]) -> io::Result<bool> {
         let budget = self.budget.clone();
-        let bytes = segment::head_bytes(self.fitted_segment_bytes()) + records.iter().map(segment::frame_bytes).sum::<usize>();
+        let bytes = segment::head_bytes(self.fitted_segment_bytes())
+            + records.iter().map(segment::frame_bytes).sum::<usize>();
         if let Some(_payment) = budget.pay(Spender::Wal, bytes as u64)
             && self.append_unless_full(records)?
         {
@@ -156,9 +157,13 @@ impl Wal {
             Some(segment) if segment.size() < segment_bytes && (segment.has_spares() || !wants_spares) => {
                 let length = segment.length();
                 // Segments may be deleted only once the mark that gives them up is synced.
-                let filler = segment.filler_after(&frames, segment_bytes).filter(|_| mark.keep_from == self.mark.keep_from);
+                let filler = segment
+                    .filler_after(&frames, segment_bytes)
+                    .filter(|_| mark.keep_from == self.mark.keep_from);
                 let appended = match filler {
-                    Some(filler) => segment.append_with_spare(start, &frames, if is_short { 0 } else { filler }, mark),
+                    Some(filler) => {
+                        segment.append_with_spare(start, &frames, if is_short { 0 } else { filler }, mark)
+                    }
                     None => segment.append_marked(&frames, mark),
                 };
                 let is_appended = self.budget.unless_full(&self.disk, frames.len(), appended)?.is_some();

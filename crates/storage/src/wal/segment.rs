@@ -173,9 +173,17 @@ pub struct Segment {
 
 impl Segment {
     /// Makes a segment durable with its first group, whole or not at all.
-    pub fn create(disk: &dyn Disk, start: u64, mark: Mark, frames: &[u8], segment_bytes: u64) -> io::Result<Self> {
+    pub fn create(
+        disk: &dyn Disk,
+        start: u64,
+        mark: Mark,
+        frames: &[u8],
+        segment_bytes: u64,
+    ) -> io::Result<Self> {
         let has_spares = gets_spares(segment_bytes);
-        let mut bytes = [encode_head(if has_spares { VERSION } else { PLAIN_VERSION }), mark.encode(), mark.encode()].concat();
+        let mut bytes =
+            [encode_head(if has_spares { VERSION } else { PLAIN_VERSION }), mark.encode(), mark.encode()]
+                .concat();
         bytes.resize(frames_offset(has_spares), FILLER);
         bytes.extend_from_slice(frames);
         let mut segment = Self { file: disk.create(DRAFT)?, size: 0, filled_to: 0, turn: 0, has_spares };
@@ -215,7 +223,13 @@ impl Segment {
     }
 
     /// Like [`Self::append_marked`], with one sync. The mark is written, and the next sync makes it durable.
-    pub fn append_with_spare(&mut self, start: u64, frames: &[u8], filler: usize, mark: Mark) -> io::Result<()> {
+    pub fn append_with_spare(
+        &mut self,
+        start: u64,
+        frames: &[u8],
+        filler: usize,
+        mark: Mark,
+    ) -> io::Result<()> {
         let end = self.size + frames.len() as u64;
         self.file.write_at(self.size, frames)?;
         if filler > 0 {

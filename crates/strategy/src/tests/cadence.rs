@@ -95,7 +95,10 @@ fn news_leaves_at_once_only_while_little_is_under_way() {
     };
     let commands = Backlog { has_commands: true, open_slots: 1, own_batches: 1, ..Backlog::default() };
     assert_eq!(sends(commands), 1);
-    assert_eq!([Backlog { open_slots: 2, ..commands }, Backlog { own_batches: 2, ..commands }].map(sends), [4, 4]);
+    assert_eq!(
+        [Backlog { open_slots: 2, ..commands }, Backlog { own_batches: 2, ..commands }].map(sends),
+        [4, 4]
+    );
     assert_eq!(sends(Backlog { own_batches: 9, has_opening: true, ..commands }), 1);
     let vote = |open_slots| Backlog { votes: Some(1), open_slots, ..Backlog::default() };
     assert_eq!([vote(3), vote(4), Backlog::default()].map(sends), [1, 2, 4]);

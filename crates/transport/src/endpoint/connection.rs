@@ -3,19 +3,21 @@
 use std::any::Any;
 use std::future::poll_fn;
 use std::net::SocketAddr;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use quinn_proto::{ConnectionError, ConnectionStats, Dir, SendDatagramError, StreamId, VarInt};
 
+use super::socket::Socket;
 use super::state::{Machine, Shared, State, Wait};
 
 /// Dropping the last clone, and the last of its streams, closes the connection.
 #[derive(Clone)]
 pub struct Connection(Arc<Closer>);
 
-struct Closer(Arc<Shared>);
+/// The socket is the endpoint's, and a handle must not keep its port taken.
+struct Closer(Arc<Shared>, Weak<Socket>);
 
 impl Drop for Closer {
     fn drop(&mut self) {
@@ -24,8 +26,8 @@ impl Drop for Closer {
 }
 
 impl Connection {
-    pub(super) fn new(shared: Arc<Shared>) -> Connection {
-        Connection(Arc::new(Closer(shared)))
+    pub(super) fn new(shared: Arc<Shared>, socket: Weak<Socket>) -> Connection {
+        Connection(Arc::new(Closer(shared, socket)))
     }
 
     pub(super) fn shared(&self) -> &Shared {
@@ -131,7 +133,14 @@ impl Connection {
         let _ = self.change(|machine| machine.datagrams().send(datagram, true));
     }
 
-    /// The same, but waits for room.
+    /// Sends from the caller's thread, which spares waking the connection's task. What the socket has no room for is lost.
+    pub fn send_datagrams_now(&self, datagrams: Vec<Bytes>) {
+        if let Some(socket) = self.0.1.upgrade() {
+            self.shared().send_datagrams(&socket, datagrams);
+        }
+    }
+
+    /// Like [`Self::send_datagram`], but waits for room.
     pub async fn send_datagram_wait(&self, datagram: Bytes) {
         let mut unsent = Some(datagram);
         let attempt = |state: &mut State| {

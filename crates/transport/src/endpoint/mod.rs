@@ -59,7 +59,7 @@ const SEND_BURST: usize = 20;
 pub struct Endpoint(Arc<Inner>);
 
 struct Inner {
-    socket: Socket,
+    socket: Arc<Socket>,
     table: Mutex<Table>,
     emptied: Notify,
 }
@@ -83,7 +83,7 @@ impl Endpoint {
         server: Option<ServerConfig>,
         socket: std::net::UdpSocket,
     ) -> io::Result<Endpoint> {
-        let socket = Socket::new(socket)?;
+        let socket = Arc::new(Socket::new(socket)?);
         let router =
             quinn_proto::Endpoint::new(Arc::new(config), server.map(Arc::new), !socket.may_fragment(), None);
         let table = Mutex::new(Table { router, connections: HashMap::new(), is_closed: false });
@@ -184,7 +184,7 @@ impl Endpoint {
 
     fn start(&self, handle: ConnectionHandle, shared: Arc<Shared>) -> Connection {
         tokio::spawn(Driver { endpoint: self.clone(), handle, shared: shared.clone() }.run());
-        Connection::new(shared)
+        Connection::new(shared, Arc::downgrade(&self.0.socket))
     }
 }
 

@@ -1,26 +1,29 @@
 //! A UDP socket that sends and receives many datagrams in one system call.
 
 use std::io::{self, IoSliceMut};
-use std::net::SocketAddr;
+use std::net::{SocketAddr, UdpSocket};
 use std::sync::OnceLock;
+use std::time::Duration;
 
 use bytes::Bytes;
 use quinn_proto::Transmit;
 use quinn_udp::{BATCH_SIZE, EcnCodepoint, RecvMeta, UdpSocketState};
 use tokio::io::Interest;
-use tokio::net::UdpSocket;
+use tokio::io::unix::AsyncFd;
 
 use super::forwarded::{Forward, peer_at};
 use crate::limits::UDP_PAYLOAD_BYTES_MAX;
 
 /// Datagrams that are given to the kernel as one.
-const SEGMENTS_MAX: usize = 10;
+const SEGMENTS_MAX: usize = 40;
+const FULL_BUFFER_WAIT: Duration = Duration::from_millis(1);
 
 pub struct Socket {
     pub address: SocketAddr,
     /// Takes what is sent to the address of a forwarded connection.
     pub forward: OnceLock<Forward>,
-    io: UdpSocket,
+    /// Watched only for reading. Otherwise each packet that leaves the kernel would wake the runtime's thread.
+    io: AsyncFd<UdpSocket>,
     offloads: UdpSocketState,
 }
 
@@ -50,12 +53,16 @@ impl Batch {
 }
 
 impl Socket {
-    pub fn new(socket: std::net::UdpSocket) -> io::Result<Socket> {
+    #[allow(
+        deprecated,
+        reason = "it is sound for a type that owns its descriptor, and its successor is unsafe"
+    )]
+    pub fn new(socket: UdpSocket) -> io::Result<Socket> {
         let offloads = UdpSocketState::new((&socket).into())?;
         Ok(Socket {
             address: socket.local_addr()?,
             forward: OnceLock::new(),
-            io: UdpSocket::from_std(socket)?,
+            io: AsyncFd::with_interest(socket, Interest::READABLE)?,
             offloads,
         })
     }
@@ -71,7 +78,7 @@ impl Socket {
     /// An error, which anyone can cause with an ICMP message, leaves the batch empty.
     pub async fn receive(&self, batch: &mut Batch) {
         let message_bytes = batch.space.len() / BATCH_SIZE;
-        let read = || {
+        let read = |_: &UdpSocket| {
             let mut spaces = batch.space.chunks_mut(message_bytes);
             let mut spaces: [_; BATCH_SIZE] =
                 std::array::from_fn(|_| IoSliceMut::new(spaces.next().unwrap_or_default()));
@@ -83,7 +90,9 @@ impl Socket {
 
     /// Waits for room in the socket's buffer. Any other error is a lost packet.
     pub async fn send(&self, transmit: &Transmit, packets: &[u8]) {
-        let _ = self.io.async_io(Interest::WRITABLE, || self.write(transmit, packets)).await;
+        while self.write(transmit, packets).is_err_and(|error| error.kind() == io::ErrorKind::WouldBlock) {
+            tokio::time::sleep(FULL_BUFFER_WAIT).await;
+        }
     }
 
     pub fn send_or_drop(&self, transmit: &Transmit, packets: &[u8]) {

@@ -12,6 +12,7 @@ use tokio::sync::Notify;
 
 use super::contain::contain;
 use super::late::Late;
+use super::socket::Socket;
 use super::usage::Usage;
 use crate::limits::*;
 
@@ -46,6 +47,8 @@ pub struct State {
     /// It takes and sends no more packets.
     is_over: bool,
     has_panicked: bool,
+    /// When the connection's task will wake by itself.
+    timer: Option<Instant>,
     late: Option<Late>,
     inbox: VecDeque<Bytes>,
     inbox_bytes: usize,
@@ -90,6 +93,7 @@ impl Shared {
             forget_at: None,
             is_over: false,
             has_panicked: false,
+            timer: None,
             inbox: VecDeque::new(),
             inbox_bytes: 0,
             waiters: HashMap::new(),
@@ -140,9 +144,31 @@ impl Shared {
         match next {
             Ok(Ok(transmit)) => Next::Send(transmit),
             Ok(Err(deadline)) if !state.is_over && state.forget_at.is_none_or(|at| now < at) => {
-                Next::Wait(deadline.into_iter().chain(state.forget_at).min())
+                state.timer = deadline.into_iter().chain(state.forget_at).min();
+                Next::Wait(state.timer)
             }
             _ => Next::Forget,
+        }
+    }
+
+    pub fn send_datagrams(&self, socket: &Socket, datagrams: Vec<Bytes>) {
+        let mut state = self.state.lock();
+        if state.check_open().is_err() {
+            return;
+        }
+        let deadline = state.with(|machine| {
+            let (now, mut packets) = (Instant::now(), Vec::with_capacity(UDP_PAYLOAD_BYTES_MAX.into()));
+            datagrams.into_iter().for_each(|datagram| _ = machine.datagrams().send(datagram, true));
+            while let Some(transmit) = machine.poll_transmit(now, socket.segments_max(), &mut packets) {
+                socket.send_or_drop(&transmit, &packets);
+                packets.clear();
+            }
+            machine.poll_timeout()
+        });
+        state.review();
+        let is_sooner = |deadline| state.timer.is_none_or(|timer| deadline < timer);
+        if state.error.is_some() || deadline.is_ok_and(|deadline| deadline.is_some_and(is_sooner)) {
+            self.has_work.notify_one();
         }
     }
 

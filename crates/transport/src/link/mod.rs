@@ -92,10 +92,19 @@ impl Link {
                 || self.paths.lock().iter().any(|path| is_same(path.connection.remote_address())))
     }
 
-    pub fn enqueue(&self, datagrams: Vec<Bytes>) {
+    pub fn send(&self, node: &Node, datagrams: Vec<Bytes>) {
         *self.used_at.lock() = Instant::now();
-        self.outbox.lock().push(datagrams);
-        self.has_mail.notify_one();
+        let mut outbox = self.outbox.lock();
+        if !outbox.may_pass(&datagrams) {
+            outbox.push(datagrams);
+            return self.has_mail.notify_one();
+        }
+        drop(outbox);
+        if let Some(path) = self.current() {
+            path.handle_sent();
+            path.connection.send_datagrams_now(datagrams);
+            self.announce(node);
+        }
     }
 
     /// Takes a connection into use, whichever end dialled it.
@@ -151,8 +160,10 @@ impl Link {
 
     /// Tells the caller if the link has come or gone, or if QUIC has found that the path takes another size.
     fn announce(&self, node: &Node) {
+        // Held to the end, so that the news of two threads keeps its order.
+        let mut announced = self.announced.lock();
         let size = self.current().and_then(|path| path.connection.max_datagram_size());
-        if std::mem::replace(&mut *self.announced.lock(), size) != size && self.purpose == Purpose::Live {
+        if std::mem::replace(&mut *announced, size) != size && self.purpose == Purpose::Live {
             let event =
                 size.map_or(Event::Disconnected, |datagram_bytes| Event::Connected { datagram_bytes });
             (node.deliver)(self.peer, event);

@@ -19,6 +19,8 @@ use crate::quic::Purpose;
 
 /// A connection that takes no datagram for this long loses the rest of its batch.
 const STUCK_AFTER: Duration = Duration::from_millis(100);
+/// More than these are sent by the transport's thread, so that under load it shares the caller's work.
+const DIRECT_DATAGRAMS_MAX: usize = 10;
 /// Datagrams read before they are delivered and other tasks get a turn.
 const BURST_DATAGRAMS_MAX: usize = 256;
 
@@ -27,6 +29,8 @@ const BURST_DATAGRAMS_MAX: usize = 256;
 pub struct Outbox {
     batches: VecDeque<Vec<Bytes>>,
     bytes: usize,
+    /// The link's task has passed on every batch that it took.
+    is_idle: bool,
 }
 
 fn weight(datagrams: &[Bytes]) -> usize {
@@ -43,7 +47,13 @@ impl Outbox {
         }
     }
 
+    /// Whether these are few enough for the caller's thread to send, and would overtake nothing that waits here.
+    pub fn may_pass(&self, datagrams: &[Bytes]) -> bool {
+        self.batches.is_empty() && datagrams.len() <= DIRECT_DATAGRAMS_MAX && self.is_idle
+    }
+
     fn pop(&mut self) -> Option<Vec<Bytes>> {
+        self.is_idle = self.batches.is_empty();
         self.batches.pop_front().inspect(|datagrams| self.bytes -= weight(datagrams))
     }
 }
@@ -51,17 +61,17 @@ impl Outbox {
 /// Empties the link's outbox into its current connection.
 pub async fn write(node: Arc<Node>, link: Arc<Link>) {
     loop {
-        if link.outbox.lock().batches.is_empty() {
+        let next = link.outbox.lock().pop();
+        let Some(datagrams) = next else {
             link.has_mail.notified().await;
-        } else {
-            tokio::task::yield_now().await;
-        }
-        let Some(datagrams) = link.outbox.lock().pop() else { continue };
+            continue;
+        };
         if let Some(path) = link.current() {
             path.handle_sent();
             transmit(&path.connection, datagrams).await;
             link.announce(&node);
         }
+        tokio::task::yield_now().await;
     }
 }
 

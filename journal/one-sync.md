@@ -1,0 +1,25 @@
+# One sync for a small group
+
+**Problem.** A group of WAL records took two syncs of a growing file, 371 µs on the test machine's disk, where one sync of a file that does not grow takes 135. The second sync writes the mark, without which
+[damage to the last group passes for a torn write](bugs/l3-damage-passed-for-a-torn-tail.md), and a vote is forgotten.
+
+| option | verdict |
+|---|---|
+| Sync the mark together with the group | A disk may keep the mark and tear the group. That would look like damage, and one power loss could take the votes of a majority. |
+| Call a broken group torn only if a whole sector of it is blank, as etcd does | Catches flipped bits. But a lost write leaves blank sectors, and we have seen Linux do that to recent data, after a failed sync. |
+| A sector of parity | Covers one sector, and no more. |
+| Let the next group's sync carry the mark, and answer then | Halves the syncs under load, and a lone append still waits for two. |
+| **Write a small group twice, and sync once** | Chosen. The second copy lies at the head of the segment, beside the marks, whose page each sync writes anyway. |
+
+A torn write breaks both copies or leaves one whole, and either is right. Damage to one copy is repaired from the other. So a loss now takes damage to both, and a power loss before the next sync or the kernel's write-back has carried the mark.
+Two syncs would have noticed that case. Groups over 8 KB still take two, since a second copy of those would raise the bytes written by half.
+
+Small groups are written over *filler*, which is synced 256 KiB at a time, so their syncs change no metadata.
+
+| for that | verdict |
+|---|---|
+| `fallocate` | The extents are unwritten, so each sync still goes through the journal. It is also how a failed sync came to hide later writes. |
+| Use old segments again | No extra writes. But old values would stay on the disk, where a purge must remove them. |
+| Filler of zeros | An empty record of one number in four billion has a checksum of zero, and would be read from it. So the filler is 0xff. |
+
+`a_group_that_took_one_sync_outlasts_a_power_loss_and_then_the_loss_of_any_sector_or_of_the_tail` fails if recovery ignores the spares. The tests of crashes and refusals now run on both layouts.
