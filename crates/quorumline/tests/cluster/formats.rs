@@ -84,7 +84,13 @@ impl Fixture {
                     vec!["quota", "show"]
                 }
             };
-            let new = json_lines(&succeed(cluster.command(command).args(["--json", "-e", address])));
+            let mut new = json_lines(&succeed(cluster.command(command).args(["--json", "-e", address])));
+            // The table of leases grows with this release's first command, and the cluster's default quota with it.
+            if let Some(limit) =
+                new[0].pointer_mut("/cluster/limits/leased_keys").filter(|it| **it == 300_000)
+            {
+                *limit = 50_000.into();
+            }
             assert_has_all_of(&new.into(), &old.into(), subject);
         }
     }

@@ -152,6 +152,10 @@ struct Listing {
 
 impl Listings {
     pub fn handle_page(&mut self, at: u64) {
+        // Each query names a position, and most are never named again. The horizon will pass the latest ones last.
+        if self.0.len() >= LISTINGS_MAX && !self.0.contains_key(&at) {
+            self.0.last_entry().filter(|last| *last.key() > at).map(|last| last.remove());
+        }
         if self.0.len() < LISTINGS_MAX || self.0.contains_key(&at) {
             let listing = self.0.entry(at).or_default();
             *listing = Listing { pages: listing.pages + 1, idle_checkpoints: 0 };
