@@ -165,12 +165,20 @@ impl Keyspace {
                 Some(Tie::Ttl(_)) => Some(LeaseId::Token(entry.position)),
                 Some(Tie::Granted(id)) => self.granted.get(&id).map(|id| LeaseId::Granted(*id)),
                 Some(Tie::Token(token)) => Some(LeaseId::Token(token)),
-                None => entry.fence.and(holding).map(LeaseId::Token),
+                // A put of the lock's own key is tied to it, even if an earlier write of the batch has ended it.
+                None => holding
+                    .filter(|token| write.value.is_some() && self.is_lock_on(*token, write))
+                    .map(LeaseId::Token),
             };
             let Meta { lease: noted, lease_end, .. } = entry.metadata();
             assert!((&entry.key, &entry.value, noted, lease_end) == (&write.key, &write.value, lease, None));
         }
         assert!(written[writes.len()..].iter().all(|entry| entry.metadata().lease_end.is_some()));
+    }
+
+    fn is_lock_on(&self, token: u64, write: &Write) -> bool {
+        let entry = write.key.as_ref().and_then(|key| self.keys.get(key));
+        entry.and_then(|entry| entry.fence).is_some_and(|fence| fence.token == token)
     }
 
     fn check_txn(

@@ -284,3 +284,18 @@ fn a_new_history_holds_a_longer_lock_back_for_its_own_time_to_live() {
     expire(&mut log, HOLD_BACK_TOKEN, position);
     assert!(matches!(acquire(&log, 86_400_000), Outcome::Held { .. }), "the operator has chosen the time");
 }
+
+#[test]
+fn a_holder_that_deletes_its_key_and_puts_it_again_leaves_no_key_that_never_runs_out() {
+    let mut log = Log::default();
+    let acquire = Operation::Acquire { key: bytes("k"), value: bytes(""), ttl_ms: 1000, guarded: false };
+    assert_eq!(log.ask("root", acquire), held(1));
+    log.ask(
+        "root",
+        Operation::Append(Batch {
+            holding: Some(1),
+            ..batch([Write::delete(bytes("k")), put("k", "again")])
+        }),
+    );
+    assert_eq!((log.keys(), log.machine.position(), log.machine.lease_count()), (vec![], 4, 0));
+}
