@@ -27,6 +27,9 @@ An entry is true as of its writing; [docs](../docs) describes the present.
 - [Forks](forks.md): finding out that two logs differ, and who must stop.
 - [Copies of a cluster](copies-of-a-cluster.md): a handshake before any process is believed.
 - [Two lives of a disk](two-lives.md): a replica that fits both histories is a witness for neither.
+- [Revisions and transactions](transactions.md): two counters, reads that are made afterwards, and pricing a range delete.
+- [The time of an entry](log-time.md): checking a clock before it reaches the log.
+- [Leases without a key](granted-leases.md): 130,000 of them, with shared renewals and no scan.
 - [Certificates](certificates.md): lifetimes that cannot cost the majority, and revocation through the log.
 - [Encrypted backups](encrypted-backups.md): finding out that the key is lost while the cluster is still there.
 - [An anchor outside the volume](anchor.md): telling a data folder from a snapshot or a copy of it.
