@@ -7,6 +7,7 @@ use std::sync::Arc;
 use crate::cut::{Prefix, Run};
 use crate::era::{SlotId, Value};
 use crate::message::{Message, Status, Vote};
+use crate::probes::Probing;
 use crate::slot::{Proposal, RESERVED};
 
 /// What a message says, for people to read.
@@ -40,6 +41,10 @@ pub fn describe(message: &[u8]) -> String {
         }
         Ok(Message::Kept(kept)) => format!("keeps batches of {} lanes", kept.prefixes.len()),
         Ok(Message::RollCall(routed)) => routed.describe(),
+        Ok(Message::Probing(Probing { probe, answer, .. })) => {
+            let answer = answer.map(|(probe, frontier)| (probe.number, frontier.slot));
+            format!("probe {:?}, answer {answer:?}", probe.map(|probe| probe.number))
+        }
         Ok(Message::Removed) => "you are removed".into(),
         Ok(Message::LaterRun(later)) => format!("you once had run {}", run(later)),
         Ok(Message::Decided { slot: id, value: decided }) => {

@@ -24,6 +24,7 @@
 //! | `roll_call` | which peers a majority has confirmed to be members still |
 //! | `wal` | the records that are written ahead, and which of them are synced |
 //! | `lane` | the batches that we hold, our own lane, and the batches that peers have asked for |
+//! | `probes` | when a linearizable read may be answered |
 //! | `message`, `peers` | what replicas say to each other, and what each peer said last |
 //! | `recorder` | our registers, which nobody sees before they are synced |
 //! | `identity` | whether our disk may vote, and in which quorums |
@@ -56,6 +57,7 @@ pub mod limits;
 mod members;
 mod message;
 mod peers;
+mod probes;
 mod recorder;
 mod results;
 mod retirement;
@@ -85,6 +87,7 @@ pub use identity::{DiskState, Doubt};
 pub use lane::{HeldBatch, Lane, Lanes};
 pub use members::{ChangeRefused, ChangeTerms, DiskId, Member, MemberId, Members, Move};
 pub use message::{Coverage, Status};
+pub use probes::ConfirmedReads;
 pub use roll_call::{Notary, SimulatedNotary};
 pub use shelves::Read;
 pub use wal::{Recorded, Write, doubt_after, genesis_record, vouch_record};

@@ -74,6 +74,10 @@ pub const CHAIN_BYTES_MAX: usize = 36 << 10;
 /// No honest counter comes near this, so adding to one that passed the check can't overflow.
 pub const COUNTER_MAX: u64 = 1 << 56;
 
+/// Probes that wait for answers. Beyond this, the latest reads share one.
+pub const PROBES_MAX: usize = 1024;
+/// How long a probe or its answer waits for a status to ride in, while an earlier probe is under way.
+pub const PROBE_DELAY_MAX: Duration = Duration::from_millis(5);
 /// The longest time between two statuses to a peer.
 pub const STATUS_INTERVAL_MAX: Duration = Duration::from_millis(750);
 /// How long after a peer's last message its status still counts as a claim of what it can send us.

@@ -16,6 +16,7 @@ use crate::era::{EraId, SlotId, Value};
 use crate::identity::{Quorum, Trust};
 use crate::limits::{ASKED_GAPS_MAX, LANES_MAX, MEMBERS_MAX, PEERS_MAX, SPANS_MAX, VOTE_COUNTS_MAX};
 use crate::members::{DiskId, MemberId};
+use crate::probes::Probing;
 use crate::results::ResultsHash;
 use crate::roll_call::Routed;
 use crate::slot::{OPENING, Register, Step};
@@ -60,6 +61,7 @@ pub(crate) enum Message<'a> {
     Hello(Box<Hello>),
     Kept(Kept),
     RollCall(Box<Routed>),
+    Probing(Probing),
 }
 
 /// The batches that the sender has synced, and will keep until synced stores have passed them.
@@ -187,6 +189,7 @@ pub struct Status {
     pub(crate) comparison: Option<Comparison>,
     /// It has had a status from the receiver, and so knew at which slot to offer that comparison.
     pub(crate) knows_receiver: bool,
+    pub(crate) probing: Probing,
 }
 
 impl Status {
@@ -266,6 +269,7 @@ impl<'a> Message<'a> {
             | Self::Decided { .. }
             | Self::WantDecided { .. }
             | Self::LaterRun(_)
+            | Self::Probing(_)
             | Self::Removed => true,
         };
         in_range.then_some(message).ok_or(Malformed::OutOfRange)

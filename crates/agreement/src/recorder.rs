@@ -59,6 +59,8 @@ pub(crate) struct Recorder {
     undelivered: BTreeSet<SlotId>,
     syncing: VecDeque<(Place, SlotId, ValueRegister)>,
     votes: u64,
+    /// The highest number of a slot in which a register was ever synced, in any era.
+    last_voted: u64,
     backed: Spans,
 }
 
@@ -78,6 +80,10 @@ impl Recorder {
 
     pub fn synced_votes(&self) -> u64 {
         self.votes - self.syncing.len() as u64
+    }
+
+    pub fn last_voted(&self) -> u64 {
+        self.last_voted
     }
 
     pub fn synced_steps(&self) -> impl Iterator<Item = (SlotId, Step)> {
@@ -111,6 +117,11 @@ impl Recorder {
     /// Takes a count of votes from the WAL.
     pub fn recover_votes(&mut self, votes: u64) {
         self.votes = self.votes.max(votes);
+    }
+
+    /// Notes a register in the WAL, whether or not it is read into memory.
+    pub fn recover_voted(&mut self, id: SlotId) {
+        self.last_voted = self.last_voted.max(id.number);
     }
 
     /// Takes a register from the WAL.
@@ -234,6 +245,7 @@ impl Recorder {
     /// The next register that has been synced, and so may be shown.
     pub fn poll_synced(&mut self, wal: &Wal) -> Option<(SlotId, ValueRegister)> {
         let (_, id, register) = self.syncing.pop_front_if(|(place, ..)| wal.is_synced(*place))?;
+        self.last_voted = self.last_voted.max(id.number);
         if let Some(slot) = self.slots.get_mut(&id) {
             slot.synced = register.clone();
         }

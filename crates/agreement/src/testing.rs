@@ -74,6 +74,7 @@ pub fn status(member: u32, applied: u64) -> Status {
         is_idle: false,
         comparison: None,
         knows_receiver: true,
+        probing: Default::default(),
     }
 }
 

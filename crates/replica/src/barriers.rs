@@ -1,7 +1,7 @@
-//! Lets many linearizable reads share one barrier.
+//! Lets many callers share one barrier.
 //!
-//! A barrier is an empty command. Whatever was acknowledged before it was submitted lies in an
-//! earlier slot, so once it is applied the local state is recent enough. A read may therefore share
+//! A barrier is an empty command. Once it is applied, a majority has committed something since it was submitted, and
+//! the local state has all that was acknowledged before. A caller may therefore share
 //! any barrier that has not been submitted yet, and never one that has.
 
 use std::collections::BTreeMap;
@@ -39,6 +39,15 @@ impl<T> Barriers<T> {
         }
         tokens.push(token);
         Ok(*ticket)
+    }
+
+    /// Asks for a barrier that nobody waits for.
+    pub fn request(&mut self, ticket: u64) {
+        self.next.get_or_insert_with(|| (ticket, Vec::new()));
+    }
+
+    pub fn is_under_way(&self) -> bool {
+        self.next.is_some() || !self.submitted.is_empty()
     }
 
     pub fn set_submitted_max(&mut self, count: usize) {

@@ -16,10 +16,10 @@ use bytes::Bytes;
 pub use quorumline_agreement::limits::{self, COMMAND_BYTES_MAX, LANE_BYTES_MAX};
 use quorumline_agreement::{Agreement, Heard, Moves};
 pub use quorumline_agreement::{
-    Applied, Busy, ChangeRefused, ChangeTerms, Checkpoint, Command, Coverage, DiskId, DiskRoom, DiskState,
-    Doubt, Fork, LanePart, Malformed, Member, MemberId, Members, Move, Notary, Proof, Read, Recorded, Run,
-    SimulatedNotary, VotedBatches, Votes, Write, doubt_after, genesis_record, slot, votes_shown,
-    vouch_record,
+    Applied, Busy, ChangeRefused, ChangeTerms, Checkpoint, Command, ConfirmedReads, Coverage, DiskId,
+    DiskRoom, DiskState, Doubt, Fork, LanePart, Malformed, Member, MemberId, Members, Move, Notary, Proof,
+    Read, Recorded, Run, SimulatedNotary, VotedBatches, Votes, Write, doubt_after, genesis_record, slot,
+    votes_shown, vouch_record,
 };
 pub use quorumline_flow::Class;
 use quorumline_flow::{Allowance, Control, Ledger, Room};
@@ -116,6 +116,17 @@ impl Consensus {
     /// Adds a command to our lane. It comes back from [`Self::poll_applied`] with this `ticket`.
     pub fn submit(&mut self, _now: Duration, ticket: u64, command: Bytes) -> Result<(), Busy> {
         self.agreement.submit(ticket, command)
+    }
+
+    /// See [`Agreement::begin_read`].
+    pub fn begin_read(&mut self, now: Duration) -> u64 {
+        self.agreement.handle_time(now);
+        self.agreement.begin_read()
+    }
+
+    /// See [`Agreement::poll_confirmed_reads`].
+    pub fn poll_confirmed_reads(&mut self) -> Option<ConfirmedReads> {
+        self.agreement.poll_confirmed_reads()
     }
 
     /// There is a connection to this peer, after a time without one.
@@ -360,6 +371,7 @@ impl Consensus {
             self.control = self.agreement.take_messages().into_iter().map(control).collect();
             self.agreement.take_hellos().into_iter().for_each(|(to, hello)| self.send_first(to, hello));
         }
+        self.agreement.take_probes().into_iter().for_each(|(to, probing)| self.send_first(to, probing));
         // A roll call may cross several replicas, so it waits for the next status at none of them.
         self.agreement.take_roll_calls().into_iter().rev().for_each(|(to, call)| self.send_first(to, call));
     }

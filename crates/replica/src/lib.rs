@@ -14,6 +14,7 @@
 //! | `envelope` | which of those two a peer's message is for |
 //! | `forwarding` | tunnels through neighbours, between members that have no good link |
 //! | `waiters`, `barriers` | admission, and the callers that wait for a command to be applied |
+//! | `reads` | the callers that wait until the store is recent enough for a linearizable read |
 //! | `ahead` | large values, which are sent to the peers before they enter the lane |
 //! | `outcomes` | the outcomes that replicas send each other, so that one that lags can answer its clients |
 //! | `lag` | what a replica whose store is behind refuses |
@@ -39,6 +40,7 @@ mod forwarding;
 mod lag;
 pub mod limits;
 mod outcomes;
+mod reads;
 mod repair;
 mod replica;
 mod screen;

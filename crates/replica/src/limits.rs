@@ -118,7 +118,9 @@ pub const AHEAD_HALVES_MAX: usize = 3 * AHEAD_BYTES_MAX / quorumline_agreement::
 /// The least time between two barriers, and how many may be in the lane.
 pub const BARRIER_SPACING: Duration = Duration::from_millis(1);
 pub const BARRIERS_MAX: usize = 2048;
-/// Callers that wait for the next barrier to enter the lane. More are refused.
+/// A read waits this long for its probe, beyond two round trips, before it gets a barrier too. It covers a busy machine's delays.
+pub const PROBE_PATIENCE_MIN: Duration = Duration::from_millis(25);
+/// Callers that wait for the next barrier to enter the lane, and those that wait to read. More are refused.
 pub const GATHERED_MAX: usize = 64 << 10;
 
 // A full window of large appends leaves room for light writers, and they for barriers and expiries.

@@ -154,6 +154,7 @@ impl<T> Replica<T> {
             status: Arc::new(status),
         };
         replica.waiters.ahead = Outgoing::new(replica.consensus.agreement().run().nonce);
+        replica.waiters.reads.stored_slot = replica.consensus.agreement().delivered();
         replica.review_space(now);
         Ok(replica)
     }
@@ -194,7 +195,13 @@ impl<T> Replica<T> {
         self.waiters.append(now, writer, urgency, append, token)
     }
 
-    /// Answers once the store holds everything that any replica acknowledged before this call.
+    /// Answers once the store holds everything that any replica acknowledged before this call. It usually writes nothing.
+    pub fn read(&mut self, now: Duration, token: T) {
+        self.waiters.read(now, || self.consensus.begin_read(now), token);
+        self.has_news = true;
+    }
+
+    /// Like [`Self::read`], but it commits an empty command, and so shows that a majority's disks work.
     pub fn barrier(&mut self, token: T) -> u64 {
         self.waiters.barrier(token)
     }
@@ -268,6 +275,7 @@ impl<T> Replica<T> {
         self.consensus.handle_skipped(&checkpoint, |ticket| self.waiters.handle_skipped(now, ticket));
         self.consensus_mut().restore(now, checkpoint);
         self.waiters.handle_restored();
+        self.waiters.reads.stored_slot = self.consensus.agreement().delivered();
         self.transfers.handle_ended(now, is_out_of_room, &self.space);
         self.bulk.asker.cancel();
         self.store_kept_up_at = now;
@@ -340,6 +348,9 @@ impl<T> Replica<T> {
         let mut control = BTreeMap::new();
         if mem::take(&mut self.has_news) || now >= self.consensus.next_tick() {
             self.consensus.tick(now);
+            while let Some(reads) = self.consensus.poll_confirmed_reads() {
+                self.waiters.reads.handle_confirmed(reads);
+            }
             let mut reports = None;
             while let Some((to, Control { messages, status })) = self.consensus.poll_control() {
                 // A roll call goes to some peers only, and must not use up a report that is meant for all.
@@ -520,6 +531,7 @@ impl<T> Replica<T> {
         self.incoming.retain_peers(|peer| self.consensus.members().get(peer).is_some());
         self.consensus.set_tunnels(|to| self.forwarding.tunnel(to));
         let consensus = self.consensus.status(now);
+        consensus.floor.inspect(|floor| self.waiters.reads.set_floor(*floor));
         if self.unapplied.is_empty() && (consensus.current || !consensus.connected) {
             self.store_kept_up_at = now;
         }

@@ -1,4 +1,4 @@
-//! The load: appends, conditions, transactions, leases, barriers, and retries of any age through any replica.
+//! The load: appends, conditions, transactions, leases, barriers, reads, and retries of any age through any replica.
 
 use bytes::Bytes;
 use quorumline_state::{
@@ -60,11 +60,12 @@ impl Clients {
         Ok(())
     }
 
-    /// A new append and a barrier, both of which must come back.
+    /// A new append, a barrier and a read, all of which must come back.
     pub fn probe(&mut self, env: &mut Env, reference: &mut Reference, process: &mut Process) {
         let request = self.request(env, reference);
         submit(env, reference, process, Command::Request(request));
         submit(env, reference, process, Command::Barrier);
+        process.read(env, reference);
     }
 
     fn request(&mut self, env: &mut Env, reference: &Reference) -> Request {

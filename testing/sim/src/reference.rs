@@ -183,11 +183,12 @@ impl Reference {
     }
 
     fn apply(&mut self, bytes: &Bytes) -> Option<Answer> {
-        // The replicas put times in the log of their own accord.
+        // The replicas put times and barriers in the log of their own accord.
         let time = Command::decode(bytes).ok().filter(|command| matches!(command, Command::Time { .. }));
         time.iter().for_each(crate::clocks::check);
+        let own = time.or(bytes.is_empty().then_some(Command::Barrier));
         let command =
-            time.or_else(|| self.submitted.get(bytes).cloned()).expect("nobody submitted this command");
+            own.or_else(|| self.submitted.get(bytes).cloned()).expect("nobody submitted this command");
         let before = self.ledger.log.len();
         let answer = self.apply_and_check(bytes, &command);
         self.keyspace.handle_entries(&command, &self.ledger.log[before..]);

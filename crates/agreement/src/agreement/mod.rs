@@ -9,6 +9,7 @@
 //! | `hello` | the handshake, which comes before any other message |
 //! | `trust` | the roll call, which a peer must pass too |
 //! | `pipeline` | running the proposer in each open slot, and applying the decided ones |
+//! | `reads` | linearizable reads |
 //! | `ahead` | our commands that another store has applied first |
 //! | `disk` | what we do when the disk has little room |
 //! | `kept` | voting without batches that a majority of the others has synced |
@@ -27,6 +28,7 @@ mod moves;
 mod overdue;
 mod own_disk;
 mod pipeline;
+mod reads;
 mod receive;
 mod send;
 mod shelving;
@@ -66,6 +68,7 @@ use crate::limits::{COMMAND_BYTES_MAX, LANE_BYTES_MAX};
 use crate::members::Move;
 use crate::message::{Coverage, Message, Vote};
 use crate::peers::Peers;
+use crate::probes::Probes;
 use crate::recorder::Recorder;
 use crate::results::ResultsHash;
 use crate::retirement::{self, Retirement};
@@ -140,6 +143,7 @@ pub struct Agreement {
     lanes: Lanes,
     recorder: Recorder,
     tally: Tally,
+    probes: Probes,
     tip: Tip,
     history: History,
     store: StoreProgress,
@@ -190,7 +194,8 @@ impl Agreement {
     /// The latest time at which to call [`Self::tick`], whatever the strategy thinks.
     pub fn next_tick(&self) -> Duration {
         let next_call = self.roll_call.next_tick(self.now).unwrap_or(Duration::MAX);
-        self.backstop.next_look().min(self.announcer.deadline()).min(next_call)
+        let next_probe = self.probes.next_due(self.members().quorum()).unwrap_or(Duration::MAX);
+        self.backstop.next_look().min(self.announcer.deadline()).min(next_call).min(next_probe)
     }
 
     /// The next records for the WAL.

@@ -119,7 +119,11 @@ impl Agreement {
                 }
                 return Heard::Batch { run, index, is_new };
             }
-            Message::Status(status) => return self.handle_status(Arc::new(status)),
+            Message::Status(status) => {
+                self.hear_probing(from, status.probing);
+                return self.handle_status(Arc::new(status));
+            }
+            Message::Probing(probing) => self.hear_probing(from, probing),
             Message::Report(mut report) => {
                 self.hear_vote_counts(std::mem::take(&mut report.vote_counts));
                 self.peers.get_mut(from).expect("it was just heard").report = report;

@@ -72,13 +72,16 @@ impl Agreement {
         let ids: Vec<_> = self.peers.ids().collect();
         let mut messages: Vec<_> = ids.into_iter().map(|id| (id, self.peers.take_messages(id))).collect();
         messages.retain(|(id, _)| self.handshakes.speaks_to(*id));
+        let (run, quorum) = (self.run(), self.members().quorum());
+        let mut probings = self.probes.take(None, run, quorum, messages.iter().map(|(id, _)| *id));
         for (id, messages) in &mut messages {
+            let probing = probings.remove(id).unwrap_or_default();
             let applied = self.peers.status(*id).map_or(0, |status| status.applied);
             let comparison = self.history.comparison_for(applied);
             let knows_receiver = self.peers.status(*id).is_some();
             messages.push(encode_at(
                 self.wal.cluster_version,
-                &Message::Status(Status { comparison, knows_receiver, ..status.clone() }),
+                &Message::Status(Status { comparison, knows_receiver, probing, ..status.clone() }),
             ));
         }
         // An unverified log is no proof that anyone was removed.
@@ -134,6 +137,7 @@ impl Agreement {
             is_idle: self.is_idle(),
             comparison: None,
             knows_receiver: false,
+            probing: Default::default(),
         }
     }
 

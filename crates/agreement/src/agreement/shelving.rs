@@ -203,9 +203,10 @@ impl Agreement {
         let Some(stowed) = stowed else { return false };
         stowed.add(place);
         stowed.add_bytes(bytes);
-        if let Record::Register { register, votes, .. } = record {
+        if let Record::Register { slot, register, votes } = record {
             register.values().flat_map(|value| value.cut.prefixes()).for_each(|it| stowed.add_named(it));
             self.recorder.recover_votes(*votes);
+            self.recorder.recover_voted(*slot);
         }
         true
     }

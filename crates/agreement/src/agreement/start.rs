@@ -102,6 +102,7 @@ impl Agreement {
             lanes: Default::default(),
             recorder: Default::default(),
             tally: Default::default(),
+            probes: Default::default(),
             tip: Tip::after(&checkpoint),
             store: StoreProgress::new(&checkpoint),
             retirement: Retirement::new(retired.unwrap_or_else(|| checkpoint.point()), history_bytes),
@@ -149,6 +150,7 @@ impl Agreement {
             }
             Record::Register { slot, register, votes } => {
                 self.recorder.recover_votes(votes);
+                self.recorder.recover_voted(slot);
                 if slot.number > retired {
                     self.recorder.recover(self.now, slot, register, place);
                 }

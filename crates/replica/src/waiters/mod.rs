@@ -20,6 +20,7 @@ use crate::barriers::Barriers;
 use crate::disks::{SlotAnswers, weight};
 use crate::lag::Lag;
 use crate::limits::{EXPIRY_INTERVAL, SUBMITTED_BYTES_MAX};
+use crate::reads::Reads;
 use crate::screen::Append;
 use crate::space::{self, Credit};
 
@@ -41,7 +42,7 @@ pub enum Writer {
 pub enum Reply {
     /// A copy of the append was applied, in the slot that ends at position `as_of`.
     Outcome { outcome: Outcome, as_of: u64 },
-    /// The barrier, or the replica's own command, was applied.
+    /// The barrier, or the replica's own command, was applied. To a read: the store is recent enough.
     Applied,
     /// The command was refused before it entered the lane, so this attempt writes nothing.
     Busy { retry_after: Duration },
@@ -73,6 +74,7 @@ pub struct Waiters<T> {
     /// The request of each append in the lane, by ticket.
     in_lane: BTreeMap<u64, RequestKey>,
     pub barriers: Barriers<T>,
+    pub reads: Reads<T>,
     /// Those who wait for the replica's other own commands, by ticket.
     own: BTreeMap<u64, T>,
     answers: VecDeque<(T, Reply)>,
@@ -93,6 +95,7 @@ impl<T> Default for Waiters<T> {
             requests: BTreeMap::new(),
             in_lane: BTreeMap::new(),
             barriers: Barriers::default(),
+            reads: Reads::default(),
             own: BTreeMap::new(),
             answers: VecDeque::new(),
         }
@@ -139,6 +142,12 @@ impl<T> Waiters<T> {
             self.refuse([token]);
             ticket
         })
+    }
+
+    /// `begin` tells agreement of the read, and gives its number.
+    pub fn read(&mut self, now: Duration, begin: impl FnOnce() -> u64, token: T) {
+        let refused = self.reads.add(now, begin, token).err();
+        self.refuse(refused);
     }
 
     pub fn submit(&mut self, now: Duration, command: Bytes, token: T) -> u64 {
@@ -205,7 +214,8 @@ impl<T> Waiters<T> {
     }
 
     pub fn handle_applied(&mut self, now: Duration, slot: SlotAnswers) {
-        let SlotAnswers { tickets, answers, position: as_of, .. } = slot;
+        let SlotAnswers { slot, tickets, answers, position: as_of, .. } = slot;
+        self.reads.stored_slot = Some(slot);
         for (ticket, answer) in tickets.into_iter().zip(answers) {
             ticket.into_iter().for_each(|ticket| self.leave_lane(now, ticket));
             let Some(Answer { request, outcome }) = answer else { continue };
@@ -228,7 +238,8 @@ impl<T> Waiters<T> {
     pub fn abandon(&mut self, reason: &'static str) {
         let requests = mem::take(&mut self.requests).into_values();
         let tokens = requests.chain(mem::take(&mut self.own).into_values());
-        let tokens = tokens.chain(mem::take(&mut self.barriers).into_tokens());
+        let tokens =
+            tokens.chain(mem::take(&mut self.barriers).into_tokens()).chain(self.reads.take_tokens());
         self.answers.extend(tokens.map(|token| (token, Reply::Unknown { reason })));
     }
 
@@ -247,6 +258,10 @@ impl<T> Waiters<T> {
         let allowance =
             Allowance { ahead_bytes: self.ahead.room_bytes(), ..allowance.after(self.admitted_bytes) };
         self.admission.set_allowance(allowance.at_most(self.credit.allowance_bytes()));
+        if self.reads.poll_barrier(now, self.barriers.is_under_way()) {
+            let ticket = self.next_ticket();
+            self.barriers.request(ticket);
+        }
         if let Some(ticket) = self.barriers.poll_due(now) {
             self.admission.admit_own(now, ticket, 0);
             if !self.enter_lane(ticket, Command::Barrier.encode()) {
@@ -277,7 +292,7 @@ impl<T> Waiters<T> {
     pub fn next_tick(&self) -> Option<Duration> {
         let queue =
             (self.admission.has_queue() || !self.ahead.is_empty()).then_some(self.ticked_at + QUEUE_INTERVAL);
-        queue.into_iter().chain(self.barriers.next_due()).min()
+        queue.into_iter().chain(self.barriers.next_due()).chain(self.reads.barrier_due()).min()
     }
 
     /// Offers the admitted commands to the lane, in order, for as long as `take` says that it took them.
@@ -291,7 +306,7 @@ impl<T> Waiters<T> {
     }
 
     pub fn poll_answer(&mut self) -> Option<(T, Reply)> {
-        self.answers.pop_front()
+        self.answers.pop_front().or_else(|| Some((self.reads.poll_passed()?, Reply::Applied)))
     }
 
     pub fn admission(&self) -> &Admission<Writer, Append> {

@@ -30,7 +30,9 @@ pub enum Call {
         urgency: Urgency,
         append: Append,
     },
-    /// A linearizable read's.
+    /// A linearizable read.
+    Read,
+    /// An empty command, which shows that the cluster commits.
     Barrier,
     /// One of the replica's own commands, which are few and so never queue.
     Own(Bytes),
@@ -95,7 +97,7 @@ impl Mailbox {
     pub fn post_call(&self, call: Call, token: Token) {
         let bytes = match &call {
             Call::Append { append: Append { command, .. }, .. } | Call::Own(command) => command.len(),
-            Call::Barrier => 0,
+            Call::Read | Call::Barrier => 0,
         };
         let refused = self.post(|contents| {
             if contents.is_closed

@@ -78,6 +78,13 @@ impl Handle {
         self.0.mailbox.post_call(call, Box::new(reply));
     }
 
+    /// Commits an empty command, and returns whether the store has applied it.
+    pub async fn commit_barrier(&self) -> bool {
+        let (reply, replied) = oneshot::channel();
+        self.call(Call::Barrier, move |answer| drop(reply.send(answer)));
+        replied.await == Ok(Reply::Applied)
+    }
+
     pub fn disk_calls(&self) -> &DiskCalls {
         &self.0.disk_calls
     }

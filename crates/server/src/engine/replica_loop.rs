@@ -91,11 +91,12 @@ impl ReplicaLoop {
         for (call, token) in calls {
             match call {
                 Call::Append { writer, urgency, append } => {
-                    replica.append(now, writer, urgency, append, token)
+                    _ = replica.append(now, writer, urgency, append, token)
                 }
-                Call::Barrier => replica.barrier(token),
-                Call::Own(command) => replica.submit(now, command, token),
-            };
+                Call::Read => replica.read(now, token),
+                Call::Barrier => _ = replica.barrier(token),
+                Call::Own(command) => _ = replica.submit(now, command, token),
+            }
         }
         for (peer, event) in events {
             self.handle_event(replica, now, peer, event);

@@ -2,7 +2,7 @@
 //!
 //! Every replica times every lease, from when it saw the last renewal, and proposes expiry through
 //! the log. So a wrong clock can only end a lease early or late. Time counts in steps, each closed by
-//! a barrier, and a step takes at most min(1 s, TTL / 4) off a lease however long it lasted. So leases do
+//! a commit, and a step takes at most min(1 s, TTL / 4) off a lease however long it lasted. So leases do
 //! not run down while the cluster has no majority and their holders cannot renew them.
 //!
 //! A restart loses these timers. If replicas restarted in turn, each more often than a lease's TTL, that lease would
@@ -150,7 +150,7 @@ pub async fn run(engine: Handle, barriers: Arc<Barriers>, timers: Arc<Mutex<Time
         };
         // A failed barrier only makes the step longer. If it reset the timers, regular failures would keep leases for ever.
         // It also follows the last step's expiries, so few of them are ever in the lane.
-        if had_leases && barriers.pass().await.is_err() {
+        if had_leases && !(barriers.check_can_pass().is_ok() && engine.commit_barrier().await) {
             continue;
         }
         let commands = with_machine(engine.store(), |machine| {

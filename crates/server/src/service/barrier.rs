@@ -60,9 +60,14 @@ impl Barriers {
         passed(barrier).await
     }
 
-    fn join(&self) -> Result<watch::Receiver<bool>, Error> {
+    /// Fails if a barrier could not pass without an operator, or before the role has been verified.
+    pub fn check_can_pass(&self) -> Result<(), Error> {
         self.role.check_can_submit()?;
-        self.role.check_has_room()?;
+        self.role.check_has_room()
+    }
+
+    fn join(&self) -> Result<watch::Receiver<bool>, Error> {
+        self.check_can_pass()?;
         Ok(self.next.lock().get_or_insert_default().subscribe())
     }
 

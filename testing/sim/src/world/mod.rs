@@ -220,8 +220,13 @@ impl World {
         let intruders: Vec<_> = self.hosts.keys().copied().filter(|id| self.is_intruder(*id)).collect();
         let is_open =
             |process: &&mut Process| !process.is_busy(&self.env) && !intruders.contains(&process.id.host);
-        let processes: Vec<_> =
+        let mut processes: Vec<_> =
             self.hosts.values_mut().filter_map(|host| host.process.as_mut()).filter(is_open).collect();
+        if self.env.rng.random_ratio(1, 3)
+            && let Some(process) = self.env.rng.pick_from(&mut processes)
+        {
+            process.read(&mut self.env, &self.reference);
+        }
         if let Some(process) = self.env.rng.pick_from(processes) {
             if self.chaotic && !self.env.plan.disks.is_empty() && self.env.rng.random_ratio(7, 8) {
                 let request = Command::Request(self.tenants.request(&mut self.env, &self.reference));

@@ -35,7 +35,7 @@ impl MemberChanges {
         self.status_when(|status| status.as_of > now).await
     }
 
-    /// Call it after a barrier, with the time that it took. Peers need about as long again to show that their disks work.
+    /// Call it after a commit, with the time that it took. Peers need about as long again to show that their disks work.
     pub async fn change(
         &self,
         request: &ChangeMembersRequest,

@@ -22,6 +22,7 @@ use tonic::{Request, Response, Status};
 use self::backup::Backups;
 use self::members::MemberChanges;
 use crate::engine::Handle;
+use crate::errors;
 use crate::port::Caller;
 use crate::replica::{observe, quotas, versions};
 use crate::service::{NoInput, Refusal, Service};
@@ -79,8 +80,12 @@ impl Cluster for Admin {
         &self,
         request: Request<ChangeMembersRequest>,
     ) -> Result<Response<MembersResponse>, Status> {
-        let began = Instant::now();
         self.authorize(&request, false).await?;
+        // Only a commit shows whose disks work.
+        let began = Instant::now();
+        if !self.engine.commit_barrier().await {
+            return Err(errors::unavailable("unable to commit").into());
+        }
         let members = self.members.change(request.get_ref(), began.elapsed()).await?;
         Ok(Response::new(self.members.describe(&members)))
     }

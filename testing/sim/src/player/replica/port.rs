@@ -147,7 +147,7 @@ impl Port {
                 self.answer(env, caller, Response::Error(calls::unavailable(Lag::REASON)))
             }
             read if !calls::consistency(&read).stale => {
-                backend.replica.barrier(Token::Read(self.last_call));
+                backend.replica.read(env.now - backend.started_at, Token::Read(self.last_call));
                 self.linearizable_reads.insert(self.last_call, (caller, read));
                 env.wake_replica(backend.site, env.now);
             }
