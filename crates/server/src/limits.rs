@@ -80,6 +80,8 @@ pub const HOUSEKEEPING_INTERVAL: Duration = Duration::from_millis(100);
 pub const OPEN_READS_MAX: usize = 32 << 10;
 /// What an open read is taken to cost beyond its key.
 pub const READ_OVERHEAD_BYTES: usize = 2 * KIB;
+/// So many barriers may be under way before the next waits for [`BARRIER_SPACING`].
+pub const PROMPT_BARRIERS: usize = 2;
 /// The least time for which a read waits for its barrier. The wait grows to fit the network.
 pub const READ_PATIENCE_MIN: Duration = Duration::from_secs(10);
 /// How long a caller who seems to lack the right waits to share another's barrier before it gets its own.

@@ -46,7 +46,7 @@ impl Access {
     /// Passes a barrier on the caller's behalf, and judges by the rights as of then.
     ///
     /// A caller who seems to lack the right needs the barrier too, since this replica may not have applied the
-    /// grant yet. But every barrier costs all replicas a message and a sync, so that caller gets it slowly.
+    /// grant yet. But every barrier costs all replicas a message, so that caller gets it slowly.
     pub async fn check_after_barrier(
         &self,
         caller: &Caller,

@@ -1,8 +1,7 @@
 //! Linearizable reads without a clock.
 //!
-//! A barrier is an empty command, and does the job of Raft's read index. Whatever was acknowledged before it was
-//! submitted lies in an earlier slot, so once it is applied the local state is recent enough. A read may therefore
-//! share any barrier that has not been submitted yet, and never one that has.
+//! A barrier passes once the store holds everything that was acknowledged before it was submitted. A replica asks a majority
+//! for that, as Raft's read index does. A read may share any barrier that has not been submitted yet, and never one that has.
 //!
 //! A follower has its source run the barrier, and waits until its copy has reached that position. Only
 //! the barrier travels: the read itself, and the rights that it is judged by, stay here.
@@ -17,11 +16,13 @@ use tokio::time::timeout;
 
 use super::role::Role;
 use crate::errors;
-use crate::limits::{BARRIER_SPACING, BARRIERS_MAX, READ_PATIENCE_MIN, UNHURRIED_BARRIER_DELAY};
+use crate::limits::{
+    BARRIER_SPACING, BARRIERS_MAX, PROMPT_BARRIERS, READ_PATIENCE_MIN, UNHURRIED_BARRIER_DELAY,
+};
 
 pub struct Barriers {
     role: Arc<dyn Role>,
-    /// The barrier that reads are gathering behind. It turns true once it is applied.
+    /// The barrier that reads are gathering behind. It turns true once it has passed.
     next: Mutex<Option<watch::Sender<bool>>>,
     wanted: Notify,
     /// How long the most recent barrier took to pass.
@@ -76,6 +77,10 @@ impl Barriers {
         let in_flight = Arc::new(Semaphore::new(BARRIERS_MAX));
         loop {
             self.wanted.notified().await;
+            // Across a long link many are under way, and reads gather for a moment. In one room the next leaves as soon as one returns.
+            let _ =
+                timeout(BARRIER_SPACING, in_flight.acquire_many((BARRIERS_MAX - PROMPT_BARRIERS + 1) as u32))
+                    .await;
             let permit = in_flight.clone().acquire_owned().await;
             let Some(barrier) = self.next.lock().take() else { continue };
             let (began, barriers) = (Instant::now(), Arc::downgrade(&self));
@@ -86,7 +91,6 @@ impl Barriers {
                 barrier.send_replace(true);
                 drop(permit);
             }));
-            tokio::time::sleep(BARRIER_SPACING).await;
         }
     }
 }

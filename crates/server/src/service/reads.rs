@@ -2,11 +2,10 @@
 
 use std::sync::Arc;
 
-use prost::Message;
 use quorumline_api::*;
 use quorumline_follower::Prefixes;
 use quorumline_state::{Level, Machine, RIGHTS_PREFIX};
-use quorumline_storage::store::{ReadError, Store};
+use quorumline_storage::store::Store;
 use tokio::time::timeout;
 
 use super::access::Access;
@@ -64,7 +63,8 @@ impl Reads {
                 ..GetResponse::default()
             })
         };
-        let (response, staleness_ms) = self.fetch(caller, &request.key, get).await?;
+        let (response, staleness_ms) =
+            self.fetch(caller, &request.key, self.reader.read_short(caller, get)).await?;
         if !request.with_epochs {
             return Ok(GetResponse { staleness_ms, ..response });
         }
@@ -102,7 +102,8 @@ impl Reads {
         let read = move |store: &Store| {
             read_log(store, request.from, &prefix, count_max, RESPONSE_BYTES_MAX, request.with_meta)
         };
-        let (response, staleness_ms) = self.fetch(caller, &request.prefix, read).await?;
+        let (response, staleness_ms) =
+            self.fetch(caller, &request.prefix, self.reader.read_for(caller, read)).await?;
         Ok(ReadResponse { staleness_ms, ..response })
     }
 
@@ -114,7 +115,8 @@ impl Reads {
         check_marks(self.role.store(), &page.as_ref().map(NextPage::mark))?;
         let (prefix, count_max) = (Prefixes::new([&request.prefix]), count_max(request.limit));
         let list = move |store: &Store| list_keys(store, &prefix, page, count_max, RESPONSE_BYTES_MAX, false);
-        let (response, staleness_ms) = self.fetch(caller, &request.prefix, list).await?;
+        let (response, staleness_ms) =
+            self.fetch(caller, &request.prefix, self.reader.read_for(caller, list)).await?;
         Ok(ListResponse { staleness_ms: staleness_ms.filter(|_| at_page.is_none()), ..response })
     }
 
@@ -177,17 +179,17 @@ impl Reads {
         Ok(place)
     }
 
-    /// Reads for a caller: charges it for the response, and checks its rights as of afterwards.
+    /// Reads for a caller, and checks its rights as of afterwards.
     /// A follower also says how stale the response may be.
-    async fn fetch<T: Message + 'static>(
+    async fn fetch<T>(
         &self,
         caller: &Caller,
         prefix: &str,
-        read: impl FnOnce(&Store) -> Result<T, ReadError> + Send + 'static,
+        read: impl Future<Output = Result<T, Error>>,
     ) -> Result<(T, Option<u64>), Error> {
         let staleness_ms = staleness_ms(&*self.role);
         self.authorize_early(caller, &[prefix])?;
-        let response = self.reader.read_for(caller, read).await?;
+        let response = read.await?;
         self.authorize(caller, &[prefix])?;
         Ok((response, staleness_ms()))
     }

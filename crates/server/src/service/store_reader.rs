@@ -1,4 +1,4 @@
-//! Runs reads of the store, which may wait for the disk, on threads that can afford to.
+//! Runs reads of the store, which may wait for the disk, on threads that can afford to. A short read is first tried in place.
 //!
 //! A replica whose disk has hung can go on applying slots in memory, so its pulses give its clients no reason to leave.
 //! While any read has hung, all others therefore fail, and that sends readers and subscribers elsewhere.
@@ -8,7 +8,7 @@ use std::sync::Arc;
 use prost::Message;
 use quorumline_api::Error;
 use quorumline_api::limits::HEARTBEAT_INTERVAL;
-use quorumline_storage::store::{ReadError, Store};
+use quorumline_storage::store::{ReadError, Store, if_cached};
 use tokio::sync::Semaphore;
 use tokio_util::task::AbortOnDropHandle;
 
@@ -59,6 +59,22 @@ impl StoreReader {
         // The caller's own task may wait long for a service thread, and must not hold one of ours meanwhile.
         let reading = AbortOnDropHandle::new(tokio::spawn(async move { reader.read(read).await }));
         Ok(reading.await.map_err(|_| errors::unavailable("shutting down"))??.0)
+    }
+
+    /// Like [`Self::read_for`], for a read that takes microseconds if it finds its bytes in memory. The way to another thread
+    /// and back would cost several times that.
+    pub async fn read_short<T: Message + 'static>(
+        &self,
+        caller: &Caller,
+        read: impl Fn(&Store) -> Result<T, ReadError> + Send + 'static,
+    ) -> Result<T, Error> {
+        match self.reads.obstacle().is_none().then(|| if_cached(|| read(&self.store))).flatten() {
+            Some(read) => {
+                read.inspect(|it| caller.meter.handle_outbound(it.encoded_len())).map_err(errors::unreadable)
+            }
+            // In a box, since every read that waits for a barrier would otherwise have room for it.
+            None => Box::pin(self.read_for(caller, read)).await,
+        }
     }
 
     /// Reads on nobody's account.

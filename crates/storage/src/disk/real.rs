@@ -150,17 +150,26 @@ fn explain(path: &Path) -> impl FnOnce(io::Error) -> io::Error {
     }
 }
 
+/// Noting the time of an access may wait for the file system's journal, even in a read from the cache. Only a file's owner can turn it off.
+fn without_access_times(file: fs::File) -> Arc<dyn File> {
+    #[cfg(target_os = "linux")]
+    let _ = rustix::fs::fcntl_setfl(&file, rustix::fs::OFlags::NOATIME);
+    Arc::new(file)
+}
+
 impl Disk for RealDisk {
     fn create(&self, name: &str) -> io::Result<Arc<dyn File>> {
         let mut options = OpenOptions::new();
         options.read(true).write(true).create(true).truncate(true).mode(FILE_MODE);
         let path = self.path.join(name);
-        Ok(Arc::new(options.open(&path).map_err(explain(&path))?))
+        Ok(without_access_times(options.open(&path).map_err(explain(&path))?))
     }
 
     fn open(&self, name: &str) -> io::Result<Arc<dyn File>> {
         let path = self.path.join(name);
-        Ok(Arc::new(OpenOptions::new().read(true).write(true).open(&path).map_err(explain(&path))?))
+        Ok(without_access_times(
+            OpenOptions::new().read(true).write(true).open(&path).map_err(explain(&path))?,
+        ))
     }
 
     fn rename(&self, from: &str, to: &str) -> io::Result<()> {
@@ -193,6 +202,15 @@ impl File for fs::File {
 
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
         self.read_exact_at(buffer, offset)
+    }
+
+    /// Some file systems refuse the flag. That and every other failure is left to an ordinary read.
+    #[cfg(target_os = "linux")]
+    fn read_cached_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+        use rustix::io::{ReadWriteFlags, preadv2};
+        let wanted = buffer.len();
+        let read = preadv2(self, &mut [io::IoSliceMut::new(buffer)], offset, ReadWriteFlags::NOWAIT);
+        if read == Ok(wanted) { Ok(()) } else { Err(io::ErrorKind::WouldBlock.into()) }
     }
 
     fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {

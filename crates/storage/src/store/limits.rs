@@ -23,6 +23,8 @@ pub(super) const CHANGES_SCANNED_BYTES_MAX: u64 = 16 << 20;
 /// A slot whose applying has kept a reader out for this many tries of the lock counts as hung.
 pub(super) const LOCK_TRIES_MAX: u32 = 100;
 pub(super) const LOCK_TRY: Duration = Duration::from_millis(100);
+/// How long a read that must not wait for the disk waits for a slot that is being applied.
+pub(super) const CACHED_LOCK_WAIT_MAX: Duration = Duration::from_millis(1);
 
 const _: () = assert!(quorumline_state::limits::COMMAND_BYTES_MAX < BLOCK_BYTES_MAX);
 

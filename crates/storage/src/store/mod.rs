@@ -25,6 +25,7 @@
 //! checkpoint, and the consensus hands it the later slots again.
 
 mod backup;
+mod cached;
 mod copy;
 mod error;
 mod files;
@@ -76,6 +77,7 @@ use self::transfer::Snapshots;
 pub use self::transfer::{Backfill, CatchUp, Progress, Request, Transfer};
 use self::upkeep::{Committer, Maintainer, Scrubbed};
 use crate::disk::Disk;
+pub use cached::if_cached;
 
 /// Where a store stands.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -268,7 +270,10 @@ impl Store {
     }
 
     fn memory(&self) -> Result<RwLockReadGuard<'_, Memory>> {
-        let memory = self.0.memory.read();
+        let memory = match cached::is_cached_only() {
+            true => self.0.memory.try_read_for(limits::CACHED_LOCK_WAIT_MAX).ok_or_else(cached::miss)?,
+            false => self.0.memory.read(),
+        };
         memory.check()?;
         Ok(memory)
     }
@@ -292,7 +297,7 @@ impl Store {
     }
 
     fn fail(&self, error: &Error) {
-        if !matches!(error, Error::OutOfRoom) {
+        if !matches!(error, Error::OutOfRoom) && !cached::is_miss(error) {
             self.0.memory.write().failure.get_or_insert_with(|| error.clone());
         }
     }

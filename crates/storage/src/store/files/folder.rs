@@ -10,6 +10,7 @@ use bytes::{Bytes, BytesMut};
 use super::block::{Block, HEADER_BYTES};
 use crate::budget::{Budget, Spender};
 use crate::disk::{Disk, File};
+use crate::store::cached;
 use crate::store::error::{Error, Result};
 use crate::store::limits::{BUFFER_BYTES, UNSYNCED_BYTES_MAX};
 
@@ -159,7 +160,8 @@ impl BlockFile {
     /// The bytes have not been checked.
     pub(super) fn read(&self, range: Range<u64>) -> Result<Bytes> {
         let mut bytes = BytesMut::zeroed(range.end.saturating_sub(range.start) as usize);
-        match self.file.read_at(range.start, &mut bytes) {
+        let read = if cached::is_cached_only() { File::read_cached_at } else { File::read_at };
+        match read(&*self.file, range.start, &mut bytes) {
             Ok(()) => Ok(bytes.freeze()),
             Err(error) if error.kind() == ErrorKind::UnexpectedEof => {
                 Err(self.damaged("it has been cut short"))
