@@ -9,6 +9,7 @@ mod ports;
 mod setup;
 mod test;
 mod tidy;
+mod versus;
 
 use std::path::Path;
 
@@ -48,6 +49,13 @@ enum Task {
         #[arg(long)]
         rate: Option<u64>,
     },
+    /// Compare with etcd in one room: three replicas of each, some forty workloads, and one table. It takes about a quarter of an hour.
+    #[command(disable_help_flag = true)]
+    Versus {
+        /// Passed on; try `-help`.
+        #[arg(trailing_var_arg = true, allow_hyphen_values = true)]
+        arguments: Vec<String>,
+    },
     /// Fuzz the decoders, guided by coverage.
     Fuzz(fuzz::Arguments),
     /// Run the deterministic simulator: many seeds, or a replay of one.
@@ -84,6 +92,7 @@ fn main() -> Result<()> {
         )
         .env("QUORUMLINE_KEYS", count.to_string())
         .envs(rate.map(|rate| ("QUORUMLINE_KEYS_PER_SECOND", rate.to_string())))),
+        Task::Versus { arguments } => versus::compare(&arguments),
         Task::Fuzz(arguments) => fuzz::fuzz(arguments),
         Task::Mutants { arguments } => {
             run(cargo("run --release --package quorumline-mutants --").args(arguments))

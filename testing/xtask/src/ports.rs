@@ -12,6 +12,7 @@ const GO_CLIENT: &str = "clients/go";
 const PROJECT: &str = "clients/python/pyproject.toml";
 /// A copy of [`PROJECT`], made once the environment has all that it names.
 const INSTALLED: &str = "target/python/installed.toml";
+pub const PYTHON: &str = "target/python/bin/python";
 const PROTOS: [&str; 6] = ["append", "error", "lease", "log", "read", "txn"];
 
 /// Makes a Python environment under `target/`. Go fetches its modules by itself.
@@ -29,7 +30,7 @@ pub fn lint_python() -> Result<()> {
     run(&mut python("ruff format --check --no-cache clients/python"))?;
     run(&mut python("ruff check --no-cache clients/python"))?;
     // Its tables of cities read best unformatted, so only the rules that find mistakes apply.
-    run(&mut python("ruff check --no-cache --select B,F,UP scenarios"))?;
+    run(&mut python("ruff check --no-cache --select B,F,UP scenarios testing/versus"))?;
     run(&mut python(&format!(
         "mypy --config-file {PROJECT} --cache-dir target/python/mypy clients/python/src"
     )))
@@ -63,8 +64,8 @@ pub fn generate_stubs() -> Result<()> {
     run(&mut protoc)
 }
 
-fn python(module_and_arguments: &str) -> Command {
-    let mut command = Command::new("target/python/bin/python");
+pub fn python(module_and_arguments: &str) -> Command {
+    let mut command = Command::new(PYTHON);
     command.arg("-m").args(module_and_arguments.split(' '));
     command
 }

@@ -6,7 +6,7 @@ use std::process::Command;
 use anyhow::Result;
 
 use crate::commands::{cargo, run, side_by_side};
-use crate::{audit, lint, ports};
+use crate::{audit, lint, ports, versus};
 
 pub fn quick() -> Result<()> {
     side_by_side(&[&lint::rust, &build])?;
@@ -18,7 +18,7 @@ pub fn everything() -> Result<()> {
     let binary = built_binary()?;
     side_by_side(&[
         &|| run(&mut nextest("default")),
-        &|| ports::test().and(run(&mut cargo("test --quiet --profile checked --workspace --doc"))),
+        &|| ports::test().and(run(&mut cargo("test --quiet --profile checked --workspace --doc"))).and(versus::play_short(&binary)),
         &|| audit::play_short(&binary).and(audit::check_promises_short(&binary)),
     ])
 }
