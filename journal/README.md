@@ -94,7 +94,7 @@ An entry is true as of its writing; [docs](../docs) describes the present.
 ## What services see
 
 - [Sessions](sessions.md): errors show the log too.
-- [Reads](reads-are-barriers.md): a linearizable read is an empty append.
+- [Reads](quorum-reads.md): a linearizable read asks a majority, and falls back on an empty append.
 - [Request IDs](request-ids.md): at most once, in bounded memory.
 - [Leases and rights](leases-and-rights.md): both are entries.
 - [Quotas](quotas.md): charging each key to its writer, and stopping before the disks are full.

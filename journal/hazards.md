@@ -21,6 +21,7 @@ A seed's history changes with every commit, so each hazard also has tests that n
 | 12. A certificate that outlives its welcome | `removed_members_are_not_heard_even_in_a_stall_and_few_are_told_at_once`, `a_removed_member_cannot_forge_a_slot`, `a_removed_member_cannot_forge_a_slot_for_a_replica_that_hears_nobody_else`, `a_revoked_subscriber_sees_nothing_written_after_its_revocation`, `a_follower_that_loses_its_right_gets_nothing_more_over_quic` |
 | 13. One tenant that exhausts something for all | `a_tenant_that_fills_small_disks_stops_no_replica_and_its_deletes_free_space`, `one_service_cannot_take_all_the_leased_keys`, `denied_appends_in_invented_names_cost_honest_services_no_ids`, `readers_that_never_read_hold_bounded_memory` |
 | 15. Freeing space takes space | `no_tenant_overfills_a_small_disk_and_deletes_bring_writes_back`, `long_keys_that_fill_the_disks_can_be_deleted_after_a_restart`, `deletes_of_absent_keys_take_no_more_than_upkeep_gives_back`, `a_replica_that_slept_while_its_peers_filled_up_takes_no_more_than_they_have_room_for` |
+| 17. A read that skips the log | `a_read_needs_a_majority_and_waits_for_the_slots_of_the_first_answers`, `after_a_change_of_members_a_read_needs_a_majority_of_the_new_voters`, `no_answer_counts_that_is_older_than_the_read_or_from_a_disk_that_may_have_forgotten`. [The seeds catch eight broken versions](quorum-reads.md#what-the-simulator-catches). |
 
 ## Each guard
 

@@ -61,7 +61,7 @@ reads a second it grew by 3.5 MiB a second, and stopped at 260 MiB after 65 s, w
 
 So a read on a pipeline waits on after its client has given up, and costs 3.5 KiB. At a site's 71 reads a second the limit
 takes 15 minutes to reach, which is why no test had shown the plateau. At the limit, stale reads were refused too, since they shared it.
-[Both are fixed](reads-are-barriers.md#reads-that-nobody-waits-for).
+[Both are fixed](quorum-reads.md#reads-that-nobody-waits-for).
 
 ## A load machine vanished
 

@@ -646,3 +646,18 @@ The deleted unit tests of stamps, lineage, rolls, epochs, expiry and `vouch`'s c
 | The test that played up to 9,100 seeds | It plays 150. In 50, every link is cut before the copy, and the twin only restarts and settles one slot. The case must come ten times, and came 38 times. A twin that rebooted gave it in 7 seeds of 100, since its change of members was mostly decided at the same moment. |
 
 Still as above: the lab's and the player's `power_loss` keeps the boot's ID, and the player's founders start proven. A replica that a clone has accused may give up its data, since it is in doubt like any old disk.
+
+## The check of retention, and the attacker's twin
+
+A second reader, who wrote neither, read both. The verdicts are by reading.
+
+| change | verdict |
+|---|---|
+| The simulator's check of retention counts only whole requests | **Accepted.** The old check was wrong: a log begins with a whole request, so the end of one is of no use. The excuse only lowers the bound to what the smallest disk keeps, so nothing changes for seeds with ample or equal disks, or after a request of one entry. It is **weaker** in one case: a request whose start is in one store and whose end is only in another now excuses, though a backfill could join them. |
+| The attacker's twin in `tests/trust` may hold several keys, and lets any signature pass | **Accepted, and stricter.** With one key it signs as before. Only the attacker's replicas stopped checking, which lets them build forgeries that their own checks would refuse. The victim's notary and every assertion are unchanged, and two tests in which the victim is deceived show that the forgeries reach it. |
+
+## Reads that ask a majority
+
+| change | what is no longer checked |
+|---|---|
+| The simulator accepts an empty command that no client submitted, and a ticket for one that no call holds | Replicas now add those for [overdue reads](quorum-reads.md). An empty command that was made up would pass, and changes nothing. A ticket that comes back twice still fails the run. |

@@ -39,6 +39,7 @@ fn two_thousand_seeds_keep_every_promise() {
     let tally = keeps_every_promise((0..2_000).map(Plan::from_seed));
     let rare = [
         "abandons its catch-up",
+        "answers a read",
         "answers ahead of its store",
         "discards its WAL",
         "finds its copy damaged",

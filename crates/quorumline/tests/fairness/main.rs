@@ -168,7 +168,7 @@ async fn a_flood_of_appends_leaves_room_for_others_at_a_follower_too() {
     withstand(Attack::ManyAppends, 50_000).await;
 }
 
-/// Each barrier is a command that every replica must receive and sync.
+/// Each barrier is a message that every replica must answer.
 #[tokio::test]
 async fn a_caller_without_the_right_cannot_keep_the_cluster_busy_with_barriers() {
     let site = Site::start().await;

@@ -78,6 +78,17 @@ impl Handle {
         self.0.mailbox.post_call(call, Box::new(reply));
     }
 
+    /// Replies once the store is recent enough for a linearizable read that began before this call.
+    pub fn read(&self, reply: impl FnOnce(Reply) + Send + 'static) {
+        let (shared, began) = (Arc::downgrade(&self.0), self.now());
+        self.call(Call::Read, move |answer| {
+            if let Some(shared) = shared.upgrade().filter(|_| answer == Reply::Applied) {
+                shared.metrics.observe_wait(shared.now() - began);
+            }
+            reply(answer)
+        });
+    }
+
     /// Commits an empty command, and returns whether the store has applied it.
     pub async fn commit_barrier(&self) -> bool {
         let (reply, replied) = oneshot::channel();
