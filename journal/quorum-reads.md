@@ -50,7 +50,7 @@ time, and the reads that come meanwhile share the next. Across the wide area one
 
 `weather` in the player, with 500 linearizable reads a second and no subscribers:
 
-| | reads' p50 | p99 | p99.9 | p99 stretch | appends' p99 | control messages, MB/s of 53 in all |
+| | reads' p50 | p99 | p99.9 | p99 stretch | appends' p99 | control messages, Mbit/s of a site's 53 in all |
 |---|--:|--:|--:|--:|--:|--:|
 | An empty command | 218 ms | 313 | 373 | 1.72 | 310 | 3.68 |
 | A probe | 185 ms | 290 | 341 | 1.50 | 309 | 4.01 |

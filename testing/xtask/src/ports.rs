@@ -30,7 +30,7 @@ pub fn lint_python() -> Result<()> {
     run(&mut python("ruff format --check --no-cache clients/python"))?;
     run(&mut python("ruff check --no-cache clients/python"))?;
     // Its tables of cities read best unformatted, so only the rules that find mistakes apply.
-    run(&mut python("ruff check --no-cache --select B,F,UP scenarios testing/versus"))?;
+    run(&mut python("ruff check --no-cache --select B,F,UP scenarios testing/lab/versus"))?;
     run(&mut python(&format!(
         "mypy --config-file {PROJECT} --cache-dir target/python/mypy clients/python/src"
     )))

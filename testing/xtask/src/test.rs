@@ -18,7 +18,11 @@ pub fn everything() -> Result<()> {
     let binary = built_binary()?;
     side_by_side(&[
         &|| run(&mut nextest("default")),
-        &|| ports::test().and(run(&mut cargo("test --quiet --profile checked --workspace --doc"))).and(versus::play_short(&binary)),
+        &|| {
+            ports::test()
+                .and(run(&mut cargo("test --quiet --profile checked --workspace --doc")))
+                .and(versus::play_short(&binary))
+        },
         &|| audit::play_short(&binary).and(audit::check_promises_short(&binary)),
     ])
 }

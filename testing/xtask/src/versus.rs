@@ -1,4 +1,4 @@
-//! The comparison with etcd, which is the Go program in `testing/versus`.
+//! The comparison with etcd, which is the Go program in `testing/lab/versus`.
 
 use std::path::{Path, PathBuf, absolute};
 use std::process::Command;
@@ -24,7 +24,7 @@ pub fn play_short(binary: &Path) -> Result<()> {
 fn command(binary: &Path) -> Result<Command> {
     ports::install_missing()?;
     run(&mut ports::python(&format!("pip install --quiet --no-deps {AETCD}")))?;
-    let (etcd, versus) = (build("testing/lab/etcd", "etcd")?, build("testing/versus", "versus")?);
+    let (etcd, versus) = (build("testing/lab/etcd", "etcd")?, build("testing/lab/versus", "versus")?);
     let mut command = Command::new(versus);
     command.arg("-quorumline").arg(binary).arg("-etcd").arg(etcd);
     // The temporary folder is often in memory.

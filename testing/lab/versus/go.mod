@@ -28,4 +28,4 @@ require (
 	google.golang.org/protobuf v1.36.12 // indirect
 )
 
-replace quorumline.example/quorumline => ../../clients/go
+replace quorumline.example/quorumline => ../../../clients/go
