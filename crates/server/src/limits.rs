@@ -80,6 +80,8 @@ pub const HOUSEKEEPING_INTERVAL: Duration = Duration::from_millis(100);
 pub const OPEN_READS_MAX: usize = 32 << 10;
 /// What an open read is taken to cost beyond its key.
 pub const READ_OVERHEAD_BYTES: usize = 2 * KIB;
+/// Pipelines send their pulses at multiples of this, which divides the interval between them.
+pub const PULSE_GRAIN: Duration = Duration::from_millis(10);
 /// So many barriers may be under way before the next waits for [`BARRIER_SPACING`].
 pub const PROMPT_BARRIERS: usize = 2;
 /// The least time for which a read waits for its barrier. The wait grows to fit the network.
@@ -93,6 +95,8 @@ pub const STORE_READS_MAX: usize = 8;
 /// A response is full at either of these, though its first entry always fits.
 pub const RESPONSE_BYTES_MAX: usize = MIB;
 pub const RESPONSE_ENTRIES_MAX: usize = 4096;
+/// A read of no more entries than this is first tried on its caller's thread.
+pub const SHORT_READ_ENTRIES_MAX: usize = 16;
 /// The entries of all of a transaction's results are cut off beyond this. With the last one, it is under gRPC's usual 4 MiB.
 pub const RESULTS_BYTES_MAX: usize = 2 * MIB;
 /// What such an entry counts for beyond its key and value.

@@ -5,6 +5,7 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::{FutureExt, Stream};
 use parking_lot::Mutex;
@@ -30,7 +31,9 @@ use super::position::Position;
 use super::reads::Reads;
 use super::role::Role;
 use crate::errors;
-use crate::limits::{PART_OVERHEAD_BYTES, PIPELINE_UNSENT_BYTES_MAX, RESPONSE_BYTES_MAX, RETRY_AFTER_MIN};
+use crate::limits::{
+    PART_OVERHEAD_BYTES, PIPELINE_UNSENT_BYTES_MAX, PULSE_GRAIN, RESPONSE_BYTES_MAX, RETRY_AFTER_MIN,
+};
 use crate::port::{Caller, Charge};
 
 /// What all pipelines have in common.
@@ -41,6 +44,7 @@ pub struct Pipelines {
     appends: Arc<Appends>,
     reads: Arc<Reads>,
     shutdown: CancellationToken,
+    started_at: Instant,
 }
 
 /// The answers of one pipeline.
@@ -114,7 +118,7 @@ impl Pipelines {
         reads: Arc<Reads>,
         shutdown: CancellationToken,
     ) -> Self {
-        Self { role, position, barriers, appends, reads, shutdown }
+        Self { role, position, barriers, appends, reads, shutdown, started_at: Instant::now() }
     }
 
     pub fn open(
@@ -264,8 +268,14 @@ impl Pipelines {
             && (stale || !is_stalled())
     }
 
+    /// The last multiple of [`PULSE_GRAIN`] within the interval. The pulses of many pipelines then share one wake-up.
+    fn next_pulse(&self) -> Instant {
+        let latest = self.started_at.elapsed() + PULSE_INTERVAL;
+        self.started_at + latest - Duration::from_nanos((latest.as_nanos() % PULSE_GRAIN.as_nanos()) as u64)
+    }
+
     async fn next_response(&self, outbox: &Outbox) -> Option<Result<PipelineResponse, Status>> {
-        let pulse_due = Instant::now() + PULSE_INTERVAL;
+        let pulse_due = self.next_pulse();
         loop {
             let any_open = {
                 let mut state = outbox.state.lock();

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use futures::FutureExt;
 use quorumline_api::*;
 use quorumline_follower::Prefixes;
 use quorumline_state::{Level, Machine, RIGHTS_PREFIX};
@@ -17,7 +18,8 @@ use super::role::{Role, epochs, staleness_ms, unless_lagging, with_machine};
 use super::store_reader::StoreReader;
 use crate::errors;
 use crate::limits::{
-    OPEN_READS_MAX, READ_OVERHEAD_BYTES, RESPONSE_BYTES_MAX, RESPONSE_ENTRIES_MAX, STALE_WAIT_MAX,
+    OPEN_READS_MAX, READ_OVERHEAD_BYTES, RESPONSE_BYTES_MAX, RESPONSE_ENTRIES_MAX, SHORT_READ_ENTRIES_MAX,
+    STALE_WAIT_MAX,
 };
 use crate::port::{Caller, Charge, Pool, Portion};
 
@@ -102,8 +104,12 @@ impl Reads {
         let read = move |store: &Store| {
             read_log(store, request.from, &prefix, count_max, RESPONSE_BYTES_MAX, request.with_meta)
         };
-        let (response, staleness_ms) =
-            self.fetch(caller, &request.prefix, self.reader.read_for(caller, read)).await?;
+        // Under a prefix, a page may look at many more entries than it returns.
+        let reading = match count_max <= SHORT_READ_ENTRIES_MAX && request.prefix.is_empty() {
+            true => self.reader.read_short(caller, read).left_future(),
+            false => self.reader.read_for(caller, read).right_future(),
+        };
+        let (response, staleness_ms) = self.fetch(caller, &request.prefix, reading).await?;
         Ok(ReadResponse { staleness_ms, ..response })
     }
 

@@ -5,7 +5,7 @@ use std::sync::mpsc::channel;
 use std::time::Duration;
 
 use quorumline_state::{ClientId, Request, RequestId, Write};
-use quorumline_storage::store::{CatchUp, Error, Limits, ReadError, Rebuild, Store};
+use quorumline_storage::store::{CatchUp, Error, Limits, ReadError, Rebuild, Store, if_cached};
 
 use crate::network::Network;
 use crate::plain::*;
@@ -163,4 +163,23 @@ fn a_failure_halfway_through_a_page_is_not_passed_off_as_a_short_page() {
         Ok(())
     });
     assert!(matches!(store.read(1, 99, 9999), Err(ReadError::Failed(_))));
+}
+
+#[test]
+fn a_cached_read_gives_up_on_the_disk_and_on_a_hung_apply_and_harms_nothing() {
+    let (spy, store) = written();
+    let get =
+        |store: &Store, key| if_cached(|| store.get(&name(key))).map(|found| found.unwrap().entry.is_some());
+    put(&store, [20], 100);
+    let calls = spy.during(|| assert_eq!([20, 0].map(|key| get(&store, key)), [Some(true), None]));
+    assert_eq!(calls.count(Op::Read, ""), 0);
+
+    let mut while_applying = Some(true);
+    let hung = std::iter::once_with(|| {
+        while_applying = get(&store, 20);
+        None
+    });
+    store.apply(store.head().slot + 1, None, "".into(), hung.flatten()).unwrap();
+    assert_eq!(while_applying, None);
+    assert_eq!(store.get(&name(1)).unwrap().entry.unwrap().position, 2);
 }

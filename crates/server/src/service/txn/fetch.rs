@@ -14,7 +14,9 @@ use quorumline_state::{Entry, KeyRange, Keys, key_after};
 use quorumline_storage::store::{self, Query, ReadError, Store};
 
 use super::outline::{Outline, Read};
-use crate::limits::{READ_TURN, RESPONSE_ENTRIES_MAX, RESULT_ENTRY_OVERHEAD_BYTES, RESULTS_BYTES_MAX};
+use crate::limits::{
+    READ_TURN, RESPONSE_ENTRIES_MAX, RESULT_ENTRY_OVERHEAD_BYTES, RESULTS_BYTES_MAX, SHORT_READ_ENTRIES_MAX,
+};
 use crate::port::Caller;
 use crate::service::pages::to_api_with_meta;
 use crate::service::store_reader::StoreReader;
@@ -51,12 +53,19 @@ pub async fn fetch(
         read: read.clone(),
         result: std::mem::take(*result),
     });
-    let (waiting, bytes_left) = (jobs.collect(), RESULTS_BYTES_MAX);
+    let (waiting, bytes_left) = (VecDeque::from_iter(jobs), RESULTS_BYTES_MAX);
+    let is_get = |job: &Job| matches!(job.read.keys, Keys::One(_)) && job.read.at_revision.is_none();
+    let is_short = waiting.len() <= SHORT_READ_ENTRIES_MAX && waiting.iter().all(is_get);
     let reading = Arc::new(Mutex::new(Reading { waiting, done: Vec::new(), bytes_left, seen_position }));
     let held = caller.charge(0);
     while !reading.lock().waiting.is_empty() {
         let shared = reading.clone();
-        reader.read_for(caller, move |store| shared.lock().take_turn(store)).await?;
+        let turn = move |store: &Store| shared.lock().take_turn(store);
+        if is_short {
+            reader.read_short(caller, turn).await?
+        } else {
+            reader.read_for(caller, turn).await?
+        }
         held.raise_to(RESULTS_BYTES_MAX - reading.lock().bytes_left);
     }
     for ((_, result), done) in reads.into_iter().zip(std::mem::take(&mut reading.lock().done)) {
@@ -82,7 +91,11 @@ impl Reading {
                     let count = if job.is_delete { count } else { 0 };
                     self.done.push(OpResult { position, count, more, expired: true, ..OpResult::default() });
                 }
-                Err(error) => return Err(error),
+                // A short read may be made again.
+                Err(error) => {
+                    self.waiting.push_front(job);
+                    return Err(error);
+                }
             }
             if Instant::now() >= deadline {
                 break;
@@ -97,11 +110,13 @@ impl Reading {
             job.result.position = store.position_at_revision(revision)?.min(self.seen_position);
         }
         let at = Some(job.result.position);
-        let Some(part) = job.parts.pop_front() else { return Ok(()) };
+        let Some(part) = job.parts.front().cloned() else { return Ok(()) };
         if let Keys::One(key) = &job.read.keys {
             store.get_at(key, at)?.entry.into_iter().for_each(|entry| self.offer(job, entry));
+            job.parts.pop_front();
             return Ok(());
         }
+        job.parts.pop_front();
         // Once no more entries fit, only the index is read: for the next key, or for the count.
         let room = if self.has_room(job) { job.read.entries_max - job.result.entries.len() } else { 0 };
         let count_max = if room == 0 && job.read.counts { usize::MAX } else { room.max(1) };
