@@ -95,6 +95,7 @@ An entry is true as of its writing; [docs](../docs) describes the present.
 
 - [Sessions](sessions.md): errors show the log too.
 - [Reads](quorum-reads.md): a linearizable read asks a majority, and falls back on an empty append.
+- [Reads in one room](reads-in-one-room.md): gets from the cache stay on their thread, and what else the comparison with etcd showed.
 - [Request IDs](request-ids.md): at most once, in bounded memory.
 - [Leases and rights](leases-and-rights.md): both are entries.
 - [Quotas](quotas.md): charging each key to its writer, and stopping before the disks are full.
