@@ -28,6 +28,7 @@ use crate::vote_counts::VoteCount;
 const STEP_MAX: Step = 4 << 20;
 
 #[derive(Debug, Serialize, Deserialize)]
+#[expect(clippy::large_enum_variant, reason = "a message is never stored, and most are statuses")]
 pub(crate) enum Message<'a> {
     /// This is the first variant of a WAL record too, so that one encoding of a batch serves as both.
     #[serde(borrow)]
