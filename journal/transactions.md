@@ -81,5 +81,13 @@ Metadata would add about 30 bytes to each entry of a subscription, which is a th
   The machine ties that put to the ended lock and deletes it, as it always has. The checker had looked for a fence on the very entry that it was checking.
 - **Ending any lease freed its key's reservation.** That was right while only locks had keys. A time to live on the key of a revoked lock would have let a second holder in.
   It was found by reading, and `a_time_to_live_on_the_key_of_a_revoked_lock_does_not_free_it` guards it.
+- **"The log has judged the rights, so the reads need no check."** An admin of a prefix may write a service's rights without the right to read them, and `with_previous` showed it the old ones.
+  Worse, an outcome is found by a 64-bit fingerprint that is no secure hash, so a forged retry could have named other reads. The replica now checks the author's rights after it has read.
+- **Deleting a large prefix a thousand keys at a time** began each time at the prefix, and passed over all that it had deleted. A limited delete now returns its last key.
 - **Each query looked like a listing to the store**, since it names its position. A few thousand of them filled the table by which real listings keep their positions. The oldest positions now win.
 - The fuzzer found that skipping to revision 2⁶⁴ − 1 overflowed. The API refused that already, and now the decoder does too.
+
+## Left open
+
+An allowance counts the keys that exist, since replicas differ in which deleted ones their indexes still hold. So a comparison or a delete over a range of a million freshly deleted keys is cheap to ask for,
+and every replica scans them under its lock. That lasts until the store's horizon has passed the deletes.

@@ -96,13 +96,17 @@ impl Client {
 
     /// Deletes any number of keys, a thousand in each transaction, and says how many. Readers can see it half done. For all or
     /// nothing, use a [`DeleteOp`].
-    pub async fn delete_all(&self, keys: Keys) -> Result<u64, Error> {
-        let (txn, mut count) = (Txn::new().then(DeleteOp { limit: DELETED_KEYS, ..DeleteOp::new(keys) }), 0);
+    pub async fn delete_all(&self, mut keys: Keys) -> Result<u64, Error> {
+        let mut count = 0;
         loop {
-            let deleted = self.txn(txn.clone()).await?.results.pop().ok_or_else(mismatch)?;
+            let delete = DeleteOp { limit: DELETED_KEYS, ..DeleteOp::new(keys.clone()) };
+            let deleted = self.txn(Txn::new().then(delete)).await?.results.pop().ok_or_else(mismatch)?;
             count += deleted.count;
             if !deleted.more {
                 return Ok(count);
+            }
+            if !deleted.last_key.is_empty() {
+                keys = keys.from_next(&deleted.last_key);
             }
         }
     }

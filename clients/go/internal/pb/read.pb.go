@@ -1369,7 +1369,8 @@ func (x *SubscribePacedRequest) GetSubscribe() *SubscribeRequest {
 }
 
 // The first is sent at once, and one at least every second, with no entries if there are none. On
-// `SubscribePaced`, the replica may also wait for an acknowledgement that it has asked for.
+// `SubscribePaced`, the replica may also wait for an acknowledgement that it has asked for, and any response for its
+// turn at the replica's memory.
 // A subscriber that falls behind the retained log gets `TRIMMED`, and can start again with a snapshot.
 // A replica that has been cut off from the majority for 5 s sends what it has, and then ends with `UNAVAILABLE`.
 //

@@ -741,7 +741,10 @@ type OpResult struct {
 	Count uint64 `protobuf:"varint,4,opt,name=count,proto3" json:"count,omitempty"`
 	// A delete's limit has spared some keys.
 	More bool `protobuf:"varint,5,opt,name=more,proto3" json:"more,omitempty"`
-	// The transaction was applied so long ago that `entries`, and a read's `count`, are no longer known.
+	// With `more`: the last key that it deleted. Go on from there, so that the next delete need not pass over the deleted keys.
+	LastKey []byte `protobuf:"bytes,8,opt,name=last_key,json=lastKey,proto3" json:"last_key,omitempty"`
+	// `entries`, `last_key` and a read's `count` are left out: the transaction was applied so long ago that they are no longer
+	// known, or the caller may not read them now.
 	Expired bool `protobuf:"varint,6,opt,name=expired,proto3" json:"expired,omitempty"`
 	// Of a nested transaction.
 	Txn           *TxnResult `protobuf:"bytes,7,opt,name=txn,proto3" json:"txn,omitempty"`
@@ -812,6 +815,13 @@ func (x *OpResult) GetMore() bool {
 		return x.More
 	}
 	return false
+}
+
+func (x *OpResult) GetLastKey() []byte {
+	if x != nil {
+		return x.LastKey
+	}
+	return nil
 }
 
 func (x *OpResult) GetExpired() bool {
@@ -1025,13 +1035,14 @@ const file_quorumline_v1_txn_proto_rawDesc = "" +
 	"\rwith_previous\x18\x03 \x01(\bR\fwithPrevious\"\\\n" +
 	"\tTxnResult\x12\x1c\n" +
 	"\tsucceeded\x18\x01 \x01(\bR\tsucceeded\x121\n" +
-	"\aresults\x18\x02 \x03(\v2\x17.quorumline.v1.OpResultR\aresults\"\xe1\x01\n" +
+	"\aresults\x18\x02 \x03(\v2\x17.quorumline.v1.OpResultR\aresults\"\xfc\x01\n" +
 	"\bOpResult\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12.\n" +
 	"\aentries\x18\x02 \x03(\v2\x14.quorumline.v1.EntryR\aentries\x12\x19\n" +
 	"\bnext_key\x18\x03 \x01(\fR\anextKey\x12\x14\n" +
 	"\x05count\x18\x04 \x01(\x04R\x05count\x12\x12\n" +
-	"\x04more\x18\x05 \x01(\bR\x04more\x12\x18\n" +
+	"\x04more\x18\x05 \x01(\bR\x04more\x12\x19\n" +
+	"\blast_key\x18\b \x01(\fR\alastKey\x12\x18\n" +
 	"\aexpired\x18\x06 \x01(\bR\aexpired\x12*\n" +
 	"\x03txn\x18\a \x01(\v2\x18.quorumline.v1.TxnResultR\x03txn\"\xa8\x01\n" +
 	"\fQueryRequest\x12$\n" +

@@ -64,3 +64,13 @@ async fn neither_a_transaction_nor_a_lease_gets_past_the_rights_of_its_author_or
     assert_eq!((other.lease_info(lease).await, other.leases().await), (Ok(None), Ok(vec![])));
     assert_eq!(other.keep_alive(&[lease]).await, Ok(vec![None]));
 }
+
+#[tokio::test]
+async fn a_previous_value_needs_the_right_to_read_it() {
+    let cluster = Cluster::start_secure(1).await;
+    let admin = enrol(&cluster, "admin", "admin flags/").await;
+    put(&cluster.client(), ".rights/app", "write flags/secret").await;
+    let grant = PutOp { with_previous: true, ..PutOp::new(".rights/app", "read flags/") };
+    let granted = admin.txn(Txn::new().then(grant)).await.unwrap().results.remove(0);
+    assert_eq!((granted.entries, granted.expired), (vec![], true));
+}

@@ -65,6 +65,19 @@ async fn an_entry_says_who_wrote_it_and_when_even_after_a_pause() {
 }
 
 #[tokio::test]
+async fn the_first_entry_after_an_outage_has_the_time_of_its_own_request() {
+    let mut cluster = Cluster::start(3).await;
+    for _ in 0..4 {
+        cluster.kill(&[0, 1, 2]);
+        let before = UNIX_EPOCH.elapsed().unwrap().as_millis() as u64;
+        (0..3).for_each(|index| cluster.spawn(index));
+        let txn = Txn::new().then(PutOp::new("flag", "on")).then(ReadOp::new("flag"));
+        let entry = cluster.client().txn(txn).await.unwrap().results.remove(1).entries.remove(0);
+        assert!(entry.meta.as_ref().unwrap().time_ms >= before, "{entry:?} after {before}");
+    }
+}
+
+#[tokio::test]
 async fn a_range_of_any_size_is_read_at_one_position_and_counted() {
     let cluster = Cluster::start(1).await;
     let client = cluster.client();
@@ -98,7 +111,10 @@ async fn a_range_delete_is_atomic_up_to_its_cap_and_spares_rights() {
     assert!(matches!(delete("").await, Err(Error::TooManyKeys(_))));
     let deleted = delete("a/").await.unwrap();
     assert_eq!((deleted.results[0].count, deleted.revision), (20_000, 63));
-    assert_eq!(client.delete_all(Keys::prefix("")).await, Ok(41_000));
+    let some =
+        client.txn(Txn::new().then(DeleteOp { limit: 3, ..DeleteOp::new(Keys::prefix("")) })).await.unwrap();
+    assert_eq!((some.results[0].more, &some.results[0].last_key[..]), (true, &b"b/000002"[..]));
+    assert_eq!(client.delete_all(Keys::prefix("")).await, Ok(40_997));
     let left = client.list("", Linearizable).await.unwrap().entries;
     assert!(left.iter().map(|entry| &entry.key).eq([".rights/app"]));
 }

@@ -115,12 +115,13 @@ class TxnResult(_message.Message):
     def __init__(self, succeeded: _Optional[bool] = ..., results: _Optional[_Iterable[_Union[OpResult, _Mapping]]] = ...) -> None: ...
 
 class OpResult(_message.Message):
-    __slots__ = ("position", "entries", "next_key", "count", "more", "expired", "txn")
+    __slots__ = ("position", "entries", "next_key", "count", "more", "last_key", "expired", "txn")
     POSITION_FIELD_NUMBER: _ClassVar[int]
     ENTRIES_FIELD_NUMBER: _ClassVar[int]
     NEXT_KEY_FIELD_NUMBER: _ClassVar[int]
     COUNT_FIELD_NUMBER: _ClassVar[int]
     MORE_FIELD_NUMBER: _ClassVar[int]
+    LAST_KEY_FIELD_NUMBER: _ClassVar[int]
     EXPIRED_FIELD_NUMBER: _ClassVar[int]
     TXN_FIELD_NUMBER: _ClassVar[int]
     position: int
@@ -128,9 +129,10 @@ class OpResult(_message.Message):
     next_key: bytes
     count: int
     more: bool
+    last_key: bytes
     expired: bool
     txn: TxnResult
-    def __init__(self, position: _Optional[int] = ..., entries: _Optional[_Iterable[_Union[_read_pb2.Entry, _Mapping]]] = ..., next_key: _Optional[bytes] = ..., count: _Optional[int] = ..., more: _Optional[bool] = ..., expired: _Optional[bool] = ..., txn: _Optional[_Union[TxnResult, _Mapping]] = ...) -> None: ...
+    def __init__(self, position: _Optional[int] = ..., entries: _Optional[_Iterable[_Union[_read_pb2.Entry, _Mapping]]] = ..., next_key: _Optional[bytes] = ..., count: _Optional[int] = ..., more: _Optional[bool] = ..., last_key: _Optional[bytes] = ..., expired: _Optional[bool] = ..., txn: _Optional[_Union[TxnResult, _Mapping]] = ...) -> None: ...
 
 class QueryRequest(_message.Message):
     __slots__ = ("txn", "consistency", "at_position")

@@ -59,7 +59,7 @@ impl Appends {
             return self.keep_alives.add(caller, append.forwarded_for, ids, reply);
         }
         let reply = match &append.operation {
-            Some(Operation::Txn(txn)) => self.results.with_reads(caller, txn, reply),
+            Some(Operation::Txn(txn)) => self.results.with_reads(caller, &append.forwarded_for, txn, reply),
             _ => reply,
         };
         append.id.get_or_insert_with(|| self.ids.next_own_id());

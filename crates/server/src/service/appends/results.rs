@@ -3,23 +3,25 @@
 use std::sync::Arc;
 
 use quorumline_api::{AppendResponse, Error, Txn, op};
+use quorumline_state::ServiceName;
 use tokio::runtime::Handle;
 use tokio::time::timeout;
 
+use super::path::Path;
 use crate::errors;
 use crate::limits::RESULTS_WAIT_MAX;
 use crate::port::Caller;
 use crate::service::position::Position;
-use crate::service::role::{Reply, Role};
+use crate::service::role::{Reply, Role, with_machine};
 use crate::service::store_reader::StoreReader;
-use crate::service::txn::{Outline, any_expired, fetch};
+use crate::service::txn::{Outline, any_expired, fetch, withhold_unreadable};
 
 const UNREAD: &str = "unable to read the results of a transaction that was applied";
 
 fn has_reads(txn: &Txn) -> bool {
     txn.any_op(&|op| match op {
         op::Kind::Put(put) => put.with_previous,
-        op::Kind::Delete(delete) => delete.with_previous,
+        op::Kind::Delete(delete) => delete.with_previous || delete.limit > 0,
         op::Kind::Read(_) | op::Kind::Txn(_) => true,
     })
 }
@@ -32,9 +34,16 @@ pub struct Results {
 
 impl Results {
     /// A follower's source has made the reads. An invalid transaction is refused before its answer needs any.
-    pub fn with_reads(self: &Arc<Self>, caller: &Caller, txn: &Txn, reply: Reply) -> Reply {
+    pub fn with_reads(
+        self: &Arc<Self>,
+        caller: &Caller,
+        forwarded_for: &str,
+        txn: &Txn,
+        reply: Reply,
+    ) -> Reply {
         let outline = (has_reads(txn) && !self.role.forwards()).then(|| Outline::of(txn));
         let Some(Ok(outline)) = outline else { return reply };
+        let Ok(Path { author, .. }) = Path::of(caller, forwarded_for) else { return reply };
         let (results, caller, runtime) = (self.clone(), caller.clone(), Handle::current());
         let held = caller.charge(outline.memory_bytes());
         Box::new(move |result| match result {
@@ -43,18 +52,21 @@ impl Results {
             Ok(response) => {
                 let _in_runtime = runtime.enter();
                 caller.clone().spawn(async move {
-                    reply(results.add_reads(&caller, &outline, response).await);
+                    reply(results.add_reads(&caller, &author, &outline, response).await);
                     drop(held);
                 });
             }
         })
     }
 
-    /// The log judged the caller's right to these reads at the transaction's own position. If we cannot make them, the caller
-    /// tries another replica under the same ID.
+    /// If we cannot make the reads, the caller tries another replica under the same ID.
+    ///
+    /// The log has judged the author's rights, but they are checked again. An admin may write rights that it cannot read. And an
+    /// outcome is found by a fingerprint, which a caller could forge for a transaction with other reads.
     async fn add_reads(
         &self,
         caller: &Caller,
+        author: &ServiceName,
         outline: &Outline,
         mut response: AppendResponse,
     ) -> Result<AppendResponse, Error> {
@@ -71,6 +83,8 @@ impl Results {
             if any_expired(txn) && status().missing > status().lost {
                 return Err(errors::outcome_unknown(UNREAD));
             }
+            let rights = with_machine(self.role.store(), |machine| machine.rights(author));
+            withhold_unreadable(outline, txn, &rights.map_err(|_| errors::outcome_unknown(UNREAD))?);
         }
         Ok(response)
     }

@@ -253,6 +253,9 @@ pub fn op_result((op, result): (&api::Op, &OpResult)) -> Value {
         }
         Some(api::op::Kind::Delete(delete)) => {
             (json["deleted"], json["more"]) = (result.count.into(), result.more.into());
+            if !result.last_key.is_empty() {
+                set_bytes(&mut json, "last_key", &result.last_key);
+            }
             if delete.with_previous {
                 json["previous"] = entries();
             }

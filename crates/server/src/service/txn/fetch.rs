@@ -10,7 +10,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use prost::Message;
 use quorumline_api::{Error, OpResult, TxnResult};
-use quorumline_state::{Entry, KeyRange, Keys, key_after};
+use quorumline_state::{Entry, KeyRange, Keys, Level, Rights, key_after};
 use quorumline_storage::store::{self, Query, ReadError, Store};
 
 use super::outline::{Outline, Read};
@@ -75,6 +75,24 @@ pub async fn fetch(
     Ok(())
 }
 
+pub fn withhold_unreadable(outline: &Outline, txn: &mut TxnResult, rights: &Rights) {
+    for (read, result) in outline.reads(txn) {
+        if !rights.allow(Level::Read, read.keys.common_prefix()) {
+            *result = without_reads(&read, result);
+        }
+    }
+}
+
+fn without_reads(read: &Read, &OpResult { position, count, more, .. }: &OpResult) -> OpResult {
+    OpResult {
+        position,
+        count: if read.counts { 0 } else { count },
+        more,
+        expired: true,
+        ..OpResult::default()
+    }
+}
+
 pub fn any_expired(txn: &TxnResult) -> bool {
     txn.results.iter().any(|OpResult { expired, txn, .. }| *expired || txn.as_ref().is_some_and(any_expired))
 }
@@ -86,11 +104,7 @@ impl Reading {
             match self.advance(&mut job, store, deadline) {
                 Ok(()) if job.parts.is_empty() => self.done.push(job.result),
                 Ok(()) => self.waiting.push_front(job),
-                Err(ReadError::Expired) => {
-                    let OpResult { position, count, more, .. } = job.result;
-                    let count = if job.is_delete { count } else { 0 };
-                    self.done.push(OpResult { position, count, more, expired: true, ..OpResult::default() });
-                }
+                Err(ReadError::Expired) => self.done.push(without_reads(&job.read, &job.result)),
                 // A short read may be made again.
                 Err(error) => {
                     self.waiting.push_front(job);
@@ -108,6 +122,11 @@ impl Reading {
     fn advance(&mut self, job: &mut Job, store: &Store, deadline: Instant) -> Result<(), ReadError> {
         if let Some(revision) = job.read.at_revision.take() {
             job.result.position = store.position_at_revision(revision)?.min(self.seen_position);
+        }
+        if job.result.more && job.result.last_key.is_empty() {
+            let last = store.entry_at(job.result.position + job.result.count)?.and_then(|entry| entry.key);
+            job.result.last_key = last.ok_or(ReadError::Expired)?;
+            job.parts.retain(|_| job.read.entries_max > 0);
         }
         let at = Some(job.result.position);
         let Some(part) = job.parts.front().cloned() else { return Ok(()) };

@@ -9,6 +9,6 @@ mod outline;
 mod query;
 pub mod translate;
 
-pub use self::fetch::{any_expired, fetch};
+pub use self::fetch::{any_expired, fetch, withhold_unreadable};
 pub use self::outline::Outline;
 pub use self::query::{evaluate, revision_at};

@@ -19,6 +19,7 @@ enum Item {
     Read(Read),
     /// Each with the read of its previous entries, if they are wanted.
     Put(Option<Read>),
+    /// With a limit it always has a read, which finds its last key.
     Delete(Option<Read>),
     Txn(Outline),
 }
@@ -90,9 +91,11 @@ impl Outline {
         for (item, result) in self.branch(txn.succeeded).iter().zip(&mut txn.results) {
             match item {
                 Item::Read(read) | Item::Put(Some(read)) => reads.push((read.clone(), result)),
-                Item::Delete(Some(read)) if result.count > 0 => {
-                    reads.push((Read { entries_max: result.count as usize, ..read.clone() }, result))
-                }
+                Item::Delete(Some(read)) if result.more || result.count > 0 && read.entries_max > 0 => reads
+                    .push((
+                        Read { entries_max: read.entries_max.min(result.count as usize), ..read.clone() },
+                        result,
+                    )),
                 Item::Txn(nested) => reads.extend(result.txn.iter_mut().flat_map(|txn| nested.reads(txn))),
                 Item::Put(None) | Item::Delete(_) => {}
             }
@@ -121,9 +124,10 @@ fn item(op: &op::Kind) -> Result<Item, Error> {
         op::Kind::Put(put) => {
             Item::Put(put.with_previous.then(|| Read::of(Keys::One(put.key.to_vec().into()))))
         }
-        op::Kind::Delete(delete) if delete.with_previous => {
-            Item::Delete(Some(Read::of(translate::keys(delete.keys.as_ref())?)))
-        }
+        op::Kind::Delete(delete) if delete.with_previous || delete.limit > 0 => Item::Delete(Some(Read {
+            entries_max: if delete.with_previous { usize::MAX } else { 0 },
+            ..Read::of(translate::keys(delete.keys.as_ref())?)
+        })),
         op::Kind::Delete(_) => Item::Delete(None),
         op::Kind::Txn(nested) => Item::Txn(Outline::of(nested)?),
     })
