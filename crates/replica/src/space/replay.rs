@@ -76,3 +76,69 @@ pub fn price(agreement: &Agreement, slot: u64, owed: u64, spare: u64) -> u64 {
         _ => agreement.slot_commands(slot).map(cost).sum(),
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use bytes::Bytes;
+    use quorumline_state::limits::{ALLOWANCE_PER_KEY, KEY_BYTES_MAX};
+    use quorumline_state::{
+        Batch, ClientId, Keys, Op, Operation, Outcome, Request, RequestId, ServiceName, Tie, Txn, Write,
+    };
+    use quorumline_storage::disk::SimDisk;
+    use quorumline_storage::store::{Limits, Store};
+
+    use super::*;
+
+    /// Each is as short as it can be for what it writes, and has the author with the longest name.
+    #[test]
+    fn no_command_takes_more_than_its_price_and_no_price_is_more_than_its_length_and_allowance_bound() {
+        let store = Store::create(Arc::new(SimDisk::new()), Limits::new(1 << 30), 0, Bytes::new()).unwrap();
+        let author = ServiceName::parse(&[b'a'; 64]).unwrap();
+        let apply = |service: &ServiceName, operation: Operation| {
+            let (slot, before, price) = (store.head().slot + 1, store.spent_bytes(), cost_of(&operation));
+            let id = RequestId { client: ClientId { issued_at: 0, nonce: 0 }, sequence: slot };
+            let (_, command) =
+                Request { service: service.clone(), operation, ..Request::append(id, Vec::new()) }.encode();
+            let outcome =
+                store.apply(slot, None, Bytes::new(), [&command]).unwrap().remove(0).unwrap().outcome;
+            assert!(
+                matches!(outcome, Outcome::Written { .. } | Outcome::Transacted(_) | Outcome::Granted { .. }),
+                "{outcome:?}"
+            );
+            let bound =
+                COST_PER_BYTE_MAX * command.len() as u64 + cost_of_allowance(Command::allowance_of(command));
+            assert!((store.spent_bytes() - before..=bound).contains(&price), "slot {slot}: {price}, {bound}");
+        };
+        let append = |writes| Operation::Append(Batch { writes, ..Batch::default() });
+        let txn = |ops, allowance| Operation::Txn { txn: Txn::of(ops), holding: None, allowance };
+        apply(
+            &ServiceName::root(),
+            append(vec![Write::put(Some(format!(".rights/{author}").into()), "write".into())]),
+        );
+        apply(&author, Operation::Grant { id: Some(1), ttl_ms: 1000 });
+        for (length, lease) in
+            [(1, None), (1, Some(Tie::Granted(1))), (1, Some(Tie::Ttl(1000))), (KEY_BYTES_MAX, None)]
+        {
+            let keys = (0..=u8::MAX).map(|byte| Bytes::from(vec![byte; length]));
+            let puts = Vec::from_iter(
+                keys.clone().map(|key| Write { lease, ..Write::put(Some(key), Bytes::new()) }),
+            );
+            let all = Op::Delete { keys: Keys::prefix(Bytes::new()), limit: None };
+            apply(&author, append(puts.clone()));
+            apply(&author, txn(vec![all], 256 * (length as u64 + ALLOWANCE_PER_KEY)));
+            apply(&author, txn(puts.into_iter().map(Op::put).collect(), 0));
+            apply(
+                &author,
+                txn(keys.map(|key| Op::Delete { keys: Keys::One(key), limit: None }).collect(), 0),
+            );
+        }
+        let put = |value| Write::put(Some("k".into()), value);
+        apply(&author, append(vec![put(vec![0; 100_000].into())]));
+        apply(
+            &author,
+            txn(vec![Op::Put { write: put(Bytes::new()), keeps_value: true, keeps_lease: true }], 100_000),
+        );
+    }
+}
