@@ -191,7 +191,9 @@ fn read(store: &Store, load: &Load) -> Result {
     let keys: Vec<_> = (0..GETS).map(|number| key(u64::from(number) * 7919 % load.keys)).collect();
     let (found, gets) = timed(|| Vec::from_iter(keys.iter().map(|key| store.get(key).expect("get").entry)));
     assert!(found.iter().all(|entry| entry.as_ref().is_some_and(is_right)));
-    let (page, list) = timed(|| store.list(b"service/", Some(b"service/4"), None, LISTED_KEYS, usize::MAX));
+    let list = || timed(|| store.list(b"", None, None, LISTED_KEYS, usize::MAX));
+    // The first pays for memory that the process has yet to touch.
+    let (page, list) = (0..5).map(|_| list()).min_by_key(|(_, time)| *time).expect("there are some");
     let entries = page?.entries;
     assert!(entries.iter().all(is_right) && entries.is_sorted_by(|one, next| one.key < next.key));
     let (count, counting) = timed(|| store.count(Keys::default(), store.head().position));

@@ -11,8 +11,8 @@ use quorumline_client::{Append, Client, Consistency, Error};
 
 use crate::harness::Cluster;
 
-const BATCH_KEYS: u64 = 500;
-const WRITERS: usize = 8;
+const BATCH_KEYS: u64 = 250;
+const WRITERS: usize = 48;
 const VALUE_BYTES: usize = 64;
 /// How long a replica may take to be ready, for each million keys.
 const PATIENCE: Duration = Duration::from_secs(10);

@@ -42,6 +42,9 @@ struct Client {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 struct Page {
     records: Vec<Record>,
+    /// A bit for each of their sequence numbers, so that a new request need not be compared with them all.
+    #[serde(skip)]
+    recorded: u64,
     written_at: u64,
     /// Of its first request.
     #[serde(skip)]
@@ -66,6 +69,10 @@ impl Page {
     fn weight(&self) -> usize {
         PAGE_WEIGHT + self.records.iter().map(Record::weight).sum::<usize>()
     }
+}
+
+fn bit_of(sequence: u64) -> u64 {
+    1 << (sequence % u64::from(u64::BITS))
 }
 
 fn page_of(id: RequestId) -> PageId {
@@ -121,7 +128,8 @@ impl Account {
     }
 
     fn find(&self, id: RequestId) -> Option<&Record> {
-        self.pages.get(&page_of(id))?.records.iter().rfind(|record| record.sequence == id.sequence)
+        let page = self.pages.get(&page_of(id)).filter(|page| page.recorded & bit_of(id.sequence) != 0)?;
+        page.records.iter().rfind(|record| record.sequence == id.sequence)
     }
 
     fn may_have_forgotten(&self, id: RequestId) -> bool {
@@ -153,11 +161,12 @@ impl Account {
         let page_id = page_of(id);
         let page = self.pages.entry(page_id).or_insert_with(|| {
             self.pages_by_age.insert(source, clock, page_id, PAGE_WEIGHT);
-            Page { records: Vec::new(), written_at: clock, source: source.clone() }
+            Page { records: Vec::new(), recorded: 0, written_at: clock, source: source.clone() }
         });
         let record = Record { sequence: id.sequence, fingerprint, outcome };
         self.pages_by_age.touch(&page.source, &mut page.written_at, clock, page_id, record.weight());
         page.records.push(record);
+        page.recorded |= bit_of(id.sequence);
         dirty.insert(Row::Page(service.clone(), page_id.0, page_id.1));
     }
 
@@ -221,7 +230,8 @@ impl Account {
             Row::Page(_, client, number) => {
                 let (page, source) = decode_row::<Page>(value)?;
                 self.pages_by_age.insert(&source, page.written_at, (client, number), page.weight());
-                self.pages.insert((client, number), Page { source, ..page });
+                let recorded = page.records.iter().fold(0, |bits, record| bits | bit_of(record.sequence));
+                self.pages.insert((client, number), Page { source, recorded, ..page });
             }
             _ => self.horizon = rows::decode(value)?,
         }

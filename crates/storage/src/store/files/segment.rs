@@ -145,7 +145,7 @@ impl Segment {
         let (start, mut marks) = (self.mark(first).offset, vec![first]);
         for position in positions[1..].iter().take_while(|position| **position < self.end()) {
             let last = marks[marks.len() - 1];
-            let near = (last..last + 3).find(|mark| *position < self.mark(mark + 1).position);
+            let near = (last..last + 2).find(|mark| *position < self.mark(mark + 1).position);
             let Some(mark) = near.filter(|mark| self.mark(mark + 1).offset - start <= BUFFER_BYTES as u64)
             else {
                 break;
