@@ -10,7 +10,7 @@ use quorumline_state::{Entry, Latest, Meta};
 use super::error::{ReadError, Result};
 use super::files::{Files, Frame};
 use super::index::{self, Excerpt, Keys, Version};
-use super::limits::{EXCERPT_KEYS_MAX, LISTED_KEYS_MAX};
+use super::limits::{EXCERPT_KEYS_MAX, LISTED_KEYS_MAX, ORDERED_KEYS_MAX};
 use super::memory::Memory;
 use super::read::Filling;
 use super::{Page, Store};
@@ -191,7 +191,15 @@ impl Store {
         count: usize,
         bytes: usize,
     ) -> Result<(Excerpt, Arc<Files>), ReadError> {
-        let memory = self.memory()?;
+        // Applying gets its turn between these steps. They end once they no longer gain on it.
+        let order = |memory: &Memory| memory.recent.memtables().map(|it| it.order(ORDERED_KEYS_MAX)).sum();
+        let (mut memory, mut before) = (self.memory()?, usize::MAX);
+        while let left @ 1.. = order(&memory)
+            && left < std::mem::replace(&mut before, left)
+        {
+            drop(memory);
+            memory = self.memory()?;
+        }
         memory.readable(keys, Some(at))?;
         Ok((Excerpt::take(memory.recent.memtables(), keys, at, count, bytes), Arc::clone(&memory.files)))
     }

@@ -18,6 +18,8 @@ pub(super) const SCRUB_BYTES: u64 = 1 << 20;
 pub(super) const LISTED_KEYS_MAX: usize = 1 << 14;
 /// How many keys a reader copies from a memtable at once, while apply waits.
 pub(super) const EXCERPT_KEYS_MAX: usize = 1 << 14;
+/// How many keys of a memtable a reader puts in order at once, while apply waits.
+pub(super) const ORDERED_KEYS_MAX: usize = 1 << 12;
 /// How much one page of a range's changes may scan.
 pub(super) const CHANGES_SCANNED_BYTES_MAX: u64 = 16 << 20;
 /// A slot whose applying has kept a reader out for this many tries of the lock counts as hung.

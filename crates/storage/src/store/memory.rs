@@ -166,22 +166,30 @@ pub(super) struct Appender<'a> {
     files: &'a Files,
     cache: &'a NodeCache,
     latest_bytes: usize,
+    /// The last key that was found to have no version, which as a rule is the next to be written.
+    absent: Key,
 }
 
 impl<'a> Appender<'a> {
     pub fn new(recent: &'a mut Recent, files: &'a Files, store: &'a Store) -> Self {
-        Self { recent, files, cache: &store.0.cache, latest_bytes: store.0.limits.latest_bytes() }
+        Self { recent, files, cache: &store.0.cache, latest_bytes: store.0.limits.latest_bytes(), absent: Key::new() }
     }
 
     fn version(&mut self, key: &[u8]) -> Result<Option<Version>> {
+        if self.absent[..] == *key {
+            return Ok(None);
+        }
         if let Some(known) = self.recent.latest.get(key) {
-            return Ok(known);
+            return Ok(Some(known));
         }
         let version = match self.recent.version(key, u64::MAX) {
             None => index::version_in(&self.files.runs, self.cache, key, u64::MAX)?,
             found => found,
         };
-        self.recent.latest.set(key, version, self.latest_bytes);
+        match version {
+            Some(version) => self.recent.latest.set(key, version, self.latest_bytes),
+            None => self.absent = Key::from_slice(key),
+        }
         Ok(version)
     }
 
@@ -190,7 +198,10 @@ impl<'a> Appender<'a> {
         if let Some(key) = &entry.key {
             let version = Version::of(&frame);
             previous = self.version(key)?;
-            self.recent.latest.set(key, Some(version), self.latest_bytes);
+            match previous {
+                Some(_) => self.recent.latest.set(key, version, self.latest_bytes),
+                None => self.absent.clear(),
+            }
             self.recent.memtable.insert_version(key, version);
         }
         self.recent.push(entry, frame, previous);

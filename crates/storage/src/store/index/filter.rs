@@ -28,32 +28,15 @@ fn bits(hash: u64) -> [u32; 8] {
     SALTS.map(|salt| 1 << ((hash as u32).wrapping_mul(salt) >> 27))
 }
 
-impl Default for Filter {
-    fn default() -> Self {
-        Self::for_keys(0)
-    }
-}
-
 impl Filter {
-    pub fn for_keys(count: usize) -> Self {
-        let lines = (count * BITS_PER_KEY).div_ceil(8 * LINE_BYTES);
-        Self(vec![Line::default(); lines.clamp(1, BLOCK_BYTES_MAX / LINE_BYTES - 1)].into())
-    }
-
     pub fn of(hashes: &[u64]) -> Self {
-        let mut filter = Self::for_keys(hashes.len());
-        hashes.iter().for_each(|hash| filter.insert(*hash));
+        let lines = (hashes.len() * BITS_PER_KEY).div_ceil(8 * LINE_BYTES);
+        let mut filter = Self(vec![Line::default(); lines.clamp(1, BLOCK_BYTES_MAX / LINE_BYTES - 1)].into());
+        for hash in hashes {
+            let line = &mut filter.0[filter.line_of(*hash)].0;
+            line.iter_mut().zip(bits(*hash)).for_each(|(word, bit)| *word |= bit);
+        }
         filter
-    }
-
-    /// How many keys it is made for.
-    pub fn capacity(&self) -> usize {
-        self.0.len() * 8 * LINE_BYTES / BITS_PER_KEY
-    }
-
-    pub fn insert(&mut self, hash: u64) {
-        let line = &mut self.0[self.line_of(hash)].0;
-        line.iter_mut().zip(bits(hash)).for_each(|(word, bit)| *word |= bit);
     }
 
     pub fn may_hold(&self, hash: u64) -> bool {

@@ -1,4 +1,4 @@
-//! The latest versions of the keys that were last written or looked up, so that applying seldom searches the index.
+//! The latest versions of the keys that were last overwritten or found, so that applying seldom searches the index.
 //!
 //! It is a set-associative cache: a key's hash picks a few places, and a new key takes the one that was filled longest ago.
 //! A lookup touches one tag and one entry, and keys that are chosen to collide only miss.
@@ -12,7 +12,7 @@ const WAYS: usize = 4;
 #[derive(Clone, Default)]
 struct Known {
     key: Key,
-    /// `None` if the index has no version of it.
+    /// `None` in an empty place.
     version: Option<Version>,
 }
 
@@ -51,12 +51,13 @@ impl LatestVersions {
     }
 
     /// `None` if it does not know.
-    pub fn get(&self, key: &[u8]) -> Option<Option<Version>> {
-        Some(self.known[self.find(key, self.place(key))?].version)
+    pub fn get(&self, key: &[u8]) -> Option<Version> {
+        self.known[self.find(key, self.place(key))?].version
     }
 
-    /// It must be told of every write. It uses about `bytes_max` for its table, and a quarter of that for long keys.
-    pub fn set(&mut self, key: &[u8], version: Option<Version>, bytes_max: usize) {
+    /// It must be told of every write to a key that it may know. It uses about `bytes_max` for its table, and a quarter of that for long keys.
+    pub fn set(&mut self, key: &[u8], version: Version, bytes_max: usize) {
+        let version = Some(version);
         if self.added >= self.known.len() / 2 && self.known.len() * size_of::<Known>() < bytes_max {
             self.grow(bytes_max);
         }
@@ -94,9 +95,9 @@ mod tests {
         for (keys, key_bytes, known_min) in [(1000, 8, 950), (20_000, 8, 2000), (1000, 1000, 100)] {
             let (mut cache, key) = (LatestVersions::default(), |number: u64| format!("{number:key_bytes$}"));
             for position in 0..5 * keys {
-                cache.set(key(position % keys).as_bytes(), Some(Version::delete(position)), 1 << 19);
+                cache.set(key(position % keys).as_bytes(), Version::delete(position), 1 << 19);
             }
-            let known = (0..keys).filter_map(|number| Some((number, cache.get(key(number).as_bytes())??)));
+            let known = (0..keys).filter_map(|number| Some((number, cache.get(key(number).as_bytes())?)));
             let count =
                 known.inspect(|(number, version)| assert_eq!(version.position(), 4 * keys + number)).count();
             assert!(count >= known_min && cache.long_bytes <= 1 << 17, "{count}");

@@ -1,12 +1,16 @@
 //! The part of the index that no run holds yet. Opening a store rebuilds it from the unsealed segment.
+//!
+//! Applying only adds to a hash table. The keys are put in order when a range is read, and when the run is written.
 
 use std::collections::BTreeMap;
 use std::ops::Bound::{Included, Unbounded};
 
+use indexmap::IndexMap;
+use parking_lot::Mutex;
 use smallvec::SmallVec;
 
 use super::Version;
-use super::filter::{self, Filter};
+use super::node::shared_bytes;
 use super::run::Run;
 use super::tree::TreeWriter;
 use crate::store::error::Result;
@@ -19,9 +23,10 @@ pub(in crate::store) type Key = SmallVec<[u8; 40]>;
 
 #[derive(Default)]
 pub(in crate::store) struct Memtable {
-    /// Oldest version first.
-    keys: BTreeMap<Key, SmallVec<[Version; 1]>>,
-    filter: Filter,
+    /// Oldest version first. Its hash is keyed at random, so that no tenant can make keys collide, and nothing shows that.
+    keys: IndexMap<Key, SmallVec<[Version; 1]>>,
+    /// The first so many of those keys, each with its index.
+    ordered: Mutex<BTreeMap<Key, u32>>,
     bytes: u64,
     cost: u64,
 }
@@ -45,9 +50,12 @@ impl Memtable {
 
     /// It replaces a version at the same position.
     pub fn insert_version(&mut self, key: &[u8], version: Version) {
-        self.cost += index_cost(key.len());
         let versions = self.keys.entry(Key::from_slice(key)).or_default();
-        let is_new = versions.is_empty();
+        self.cost += index_cost(key.len());
+        self.bytes += match versions.is_empty() {
+            true => key.len() as u64 + ENTRY_OVERHEAD_BYTES,
+            false => size_of::<Version>() as u64,
+        };
         match versions.last().filter(|last| last.position() >= version.position()) {
             None => versions.push(version),
             Some(_) => match versions.binary_search_by_key(&version.position(), Version::position) {
@@ -55,18 +63,6 @@ impl Memtable {
                 Err(index) => versions.insert(index, version),
             },
         }
-        self.bytes +=
-            if is_new { key.len() as u64 + ENTRY_OVERHEAD_BYTES } else { size_of::<Version>() as u64 };
-        match is_new {
-            true if self.keys.len() > self.filter.capacity() => self.refill_filter(),
-            true => self.filter.insert(filter::hash(key)),
-            false => {}
-        }
-    }
-
-    fn refill_filter(&mut self) {
-        self.filter = Filter::for_keys(8 * self.keys.len());
-        self.keys.keys().for_each(|key| self.filter.insert(filter::hash(key)));
     }
 
     /// Takes back the entries of the memtable before this one.
@@ -74,7 +70,6 @@ impl Memtable {
         for (key, versions) in &older.keys {
             self.keys.entry(key.clone()).or_default().insert_from_slice(0, versions);
         }
-        self.refill_filter();
         self.bytes += older.bytes;
         self.cost += older.cost;
     }
@@ -85,30 +80,44 @@ impl Memtable {
 
     /// The key's latest version at or before `at`, and the position of the next.
     pub fn around(&self, key: &[u8], at: u64) -> (Option<Version>, Option<u64>) {
-        let versions = self.filter.may_hold(filter::hash(key)).then(|| self.keys.get(key));
-        versions.flatten().map_or((None, None), |versions| around(versions, at))
+        self.keys.get(key).map_or((None, None), |versions| around(versions, at))
     }
 
-    /// Each key from `start` on, with its latest version at or before `at`.
-    pub fn versions_from(&self, start: &[u8], at: u64) -> impl Iterator<Item = (&Key, Option<Version>)> {
-        let keys = self.keys.range::<[u8], _>((Included(start), Unbounded));
-        keys.map(move |(key, versions)| (key, around(versions, at).0))
+    /// Puts at most so many more keys in order, and returns how many are left.
+    pub fn order(&self, count_max: usize) -> usize {
+        let ordered = &mut *self.ordered.lock();
+        for index in (ordered.len()..self.keys.len()).take(count_max) {
+            let (key, _) = self.keys.get_index(index).expect("it has that many");
+            ordered.insert(Key::from_slice(key), index as u32);
+        }
+        self.keys.len() - ordered.len()
+    }
+
+    /// Shows `visit` each key from `start` on, with its latest version at or before `at`, until it returns false.
+    pub fn scan(&self, start: &[u8], at: u64, mut visit: impl FnMut(&Key, Option<Version>) -> bool) {
+        self.order(usize::MAX);
+        let ordered = self.ordered.lock();
+        let mut keys = ordered.range::<[u8], _>((Included(start), Unbounded));
+        keys.all(|(key, index)| visit(key, around(&self.keys[*index as usize], at).0));
     }
 
     /// An empty memtable makes no run.
     pub fn write(&self, folder: &Folder, limits: &Limits) -> Result<Option<Run>> {
-        if self.keys.is_empty() {
-            return Ok(None);
-        }
-        let (mut run, mut body) = (TreeWriter::create(folder, limits)?, Vec::new());
-        for (key, versions) in &self.keys {
+        let Some((first, _)) = self.keys.first() else { return Ok(None) };
+        // Eight bytes after those that all keys share decide most comparisons.
+        let shared = self.keys.keys().fold(first.len(), |shared, key| shared_bytes(&first[..shared], key));
+        let rank = |key: &Key| u64::from_be_bytes(std::array::from_fn(|at| *key.get(shared + at).unwrap_or(&0)));
+        let mut sorted = Vec::from_iter(self.keys.iter().map(|(key, versions)| (rank(key), key, versions)));
+        sorted.sort_unstable_by(|one, other| one.0.cmp(&other.0).then_with(|| one.1[..].cmp(&other.1[..])));
+        let (mut tree, mut body) = (TreeWriter::create(folder, limits)?, Vec::new());
+        for (_, key, versions) in sorted {
             for version in versions.iter().rev() {
                 body.clear();
                 version.encode(&mut body);
-                run.push(key, &body)?;
+                tree.push(key, &body)?;
             }
         }
-        Ok(run.finish(None)?.map(Run::of))
+        Ok(tree.finish(None)?.map(Run::of))
     }
 }
 

@@ -47,16 +47,19 @@ impl Excerpt {
     ) -> Self {
         let (mut versions, mut rest) = (Vec::new(), None::<Key>);
         for memtable in memtables {
-            let mut found = memtable.versions_from(keys.start, at).take_while(|(key, _)| keys.contain(key));
-            let mut weight = 0;
-            for (key, version) in found.by_ref().take(count) {
-                versions.extend(version.map(|version| (Key::from_slice(key), version)));
-                weight += version.map_or(0, |version| version.value_bytes(key));
-                if weight > bytes {
-                    break;
+            let (mut seen, mut weight) = (0, 0);
+            memtable.scan(keys.start, at, |key, version| {
+                if !keys.contain(key) {
+                    return false;
                 }
-            }
-            rest = rest.into_iter().chain(found.next().map(|(key, _)| Key::from_slice(key))).min();
+                if seen >= count || weight > bytes {
+                    rest = rest.take().into_iter().chain([Key::from_slice(key)]).min();
+                    return false;
+                }
+                versions.extend(version.map(|version| (Key::from_slice(key), version)));
+                (seen, weight) = (seen + 1, weight + version.map_or(0, |version| version.value_bytes(key)));
+                true
+            });
         }
         versions.retain(|(key, _)| rest.as_ref().is_none_or(|rest| key < rest));
         versions.sort_by(|(one, _), (other, _)| one.cmp(other));
