@@ -8,27 +8,26 @@ use super::{Version, filter};
 
 const WAYS: usize = 4;
 
-/// With the key's first bytes in place, this fills two cache lines.
-#[derive(Clone, Default)]
+/// With a short key in place, this fills two cache lines.
 struct Known {
+    /// Empty once it has been forgotten.
     key: Key,
-    /// `None` in an empty place.
-    version: Option<Version>,
+    version: Version,
 }
 
 #[derive(Clone, Copy, Default)]
 struct Set {
-    /// A few bits of each key's hash. 0 for an empty place.
+    /// A few bits of each key's hash. 0 for a place that has never been filled.
     tags: [u16; WAYS],
+    indexes: [u32; WAYS],
     next: u8,
 }
 
 #[derive(Default)]
 pub(in crate::store) struct LatestVersions {
     sets: Vec<Set>,
+    /// Its memory is touched only as places are filled.
     known: Vec<Known>,
-    /// How many keys have been added since it last grew.
-    added: usize,
     /// What the keys take that are too long to lie in place.
     long_bytes: usize,
 }
@@ -45,44 +44,38 @@ impl LatestVersions {
     }
 
     fn find(&self, key: &[u8], (set, tag): (usize, u16)) -> Option<usize> {
-        let tags = self.sets.get(set)?.tags;
+        let Set { tags, indexes, .. } = self.sets.get(set)?;
         let ways = (0..WAYS).filter(|way| tags[*way] == tag);
-        ways.map(|way| set * WAYS + way).find(|index| self.known[*index].key[..] == *key)
+        ways.map(|way| indexes[way] as usize).find(|index| self.known[*index].key[..] == *key)
     }
 
-    /// `None` if it does not know.
+    /// `None` if it does not know. No key is empty.
     pub fn get(&self, key: &[u8]) -> Option<Version> {
-        self.known[self.find(key, self.place(key))?].version
+        Some(self.known[self.find(key, self.place(key))?].version)
     }
 
     /// It must be told of every write to a key that it may know. It uses about `bytes_max` for its table, and a quarter of that for long keys.
     pub fn set(&mut self, key: &[u8], version: Version, bytes_max: usize) {
-        let version = Some(version);
-        if self.added >= self.known.len() / 2 && self.known.len() * size_of::<Known>() < bytes_max {
-            self.grow(bytes_max);
+        if self.sets.is_empty() {
+            self.sets = vec![Set::default(); (bytes_max / (WAYS * size_of::<Known>())).max(1)];
+            self.known.reserve_exact(WAYS * self.sets.len());
         }
         let (set, tag) = self.place(key);
         if let Some(index) = self.find(key, (set, tag)) {
             self.known[index].version = version;
-        } else if let Some(Set { tags, next }) = self.sets.get_mut(set) {
-            let (way, key) = (usize::from(*next), Key::from_slice(key));
-            let old = &mut self.known[set * WAYS + way];
-            self.long_bytes -= long_bytes(&old.key);
-            let fits = self.long_bytes + long_bytes(&key) <= bytes_max / 4;
-            (tags[way], *old) = if fits { (tag, Known { key, version }) } else { (0, Known::default()) };
-            self.long_bytes += long_bytes(&old.key);
-            (*next, self.added) = ((*next + 1) % WAYS as u8, self.added + 1);
+            return;
         }
-    }
-
-    /// Starts again with a larger table, which happens only a few times.
-    fn grow(&mut self, bytes_max: usize) {
-        let sets = (8 * self.sets.len()).max(8).min(bytes_max.div_ceil(WAYS * size_of::<Known>()));
-        *self = Self {
-            sets: vec![Set::default(); sets],
-            known: vec![Known::default(); sets * WAYS],
-            ..Self::default()
-        };
+        let Set { tags, indexes, next } = &mut self.sets[set];
+        let way = usize::from(std::mem::replace(next, (*next + 1) % WAYS as u8));
+        if std::mem::replace(&mut tags[way], tag) == 0 {
+            indexes[way] = self.known.len() as u32;
+            self.known.push(Known { key: Key::new(), version });
+        }
+        let (old, key) = (&mut self.known[indexes[way] as usize], Key::from_slice(key));
+        self.long_bytes -= long_bytes(&old.key);
+        let fits = self.long_bytes + long_bytes(&key) <= bytes_max / 4;
+        *old = Known { key: if fits { key } else { Key::new() }, version };
+        self.long_bytes += long_bytes(&old.key);
     }
 }
 
