@@ -3,6 +3,8 @@
 **The problem.** A replica keeps 2 GB of log and up to 8 GB of keys in under 1 GiB of memory. It must apply 50,000
 appends a second while its syncs take 300 ms, turn any flipped bit into an error, and run on the simulator's disk.
 
+[History](store-history.md) and [the work on scale](store-at-scale.md) have since changed the horizon, the index and trimming.
+
 **A library first?** The layout was drafted on the suspicion that none would do, and then we checked.
 
 | | on the simulated disk | one flipped bit in a closed database |

@@ -152,14 +152,14 @@ struct Listing {
 
 impl Listings {
     pub fn handle_page(&mut self, at: u64) {
-        // Each query names a position, and most are never named again. The horizon will pass the latest ones last.
-        if self.0.len() >= LISTINGS_MAX && !self.0.contains_key(&at) {
-            self.0.last_entry().filter(|last| *last.key() > at).map(|last| last.remove());
+        // Many short reads of the past must not crowd a long listing out.
+        if self.0.len() >= LISTINGS_MAX {
+            let mut pages = Vec::from_iter(self.0.values().map(|listing| listing.pages));
+            let median = *pages.select_nth_unstable(LISTINGS_MAX / 2).1;
+            self.0.retain(|_, listing| listing.pages > median);
         }
-        if self.0.len() < LISTINGS_MAX || self.0.contains_key(&at) {
-            let listing = self.0.entry(at).or_default();
-            *listing = Listing { pages: listing.pages + 1, idle_checkpoints: 0 };
-        }
+        let listing = self.0.entry(at).or_default();
+        *listing = Listing { pages: listing.pages + 1, idle_checkpoints: 0 };
     }
 
     /// Forgets those that have been idle for too long.
@@ -226,6 +226,17 @@ impl Superseded {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_long_listing_gets_a_snapshot_among_any_number_of_short_ones() {
+        let mut listings = Listings::default();
+        for at in 1..100_000 {
+            listings.handle_page(at);
+            listings.handle_page(at.min(50_000));
+        }
+        assert!(listings.snapshots(&Retention::everything(), 100_000).contains(&50_000));
+        assert!(listings.0.len() <= LISTINGS_MAX);
+    }
 
     #[test]
     fn a_key_gets_the_lowest_pin_among_its_prefixes_and_no_floor_falls() {
