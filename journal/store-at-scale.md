@@ -31,7 +31,8 @@ The merging cursor came [with history](store-history.md), so row 1 has it alread
 | apply, µs | 3.5 | 3.9 | 4.1 | 4.1 | 4.4 | about 11 |
 | longest stall by the clock, ms | 53 | 44 | 61 | 45 | 44 | 33 |
 
-FULLSIZE
+Memory peaked at 551 MB, and reopening took 0.26 s from the page cache. At a twentieth of the size those were 200 MB and 0.1 s. A read of a random key took 15 µs, and counting them all 14 s.
+Maintenance took 1.8 µs a key, against 1.3. Each write put 496 bytes on the disk, for 48 of key and value.
 
 ## The decisions
 
