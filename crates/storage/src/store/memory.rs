@@ -172,7 +172,13 @@ pub(super) struct Appender<'a> {
 
 impl<'a> Appender<'a> {
     pub fn new(recent: &'a mut Recent, files: &'a Files, store: &'a Store) -> Self {
-        Self { recent, files, cache: &store.0.cache, latest_bytes: store.0.limits.latest_bytes(), absent: Key::new() }
+        Self {
+            recent,
+            files,
+            cache: &store.0.cache,
+            latest_bytes: store.0.limits.latest_bytes(),
+            absent: Key::new(),
+        }
     }
 
     fn version(&mut self, key: &[u8]) -> Result<Option<Version>> {

@@ -106,7 +106,8 @@ impl Memtable {
         let Some((first, _)) = self.keys.first() else { return Ok(None) };
         // Eight bytes after those that all keys share decide most comparisons.
         let shared = self.keys.keys().fold(first.len(), |shared, key| shared_bytes(&first[..shared], key));
-        let rank = |key: &Key| u64::from_be_bytes(std::array::from_fn(|at| *key.get(shared + at).unwrap_or(&0)));
+        let rank =
+            |key: &Key| u64::from_be_bytes(std::array::from_fn(|at| *key.get(shared + at).unwrap_or(&0)));
         let mut sorted = Vec::from_iter(self.keys.iter().map(|(key, versions)| (rank(key), key, versions)));
         sorted.sort_unstable_by(|one, other| one.0.cmp(&other.0).then_with(|| one.1[..].cmp(&other.1[..])));
         let (mut tree, mut body) = (TreeWriter::create(folder, limits)?, Vec::new());
