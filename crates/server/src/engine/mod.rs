@@ -171,6 +171,7 @@ impl Handle {
 
 pub struct Engine {
     shared: Arc<Shared>,
+    turns: Arc<Turns>,
     threads: Vec<JoinHandle<()>>,
 }
 
@@ -236,7 +237,6 @@ impl Engine {
             certificates: InUse::default(),
             epoch,
             mailbox,
-            turns,
             store,
             anchor: Mutex::new(anchor),
             disk_calls: DiskCalls::default(),
@@ -254,7 +254,7 @@ impl Engine {
             draining: CancellationToken::new(),
             halt: Halt::default(),
         });
-        let mut engine = Engine { shared, threads: Vec::new() };
+        let mut engine = Engine { shared, turns, threads: Vec::new() };
         engine.spawn_all(config, wal, folder, listener, credentials);
         Ok(engine)
     }
@@ -280,10 +280,11 @@ impl Engine {
         let (shared, routes) = (self.shared.clone(), config.routes.clone());
         let replica_loop =
             ReplicaLoop { shared, routes, writes, reads, jobs, backfills, marks, dialled: Vec::new() };
-        self.spawn("replica", move |shared| shared.turns.run(shared, replica_loop));
+        let (turns, lent_turns) = (self.turns.clone(), self.turns.clone());
+        self.spawn("replica", move |shared| turns.run(shared, replica_loop));
         let reader = wal.reader();
         self.spawn("wal-reader", move |shared| wal_reader::run(shared, &reader, &to_read));
-        self.spawn("wal", move |shared| wal_writer::run(shared, wal, &to_write));
+        self.spawn("wal", move |shared| wal_writer::run(shared, &lent_turns, wal, &to_write));
         self.spawn("apply", move |shared| applier::run(shared, &to_apply, &listener));
         self.spawn("checkpoint", chores::checkpoint);
         self.spawn("maintain", chores::maintain);

@@ -16,7 +16,6 @@ use super::marks::PeersMarks;
 use super::metrics::Metrics;
 use super::notary::PeerNotary;
 use super::progress::Transfers;
-use super::turns::Turns;
 use crate::disk_calls::DiskCalls;
 use crate::memory::Memory;
 use crate::setup::{InUse, Membership};
@@ -32,7 +31,6 @@ pub struct Shared {
     /// The replica loop, the applier and the transfers lock it, and none holds it over any I/O.
     pub replica: Mutex<Replica>,
     pub mailbox: Arc<Mailbox>,
-    pub turns: Arc<Turns>,
     pub store: Store,
     pub anchor: Mutex<Anchor>,
     pub disk_calls: DiskCalls,

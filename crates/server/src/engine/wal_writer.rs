@@ -9,10 +9,11 @@ use quorumline_replica::consensus::Write;
 use quorumline_storage::wal::Wal;
 
 use super::shared::Shared;
+use super::turns::Turns;
 use crate::failure::Failure;
 use crate::limits::{CHECKPOINT_INTERVAL, CHORE_INTERVAL};
 
-pub fn run(shared: &Shared, mut wal: Wal, writes: &Receiver<Write>) -> Result<(), Failure> {
+pub fn run(shared: &Shared, turns: &Turns, mut wal: Wal, writes: &Receiver<Write>) -> Result<(), Failure> {
     while !wal.settle()? {
         if !shared.halt.sleep(CHECKPOINT_INTERVAL) {
             return Ok(());
@@ -48,7 +49,7 @@ pub fn run(shared: &Shared, mut wal: Wal, writes: &Receiver<Write>) -> Result<()
         shared.update_anchor(|anchor| anchor.handle_synced(end))?;
         shared.metrics.wal_sync_seconds.observe(started.elapsed().as_secs_f64());
         shared.mailbox.post_synced(end);
-        shared.turns.take_or_wake();
+        turns.take_or_wake();
         shared.disk_calls.watch(|| wal.trim(keep_from))?;
     }
 }
