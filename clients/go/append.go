@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 	"time"
+	"unicode/utf8"
 
 	"quorumline.example/quorumline/internal/pb"
 	"quorumline.example/quorumline/internal/routing"
@@ -30,7 +31,10 @@ type Write struct {
 	Key    string
 	Value  []byte
 	Delete bool
-	Lease  Lease // If set, the lease's end deletes the key, unless it has been written again.
+	// At most one of these three. The end of the lease or of the time deletes the key, unless it has been written again.
+	Lease   Lease
+	LeaseID LeaseID
+	TTL     time.Duration // From one second to 366 days.
 	// Keyless makes an entry without a key, which lives only until the log is trimmed.
 	Keyless bool
 }
@@ -48,7 +52,12 @@ func (b Batch) request() (*pb.AppendRequest, error) {
 		if w.Keyless != (w.Key == "") {
 			return nil, errorf(ErrInvalid, "a write needs either a key that is not empty, or Keyless")
 		}
-		request.Writes = append(request.Writes, &pb.Write{Key: w.Key, Value: bytes.Clone(w.Value), Delete: w.Delete, Lease: uint64(w.Lease)})
+		if err := checkText(w.Key); err != nil {
+			return nil, err
+		}
+		request.Writes = append(request.Writes, &pb.Write{
+			Key: w.Key, Value: bytes.Clone(w.Value), Delete: w.Delete, Lease: uint64(w.Lease), LeaseId: int64(w.LeaseID), TtlMs: millisecondsOf(w.TTL),
+		})
 	}
 	for _, c := range b.Conditions {
 		request.Conditions = append(request.Conditions, &pb.Condition{Key: c.Key, Position: c.Position})
@@ -63,17 +72,31 @@ func (c *Client) Append(ctx context.Context, batch Batch) (uint64, error) {
 	if err != nil {
 		return 0, err
 	}
-	if batch.ID == (RequestID{}) {
-		return c.append(ctx, request, batch.ID)
+	response, err := c.submitAs(ctx, request, batch.ID)
+	return response.GetPosition(), err
+}
+
+// submitAs takes the caller's own ID, if any, under which an earlier call may have written the request.
+func (c *Client) submitAs(ctx context.Context, request *pb.AppendRequest, id RequestID) (*pb.AppendResponse, error) {
+	if id == (RequestID{}) {
+		return c.submit(ctx, request, id)
 	}
-	sent, err := c.startAppend(ctx, request, batch.ID, 0, c.deadline())
+	sent, err := c.startAppend(ctx, request, id, 0, c.deadline())
 	if failure, _ := errors.AsType[*Error](err); failure != nil && failure.Kind == ErrUnavailable {
-		return 0, unknown(batch.ID, failure)
+		return nil, unknown(id, failure)
 	} else if err != nil {
-		return 0, err
+		return nil, err
 	}
 	sent.isRetry = true
-	return sent.Wait(ctx)
+	return sent.response(ctx)
+}
+
+// checkText is for the calls whose keys are text on the wire.
+func checkText(key string) error {
+	if !utf8.ValidString(key) {
+		return errorf(ErrInvalid, "%q is not UTF-8; only transactions, ranges and watches take such keys", key)
+	}
+	return nil
 }
 
 // Put appends one entry.

@@ -28,7 +28,15 @@ var (
 	ErrQuotaExceeded = errors.New("a quota is used up")
 	// ErrDiskFull means that the replicas' disks take no more values. Reads and deletes still work.
 	ErrDiskFull = errors.New("the disks are nearly full")
+	// ErrCompacted and ErrFutureRevision come with [Error.Revision].
+	ErrCompacted      = errors.New("the revision has been compacted")
+	ErrFutureRevision = errors.New("the log has not reached the revision")
+	// ErrKeyAbsent means that a put was to keep the value or the lease of a key that does not exist.
+	ErrKeyAbsent = errors.New("the key is absent")
+	// ErrTooManyKeys means that a transaction would compare or delete too much at once.
+	ErrTooManyKeys = errors.New("too many keys")
 
+	ErrLeaseExists    = errors.New("a lease has that ID")
 	ErrIDReused       = errors.New("the request ID was used for other content")
 	ErrOutOfOrder     = errors.New("an earlier append of this ordered stream failed")
 	ErrLeaseGone      = errors.New("the lease has ended")
@@ -47,6 +55,7 @@ type Error struct {
 	ID            RequestID   // With ErrOutcomeUnknown.
 	Current       []Condition // With ErrConditionFailed: where the keys stood.
 	FirstPosition uint64      // With ErrTrimmed: where the log now begins.
+	Revision      uint64      // With ErrCompacted, the compaction point. With ErrFutureRevision, the log's revision.
 
 	cause error // The context's error or ErrClosed, if that is why we gave up.
 }
@@ -77,10 +86,15 @@ var kinds = map[pb.Error_Code]error{
 	pb.Error_TABLE_FULL:       ErrTableFull,
 	pb.Error_QUOTA_EXCEEDED:   ErrQuotaExceeded,
 	pb.Error_DISK_FULL:        ErrDiskFull,
+	pb.Error_COMPACTED:        ErrCompacted,
+	pb.Error_FUTURE_REVISION:  ErrFutureRevision,
+	pb.Error_KEY_ABSENT:       ErrKeyAbsent,
+	pb.Error_LEASE_EXISTS:     ErrLeaseExists,
+	pb.Error_TOO_MANY_KEYS:    ErrTooManyKeys,
 }
 
 func errorOf(refusal *pb.Error) *Error {
-	err := &Error{Kind: cmp.Or(kinds[refusal.Code], ErrUnavailable), Message: refusal.Message, FirstPosition: refusal.FirstPosition}
+	err := &Error{Kind: cmp.Or(kinds[refusal.Code], ErrUnavailable), Message: refusal.Message, FirstPosition: refusal.FirstPosition, Revision: refusal.Revision}
 	for _, current := range refusal.Current {
 		err.Current = append(err.Current, Condition{current.Key, current.Position})
 	}

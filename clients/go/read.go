@@ -24,13 +24,42 @@ const (
 // Entry is one entry of the log.
 type Entry struct {
 	Position uint64
-	Key      string // Empty for an entry without a key.
+	Key      string // Empty for an entry without a key. A transaction can write one that is not UTF-8.
 	Value    []byte
 	Deleted  bool // The entry deletes its key.
 	// Token and Fence are the lease's if the entry acquires one on its key, or is the holder's update of that key.
 	Token Lease
 	Fence string
+	// Meta is set by transactions, ranges, watches and [Range.WithMeta].
+	Meta *Meta
+	// Previous is set by [Watch.WithPrevious]: the entry that this one replaced or deleted, if its key existed.
+	Previous *Entry
 }
+
+// Meta says who made an entry, and when. One from before release 0.2.0 has only a Revision and the Version 1.
+type Meta struct {
+	// Revision is the log's after the request that made the entry. A request raises it by one if it changes a key.
+	Revision uint64
+	// The revision at which the key last came to exist, and how many puts it has had since. 0 in a delete.
+	CreateRevision, Version uint64
+
+	Author string    // The service that made the request. Empty if a lease ran out.
+	Time   time.Time // It never falls from one position to the next.
+	// The lease whose end deletes the key: a granted one, or else a lock or the key's own time to live.
+	LeaseID  LeaseID
+	Lease    Lease
+	LeaseEnd LeaseEnd
+}
+
+// LeaseEnd says whether the end of a lease caused a delete. It is 0 if none did.
+type LeaseEnd int
+
+const (
+	// LeaseExpired says that the lease or the key's time to live ran out.
+	LeaseExpired = LeaseEnd(pb.Meta_EXPIRED)
+	// LeaseReleased says that someone released or revoked it.
+	LeaseReleased = LeaseEnd(pb.Meta_RELEASED)
+)
 
 // AsOf says when an answer was true.
 type AsOf struct {
@@ -50,6 +79,8 @@ type Range struct {
 	From   uint64 // 0 for the first position that is still kept.
 	Limit  uint32 // 0 leaves it to the replica.
 	Prefix string // Only entries whose keys begin with this.
+	// WithMeta gives each entry its author, time and revision.
+	WithMeta bool
 }
 
 // ReadResult is the start of a range.
@@ -66,7 +97,7 @@ type ListResult struct {
 	AsOf
 }
 
-// Get returns the latest entry of a key.
+// Get returns the latest entry of a key. For its [Meta], use [Client.GetMany] or [Client.Range].
 func (c *Client) Get(ctx context.Context, key string, consistency Consistency) (GetResult, error) {
 	request := &pb.GetRequest{Key: key, Consistency: c.demand(consistency)}
 	response, err := ask(ctx, c, &pb.Call{Request: &pb.Call_Get{Get: request}}, (*pb.Answer).GetGet)
@@ -82,7 +113,7 @@ func (c *Client) Get(ctx context.Context, key string, consistency Consistency) (
 
 // Read returns as much of a range as fits one response.
 func (c *Client) Read(ctx context.Context, r Range, consistency Consistency) (ReadResult, error) {
-	request := &pb.ReadRequest{From: r.From, Limit: r.Limit, Prefix: r.Prefix, Consistency: c.demand(consistency)}
+	request := &pb.ReadRequest{From: r.From, Limit: r.Limit, Prefix: r.Prefix, WithMeta: r.WithMeta, Consistency: c.demand(consistency)}
 	response, err := ask(ctx, c, &pb.Call{Request: &pb.Call_Read{Read: request}}, (*pb.Answer).GetRead)
 	if err != nil {
 		return ReadResult{}, err
@@ -146,16 +177,40 @@ func stalenessOf(milliseconds *uint64) *time.Duration {
 	if milliseconds == nil {
 		return nil
 	}
+	return new(durationOf(*milliseconds))
+}
+
+func durationOf(milliseconds uint64) time.Duration {
 	const longest = math.MaxInt64 / 2 / uint64(time.Millisecond)
-	return new(time.Duration(min(*milliseconds, longest)) * time.Millisecond)
+	return time.Duration(min(milliseconds, longest)) * time.Millisecond
 }
 
 func entriesOf(messages ...*pb.Entry) []Entry {
 	entries := make([]Entry, len(messages))
 	for i, m := range messages {
-		entries[i] = Entry{m.Position, m.Key, m.Value, m.Deleted, Lease(m.Token), m.Fence}
+		entries[i] = Entry{
+			Position: m.Position, Key: m.Key + string(m.BinaryKey), Value: m.Value, Deleted: m.Deleted,
+			Token: Lease(m.Token), Fence: m.Fence, Meta: metaOf(m.Meta),
+		}
+		if m.Previous != nil {
+			entries[i].Previous = &entriesOf(m.Previous)[0]
+		}
 	}
 	return entries
+}
+
+func metaOf(m *pb.Meta) *Meta {
+	if m == nil {
+		return nil
+	}
+	meta := &Meta{
+		Revision: m.Revision, CreateRevision: m.CreateRevision, Version: m.Version, Author: m.Author,
+		LeaseID: LeaseID(m.LeaseId), Lease: Lease(m.LeaseToken), LeaseEnd: LeaseEnd(m.LeaseEnd),
+	}
+	if m.TimeMs != 0 {
+		meta.Time = time.UnixMilli(signed(m.TimeMs))
+	}
+	return meta
 }
 
 func errMismatch() *Error {

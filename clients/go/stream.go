@@ -125,7 +125,7 @@ func send(ctx context.Context, to chan<- received, r received) bool {
 
 func bytesOf(entries []*pb.Entry) (bytes int) {
 	for _, entry := range entries {
-		bytes += len(entry.Key) + len(entry.Value) + limits.EntryOverheadBytes
+		bytes += len(entry.Key) + len(entry.BinaryKey) + len(entry.Value) + len(entry.Previous.GetValue()) + limits.EntryOverheadBytes
 	}
 	return bytes
 }

@@ -6,7 +6,6 @@ import (
 	"iter"
 	"math"
 	"time"
-	"unicode/utf8"
 
 	"quorumline.example/quorumline/internal/limits"
 	"quorumline.example/quorumline/internal/pb"
@@ -15,6 +14,7 @@ import (
 // Start is where a subscription begins.
 type Start struct {
 	position uint64
+	revision uint64
 	snapshot bool
 }
 
@@ -48,6 +48,7 @@ type Event struct {
 	Kind     EventKind
 	Entries  []Entry
 	Position uint64
+	Revision uint64 // For a watch: the log's at Position.
 }
 
 // Subscription follows the log. It is only a position, so it moves to whichever replica is the favourite and
@@ -56,6 +57,7 @@ type Subscription struct {
 	client        *Client
 	start         Start
 	prefix        string
+	watch         *Watch
 	next          uint64 // The first position not yet delivered; 0 until we know where "now" is.
 	position      uint64 // It trails next while events wait.
 	head          uint64
@@ -65,8 +67,8 @@ type Subscription struct {
 	uselessBefore map[int]uint64
 	mark          *pb.Mark // Of the last response. The session's may lie too far ahead for a replica to check.
 	wantsSnapshot bool     // Until one has ended.
-	snapshotAt    *uint64
-	hasRestarted  bool // A snapshot has had to start again, and has not been finished since.
+	snapshotAt    *Event   // The end of the snapshot that is under way.
+	hasRestarted  bool     // A snapshot has had to start again, and has not been finished since.
 	placement     placement
 	stream        *stream
 	events        []Event
@@ -126,8 +128,8 @@ func (s *Subscription) Next(ctx context.Context) (Event, error) {
 }
 
 func (s *Subscription) nextOrProgress(ctx context.Context) (Event, error) {
-	if !utf8.ValidString(s.prefix) {
-		return Event{}, errorf(ErrInvalid, "the prefix is not UTF-8")
+	if _, err := s.selection(); err != nil {
+		return Event{}, err
 	}
 	driver := s.client.driver
 	for len(s.events) == 0 {
@@ -209,7 +211,8 @@ func (s *Subscription) follow(view view) {
 		s.follow(view)
 	} else if s.stream == nil && connection != nil {
 		s.placement.handleOpened(now, routes, replica)
-		request := &pb.SubscribeRequest{From: s.next, Prefix: s.prefix, Snapshot: s.wantsSnapshot, Cluster: view.cluster}
+		request, _ := s.selection()
+		request.From, request.Snapshot, request.Cluster = s.next, s.wantsSnapshot, view.cluster
 		if s.wantsSnapshot {
 			request.From = min(s.client.Session().Position, math.MaxUint64-1) + 1
 		}
@@ -317,17 +320,17 @@ func (s *Subscription) handleResponse(response *pb.SubscribeResponse) {
 	s.head = max(s.head, response.Head, response.PeersHead)
 	entries, position := entriesOf(response.Entries...), response.Position
 	if s.wantsSnapshot && s.snapshotAt == nil {
-		s.events, s.snapshotAt = append(s.events, Event{Kind: SnapshotBegin}), &position
+		s.events, s.snapshotAt = append(s.events, Event{Kind: SnapshotBegin}), &Event{SnapshotEnd, nil, position, response.Revision}
 	}
 	if response.Part == pb.SubscribeResponse_SNAPSHOT {
-		s.events = append(s.events, Event{Snapshot, entries, position})
+		s.events = append(s.events, Event{Snapshot, entries, position, response.Revision})
 		return
 	}
 	if s.snapshotAt != nil {
-		s.events = append(s.events, Event{Kind: SnapshotEnd, Position: *s.snapshotAt})
+		s.events = append(s.events, *s.snapshotAt)
 	}
 	s.wantsSnapshot, s.hasRestarted, s.snapshotAt, s.next = false, false, nil, max(s.next, position+1)
-	s.events = append(s.events, Event{Tail, entries, s.next - 1})
+	s.events = append(s.events, Event{Tail, entries, s.next - 1, response.Revision})
 }
 
 func (s *Subscription) handleRefusal(view view, refusal *pb.Error) error {

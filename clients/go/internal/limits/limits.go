@@ -110,6 +110,10 @@ const (
 	QUICSilenceMax = 4 * time.Second
 	// How often a listing starts again because its position can no longer be listed.
 	ListRestartsMax = 8
+	// How many keys DeleteAll deletes in each transaction.
+	DeletedKeys = 1000
+	// How deeply transactions can be nested, the outermost included.
+	TxnLevelsMax = 32
 
 	// A lock is renewed this many times in each time to live.
 	LockRenewalsPerTTL = 3

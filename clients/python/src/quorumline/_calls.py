@@ -85,10 +85,12 @@ class Calls:
         id = id or await self.request_id(deadline)
         return await self._response_of(await self.start_append(request, id, deadline), id)
 
-    async def append_again(self, request: append_pb2.AppendRequest, id: RequestId) -> int:
+    async def submit_again(
+        self, request: append_pb2.AppendRequest, id: RequestId
+    ) -> append_pb2.AppendResponse:
         """An earlier call may have written it."""
         try:
-            return await self.append(request, id)
+            return await self.submit(request, id)
         except UNSETTLED as error:
             raise errors.OutcomeUnknown(id, str(error)) from None
 

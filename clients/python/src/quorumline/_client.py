@@ -14,13 +14,16 @@ from . import errors
 from ._calls import Calls
 from ._credentials import Credentials
 from ._driver import Driver
+from ._granted import GrantedLeases
 from ._lock import Claim, Lock, acquisition, force_release
 from ._observer import Leader, Observer, leader_in
+from ._ops import Keys, keys_message
 from ._subscription import Subscription
 from ._values import (
     Batch,
     GetResult,
     Lease,
+    LeaseId,
     ListResult,
     ReadResult,
     RequestId,
@@ -41,7 +44,15 @@ def _is_host_and_port(address: str) -> bool:
     return parts is not None and 0 < int(parts[1]) < 2**16
 
 
-class Client:
+def environment() -> tuple[list[str], Credentials | None]:
+    addresses = os.environ.get("QUORUMLINE_ENDPOINTS", DEV_ADDRESSES).split(",")
+    folder = os.environ.get("QUORUMLINE_CREDENTIALS")
+    if folder == "":
+        raise errors.Invalid("QUORUMLINE_CREDENTIALS is empty; name a folder, or unset it")
+    return addresses, Credentials.load(folder) if folder else None
+
+
+class Client(GrantedLeases):
     """One session with a cluster. Make it inside a running event loop, and use it on that loop alone.
 
     It returns at once and connects in the background. A read is linearizable: it includes every append
@@ -76,11 +87,7 @@ class Client:
     @classmethod
     def from_env(cls, *, patience: float | None = limits.PATIENCE, session: Session | None = None) -> Self:
         """Uses QUORUMLINE_ENDPOINTS and QUORUMLINE_CREDENTIALS as the CLI does, or finds `quorumline dev`."""
-        addresses = os.environ.get("QUORUMLINE_ENDPOINTS", DEV_ADDRESSES).split(",")
-        folder = os.environ.get("QUORUMLINE_CREDENTIALS")
-        if folder == "":
-            raise errors.Invalid("QUORUMLINE_CREDENTIALS is empty; name a folder, or unset it")
-        credentials = Credentials.load(folder) if folder else None
+        addresses, credentials = environment()
         return cls(addresses, credentials=credentials, patience=patience, session=session)
 
     async def __aenter__(self) -> Self:
@@ -117,10 +124,13 @@ class Client:
         """
         if id is None:
             return await self._calls.append(batch._request)
-        return await self._calls.append_again(batch._request, id)
+        return (await self._calls.submit_again(batch._request, id)).position
 
-    async def put(self, key: str, value: bytes) -> int:
-        return await self.append(Batch().put(key, value))
+    async def put(
+        self, key: str, value: bytes, *, lease_id: LeaseId | None = None, ttl: float | None = None
+    ) -> int:
+        """Appends one entry. See `Batch.put`."""
+        return await self.append(Batch().put(key, value, lease_id=lease_id, ttl=ttl))
 
     async def delete(self, key: str) -> int:
         return await self.append(Batch().delete(key))
@@ -130,18 +140,25 @@ class Client:
         return OrderedStream(self._calls)
 
     async def get(self, key: str, *, stale: bool = False) -> GetResult:
-        """The latest entry of a key."""
+        """The latest entry of a key. For its `meta`, use `get_many` or `range`."""
         request = read_pb2.GetRequest(key=key, consistency=self._demand(stale))
         found = (await self._calls.ask(Call(get=request))).get
         entry = entries_of([found.entry])[0] if found.HasField("entry") else None
         return GetResult(*self._as_of(found), entry)
 
     async def read(
-        self, start: int = 0, *, limit: int = 0, prefix: str = "", stale: bool = False
+        self,
+        start: int = 0,
+        *,
+        limit: int = 0,
+        prefix: str = "",
+        stale: bool = False,
+        with_meta: bool = False,
     ) -> ReadResult:
         """The log from `start`, or from the first position that is kept, as much as fits one response."""
         request = read_pb2.ReadRequest(limit=limit, prefix=prefix, consistency=self._demand(stale))
         setattr(request, "from", start)
+        request.with_meta = with_meta
         found = (await self._calls.ask(Call(read=request))).read
         return ReadResult(*self._as_of(found), entries_of(found.entries), found.next)
 
@@ -187,9 +204,38 @@ class Client:
         With `progress` it also gives a `Tail` without entries about once a second while no entry has the
         prefix, so that a loop over the events can save its position or export its lag.
         """
-        if snapshot and start is not None:
-            raise errors.Invalid("give either a start or a snapshot")
-        return Subscription(self._calls, prefix, 0 if start is None else max(start, 1), snapshot, progress)
+        return self._subscribe(read_pb2.SubscribeRequest(prefix=prefix), start, snapshot, progress)
+
+    def watch(
+        self,
+        keys: Keys,
+        *,
+        start: int | None = None,
+        from_revision: int | None = None,
+        snapshot: bool = False,
+        with_previous: bool = False,
+        progress: bool = False,
+    ) -> Subscription:
+        """Like `subscribe`, but follows one key, a prefix or a range.
+
+        Its entries have their `meta`, which tells an expiry from a delete, and its events their `revision`.
+        With `with_previous`, each entry of the tail has its `previous`, or the watch ends with `Trimmed`.
+
+        `from_revision` may lie in the future, but one before the compaction point raises `Compacted`. To miss
+        nothing after a read, begin one beyond its `revision`.
+        """
+        wanted = read_pb2.SubscribeRequest(
+            keys=keys_message(keys), with_meta=True, with_previous=with_previous
+        )
+        wanted.from_revision = 0 if from_revision is None else max(from_revision, 1)
+        return self._subscribe(wanted, start, snapshot, progress)
+
+    def _subscribe(
+        self, wanted: read_pb2.SubscribeRequest, start: int | None, snapshot: bool, progress: bool
+    ) -> Subscription:
+        if snapshot + (start is not None) + bool(wanted.from_revision) > 1:
+            raise errors.Invalid("give only one of a start, a revision and a snapshot")
+        return Subscription(self._calls, wanted, 0 if start is None else max(start, 1), snapshot, progress)
 
     async def acquire(self, key: str, value: bytes, *, ttl: float) -> Lease:
         """Writes an absent key and holds it until it is released or goes `ttl` seconds without a renewal.

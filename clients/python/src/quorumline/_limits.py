@@ -61,6 +61,10 @@ REDIAL = 1.0
 STREAM_WINDOW_BYTES = 8 << 20
 # How often a listing starts again because its position can no longer be listed.
 LIST_RESTARTS_MAX = 8
+# How many keys `delete_all` deletes in each transaction.
+DELETED_KEYS = 1000
+# How deeply transactions can be nested, the outermost included.
+TXN_LEVELS_MAX = 32
 
 # A lock is renewed this many times in each time to live.
 LOCK_RENEWALS_PER_TTL = 3

@@ -7,6 +7,7 @@ from . import errors
 from ._calls import Calls
 from ._subscription import Snapshot, SnapshotBegin, SnapshotEnd, Subscription, Tail
 from ._values import Entry, Lease
+from .v1.read_pb2 import SubscribeRequest
 
 
 @dataclass(frozen=True, slots=True)
@@ -33,7 +34,10 @@ class Observer:
     def __init__(self, calls: Calls, key: str) -> None:
         if not key:
             raise errors.Invalid("a key cannot be empty")
-        self._key, self._subscription = key, Subscription(calls, key, 0, snapshot=True)
+        self._key, self._subscription = (
+            key,
+            Subscription(calls, SubscribeRequest(prefix=key), 0, snapshot=True),
+        )
         self._latest: Leader | None = None
         self._reported: Leader | None = None
         self._has_reported = False

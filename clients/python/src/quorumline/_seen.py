@@ -16,6 +16,7 @@ class Seen:
         """A call with this many writes has ended."""
         if (answer := result.answer) is not None:
             self._raise(answer.get.position, answer.read.position, answer.list.position)
+            self._raise(answer.query.position, answer.leases.position)
             if answer.HasField("append"):
                 # The count of writes matters only with a replica of a release that sends no `as_of`.
                 self._raise(answer.append.as_of, answer.append.position + max(writes - 1, 0))

@@ -6,7 +6,7 @@ next: no gap and no repeat.
 
 import asyncio
 from collections import deque
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from math import inf
 from typing import Any, Self
 
@@ -31,6 +31,7 @@ class Tail:
 
     entries: list[Entry]
     position: int
+    revision: int = field(default=0, compare=False, kw_only=True)  # For a watch: the log's at `position`.
 
 
 @dataclass(frozen=True, slots=True)
@@ -51,6 +52,7 @@ class SnapshotEnd:
     """Those were all the keys. The log goes on after `position`."""
 
     position: int
+    revision: int = field(default=0, compare=False, kw_only=True)  # For a watch: the log's at `position`.
 
 
 Event = Tail | SnapshotBegin | Snapshot | SnapshotEnd
@@ -62,11 +64,14 @@ class Subscription:
     Use it in a `with` block, or call `close`.
     """
 
-    def __init__(self, calls: Calls, prefix: str, start: int, snapshot: bool, progress: bool = False) -> None:
+    def __init__(
+        self, calls: Calls, wanted: SubscribeRequest, start: int, snapshot: bool, progress: bool = False
+    ) -> None:
         self._calls, self._driver = calls, calls.driver
-        self._prefix = prefix
+        self._wanted = wanted  # The part of the request that never changes.
         self._next = start  # The first position not yet delivered; 0 until we know where "now" is.
-        self._now = None if start or snapshot or self._driver.closed else self._driver.ask_position()
+        is_from_now = not (start or snapshot or wanted.from_revision)
+        self._now = self._driver.ask_position() if is_from_now and not self._driver.closed else None
         self._position = max(start - 1, 0)  # It trails `_next` while events wait.
         self._head = 0
         self._shows_progress = progress
@@ -76,7 +81,7 @@ class Subscription:
         # Of the last response. The session's may lie too far ahead for a replica to check.
         self._mark = Mark()
         self._takes_snapshots = self._wants_snapshot = snapshot
-        self._snapshot_at: int | None = None  # While one is under way.
+        self._snapshot_at: SnapshotEnd | None = None  # The end of the snapshot that is under way.
         self._has_restarted = False  # A snapshot has had to start again, and has not been finished since.
         self._placement = Placement(self._position)
         self._stream: Stream | None = None
@@ -195,9 +200,8 @@ class Subscription:
             self.close()
         if not self._stream and connection:
             placement.handle_opened(now, routes, replica)
-            request = SubscribeRequest(
-                prefix=self._prefix, snapshot=self._wants_snapshot, cluster=self._driver.cluster
-            )
+            request = SubscribeRequest(snapshot=self._wants_snapshot, cluster=self._driver.cluster)
+            request.MergeFrom(self._wanted)
             after_seen = min(self._calls.seen.position + 1, 2**64 - 1)
             setattr(request, "from", after_seen if self._wants_snapshot else self._next)
             request.marks.extend([self._mark, self._driver.history.mark])
@@ -265,14 +269,14 @@ class Subscription:
         self._staleness_ms = response.staleness_ms if response.HasField("staleness_ms") else None
         if self._wants_snapshot and self._snapshot_at is None:
             self._events.append(SnapshotBegin())
-            self._snapshot_at = position
+            self._snapshot_at = SnapshotEnd(position, revision=response.revision)
         if response.part == SubscribeResponse.SNAPSHOT:
             return self._events.append(Snapshot(entries, position))
         if self._snapshot_at is not None:
-            self._events.append(SnapshotEnd(self._snapshot_at))
+            self._events.append(self._snapshot_at)
         self._wants_snapshot, self._snapshot_at, self._next = False, None, max(self._next, position + 1)
         self._has_restarted = False
-        self._events.append(Tail(entries, self._next - 1))
+        self._events.append(Tail(entries, self._next - 1, revision=response.revision))
 
     def _handle_refusal(self, refusal: Error, replica: int) -> None:
         self.close()

@@ -4,8 +4,10 @@ import random
 import re
 from collections.abc import Iterable
 from dataclasses import dataclass, field, replace
+from datetime import UTC, datetime, timedelta
+from enum import Enum
 from operator import index
-from typing import NewType, Self
+from typing import Any, NewType, Self
 
 from .errors import Invalid
 from .v1 import read_pb2
@@ -16,6 +18,12 @@ Lease = NewType("Lease", int)
 
 Most programs want a `Lock`, which renews its lease and says when to stop relying on it. `Client.acquire`,
 `renew` and `release` are for those that must hand a token from one process to another.
+"""
+
+LeaseId = NewType("LeaseId", int)
+"""Names a lease that was granted without a key. Its end deletes the keys that are tied to it.
+
+Only the service that asked for it, or one that may write every key, can use it. It excludes nobody.
 """
 
 
@@ -71,6 +79,8 @@ def next_id(last: RequestId | None, born: int) -> RequestId:
 def _key(key: str) -> str:
     if not key:
         raise Invalid("a key cannot be empty")
+    if isinstance(key, str) and not key.isascii() and re.search("[\ud800-\udfff]", key):
+        raise Invalid(f"{key!r} is not UTF-8; only transactions, ranges and watches take such keys")
     return key
 
 
@@ -80,18 +90,49 @@ def _token(lease: Lease) -> Lease:
     return lease
 
 
+def lease_fields(
+    lease: Lease | None, lease_id: LeaseId | None = None, ttl: float | None = None
+) -> dict[str, Any]:
+    if lease_id == 0:
+        raise Invalid("a lease's ID cannot be 0")
+    # A time that is too short, or too long, is for the cluster to refuse.
+    ttl_ms = 0 if ttl is None else round(min(max(ttl * 1e3, 1), 2**63))
+    return {"lease": 0 if lease is None else _token(lease), "lease_id": lease_id or 0, "ttl_ms": ttl_ms}
+
+
+def key_bytes(key: str | bytes) -> bytes:
+    if isinstance(key, str):
+        return key.encode(errors="surrogateescape")
+    if not isinstance(key, bytes):
+        raise TypeError(f"a key is str or bytes, not {key!r}")
+    return key
+
+
+def key_text(key: bytes) -> str:
+    return key.decode(errors="surrogateescape")
+
+
 class Batch:
     """Writes that take consecutive positions, all of them or none. Each method returns the batch."""
 
     def __init__(self) -> None:
         self._request = AppendRequest()
 
-    def put(self, key: str, value: bytes, *, lease: Lease | None = None) -> Self:
+    def put(
+        self,
+        key: str,
+        value: bytes,
+        *,
+        lease: Lease | None = None,
+        lease_id: LeaseId | None = None,
+        ttl: float | None = None,
+    ) -> Self:
         """Adds an entry with a key, which must not be empty.
 
-        The end of `lease` deletes the key, unless it has been written again.
+        The key is deleted when `lease` or `lease_id` ends, or after `ttl` seconds, unless it has been written
+        again. Give at most one of the three. A time to live is from one second to 366 days.
         """
-        self._request.writes.add(key=_key(key), value=value, lease=0 if lease is None else _token(lease))
+        self._request.writes.add(key=_key(key), value=value, **lease_fields(lease, lease_id, ttl))
         return self
 
     def value(self, value: bytes) -> Self:
@@ -117,22 +158,72 @@ class Batch:
         return self
 
 
+class LeaseEnd(Enum):
+    """How a lease ended."""
+
+    EXPIRED = read_pb2.Meta.EXPIRED
+    RELEASED = read_pb2.Meta.RELEASED  # Or revoked.
+
+
+@dataclass(frozen=True, slots=True)
+class Meta:
+    """Who made an entry, and when. One from before release 0.2.0 has only a revision and the version 1."""
+
+    revision: int  # The log's, after the entry's request. A request raises it by one if it changes a key.
+    create_revision: int  # At which the key last came to exist. 0 in a delete.
+    version: int  # How many puts it has had since. 0 in a delete.
+    author: str  # The service that made the request. Empty if a lease ran out.
+    time: datetime | None  # In UTC. It never falls from one position to the next.
+    # The lease whose end deletes the key: a granted one, or else a lock or the key's own time to live.
+    lease_id: LeaseId | None
+    lease: Lease | None
+    lease_end: LeaseEnd | None  # If the end of a lease caused this delete.
+
+
 @dataclass(frozen=True, slots=True)
 class Entry:
     position: int
-    key: str  # Empty for an entry without a key.
+    # Empty for an entry without a key. Bytes that are not UTF-8 are escaped as `os.fsdecode` does.
+    key: str
     value: bytes
     deleted: bool = False  # The entry deletes its key.
     # The lease's token and fence, if the entry acquires one on its key or is the holder's update of that key.
     token: Lease | None = field(default=None, compare=False)
     fence: str = field(default="", compare=False)
+    # Set by transactions, ranges, watches and `with_meta`.
+    meta: Meta | None = field(default=None, compare=False)
+    # In a watch `with_previous`: the entry that this one replaced or deleted, if its key existed.
+    previous: "Entry | None" = field(default=None, compare=False)
+
+    @property
+    def key_bytes(self) -> bytes:
+        return key_bytes(self.key)
 
 
 def entries_of(messages: Iterable[read_pb2.Entry]) -> list[Entry]:
     return [
-        Entry(entry.position, entry.key, entry.value, entry.deleted, Lease(entry.token) or None, entry.fence)
+        Entry(
+            entry.position,
+            entry.key or key_text(entry.binary_key),
+            entry.value,
+            entry.deleted,
+            Lease(entry.token) or None,
+            entry.fence,
+            _meta_of(entry.meta) if entry.HasField("meta") else None,
+            entries_of([entry.previous])[0] if entry.HasField("previous") else None,
+        )
         for entry in messages
     ]
+
+
+_EPOCH = datetime.fromtimestamp(0, UTC)
+_LEASE_ENDS: dict[int, LeaseEnd] = {end.value: end for end in LeaseEnd}
+
+
+def _meta_of(meta: read_pb2.Meta) -> Meta:
+    time = _EPOCH + timedelta(milliseconds=meta.time_ms) if meta.time_ms else None
+    leases = LeaseId(meta.lease_id) or None, Lease(meta.lease_token) or None, _LEASE_ENDS.get(meta.lease_end)
+    return Meta(meta.revision, meta.create_revision, meta.version, meta.author, time, *leases)
 
 
 @dataclass(frozen=True, slots=True)

@@ -44,6 +44,34 @@ class Trimmed(Error):
         self.first_position = first_position
 
 
+class Compacted(Error):
+    """The revision is before the compaction point, which is `revision`."""
+
+    def __init__(self, message: str, revision: int) -> None:
+        super().__init__(message)
+        self.revision = revision
+
+
+class FutureRevision(Error):
+    """The log has reached only `revision`."""
+
+    def __init__(self, message: str, revision: int) -> None:
+        super().__init__(message)
+        self.revision = revision
+
+
+class KeyAbsent(Error):
+    """A put was to keep the value or the lease of a key that does not exist."""
+
+
+class TooManyKeys(Error):
+    """A transaction would compare or delete too much at once."""
+
+
+class LeaseExists(Error):
+    """A lease has the ID that was asked for."""
+
+
 class IdTooOld(Error):
     """This attempt was not written, but the cluster no longer knows whether an earlier one was."""
 
@@ -110,6 +138,9 @@ _KINDS: dict[int, type[Error]] = {
     _Code.TABLE_FULL: TableFull,
     _Code.QUOTA_EXCEEDED: QuotaExceeded,
     _Code.DISK_FULL: DiskFull,
+    _Code.KEY_ABSENT: KeyAbsent,
+    _Code.LEASE_EXISTS: LeaseExists,
+    _Code.TOO_MANY_KEYS: TooManyKeys,
 }
 
 
@@ -118,4 +149,8 @@ def _error_of(refusal: error_pb2.Error) -> Error:
         return ConditionFailed(refusal.message, {at.key: at.position for at in refusal.current})
     if refusal.code == _Code.TRIMMED:
         return Trimmed(refusal.message, refusal.first_position)
+    if refusal.code == _Code.COMPACTED:
+        return Compacted(refusal.message, refusal.revision)
+    if refusal.code == _Code.FUTURE_REVISION:
+        return FutureRevision(refusal.message, refusal.revision)
     return _KINDS.get(refusal.code, Unavailable)(refusal.message)

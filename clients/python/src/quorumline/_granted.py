@@ -1,0 +1,110 @@
+"""The client's leases that are granted without a key, and its look-ups of every kind of lease."""
+
+import asyncio
+from dataclasses import dataclass, replace
+from typing import NoReturn
+
+from . import _limits as limits
+from . import errors
+from ._lock import TRANSIENT
+from ._ops import Key
+from ._txn import Transactions
+from ._values import Lease, LeaseId, key_text, lease_fields
+from .v1.append_pb2 import AppendRequest
+from .v1.lease_pb2 import Grant, KeepAlive, LeasesRequest
+from .v1.log_pb2 import Call
+
+
+@dataclass(frozen=True, slots=True)
+class LeaseInfo:
+    """A granted lease, a lock, or a key's own time to live. Times are in seconds."""
+
+    id: LeaseId | None  # Of a granted lease.
+    token: Lease | None  # Of the other two kinds, which have a `key`.
+    key: str | None
+    ttl: float
+    left: float
+    owner: str
+    keys: list[str]  # From `lease_info`: the keys that are tied to it, and that this service may read.
+
+
+class GrantedLeases(Transactions):
+    """A part of `Client`."""
+
+    async def grant(self, ttl: float, *, lease_id: LeaseId | None = None) -> LeaseId:
+        """Starts a lease of one second to 366 days. If a lease has the `lease_id`, it raises `LeaseExists`."""
+        fields = lease_fields(None, lease_id, ttl)
+        grant = Grant(id=fields["lease_id"], ttl_ms=fields["ttl_ms"])
+        return LeaseId((await self._calls.submit(AppendRequest(grant=grant))).lease_id)
+
+    async def keep_alive_once(self, *lease_ids: LeaseId) -> list[float | None]:
+        """Starts the time of up to 1,000 leases again. Gives each one's time to live, or None if it ended."""
+        response = await self._calls.submit(AppendRequest(keep_alive=KeepAlive(ids=lease_ids)))
+        return [ttl_ms / 1e3 or None for ttl_ms in response.ttls_ms]
+
+    async def keep_alive(self, lease_id: LeaseId) -> NoReturn:
+        """Renews a lease three times in each time to live, through any outage, so run it as a task.
+
+        It raises `LeaseGone` once the lease has ended. While the cluster is out of reach the lease may end
+        without its saying so. A `Lock` does warn in time.
+        """
+        now, failures = self._calls.driver.now, 0
+        while True:
+            sent_at = now()
+            try:
+                (ttl,) = await self.keep_alive_once(lease_id)
+            except TRANSIENT:
+                failures, until = failures + 1, now() + limits.backoff(failures)
+            else:
+                if ttl is None:
+                    raise errors.LeaseGone(f"lease {lease_id} has ended, or is not this service's")
+                failures, until = 0, sent_at + ttl / limits.LOCK_RENEWALS_PER_TTL
+            while (left := until - now()) > 0:
+                self._calls.check_open()
+                await asyncio.wait([self._calls.driver.changed], timeout=left)
+
+    async def revoke(self, lease_id: LeaseId) -> None:
+        """Ends a granted lease, and deletes the keys that are tied to it."""
+        await self._calls.submit(AppendRequest(revoke=lease_id))
+
+    async def lease_info(self, lease_id: LeaseId) -> LeaseInfo | None:
+        """A lease with its time left and its keys, or None if it has ended or is not this service's."""
+        pages = await self._lease_pages(LeasesRequest(id=int(lease_id), with_keys=True))
+        return replace(pages[0], keys=[key for page in pages for key in page.keys]) if pages else None
+
+    async def lease_of(self, key: Key) -> LeaseInfo | None:
+        """The lease of any kind whose end deletes a key, and so the key's time to live.
+
+        It is None if the key is absent or has no lease. Another service's lease raises `Denied`, unless this
+        one may read every key.
+        """
+        tried = None
+        while True:
+            (entry,) = await self.get_many([key])
+            if not entry or not entry.meta or not (entry.meta.lease_id or entry.meta.lease):
+                return None
+            if entry.position == tried:  # Had the lease ended, the key would have gone with it.
+                raise errors.Denied(f"the lease of {key!r} is another service's")
+            if leases := await self._lease_pages(
+                LeasesRequest(id=entry.meta.lease_id, token=entry.meta.lease)
+            ):
+                return leases[0]
+            tried = entry.position
+
+    async def leases(self) -> list[LeaseInfo]:
+        """The leases of every kind that this service may use, without their keys."""
+        return await self._lease_pages(LeasesRequest())
+
+    async def _lease_pages(self, request: LeasesRequest) -> list[LeaseInfo]:
+        leases: list[LeaseInfo] = []
+        while True:
+            page = (await self._calls.ask(Call(leases=request))).leases
+            if request.WhichOneof("lease") and not page.leases:
+                return []  # It may have ended between two pages of its keys.
+            for lease in page.leases:
+                names = LeaseId(lease.id) or None, Lease(lease.token) or None, key_text(lease.key) or None
+                times, keys = (lease.ttl_ms / 1e3, lease.left_ms / 1e3), [*map(key_text, lease.keys)]
+                leases.append(LeaseInfo(*names, *times, lease.owner, keys))
+            if not page.next_page:
+                return leases
+            request.page = page.next_page

@@ -1,0 +1,302 @@
+"""The client for programs without asyncio: `from quorumline.blocking import Client`.
+
+It has the calls of `quorumline.Client`, and any thread may make them. All blocking clients share one
+background thread, which renews locks and fails over while your threads are busy. That thread does not survive
+a fork, so make the first client after the last fork.
+"""
+
+import asyncio
+import os
+import threading
+from collections.abc import Awaitable, Callable, Coroutine, Iterable
+from concurrent.futures import Future
+from contextlib import suppress
+from functools import wraps
+from time import monotonic
+from typing import Any, Concatenate, Generic, NoReturn, ParamSpec, Self, TypeVar
+
+import quorumline as aio
+
+from . import _limits as limits
+from . import errors
+from ._client import environment
+from ._lock import TRANSIENT
+
+__all__ = ["Client", "Election", "Lock", "Observer", "OrderedStream", "Subscription"]
+
+_P = ParamSpec("_P")
+_Inner = TypeVar("_Inner")
+_Result = TypeVar("_Result")
+_Wrapped = TypeVar("_Wrapped")
+
+_starting = threading.Lock()
+_background: tuple[asyncio.AbstractEventLoop, int] | None = None  # With the ID of its process.
+
+
+def _start(coroutine: Coroutine[Any, Any, _Result]) -> Future[_Result]:
+    global _background
+    with _starting:
+        if _background is None:
+            _background = asyncio.new_event_loop(), os.getpid()
+            threading.Thread(target=_background[0].run_forever, name="quorumline", daemon=True).start()
+    loop, process = _background
+    if process != os.getpid():
+        coroutine.close()
+        raise errors.Closed("this process was forked after a blocking client was made; make it afterwards")
+    return asyncio.run_coroutine_threadsafe(coroutine, loop)
+
+
+def _run(coroutine: Coroutine[Any, Any, _Result]) -> _Result:
+    future = _start(coroutine)
+    try:
+        return future.result()
+    finally:
+        future.cancel()  # After a KeyboardInterrupt.
+
+
+def _call(function: Callable[_P, _Result], *args: _P.args, **kwargs: _P.kwargs) -> _Result:
+    """Calls a plain function on the background thread, which alone may touch the asyncio client."""
+
+    async def call() -> _Result:
+        return function(*args, **kwargs)
+
+    return _run(call())
+
+
+class _Wrapper(Generic[_Inner]):
+    def __init__(self, inner: _Inner) -> None:
+        self._inner = inner
+
+
+def _blocking(
+    method: Callable[Concatenate[Any, _P], Coroutine[Any, Any, _Result]],
+) -> Callable[Concatenate[_Wrapper[Any], _P], _Result]:
+    @wraps(method)
+    def call(self: _Wrapper[Any], /, *args: _P.args, **kwargs: _P.kwargs) -> _Result:
+        return _run(method(self._inner, *args, **kwargs))
+
+    return call
+
+
+def _making(
+    wrapper: Callable[[Any], _Wrapped], method: Callable[Concatenate[Any, _P], object]
+) -> Callable[Concatenate[_Wrapper[Any], _P], _Wrapped]:
+    """For a method whose result must be wrapped too."""
+
+    @wraps(method)
+    def call(self: _Wrapper[Any], /, *args: _P.args, **kwargs: _P.kwargs) -> _Wrapped:
+        made = _call(method, self._inner, *args, **kwargs)
+        return wrapper(_run(made) if asyncio.iscoroutine(made) else made)
+
+    return call
+
+
+class Lock(_Wrapper[aio.Lock]):
+    """A held lock, which the background thread renews. Leaving a `with` block unlocks it.
+
+    A thread cannot be cancelled, so the work must call `valid_until` before each step, which raises once the
+    lock is lost. So does the end of the block. Fence each append with `holding`: see `quorumline.Lock`.
+    """
+
+    def __init__(self, inner: aio.Lock) -> None:
+        super().__init__(inner)
+        self.lease, self.fence = inner.lease, inner.fence
+        self._is_unlocked = False
+
+    def valid_until(self) -> float:
+        """A `time.monotonic()` before which the lease cannot run out. Raises if the lock is lost."""
+        return _call(self._inner.valid_until)
+
+    def lost(self, timeout: float | None = None) -> errors.Error | None:
+        """Waits until the holder must stop, and returns why. None if the timeout comes first."""
+        with suppress(TimeoutError):
+            return _run(_within(timeout, self._inner.lost()))
+        return None
+
+    def unlock(self) -> None:
+        """Releases the lease. It succeeds if that has already ended, and never disturbs a later holder."""
+        self._is_unlocked = True
+        _run(self._inner.unlock())
+
+    def __enter__(self) -> Self:
+        self.valid_until()
+        return self
+
+    def __exit__(self, kind: type[BaseException] | None, *_: object) -> None:
+        if self._is_unlocked:
+            return
+        try:
+            until = self.valid_until()
+        except errors.Error:
+            if kind is None:
+                raise
+            return
+        # If the cluster cannot be reached, the lease runs out by itself.
+        with suppress(TimeoutError, errors.Closed, *TRANSIENT):
+            _run(_within(until - monotonic(), self._inner.unlock()))
+
+
+async def _within(timeout: float | None, waited: Awaitable[_Result]) -> _Result:
+    async with asyncio.timeout(timeout):
+        return await waited
+
+
+class _Events(Generic[_Result]):
+    """An iterator that waits through any outage. Use it in a `with` block, or call `close`."""
+
+    def __init__(self, inner: Any) -> None:
+        self._inner = inner
+
+    def next(self, timeout: float | None = None) -> _Result:
+        """Raises `TimeoutError` if nothing comes in time, which loses nothing."""
+        return _run(_within(timeout, anext(self._inner)))
+
+    def close(self) -> None:
+        _call(self._inner.close)
+
+    def __iter__(self) -> Self:
+        return self
+
+    def __next__(self) -> _Result:
+        return self.next()
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.close()
+
+
+class Observer(_Events[aio.Leader | None]):
+    """Gives the leader, or None if nobody leads, and then each change. See `quorumline.Observer`."""
+
+
+class Subscription(_Events[aio.Event]):
+    """Gives the events of the log. `quorumline.Subscription` explains the properties."""
+
+    _inner: aio.Subscription
+
+    def __init__(self, inner: aio.Subscription) -> None:
+        super().__init__(inner)
+        self._position = inner.position
+
+    def next(self, timeout: float | None = None) -> aio.Event:
+        # After a KeyboardInterrupt, the position must not count an event that the caller never got.
+        try:
+            event = super().next(timeout)
+        except TimeoutError:
+            self._position = self._inner.position
+            raise
+        self._position = self._inner.position
+        return event
+
+    @property
+    def position(self) -> int:
+        return self._position
+
+    @property
+    def head(self) -> int:
+        return self._inner.head
+
+    @property
+    def lag(self) -> int:
+        return self._inner.lag
+
+    @property
+    def silence_ms(self) -> int:
+        return self._inner.silence_ms
+
+    @property
+    def staleness_ms(self) -> int | None:
+        return self._inner.staleness_ms
+
+
+class Election(_Wrapper[aio.Election]):
+    """Chooses one leader at a time: whoever holds a key's lock."""
+
+    campaign = _making(Lock, aio.Election.campaign)
+    leader = _blocking(aio.Election.leader)
+    observe = _making(Observer, aio.Election.observe)
+
+
+class OrderedStream(_Wrapper[aio.OrderedStream]):
+    """Sends appends without waiting for each other's answers. See `quorumline.OrderedStream`."""
+
+    def send(self, batch: aio.Batch) -> Future[int]:
+        """Waits only for room. The append is then on its way, and the returned future gives its position."""
+        return _start(_within(None, _run(self._inner.send(batch))))
+
+
+class Client(_Wrapper[aio.Client]):
+    """One session with a cluster. `quorumline.Client` explains the arguments."""
+
+    def __init__(
+        self,
+        addresses: Iterable[str],
+        *,
+        credentials: aio.Credentials | None = None,
+        patience: float | None = limits.PATIENCE,
+        session: aio.Session | None = None,
+    ) -> None:
+        super().__init__(
+            _call(aio.Client, addresses, credentials=credentials, patience=patience, session=session)
+        )
+
+    @classmethod
+    def from_env(
+        cls, *, patience: float | None = limits.PATIENCE, session: aio.Session | None = None
+    ) -> Self:
+        """Uses QUORUMLINE_ENDPOINTS and QUORUMLINE_CREDENTIALS as the CLI does, or finds `quorumline dev`."""
+        addresses, credentials = environment()
+        return cls(addresses, credentials=credentials, patience=patience, session=session)
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.close()
+
+    @property
+    def session(self) -> aio.Session:
+        """Give this to another client, and it will see at least what this one has."""
+        return _call(lambda: self._inner.session)
+
+    def keep_alive(self, lease_id: aio.LeaseId) -> Future[NoReturn]:
+        """Renews a lease in the background, until the future is cancelled or fails with `LeaseGone`."""
+        return _start(self._inner.keep_alive(lease_id))
+
+    close = _blocking(aio.Client.aclose)
+    ready = _blocking(aio.Client.ready)
+    request_id = _blocking(aio.Client.request_id)
+    append = _blocking(aio.Client.append)
+    put = _blocking(aio.Client.put)
+    delete = _blocking(aio.Client.delete)
+    get = _blocking(aio.Client.get)
+    read = _blocking(aio.Client.read)
+    list = _blocking(aio.Client.list)
+    list_page = _blocking(aio.Client.list_page)
+    txn = _blocking(aio.Client.txn)
+    do = _blocking(aio.Client.do)
+    delete_all = _blocking(aio.Client.delete_all)
+    compact = _blocking(aio.Client.compact)
+    query = _blocking(aio.Client.query)
+    range = _blocking(aio.Client.range)
+    count = _blocking(aio.Client.count)
+    get_many = _blocking(aio.Client.get_many)
+    acquire = _blocking(aio.Client.acquire)
+    try_acquire = _blocking(aio.Client.try_acquire)
+    renew = _blocking(aio.Client.renew)
+    release = _blocking(aio.Client.release)
+    force_release = _blocking(aio.Client.force_release)
+    grant = _blocking(aio.Client.grant)
+    keep_alive_once = _blocking(aio.Client.keep_alive_once)
+    revoke = _blocking(aio.Client.revoke)
+    lease_info = _blocking(aio.Client.lease_info)
+    lease_of = _blocking(aio.Client.lease_of)
+    leases = _blocking(aio.Client.leases)
+    ordered = _making(OrderedStream, aio.Client.ordered)
+    subscribe = _making(Subscription, aio.Client.subscribe)
+    watch = _making(Subscription, aio.Client.watch)
+    lock = _making(Lock, aio.Client.lock)
+    try_lock = _making(Lock, aio.Client.try_lock)
+    election = _making(Election, aio.Client.election)
