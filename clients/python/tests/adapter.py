@@ -5,24 +5,35 @@ The protocol, one JSON object a line each way, is described in crates/quorumline
 
 import asyncio
 import json
+import operator
 import sys
+from base64 import b64decode
 from dataclasses import asdict
 
 from quorumline import (
+    ALL_KEYS,
     Batch,
     Client,
+    Compare,
     Credentials,
+    DeleteOp,
+    KeyRange,
     Mark,
+    Prefix,
+    PutOp,
+    ReadOp,
     RequestId,
     Session,
     Snapshot,
     SnapshotBegin,
     SnapshotEnd,
     Tail,
+    Txn,
     errors,
 )
 
 EVENTS = {Tail: "tail", SnapshotBegin: "snapshot_begin", Snapshot: "snapshot", SnapshotEnd: "snapshot_end"}
+RELATIONS = {"=": operator.eq, "!=": operator.ne, "<": operator.lt, ">": operator.gt}
 
 
 class Adapter:
@@ -118,8 +129,133 @@ class Adapter:
     async def next(self):
         event = await anext(self.subscription)
         entries, position = getattr(event, "entries", []), getattr(event, "position", 0)
+        revision = getattr(event, "revision", 0)
         shown = answer(entries, position, self.subscription.staleness_ms)
-        return shown | {"event": EVENTS[type(event)], "head": self.subscription.head}
+        return shown | {"event": EVENTS[type(event)], "head": self.subscription.head, "revision": revision}
+
+    async def watch(self, keys, **arguments):
+        self.subscription = self.client.watch(take_keys(keys), start=arguments.pop("from", None), **arguments)
+
+    async def txn(self, txn, id=None, holding=None):
+        committed = await self.client.txn(txn_of(txn), id=id and RequestId.parse(id), holding=holding)
+        return results(committed) | {"revision": committed.revision}
+
+    async def query(self, txn, **arguments):
+        found = await self.client.query(txn_of(txn), **arguments)
+        return results(found) | {"revision": found.revision, "position": found.position}
+
+    async def range(self, keys, **arguments):
+        found = await self.client.range(take_keys(keys), **keys, **arguments)
+        shown = {"count": found.count, "next_key": key_of(found.next_key), "position": found.position}
+        return shown | {"entries": [*map(row, found.entries)]}
+
+    async def get_many(self, names):
+        return [*map(row, await self.client.get_many(names))]
+
+    async def delete_all(self, keys):
+        return await self.client.delete_all(take_keys(keys))
+
+    async def compact(self, revision):
+        await self.client.compact(revision)
+
+    async def grant(self, ttl_ms, lease_id=None):
+        return await self.client.grant(ttl_ms / 1e3, lease_id=lease_id)
+
+    async def keep_alive_once(self, lease_ids):
+        return [round((ttl or 0) * 1e3) for ttl in await self.client.keep_alive_once(*lease_ids)]
+
+    async def keep_alive(self, lease_id):
+        await self.client.keep_alive(lease_id)
+
+    async def revoke(self, lease_id):
+        await self.client.revoke(lease_id)
+
+    async def lease_info(self, lease_id):
+        return lease_json(await self.client.lease_info(lease_id))
+
+    async def lease_of(self, key):
+        return lease_json(await self.client.lease_of(key))
+
+    async def leases(self):
+        return [*map(lease_json, await self.client.leases())]
+
+
+# Transactions and keys come in the JSON of the HTTP API.
+def take_keys(fields):
+    for name in ["key", "prefix"]:
+        if f"{name}_base64" in fields:
+            fields[name] = b64decode(fields.pop(f"{name}_base64"))
+    if fields.pop("all", False):
+        return ALL_KEYS
+    if "key" in fields:
+        return fields.pop("key")
+    if "prefix" in fields:
+        return Prefix(fields.pop("prefix"))
+    return KeyRange(fields.pop("start", ""), fields.pop("end", None))
+
+
+def txn_of(txn):
+    then, otherwise = ([*map(op_of, txn.get(branch, []))] for branch in ["then", "else"])
+    return Txn(when=[*map(compare_of, txn.get("if", []))], then=then, otherwise=otherwise)
+
+
+def compare_of(fields):
+    keys, relation = take_keys(fields), RELATIONS[fields.pop("is", "=")]
+    ((name, operand),) = fields.items()
+    return relation(getattr(Compare, name)(keys), operand.encode() if name == "value" else operand)
+
+
+def op_of(op):
+    ((kind, fields),) = op.items()
+    if kind == "txn":
+        return txn_of(fields)
+    if kind == "put":
+        return PutOp(take_keys(fields), **put_fields(**fields))
+    return {"read": ReadOp, "delete": DeleteOp}[kind](take_keys(fields), **fields)
+
+
+def put_fields(value="", ttl_ms=None, **others):
+    return {"value": value.encode(), "ttl": ttl_ms and ttl_ms / 1e3, **others}
+
+
+def results(txn):
+    def one(result):
+        shown = {name: getattr(result, name) for name in ["position", "count", "more", "incomplete"]}
+        return shown | {"entries": [*map(row, result.entries)]} if result.txn is None else results(result.txn)
+
+    return {"succeeded": txn.succeeded, "results": [*map(one, txn.results)]}
+
+
+def lease_json(lease):
+    return lease and {
+        "id": lease.id or 0,
+        "token": lease.token or 0,
+        "key": key_of(lease.key),
+        "owner": lease.owner,
+        "keys": [*map(key_of, lease.keys)],
+        "ttl_ms": round(lease.ttl * 1e3),
+        "left_ms": round(lease.left * 1e3),
+    }
+
+
+def key_of(key):
+    raw = (key or "").encode(errors="surrogateescape")
+    return raw.decode() if raw == (key or "").encode(errors="ignore") else [*raw]
+
+
+def row(entry):
+    if entry is None:
+        return None
+    fields = [entry.position, key_of(entry.key), None if entry.deleted else entry.value.decode()]
+    if meta := entry.meta:
+        shown = {name: getattr(meta, name) for name in ["revision", "create_revision", "version", "author"]}
+        shown["time_ms"] = round(meta.time.timestamp() * 1e3) if meta.time else 0
+        shown["lease_id"], shown["lease_end"] = (
+            meta.lease_id or 0,
+            meta.lease_end.value if meta.lease_end else 0,
+        )
+        fields.append(shown | {"previous": row(entry.previous)})
+    return fields
 
 
 def batch_of(writes, conditions=(), holding=None):
@@ -130,15 +266,14 @@ def batch_of(writes, conditions=(), holding=None):
         elif write.get("keyless"):
             batch.value(write["value"].encode())
         else:
-            batch.put(write["key"], write["value"].encode(), lease=write.get("lease"))
+            batch.put(**put_fields(**write))
     for condition in conditions:
         batch.if_at(**condition)
     return batch
 
 
 def answer(entries, position, staleness_ms):
-    rows = [[entry.position, entry.key, None if entry.deleted else entry.value.decode()] for entry in entries]
-    return {"entries": rows, "position": position, "staleness_ms": staleness_ms}
+    return {"entries": [*map(row, entries)], "position": position, "staleness_ms": staleness_ms}
 
 
 async def reply(operation):

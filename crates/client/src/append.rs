@@ -112,7 +112,7 @@ impl Append {
         self
     }
 
-    fn require(mut self, holds: bool, mistake: &'static str) -> Self {
+    pub(crate) fn require(mut self, holds: bool, mistake: &'static str) -> Self {
         self.mistake = self.mistake.or((!holds).then_some(mistake));
         self
     }

@@ -7,8 +7,10 @@ use quorumline_api::{
     Grant, KeepAlive, LeaseInfo, LeasesRequest, LeasesResponse, answer::Response, call::Request,
     leases_request,
 };
+use tokio::time::{Instant, sleep, sleep_until};
 
-use crate::{Append, Client, Error, read::mismatch};
+use crate::limits::{LOCK_RENEWALS_PER_TTL, backoff};
+use crate::{Append, Client, Consistency, Error, lock::is_transient, read::mismatch};
 
 /// Names a granted lease. It is never 0.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -33,6 +35,27 @@ impl Client {
         Ok(ttls_ms.into_iter().map(|ms| (ms > 0).then(|| Duration::from_millis(ms))).collect())
     }
 
+    /// Renews a lease three times in each time to live, through any outage, and returns why it has stopped: most often
+    /// [`Error::LeaseGone`]. While the cluster is out of reach the lease may end without its saying so. A lock does warn in time.
+    pub async fn keep(&self, lease: LeaseId) -> Error {
+        let mut failures = 0;
+        loop {
+            let sent_at = Instant::now();
+            match self.keep_alive(&[lease]).await.as_deref() {
+                Ok(&[Some(ttl)]) => {
+                    failures = 0;
+                    sleep_until(sent_at + ttl / LOCK_RENEWALS_PER_TTL).await;
+                }
+                Ok(_) => return Error::LeaseGone,
+                Err(error) if is_transient(error) => {
+                    sleep(backoff(failures)).await;
+                    failures += 1;
+                }
+                Err(error) => return error.clone(),
+            }
+        }
+    }
+
     /// Ends a lease, and deletes the keys that are tied to it.
     pub async fn revoke(&self, LeaseId(id): LeaseId) -> Result<(), Error> {
         self.submit(Append::of(Operation::Revoke(id))).await.map(drop)
@@ -49,6 +72,30 @@ impl Client {
         }))
     }
 
+    /// The lease of any kind whose end deletes a key, and so the key's time to live. It is `None` if the key is absent or has no
+    /// lease. Another service's lease is [`Error::Denied`], unless this one may read every key.
+    pub async fn lease_of(&self, key: impl AsRef<[u8]>) -> Result<Option<LeaseInfo>, Error> {
+        let mut tried = 0;
+        loop {
+            let entry =
+                self.get_many([&key], Consistency::Linearizable).await?.pop().flatten().unwrap_or_default();
+            let lease = match entry.meta.map_or((0, 0), |meta| (meta.lease_id, meta.lease_token)) {
+                (0, 0) => return Ok(None),
+                // Had the lease ended, the key would have gone with it.
+                _ if entry.position == tried => {
+                    return Err(Error::Denied("the key's lease is another service's".into()));
+                }
+                (0, token) => leases_request::Lease::Token(token),
+                (id, _) => leases_request::Lease::Id(id),
+            };
+            let request = LeasesRequest { lease: Some(lease), ..LeasesRequest::default() };
+            if let Some(info) = self.lease_pages(request).await?.pop() {
+                return Ok(Some(info));
+            }
+            tried = entry.position;
+        }
+    }
+
     /// The leases of every kind that this service may use, without their keys.
     pub async fn leases(&self) -> Result<Vec<LeaseInfo>, Error> {
         self.lease_pages(LeasesRequest::default()).await
@@ -61,6 +108,10 @@ impl Client {
             let Response::Leases(LeasesResponse { leases, next_page, .. }) = response else {
                 return Err(mismatch());
             };
+            if request.lease.is_some() && leases.is_empty() {
+                // It may have ended between two pages of its keys.
+                return Ok(Vec::new());
+            }
             all.extend(leases);
             if next_page.is_empty() {
                 return Ok(all);

@@ -259,6 +259,6 @@ fn unexpired(validity: &Validity) -> Result<Instant, Error> {
     validity.clone().and_then(|until| until.ahead().ok_or(Error::LeaseInDoubt))
 }
 
-fn is_transient(error: &Error) -> bool {
+pub(crate) fn is_transient(error: &Error) -> bool {
     matches!(error, Error::OutcomeUnknown { .. } | Error::Unavailable(_) | Error::IdTooOld)
 }

@@ -62,6 +62,7 @@ pub struct Subscription {
     /// It trails the cursor's position while events wait there.
     position: u64,
     reports_progress: bool,
+    with_meta: bool,
     heard_at: Moment,
     stream: Option<(Feed, ConnectionId)>,
     fed_by: Option<FedBy>,
@@ -109,6 +110,7 @@ impl Subscription {
             moves: 0,
             cluster_version: 0,
             watch: None,
+            with_meta: false,
             revisions: (0, 0),
             staleness: None,
         }
@@ -119,6 +121,12 @@ impl Subscription {
         client.shared.seen.raise(position);
         Self::new(client, Cursor::of_follower(client.clock(), prefixes, position, client.pinned))
             .with_progress()
+    }
+
+    /// Entries then have their author, time and revision, as those of a watch always do.
+    #[must_use]
+    pub fn with_meta(self) -> Self {
+        Self { with_meta: true, ..self }
     }
 
     /// Makes [`Self::next`] also return an empty [`Event::Entries`] about once a second while no entry has the prefix,
@@ -243,7 +251,7 @@ impl Subscription {
 
     /// The next response, or `None` if it is time to choose the source again.
     async fn receive_or_move(&mut self) -> Option<Result<SubscribeResponse, api::Error>> {
-        let Self { client, view, cursor, stream, fed_by, mark, watch, .. } = self;
+        let Self { client, view, cursor, stream, fed_by, mark, watch, with_meta, .. } = self;
         let chosen_at = client.clock();
         let piece_at = stream.as_ref().and_then(|(feed, _)| feed.piece_at());
         cursor.handle_piece(piece_at.map(|at| at - client.shared.driver.began));
@@ -261,6 +269,7 @@ impl Subscription {
                 let (channel, is_quic) = quic.map_or((channel, false), |(channel, _)| (channel, true));
                 *fed_by = Some(FedBy { address: source.replica, is_quic });
                 let mut request = cursor.request(view.cluster, client.seen());
+                request.with_meta |= *with_meta;
                 if let Some(Watch { keys, with_previous, from_revision }) = watch.clone() {
                     let keys = Some(keys);
                     request = api::SubscribeRequest {

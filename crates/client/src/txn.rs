@@ -3,13 +3,15 @@
 use quorumline_api::append_request::Operation;
 use quorumline_api::{
     DeleteOp, Entry, Keys, OpResult, QueryRequest, QueryResponse, ReadOp, Txn, TxnResult, answer::Response,
-    call::Request,
+    call::Request, op,
 };
 
 use crate::{Append, Client, Consistency, Error, read::mismatch};
 
 /// How many keys [`Client::delete_all`] deletes in each transaction.
 const DELETED_KEYS: u32 = 1000;
+const TXN_LEVELS_MAX: usize = 32;
+const TOO_DEEP: &str = "a transaction can have 32 levels";
 
 /// What a transaction did.
 #[derive(Clone, Debug, PartialEq)]
@@ -25,29 +27,42 @@ pub struct Committed {
 /// So that it can be given a request ID, or a lock to be [`Append::holding`].
 impl From<Txn> for Append {
     fn from(txn: Txn) -> Self {
-        Self::of(Operation::Txn(Box::new(txn)))
+        let is_shallow = check_levels(&txn, TXN_LEVELS_MAX).is_ok();
+        Self::of(Operation::Txn(Box::new(txn))).require(is_shallow, TOO_DEEP)
     }
 }
 
 impl Client {
     /// Commits a [`Txn`], or an [`Append`] that was made from one. A comparison that fails is no error.
+    ///
+    /// It fetches every page of the results. The transaction has been committed by then, so a result whose pages cannot be had
+    /// is marked `expired`.
     pub async fn txn(&self, txn: impl Into<Append>) -> Result<Committed, Error> {
         let append = txn.into();
-        if !matches!(append.request.operation, Some(Operation::Txn(_))) {
+        let Some(Operation::Txn(txn)) = append.request.operation.clone() else {
             return Err(Error::Invalid("this append is no transaction".into()));
-        }
+        };
         let response = self.submit(append).await?;
-        let TxnResult { succeeded, results } = *response.txn.unwrap_or_default();
+        let (mut outcome, mut has_failed) = (*response.txn.unwrap_or_default(), false);
+        for (read, result) in
+            reads_of(&txn, &mut outcome).into_iter().filter(|(_, it)| !it.next_key.is_empty())
+        {
+            has_failed = has_failed || self.complete(read, result).await.is_err();
+            result.expired |= has_failed;
+        }
+        let TxnResult { succeeded, results } = outcome;
         Ok(Committed { succeeded, results, revision: response.revision })
     }
 
     /// Runs a transaction that only compares and reads, as of `at_position` or else the latest. It costs what a read does.
+    /// The results hold about 2 MiB: see `next_key`, or use [`Self::query_whole`].
     pub async fn query(
         &self,
         txn: Txn,
         at_position: Option<u64>,
         consistency: Consistency,
     ) -> Result<QueryResponse, Error> {
+        check_levels(&txn, TXN_LEVELS_MAX)?;
         let request = QueryRequest { txn: Some(txn), consistency: self.demand(consistency), at_position };
         let Response::Query(response) = self.ask(Request::Query(request)).await? else {
             return Err(mismatch());
@@ -57,25 +72,38 @@ impl Client {
 
     /// Makes some reads as of one position, and fetches all their pages: up to each one's `limit`, if it has one.
     pub async fn ranges(&self, reads: Vec<ReadOp>, consistency: Consistency) -> Result<QueryResponse, Error> {
-        let txn = reads.iter().cloned().fold(Txn::new(), Txn::then);
-        let mut response = self.query(txn, None, consistency).await?;
-        for (read, result) in reads.into_iter().zip(&mut response.txn.get_or_insert_default().results) {
-            let wanted = if read.limit == 0 { usize::MAX } else { read.limit as usize };
-            while !result.next_key.is_empty() && result.entries.len() < wanted {
-                let rest = ReadOp {
-                    keys: read.keys.as_ref().map(|keys| keys.from_next(&result.next_key)),
-                    limit: read.limit.saturating_sub(result.entries.len() as u32),
-                    keys_only: read.keys_only,
-                    ..ReadOp::default()
-                };
-                let page =
-                    self.query(Txn::new().then(rest), Some(result.position), Consistency::Stale).await?;
-                let page = only_result(page)?;
-                result.entries.extend(page.entries);
-                result.next_key = page.next_key;
-            }
+        self.query_whole(reads.into_iter().fold(Txn::new(), Txn::then), None, consistency).await
+    }
+
+    /// [`Self::query`], and then every page that the response's size has left out.
+    pub async fn query_whole(
+        &self,
+        txn: Txn,
+        at_position: Option<u64>,
+        consistency: Consistency,
+    ) -> Result<QueryResponse, Error> {
+        let mut response = self.query(txn.clone(), at_position, consistency).await?;
+        for (read, result) in reads_of(&txn, response.txn.get_or_insert_default()) {
+            self.complete(read, result).await?;
         }
         Ok(response)
+    }
+
+    async fn complete(&self, read: ReadOp, result: &mut OpResult) -> Result<(), Error> {
+        let wanted = if read.limit == 0 { usize::MAX } else { read.limit as usize };
+        while !result.next_key.is_empty() && result.entries.len() < wanted {
+            let rest = ReadOp {
+                keys: read.keys.as_ref().map(|keys| keys.from_next(&result.next_key)),
+                limit: read.limit.saturating_sub(result.entries.len() as u32),
+                keys_only: read.keys_only,
+                ..ReadOp::default()
+            };
+            let page = self.query(Txn::new().then(rest), Some(result.position), Consistency::Stale).await?;
+            let page = only_result(page)?;
+            result.entries.extend(page.entries);
+            result.next_key = page.next_key;
+        }
+        Ok(())
     }
 
     /// [`Self::ranges`] with one read.
@@ -124,4 +152,31 @@ impl Client {
 
 fn only_result(response: QueryResponse) -> Result<OpResult, Error> {
     response.txn.and_then(|mut txn| txn.results.pop()).ok_or_else(mismatch)
+}
+
+/// The results that can have entries, each with the read that gives those.
+fn reads_of<'a>(txn: &Txn, result: &'a mut TxnResult) -> Vec<(ReadOp, &'a mut OpResult)> {
+    let (ops, mut reads) = (if result.succeeded { &txn.then } else { &txn.otherwise }, Vec::new());
+    for (op, result) in ops.iter().zip(&mut result.results) {
+        match &op.kind {
+            Some(op::Kind::Read(read)) => reads.push((read.clone(), result)),
+            Some(op::Kind::Put(put)) => reads.push((ReadOp::new(Keys::one(&put.key)), result)),
+            Some(op::Kind::Delete(delete)) => {
+                let limit = result.count as u32;
+                reads.push((ReadOp { keys: delete.keys.clone(), limit, ..ReadOp::default() }, result));
+            }
+            Some(op::Kind::Txn(nested)) => reads.extend(reads_of(nested, result.txn.get_or_insert_default())),
+            None => {}
+        }
+    }
+    reads
+}
+
+/// A replica could not even decode a much deeper transaction, which would break the pipeline for all calls.
+fn check_levels(txn: &Txn, levels_left: usize) -> Result<(), Error> {
+    let levels_left = levels_left.checked_sub(1).ok_or_else(|| Error::Invalid(TOO_DEEP.into()))?;
+    txn.then.iter().chain(&txn.otherwise).try_for_each(|op| match &op.kind {
+        Some(op::Kind::Txn(nested)) => check_levels(nested, levels_left),
+        _ => Ok(()),
+    })
 }

@@ -348,3 +348,103 @@ async fn users_text_cannot_drive_a_terminal() {
     let shown = BufReader::new(std::fs::File::from(terminal.master)).lines().next().unwrap().unwrap();
     assert_eq!(shown, r"a\u{1b}[31m\rb\u{9b}c\u{202e}d");
 }
+
+/// The columns of each line, but for times.
+fn untimed(lines: &str) -> String {
+    let untimed = |line: &str| {
+        Vec::from_iter(line.split('\t').filter(|field| humantime::parse_rfc3339(field).is_err())).join(" ")
+    };
+    Vec::from_iter(lines.lines().map(untimed)).join("\n")
+}
+
+#[tokio::test]
+async fn ranges_previous_values_and_the_past() {
+    let cluster = &Cluster::start_secure(1).await;
+    assert_eq!(say(cluster, "put f/a one"), "1");
+    assert_eq!(say(cluster, "put f/a two --previous --if-at f/a=1"), "2\n1\tf/a\tone");
+    fails(run(cluster, "put f/a three --if-absent f/a", b""), 4, "\"f/a\" is at position 2");
+    fails(run(cluster, "put f/b --keep-value", b""), 3, "does not exist");
+    assert_eq!(feed(cluster, "put f/b --json", b"b"), r#"{"position":3,"revision":4}"#);
+    assert_eq!(cluster.shell(r"quorumline put $'f/\xff' c; quorumline get $'f/\xff'"), "4\nc");
+
+    assert_eq!(untimed(&say(cluster, "get f/a --meta")), "2 f/a two 3 2 root");
+    assert_eq!(untimed(&say(cluster, "read -n 1 --meta")), "1 f/a one 2 1 root");
+    assert_eq!(say(cluster, "get f/b f/a"), "3\tf/b\tb\n2\tf/a\ttwo");
+    let some = run(cluster, "get f/b f/none", b"");
+    assert_eq!((some.status.code(), &some.stdout[..]), (Some(3), &b"3\tf/b\tb\n"[..]));
+    assert_eq!(say(cluster, "list f/ --keys-only"), "2\tf/a\n3\tf/b\n4\tf/\\xff");
+    assert_eq!(say(cluster, "list --start f/b -n 1 --json"), r#"{"key":"f/b","position":3,"value":"b"}"#);
+    assert_eq!(say(cluster, "list --end f/c --count"), "2");
+
+    for line in ["delete --prefix ", "delete --start a --end ", "watch ", "put  v"] {
+        fails(run(cluster, line, b""), 2, "cannot be empty");
+    }
+    fails(run(cluster, "delete --previous", b""), 2, "required");
+    assert_eq!(say(cluster, "delete --start f/a --end f/b --previous"), "5\n2\tf/a\ttwo");
+    assert_eq!(say(cluster, "delete --prefix f/ --json"), r#"{"deleted":2,"position":7,"revision":7}"#);
+    assert_eq!(say(cluster, "get f/a --at 1"), "one");
+    assert_eq!(say(cluster, "list f/ --at-revision 3"), "2\tf/a\ttwo");
+    say(cluster, "compact 4");
+    fails(run(cluster, "get f/a --at-revision 3", b""), 8, "from revision 4 on");
+
+    // More than one response holds, and more than one step deletes.
+    for batch in 0..3 {
+        let line =
+            |index| json!({ "key": format!("m/{batch}{index:03}"), "value": "v".repeat(2000) }).to_string();
+        feed(cluster, "append --batch", String::from_iter((0..900).map(line)).as_bytes());
+    }
+    assert_eq!(say(cluster, "list m/ --meta").lines().count(), 2700);
+    assert_eq!(say(cluster, "list m/ -n 2500").lines().count(), 2500);
+    assert!(say(cluster, "delete --all --in-steps --json").contains(r#""deleted":2700"#));
+}
+
+#[tokio::test]
+async fn a_transaction_says_by_its_exit_code_which_branch_it_took() {
+    let cluster = &Cluster::start(1).await;
+    let txn = br#"{"if": [{"key": "k", "version": 0}], "then": [{"put": {"key": "k", "value": "v"}}], "else": [{"read": {"key": "k"}}]}"#;
+    let line = format!("txn --if-absent other --id {}", say(cluster, "request-id"));
+    for _ in 0..2 {
+        let first: Value = serde_json::from_str(&feed(cluster, &line, txn)).unwrap();
+        assert_eq!(
+            first,
+            json!({ "succeeded": true, "results": [{ "position": 1 }], "revision": 2, "as_of": 1 })
+        );
+    }
+    let second = run(cluster, "txn", txn);
+    let shown: Value = serde_json::from_slice(&second.stdout).unwrap();
+    assert_eq!((second.status.code(), &shown["results"][0]["entries"][0]["value"]), (Some(12), &json!("v")));
+    assert!(
+        say(cluster, r#"txn {"then":[{"read":{"prefix":"","count_only":true}}]}"#).contains(r#""count":1"#)
+    );
+    fails(run(cluster, r#"txn {"than":[]}"#, b""), 2, "unknown field `than`");
+    fails(run(cluster, r#"txn {"then":[{"delete":{"prefix":""}}]}"#, b""), 2, "every key");
+}
+
+#[tokio::test]
+async fn granted_leases_and_a_watch_that_tells_how_a_key_went() {
+    let cluster = &Cluster::start_secure(1).await;
+    let (_watch, mut watched) = Running::start(cluster, "watch n/a --from-revision 1 --previous");
+    let lease = say(cluster, "lease grant 10m");
+    fails(run(cluster, &format!("lease grant 10m --lease-id {lease}"), b""), 4, "exists");
+    say(cluster, &format!("put n/a up --lease-id {lease}"));
+    say(cluster, "append -k n/ab x --ttl 1h");
+    let shown = say(cluster, &format!("lease show {lease}"));
+    assert!(shown.starts_with(&format!("id\t{lease}\t")) && shown.ends_with("\t10m\troot\t\nn/a"), "{shown}");
+    assert!(say(cluster, "lease show --key n/ab").ends_with("\t1h\troot\tn/ab"));
+    assert_eq!(say(cluster, "lease list --json").lines().count(), 2);
+    say(cluster, &format!("lease keep-alive {lease} --once"));
+    assert_eq!(say(cluster, &format!("lease revoke {lease}")), "3");
+    for verb in ["keep-alive", "show", "revoke"] {
+        fails(run(cluster, &format!("lease {verb} {lease}"), b""), 4, "has ended");
+    }
+    fails(run(cluster, "append x --ttl 1h", b""), 2, "--key");
+    fails(run(cluster, "put n/a x --ttl 0s", b""), 2, "");
+    say(cluster, "put n/a brief --ttl 1s");
+    let expected = [
+        "1 n/a up 2 1 root (absent)",
+        "3 n/a (released) 4 0 root up",
+        "4 n/a brief 5 1 root (absent)",
+        "5 n/a (expired) 6 0 - brief",
+    ];
+    assert_eq!(expected.map(|_| untimed(&watched())), expected);
+}

@@ -31,3 +31,4 @@ mod space;
 
 pub use failure::Forked;
 pub use replica::run;
+pub use service::json;

@@ -27,14 +27,26 @@ type command struct {
 	Ordered, Stale, Snapshot, Progress  bool
 	From                                uint64
 	Limit                               uint32
-	Lease                               quorumline.Lease
+	Lease, Holding                      quorumline.Lease
+	Txn, Keys                           part
+	Names                               []string
+	ID                                  quorumline.RequestID
+	Revision                            uint64
+	LeaseID                             quorumline.LeaseID   `json:"lease_id"`
+	LeaseIDs                            []quorumline.LeaseID `json:"lease_ids"`
+	AtPosition                          *uint64              `json:"at_position"`
+	FromRevision                        uint64               `json:"from_revision"`
+	WithMeta                            bool                 `json:"with_meta"`
+	WithPrevious                        bool                 `json:"with_previous"`
 }
 
 type batch struct {
 	quorumline.Batch
 	Writes []struct {
 		quorumline.Write
-		Value string
+		Value   string
+		Granted quorumline.LeaseID `json:"lease_id"`
+		TTLMs   time.Duration      `json:"ttl_ms"`
 	}
 }
 
@@ -82,7 +94,7 @@ func obey(c command) (any, error) {
 		}
 		return answer([]quorumline.Entry{*found.Entry}, found.AsOf), err
 	case "read":
-		found, err := client.Read(ctx, quorumline.Range{From: c.From, Limit: c.Limit, Prefix: c.Prefix}, consistency)
+		found, err := client.Read(ctx, quorumline.Range{From: c.From, Limit: c.Limit, Prefix: c.Prefix, WithMeta: c.WithMeta}, consistency)
 		page := answer(found.Entries, found.AsOf)
 		page["next"] = found.Next
 		return page, err
@@ -117,14 +129,18 @@ func obey(c command) (any, error) {
 			observer = client.Election(c.Key).Observe()
 		}
 		return leader(observer.Next(ctx))
-	case "subscribe":
+	case "subscribe", "watch":
 		start := quorumline.FromNow()
 		if c.Snapshot {
 			start = quorumline.FromSnapshot()
 		} else if c.From > 0 {
 			start = quorumline.FromPosition(c.From)
+		} else if c.FromRevision > 0 {
+			start = quorumline.FromRevision(c.FromRevision)
 		}
-		subscription = client.Subscribe(start, c.Prefix)
+		if subscription = client.Subscribe(start, c.Prefix); c.Op == "watch" {
+			subscription = client.Watch(start, quorumline.Watch{Keys: c.Keys.keys(), WithPrevious: c.WithPrevious})
+		}
 		if c.Progress {
 			subscription = subscription.WithProgress()
 		}
@@ -134,7 +150,7 @@ func obey(c command) (any, error) {
 	case "next":
 		return next()
 	}
-	panic("no such operation: " + c.Op)
+	return obeyModel(c, consistency)
 }
 
 func hold(taken *quorumline.Lock, err error) (any, error) {
@@ -168,7 +184,7 @@ func appendAll(c command) []object {
 	replies, stream := make([]object, len(c.Batches)), client.Ordered()
 	for i, b := range c.Batches {
 		for _, w := range b.Writes {
-			w.Write.Value = []byte(w.Value)
+			w.Write.Value, w.LeaseID, w.TTL = []byte(w.Value), w.Granted, w.TTLMs*time.Millisecond
 			b.Batch.Writes = append(b.Batch.Writes, w.Write)
 		}
 		if !c.Ordered {
@@ -190,21 +206,13 @@ func next() (object, error) {
 		asOf.Staleness = &staleness
 	}
 	shown := answer(event.Entries, asOf)
-	shown["head"] = subscription.Head()
+	shown["head"], shown["revision"] = subscription.Head(), event.Revision
 	shown["event"] = [...]string{"tail", "snapshot_begin", "snapshot", "snapshot_end"}[event.Kind]
 	return shown, err
 }
 
 func answer(entries []quorumline.Entry, asOf quorumline.AsOf) object {
-	rows := [][]any{}
-	for _, e := range entries {
-		var value any = string(e.Value)
-		if e.Deleted {
-			value = nil
-		}
-		rows = append(rows, []any{e.Position, e.Key, value})
-	}
-	shown := object{"entries": rows, "position": asOf.Position}
+	shown := object{"entries": each(entries, row), "position": asOf.Position}
 	if asOf.Staleness != nil {
 		shown["staleness_ms"] = asOf.Staleness.Milliseconds()
 	}
@@ -225,6 +233,11 @@ var names = map[error]string{
 	quorumline.ErrQuotaExceeded:   "QuotaExceeded",
 	quorumline.ErrDiskFull:        "DiskFull",
 	quorumline.ErrInvalid:         "Invalid",
+	quorumline.ErrCompacted:       "Compacted",
+	quorumline.ErrFutureRevision:  "FutureRevision",
+	quorumline.ErrKeyAbsent:       "KeyAbsent",
+	quorumline.ErrLeaseExists:     "LeaseExists",
+	quorumline.ErrTooManyKeys:     "TooManyKeys",
 }
 
 func reply(result any, err error) object {
@@ -239,5 +252,5 @@ func reply(result any, err error) object {
 	for _, condition := range failure.Current {
 		current[condition.Key] = condition.Position
 	}
-	return object{"error": names[failure.Kind], "message": err.Error(), "id": failure.ID, "current": current, "first_position": failure.FirstPosition}
+	return object{"error": names[failure.Kind], "message": err.Error(), "id": failure.ID, "current": current, "first_position": failure.FirstPosition, "revision": failure.Revision}
 }

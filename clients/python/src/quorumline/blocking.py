@@ -149,7 +149,8 @@ class _Events(Generic[_Result]):
 
     def next(self, timeout: float | None = None) -> _Result:
         """Raises `TimeoutError` if nothing comes in time, which loses nothing."""
-        return _run(_within(timeout, anext(self._inner)))
+        event: _Result = _run(_within(timeout, anext(self._inner)))
+        return event
 
     def close(self) -> None:
         _call(self._inner.close)

@@ -20,10 +20,11 @@ Exit codes:
   5  the cluster is unavailable; nothing was written
   6  the outcome is unknown; the append may have been written, now or earlier under its --id
   7  denied
-  8  the position is no longer kept, or not yet reached
+  8  the position or revision is no longer kept, or not yet reached
   9  a lock or kept lease was lost, and the command under it was stopped
  10  a quota is used up, or the disks are nearly full; nothing was written
  11  something was written, but the command could not finish; stderr says how far it came
+ 12  (txn) a comparison failed, so the else branch was carried out
  65  (serve) the replica's log has forked; do not restart it on the same data";
 
 #[derive(Debug, thiserror::Error)]
@@ -47,7 +48,7 @@ pub struct Unfinished(pub String);
 #[error("{0}")]
 pub struct InDoubt(pub String);
 
-/// A command that we ran has failed with this code, and has said why itself.
+/// The exit code of a command that has said all there is to say, such as one that we ran.
 #[derive(Debug, thiserror::Error)]
 #[error("exit code {0}")]
 pub struct Exited(pub u8);
@@ -110,7 +111,10 @@ fn explain(error: &Error) -> (u8, Option<String>) {
             });
             (4, Some(keys.collect::<Vec<_>>().join(", ")))
         }
-        Error::LeaseGone => (4, None),
+        Error::LeaseGone | Error::LeaseExists => (4, None),
+        Error::KeyAbsent => (3, None),
+        Error::TooManyKeys(_) => (2, hint("`quorumline delete --in-steps` deletes any number of keys")),
+        Error::Compacted { .. } | Error::FutureRevision { .. } => (8, None),
         Error::Unavailable(_) => {
             (5, hint("check --endpoints and --credentials, or start a local cluster with `quorumline dev`"))
         }

@@ -1,6 +1,6 @@
 //! Standard input: whole, as a value's exact bytes, or as text from any editor.
 
-use std::io::{self, BufRead, Read};
+use std::io::{self, BufRead, IsTerminal, Read};
 
 use quorumline_api::limits::CALL_BYTES_MAX;
 use quorumline_client::Error;
@@ -9,7 +9,14 @@ use tokio::sync::mpsc;
 /// Room for the largest batch in base64, so that it is the cluster that explains its limits.
 const INPUT_BYTES_MAX: u64 = 2 * CALL_BYTES_MAX as u64;
 
+fn prompt() {
+    if io::stdin().is_terminal() {
+        eprintln!("reading from the keyboard; end with Ctrl-D");
+    }
+}
+
 pub fn whole() -> anyhow::Result<Vec<u8>> {
+    prompt();
     let mut input = Vec::new();
     if io::stdin().take(INPUT_BYTES_MAX).read_to_end(&mut input)? as u64 == INPUT_BYTES_MAX {
         return Err(
@@ -32,6 +39,7 @@ pub fn without_byte_order_mark(text: &[u8]) -> Result<&[u8], Error> {
 
 /// Reads on a thread of its own, which does not hold up our exit while it waits for input.
 pub fn lines() -> mpsc::Receiver<anyhow::Result<Vec<u8>>> {
+    prompt();
     let (lines, received) = mpsc::channel(16);
     std::thread::spawn(move || {
         let mut read = (0_u64..).map_while(|index| next_line(index == 0).transpose());

@@ -14,6 +14,7 @@ use tokio::signal::unix::{SignalKind, signal};
 use super::{
     Target,
     exit::{LockLost, after_write, with_position},
+    granted::GrantedCommand,
     output::{Format, print_json},
     parse,
 };
@@ -23,6 +24,8 @@ pub const HELD_BACK: &str = "the cluster was restored or moved, and grants no le
 
 #[derive(Subcommand)]
 pub enum LeaseCommand {
+    #[command(flatten)]
+    Granted(GrantedCommand),
     /// Take an absent key as a lease, and print its token; its fence goes to stderr, or with the token under --json
     Acquire {
         #[arg(value_parser = parse::key)]
@@ -41,14 +44,14 @@ pub enum LeaseCommand {
         #[command(flatten)]
         target: Target,
     },
-    /// Start a lease's time again
+    /// Start an acquired lease's time again
     Renew {
         #[arg(value_name = "TOKEN", value_parser = parse::lease)]
         lease: Lease,
         #[command(flatten)]
         target: Target,
     },
-    /// End a lease, deleting its key and the keys tied to it, and print a position at which they are gone
+    /// End an acquired lease, deleting its key and the keys tied to it, and print a position at which they are gone
     ///
     /// If the lease is a lock, or another service acquired it, its holder may still be acting. Nobody can then acquire the
     /// key until the holder releases it too, or the lease would have run out.
@@ -73,6 +76,7 @@ pub enum LeaseCommand {
 impl LeaseCommand {
     pub async fn run(self) -> anyhow::Result<()> {
         match self {
+            Self::Granted(command) => command.run().await?,
             Self::Acquire { key, value, ttl, keep: false, format, target } => {
                 let client = target.connect().await?;
                 let attempt = async || client.try_acquire(&key, value.clone(), ttl).await;

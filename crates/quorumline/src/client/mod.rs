@@ -1,15 +1,19 @@
 //! The commands that use a cluster. Data goes to stdout, hints to stderr, and the exit code says what happened.
 
 mod exit;
+mod granted;
 mod input;
+mod keys;
 mod lag;
 mod lease;
 mod lock;
 mod output;
 mod parse;
+mod range;
 mod read;
 mod rights;
 mod target;
+mod txn;
 mod write;
 
 use std::{io::Write, process::ExitCode};
@@ -25,12 +29,26 @@ pub use self::{
 pub enum Command {
     /// Append an entry, and print its position once it is durable
     Append(write::AppendCommand),
-    /// Delete keys, all at once
-    Delete(write::DeleteCommand),
-    /// Print the latest value of a key
-    Get(read::GetCommand),
-    /// Print the latest entry of every key with a prefix
-    List(read::ListCommand),
+    /// Write a key, and print the entry's position once it is durable
+    Put(txn::PutCommand),
+    /// Delete keys, a prefix or a range, all at once, and print a position at which they are gone
+    Delete(txn::DeleteCommand),
+    /// Compare keys, and put, delete or read others, all at once
+    ///
+    /// The transaction and its results are JSON, as for `POST /v1/txn`:
+    ///
+    /// {"if": [{"key": "k", "value": "on"}], "then": [{"put": {"key": "k", "value": "off"}}], "else": [{"read": {"key": "k"}}]}
+    ///
+    /// If a comparison fails, the `else` branch is carried out, and the exit code is 12.
+    Txn(txn::TxnCommand),
+    /// Print the value of a key, or the entries of several as of one position
+    Get(range::GetCommand),
+    /// Print the entry of every key with a prefix or in a range
+    List(range::ListCommand),
+    /// Follow the changes to a key, a prefix or a range, each with its revision, time and author
+    Watch(read::WatchCommand),
+    /// Give up reading and watching from any revision before this one
+    Compact(txn::CompactCommand),
     /// Print a range of the log
     Read(read::ReadCommand),
     /// Print the end of the log, and with -f follow it
@@ -48,7 +66,7 @@ pub enum Command {
     LockWatchdog(lock::watchdog::WatchdogCommand),
     #[command(hide = true)]
     LockExec(lock::watchdog::ExecCommand),
-    /// Acquire, renew and release leases
+    /// Grant, acquire, renew, end and list leases
     #[command(subcommand)]
     Lease(lease::LeaseCommand),
     /// Show and change what services may do
@@ -69,6 +87,10 @@ impl Command {
     async fn dispatch(self, mut program: clap::Command) -> anyhow::Result<()> {
         match self {
             Self::Append(command) => command.run().await,
+            Self::Put(command) => command.run().await,
+            Self::Txn(command) => command.run().await,
+            Self::Compact(command) => command.run().await,
+            Self::Watch(command) => of_read(command.run().await),
             Self::Delete(command) => command.run().await,
             Self::Get(command) => of_read(command.run().await),
             Self::List(command) => of_read(command.run().await),

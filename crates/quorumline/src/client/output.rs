@@ -3,15 +3,18 @@
 use std::{
     fmt,
     io::{self, Write},
+    time::{Duration, UNIX_EPOCH},
 };
 
-use base64::{Engine, prelude::BASE64_STANDARD};
 use clap::Args;
-use quorumline_client::{Bookmark, Client, Entry, Mark};
+use quorumline_client::{Bookmark, Client, Entry, LeaseEnd, Mark, Meta};
 use serde_json::{Value, json};
 
 use super::exit::after_write;
 use crate::text;
+
+/// The end of the year 9999, which is the last that RFC 3339 can name.
+const TIME_MS_MAX: u64 = 253_402_300_799_999;
 
 #[derive(Args, Clone, Copy)]
 pub struct Format {
@@ -21,6 +24,18 @@ pub struct Format {
     /// The history to print with each position, if bookmarks are wanted.
     #[arg(skip)]
     mark: Option<Mark>,
+    #[arg(skip)]
+    pub columns: Columns,
+}
+
+/// What is printed of an entry besides its position and key. In text, they come in this order.
+#[derive(Clone, Copy, Default)]
+pub struct Columns {
+    pub omits_value: bool,
+    /// Its revision, version, time and author.
+    pub meta: bool,
+    /// The value that it replaced.
+    pub previous: bool,
 }
 
 /// The options by which a script carries a session from one command to the next.
@@ -48,7 +63,7 @@ impl Format {
     }
 
     /// JSON keeps the position as a number, and has the bookmark beside it.
-    fn with_bookmark(self, position: u64, mut object: Value) -> Value {
+    pub fn with_bookmark(self, position: u64, mut object: Value) -> Value {
         if self.mark.is_some() {
             object["bookmark"] = self.position(position).to_string().into();
         }
@@ -75,13 +90,37 @@ impl Format {
         let mut stdout = io::BufWriter::new(io::stdout().lock());
         for entry in entries {
             if self.json {
-                writeln!(stdout, "{}", text::json(&self.with_bookmark(entry.position, entry_json(entry)))?)?;
+                writeln!(
+                    stdout,
+                    "{}",
+                    text::json(&self.with_bookmark(entry.position, self.entry_json(entry)))?
+                )?;
             } else {
-                let value = if entry.deleted { "(deleted)".into() } else { text::field(&entry.value) };
-                writeln!(stdout, "{}\t{}\t{value}", self.position(entry.position), text::field(&entry.key))?;
+                writeln!(stdout, "{}", self.entry_text(entry))?;
             }
         }
         stdout.flush()
+    }
+
+    /// Without metadata that was not asked for, it is valid input for `append --batch`.
+    pub fn entry_json(self, entry: &Entry) -> Value {
+        let mut object = match self.columns.meta || entry.meta.is_none() {
+            true => entry_json(entry),
+            false => entry_json(&Entry { meta: None, ..entry.clone() }),
+        };
+        if self.columns.omits_value {
+            remove(&mut object, "value");
+        }
+        object
+    }
+
+    fn entry_text(self, entry: &Entry) -> String {
+        let Columns { omits_value, meta, previous } = self.columns;
+        let mut fields = vec![self.position(entry.position).to_string(), text::field(entry.key_bytes())];
+        fields.extend((!omits_value).then(|| value_text(entry)));
+        fields.extend(entry.meta.as_deref().filter(|_| meta).map(meta_text));
+        fields.extend(previous.then(|| entry.previous.as_deref().map_or("(absent)".into(), value_text)));
+        fields.join("\t")
     }
 }
 
@@ -115,18 +154,30 @@ pub fn print_json(value: &Value) -> io::Result<()> {
 }
 
 pub fn entry_json(entry: &Entry) -> Value {
-    let mut object = json!({ "position": entry.position });
-    if !entry.key.is_empty() {
-        object["key"] = entry.key.as_str().into();
-    }
-    if entry.token != 0 {
-        object["token"] = entry.token.into();
-        object["fence"] = entry.fence.as_str().into();
-    }
-    match str::from_utf8(&entry.value) {
-        _ if entry.deleted => object["deleted"] = true.into(),
-        Ok(text) => object["value"] = text.into(),
-        Err(_) => object["value_base64"] = BASE64_STANDARD.encode(&entry.value).into(),
-    }
+    let mut object = quorumline_server::json::entry(entry);
+    remove(&mut object, "continued");
     object
+}
+
+fn remove(object: &mut Value, field: &str) {
+    object.as_object_mut().map(|fields| fields.remove(field));
+}
+
+fn value_text(entry: &Entry) -> String {
+    match entry.meta.as_deref().map(Meta::lease_end) {
+        _ if !entry.deleted => text::field(&entry.value),
+        Some(LeaseEnd::Expired) => "(expired)".into(),
+        Some(LeaseEnd::Released) => "(released)".into(),
+        _ => "(deleted)".into(),
+    }
+}
+
+/// A field that the entry lacks is a dash.
+fn meta_text(meta: &Meta) -> String {
+    let time = match UNIX_EPOCH + Duration::from_millis(meta.time_ms.min(TIME_MS_MAX)) {
+        UNIX_EPOCH => "-".into(),
+        time => humantime::format_rfc3339_millis(time).to_string(),
+    };
+    let author = if meta.author.is_empty() { "-".into() } else { text::field(&meta.author) };
+    format!("{}\t{}\t{time}\t{author}", meta.revision, meta.version)
 }

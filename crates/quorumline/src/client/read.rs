@@ -1,4 +1,4 @@
-//! `get`, `list`, `read` and `tail`.
+//! The commands that print the log: `read`, `tail` and `watch`.
 
 use std::{
     collections::VecDeque,
@@ -8,14 +8,16 @@ use std::{
 };
 
 use clap::Args;
-use quorumline_client::{Bookmark, Client, Consistency, Entry, Error, Event, Range, Start};
+use quorumline_client::{
+    Bookmark, Client, Consistency, Entry, Error, Event, Keys, Range, ReadOp, Start, Subscription, Watch,
+};
 use serde_json::json;
 
 use super::{
     Target,
-    exit::Absent,
+    keys::Span,
     lag::Lag,
-    output::{AsOf, Bookmarks, Format, entry_json, print_json},
+    output::{AsOf, Bookmarks, Columns, Format, print_json},
     parse,
 };
 use crate::text;
@@ -23,23 +25,6 @@ use crate::text;
 const QUIET_BEFORE_REPORT: Duration = Duration::from_secs(2);
 /// Longer, because a large request on a thin link also makes a connected subscription fall silent.
 const SILENCE_BEFORE_REPORT: Duration = Duration::from_secs(5);
-
-#[derive(Args)]
-pub struct GetCommand {
-    #[arg(value_parser = parse::key)]
-    key: String,
-    #[command(flatten)]
-    reader: Reader,
-}
-
-#[derive(Args)]
-pub struct ListCommand {
-    /// Only keys that begin with this
-    #[arg(value_parser = parse::prefix)]
-    prefix: Option<String>,
-    #[command(flatten)]
-    reader: Reader,
-}
 
 #[derive(Args)]
 pub struct ReadCommand {
@@ -78,20 +63,49 @@ pub struct TailCommand {
 }
 
 #[derive(Args)]
-struct Reader {
+pub struct WatchCommand {
+    /// Exactly this key [default: every key]
+    #[arg(value_parser = parse::key_bytes(), conflicts_with_all = ["prefix", "start", "end"])]
+    key: Option<parse::Bytes>,
+    /// The keys that begin with this
+    #[arg(long, value_parser = parse::prefix_bytes(), conflicts_with_all = ["start", "end"])]
+    prefix: Option<parse::Bytes>,
+    #[command(flatten)]
+    span: Span,
+    /// Begin at this position or bookmark [default: now]
+    #[arg(long, value_name = "POSITION")]
+    from: Option<Bookmark>,
+    /// Begin at this revision instead
+    #[arg(long, value_name = "REVISION", conflicts_with = "from", value_parser = clap::value_parser!(u64).range(1..))]
+    from_revision: Option<u64>,
+    /// Begin with the latest entry of every key instead
+    #[arg(long, conflicts_with_all = ["from", "from_revision"])]
+    snapshot: bool,
+    /// Also print the value that each change replaced
+    #[arg(long)]
+    previous: bool,
+    #[command(flatten)]
+    reader: Reader,
+}
+
+#[derive(Args)]
+pub struct Reader {
     /// Take what one replica has, without asking a majority
     #[arg(long)]
     stale: bool,
+    /// Also print each entry's revision, version, time and author
+    #[arg(long)]
+    pub meta: bool,
     #[command(flatten)]
     bookmarks: Bookmarks,
     #[command(flatten)]
-    format: Format,
+    pub format: Format,
     #[command(flatten)]
     target: Target,
 }
 
 impl Reader {
-    async fn connect(&self) -> Result<Client, Error> {
+    pub async fn connect(&self) -> Result<Client, Error> {
         self.connect_for(None).await
     }
 
@@ -106,65 +120,19 @@ impl Reader {
         }
     }
 
-    fn format(&self, client: &Client) -> Format {
-        self.bookmarks.apply_to(self.format, client)
+    pub fn format(&self, client: &Client) -> Format {
+        let mut format = self.bookmarks.apply_to(self.format, client);
+        format.columns = Columns { meta: self.meta, ..format.columns };
+        format
     }
 
-    fn consistency(&self) -> Consistency {
+    pub fn consistency(&self) -> Consistency {
         if self.stale { Consistency::Stale } else { Consistency::Linearizable }
     }
 
-    fn report(&self, as_of: AsOf) {
+    pub fn report(&self, as_of: AsOf) {
         if self.stale || self.bookmarks.bookmark || io::stdout().is_terminal() {
             eprintln!("{as_of}");
-        }
-    }
-}
-
-impl GetCommand {
-    pub async fn run(self) -> anyhow::Result<()> {
-        let client = self.reader.connect().await?;
-        let found = client.get(&self.key, self.reader.consistency()).await?;
-        let entry = found.entry.ok_or(Absent { key: self.key, position: found.position })?;
-        let as_of = self.reader.format(&client).as_of(found.position, found.staleness_ms);
-        if self.reader.format.json {
-            return Ok(print_json(&as_of.add_to(entry_json(&entry)))?);
-        }
-        // A pipe gets the value's bytes and nothing else.
-        let mut stdout = io::stdout();
-        if stdout.is_terminal() {
-            writeln!(stdout, "{}", text::lines(entry.value.strip_suffix(b"\n").unwrap_or(&entry.value)))?;
-        } else {
-            stdout.write_all(&entry.value)?;
-        }
-        stdout.flush()?;
-        self.reader.report(as_of);
-        Ok(())
-    }
-}
-
-impl ListCommand {
-    pub async fn run(self) -> anyhow::Result<()> {
-        let client = self.reader.connect().await?;
-        let (mut next_page, mut as_of, mut is_empty) = (Default::default(), None, true);
-        loop {
-            let page = client
-                .list_page(self.prefix.as_deref().unwrap_or_default(), next_page, self.reader.consistency())
-                .await?;
-            self.reader.format(&client).entries(&page.entries)?;
-            is_empty &= page.entries.is_empty();
-            let as_of =
-                *as_of.get_or_insert(self.reader.format(&client).as_of(page.position, page.staleness_ms));
-            if page.next_page.is_empty() {
-                // An empty listing shows no position by itself, and a script may need one for `--at-least`.
-                if is_empty {
-                    eprintln!("{as_of}");
-                } else {
-                    self.reader.report(as_of);
-                }
-                return Ok(());
-            }
-            next_page = page.next_page;
         }
     }
 }
@@ -203,35 +171,10 @@ impl TailCommand {
         if !self.follow {
             return Ok(());
         }
-        let mut subscription =
-            client.subscribe(start, self.prefix.as_deref().unwrap_or_default()).with_progress();
-        let mut lag = Lag::default();
-        loop {
-            let event = tokio::select! {
-                event = subscription.next() => event?,
-                never = report_outages(&client) => match never {},
-            };
-            let format = self.reader.format(&client);
-            match event {
-                Event::Entries(entries) => {
-                    format.entries(&entries)?;
-                    let notice = lag.notice(Instant::now(), subscription.position(), subscription.head());
-                    notice.inspect(|notice| eprintln!("{notice}"));
-                }
-                Event::Snapshot { entries, .. } => format.entries(&entries)?,
-                Event::SnapshotBegin if format.json => print_json(&json!({ "snapshot": "begin" }))?,
-                Event::SnapshotBegin => eprintln!("a snapshot of the keys follows"),
-                Event::SnapshotEnd { position } => {
-                    let staleness_ms = subscription.staleness().map(|age| age.as_millis() as u64);
-                    let as_of = format.as_of(position, staleness_ms);
-                    if format.json {
-                        print_json(&as_of.add_to(json!({ "snapshot": "end" })))?;
-                    } else {
-                        eprintln!("that was {as_of}; the log follows");
-                    }
-                }
-            }
-        }
+        let prefix = self.prefix.as_deref().unwrap_or_default();
+        let subscription = client.subscribe(start, prefix);
+        follow(&self.reader, &client, if self.reader.meta { subscription.with_meta() } else { subscription })
+            .await
     }
 
     /// Looks ever further back until it has enough entries with the prefix. Returns where the log ended.
@@ -279,6 +222,62 @@ impl TailCommand {
     }
 }
 
+impl WatchCommand {
+    pub async fn run(mut self) -> anyhow::Result<()> {
+        (self.reader.meta, self.reader.format.columns.previous) = (true, self.previous);
+        let client = self.reader.connect_for(self.from).await?;
+        let keys = self.key.map_or_else(|| self.span.keys(self.prefix), Keys::one);
+        let start = match self.from {
+            Some(from) => Start::Position(from.position),
+            None if self.snapshot => Start::Snapshot,
+            None => Start::Now,
+        };
+        if self.from.is_some_and(|from| from.mark.is_some()) {
+            // As for `tail`: a read fails on another history, and says why.
+            let check = ReadOp { limit: 1, keys_only: true, ..ReadOp::new(keys.clone()) };
+            client.range(check, Consistency::Stale).await?;
+        }
+        let watch =
+            Watch { keys, with_previous: self.previous, from_revision: self.from_revision.unwrap_or(0) };
+        follow(&self.reader, &client, client.watch(start, watch)).await
+    }
+}
+
+async fn follow(reader: &Reader, client: &Client, subscription: Subscription) -> anyhow::Result<()> {
+    let mut subscription = subscription.with_progress();
+    let mut lag = Lag::default();
+    loop {
+        let event = tokio::select! {
+            event = subscription.next() => event?,
+            never = report_outages(client) => match never {},
+        };
+        let format = reader.format(client);
+        match event {
+            Event::Entries(entries) => {
+                format.entries(&entries)?;
+                let notice = lag.notice(Instant::now(), subscription.position(), subscription.head());
+                notice.inspect(|notice| eprintln!("{notice}"));
+            }
+            Event::Snapshot { entries, .. } => {
+                let mut format = format;
+                format.columns.previous = false;
+                format.entries(&entries)?
+            }
+            Event::SnapshotBegin if format.json => print_json(&json!({ "snapshot": "begin" }))?,
+            Event::SnapshotBegin => eprintln!("a snapshot of the keys follows"),
+            Event::SnapshotEnd { position } => {
+                let staleness_ms = subscription.staleness().map(|age| age.as_millis() as u64);
+                let as_of = format.as_of(position, staleness_ms);
+                if format.json {
+                    print_json(&as_of.add_to(json!({ "snapshot": "end" })))?;
+                } else {
+                    eprintln!("that was {as_of}; the log follows");
+                }
+            }
+        }
+    }
+}
+
 /// Says why not even heartbeats come. A subscription waits in silence for a replica that is in touch and has its history.
 async fn report_outages(client: &Client) -> Infallible {
     let (began, mut reported) = (Instant::now(), String::new());
@@ -316,6 +315,7 @@ impl Scan<'_> {
         let mut may_skip = from == 0;
         loop {
             let range = Range::from(from).limit(limit.try_into().unwrap_or(0)).prefix(self.prefix);
+            let range = if self.reader.meta { range.with_meta() } else { range };
             let mut page = match self.client.read(range, consistency).await {
                 Err(error @ Error::Trimmed { first_position }) if from == 0 => {
                     return Err(anyhow::Error::new(error).context(format!(

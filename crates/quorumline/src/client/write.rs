@@ -1,10 +1,13 @@
-//! `append` and `delete`.
+//! `append`, and the options that every write has.
 
-use std::io::{self, IsTerminal, Write};
+use std::{
+    io::{self, Write},
+    time::Duration,
+};
 
 use base64::{Engine, prelude::BASE64_STANDARD};
 use clap::Args;
-use quorumline_client::{Append, Client, Consistency, Error, Lease, RequestId};
+use quorumline_client::{Append, Client, Error, Lease, LeaseId, RequestId};
 use serde::{Deserialize, Deserializer, de::IgnoredAny};
 use tokio::sync::{Notify, mpsc};
 
@@ -26,9 +29,8 @@ pub struct AppendCommand {
     /// Give the entry a key, whose latest value outlives the log's trimming
     #[arg(short, long, value_parser = parse::key)]
     key: Option<String>,
-    /// Delete the key when the lease with this token ends
-    #[arg(long, value_name = "TOKEN", requires = "key", value_parser = parse::lease)]
-    lease: Option<Lease>,
+    #[command(flatten)]
+    lifetime: Lifetime,
     /// Append each line of stdin as an entry of its own, in order, without waiting for each in turn
     ///
     /// A line ends with LF or CRLF. Neither that nor a byte order mark is part of the value.
@@ -38,35 +40,41 @@ pub struct AppendCommand {
     #[arg(long, conflicts_with_all = ["value", "id", "if_at", "if_absent"])]
     lines: bool,
     /// Append all of stdin or none of it; each line is like {"key":"k","value":"v"} or {"key":"k","delete":true}
-    #[arg(long, conflicts_with_all = ["value", "key", "lease", "lines"])]
+    #[arg(long, conflicts_with_all = ["value", "key", "lease", "lease_id", "ttl", "lines"])]
     batch: bool,
     #[command(flatten)]
     terms: Terms,
 }
 
+/// What deletes a key, unless it has been written again.
 #[derive(Args)]
-pub struct DeleteCommand {
-    /// Whole keys, not prefixes. A key that is absent already is no error
-    #[arg(required = true, value_parser = parse::key)]
-    keys: Vec<String>,
-    #[command(flatten)]
-    terms: Terms,
+#[group(multiple = false, requires = "key")]
+pub struct Lifetime {
+    /// Delete the key when the lease with this token ends
+    #[arg(long, value_name = "TOKEN", value_parser = parse::lease)]
+    pub lease: Option<Lease>,
+    /// Delete the key when the lease that `lease grant` gave ends
+    #[arg(long, value_name = "ID", value_parser = parse::lease_id)]
+    pub lease_id: Option<LeaseId>,
+    /// Delete the key after so long, from 1s to 366days
+    #[arg(long, value_parser = humantime::parse_duration)]
+    pub ttl: Option<Duration>,
 }
 
 #[derive(Args)]
-struct Terms {
+pub struct Terms {
     /// Write only if the key's latest entry is at this position
     #[arg(long, value_name = "KEY=POSITION", value_parser = parse_condition)]
-    if_at: Vec<(String, u64)>,
+    pub if_at: Vec<(String, u64)>,
     /// Write only if the key is absent
     #[arg(long, value_name = "KEY", value_parser = parse::key)]
-    if_absent: Vec<String>,
+    pub if_absent: Vec<String>,
     /// Write only while the lease with this token is held
     #[arg(long, value_name = "TOKEN", value_parser = parse::lease)]
-    holding: Option<Lease>,
+    pub holding: Option<Lease>,
     /// The request ID: however often the command is repeated with it, it writes once
     #[arg(long)]
-    id: Option<RequestId>,
+    pub id: Option<RequestId>,
     #[command(flatten)]
     format: Format,
     #[command(flatten)]
@@ -102,9 +110,6 @@ fn not_null<'de, D: Deserializer<'de>>(key: D) -> Result<Option<String>, D::Erro
 
 impl AppendCommand {
     pub async fn run(self) -> anyhow::Result<()> {
-        if self.value.is_none() && io::stdin().is_terminal() {
-            eprintln!("reading from the keyboard; end with Ctrl-D");
-        }
         let append = match &self.value {
             Some(value) => self.entry(value.clone().into_bytes()),
             None if self.lines => return self.stream_lines().await,
@@ -115,10 +120,12 @@ impl AppendCommand {
     }
 
     fn entry(&self, value: Vec<u8>) -> Append {
-        match (&self.key, self.lease) {
-            (Some(key), Some(lease)) => Append::new().put_leased(key, value, lease),
-            (Some(key), None) => Append::new().put(key, value),
-            (None, _) => Append::new().value(value),
+        let Some(key) = &self.key else { return Append::new().value(value) };
+        match self.lifetime {
+            Lifetime { lease: Some(lease), .. } => Append::new().put_leased(key, value, lease),
+            Lifetime { lease_id: Some(id), .. } => Append::new().put_granted(key, value, id),
+            Lifetime { ttl: Some(ttl), .. } => Append::new().put_expiring(key, value, ttl),
+            _ => Append::new().put(key, value),
         }
     }
 
@@ -209,41 +216,6 @@ impl Tally {
     }
 }
 
-impl DeleteCommand {
-    pub async fn run(self) -> anyhow::Result<()> {
-        let client = self.terms.connect().await?;
-        // A repeat under the same ID must get the first outcome, although the key has gone since.
-        if self.terms.id.is_none() {
-            for key in &self.keys {
-                refuse_prefix(&client, key).await?;
-            }
-        }
-        self.terms.send(&client, self.keys.into_iter().fold(Append::new(), Append::delete)).await
-    }
-}
-
-/// Fails for `flags/` or `flags/*` if there is no such key, and there are keys under `flags/`. Success would tell the
-/// user that those were gone.
-async fn refuse_prefix(client: &Client, key: &str) -> Result<(), Error> {
-    if !key.ends_with(['/', '*']) || client.get(key, Consistency::Linearizable).await?.entry.is_some() {
-        return Ok(());
-    }
-    let (prefix, mut next_page) = (key.trim_end_matches('*'), Default::default());
-    loop {
-        let page = client.list_page(prefix, next_page, Consistency::Stale).await?;
-        if let Some(entry) = page.entries.first() {
-            return Err(Error::Invalid(format!(
-                "nothing was deleted: there is no key {key:?}, and `delete` takes whole keys, such as {:?}, not prefixes",
-                entry.key
-            )));
-        }
-        if page.next_page.is_empty() {
-            return Ok(());
-        }
-        next_page = page.next_page;
-    }
-}
-
 impl Terms {
     fn guard(&self, mut append: Append) -> Append {
         append = self.if_at.iter().fold(append, |append, (key, position)| append.if_at(key, *position));
@@ -251,11 +223,11 @@ impl Terms {
         self.holding.into_iter().fold(append, Append::holding)
     }
 
-    fn format(&self, client: &Client) -> Format {
+    pub fn format(&self, client: &Client) -> Format {
         self.bookmarks.apply_to(self.format, client)
     }
 
-    async fn connect(&self) -> Result<Client, Error> {
+    pub async fn connect(&self) -> Result<Client, Error> {
         self.target.connect_after(self.bookmarks.at_least.unwrap_or_default()).await.map_err(|error| {
             match (error, self.id) {
                 (Error::Unavailable(reason), Some(id)) => Error::OutcomeUnknown { id, reason },
@@ -264,16 +236,28 @@ impl Terms {
         })
     }
 
-    async fn send(&self, client: &Client, append: Append) -> anyhow::Result<()> {
+    pub async fn send(&self, client: &Client, append: Append) -> anyhow::Result<()> {
+        let position =
+            self.submit(client, self.guard(append), async |append| client.append(append).await).await?;
+        self.format(client).written("position", position)
+    }
+
+    /// Sends under an ID that we can name if we are interrupted.
+    pub async fn submit<T>(
+        &self,
+        client: &Client,
+        append: Append,
+        send: impl AsyncFnOnce(Append) -> Result<T, Error>,
+    ) -> anyhow::Result<T> {
         let (id, append) = match self.id {
             Some(id) => (id, append.with_id(id)),
             None => client.request_id().await.map(|id| (id, append.with_unsent_id(id)))?,
         };
-        let position = tokio::select! {
-            position = client.append(self.guard(append)) => position,
+        let outcome = tokio::select! {
+            outcome = send(append) => outcome,
             _ = tokio::signal::ctrl_c() => Err(Error::OutcomeUnknown { id, reason: "interrupted".into() }),
         };
-        self.format(client).written("position", with_position(client, position)?)
+        with_position(client, outcome)
     }
 }
 

@@ -2,7 +2,8 @@
 //!
 //! A command is `{"op": NAME, ...}`; [`crate::rust`] shows every operation and its arguments. A reply is
 //! `{"ok": RESULT}` or `{"error": KIND, ...}` with the error's details. An entry is `[position, key, value]`,
-//! with no value if it deletes its key. Adapters only translate: they never retry, and judge nothing.
+//! with no value if it deletes its key, and then its metadata if it has any. A key that is not UTF-8 is a list of bytes.
+//! Adapters only translate: they never retry, and judge nothing.
 
 use std::path::{Path, PathBuf};
 use std::process::Stdio;
@@ -15,7 +16,7 @@ use tokio::process::{Child, ChildStdout, Command};
 use crate::harness::{Cluster, PATIENCE, succeed};
 use crate::rust;
 
-const ROOT: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../..");
+pub const ROOT: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../..");
 
 static GO_ADAPTER: LazyLock<PathBuf> = LazyLock::new(|| {
     let binary = Path::new(env!("CARGO_TARGET_TMPDIR")).join("go-adapter");

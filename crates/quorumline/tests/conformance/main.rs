@@ -14,9 +14,11 @@ mod calm;
 mod faults;
 mod histories;
 mod locks;
+mod model;
 mod remote;
 mod renewals;
 mod rust;
+mod rust_model;
 mod sessions;
 mod sources;
 
@@ -34,6 +36,15 @@ macro_rules! for_each_language {
             })*
         }
     };
+}
+
+#[tokio::test]
+async fn the_blocking_python_client() {
+    let cluster = harness::Cluster::start_secure(3).await;
+    cluster.shell(&format!(
+        "{0}/target/python/bin/python {0}/clients/python/tests/blocking_check.py",
+        adapter::ROOT
+    ));
 }
 
 mod client {
@@ -56,6 +67,12 @@ mod client {
         histories::a_copy_that_is_connected_already_is_refused_too,
         histories::a_copy_that_is_too_short_to_check_writes_nothing,
         histories::a_session_with_a_merged_epoch_is_at_home_only_in_its_series,
+        model::transactions_compare_branch_nest_and_read,
+        model::ranges_take_any_bytes_and_see_the_past,
+        model::results_come_whole_however_large,
+        model::leases_end_and_a_watch_tells_how,
+        model::a_kept_lease_and_a_watch_outlast_any_one_replica,
+        model::a_transaction_in_doubt_takes_effect_once_and_repeats_its_reads,
         renewals::a_running_client_follows_its_files_to_a_new_authority,
         renewals::a_client_leaves_its_old_certificate_without_being_refused,
         sessions::every_answer_and_error_advances_the_session,

@@ -5,13 +5,13 @@ use std::time::Duration;
 
 use futures::future::{FutureExt, join_all, pending, ready};
 use quorumline_client::{
-    Append, Client, Config, Consistency, Credentials, Entry, Error, Event, Leader, Lease, Lock, Mark,
-    Observer, Range, Session, Start, Subscription,
+    Append, Client, Config, Consistency, Credentials, Entry, Error, Event, Leader, Lease, LeaseId, Lock,
+    Mark, Observer, Range, Session, Start, Subscription, Watch,
 };
 use serde_json::{Value, json};
 use tokio::time::Instant;
 
-use crate::adapter::items;
+use crate::{adapter::items, rust_model};
 
 #[derive(Default)]
 pub struct Adapter {
@@ -48,6 +48,7 @@ impl Adapter {
             }
             "read" => {
                 let range = Range::from(from).limit(number(&command["limit"]) as u32).prefix(prefix);
+                let range = if command["with_meta"] == true { range.with_meta() } else { range };
                 let found = client.read(range, consistency).await?;
                 let mut page = answer(&found.entries, found.position, found.staleness_ms);
                 page["next"] = found.next.into();
@@ -79,13 +80,13 @@ impl Adapter {
             "observe" => {
                 leader(self.observer.get_or_insert_with(|| client.election(key).observe()).next().await?)
             }
-            "subscribe" => {
-                self.subscription = Some(subscribe(client, command));
+            "subscribe" | "watch" => {
+                self.subscription = Some(subscribe(client, command)?);
                 Value::Null
             }
             "progress" => progress(self.subscription.as_ref().unwrap()),
             "next" => next(self.subscription.as_mut().unwrap()).await?,
-            other => panic!("no such operation: {other}"),
+            _ => rust_model::obey(client, command, consistency).await?,
         })
     }
 }
@@ -128,6 +129,10 @@ fn append_of(batch: &Value) -> Append {
         append = match write.get("lease") {
             _ if write["delete"] == true => append.delete(key),
             _ if write["keyless"] == true => append.value(value),
+            _ if let Some(id) = write["lease_id"].as_i64() => append.put_granted(key, value, LeaseId(id)),
+            _ if let Some(ms) = write["ttl_ms"].as_u64() => {
+                append.put_expiring(key, value, Duration::from_millis(ms))
+            }
             Some(token) => append.put_leased(key, value, lease(token)),
             None => append.put(key, value),
         };
@@ -141,14 +146,21 @@ fn append_of(batch: &Value) -> Append {
     }
 }
 
-fn subscribe(client: &Client, command: &Value) -> Subscription {
+fn subscribe(client: &Client, command: &Value) -> Result<Subscription, Error> {
     let start = match number(&command["from"]) {
         _ if command["snapshot"] == true => Start::Snapshot,
         0 => Start::Now,
         from => Start::Position(from),
     };
-    let subscription = client.subscribe(start, text(&command["prefix"]));
-    if command["progress"] == true { subscription.with_progress() } else { subscription }
+    let (with_previous, from_revision) =
+        (command["with_previous"] == true, number(&command["from_revision"]));
+    let subscription = match command.get("keys") {
+        Some(keys) => {
+            client.watch(start, Watch { keys: rust_model::keys_of(keys)?, with_previous, from_revision })
+        }
+        None => client.subscribe(start, text(&command["prefix"])),
+    };
+    Ok(if command["progress"] == true { subscription.with_progress() } else { subscription })
 }
 
 fn progress(subscription: &Subscription) -> Value {
@@ -165,6 +177,7 @@ async fn next(subscription: &mut Subscription) -> Result<Value, Error> {
     };
     let mut event = answer(&entries, position, subscription.staleness().map(|age| age.as_millis() as u64));
     event["event"] = name.into();
+    event["revision"] = subscription.revision().into();
     event["head"] = subscription.head().into();
     Ok(event)
 }
@@ -182,10 +195,7 @@ fn leader(leader: Option<Leader>) -> Value {
 }
 
 fn answer(entries: &[Entry], position: u64, staleness_ms: Option<u64>) -> Value {
-    let row = |entry: &Entry| {
-        json!([entry.position, entry.key, (!entry.deleted).then(|| String::from_utf8_lossy(&entry.value))])
-    };
-    json!({ "entries": Vec::from_iter(entries.iter().map(row)), "position": position, "staleness_ms": staleness_ms })
+    json!({ "entries": rust_model::rows(entries), "position": position, "staleness_ms": staleness_ms })
 }
 
 pub fn reply(result: Result<Value, Error>) -> Value {
@@ -198,6 +208,9 @@ pub fn reply(result: Result<Value, Error>) -> Value {
     match error {
         Error::OutcomeUnknown { id, .. } => reply["id"] = id.to_string().into(),
         Error::Trimmed { first_position } => reply["first_position"] = first_position.into(),
+        Error::Compacted { revision } | Error::FutureRevision { revision } => {
+            reply["revision"] = revision.into()
+        }
         Error::ConditionFailed { current } => {
             reply["current"] =
                 json!(BTreeMap::from_iter(current.into_iter().map(|at| (at.key, at.position))));
@@ -207,14 +220,14 @@ pub fn reply(result: Result<Value, Error>) -> Value {
     reply
 }
 
-fn text(value: &Value) -> String {
+pub fn text(value: &Value) -> String {
     value.as_str().unwrap_or_default().into()
 }
 
-fn number(value: &Value) -> u64 {
+pub fn number(value: &Value) -> u64 {
     value.as_u64().unwrap_or_default()
 }
 
-fn lease(value: &Value) -> Lease {
+pub fn lease(value: &Value) -> Lease {
     Lease { token: number(value) }
 }

@@ -29,6 +29,13 @@ mod store_reader;
 mod subscriptions;
 mod txn;
 
+/// The JSON of the HTTP API, which the command line reads and prints too.
+pub mod json {
+    pub use super::http::grants::{describe as lease, with_key};
+    pub use super::http::json::entry;
+    pub use super::http::txn_json::{parse as parse_txn, results as txn_results};
+}
+
 pub use self::appends::{Path, denial, translate};
 pub use self::barrier::Barriers;
 pub use self::http::{NoInput, Refusal, monitoring};

@@ -130,7 +130,7 @@ async fn look_up(
     Ok((Extension(Shown(response.position)), Json(body)).into_response())
 }
 
-fn describe(lease: &LeaseInfo) -> Value {
+pub fn describe(lease: &LeaseInfo) -> Value {
     let mut json = json!({ "ttl_ms": lease.ttl_ms, "left_ms": lease.left_ms, "owner": lease.owner });
     if lease.id != 0 {
         json["lease_id"] = lease.id.into();
@@ -140,7 +140,7 @@ fn describe(lease: &LeaseInfo) -> Value {
     with_key(json, &lease.key)
 }
 
-fn with_key(mut json: Value, key: &[u8]) -> Value {
+pub fn with_key(mut json: Value, key: &[u8]) -> Value {
     set_bytes(&mut json, "key", key);
     json
 }

@@ -1,0 +1,74 @@
+"""Uses the blocking client as a threaded program would. The conformance suite runs it against a cluster."""
+
+import os
+import time
+import unittest
+from concurrent.futures import ThreadPoolExecutor
+
+from quorumline import Batch, Compare, LeaseEnd, PutOp, Txn, errors
+from quorumline.blocking import Client
+
+
+class BlockingClient(unittest.TestCase):
+    def setUp(self):
+        self.client = self.enterContext(Client.from_env(patience=120))
+
+    def test_threads_share_one_client(self):
+        def add_one(_):
+            while True:
+                (old,) = self.client.get_many(["count"])
+                unchanged = Compare.revision("count") == old.meta.revision
+                if self.client.txn(Txn(when=[unchanged], then=[PutOp("count", old.value + b"x")])):
+                    return
+
+        self.client.put("count", b"")
+        with ThreadPoolExecutor(4) as threads:
+            list(threads.map(add_one, range(12)))
+        self.assertEqual(self.client.get("count", stale=True).entry.value, b"x" * 12)
+        with self.assertRaises(errors.ConditionFailed):
+            self.client.append(Batch().put("count", b"").if_absent("count"))
+
+    def test_a_watch_loses_nothing_to_a_timeout(self):
+        stream = self.client.ordered()
+        with self.client.watch("line") as changes:
+            with self.assertRaises(TimeoutError):
+                changes.next(timeout=0.05)
+            sent = [stream.send(Batch().put("line", b"%d" % number)) for number in range(20)]
+            entries = []
+            for event in changes:
+                if len(entries := entries + event.entries) == 20:
+                    break
+            self.assertEqual([entry.position for entry in entries], [each.result() for each in sent])
+            self.assertGreaterEqual(changes.position, entries[-1].position)
+
+    def test_leases_and_locks_are_renewed_while_the_thread_is_busy(self):
+        lease = self.client.grant(5)
+        kept = self.client.keep_alive(lease)
+        position = self.client.put("node", b"up", lease_id=lease)
+        with self.client.election("leader").campaign(b"me", ttl=5) as lock:
+            time.sleep(7)
+            self.assertIsNone(lock.lost(timeout=0))
+            self.assertEqual(self.client.lease_info(lease).keys, ["node"])
+        self.assertIsNone(self.client.election("leader").leader())
+        kept.cancel()
+        with self.client.watch("node", start=position + 1) as changes:
+            self.assertEqual(next(changes).entries[0].meta.lease_end, LeaseEnd.EXPIRED)
+
+    def test_the_block_of_a_lost_lock_raises(self):
+        with self.assertRaises(errors.LeaseGone), self.client.lock("job", ttl=5) as lock:
+            self.client.force_release(lock.lease)
+            self.assertIsInstance(lock.lost(), errors.LeaseGone)
+
+    def test_a_forked_child_is_told_and_does_not_hang(self):
+        self.client.ready()
+        if (child := os.fork()) == 0:
+            try:
+                self.client.get("count")
+            except errors.Closed:
+                os._exit(0)
+            finally:
+                os._exit(1)
+        self.assertEqual(os.waitpid(child, 0)[1], 0)
+
+
+unittest.main()
