@@ -20,7 +20,7 @@ type OpResult struct {
 	Entries  []Entry // What a read found, or what a put or a delete replaced. Each has its Meta.
 	Count    uint64  // How many keys a delete deleted, or a read counted.
 	More     bool    // The limit has left out some keys.
-	NextKey  string  // With More, the first key that a read has left out: see [Keys.Rest] and [AtPosition].
+	NextKey  string  // With More, where to go on: see [Keys.Rest] and [AtPosition].
 	// Incomplete says that the transaction was committed, but Entries and a read's Count could not be had in full.
 	// It happens if a retry comes after the store has dropped that position, or the cluster fails between two pages.
 	Incomplete bool
@@ -100,6 +100,9 @@ func (c *Client) DeleteAll(ctx context.Context, keys Keys) (count uint64, err er
 		deleted, err := c.Do(ctx, DeleteOp{Keys: keys, Limit: limits.DeletedKeys})
 		if count += deleted.Count; !deleted.More {
 			return count, err
+		}
+		if deleted.NextKey != "" {
+			keys = keys.Rest(deleted.NextKey)
 		}
 	}
 }
@@ -192,7 +195,7 @@ func (c *Client) complete(ctx context.Context, txn Txn, message *pb.TxnResult) (
 		}
 		result.Incomplete = m.Expired || isShort()
 		if _, isDelete := op.(DeleteOp); isDelete {
-			result.NextKey = ""
+			result.NextKey = string(m.LastKey)
 		}
 		result.More = m.More || result.NextKey != ""
 		results[i] = result

@@ -21,7 +21,7 @@ class OpResult:
     entries: list[Entry]  # What a read found, or what a put or a delete replaced. Each has its `meta`.
     count: int  # How many keys a delete deleted, or a read counted.
     more: bool  # The limit has left out some keys.
-    next_key: str | None  # With `more`, the first key that a read has left out.
+    next_key: str | None  # With `more`, where to go on: see `rest_of`.
     # The transaction was committed, but `entries` and a read's `count` could not be had in full. It happens
     # if a retry comes after the store has dropped that position, or the cluster fails between two pages.
     incomplete: bool
@@ -90,6 +90,7 @@ class Transactions:
             count += deleted.count
             if not deleted.more:
                 return count
+            keys = rest_of(keys, deleted.next_key) if deleted.next_key else keys
 
     async def compact(self, revision: int) -> None:
         """Gives up reading and watching from any earlier revision. It takes the right to write every key."""
@@ -163,7 +164,7 @@ class Transactions:
                     entries, next_key = entries + entries_of(page.entries), page.next_key
                 except errors.Error as error:
                     failures.append(error)
-            left_out = key_text(next_key) if next_key and isinstance(op, ReadOp) else None
+            left_out = key_text(next_key if isinstance(op, ReadOp) else result.last_key) or None
             more, incomplete = result.more or bool(left_out), result.expired or is_short
             results.append(
                 OpResult(result.position, entries, result.count, more, left_out, incomplete, nested)

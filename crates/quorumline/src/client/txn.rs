@@ -163,10 +163,12 @@ impl DeleteCommand {
             all.push(self.span.keys(self.prefix.as_ref()));
         }
         let (limit, with_previous) = (if self.in_steps { STEP_KEYS } else { 0 }, self.previous);
-        let deletes = all.into_iter().map(|keys| DeleteOp { limit, with_previous, ..DeleteOp::new(keys) });
-        let (txn, mut count) = (deletes.fold(Txn::new(), Txn::then), 0);
+        let mut count = 0;
         loop {
-            let Committed { results, revision, .. } = match commit(terms, &client, txn.clone()).await {
+            let deletes =
+                all.iter().map(|keys| DeleteOp { limit, with_previous, ..DeleteOp::new(keys.clone()) });
+            let txn = deletes.fold(Txn::new(), Txn::then);
+            let Committed { results, revision, .. } = match commit(terms, &client, txn).await {
                 Err(error) if count > 0 => {
                     return Err(Unfinished(format!("{count} keys were deleted, but then: {error:#}")).into());
                 }
@@ -178,6 +180,11 @@ impl DeleteCommand {
                 let position = results.last().map_or(0, |last| last.position + last.count);
                 let fields = json!({ "deleted": count, "revision": revision });
                 return print_outcome(terms, &client, fields, position, self.previous.then_some(&results));
+            }
+            for (keys, delete) in
+                all.iter_mut().zip(results).filter(|(_, delete)| !delete.last_key.is_empty())
+            {
+                *keys = keys.from_next(&delete.last_key);
             }
         }
     }

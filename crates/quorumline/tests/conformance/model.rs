@@ -198,7 +198,10 @@ pub async fn ranges_take_any_bytes_and_see_the_past(language: Language) {
         if site.address == site.follower.address {
             // A compaction takes no position, so a linearizable read at a follower does not wait for it.
             let old = json!({ "keys": { "key": "r/a", "at_revision": 2 } });
-            eventually("the follower hears of it", async || reader.ask("range", old.clone()).await.get("error").cloned()).await;
+            eventually("the follower hears of it", async || {
+                reader.ask("range", old.clone()).await.get("error").cloned()
+            })
+            .await;
         }
         for (revision, error) in [(2, json!(["Compacted", 3])), (9, json!(["FutureRevision", 4]))] {
             let reply =
