@@ -69,6 +69,7 @@ mod client {
         histories::a_session_with_a_merged_epoch_is_at_home_only_in_its_series,
         model::transactions_compare_branch_nest_and_read,
         model::ranges_take_any_bytes_and_see_the_past,
+        model::a_compacted_revision_is_refused,
         model::results_come_whole_however_large,
         model::leases_end_and_a_watch_tells_how,
         model::a_kept_lease_and_a_watch_outlast_any_one_replica,

@@ -192,7 +192,16 @@ pub async fn ranges_take_any_bytes_and_see_the_past(language: Language) {
         assert_eq!(pairs(&reader.ok("query", past.clone()).await["results"][0]["entries"]), all);
         past["at_position"] = 99.into();
         assert_eq!(reader.error("query", past).await, "FuturePosition");
+    }
+}
 
+pub async fn a_compacted_revision_is_refused(language: Language) {
+    for site in Site::both(language).await {
+        let (mut app, mut reader) =
+            (site.service("app", "write").await, site.service("reader", "read r/").await);
+        for value in ["2", "3", "4"] {
+            app.put("r/a", value).await;
+        }
         assert_eq!(reader.error("compact", json!({ "revision": 3 })).await, "Denied");
         app.ok("compact", json!({ "revision": 3 })).await;
         if site.address == site.follower.address {
