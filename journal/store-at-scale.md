@@ -34,6 +34,11 @@ The merging cursor came [with history](store-history.md), so row 1 has it alread
 Memory peaked at 551 MB, and reopening took 0.26 s from the page cache. At a twentieth of the size those were 200 MB and 0.1 s. A read of a random key took 15 µs, and counting them all 14 s.
 Maintenance took 1.8 µs a key, against 1.3. Each write put 496 bytes on the disk, for 48 of key and value.
 
+**On three real replicas**, which shared the busy machine and one disk, 12 million keys with values of 100 bytes loaded in 92 s. The rate followed the machine's load, between 60,000 and 225,000 a second,
+and not the number of keys. Memory stayed under 390 MiB, and a restart of all took 1 s. An emptied replica got its 2.4 GB in 49 s, where it had taken 163. Every key was right at every replica.
+Another writer's p99 was 41 to 320 ms during the load, and up to 1 s in three later windows of ten seconds, whose cause was not traced. A listing of all keys took 77 s, and a new follower 124 s.
+A hundred million keys on three replicas need 50 GB of disk, and were not run.
+
 ## The decisions
 
 **Filters** have 12 bits a key, within one cache line. They are read at the start. Reading them on first use would stall the first slots, under the write lock.
@@ -71,6 +76,8 @@ The nodes' cache is `quick_cache`, with a fixed hasher and a fixed number of sha
 
 ## What is left
 
+- **Refilling a replica** is bound by the receiver's one thread, at about 50 MB/s of small keys in a real cluster. That is under half of a gigabit link.
+- **A follower's snapshot** is a listing, in order of key, so each value costs a read of its own: 6 µs a key at the source. Sending it in order of position, as a catch-up does, would cost a twentieth of that.
 - **Applying 1 KiB** has a flat profile. About two fifths of it is the machine's tables of request IDs and dirty rows.
 - **A list of 10,000 values of 1 KiB** takes 9 ms if they were written together, and over 30 if they are scattered, since each then costs a system call. A few milliseconds would take a cache of values, or mapped files.
   Keys alone take 0.1 µs each.
