@@ -85,7 +85,7 @@ impl FeedWindow {
     /// How many bytes of entries the next response may hold.
     pub fn response_bytes(&self) -> usize {
         if self.is_local {
-            return SUBSCRIPTION_BYTES_MAX;
+            return LOCAL_RESPONSE_BYTES;
         }
         let burst = self.bytes_per_s().map_or(0.0, |rate| rate * BURST_TIME.as_secs_f64()) as u64;
         let room = self.window.bytes().saturating_sub(self.in_flight_bytes);
@@ -126,7 +126,7 @@ impl FeedWindow {
     /// The window steers by about eight delays in a round trip. A short round trip makes do with two.
     fn wants_ack(&self, now: Duration) -> bool {
         if self.is_local {
-            return self.unasked_bytes >= LOCAL_WINDOW_BYTES / 4;
+            return self.unasked_bytes >= LOCAL_WINDOW_BYTES / 3;
         }
         let Some(asked_at) = self.asked_at else { return true };
         let share = if now >= asked_at + ACK_SPACING { 16 } else { 2 };

@@ -7,8 +7,9 @@ pub const SUBSCRIPTION_BYTES_MAX: usize = 256 << 10;
 
 /// Bytes sent and not yet acknowledged, on one connection.
 pub const WINDOW_BYTES_MAX: u32 = 16 << 20;
-/// The window of a subscriber at the replica's own site.
-pub const LOCAL_WINDOW_BYTES: u64 = 1 << 20;
+/// The window of a subscriber at the replica's own site, and its responses. A client may hold a thousand such windows.
+pub const LOCAL_WINDOW_BYTES: u64 = 256 << 10;
+pub const LOCAL_RESPONSE_BYTES: usize = 64 << 10;
 /// However slow the link, a response may hold this much: two packets.
 pub const RESPONSE_BYTES_MIN: usize = 2800;
 /// The pacing rate is this many windows in a round trip.
