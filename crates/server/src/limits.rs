@@ -124,6 +124,8 @@ pub const TAIL_BYTES_MAX: usize = 8 * MIB;
 pub const PINNED_BYTES_MAX: usize = 16 * MIB;
 /// A subscriber looks at so many of them for one response.
 pub const TAIL_PAGES_AT_ONCE_MAX: usize = 64;
+/// The tail wakes so many subscribers, and then lets the tasks that are ready run.
+pub const WAVE_SUBSCRIBERS: usize = 64;
 /// The tail rests for this long for each subscriber that it has woken, if that comes to a pause between these two.
 pub const WAKE_TIME: Duration = Duration::from_micros(4);
 pub const TAIL_PAUSE_MIN: Duration = Duration::from_millis(1);
@@ -145,6 +147,9 @@ pub const SLICE_BYTES_MIN: usize = 16 * KIB;
 pub const IDLE_LOAN_TIME_MAX: Duration = Duration::from_millis(250);
 /// While others wait for memory, a response that the socket has not taken in this time costs its connection.
 pub const UNSENT_TIME_MAX: Duration = Duration::from_secs(10);
+/// A connection with so many subscriptions gathers its writes, up to so many bytes.
+pub const CORK_SUBSCRIPTIONS_MIN: usize = 8;
+pub const CORK_BYTES: usize = 64 * KIB;
 /// Large responses that may be leaving at once. One caller may have half of that, and one connection a quarter.
 pub const TURN_BYTES_MAX: usize = 8 * MIB;
 /// A response that has not left by then no longer counts. So clients that do not read still leave the rest 160 MB/s.

@@ -1,6 +1,7 @@
 //! The memory of one request.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use axum::http::request::Parts;
 
@@ -14,6 +15,7 @@ pub struct Meter {
     head: Charge,
     inbound: Charge,
     outbound: Charge,
+    is_subscription: AtomicBool,
 }
 
 impl Meter {
@@ -27,12 +29,16 @@ impl Meter {
             head: connection.charge(REQUEST_OVERHEAD_BYTES + uri_bytes + header_bytes),
             inbound: connection.charge(0),
             outbound: connection.charge(0),
+            is_subscription: false.into(),
         })
     }
 
     /// The request is a subscription, which has none of the buffers that a call's overhead allows for.
     pub fn handle_subscription(&self, overhead_bytes: usize) {
-        self.head.lower_by(REQUEST_OVERHEAD_BYTES - overhead_bytes);
+        if !self.is_subscription.swap(true, Relaxed) {
+            self.head.lower_by(REQUEST_OVERHEAD_BYTES - overhead_bytes);
+            self.connection.count_subscriptions(1);
+        }
     }
 
     /// A message of this size is being received.
@@ -43,5 +49,13 @@ impl Meter {
     /// A message of this size is about to be sent.
     pub fn handle_outbound(&self, bytes: usize) {
         self.outbound.raise_to(bytes);
+    }
+}
+
+impl Drop for Meter {
+    fn drop(&mut self) {
+        if *self.is_subscription.get_mut() {
+            self.connection.count_subscriptions(-1);
+        }
     }
 }

@@ -16,6 +16,7 @@ mod account;
 mod admitted;
 mod caller;
 mod connections;
+mod cork;
 mod descriptors;
 mod inbound;
 mod meter;
@@ -52,6 +53,7 @@ pub use self::caller::Caller;
 use self::caller::Unidentified;
 pub use self::connections::Charge;
 use self::connections::{Connection, Connections};
+use self::cork::Cork;
 use self::descriptors::{Counted, Descriptors};
 use self::inbound::Inbound;
 pub use self::inbound::is_grpc;
@@ -227,12 +229,13 @@ impl Port {
             async { responding.await.map(|response| Outbound::respond(response, meter)) }
         });
         let protocols = protocols(connection);
-        let mut serving = std::pin::pin!(protocols.serve_connection(TokioIo::new(stream), handler));
-        if let Some(ended) = self.shutdown.run_until_cancelled(inbound.drive(&mut serving)).await {
+        let cork = Cork::new(stream, connection.clone());
+        let mut serving = std::pin::pin!(protocols.serve_connection(TokioIo::new(cork.clone()), handler));
+        if let Some(ended) = self.shutdown.run_until_cancelled(inbound.drive(cork.drive(&mut serving))).await {
             return ended?;
         }
         serving.as_mut().graceful_shutdown();
-        inbound.drive(serving).await?
+        inbound.drive(cork.drive(serving)).await?
     }
 }
 

@@ -11,7 +11,7 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, HashMap};
 use std::net::{IpAddr, Ipv6Addr};
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicBool, AtomicUsize};
+use std::sync::atomic::{AtomicBool, AtomicIsize, AtomicUsize};
 use std::sync::{Arc, Weak};
 use std::task::Poll;
 
@@ -60,6 +60,7 @@ pub struct Connection {
     closed: CancellationToken,
     turns: Turns,
     pub is_local: AtomicBool,
+    subscriptions: AtomicIsize,
 }
 
 /// Memory that counts against a connection until this is dropped.
@@ -95,6 +96,7 @@ impl Connections {
             closed: CancellationToken::new(),
             turns: Turns::new(TURN_BYTES_MAX / 4),
             is_local: false.into(),
+            subscriptions: 0.into(),
         });
         table.insert(Owner::Arriving, &connection);
         connection
@@ -234,6 +236,14 @@ impl Connection {
     /// Its own, and the whole port's.
     pub fn turns(&self) -> [&Turns; 2] {
         [&self.turns, &self.all.turns]
+    }
+
+    pub fn subscriptions(&self) -> usize {
+        self.subscriptions.load(Relaxed).unsigned_abs()
+    }
+
+    pub fn count_subscriptions(&self, more: isize) {
+        self.subscriptions.fetch_add(more, Relaxed);
     }
 
     pub fn port_bytes_max(&self) -> usize {

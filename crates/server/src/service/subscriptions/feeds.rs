@@ -15,6 +15,7 @@ use quorumline_api::limits::HEARTBEAT_INTERVAL;
 use quorumline_feed::limits::SUBSCRIPTION_BYTES_MAX;
 use quorumline_follower::Prefixes;
 use tokio::sync::{Notify, oneshot};
+use tokio::task::yield_now;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use super::page::Page;
@@ -54,6 +55,9 @@ pub struct Feed {
 /// A prefix, and a number that tells its subscribers apart.
 type WaiterKey = (Arc<[u8]>, u64);
 
+/// A position, and the revision there if it is known.
+type Reach = (u64, Option<u64>);
+
 #[derive(Default)]
 struct Tail {
     /// They have every entry beyond `after`, up to and including `position`. Each comes with its size.
@@ -63,7 +67,7 @@ struct Tail {
     position: u64,
     revision: Option<u64>,
     /// Each is told the position and the revision up to which there was nothing for it.
-    waiters: BTreeMap<WaiterKey, oneshot::Sender<(u64, Option<u64>)>>,
+    waiters: BTreeMap<WaiterKey, oneshot::Sender<Reach>>,
     last_number: u64,
 }
 
@@ -120,9 +124,16 @@ impl Feeds {
         page.payment = Some(Box::new(self.room.count_tail(page.bytes())));
         let is_at_head =
             page.encoded_len() < SUBSCRIPTION_BYTES_MAX / 2 && page.entries.len() < RESPONSE_ENTRIES_MAX / 2;
-        let woken = self.tail.lock().publish(after, page);
+        let (woken, quiet_until) = self.tail.lock().publish(after, page);
+        let pause = WAKE_TIME * woken.len() as u32;
+        // If all were woken at once, an append's answer would wait for a thread behind all of them.
+        for (index, waker) in woken.into_iter().enumerate() {
+            if index > 0 && index % WAVE_SUBSCRIBERS == 0 {
+                yield_now().await;
+            }
+            _ = waker.send(quiet_until);
+        }
         // While thousands are being served, the next entries may as well gather, and make fewer and larger responses.
-        let pause = WAKE_TIME * woken as u32;
         if pause >= TAIL_PAUSE_MIN && is_at_head {
             sleep(pause.min(TAIL_PAUSE_MAX)).await;
         }
@@ -175,18 +186,18 @@ impl Tail {
         (position >= self.after).then(|| needed.map(|(page, _)| page.clone()).collect())
     }
 
-    /// Adds the page that follows `after`, and returns how many it woke.
-    fn publish(&mut self, after: u64, page: Page) -> usize {
+    /// Adds the page that follows `after`, and returns the waiters to wake, with what to tell them.
+    fn publish(&mut self, after: u64, page: Page) -> (Vec<oneshot::Sender<Reach>>, Reach) {
+        let quiet_until = (self.position, self.revision);
         // The tail may have jumped while the page was being read.
         if after != self.position {
-            return 0;
+            return (Vec::new(), quiet_until);
         }
         // The empty key wakes those who follow the whole log, even through a gap in a follower's copy.
         let mut keys: Vec<&[u8]> =
             page.entries.iter().map(|entry| entry.key_bytes()).chain([&b""[..]]).collect();
         keys.sort_unstable();
-        let (waiting, bytes) = (self.waiters.len(), page.bytes() + CHUNK_OVERHEAD_BYTES);
-        self.wake(&keys);
+        let (woken, bytes) = (self.take_waiters(&keys), page.bytes() + CHUNK_OVERHEAD_BYTES);
         (self.position, self.revision, self.bytes) = (page.position, page.revision, self.bytes + bytes);
         while self.bytes > TAIL_BYTES_MAX
             && let Some((oldest, bytes)) = self.pages.pop_front()
@@ -194,27 +205,28 @@ impl Tail {
             (self.after, self.bytes) = (oldest.position, self.bytes - bytes);
         }
         self.pages.push_back((Arc::new(page), bytes));
-        waiting - self.waiters.len()
+        (woken, quiet_until)
     }
 
-    /// Wakes each waiter whose prefix begins one of these sorted keys.
+    /// Takes each waiter whose prefix begins one of these sorted keys.
     ///
     /// This is a merge join that skips ahead on both sides. It looks at no waiter twice, whatever the prefixes
     /// and the keys are, and usually at few that it does not wake.
-    fn wake(&mut self, keys: &[&[u8]]) {
-        let mut from = WaiterKey::default();
+    fn take_waiters(&mut self, keys: &[&[u8]]) -> Vec<oneshot::Sender<Reach>> {
+        let (mut from, mut taken) = (WaiterKey::default(), Vec::new());
         while let Some((waiter, _)) = self.waiters.range(&from..).next() {
             let prefix = &waiter.0[..];
-            let Some(key) = keys.get(keys.partition_point(|key| *key < prefix)) else { return };
+            let Some(key) = keys.get(keys.partition_point(|key| *key < prefix)) else { break };
             if key.starts_with(prefix) {
                 from = waiter.clone();
-                _ = self.waiters.remove(&from).map(|waker| waker.send((self.position, self.revision)));
+                taken.extend(self.waiters.remove(&from));
             } else {
                 // The next prefix that can match is the shortest one of this key that sorts after the waiter's.
                 let common = key.iter().zip(prefix).take_while(|(ours, theirs)| ours == theirs).count();
                 from = (key[..=common].into(), 0);
             }
         }
+        taken
     }
 
     /// Skips ahead. Each subscriber finds a gap, and fills it from the store or learns why it cannot.
@@ -250,7 +262,8 @@ mod tests {
             }
             let entries =
                 subset(keys).rev().map(|key| Entry { key: key.into(), ..Entry::default() }).collect();
-            tail.publish(0, Page::new(entries, 1, Default::default()));
+            let (woken, quiet_until) = tail.publish(0, Page::new(entries, 1, Default::default()));
+            woken.into_iter().for_each(|waker| waker.send(quiet_until).unwrap());
             for (prefix, mut woken) in waiters {
                 let is_wanted = prefix.is_empty() || subset(keys).any(|key| key.starts_with(prefix));
                 assert_eq!(woken.try_recv().is_ok(), is_wanted, "{prefix:?} among {prefixes:b} by {keys:b}");
