@@ -19,6 +19,7 @@ A burst reached 1,000 watchers at 0.37 of etcd's rate. [The shared tail](shared-
 - **A paced subscriber's page is only a cache.** Its cursor is what has been sent, also within a snapshot, so the page is dropped after 250 ms without an acknowledgement.
 - **Large responses take turns**, by connection, by owner and for the port. A turn lapses after 50 ms.
 - **Eviction remains for clients that do not read**, and only while others wait for their memory.
+- **The tail wakes subscribers in waves**, and a connection with many of them gathers its writes.
 - **A client says that it is local**, and is then not paced.
 
 | option | verdict |
@@ -42,6 +43,27 @@ On a busy machine, with a load average of 70 to 160 on 32 cores, one run each. T
 | 1 MB to 400 services | about 20 never got it | all within 1.6 s, with a peak of 65 MiB |
 | 4,200 subscriptions on one connection | 105 got nothing | all got everything |
 | 26,000 idle watchers: the replica's peak | | 274 MiB |
+| 20,000 watchers on 100 connections: two values of 100 kB | | all within 2.4 s; 242 MiB |
+| The same, when all start from a snapshot of 200 kB | | all ended, on their first connections; 452 MiB |
+
+**3,000 Go clients in one process did not all get their megabyte within 6 s.** That process had under three cores. Its clients fell 4 s behind on their sockets, hung up, and then spent the time on handshakes. The replica closed only
+connections that had yet to finish theirs. Turns for the whole port did not change that, and were kept for the other callers' sake.
+
+Two more changes, measured together, with 20,000 watchers of two appends a second:
+
+| | another client's appends, p99 | the watchers' p50 | the replica's CPU for a delivery, with 1,000 watchers |
+|---|---|---|---|
+| Wake all at once; a system call for each frame | 229 to 318 ms | 156 to 195 ms | 44 and 52 µs |
+| Wake 64 at a time; gather a connection's writes | 13 to 15 ms | 96 to 98 ms | 35 and 39 µs |
+
+An answer comes from another thread, and so joins the runtime's shared queue, behind every subscriber that was woken.
+
+**The burst is not at twice etcd's rate.** With 1,000 watchers and 512 puts of 1 KiB, the ratio went from 0.37 to between 0.8 and 1.5, and the servers now use 0.4 to 0.5 of etcd's CPU. In a long burst the replicas' serving
+threads took a seventh of the time that the clients of both systems did. Both Go clients allocate and copy each value, and took 1.7 and 1.8 s of CPU for one burst. So the client is the limit.
+
+- gRPC for Go clears a buffer of 1 MiB for any message over 32 KiB. The library now joins a response's frames itself.
+- A local window of 1 MiB let a thousand subscriptions hold a gigabyte in the client. It is 256 KiB, in responses of 64 KiB. Neither change could be told from the machine's noise.
+- Values could be slices of the response, with no copy. But a cache that keeps one value would then keep 64 KiB. Not built.
 
 ## What remains
 

@@ -49,8 +49,40 @@ estimate of the noise. A real queue grows by most of a round trip in each round 
 
 ## Drawn worlds
 
-Seeds 1000201 to 1000203, with only pauses, kills, power losses and slow disks, gave the subscribers 565, 688 and 724 ms. With site caps they gave 2.5, 5.7 and 2.9 s: a returning replica's catch-up fills the uplinks and its
-own downlink, and a subscriber yields to it.
+The p99 in ms, on seeds that had not been played before, one run each. The first six have every kind of fault. We looked at the first three while tracing the jitter trap, and changed nothing after the rest.
+
+| seed | subscribers: before, after | appends: before, after | with site caps: subscribers | appends |
+|---|---|---|---|---|
+| 1000101 | 4,554; 3,112 | 624; 633 | 5,450; 3,663 | 540; 478 |
+| 1000102 | 2,868; 2,387 | 405; 402 | never; 18,816 | 619; 681 |
+| 1000103 | 7,418; 6,344 | 294; 310 | 8,859; 9,700 | 785; 697 |
+| 1000104 | 8,083; 8,247 | 308; 311 | 9,974; 9,722 | 736; 573 |
+| 1000105 | 2,381; 1,675 | 1,638; 1,638 | 2,603; 2,553 | 1,641; 1,641 |
+| 1000106 | 4,631; 1,821 | 1,324; 987 | 4,625; 2,793 | 1,236; 1,237 |
+
+**Most of that tail is no client's to cure.** One subscriber of seven that is late for 4.2 s is already 1%, and these worlds isolate a site, throttle all its links to 3 Mbit/s or delay them by 1.5 s, for up to 8 s.
+Without site caps, the timelines show such a fault at nearly every long lag. The exception is a world whose links carry 60 Mbit/s, where a subscriber keeps pace but cannot catch up.
+
+With only pauses, kills, power losses and slow disks:
+
+| seed | subscribers | appends | with site caps: subscribers | appends |
+|---|---|---|---|---|
+| 1000201 | 565 | 410 | 2,516 | 475 |
+| 1000202 | 688 | 339 | 5,747 | 410 |
+| 1000203 | 724 | 366 | 2,879 | 383 |
+| 1000204 | 646 | 397 | 3,438 | 433 |
+
+**With site caps the target of a second is missed.** The lag grows while a returning replica catches up. That fills its own downlink and its peers' uplinks, and a subscriber yields to it. We left that order: until the replica is back,
+the cluster survives one failure less. A subscriber might try its second source when the first gives it too little. That was not built.
+
+## Real processes
+
+All on a busy machine.
+
+- Go and Python, through a relay with a round trip of 62 ms and 0.5% loss, at 41 Mbit/s: a p99 of 0.12 and 0.19 s from append to delivery. Python took 0.18 of a core. Both began at that distant replica, on TCP, and with a load average of 150
+  they were up to 6 s behind before their windows had opened.
+- `qh3` could not read the replica's request for another key share, so it offers several at once.
+- `scenarios/ci/followers.toml` kept every promise in four runs of four, with a load average of up to 210. So did the code from before, in three of three, so these runs show no cure.
 
 ## The uplink's scheduler
 

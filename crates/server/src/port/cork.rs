@@ -44,7 +44,10 @@ impl<S: AsyncWrite + Unpin> Cork<S> {
     }
 
     /// Runs the protocol, and does the flushes that it was told were done.
-    pub async fn drive<T, E: From<io::Error>>(&self, protocol: impl Future<Output = Result<T, E>>) -> Result<T, E> {
+    pub async fn drive<T, E: From<io::Error>>(
+        &self,
+        protocol: impl Future<Output = Result<T, E>>,
+    ) -> Result<T, E> {
         let mut protocol = std::pin::pin!(protocol);
         std::future::poll_fn(|context| {
             let polled = protocol.as_mut().poll(context);
@@ -83,7 +86,11 @@ impl<S: AsyncWrite + Unpin> State<S> {
 }
 
 impl<S: AsyncRead + Unpin> AsyncRead for Cork<S> {
-    fn poll_read(self: Pin<&mut Self>, context: &mut Context<'_>, buffer: &mut ReadBuf<'_>) -> Poll<io::Result<()>> {
+    fn poll_read(
+        self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        buffer: &mut ReadBuf<'_>,
+    ) -> Poll<io::Result<()>> {
         Pin::new(&mut self.0.lock().socket).poll_read(context, buffer)
     }
 }
@@ -93,7 +100,11 @@ impl<S: AsyncWrite + Unpin> AsyncWrite for Cork<S> {
         self.poll_write_vectored(context, &[IoSlice::new(data)])
     }
 
-    fn poll_write_vectored(self: Pin<&mut Self>, context: &mut Context<'_>, slices: &[IoSlice<'_>]) -> Poll<io::Result<usize>> {
+    fn poll_write_vectored(
+        self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        slices: &[IoSlice<'_>],
+    ) -> Poll<io::Result<usize>> {
         let state = &mut *self.0.lock();
         if state.gathered.is_none() && state.connection.subscriptions() < CORK_SUBSCRIPTIONS_MIN {
             return Pin::new(&mut state.socket).poll_write_vectored(context, slices);
@@ -106,7 +117,9 @@ impl<S: AsyncWrite + Unpin> AsyncWrite for Cork<S> {
             Gathered { bytes, written: 0, is_due: false, _charge }
         });
         let before = bytes.len();
-        slices.iter().for_each(|slice| bytes.extend_from_slice(&slice[..slice.len().min(CORK_BYTES - bytes.len())]));
+        slices
+            .iter()
+            .for_each(|slice| bytes.extend_from_slice(&slice[..slice.len().min(CORK_BYTES - bytes.len())]));
         Poll::Ready(Ok(bytes.len() - before))
     }
 
@@ -138,7 +151,8 @@ mod tests {
     async fn gathered_writes_leave_together_and_in_order_though_the_socket_fills() {
         let connection = Connections::new(1, usize::MAX, 1).open([127, 0, 0, 1].into());
         connection.count_subscriptions(CORK_SUBSCRIPTIONS_MIN as isize);
-        let ((socket, mut client), sent) = (duplex(5000), Vec::from_iter((0..300_001_u32).map(|it| (it % 251) as u8)));
+        let ((socket, mut client), sent) =
+            (duplex(5000), Vec::from_iter((0..300_001_u32).map(|it| (it % 251) as u8)));
         let cork = Cork::new(socket, connection);
         let mut protocol = cork.clone();
         protocol.write_all(&sent[..1]).await.and(protocol.flush().await).unwrap();

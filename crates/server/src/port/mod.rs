@@ -231,7 +231,8 @@ impl Port {
         let protocols = protocols(connection);
         let cork = Cork::new(stream, connection.clone());
         let mut serving = std::pin::pin!(protocols.serve_connection(TokioIo::new(cork.clone()), handler));
-        if let Some(ended) = self.shutdown.run_until_cancelled(inbound.drive(cork.drive(&mut serving))).await {
+        if let Some(ended) = self.shutdown.run_until_cancelled(inbound.drive(cork.drive(&mut serving))).await
+        {
             return ended?;
         }
         serving.as_mut().graceful_shutdown();

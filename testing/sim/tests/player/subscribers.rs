@@ -30,3 +30,12 @@ fn a_subscriber_away_from_home_lags_and_catches_up_and_its_sites_appends_barely_
     assert!(waits[0] < 1.1 * waits[1], "{waits:?}");
     assert!(subscribers.p99_ms.0 > 1000.0 && subscribers.undelivered == 0);
 }
+
+/// Over TCP, the paused site's subscriber would get a sixth of the log's 25 Mbit/s.
+#[test]
+fn a_subscriber_keeps_up_across_a_lossy_link_while_its_replica_is_paused_and_catches_up() {
+    let mut case = Case::at_rate(3000.0).fault(0.0, 6.0, "kind = 'pause', sites = ['iad']");
+    (case.scenario.network.loss_percent, case.scenario.load.subscribers) = (0.3, 1);
+    let subscribers = Report::of(&case.play(10.0).played.history).measures.subscribers;
+    assert!(subscribers.p99_ms.0 < 1000.0 && subscribers.undelivered == 0, "{subscribers:?}");
+}
