@@ -5,7 +5,7 @@ use std::time::Duration;
 use quorumline_agreement::limits::ASKED_SLOTS_MAX;
 use quorumline_agreement::{Agreement, MemberId, Moves};
 
-use crate::peers::{Pace, Peer, Peers};
+use crate::peers::{Pace, Peers};
 use crate::situation::Situation;
 
 /// For how many retry delays a peer's claim to be ahead may keep us from helping ourselves.
@@ -43,7 +43,7 @@ impl Retry {
             }
             // A minority that knows the decisions may never answer, or may hand over one now and then. A majority
             // can find them again without it, so we leave the slots to the peers only if more than a minority has them.
-            let holders = peers.up().filter(|(_, peer)| has_slot(peer, first_undecided)).count();
+            let holders = peers.up().filter(|(_, peer)| peer.has_slot(first_undecided)).count();
             if holders + moves.members().quorum() > moves.members().voters().count() && !moves.is_stalled() {
                 return;
             }
@@ -78,7 +78,7 @@ impl Retry {
             }
             _ => {}
         }
-        let mut sources: Vec<_> = peers.alive().filter(|(_, peer)| has_slot(peer, first)).collect();
+        let mut sources: Vec<_> = peers.alive().filter(|(_, peer)| peer.has_slot(first)).collect();
         sources.sort_by_key(|(_, peer)| (peer.is_suspected(), peer.distance()));
         if let Some(&(id, _)) = sources.get(self.attempts % sources.len().max(1)) {
             self.asked = Some((first, id, now));
@@ -87,12 +87,8 @@ impl Retry {
     }
 }
 
-fn has_slot(peer: &Peer, number: u64) -> bool {
-    peer.status.as_ref().is_some_and(|status| (status.history_from..=status.applied).contains(&number))
-}
-
 /// Whether some peers have this slot, and each says that it hears nobody, so that it is no use waiting for them.
 fn only_deaf_peers_have(number: u64, agreement: &Agreement, peers: &Peers) -> bool {
-    let mut holders = peers.up().filter(|(_, peer)| has_slot(peer, number)).peekable();
+    let mut holders = peers.up().filter(|(_, peer)| peer.has_slot(number)).peekable();
     holders.peek().is_some() && holders.all(|(id, peer)| peer.is_deaf(id, agreement))
 }

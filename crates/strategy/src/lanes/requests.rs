@@ -160,7 +160,7 @@ impl Requests {
     fn may_ask(&self, id: MemberId, peer: &Peer, run: Run, index: u64) -> bool {
         let is_free = self.sources.get(&id).is_none_or(|source| source.request.is_none());
         let is_sure = !peer.is_suspected() && peer.surely_has(run, index);
-        self.pending().next().is_none() || (is_free && is_sure)
+        (self.pending().next().is_none() || (is_free && is_sure)) && !peer.may_have_dropped(run, index)
     }
 
     /// The gaps that no request covers. Those that keep us from voting come before those that only keep us from applying.

@@ -48,6 +48,8 @@ pub(crate) struct Peer {
     /// Since when we have heard it say, without a break, that it does not hear us.
     missing_us_since: Option<Duration>,
     is_up: bool,
+    /// It no longer has our next slot, and another peer does.
+    lacks_old_slots: bool,
     /// When a majority last suspected it, or it was last behind.
     pub unfit_at: Duration,
     /// When a majority last suspected it, after a silence of over a retry delay.
@@ -173,6 +175,17 @@ impl Peer {
         let count =
             |status: &Status| if self.is_current() { status.held(run) } else { status.applied_of(run) };
         self.status.as_deref().is_some_and(|status| count(status) > index)
+    }
+
+    /// Whether we should ask another peer for this batch, since this one may have dropped it. A restart drops all that
+    /// the store had applied.
+    pub fn may_have_dropped(&self, run: Run, index: u64) -> bool {
+        self.lacks_old_slots && self.applied_of(run) > index
+    }
+
+    /// Whether it says that it has applied this slot, and still keeps it.
+    pub fn has_slot(&self, number: u64) -> bool {
+        self.status.as_ref().is_some_and(|status| (status.history_from..=status.applied).contains(&number))
     }
 
     /// Its round trip and its jitter, for choosing whom to ask. A thin or lossy link shows in the jitter first.
@@ -353,6 +366,12 @@ impl Peers {
             peer.missing_us_since = misses_us.then(|| peer.missing_us_since.unwrap_or(now));
             peer.tunnelled.tick(now, &self.pace);
             peer.is_up = !peer.link.is_down(now, &self.pace);
+        }
+
+        let next = agreement.applied().slot() + 1;
+        let is_kept = self.responsive().any(|(_, peer)| peer.has_slot(next)) && !agreement.is_behind();
+        for peer in self.peers.values_mut() {
+            peer.lacks_old_slots = is_kept && peer.applied() >= next && !peer.has_slot(next);
         }
 
         let is_unfit = |(id, peer): &(MemberId, &Peer)| !peer.is_current() || self.is_lost(*id);

@@ -9,6 +9,7 @@ mod chain;
 mod full_wires;
 mod itself;
 mod lagging;
+mod restarts;
 mod search;
 mod sessions;
 mod subscribers;
