@@ -28,10 +28,16 @@ to slots, ended in a tail of 238,000 entries, and was not current 80 s after the
 **Is it new?** Not in 88011, where gru's copy got 8 Mbit/s at `9ee8435` and 9 at `d4c6884`. In 52036 it got 22 in both until second 60, and about 25 once the second copies of batches had ended, so [the lulls](drifting-delay.md) are not the cause.
 At `9ee8435` gru got no such batches in that run. The rule for the tail is the same in both commits, and at `9ee8435` a slot ended a copy at once. One run each cannot say whether they have become likelier.
 
-**Tests.** Both are expected to fail. `a_replica_that_is_cut_off_again_during_its_copy_ends_it_under_load` has the first cause: with two cuts of 4 s the copying outlasts the load, which ends at second 28. With one of 8 s it ended by second 22 to 25, in three seeds.
-`a_tail_that_enough_stores_have_come_to_hold_during_the_round_is_skipped` has the third. The second is the stated cost of its fix, and the fourth has no test.
+**Tests.** `a_replica_that_is_cut_off_again_during_its_copy_ends_it_under_load` has the first cause, and is expected to fail: with two cuts of 4 s the copying outlasts the load, which ends at second 28. With one of 8 s it ended by second 22 to 25, in three seeds.
+The second cause is the stated cost of its fix, and the fourth has no test.
+
+**The third is fixed.** Each reply with entries now says how far enough stores hold the log. A round's tail begins after that, and a tail that is under way ends once that has passed its end. The backfill fetches the rest.
+`a_tail_that_enough_stores_have_come_to_hold_during_the_round_is_skipped`, `a_tail_ends_once_enough_stores_hold_the_rest_of_it_and_leaves_that_to_the_backfill`
 
 **What failed.** Five sites, two of which are cut off for 8 s, show the same in a minute: the last copy ended at second 71, after the load. When the fetcher left out the batches on shelves it ended at 76, and at 73 when a slot's wait no longer ended a copy either.
 Neither was kept, or played in the two worlds. Without that wait, a majority can stall on a peer that cannot serve.
 
-**Toward a cure.** Ask a source again where the tail begins when a round ends. That was not tried: the tail is what keeps a jump from [losing entries](../skipped-entries.md), so it needs the seeds and an attack of its own. Then fetch the entries of a gap from a peer's log, and go on with the shelves.
+**A faster copy does not cure the first.** Since copies became [a class on the links](../one-transport.md), the test's copy gets 13 to 14 Mbit/s, which is nearly all that the log leaves of its wire. But the second copy is 36 MB, all that has changed since the first gap.
+With the whole wire it would still end at about second 27, and the test allows 26.
+
+**Toward a cure.** Fetch only the gap, from a peer's log, and go on with the shelves.

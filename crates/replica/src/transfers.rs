@@ -7,7 +7,7 @@
 //!
 //! An attempt during which the file system refused a write shows nothing about sizes, and never leads to that.
 
-use std::sync::Arc;
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use quorumline_storage::budget::Balance;
@@ -24,7 +24,8 @@ enum Running {
         sources: Vec<MemberId>,
         since: Duration,
     },
-    Backfill(Arc<Members>),
+    /// Of these voters.
+    Backfill(BTreeSet<MemberId>),
     /// The driver ends this run.
     Discard,
 }
@@ -139,19 +140,25 @@ impl Transfers {
         peers.retain(|id| status.consensus.verified && !status.consensus.diverged.contains(id));
         // A member that has never had a vote may never have started, and has only what it has just copied from a voter.
         peers.retain(|id| status.members.get(*id).is_some_and(|member| member.disk.is_some()));
-        self.running = (!peers.is_empty()).then(|| Running::Backfill(status.members.clone()));
+        self.running =
+            (!peers.is_empty()).then(|| Running::Backfill(other_voters(&status.members, status.me)));
         self.running.as_ref().map(|_| Job::Backfill(peers))
     }
 
     pub fn should_abandon(&self, consensus: &Consensus, space: &Space) -> bool {
         match &self.running {
             Some(Running::CatchUp { sources, .. }) => consensus.should_abandon_catch_up(sources),
-            Some(Running::Backfill(members)) => {
+            Some(Running::Backfill(voters)) => {
                 consensus.behind().is_some()
                     || space.balance().backfill_bytes == 0
-                    || members.version != consensus.members().version
+                    || *voters != other_voters(consensus.members(), consensus.agreement().me())
             }
             Some(Running::Discard) | None => false,
         }
     }
+}
+
+/// The members' version also rises when a disk gets a new ID or is proven, and a backfill need not start again for that.
+fn other_voters(members: &Members, me: MemberId) -> BTreeSet<MemberId> {
+    members.voters().map(|(id, _)| id).filter(|id| *id != me).collect()
 }

@@ -18,10 +18,12 @@ use crate::limits::CHORE_INTERVAL;
 pub fn drive(shared: &Shared, phase: Phase, transfer: &mut impl Transfer) -> Result<(), Failure> {
     tracing::info!(?phase, "fetching from peers");
     let mut progress = Progress { phase, so_far: transfer.progress(), started: Instant::now() };
+    let mut is_abandoned = false;
     while !transfer.is_done() && !shared.halt.is_raised() {
         let requests = Vec::from_iter(std::iter::from_fn(|| transfer.poll_request()));
         let mut replica = shared.replica.lock();
         if replica.should_abandon_transfer() {
+            is_abandoned = true;
             break;
         }
         for request in requests {
@@ -49,7 +51,7 @@ pub fn drive(shared: &Shared, phase: Phase, transfer: &mut impl Transfer) -> Res
     let (finished, seconds) =
         (transfer.is_done() && !transfer.is_out_of_room(), progress.started.elapsed().as_secs_f32());
     tracing::info!(?phase, finished, bytes = progress.so_far.received_bytes, seconds, "stopped fetching");
-    Ok(())
+    Ok(if is_abandoned { transfer.abandon() } else { Ok(()) }?)
 }
 
 /// Has the Store answer a peer's request on another thread. The replica hands out only a few at a time.

@@ -52,13 +52,15 @@ impl Process {
         self.begin(env, Kind::Backfill, Box::new(quorumline_replica::backfill(&self.store, peers)));
     }
 
-    pub(super) fn review_transfer(&mut self, env: &mut Env) {
+    pub(super) fn review_transfer(&mut self, env: &mut Env) -> Result<(), Exit> {
         if self.replica.should_abandon_transfer() {
             if self.transfers.is_catching_up() {
                 env.note(self.id.host, "abandons its catch-up", format_args!(""));
             }
+            self.transfers.running.iter_mut().try_for_each(|(_, transfer)| transfer.abandon())?;
             self.end_transfer(env);
         }
+        Ok(())
     }
 
     fn end_transfer(&mut self, env: &Env) {

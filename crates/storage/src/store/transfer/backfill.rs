@@ -175,6 +175,14 @@ impl Transfer for Backfill {
         Ok(())
     }
 
+    fn abandon(&mut self) -> Result<()> {
+        let Some(mut hole) = self.hole.take() else { return Ok(()) };
+        match self.store.watch(|| hole.cut_short()?.map_or(Ok(()), |segment| self.add(segment))) {
+            Err(Error::OutOfRoom) => Ok(()),
+            result => result,
+        }
+    }
+
     fn is_done(&self) -> bool {
         self.hole.is_none()
     }

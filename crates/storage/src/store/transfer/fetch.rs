@@ -6,6 +6,7 @@
 //!
 //! Entries go out in order, so one slow source would hold up all. A request that many later ones have
 //! overtaken, or that is left when another source is idle, is therefore *hedged*: asked of that one too.
+//! But a hedge is a second copy, so an idle source that has shown that it can help gets new work while there is any.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -102,12 +103,13 @@ impl Fetch {
     }
 
     fn ask_next(&mut self, peers: &mut Peers) -> Option<Request> {
-        let (first, peer) = (self.wanted.first_entry()?, peers.least_busy()?);
+        let (first, helper) = (self.wanted.first_entry()?, peers.idle_helper());
+        let peer = helper.or(peers.least_busy())?;
         let start = *first.key();
         // Replies that wait for an earlier one take memory, but that one must always be asked for.
         let has_room =
             self.asked.len() + self.received.len() < 3 * self.requests_max || start == self.left.start;
-        if self.asked.len() >= self.requests_max || !has_room {
+        if (self.asked.len() >= self.requests_max && helper.is_none()) || !has_room {
             return None;
         }
         let wanted = first.remove();

@@ -56,6 +56,11 @@ pub trait Transfer: Send {
     /// one; further ones are ignored. This writes to the disk, and fails only if the store has.
     fn handle_response(&mut self, id: u64, response: Option<Bytes>) -> Result<(), Error>;
 
+    /// Call this before dropping a transfer that has not ended. It keeps what the next one need not fetch again.
+    fn abandon(&mut self) -> Result<(), Error> {
+        Ok(())
+    }
+
     /// Whether it has ended, which it also does when the budget refuses a write.
     fn is_done(&self) -> bool;
 

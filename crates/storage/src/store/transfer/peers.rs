@@ -1,7 +1,7 @@
 //! Whom to ask. A peer that fails a request goes to the back of the line, and of those at the front, the
 //! one that owes the least gets the next request, so each is asked as fast as it answers.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 
@@ -34,11 +34,22 @@ pub(super) struct Peers {
     /// Every unanswered request, whether or not its reply is still of use.
     owed: BTreeMap<u64, Owed>,
     pub held: Held,
+    /// The peers whose latest reply had entries.
+    helpful: BTreeSet<u32>,
+    /// What the latest of those replies said: enough stores hold the log up to this position.
+    pub replicated_to: u64,
 }
 
 impl Peers {
     pub fn new(nearest_first: Vec<u32>) -> Self {
-        Self { line: nearest_first, next_id: 0, owed: BTreeMap::new(), held: Held::default() }
+        Self {
+            line: nearest_first,
+            next_id: 0,
+            owed: BTreeMap::new(),
+            held: Held::default(),
+            helpful: BTreeSet::new(),
+            replicated_to: 0,
+        }
     }
 
     pub fn first(&self) -> Option<u32> {
@@ -53,6 +64,11 @@ impl Peers {
         // While a majority is up, at least half of the peers are, so the sources settle on live ones.
         let sources = self.line.iter().take(self.line.len().div_ceil(2).min(SOURCES_MAX));
         sources.copied().min_by_key(|&peer| self.debt(peer))
+    }
+
+    /// A peer beyond those that owes nothing, and has shown that it can help.
+    pub fn idle_helper(&self) -> Option<u32> {
+        self.line().take(SOURCES_MAX).find(|peer| self.helpful.contains(peer) && self.is_idle(*peer))
     }
 
     /// Whom to ask as well as the peer that owes this request.
@@ -108,12 +124,18 @@ impl Peers {
         let reply = answer.and_then(|((reply, shown), named)| {
             (reply.is_in_range() && self.held.admit(named, shown, &reply, is_ours)).then_some(reply)
         });
+        if let Some(Reply::Entries(entries)) = &reply {
+            self.helpful.insert(peer);
+            self.replicated_to = entries.replicated_to;
+        } else {
+            self.helpful.remove(&peer);
+        }
         Some(Response { peer, reply: reply.unwrap_or(Reply::Unavailable), shown })
     }
 
     /// Nothing that was received is kept, so any history will do.
     pub fn forget_history(&mut self) {
-        self.held.history = LogName::default();
+        (self.held.history, self.replicated_to) = Default::default();
         self.owed.values_mut().for_each(|owed| owed.named = None);
     }
 

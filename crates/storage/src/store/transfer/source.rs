@@ -57,7 +57,7 @@ impl Store {
                     self.serve_rows(since, after, slot_min, replicated_to, held.history)?
                 }
                 Ask::Entries { positions, latest_at } => {
-                    match self.serve_entries(positions.clone(), latest_at, held.history) {
+                    match self.serve_entries(positions.clone(), latest_at, replicated_to, held.history) {
                         Err(ReadError::Trimmed { .. } | ReadError::NotBackfilled) => {
                             self.refuse(positions.start)?
                         }
@@ -135,6 +135,7 @@ impl Store {
         &self,
         positions: Range<u64>,
         latest_at: Option<u64>,
+        replicated_to: u64,
         held: LogName,
     ) -> Result<Reply, ReadError> {
         // Short of `latest_at`, we could send a key whose delete the receiver thinks it has no need of.
@@ -194,6 +195,7 @@ impl Store {
             floors,
             superseded,
             log_bytes,
+            replicated_to,
             unmarked_to,
             history,
         }))

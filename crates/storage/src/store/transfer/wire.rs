@@ -73,6 +73,8 @@ pub(super) struct Entries {
     pub superseded: Vec<(u64, u64)>,
     /// How much of the log the source holds from `bounds.first` on.
     pub log_bytes: u64,
+    /// As [`Rows::tail_from`], but as of this reply: enough stores now hold the log up to this position.
+    pub replicated_to: u64,
     /// How far the source's log is unmarked, if that reaches these positions.
     pub unmarked_to: u64,
     /// As much of the source's history as has decided what it sent and left out, or the request's if that is longer.

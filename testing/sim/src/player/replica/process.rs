@@ -313,6 +313,9 @@ impl Process {
             let Some(response) = self.replica.poll_response() else { return Ok(()) };
             transfer.handle_response(response.id, response.into_body())?;
         }
+        if is_abandoned {
+            transfer.abandon()?;
+        }
         let kind = *kind;
         self.transfer = None;
         self.end_transfer(env, kind);

@@ -90,3 +90,16 @@ fn a_log_that_was_fetched_is_trimmed_between_requests() {
     assert_eq!(receiver.read(first, 1, 1000).unwrap().entries[0].position, first);
     assert!(first % 7 == 1, "the oldest entry is from the middle of a request: {first}");
 }
+
+#[test]
+fn a_backfill_that_is_abandoned_keeps_all_that_it_has_received() {
+    let source = store(99);
+    let receiver = jumped(0, &source);
+    let (missing, mut backfill) = (receiver.status().missing, Backfill::new(receiver.clone(), vec![0]));
+    let received = positions_of(&step(&mut backfill, &source)).count() as u64;
+    assert_eq!(receiver.status().missing, missing);
+    backfill.abandon().unwrap();
+    assert_eq!(receiver.status().missing, missing - received);
+    finish(&mut Backfill::new(receiver.clone(), vec![0]), &source);
+    assert!(log_of(&receiver).into_iter().flatten().eq(1..100));
+}

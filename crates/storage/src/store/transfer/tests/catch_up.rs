@@ -1,3 +1,5 @@
+use std::collections::VecDeque;
+
 use super::*;
 use crate::store::{Error, Head};
 
@@ -73,7 +75,7 @@ fn after_a_restart_it_takes_no_head_short_of_its_first_aim_until_it_gives_that_u
 
 #[test]
 fn a_segment_is_staged_once_it_or_its_memtable_is_full() {
-    let source = store_with(Limits { reply_bytes: 1, ..limits() }, 99);
+    let source = store_with(Limits { reply_bytes: 1, ..limits() }, 400);
     let (by_size, by_keys) =
         (Limits { thinned_bytes: 320, ..limits() }, Limits { memtable_bytes: 664, ..limits() });
     assert_eq!(staged(&interrupted(by_size, 0, &source)), [1..6, 6..11]);
@@ -165,17 +167,18 @@ fn the_tail_starts_after_our_own_log_and_comes_from_a_peer_that_helps() {
     let mut catch_up = CatchUp::new(receiver.clone(), vec![0, 1]);
     let request = catch_up.poll_request().unwrap();
     catch_up.handle_response(request.id, Some(source.serve(&request.bytes, 0))).unwrap();
-    while positions_of(&step(&mut catch_up, &source)).end < 13 {}
+    while positions_of(&step_at(&mut catch_up, &source, 0)).end < 13 {}
     let refused = answer(&mut catch_up, &Reply::Trimmed { first: 6, log_bytes: u64::MAX });
     assert!(matches!(ask_of(&refused), Ask::Entries { latest_at: None, .. }) && refused.peer == 0);
-    assert_eq!([(); 2].map(|()| step(&mut catch_up, &source).peer), [1, 1]);
-    finish(&mut catch_up, &source);
+    assert_eq!([(); 2].map(|()| step_at(&mut catch_up, &source, 0).peer), [1, 1]);
+    while !catch_up.is_done() {
+        step_at(&mut catch_up, &source, 0);
+    }
     assert!(log_of(&receiver).into_iter().flatten().eq(1..13));
 }
 
 /// Too few stores hold the log when the rows are served, and enough do in every later reply.
 #[test]
-#[should_panic(expected = "known issue: a needless tail")]
 fn a_tail_that_enough_stores_have_come_to_hold_during_the_round_is_skipped() {
     let (receiver, source) = (store(5), store(99));
     let mut catch_up = CatchUp::new(receiver.clone(), vec![0]);
@@ -188,20 +191,49 @@ fn a_tail_that_enough_stores_have_come_to_hold_during_the_round_is_skipped() {
         tail_requests += u32::from(matches!(ask_of(&request), Ask::Entries { latest_at: None, .. }));
     }
     assert_eq!(receiver.head(), source.head());
-    assert_eq!(tail_requests, 0, "known issue: a needless tail");
+    assert_eq!(tail_requests, 0);
+}
+
+#[test]
+fn a_tail_ends_once_enough_stores_hold_the_rest_of_it_and_leaves_that_to_the_backfill() {
+    let (receiver, source) = (store(5), store(99));
+    let mut catch_up = CatchUp::new(receiver.clone(), vec![0]);
+    while !matches!(ask_of(&step_at(&mut catch_up, &source, 0)), Ask::Entries { latest_at: None, .. }) {}
+    step_at(&mut catch_up, &source, 98);
+    assert!(!catch_up.is_done());
+    step_at(&mut catch_up, &source, 99);
+    assert!(catch_up.is_done() && receiver.status().missing > 0);
+    finish(&mut Backfill::new(receiver.clone(), vec![0]), &source);
+    assert!(log_of(&receiver).into_iter().flatten().eq(1..100));
+}
+
+#[test]
+fn two_sources_that_both_answer_send_little_twice() {
+    let (source, mut asked) = (store_with(Limits { reply_bytes: 1, ..limits() }, 400), VecDeque::new());
+    let (mut catch_up, mut replies) = (CatchUp::new(store(0), vec![0, 1]), 0);
+    while !catch_up.is_done() {
+        asked.extend(std::iter::from_fn(|| catch_up.poll_request()));
+        let request: Request = asked.pop_front().unwrap();
+        catch_up.handle_response(request.id, Some(source.serve(&request.bytes, u64::MAX))).unwrap();
+        replies += 1;
+    }
+    assert!(replies < 440, "400 entries took {replies} replies");
 }
 
 #[test]
 fn refusals_that_come_after_its_end_do_not_start_it_again() {
-    let source = store_with(Limits { reply_bytes: 1, ..limits() }, 99);
+    let source = store_with(Limits { reply_bytes: 1, ..limits() }, 200);
     let (mut catch_up, mut unanswered) = (CatchUp::new(store(0), vec![0, 1]), Vec::new());
-    while let Some(request) = catch_up.poll_request() {
+    let mut asked = VecDeque::new();
+    while !catch_up.is_done() {
+        asked.extend(std::iter::from_fn(|| catch_up.poll_request()));
+        let request = asked.pop_front().unwrap();
         match (request.peer, ask_of(&request)) {
             (0, Ask::Entries { .. }) => unanswered.push(request.id),
             _ => catch_up.handle_response(request.id, Some(source.serve(&request.bytes, u64::MAX))).unwrap(),
         }
     }
-    assert!(unanswered.len() > 64);
+    assert!(unanswered.len() > 64, "only {} went unanswered", unanswered.len());
     unanswered.into_iter().for_each(|id| catch_up.handle_response(id, Some(Bytes::new())).unwrap());
     assert!(catch_up.is_done());
 }

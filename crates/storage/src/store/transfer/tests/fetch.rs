@@ -30,6 +30,7 @@ impl Scene {
                 floors: crate::store::retention::Floors::flat(0),
                 superseded: Vec::new(),
                 log_bytes: 0,
+                replicated_to: 0,
                 unmarked_to: 0,
                 history: Default::default(),
             }),

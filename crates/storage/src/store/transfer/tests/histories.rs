@@ -158,11 +158,13 @@ fn a_source_that_is_behind_still_gives_the_tail_and_the_backfill_what_it_has() {
     let mut catch_up = CatchUp::new(receiver.clone(), vec![0]);
     let request = catch_up.poll_request().unwrap();
     catch_up.handle_response(request.id, Some(ours.serve(&request.bytes, 10))).unwrap();
-    while positions_of(&step(&mut catch_up, &ours)).end < 41 {}
+    while positions_of(&step_at(&mut catch_up, &ours, 10)).end < 41 {}
     let before = catch_up.progress().positions_done;
-    step(&mut catch_up, &lagging);
+    step_at(&mut catch_up, &lagging, 10);
     assert!(catch_up.progress().positions_done > before);
-    finish(&mut catch_up, &ours);
+    while !catch_up.is_done() {
+        step_at(&mut catch_up, &ours, 10);
+    }
     finish(&mut Backfill::new(receiver.clone(), vec![0]), &lagging);
     assert_same(&receiver, &ours);
 }

@@ -82,8 +82,13 @@ fn answer(transfer: &mut impl Transfer, reply: &Reply) -> Request {
 }
 
 fn step(transfer: &mut impl Transfer, source: &Store) -> Request {
+    step_at(transfer, source, u64::MAX)
+}
+
+/// The same, while enough stores hold the log only up to `replicated_to`.
+fn step_at(transfer: &mut impl Transfer, source: &Store, replicated_to: u64) -> Request {
     let request = transfer.poll_request().unwrap();
-    transfer.handle_response(request.id, Some(source.serve(&request.bytes, u64::MAX))).unwrap();
+    transfer.handle_response(request.id, Some(source.serve(&request.bytes, replicated_to))).unwrap();
     request
 }
 
