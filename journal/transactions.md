@@ -79,6 +79,7 @@ Metadata would add about 30 bytes to each entry of a subscription, which is a th
 
 - **The checker, not the machine.** The simulator works out revisions, metadata and transactions a second time, in `keyspace.rs`. Seed 530008001 at `c5e14bec` failed it: a holder deleted its lock's key and put it again in one batch.
   The machine ties that put to the ended lock and deletes it, as it always has. The checker had looked for a fence on the very entry that it was checking.
+  Seed 371000095 failed at the same line, and both pass on the same code with the mended checker. It does find real faults: a delete that ignores its transaction's earlier writes, and a replica that trusts its own clock, each fail within 200 seeds.
 - **Ending any lease freed its key's reservation.** That was right while only locks had keys. A time to live on the key of a revoked lock would have let a second holder in.
   It was found by reading, and `a_time_to_live_on_the_key_of_a_revoked_lock_does_not_free_it` guards it.
 - **"The log has judged the rights, so the reads need no check."** An admin of a prefix may write a service's rights without the right to read them, and `with_previous` showed it the old ones.
@@ -91,3 +92,6 @@ Metadata would add about 30 bytes to each entry of a subscription, which is a th
 
 An allowance counts the keys that exist, since replicas differ in which deleted ones their indexes still hold. So a comparison or a delete over a range of a million freshly deleted keys is cheap to ask for,
 and every replica scans them under its lock. That lasts until the store's horizon has passed the deletes.
+
+The compaction point only refuses reads. It does not hold history: an old revision can be read for as long as the store's horizon or a stream keeps it, and then the answer is `TRIMMED`.
+etcd keeps everything until it is compacted. That needs a floor for all keys, with a quota of its own.
