@@ -71,7 +71,7 @@ impl Overdue {
         // The first proposer may only be slow to fetch a batch.
         let first = agreement.tip().era.first().and_then(|run| peers.get(run.member));
         let first = first.filter(|peer| !peer.is_suspected());
-        let delay = retry_delay + first.map_or(Duration::ZERO, |peer| peer.round_trip().min(floor));
+        let delay = situation.patience() + first.map_or(Duration::ZERO, |peer| peer.round_trip().min(floor));
         self.due.clone_from(self.widely_held.update(now, delay, widely_held));
         let held = self.held.update(now, delay, || agreement.proposable());
         if now >= self.progress.1 + retry_delay {

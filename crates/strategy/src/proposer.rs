@@ -193,7 +193,9 @@ impl Evidence<'_> {
         let (now, peers) = (self.situation.now, self.peers);
         let Some(peer) = peers.get(first.member) else { return true };
         let opened_at = agreement.lanes().get(first).map_or(Duration::ZERO, |lane| lane.grew_at());
-        let is_quiet_since = |time: Duration| now >= time + self.hedging_delay.max(peer.slack());
+        // A spike silences the near peers first.
+        let spread = if self.situation.is_stormy { self.situation.pace.floor.mul_f64(quorumline_flow::knob!("SIL", 1)) } else { Duration::ZERO };
+        let is_quiet_since = |time: Duration| now >= time + self.hedging_delay.max(peer.slack()) + spread;
         let Some(since) = peer.suspected_since().filter(|_| !peer.is_reachable()) else {
             return (!peer.is_current() || peer.is_deaf(first.member, agreement))
                 && is_quiet_since(opened_at);

@@ -8,6 +8,9 @@ use quorumline_agreement::{Agreement, MemberId};
 use crate::peers::{Pace, Peer, Peers};
 use crate::settings::Settings;
 
+/// In a storm, we wait so many retry delays before we blame a first proposer.
+const STORM_RETRY_DELAYS: u32 = 3;
+
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct Situation {
     pub now: Duration,
@@ -29,9 +32,17 @@ pub(crate) struct Situation {
     pub idle_bytes_per_s: f64,
     /// At least half of the links to us are not busy, so second copies of batches delay nothing.
     pub has_idle_links: bool,
+    /// The links are busy, and we have lately lost the majority. If that was a spike of delay, the downlinks have dropped what
+    /// it held, and every lane is late everywhere. A new first proposer would do no better, and each handover costs seconds.
+    pub is_stormy: bool,
 }
 
 impl Situation {
+    /// How long a proposal or a batch may wait for a first proposer that seems to be working.
+    pub fn patience(&self) -> Duration {
+        self.pace.retry_delay * if self.is_stormy { quorumline_flow::knob!("OVER", STORM_RETRY_DELAYS) as u32 } else { 1 }
+    }
+
     pub fn assess(now: Duration, agreement: &Agreement, peers: &Peers, settings: &Settings) -> Self {
         let pace = *peers.pace();
         let furthest_applied = peers.alive().map(|(_, peer)| peer.applied()).max().unwrap_or(0);
@@ -48,9 +59,10 @@ impl Situation {
             furthest_applied,
             pace,
             has_idle_links: !headroom.is_busy,
+            is_stormy: false,
             idle_bytes_per_s: 1e3 * f64::from(headroom.idle_kb_per_s),
             // On a very slow network the window of open slots must still span a few round trips.
-            spacing: settings.slot_spacing.max(pace.floor / (OPEN_SLOTS_MAX as u32 / 4)),
+            spacing: settings.slot_spacing.max(Duration::from_millis(if headroom.is_busy { quorumline_flow::knob!("SPACE", 0) as u64 } else { 0 })).max(pace.floor / (OPEN_SLOTS_MAX as u32 / 4)),
         }
     }
 }

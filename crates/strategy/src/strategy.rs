@@ -24,6 +24,10 @@ use crate::status::{PeerStatus, Status};
 const STALL: Duration = Duration::from_millis(5);
 /// Clients are not sent away for a loss of the majority shorter than this, since moving would cost them more.
 const HICCUP: Duration = Duration::from_millis(120);
+/// The same in a storm, when their calls would also fill the wires further.
+const HICCUP_IN_STORM: Duration = Duration::from_secs(1);
+/// A storm lasts for this long after we last lacked a majority.
+const STORM_MEMORY: Duration = Duration::from_secs(3);
 /// How far our lane may run on while we hear no majority, or none hears us. Peers must fetch all of it before they can apply
 /// any of what follows, so this bounds the time to resume after a cut of any length.
 const CUT_OFF_BATCHES_MAX: u64 = 128;
@@ -41,6 +45,7 @@ pub struct Strategy {
     peers: Peers,
     situation: Situation,
     connected_at: Option<Duration>,
+    stormy_until: Duration,
     /// When we last heard a majority whose votes count.
     had_quorum_at: Option<Duration>,
     /// When a majority last heard us.
@@ -323,6 +328,10 @@ impl Strategy {
         self.peers.tick(now, agreement, self.settings.hedging_delay);
 
         self.situation = Situation::assess(now, agreement, &self.peers, &self.settings);
+        if !self.situation.connected && self.connected_at.is_some() {
+            self.stormy_until = now + STORM_MEMORY;
+        }
+        self.situation.is_stormy = now < self.stormy_until && !self.situation.has_idle_links;
         if self.situation.connected {
             // A replica that hears a majority needs nobody's word, so one faulty peer cannot depose it.
             (self.connected_at, self.is_told_removed) = (Some(now), false);
@@ -432,7 +441,8 @@ impl Strategy {
         let (Situation { now, current, pace: Pace { floor, .. }, .. }, me) = (self.situation, agreement.me());
         let removed =
             agreement.applied().was_removed(me) || (self.is_told_removed && !self.situation.connected);
-        let connected = self.connected_at.is_some_and(|at| now <= at + HICCUP);
+        let hiccup = if self.situation.is_stormy { HICCUP_IN_STORM } else { HICCUP };
+        let connected = self.connected_at.is_some_and(|at| now <= at + hiccup);
         let members = self.peers.all().filter(|(_, peer)| peer.is_member);
         Status {
             voting: agreement.is_voter(),

@@ -2,7 +2,8 @@
 //!
 //! The two clocks differ by an unknown offset, so only changes in the one-way delay mean anything. A queue
 //! grows by at most one packet's time from each packet to the next. A greater leap is a new path or a stall,
-//! and is left out, unless the wire is so thin that the packet itself took that long.
+//! and is left out, unless the wire is so thin that the packet itself took that long. If the delay then falls back to near
+//! what it was, the leap was a *spike*, and what remains is the queue that the spike's packets have built.
 //! Each report gives the least delay since the last one, which neither jitter nor a short
 //! burst can raise: it is the *standing* queue of CoDel (RFC 8289).
 //!
@@ -11,10 +12,13 @@
 
 use std::time::Duration;
 
-use crate::rate::CREEP_PER_S;
-
+/// The delay without a queue creeps up by this much each second, which absorbs the drift of the clocks.
+const CREEP_PER_S: f64 = 0.005;
 /// A full packet takes this long at 0.5 Mbit/s.
 const LEAP_MICROS: i64 = 25_000;
+/// A delay that is within this of what it was before a leap has fallen back, since a queue explains the rest. A longer leap
+/// may be a spike that will overflow that queue.
+const QUEUE_MICROS_MAX: i64 = 150_000;
 /// A wire that delivers less than this, which is 0.1 Mbit/s, is taken to be idle and not thin.
 const THIN_BYTES_PER_S_MIN: f64 = 12e3;
 /// How many times the jitter that span is, and its longest.
@@ -36,6 +40,9 @@ pub struct Delay {
     jitter_micros: i64,
     /// The delay without any queue, and when it was last judged.
     base: Option<(i64, Duration)>,
+    /// The sum of the leaps that `micros` leaves out, and the base before the first of them.
+    left_out: Option<(i64, i64)>,
+    spike_until: Duration,
 }
 
 impl Delay {
@@ -54,6 +61,13 @@ impl Delay {
             self.bytes_since_leap = self.bytes_since_leap.saturating_add(bytes);
             if step <= LEAP_MICROS || self.is_thin_wire(arrived_at, step, bytes) {
                 self.micros = self.micros.wrapping_add(step);
+                self.take_back_leaps();
+            } else if let Some((base, _)) = self.base {
+                let (leaps, before) = self.left_out.unwrap_or((0, base));
+                self.left_out = Some((leaps.saturating_add(step), before));
+                if step > QUEUE_MICROS_MAX {
+                    self.spike_until = arrived_at + Duration::from_micros(step.min(SPAN_MICROS_MAX) as u64);
+                }
             }
             if step > LEAP_MICROS {
                 (self.leapt_at, self.bytes_since_leap) = (Some(arrived_at), 0);
@@ -62,6 +76,22 @@ impl Delay {
         self.newest = Some((stamp, arrived_at));
         self.least_micros[0] = Some(self.least_micros[0].map_or(self.micros, |least| least.min(self.micros)));
         true
+    }
+
+    fn take_back_leaps(&mut self) {
+        let Some(((leaps, before), (base, _))) = self.left_out.zip(self.base.as_mut()) else { return };
+        let (fallen, restored) = (before.saturating_sub(self.micros), self.micros.saturating_add(leaps));
+        if fallen > LEAP_MICROS && restored.saturating_sub(before) < QUEUE_MICROS_MAX {
+            (self.micros, *base, self.left_out, self.spike_until) = (restored, before, None, Duration::ZERO);
+            self.least_micros = self.least_micros.map(|least| least.and(Some(restored)));
+        }
+    }
+
+    /// Until when a spike may already have ended without our seeing it. What is sent just after a spike arrives in one burst
+    /// with what the spike held, and a full downlink drops it. Reports on the last burst can arrive at just that time, so
+    /// with spikes at regular intervals the same packets would be lost again and again. Resending waits until this time.
+    pub fn spike_until(&self) -> Duration {
+        self.spike_until
     }
 
     /// Whether a leap is the time that this packet took on a very thin wire. Such a wire has been busy ever since the last
@@ -91,6 +121,10 @@ impl Delay {
             base.saturating_add((CREEP_PER_S * (now - at).as_micros() as f64) as i64)
         };
         let base = self.base.map_or(least, crept).min(least);
+        if let Some(((leaps, _), (_, at))) = self.left_out.as_mut().zip(self.base) {
+            *leaps -= crept((0, at));
+        }
+        self.left_out.take_if(|(leaps, _)| *leaps <= 0);
         self.base = Some((base, now));
         least.saturating_sub(base)
     }

@@ -1,39 +1,43 @@
 //! Turns a receiver's reports into samples for the estimate, and into a rate of loss for the error correction.
+//!
+//! An outage and a spike of delay say nothing of a link's rate or of its random loss, so the reports on them are left out.
 
 use std::collections::VecDeque;
+use std::ops::Range;
 use std::time::Duration;
 
-use super::policer::Totals;
 use super::sent::is_scattered;
 use super::wire::Report;
-use crate::rate::Sample;
+use crate::rate::{QUEUE_SHORT_S, Sample};
 
-/// Loss is counted over spans of at least this long, and of this many symbols.
-const SPAN_MICROS_MIN: u64 = 200_000;
+/// Loss is counted over spans of at least this long, and of this many symbols. A longer silence is an outage or a spike.
+const SPAN: Duration = Duration::from_millis(200);
 const SPAN_SYMBOLS_MIN: u64 = 32;
 /// A longer run of lost symbols is one event, which says nothing of the next symbol's chances.
 const RUN_SYMBOLS_MAX: u64 = 3;
-/// Packets that arrive in this much less time than they were sent in were held up together. They fill a queue, which may
-/// go on dropping packets for the second time.
+/// Packets that arrive in this much less time than they were sent in were held up together. They fill a queue, which counts
+/// as our own doing once it has stood for the second time.
 const BUNCHING_MIN: Duration = Duration::from_millis(60);
-const BUNCH_DRAIN_TIME: Duration = Duration::from_millis(150);
-/// Packets that take this much longer to arrive than their sending and the queue explain have met a new delay.
-const STALL_MIN_S: f64 = 0.2;
+const DRAIN_TIME_MAX: Duration = Duration::from_secs(1);
+/// The standing queue is the least delay among so many symbols, since jitter delays fewer by chance. Each report has one at least.
+const STANDING_SYMBOLS: u64 = 12;
 const TRANSMITS_MAX: usize = 4096;
 /// A new link is protected as if it were this lossy, until it proves better.
 const LOSS_AT_FIRST: f64 = 0.01;
-/// What a link may still lose while we keep to its policer's rate.
-const LOSS_POLICED_MAX: f64 = 0.1;
 
 pub struct Gauge {
     /// The last report, and when its newest packet was sent.
     last: Option<(Report, Duration)>,
-    /// How many bytes we had sent by each transmit that no report has passed yet.
-    sent_bytes: VecDeque<(Duration, u64)>,
-    /// The report that began the present span, and how many bytes we had sent up to it.
-    span: Option<(Report, u64)>,
-    /// The share of all bytes that each of the latest spans lost. An outage spoils one of them, or two.
-    spans: [f64; 3],
+    /// For each transmit that no report has passed yet: its time, and the bytes that we had sent before and after it.
+    transmits: VecDeque<(Duration, [i64; 2])>,
+    /// How many bytes had not arrived, as of the last report.
+    lost_bytes: i64,
+    /// Most of what the last report covered was lost.
+    is_mostly_lost: bool,
+    /// The queues of the latest reports, the newest first, each with how many symbols had arrived by the report before.
+    queues: VecDeque<(f64, u64)>,
+    /// The report that began the present span.
+    span: Option<Report>,
     /// The link had a queue until about this symbol, so it may have dropped earlier ones because it was full.
     queued_end: u64,
     /// The end of the last long run of lost symbols.
@@ -41,22 +45,27 @@ pub struct Gauge {
     loss: f64,
     /// What is left of [`LOSS_AT_FIRST`].
     assumed_loss: f64,
-    /// What was sent before this time may have met the queue that the end of a spike has filled.
-    bunched_until: Duration,
+    /// When we sent a train of padding that no report has reached yet.
+    train_at: Option<Duration>,
+    /// When we sent the end of a train, or of what a spike held, if the queue that it filled still stands.
+    burst_at: Option<Duration>,
 }
 
 impl Default for Gauge {
     fn default() -> Self {
         Gauge {
             last: None,
-            sent_bytes: VecDeque::from([(Duration::ZERO, 0)]),
+            transmits: VecDeque::from([(Duration::ZERO, [0; 2])]),
+            lost_bytes: 0,
+            is_mostly_lost: false,
+            queues: VecDeque::new(),
             span: None,
-            spans: [0.0; 3],
             queued_end: 0,
             burst_end: 0,
             loss: 0.0,
             assumed_loss: LOSS_AT_FIRST,
-            bunched_until: Duration::ZERO,
+            train_at: None,
+            burst_at: None,
         }
     }
 }
@@ -81,25 +90,23 @@ impl Gauge {
         self.last.is_none()
     }
 
-    /// As of the newest report.
-    pub fn totals(&self) -> Option<Totals> {
-        let (report, sent_at) = self.last.as_ref()?;
-        Some(Totals { sent_at: *sent_at, sent: self.sent_bytes[0].1, arrived: report.bytes })
-    }
-
-    /// We keep to a policer's rate, so what it dropped before says nothing of the loss to come.
-    pub fn handle_policed(&mut self) {
-        self.loss = self.loss.min(LOSS_POLICED_MAX);
-    }
-
     pub fn handle_sent(&mut self, now: Duration, bytes: usize) {
-        let total = self.sent_bytes.back().map_or(0, |(_, total)| *total) + bytes as u64;
-        if self.sent_bytes.len() == TRANSMITS_MAX {
-            self.sent_bytes.pop_front();
+        if self.transmits.len() == TRANSMITS_MAX {
+            self.transmits.pop_front();
         }
-        self.sent_bytes.push_back((now, total));
+        let (at, [_, total]) = self.transmits.back_mut().expect("the newest transmit is kept");
+        let totals = [*total, *total + bytes as i64];
+        match super::stamp(*at) == super::stamp(now) {
+            true => *total = totals[1],
+            false => self.transmits.push_back((now, totals)),
+        }
     }
 
+    pub fn handle_train(&mut self, now: Duration) {
+        self.train_at = Some(now);
+    }
+
+    /// What has been lost up to this report may have been dropped for want of room.
     pub fn handle_queueing(&mut self, report: &Report) {
         self.queued_end = report.end + 1;
     }
@@ -125,54 +132,74 @@ impl Gauge {
         if self.last.as_ref().is_some_and(|(_, last_sent_at)| sent_at < *last_sent_at) {
             return None;
         }
-        while self.sent_bytes.get(1).is_some_and(|(at, _)| *at <= sent_at + Duration::from_micros(1)) {
-            self.sent_bytes.pop_front();
-        }
-        self.count_loss(&report, self.sent_bytes[0].1);
+        let lost_bytes = self.count_lost_bytes(&report, sent_at);
         let (last, first_sent_at) = self.last.replace((report.clone(), sent_at))?;
-        let [sent, arrived, bytes, micros] = since(&last, &report).filter(|[.., micros]| *micros > 0)?;
-        let (queue_s, hidden_s) =
-            (report.queue_micros.max(0) as f64 / 1e6, f64::from(report.hidden_micros) / 1e6);
-        let sample = Sample {
+        let [_, _, bytes, micros] = since(&last, &report).filter(|[.., micros]| *micros > 0)?;
+        let (sent_over, arrived_over) = (sent_at - first_sent_at, Duration::from_micros(micros));
+        let [queue_s, last_queue_s] = [&report, &last].map(|it| it.queue_micros.max(0) as f64 / 1e6);
+        if queue_s > QUEUE_SHORT_S {
+            self.handle_queueing(&report);
+        }
+
+        // When a long delay ends, all that was in flight arrives at once. Deep jitter bunches packets a little all the time.
+        let bunching = sent_over.saturating_sub(arrived_over + Duration::from_secs_f64((last_queue_s - queue_s).max(0.0)));
+        let has_train = self.train_at.take_if(|at| *at <= sent_at + Duration::from_micros(1)).is_some();
+        if has_train || bunching > if report.late_percent == 0 { BUNCHING_MIN } else { SPAN } {
+            self.burst_at = Some(sent_at);
+        }
+        let has_drained = |at: Duration| sent_at > at + if queue_s > QUEUE_SHORT_S { DRAIN_TIME_MAX } else { BUNCHING_MIN };
+        let is_after_burst = self.burst_at.is_some();
+        self.burst_at.take_if(|at| has_drained(*at));
+        // When a long delay begins, nothing arrives for a while.
+        let stall_s = arrived_over.saturating_sub(sent_over).as_secs_f64() - (queue_s - last_queue_s).max(0.0);
+        let is_disturbed = is_after_burst || stall_s > SPAN.as_secs_f64();
+        let was_mostly_lost = std::mem::replace(&mut self.is_mostly_lost, lost_bytes > bytes as f64);
+        let is_outage = sent_over > SPAN && self.is_mostly_lost && !was_mostly_lost;
+        if is_after_burst || is_outage {
+            (self.queued_end, self.span) = (report.end + 1, None);
+        } else {
+            self.count_loss(&report);
+        }
+        let queue_s = self.standing_queue_s(queue_s, last.symbols..report.symbols);
+        let hidden_s = (f64::from(report.hidden_micros) / 1e6).min(queue_s);
+        (is_disturbed || !is_outage).then_some(Sample {
             first_sent_at,
             last_sent_at: sent_at,
-            // Symbols that come late make up for those that seemed lost in the last sample.
-            sent_bytes: bytes as f64 * sent.max(1) as f64 / arrived.max(1) as f64,
+            sent_bytes: (bytes as f64 + lost_bytes).max(0.0),
             bytes: bytes as f64,
-            seconds: micros as f64 / 1e6,
-            queue_s: (queue_s - hidden_s).max(0.0),
-            hidden_s: hidden_s.min(queue_s),
-            loss: self.spans.into_iter().fold(1.0, f64::min),
-        };
-        // When a long delay ends, all that was in flight arrives at once. What is lost then says nothing of the link.
-        let sent_over = sent_at - first_sent_at;
-        let bunching = sent_over.saturating_sub(Duration::from_micros(micros));
-        if report.late_percent == 0 && bunching > BUNCHING_MIN {
-            self.bunched_until = sent_at + BUNCH_DRAIN_TIME;
-        } else if bunching > Duration::from_micros(SPAN_MICROS_MIN) {
-            // Deep jitter bunches packets by less than this all the time.
-            self.bunched_until = sent_at;
-        }
-        if first_sent_at < self.bunched_until {
-            (self.queued_end, self.span) = (report.end + 1, None);
-            return None;
-        }
-        // When a long delay begins, nothing arrives for a while. That says nothing of the link's rate.
-        let queue_growth_s = (queue_s - last.queue_micros.max(0) as f64 / 1e6).max(0.0);
-        (sample.seconds <= sent_over.as_secs_f64() + queue_growth_s + STALL_MIN_S).then_some(sample)
+            seconds: arrived_over.as_secs_f64(),
+            queue_s: queue_s - hidden_s,
+            hidden_s,
+            is_disturbed,
+        })
     }
 
-    fn count_loss(&mut self, report: &Report, sent_bytes: u64) {
-        if let Some((start, start_bytes)) = &self.span
-            && let Some([sent, arrived, bytes, micros]) = since(start, report)
-        {
-            if sent < SPAN_SYMBOLS_MIN || micros < SPAN_MICROS_MIN {
+    fn standing_queue_s(&mut self, queue_s: f64, symbols: Range<u64>) -> f64 {
+        self.queues.push_front((queue_s, symbols.start));
+        let too_few = self.queues.iter().take_while(|(_, start)| symbols.end.saturating_sub(*start) < STANDING_SYMBOLS).count();
+        self.queues.truncate((too_few + 1).min(STANDING_SYMBOLS as usize));
+        self.queues.iter().map(|(queue_s, _)| *queue_s).fold(queue_s, f64::min)
+    }
+
+    /// How many bytes were lost since the last report. Late ones make up for those that seemed lost, so it can be negative.
+    fn count_lost_bytes(&mut self, report: &Report, sent_at: Duration) -> f64 {
+        while self.transmits.get(1).is_some_and(|(at, _)| *at <= sent_at + Duration::from_micros(1)) {
+            self.transmits.pop_front();
+        }
+        // The rest of the newest transmit may be lost, or still on its way.
+        let [least, most] = self.transmits[0].1.map(|sent| sent.saturating_sub_unsigned(report.bytes));
+        let before = self.lost_bytes;
+        self.lost_bytes = before.clamp(least, most);
+        self.lost_bytes as f64 - before as f64
+    }
+
+    fn count_loss(&mut self, report: &Report) {
+        if let Some([sent, arrived, _, micros]) = self.span.as_ref().and_then(|start| since(start, report)) {
+            if sent < SPAN_SYMBOLS_MIN || Duration::from_micros(micros) < SPAN {
                 return;
             }
             let loss = sent.saturating_sub(arrived) as f64 / sent as f64;
-            let share = bytes as f64 / (sent_bytes - start_bytes).max(1) as f64;
-            self.spans = [(1.0 - share).max(0.0), self.spans[0], self.spans[1]];
-            // An outage shows as one span that lost nearly all, and says little about the link now.
+            // A short outage shows as one span that lost much, and says little about the link now.
             let believed =
                 if report.end - sent < self.queued_end { self.loss } else { 4.0 * self.loss + 0.05 };
             // A span that should have lost several symbols and lost under half of them shows that the loss has ended.
@@ -180,7 +207,7 @@ impl Gauge {
             self.assumed_loss -= self.assumed_loss / 8.0;
             self.loss += (loss.min(believed) - self.loss) / if has_ended { 2.0 } else { 8.0 };
         }
-        self.span = Some((report.clone(), sent_bytes));
+        self.span = Some(report.clone());
     }
 }
 

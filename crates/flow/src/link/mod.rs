@@ -18,7 +18,7 @@
 //! | `wire`, `packing`, `fec` | the datagrams, the messages in them, and the code that repairs them |
 //! | `receiver`, `arrivals`, `gaps`, `delay`, `train` | reports: what arrived, how late, and what is missing |
 //! | `sender`, `sent` | when to repair or resend |
-//! | `gauge`, `policer` | what the reports say about the link's loss and rate |
+//! | `gauge` | what the reports say about the link's loss and rate |
 //! | `scheduler` | what goes next |
 
 mod arrivals;
@@ -27,7 +27,6 @@ mod fec;
 mod gaps;
 mod gauge;
 mod packing;
-mod policer;
 mod receiver;
 mod scheduler;
 mod sender;
@@ -41,7 +40,6 @@ use std::time::Duration;
 use bytes::{Buf, Bytes};
 use gauge::Gauge;
 pub use packing::{Unpacker, pack};
-use policer::Policer;
 use receiver::Receiver;
 pub use scheduler::Class;
 use scheduler::Scheduler;
@@ -137,7 +135,6 @@ pub struct Link {
     sender: Sender,
     receiver: Receiver,
     gauge: Gauge,
-    policer: Policer,
     /// From sending a packet to the report that covers it, which waits for late ones, for the latest reports.
     round_trips: VecDeque<Duration>,
     pacer: Pacer,
@@ -167,7 +164,6 @@ impl Link {
             sender: Sender::default(),
             receiver: Receiver::new(now),
             gauge: Gauge::default(),
-            policer: Policer::default(),
             round_trips: VecDeque::new(),
             pacer: Pacer::default(),
             train: None,
@@ -236,7 +232,7 @@ impl Link {
         if self.peer_id.replace(peer_id).is_some_and(|earlier| earlier != peer_id) {
             // The peer has restarted, with new counts and a new clock. Our symbols keep their numbers.
             self.receiver = Receiver::new(self.started);
-            (self.gauge, self.policer) = Default::default();
+            self.gauge = Gauge::default();
             self.answered = (self.sender.end(), now);
             self.sender.sent.handle_settled(u64::MAX);
         }
@@ -257,20 +253,12 @@ impl Link {
         let sample = self.gauge.handle_report(report, now.saturating_sub(round_trip));
         self.round_trips.truncate(ROUND_TRIPS_MAX - 1);
         self.round_trips.push_front(round_trip);
-        if self.pacer.estimate.is_overflowing() || sample.is_some_and(|sample| sample.shows_queue()) {
+        if self.pacer.estimate.is_overflowing() {
             self.gauge.handle_queueing(report);
         }
         // On a busy path, a few gaps are more likely a full queue's, and a leap in repairs would overload it.
         if !self.is_rationed(now) || report.missing.len() >= SCATTERED_RUNS_MIN {
             self.gauge.handle_missing(report);
-        }
-        if sample.is_some_and(|sample| sample.shows_queue()) {
-            self.policer.handle_queue();
-        }
-        self.gauge.totals().inspect(|totals| self.policer.handle_totals(now, *totals));
-        self.pacer.estimate.set_limit(self.policer.limit());
-        if self.policer.limit().is_some() {
-            self.gauge.handle_policed();
         }
         self.handle_missing(now, report, round_trip);
         let train = self.train.take_if(|stamp| report.stamp.wrapping_sub(*stamp) as i32 > 0);
@@ -335,6 +323,7 @@ impl Link {
             self.gauge.measured_loss().min(LOSS_OF_TWO_COPIES)
         };
         while budget.of(Tier::Needed) > 0
+            && now >= self.receiver.spike_until()
             && let Some(copies) = self.sender.poll_resend(leaves_at, resend_loss)
         {
             resent.extend(copies.inspect(|datagram| budget.spend(packet_bytes(datagram))));
@@ -380,6 +369,7 @@ impl Link {
             return Vec::new();
         };
         self.train = Some(stamp(now));
+        self.gauge.handle_train(now);
         let padding = Datagram::Padding(payload_bytes - HEADER_BYTES).encode();
         self.with_prefixes(now, &vec![padding; bytes / payload_bytes])
     }
@@ -413,7 +403,7 @@ impl Link {
         };
         let or_with_next_message = |due: Duration| due.max(self.transmitted_at + RIDE_WAIT);
         let pull = self.scheduler.lack().map(room_at);
-        let resend = (self.sender.sent.lost_bytes() > 0).then(|| room_at(Tier::Needed));
+        let resend = (self.sender.sent.lost_bytes() > 0).then(|| room_at(Tier::Needed).max(self.receiver.spike_until()));
         let due = [
             pull,
             resend,

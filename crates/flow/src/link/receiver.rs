@@ -12,9 +12,8 @@ use super::packing::Unpacker;
 use super::train::Trains;
 use super::wire::{Datagram, Malformed, PREFIX_BYTES, Report, packet_bytes};
 use crate::ledger::Ledger;
-use crate::rate::{Grant, time_for};
+use crate::rate::{Grant, REPORT_SPACING, time_for};
 
-const REPORT_SPACING: Duration = Duration::from_millis(30);
 /// While there are new symbols to ask for.
 const REPORT_SPACING_URGENT: Duration = Duration::from_millis(8);
 /// However thin the way back is, since the sender steers by the reports.
@@ -161,6 +160,11 @@ impl Receiver {
     pub fn newest_queue(&self, now: Duration) -> Option<Duration> {
         let micros = self.delay.newest_queue_micros(now.saturating_sub(SILENCE))?;
         Some(Duration::from_micros(micros.max(0) as u64).saturating_sub(self.gaps.deep_jitter(now)))
+    }
+
+    /// See [`Delay::spike_until`].
+    pub fn spike_until(&self) -> Duration {
+        self.delay.spike_until()
     }
 
     /// When [`Self::poll_report`] will have something.

@@ -1,90 +1,65 @@
 //! How fast to send on a link or an uplink, estimated from the delay and the loss in the receiver's reports.
 //!
-//! One rule keeps two rates, which both start from what the probe found. The *capacity* paces everything. The
-//! *spare* rate paces what can wait, and gives way to a shorter queue.
+//! While a queue stands the wire is busy, so what it delivers is what it can carry. When the queue or the loss has grown
+//! by more than we tolerate, we *cut* the rate to just below that, and pause for as long as the queue takes to drain.
+//! Three rules keep a cut from doing harm when our sending was not the cause:
 //!
-//! The rule is to **pay once**. While a queue stands the link is busy, so what it delivers is what it can
-//! carry. When the queue has grown by more than we tolerate, we slow down to just below that, pause for as
-//! long as the queue takes to drain, and from then on count the new delay as normal. If the queue was ours it
-//! goes away, and "normal" follows it down. If it is a TCP flow's, we do not pay for it again, and so we are
-//! not starved. Loss is treated alike, for links that drop without queueing, and random loss is paid for once.
+//! - **Measure for a round trip.** Until reports cover what was sent after the cut, each one revises it. If the trouble ends
+//!   before the cut can have helped, the cut is undone.
+//! - **Pay for a queue once.** The new delay counts as normal. If the queue was ours it goes away, and "normal" follows it
+//!   down. If it is a TCP flow's, we do not pay for it again, and so we are not starved.
+//! - **A cut for loss must end the loss.** A wire that drops what exceeds its rate delivers as much after the cut as before.
+//!   Under random loss the deliveries fall with the sending. The cut is then undone, and that loss counts as normal.
 //!
-//! While no queue stands the rate grows again, in case the limit is gone. It grows slowly enough that a round trip's
-//! overshoot fits an ordinary queue, and leaps only once the wire has *carried* clearly more than it was cut to:
+//! Otherwise the rate grows, in case the limit is gone. It grows slowly just above the rate that the last cut measured, as
+//! CUBIC does (RFC 9438), and leaps once the wire has *carried* clearly more than that:
 //!
 //! ```text
-//! d(rate)/dt = rate / GROWTH_TIME_S
-//! rate ≥ 2 × carried                              if carried > 1.3 × the last cut
-//! rate ≤ max(probed, UNPROVEN_GAIN × carried)
+//! d(rate)/dt = rate / GROWTH_TIME_S               up to max(proved, UNPROVEN_GAIN × carried)
+//! rate ≥ 2 × carried                              if carried > LIMIT_GONE × the measured limit
 //! ```
 
+use std::ops::Range;
 use std::time::Duration;
 
-use super::plateau::Plateau;
+use super::sample::{QUEUE_SHORT_S, REPORT_SPACING, Sample, Sum};
 
-/// The rates never leave this range. Its top is 10 Gbit/s.
-const BYTES_PER_S: std::ops::Range<f64> = 16e3..1.25e9;
-/// The growth of the queue that a rate tolerates while it is what holds the sender back, and otherwise.
-const QUEUE_TIGHT_S: f64 = 0.015;
-const QUEUE_LOOSE_S: f64 = 0.04;
-/// The same for the share of packets that is lost. More than the second never counts as normal.
-const LOSS_TIGHT: f64 = 0.15;
-const LOSS_LOOSE: f64 = 0.65;
-/// With less than this to judge by, a few lost or late packets would look like an overflow.
-const OVERFLOW_BYTES_MIN: f64 = 32e3;
-/// A queue is lasting once so many samples in a row have shown it. Jitter shows one only now and then.
-const LASTING_SAMPLES: u32 = 8;
-/// The longest pause for one report.
-const PAUSE_MAX_S: f64 = 0.1;
-/// What is normal creeps up by this much each second, which absorbs the drift of the clocks.
-pub const CREEP_PER_S: f64 = 0.005;
-/// The share of the delivered rate that a cut leaves.
-pub const BACKOFF: f64 = 0.9;
-/// A rate grows by a factor of e in this time.
-pub const GROWTH_TIME_S: f64 = 1.5;
-/// Beyond what the wire is known to carry, a rate is at most this many times what was just delivered. So going too
-/// far builds a queue of no more than 15% of a round trip.
-pub const UNPROVEN_GAIN: f64 = 1.15;
+/// The rate never leaves this range. Its top is 10 Gbit/s.
+const BYTES_PER_S: Range<f64> = 16e3..1.25e9;
 /// What we assume until the probe has ended: 100 Mbit/s.
 const BYTES_PER_S_UNPROBED: f64 = 12.5e6;
-/// The peak of what we send fades over about this long.
-const PEAK_MEMORY_S: f64 = 1.0;
 /// A link that is given less than this is idle.
 pub const IDLE_BYTES_PER_S: f64 = 125e3;
+/// The growth of the queue that we tolerate while we send at under half of the rate. Otherwise it is [`QUEUE_SHORT_S`].
+pub const QUEUE_LONG_S: f64 = 0.04;
+/// The same for the share of bytes that is lost: while we send at over half of the rate or meet a queue, and otherwise.
+const LOSS_LIGHT: f64 = 0.15;
+const LOSS_HEAVY: f64 = 0.6;
+/// Loss is judged by about this many bytes, since among fewer, chance would look like an overflow.
+const LOSS_MEMORY_BYTES: f64 = 32e3;
+/// Heavy loss counts as normal for this long. Then we cut again, in case the last test was fooled.
+const HEAVY_LOSS_TRUSTED: Duration = Duration::from_secs(8);
+/// The longest pause for one report.
+const PAUSE_MAX_S: f64 = 0.2;
+/// The share of the measured rate that a cut leaves, and the share of the rate that traffic which can wait may fill.
+const BACKOFF: f64 = 0.95;
+/// The share of a probed or carried rate that we count on.
+pub const PROVED_SHARE: f64 = 0.9;
+/// A rate grows by a factor of e in this time.
+pub const GROWTH_TIME_S: f64 = 1.5;
+/// Within this ratio of the measured limit, it grows so many times slower.
+const SLOW_RATIOS: Range<f64> = 1.0..1.05;
+const SLOWDOWN: f64 = 8.0;
+const LIMIT_GONE: f64 = 1.15;
+/// Beyond what the wire is known to carry, a rate grows to at most this many times what was just delivered. So going too
+/// far builds a queue of no more than a fifth of a round trip.
+pub const UNPROVEN_GAIN: f64 = 1.2;
+/// Rates are averaged over about the first time. The peak of what we send, and loss that has ended, fade over the second.
+const AVERAGE_S: f64 = 0.15;
+const MEMORY_S: f64 = 1.0;
 /// A wire is busy once we use the first share of its capacity, and has none idle from the second on.
 const BUSY_SHARE: f64 = 0.65;
 const FULL_SHARE: f64 = 0.8;
-/// Rates are averaged over about this long.
-const AVERAGE_S: f64 = 0.15;
-
-/// How the datagrams between two reports fared.
-#[derive(Clone, Copy, Debug)]
-pub struct Sample {
-    /// When the first of them was sent, and the last.
-    pub first_sent_at: Duration,
-    pub last_sent_at: Duration,
-    /// About how many bytes were sent, how many arrived, and over how long they did.
-    pub sent_bytes: f64,
-    pub bytes: f64,
-    pub seconds: f64,
-    /// The standing queue that they met.
-    pub queue_s: f64,
-    /// The further queue that the receiver takes for its downlink's.
-    pub hidden_s: f64,
-    /// The loss that has lasted for longer than an outage would explain.
-    pub loss: f64,
-}
-
-impl Sample {
-    pub fn shows_queue(&self) -> bool {
-        self.queue_s > QUEUE_TIGHT_S
-    }
-
-    /// The same traffic, had it met no queue and no loss.
-    pub fn unhindered(self) -> Self {
-        Self { bytes: self.sent_bytes, queue_s: 0.0, loss: 0.0, ..self }
-    }
-}
 
 /// How full a wire is.
 #[derive(Clone, Copy, Debug)]
@@ -105,77 +80,82 @@ impl Load {
     }
 }
 
+/// All rates are in bytes a second.
 pub struct Estimate {
-    capacity: Rate,
-    spare: Rate,
-    recent: Average,
-    /// The most that the link has been seen to carry, by the probe or since, in bytes a second.
-    probed: f64,
+    rate: f64,
+    /// The most that the wire has been seen to carry, by the probe or since.
+    proved: f64,
+    /// What the last cut measured.
+    limit: f64,
     /// The most that we have lately sent.
     peak: f64,
-    is_overflowing: bool,
+    /// The latest samples: for the rates, and for the loss.
+    recent: Sum,
+    losses: Sum,
+    /// The samples since the queue or the loss began.
+    busy: Sum,
+    cut: Option<Cut>,
+    /// The delay that we have already paid for.
+    normal_queue_s: f64,
+    /// The share that arrives of what the wire has room for, and when a cut last showed that.
+    normal_share: f64,
+    tested_at: Duration,
     /// The most that the receiver lets us send, if any of it is a repair or a relay, and if any of it can wait.
     grant: f64,
     spare_grant: f64,
-    /// The spare rate is at most this share of the probed one.
-    spare_share_max: f64,
-    /// The rate of a policer, which no rate exceeds whatever its estimate.
+}
+
+/// A cut whose effect is not known yet.
+struct Cut {
+    at: Duration,
+    /// The rate and the limit before it, the most that we then sent, and the delay without its queue.
+    rate: f64,
     limit: f64,
+    peak: f64,
+    queue_s: f64,
+    /// The longest queue before it took effect. Then the samples of what was sent after it, and their shortest queue.
+    longest_queue_s: f64,
+    after: Sum,
+    least_queue_s: f64,
 }
 
 impl Default for Estimate {
     fn default() -> Self {
         Self {
-            capacity: Rate::new(BYTES_PER_S_UNPROBED),
-            spare: Rate::new(BYTES_PER_S_UNPROBED),
-            recent: Average::default(),
-            probed: BYTES_PER_S_UNPROBED,
+            rate: BYTES_PER_S_UNPROBED,
+            proved: BYTES_PER_S_UNPROBED,
+            limit: f64::INFINITY,
             peak: 0.0,
-            is_overflowing: false,
+            recent: Sum::default(),
+            losses: Sum::default(),
+            busy: Sum::default(),
+            cut: None,
+            normal_queue_s: 0.0,
+            normal_share: 1.0,
+            tested_at: Duration::ZERO,
             grant: f64::INFINITY,
             spare_grant: f64::INFINITY,
-            spare_share_max: BACKOFF,
-            limit: f64::INFINITY,
         }
     }
 }
 
 impl Estimate {
-    /// A probe only gives a lower bound for an uplink, so there what can wait may go beyond it to find the rest.
-    pub fn of_uplink() -> Self {
-        Self {
-            spare_share_max: f64::INFINITY,
-            capacity: Rate { plateau: Some(Plateau::default()), ..Rate::new(BYTES_PER_S_UNPROBED) },
-            ..Self::default()
-        }
-    }
-
     pub fn handle_probed(&mut self, bytes_per_s: f64) {
-        self.probed = (BACKOFF * bytes_per_s).clamp(BYTES_PER_S.start, BYTES_PER_S.end);
-        for rate in [&mut self.capacity, &mut self.spare] {
-            (rate.bytes_per_s, rate.last_cut) = (self.probed, self.probed);
-        }
-    }
-
-    /// When a limit is lifted, the rates go on from the floor of a link that loses packets at random.
-    pub fn set_limit(&mut self, bytes_per_s: Option<f64>) {
-        if self.limit.is_finite() && bytes_per_s.is_none() {
-            (self.capacity.bytes_per_s, self.spare.bytes_per_s) = (IDLE_BYTES_PER_S, IDLE_BYTES_PER_S);
-        }
-        self.limit = bytes_per_s.map_or(f64::INFINITY, |limit| limit.max(BYTES_PER_S.start));
+        self.proved = (PROVED_SHARE * bytes_per_s).clamp(BYTES_PER_S.start, BYTES_PER_S.end);
+        (self.rate, self.limit, self.cut) = (self.proved, f64::INFINITY, None);
     }
 
     pub fn capacity_bytes_per_s(&self) -> f64 {
-        self.capacity.bytes_per_s.min(self.limit)
+        self.rate
     }
 
     pub fn spare_bytes_per_s(&self) -> f64 {
-        self.spare.bytes_per_s.min(self.spare_grant).min(self.limit)
+        (BACKOFF * self.rate).min(self.spare_grant)
     }
 
     /// The rate of each tier.
     pub fn rates(&self) -> [f64; 3] {
-        [self.capacity_bytes_per_s(), self.capacity_bytes_per_s().min(self.grant), self.spare_bytes_per_s()]
+        [self.rate, self.rate.min(self.grant), self.spare_bytes_per_s()]
     }
 
     pub fn handle_grant(&mut self, bytes_per_s: f64, spare_bytes_per_s: f64) {
@@ -185,186 +165,171 @@ impl Estimate {
 
     /// How much of the wire, and of the receiver's grant, we have lately used.
     pub fn load(&self) -> Load {
-        let beyond_peak = |share: f64| (share * self.capacity_bytes_per_s()).min(self.grant) - self.peak;
+        let beyond_peak = |share: f64| (share * self.rate).min(self.grant) - self.peak;
         Load { idle_bytes_per_s: beyond_peak(FULL_SHARE).max(0.0), is_busy: beyond_peak(BUSY_SHARE) < 0.0 }
     }
 
     /// Whether we have lately sent at more than half of the rate that the wire is known to carry.
     pub fn is_pressed(&self) -> bool {
-        self.peak > self.probed / 2.0
+        self.peak > self.proved / 2.0
     }
 
     /// Whether a long queue for which we have cut the rate still stands, as another flow's does.
     pub fn has_paid_queue(&self) -> bool {
-        self.capacity.normal_queue_s > QUEUE_LOOSE_S
+        self.normal_queue_s > QUEUE_LONG_S
     }
 
-    /// Whether what the link has lately lost was dropped for want of room.
+    /// Whether what the wire has lately lost may have been dropped for want of room.
     pub fn is_overflowing(&self) -> bool {
-        self.is_overflowing
+        self.cut.is_some()
     }
 
-    /// Returns for how long to pause everything, and for how long what can wait.
-    pub fn handle_sample(&mut self, now: Duration, sample: Sample) -> [Duration; 2] {
-        self.recent.add(sample);
-        let sent = self.recent.sent_bytes_per_s();
-        self.peak = sent.max(self.peak * (-sample.seconds / PEAK_MEMORY_S).exp());
-
-        // Loss shows that the link is full if there is a queue too, or if we are pressing against our limit.
-        let is_binding = self.peak > self.capacity.bytes_per_s / 2.0;
-        let share = self.recent.bytes / (self.recent.sent_bytes * (1.0 - self.capacity.normal_loss));
-        let is_overflowing = share
-            < if sample.queue_s > QUEUE_LOOSE_S {
-                BACKOFF
-            } else if is_binding && self.recent.bytes > OVERFLOW_BYTES_MIN {
-                1.0 - LOSS_TIGHT
-            } else {
-                0.0
-            };
-        self.is_overflowing = is_overflowing;
-        // Packets that are lost at random have taken their time on the wire too.
-        let carried = (self.recent.delivered_bytes_per_s() / (1.0 - self.capacity.normal_loss)).min(sent);
-        let ceiling = self.probed.max(UNPROVEN_GAIN * carried);
-        let pauses = [(&mut self.capacity, is_binding), (&mut self.spare, true)].map(|(rate, is_tight)| {
-            let pause = rate.handle_sample(now, sample, is_tight, is_overflowing, (self.peak, carried));
-            rate.bytes_per_s = rate.bytes_per_s.min(ceiling);
-            // Control messages go on during a pause, so a long queue takes longer to drain than it seems.
-            if sample.queue_s > PAUSE_MAX_S { 2 * pause } else { pause }
-        });
-        let spare_max = self.capacity.bytes_per_s.min(self.spare_share_max * self.probed);
-        self.spare.bytes_per_s = self.spare.bytes_per_s.min(spare_max);
-        if !sample.shows_queue() {
-            self.probed = self.probed.max(BACKOFF * carried);
+    /// Returns the seconds of queue that a pause should drain.
+    pub fn handle_sample(&mut self, now: Duration, sample: Sample) -> f64 {
+        if sample.is_disturbed {
+            self.fall_back(now);
+            return 0.0;
         }
-        pauses
-    }
-}
-
-struct Rate {
-    bytes_per_s: f64,
-    /// When the rate was last cut, and to what.
-    cut_at: Option<Duration>,
-    last_cut: f64,
-    /// The rate before that cut and the delay without its queue, while the cut may yet prove needless.
-    before_cut: Option<(f64, f64)>,
-    /// The delay and the loss that we have already paid for, and how much longer the delay is now.
-    normal_queue_s: f64,
-    normal_loss: f64,
-    queue_s: f64,
-    /// How many samples in a row have shown a queue.
-    queued_samples: u32,
-    /// What was delivered since the queue began to stand.
-    busy: Average,
-    /// Only the uplink's capacity has one. What a link delivers depends on what the other links leave of the two sites' wires.
-    plateau: Option<Plateau>,
-}
-
-impl Rate {
-    fn new(bytes_per_s: f64) -> Self {
-        Self {
-            bytes_per_s,
-            cut_at: None,
-            before_cut: None,
-            last_cut: f64::INFINITY,
-            normal_queue_s: 0.0,
-            normal_loss: 0.0,
-            queue_s: 0.0,
-            queued_samples: 0,
-            busy: Average::default(),
-            plateau: None,
+        let age = sample.seconds.max(sample.sent_seconds()) / AVERAGE_S;
+        self.recent.fade_and_add(age, sample);
+        self.losses.fade_and_add(age.min(sample.sent_bytes / LOSS_MEMORY_BYTES), sample);
+        let kept = (-sample.seconds / MEMORY_S).exp();
+        self.peak = self.recent.sent_bytes_per_s().max(self.peak * kept);
+        self.normal_queue_s = self.normal_queue_s.min(sample.queue_s);
+        self.normal_share += (self.losses.arrived_share() - self.normal_share).max(0.0) * (1.0 - kept);
+        if self.normal_share < 1.0 - LOSS_HEAVY && now > self.tested_at + HEAVY_LOSS_TRUSTED {
+            self.normal_share = 1.0;
         }
+
+        let is_binding = self.peak > self.rate / 2.0;
+        let queue_s = sample.queue_s - self.normal_queue_s;
+        let is_queued = queue_s > if is_binding { QUEUE_SHORT_S } else { QUEUE_LONG_S };
+        let is_full = sample.queue_s + sample.hidden_s > QUEUE_LONG_S;
+        // Random loss may have ended, and left too much for the wire.
+        if is_queued && is_full {
+            self.normal_share = self.normal_share.max(1.0 - LOSS_LIGHT);
+        }
+        // If the queue grows after a cut, we measure afresh.
+        if let Some(cut) = self.cut.take_if(|cut| is_queued && sample.first_sent_at >= cut.at) {
+            (self.busy, self.cut) = (Sum::default(), Some(Cut { rate: cut.rate, limit: cut.limit, ..self.new_cut(now) }));
+        }
+        let loss = self.excess_loss(&self.losses);
+        let is_lossy = self.losses.sent_bytes > LOSS_MEMORY_BYTES / 2.0
+            && loss > if is_binding || is_full { LOSS_LIGHT } else { LOSS_HEAVY };
+        let is_standing = queue_s > QUEUE_SHORT_S / 2.0;
+        if self.cut.is_none() && !is_standing && !is_lossy {
+            self.busy.fade_and_add(age * AVERAGE_S / REPORT_SPACING.as_secs_f64(), sample);
+            self.grow(sample);
+            return 0.0;
+        }
+        // The few heartbeats on an idle link neither make a queue nor measure the link.
+        let is_idle = self.peak < if is_lossy { BYTES_PER_S.start } else { IDLE_BYTES_PER_S.min(self.rate / 4.0) };
+        if self.cut.is_none() && (is_queued || is_lossy) && !is_idle {
+            self.cut = Some(self.new_cut(now));
+        }
+        // An uplink's sample is made of the links', which may reach one report further.
+        let is_before = |cut: &Cut| cut.at == now || sample.last_sent_at + REPORT_SPACING <= cut.at;
+        let must_drain = is_queued || self.cut.as_ref().is_some_and(is_before);
+        match &self.cut {
+            Some(cut) if is_before(cut) => self.revise_cut(sample),
+            Some(cut) if sample.first_sent_at < cut.at => {}
+            Some(_) => self.judge_cut(now, sample),
+            None => self.busy.fade_and_add(1.0 - kept, sample),
+        }
+        if !must_drain {
+            return 0.0;
+        }
+        self.normal_queue_s = sample.queue_s;
+        // Control messages go on during a pause, so a queue takes longer to drain than it seems.
+        if is_idle { 0.0 } else { (crate::knob!("PAUSE", 1.25) * queue_s).min(PAUSE_MAX_S) }
     }
 
-    /// Returns for how long to pause.
-    fn handle_sample(
-        &mut self,
-        now: Duration,
-        sample: Sample,
-        is_tight: bool,
-        is_overflowing: bool,
-        (peak, carried): (f64, f64),
-    ) -> Duration {
-        let creep = CREEP_PER_S * sample.seconds;
-        self.normal_queue_s = sample.queue_s.min(self.normal_queue_s);
-        self.normal_loss = sample.loss.min(self.normal_loss + creep);
-        self.queue_s = sample.queue_s - self.normal_queue_s;
-        self.queued_samples = if sample.shows_queue() { self.queued_samples.saturating_add(1) } else { 0 };
-        let (queue_max_s, loss_max) =
-            if is_tight { (QUEUE_TIGHT_S, LOSS_TIGHT) } else { (QUEUE_LOOSE_S, LOSS_LOOSE) };
-        let is_lossy = sample.loss > (self.normal_loss + loss_max).min(LOSS_LOOSE);
-        let is_standing = self.queue_s > QUEUE_TIGHT_S * 2.0 / 3.0;
-        if !is_standing && sample.loss < LOSS_TIGHT {
-            self.busy = Average::default();
+    /// Keeps to what the wire is known to carry, since we would not see it overflow. A cut just now was the disturbance's doing.
+    fn fall_back(&mut self, now: Duration) {
+        if let Some(cut) = self.cut.take_if(|cut| (now - cut.at).as_secs_f64() < AVERAGE_S) {
+            (self.rate, self.limit, self.losses) = (cut.rate, cut.limit, Sum::default());
         }
+        let measured = if self.limit.is_finite() { BACKOFF.sqrt() * self.limit } else { 0.0 };
+        self.rate = self.rate.min(self.proved.max(measured));
+    }
+
+    fn new_cut(&self, at: Duration) -> Cut {
+        let (rate, peak, queue_s) = (self.rate, self.peak.min(self.rate), self.normal_queue_s);
+        Cut { at, rate, limit: self.limit, peak, queue_s, longest_queue_s: 0.0, after: Sum::default(), least_queue_s: f64::INFINITY }
+    }
+
+    /// The share of these bytes that was lost, beyond the normal loss.
+    fn excess_loss(&self, sum: &Sum) -> f64 {
+        1.0 - sum.arrived_share() / self.normal_share
+    }
+
+    /// Takes a sample of what was sent before the cut.
+    fn revise_cut(&mut self, sample: Sample) {
         self.busy.add(sample);
-
-        // What was sent before the last cut cannot show its effect.
-        let is_stale = self.cut_at.is_some_and(|at| sample.first_sent_at < at);
-        // A queue that goes away before our cut can have helped, and drops nothing, was a busy processor's.
-        self.before_cut.take_if(|_| !is_stale || sample.bytes < BACKOFF * sample.sent_bytes);
-        if let Some((bytes_per_s, _)) = self.before_cut.take_if(|(_, queue_s)| sample.queue_s < *queue_s) {
-            (self.bytes_per_s, self.cut_at) = (bytes_per_s, None);
+        let (loss, carried) = (self.excess_loss(&self.busy), self.busy.carried_bytes_per_s(self.normal_share));
+        let Some(cut) = &mut self.cut else { return };
+        cut.longest_queue_s = cut.longest_queue_s.max(sample.queue_s);
+        // A queue that goes away before our cut can have helped, and drops nothing, was a burst's or a busy processor's.
+        if sample.queue_s < cut.queue_s + QUEUE_SHORT_S / 2.0 && loss < LOSS_LIGHT / 2.0 {
+            (self.rate, self.limit, self.cut) = (cut.rate, cut.limit, None);
+            self.losses = self.busy;
+            return;
         }
-        if self.queue_s > queue_max_s || is_lossy || (is_overflowing && !is_stale) {
-            // If the last cut left a queue standing, the plateau is too high.
-            let is_overrun = is_lossy || is_overflowing || self.normal_queue_s > QUEUE_TIGHT_S;
-            let gone_queue_s = self.normal_queue_s + QUEUE_TIGHT_S / 3.0;
-            (self.normal_queue_s, self.normal_loss) = (sample.queue_s, sample.loss);
-            // The few heartbeats on an idle link neither make a queue nor measure the link.
-            if peak < IDLE_BYTES_PER_S.min(self.bytes_per_s / 4.0) && !is_lossy && !is_overflowing {
-                return Duration::ZERO;
-            } else if !is_stale {
-                self.before_cut = (!is_lossy && !is_overflowing).then_some((self.bytes_per_s, gone_queue_s));
-                // While we pause, or send little, what arrives says less about the link than the share that arrives.
-                let delivered = self.busy.delivered_bytes_per_s();
-                let share = (delivered / self.busy.sent_bytes_per_s()).min(1.0);
-                let fitting = (BACKOFF * delivered).max(BACKOFF.sqrt() * share * self.bytes_per_s.min(peak));
-                let known = self.plateau.as_mut().and_then(|it| it.handle_full(delivered, is_overrun));
-                let fitting = known.map_or(fitting, |mean| BACKOFF * mean);
-                // Loss without any queue may well be random, and no cut ends that. The way back up would take seconds.
-                // A wire that drops so much for want of room has a full queue all the time, so one sample proves nothing.
-                let needed = if sample.loss.max(1.0 - share) > LOSS_TIGHT { LASTING_SAMPLES } else { 1 };
-                let least = if self.queued_samples >= needed { BYTES_PER_S.start } else { IDLE_BYTES_PER_S };
-                self.bytes_per_s = self.bytes_per_s.min(fitting.max(least));
-                (self.last_cut, self.cut_at) = (fitting, Some(now));
-            }
-            return Duration::from_secs_f64(self.queue_s.min(PAUSE_MAX_S));
-        }
-        if !is_stale && !is_standing {
-            let is_limit_gone = carried > 1.3 * self.last_cut && !sample.shows_queue();
-            let slowdown = self.plateau.as_ref().map_or(1.0, |plateau| plateau.slowdown(self.bytes_per_s));
-            let grown = self.bytes_per_s * (1.0 + sample.seconds / GROWTH_TIME_S / slowdown);
-            self.bytes_per_s =
-                grown.max(if is_limit_gone { 2.0 * carried } else { 0.0 }).min(BYTES_PER_S.end);
-        }
-        Duration::ZERO
-    }
-}
-
-/// A sum of samples, in which older ones fade.
-#[derive(Default)]
-struct Average {
-    sent_bytes: f64,
-    sent_seconds: f64,
-    bytes: f64,
-    seconds: f64,
-}
-
-impl Average {
-    fn add(&mut self, sample: Sample) {
-        let sent_seconds = sample.last_sent_at.saturating_sub(sample.first_sent_at).as_secs_f64();
-        let kept = (-sample.seconds.max(sent_seconds) / AVERAGE_S).exp();
-        self.sent_bytes = self.sent_bytes * kept + sample.sent_bytes;
-        self.sent_seconds = self.sent_seconds * kept + sent_seconds;
-        self.bytes = self.bytes * kept + sample.bytes;
-        self.seconds = self.seconds * kept + sample.seconds;
+        // While we pause, or send little, what arrives says less about the wire than the share that arrives.
+        let share = carried / self.busy.sent_bytes_per_s();
+        self.limit = carried.max(share * cut.peak);
+        // If the last cut has left a queue standing, this one must drain that too.
+        let backoff = if cut.queue_s > QUEUE_SHORT_S { BACKOFF.powi(3) } else { BACKOFF };
+        self.rate = (backoff * self.limit).min(cut.rate).max(BYTES_PER_S.start);
     }
 
-    fn sent_bytes_per_s(&self) -> f64 {
-        self.sent_bytes.max(1.0) / self.sent_seconds.max(1e-3)
+    /// Takes a sample of what was sent after the cut, and ends the cut once it is clear whether it has helped.
+    fn judge_cut(&mut self, now: Duration, sample: Sample) {
+        let was_lossy = self.excess_loss(&self.busy) > LOSS_LIGHT / 2.0;
+        let Some(cut) = &mut self.cut else { return };
+        cut.after.add(sample);
+        cut.least_queue_s = cut.least_queue_s.min(sample.queue_s + if was_lossy { sample.hidden_s } else { 0.0 });
+        let (before, after) = (self.busy.arrived_share(), cut.after.arrived_share());
+        // The loss is nearer to normal than to what it was, by ratio.
+        let has_ended = after * after >= before * self.normal_share;
+        let (has_helped, is_clear) = if was_lossy {
+            let is_clear = cut.after.sent_bytes > LOSS_MEMORY_BYTES || cut.after.sent_seconds > MEMORY_S;
+            (has_ended || cut.least_queue_s > QUEUE_LONG_S, is_clear)
+        } else {
+            let has_drained = cut.least_queue_s < cut.queue_s.midpoint(cut.longest_queue_s);
+            (has_drained, has_drained || cut.after.sent_seconds > AVERAGE_S)
+        };
+        if !is_clear {
+            return;
+        }
+        if !has_helped {
+            (self.rate, self.limit) = (cut.rate, cut.limit);
+        }
+        if was_lossy {
+            self.losses = cut.after;
+        }
+        if was_lossy && !has_ended {
+            (self.normal_share, self.tested_at) = (before.min(after), now);
+        }
+        (self.recent, self.busy, self.cut) = (cut.after, Sum::default(), None);
     }
 
-    fn delivered_bytes_per_s(&self) -> f64 {
-        self.bytes / self.seconds
+    fn grow(&mut self, sample: Sample) {
+        // The receiver takes a lasting queue for part of the path, so one that has begun to drain must drain to the end.
+        if self.rate < self.limit && self.recent.delivered_bytes_per_s() * BACKOFF.sqrt() > self.recent.sent_bytes_per_s() {
+            return;
+        }
+        // Heavy loss may come before the bottleneck, so it proves nothing of the rate.
+        let carried = self.recent.carried_bytes_per_s(self.normal_share.max(1.0 - LOSS_LIGHT));
+        let slowdown = if SLOW_RATIOS.contains(&(self.rate / self.limit)) { SLOWDOWN } else { 1.0 };
+        let mut grown = self.rate * (1.0 + sample.seconds / GROWTH_TIME_S / slowdown);
+        if !sample.shows_queue() {
+            self.proved = self.proved.max(PROVED_SHARE * carried);
+            grown = grown.max(if carried > LIMIT_GONE * self.limit { 2.0 * carried } else { 0.0 });
+        }
+        let is_limit_in_doubt = carried > SLOW_RATIOS.end.sqrt() * self.limit;
+        let unproven = (UNPROVEN_GAIN * carried).min(if is_limit_in_doubt { f64::INFINITY } else { SLOW_RATIOS.end * self.limit });
+        let ceiling = self.proved.max(unproven).min(BYTES_PER_S.end);
+        self.rate = self.rate.max(grown.min(ceiling));
     }
 }

@@ -2,7 +2,8 @@
 
 mod estimate;
 mod pacer;
-mod plateau;
+mod sample;
 
-pub use estimate::{BACKOFF, CREEP_PER_S, GROWTH_TIME_S, IDLE_BYTES_PER_S, Load, Sample, UNPROVEN_GAIN};
+pub use estimate::{GROWTH_TIME_S, IDLE_BYTES_PER_S, Load, PROVED_SHARE, UNPROVEN_GAIN};
 pub use pacer::{Budget, Grant, LEAD, Pacer, Tier, time_for};
+pub use sample::{QUEUE_SHORT_S, REPORT_SPACING, Sample, Sum};

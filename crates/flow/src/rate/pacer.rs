@@ -2,7 +2,8 @@
 
 use std::time::Duration;
 
-use super::estimate::{Estimate, Sample};
+use super::estimate::{Estimate, QUEUE_LONG_S};
+use super::sample::Sample;
 
 /// How far ahead of the wire we run, so that a late timer does not leave it idle.
 pub const LEAD: Duration = Duration::from_millis(5);
@@ -73,13 +74,11 @@ pub struct Pacer {
 }
 
 impl Pacer {
-    pub fn of_uplink() -> Self {
-        Self { estimate: Estimate::of_uplink(), ..Self::default() }
-    }
-
+    /// What can wait pauses for a queue. The rest does too if it fills the rate, or the queue is long.
     pub fn handle_sample(&mut self, now: Duration, sample: Sample) {
-        let [all, spare] = self.estimate.handle_sample(now, sample);
-        self.pause(now, [all, Duration::ZERO, spare]);
+        let pause = Duration::from_secs_f64(self.estimate.handle_sample(now, sample));
+        let is_for_all = self.busy_for(now) > LEAD / 2 || sample.queue_s > QUEUE_LONG_S;
+        self.pause(now, [if is_for_all { pause } else { Duration::ZERO }, pause, pause]);
     }
 
     /// Counts packets that were sent, with their headers and repairs.
@@ -134,7 +133,7 @@ mod tests {
 
     #[test]
     fn an_uplink_that_carried_more_than_its_estimate_is_soon_open_again() {
-        let mut pacer = Pacer::of_uplink();
+        let mut pacer = Pacer::default();
         pacer.estimate.handle_probed(50e3);
         // For a minute, statuses alone are ten times the estimate.
         let times = (0..6000).map(|step| Duration::from_millis(10 * step));

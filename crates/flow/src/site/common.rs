@@ -10,7 +10,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use crate::rate::Sample;
+use crate::rate::{REPORT_SPACING, Sample, Sum};
 
 /// How many samples of each link we keep, which at one in 30 ms is about four seconds.
 const SAMPLES_MAX: usize = 128;
@@ -63,20 +63,20 @@ impl<P: Copy + Ord> Common<P> {
         let (first_sent_at, earlier_queue_s) =
             self.judged.back().map_or_else(Default::default, |last| (last.last_sent_at, last.queue_s));
         let last_sent_at = *ends.get(links / 2).filter(|end| **end > first_sent_at)?;
-        let at_that_time = witnesses.filter_map(|link| at(&link.samples, last_sent_at));
-        let least =
-            |figure: fn(&Sample) -> f64| at_that_time.clone().map(figure).fold(f64::INFINITY, f64::min);
-        let (queue_s, loss, dropped) =
-            (least(|sample| sample.queue_s + sample.hidden_s), least(|sample| sample.loss), least(dropped));
+        let figures: Vec<_> = witnesses.filter_map(|link| around(&link.samples, last_sent_at)).collect();
+        let sound = figures.iter().flatten();
+        let is_disturbed = 2 * sound.clone().count() <= figures.len();
+        let queue_s = sound.clone().map(|(queue_s, _)| *queue_s).reduce(f64::min).unwrap_or(earlier_queue_s);
+        let arrived_share = sound.map(|(_, share)| *share).reduce(f64::max).unwrap_or(1.0);
 
         let sent = std::iter::from_fn(|| self.sent.pop_front_if(|(at, _)| *at <= last_sent_at));
         let sent_bytes = sent.map(|(_, bytes)| bytes as f64).sum::<f64>();
         // The bytes took as much longer to leave the queue than to enter it as the queue has grown.
         let sent_seconds = (last_sent_at - first_sent_at).as_secs_f64();
         let seconds = (sent_seconds + queue_s - earlier_queue_s).max(sent_seconds / 2.0);
-        let bytes = sent_bytes * (1.0 - dropped);
+        let bytes = sent_bytes * arrived_share;
         let judged =
-            Sample { first_sent_at, last_sent_at, sent_bytes, bytes, seconds, queue_s, hidden_s: 0.0, loss };
+            Sample { first_sent_at, last_sent_at, sent_bytes, bytes, seconds, queue_s, hidden_s: 0.0, is_disturbed };
         push(&mut self.judged, judged);
         // The first covers all the time since our start, and would outweigh those that follow.
         (self.judged.len() > 1).then_some(judged)
@@ -94,17 +94,19 @@ impl<P: Copy + Ord> Common<P> {
     pub fn poll_own(&mut self, link: P) -> Option<Sample> {
         let Reported { samples, pending } = self.links.get(&link)?;
         let next = samples.get(samples.len() - *pending)?;
-        at(&self.judged, next.last_sent_at)?;
+        self.judged.back().filter(|last| last.last_sent_at >= next.last_sent_at)?;
         let overlapping = self.judged.iter().rev().filter(|common| common.first_sent_at <= next.last_sent_at);
         let overlapping = overlapping.take_while(|common| common.last_sent_at >= next.first_sent_at);
-        let most = |figure: fn(&Sample) -> f64| overlapping.clone().map(figure).fold(0.0, f64::max);
-        let (queue_s, loss, dropped) =
-            (most(|sample| sample.queue_s), most(|sample| sample.loss), most(dropped));
+        let (mut common, mut queue_s) = (Sum::default(), 0.0_f64);
+        for sample in overlapping {
+            common.add(*sample);
+            queue_s = queue_s.max(sample.queue_s);
+        }
         let sample = self.poll_whole(link)?;
+        let sent_bytes = sample.sent_bytes * common.arrived_share();
         Some(Sample {
-            sent_bytes: (sample.sent_bytes * (1.0 - dropped)).max(sample.bytes.min(sample.sent_bytes)),
+            sent_bytes: sent_bytes.max(sample.bytes.min(sample.sent_bytes)),
             queue_s: (sample.queue_s - queue_s).max(0.0),
-            loss: (sample.loss - loss).max(0.0),
             ..sample
         })
     }
@@ -115,12 +117,12 @@ fn push(samples: &mut VecDeque<Sample>, sample: Sample) {
     samples.push_back(sample);
 }
 
-/// The sample that covers this time of sending.
-fn at(samples: &VecDeque<Sample>, sent_at: Duration) -> Option<&Sample> {
-    samples.get(samples.partition_point(|sample| sample.last_sent_at < sent_at))
-}
-
-/// The share of the bytes that did not arrive.
-fn dropped(sample: &Sample) -> f64 {
-    (1.0 - sample.bytes / sample.sent_bytes.max(1.0)).clamp(0.0, 1.0)
+/// The whole queue that the link met at this time of sending, and the share that arrived of what it had sent just before.
+/// That covers two reports, since in one, some link loses nothing by chance. The inner `None` is a spike or an outage.
+fn around(samples: &VecDeque<Sample>, sent_at: Duration) -> Option<Option<(f64, f64)>> {
+    let index = samples.partition_point(|sample| sample.last_sent_at < sent_at);
+    let (at, mut sum) = (samples.get(index)?, Sum::default());
+    samples.range(..=index).rev().take_while(|it| it.last_sent_at + 2 * REPORT_SPACING > sent_at).for_each(|it| sum.add(*it));
+    let is_sound = !at.is_disturbed && at.first_sent_at <= sent_at;
+    Some(is_sound.then(|| (at.queue_s + at.hidden_s, sum.arrived_share())))
 }

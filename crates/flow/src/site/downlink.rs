@@ -5,7 +5,7 @@
 //! which that sender may add anything to its own lane. Together the grants stay just below the downlink's rate:
 //!
 //! ```text
-//! total = BACKOFF × peak, approached by a factor of e in GROWTH_TIME_S     without a queue
+//! total = PROVED_SHARE × peak, approached by a factor of e in GROWTH_TIME_S     without a queue
 //!         all inflow × (1 − queue / DRAIN_TIME)                            with one
 //! spare grant = its inflow + (total − all inflow) × (its share of the inflow + 1 / senders) / 2
 //! grant       = max(spare grant, its inflow + (total − all inflow) / 2)
@@ -20,7 +20,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use crate::rate::{BACKOFF, GROWTH_TIME_S, Grant, UNPROVEN_GAIN};
+use crate::rate::{PROVED_SHARE, GROWTH_TIME_S, Grant, UNPROVEN_GAIN};
 
 /// Arrivals are summed over windows of this length. A queue counts once it is longer than one window.
 const WINDOW: Duration = Duration::from_millis(15);
@@ -132,7 +132,7 @@ impl<P: Copy + Ord> Downlink<P> {
             self.total = UNPROVEN_GAIN * self.peak;
         } else if self.queue <= WINDOW {
             let grown = self.total * (1.0 + length.as_secs_f64() / GROWTH_TIME_S);
-            self.total = grown.max(self.inflow()).min(BACKOFF * self.peak);
+            self.total = grown.max(self.inflow()).min(PROVED_SHARE * self.peak);
         }
     }
 }

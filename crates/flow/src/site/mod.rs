@@ -16,7 +16,7 @@ mod downlink;
 mod probe;
 mod uplink;
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -25,9 +25,8 @@ use probe::{Measured, Probe};
 use uplink::Uplink;
 
 use crate::ledger::Ledger;
-use crate::limits::KEPT_BYTES_MAX;
+use crate::limits::{KEPT_BYTES_MAX, TURN_BYTES};
 use crate::link::{self, Class, Control, Feedback, Link, LinkStats, Malformed, packet_bytes};
-use crate::rate::Tier;
 use crate::room::Room;
 
 /// Datagrams for one peer, which should leave together. Any of them may be lost.
@@ -45,8 +44,8 @@ pub struct Links<P> {
     links: BTreeMap<P, (Link, Measured)>,
     /// Only their links are probed. Until we are told, every peer counts as one.
     members: Option<BTreeSet<P>>,
-    /// The order of their next turns.
-    turns: VecDeque<P>,
+    /// In the order of their next turns, each with how much more it has lately sent than the link that has sent least.
+    turns: Vec<(P, usize)>,
     /// Starts at a random number, so that no link has the ID of one from an earlier run.
     next_id: u32,
     probe: Probe,
@@ -61,7 +60,7 @@ impl<P: Copy + Ord> Links<P> {
         Self {
             links: BTreeMap::new(),
             members: None,
-            turns: VecDeque::new(),
+            turns: Vec::new(),
             next_id: random,
             probe: Probe::default(),
             uplink: Uplink::default(),
@@ -83,7 +82,7 @@ impl<P: Copy + Ord> Links<P> {
     fn link_to(&mut self, now: Duration, peer: P) -> &mut Link {
         let (link, _) = self.links.entry(peer).or_insert_with(|| {
             self.next_id = self.next_id.wrapping_add(1);
-            self.turns.push_back(peer);
+            self.turns.push((peer, 0));
             (Link::new(now, self.next_id), Measured::default())
         });
         link
@@ -115,7 +114,7 @@ impl<P: Copy + Ord> Links<P> {
         let is_gone =
             |peer: &P, (link, _): &mut (Link, _)| !link.is_connected() && !is_member(&self.members, *peer);
         for (peer, _) in self.links.extract_if(.., is_gone) {
-            self.turns.retain(|other| *other != peer);
+            self.turns.retain(|(other, _)| *other != peer);
             self.uplink.forget(peer);
             self.downlink.forget(peer);
         }
@@ -192,25 +191,33 @@ impl<P: Copy + Ord> Links<P> {
             self.probe.handle_busy();
         }
         let train_bytes = self.probe.poll_train(now, link::stamp(now), probed.count());
-        let (mut transmits, mut served) = (Vec::new(), 0);
-        for to in self.turns.iter().copied() {
+        let mut transmits = Vec::new();
+        for &mut (to, ref mut sent_bytes) in &mut self.turns {
             let (link, _) = self.links.get_mut(&to).expect("each turn is a link's");
             let (budget, grant) = (self.uplink.budget(now), self.downlink.grant(to));
-            served += usize::from(budget.of(Tier::Needed) > 0);
             let mut control = control.remove(&to).unwrap_or_default();
             link.set_uplink_load(self.uplink.load());
             link.thin_out(now, &mut control, self.uplink.room(now, link));
-            let mut datagrams = link.transmit(now, budget, grant, control, |class| source(to, class));
-            let train_bytes = train_bytes.filter(|_| is_member(&self.members, to));
-            datagrams.extend(train_bytes.into_iter().flat_map(|bytes| link.send_train(now, bytes)));
+            let datagrams = link.transmit(now, budget, grant, control, |class| source(to, class));
+            if !datagrams.is_empty() {
+                let bytes = datagrams.iter().map(|datagram| packet_bytes(datagram)).sum();
+                self.uplink.handle_sent(now, bytes);
+                *sent_bytes += bytes;
+                transmits.push(Transmit { to, datagrams });
+            }
+        }
+        for (&to, (link, _)) in self.links.iter_mut().filter(|(to, _)| is_member(&self.members, **to)) {
+            let datagrams = train_bytes.map_or_else(Vec::new, |bytes| link.send_train(now, bytes));
             if !datagrams.is_empty() {
                 self.uplink.handle_sent(now, datagrams.iter().map(|datagram| packet_bytes(datagram)).sum());
                 transmits.push(Transmit { to, datagrams });
             }
         }
         self.bound_memory();
-        // The links that found no room go first next time.
-        self.turns.rotate_left(served);
+        // The link that has sent least goes first next time. One that was idle has saved up at most a turn.
+        self.turns.sort_by_key(|(_, sent_bytes)| *sent_bytes);
+        let forgiven = self.turns.last().map_or(0, |(_, most)| most.saturating_sub(TURN_BYTES));
+        self.turns.iter_mut().for_each(|(_, sent_bytes)| *sent_bytes = sent_bytes.saturating_sub(forgiven));
         transmits
     }
 

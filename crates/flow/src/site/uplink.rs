@@ -16,7 +16,7 @@ pub struct Uplink<P> {
 
 impl<P> Default for Uplink<P> {
     fn default() -> Self {
-        Self { pacer: Pacer::of_uplink(), common: Common::default(), sharers: None }
+        Self { pacer: Pacer::default(), common: Common::default(), sharers: None }
     }
 }
 
@@ -50,7 +50,12 @@ impl<P: Copy + Ord> Uplink<P> {
 
     /// The next sample for this link's own estimate, without what the uplink is to blame for.
     pub fn poll_sample(&mut self, link: P) -> Option<Sample> {
-        if self.is_to_blame() { self.common.poll_own(link) } else { self.common.poll_whole(link) }
+        if !self.is_to_blame() {
+            return self.common.poll_whole(link);
+        }
+        // While the uplink's queue leaps or drops packets, it is not known how much of that each link has met.
+        let sample = self.common.poll_own(link)?;
+        Some(if self.pacer.estimate.is_overflowing() { sample.unhindered() } else { sample })
     }
 
     pub fn forget(&mut self, link: P) {

@@ -237,6 +237,7 @@ impl Supplies {
             via: None,
         };
         let mut routes: Vec<_> = self.supplies.iter().filter(|(_, it)| !it.is_declined).map(route).collect();
+        if quorumline_flow::knob!("NODET") && peers.are_most_links_full() { return routes; }
         routes::choose(me, &mut routes, self.crowding.is_crowded, peers);
         routes
     }
