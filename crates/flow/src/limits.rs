@@ -68,6 +68,8 @@ pub const SPARE_SHARE_DIVISOR: usize = 4;
 /// The lane's window, at its least and at its most.
 pub const WINDOW_BYTES_MIN: usize = 4 * MIB;
 pub const WINDOW_BYTES_MAX: usize = 20 * MIB;
+/// What the appends in the lane may count beyond their bytes, however slow the stores are. It is about 2,000 lookups.
+pub const EXTRA_WORK_MIN: usize = MIB;
 /// With this much in the lane, even light writers queue.
 pub const ADMITTED_BYTES_MAX: usize = 28 * MIB;
 /// Each class of the queue holds no more than this, and writers share what the links take in the time below.

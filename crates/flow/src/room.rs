@@ -8,6 +8,8 @@ use crate::rate::time_for;
 pub const WAIT_NORMAL: Duration = Duration::from_millis(30);
 /// How long a lane may wait for the links to a majority before admission holds appends back.
 const LANE_WAIT_MAX: Duration = Duration::from_millis(100);
+/// The part of that which only a burst may fill. Appends that have had to queue gain nothing by moving on to another queue.
+const BURST_WAIT: Duration = Duration::from_millis(40);
 /// A full link takes one status for each time that it could carry this much, which gives statuses about 2% of it.
 const BYTES_PER_STATUS: usize = 16_000;
 /// A link that is rationed leaves this long between statuses. Six such links free about 3 Mbit/s of a downlink.
@@ -97,6 +99,8 @@ impl Room {
 pub struct Allowance {
     /// Before the lane would wait too long for them.
     pub bytes: usize,
+    /// The last so many of those are for appends that have not queued.
+    pub burst_bytes: usize,
     /// Within their spare rate.
     pub spare_bytes: usize,
     /// How much they would take of large values, which are sent ahead of the lane. With `None`, those go in the lane.
@@ -132,6 +136,7 @@ impl Allowance {
         (
             Self {
                 bytes: room.lane_bytes(),
+                burst_bytes: (crate::knob!("BURST", BURST_WAIT.as_secs_f64()) * room.bytes_per_s) as usize,
                 spare_bytes,
                 bytes_per_s: room.bytes_per_s,
                 round_trip,
@@ -142,11 +147,13 @@ impl Allowance {
     }
 
     pub fn at_least(self, bytes: usize) -> Self {
-        Self { bytes: self.bytes.max(bytes), spare_bytes: self.spare_bytes.max(bytes), ..self }
+        let burst_bytes = if bytes > 0 { 0 } else { self.burst_bytes };
+        Self { bytes: self.bytes.max(bytes), burst_bytes, spare_bytes: self.spare_bytes.max(bytes), ..self }
     }
 
     pub fn at_most(self, bytes: usize) -> Self {
-        Self { bytes: self.bytes.min(bytes), spare_bytes: self.spare_bytes.min(bytes), ..self }
+        let burst_bytes = self.burst_bytes.saturating_sub(self.bytes.saturating_sub(bytes));
+        Self { bytes: self.bytes.min(bytes), burst_bytes, spare_bytes: self.spare_bytes.min(bytes), ..self }
     }
 
     /// What is left after this many bytes.

@@ -231,7 +231,7 @@ impl Strategy {
         allowance.round_trip = allowance.round_trip.max(self.situation.pace.floor);
         if !self.lane_has_room(agreement) {
             allowance.is_cut_off = self.is_cut_off() && agreement.queued_bytes() >= CUT_OFF_QUEUED_BYTES_MAX;
-            allowance.bytes = allowance.bytes.min(CUT_OFF_QUEUED_BYTES_MAX);
+            allowance = allowance.at_most(CUT_OFF_QUEUED_BYTES_MAX);
         }
         let least = LANE_BYTES_MIN.saturating_sub(agreement.unapplied_bytes());
         (allowance.after(agreement.queued_bytes()).at_least(least), is_tight)

@@ -118,6 +118,7 @@ struct InLane<W> {
     since: Duration,
     /// What the lane held once it had entered.
     lane_bytes: usize,
+    lane_extra_work: usize,
 }
 
 struct Queue<W, T> {
@@ -189,9 +190,9 @@ impl<W: Clone + Ord, T> Admission<W, T> {
             return Verdict::Admitted(item);
         }
 
-        let budget = (self.allowance.bytes_per_s * QUEUE_TIME.as_secs_f64()) as usize;
+        let budget = (self.allowance.bytes_per_s * crate::knob!("QT", 0.5)) as usize;
         let (queue, queued) = (&mut self.queues[index], usage.queued_bytes[index]);
-        let budget = budget.clamp(WRITER_BYTES_MAX, QUEUED_BYTES_MAX / 2);
+        let budget = budget.clamp(WRITER_BYTES_MAX, QUEUED_BYTES_MAX / 4 * 3);
         let is_past_share = queued > 0 && queued + weight > budget / queue.writers.max(1);
         if (is_past_share && queue.bytes + weight > budget) || queue.bytes + weight > QUEUED_BYTES_MAX {
             return Verdict::Refused;
@@ -222,6 +223,9 @@ impl<W: Clone + Ord, T> Admission<W, T> {
             (*class == Class::Urgent || is_owed || !self.is_holding_back())
                 && self.has_room(*class, &next.writer, next.size, next.is_demoted)
         };
+        if self.allowance.bytes <= self.allowance.burst_bytes {
+            return None;
+        }
         let class = [Class::Spare, Class::Urgent].into_iter().find(has_turn)?;
         let queue = &mut self.queues[class as usize];
         let ((finish, ticket), next) = queue.appends.pop_first()?;
@@ -237,7 +241,7 @@ impl<W: Clone + Ord, T> Admission<W, T> {
         for class in [Class::Urgent, Class::Spare] {
             let appends = &mut self.queues[class as usize].appends;
             let old: Vec<_> =
-                appends.extract_if(.., |_, queued| now - queued.since > QUEUE_WAIT_MAX).collect();
+                appends.extract_if(.., |_, queued| now - queued.since > QUEUE_WAIT_MAX.mul_f64(if class == Class::Spare { crate::knob!("SW", 1) } else { 1.0 })).collect();
             old.iter().for_each(|(_, queued)| self.leave_queue(class, queued));
             expired.extend(old.into_iter().map(|((_, ticket), queued)| (ticket, queued.item)));
         }
@@ -249,6 +253,9 @@ impl<W: Clone + Ord, T> Admission<W, T> {
         let Some(decided) = self.leave_lane(ticket) else { return };
         self.recent_wait = now - decided.since;
         self.window.handle_decided(now, self.recent_wait, decided.lane_bytes, self.allowance.round_trip);
+        if decided.size.extra_work() > 0 {
+            self.window.handle_work(self.recent_wait, decided.lane_extra_work, self.allowance.round_trip);
+        }
     }
 
     /// Takes back an admission that was not submitted after all.
@@ -312,10 +319,10 @@ impl<W: Clone + Ord, T> Admission<W, T> {
         }
     }
 
-    /// Whether the extra work that is admitted or urgent is less than so many times the least window.
+    /// Whether the extra work that is admitted or urgent is less than so many times its window.
     fn has_room_for_work(&self, size: Size, windows: usize) -> bool {
         let extra_work = self.lane_extra_work + self.queues[Class::Urgent as usize].extra_work;
-        size.extra_work() == 0 || extra_work < windows * Window::least(self.allowance.round_trip)
+        size.extra_work() == 0 || extra_work < windows * self.window.extra_work()
     }
 
     /// Whether an append of the lower class may go as if it were urgent: a flood's once its writer is within its
@@ -344,7 +351,7 @@ impl<W: Clone + Ord, T> Admission<W, T> {
         self.lane_bytes += weight;
         self.lane_extra_work += size.extra_work();
         self.spare_debt = if class == Class::Spare {
-            weight * SPARE_SHARE_DIVISOR
+            (weight as f64 * crate::knob!("DIV", SPARE_SHARE_DIVISOR)) as usize
         } else {
             self.spare_debt.saturating_sub(weight)
         };
@@ -354,7 +361,7 @@ impl<W: Clone + Ord, T> Admission<W, T> {
         }
         self.lane.insert(
             ticket,
-            InLane { writer, size, class, backlog_bytes, since: now, lane_bytes: self.lane_bytes },
+            InLane { writer, size, class, backlog_bytes, since: now, lane_bytes: self.lane_bytes, lane_extra_work: self.lane_extra_work },
         );
     }
 

@@ -1,13 +1,20 @@
-//! How many bytes this replica's lane should hold.
+//! How much this replica's lane should hold, going by how soon its commands have been decided.
 //!
 //! A lane is first in, first out, so whatever it holds beyond what the processors and disks handle in one
-//! wait delays everyone behind it. Nobody knows that capacity, but each command measures it: the bytes
-//! that were ahead of it, over its wait. The window is what would pass at that rate in a tolerable
-//! wait, which is half as long again as the *base*, the wait in a short lane.
+//! wait delays everyone behind it. Nobody knows that capacity, but each command measures it: what was
+//! ahead of it, over its wait. A window is what would pass at that rate in a tolerable wait:
+//!
+//! ```text
+//! window for bytes      = bytes ahead      × (1.5 × base + SLACK) / wait      squared while that ratio is over 1
+//! window for extra work = extra work ahead × (2 × round trip + ROUND_TRIP_USUAL) / wait
+//! ```
+//!
+//! The *base* is the wait in a short lane. All stores apply all lanes, so other lanes' work lengthens even that.
+//! The window for work therefore rests on the network's round trip alone.
 
 use std::time::Duration;
 
-use crate::limits::{WINDOW_BYTES_MAX, WINDOW_BYTES_MIN};
+use crate::limits::{EXTRA_WORK_MIN, WINDOW_BYTES_MAX, WINDOW_BYTES_MIN};
 
 /// The base is the least wait of the last two epochs that had a sample, so it follows a slower network.
 const EPOCH: Duration = Duration::from_secs(1);
@@ -18,25 +25,30 @@ const ROUND_TRIP_USUAL: Duration = Duration::from_millis(250);
 
 pub struct Window {
     bytes: usize,
+    extra_work: usize,
     least_waits: [Duration; 2],
     epoch_began: Duration,
 }
 
 impl Default for Window {
     fn default() -> Self {
-        Self { bytes: WINDOW_BYTES_MIN, least_waits: [Duration::MAX; 2], epoch_began: Duration::ZERO }
+        Self {
+            bytes: WINDOW_BYTES_MIN,
+            extra_work: EXTRA_WORK_MIN,
+            least_waits: [Duration::MAX; 2],
+            epoch_began: Duration::ZERO,
+        }
     }
 }
 
 impl Window {
     pub fn bytes(&self, round_trip: Duration) -> usize {
-        self.bytes.max(Self::least(round_trip))
+        self.bytes.max(least(round_trip))
     }
 
-    /// While a round trip leaps nothing is decided, so the least window follows it without waiting for a measurement.
-    pub fn least(round_trip: Duration) -> usize {
-        let least = WINDOW_BYTES_MIN as f64 * round_trip.div_duration_f64(ROUND_TRIP_USUAL);
-        (least as usize).clamp(WINDOW_BYTES_MIN, WINDOW_BYTES_MAX)
+    /// What the commands in the lane may count beyond their bytes.
+    pub fn extra_work(&self) -> usize {
+        self.extra_work
     }
 
     /// A command that found `lane_bytes` in the lane has waited this long. The base is at least the `round_trip`
@@ -51,7 +63,20 @@ impl Window {
             self.least_waits[0] = self.least_waits[0].min(wait);
         }
         let base = self.least_waits[0].min(self.least_waits[1]).max(round_trip).min(wait);
-        let bytes = lane_bytes as f64 * (base * 3 / 2 + SLACK).div_duration_f64(wait);
+        let ratio = (base * 3 / 2 + SLACK).div_duration_f64(wait);
+        let bytes = lane_bytes as f64 * ratio * ratio.max(1.0);
         self.bytes = (bytes as usize).clamp(WINDOW_BYTES_MIN, WINDOW_BYTES_MAX);
     }
+
+    /// A command that found this much extra work in the lane, with its own, has waited this long.
+    pub fn handle_work(&mut self, wait: Duration, extra_work: usize, round_trip: Duration) {
+        let fitting = extra_work as f64 * (2 * round_trip + ROUND_TRIP_USUAL).div_duration_f64(wait);
+        self.extra_work = (fitting as usize).clamp(EXTRA_WORK_MIN, least(round_trip));
+    }
+}
+
+/// While a round trip leaps nothing is decided, so the least window follows it without waiting for a measurement.
+fn least(round_trip: Duration) -> usize {
+    let least = WINDOW_BYTES_MIN as f64 * round_trip.div_duration_f64(ROUND_TRIP_USUAL);
+    (least as usize).clamp(WINDOW_BYTES_MIN, WINDOW_BYTES_MAX)
 }

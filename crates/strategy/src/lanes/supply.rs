@@ -296,14 +296,11 @@ impl Supplies {
         self.supplies.get(&to).map_or(Duration::ZERO, |supply| supply.detour(now))
     }
 
-    /// How much more of our lane could reach a majority. A peer that is down has the best link of all, and is left out.
+    /// How much more of our lane could reach a majority, by whatever way. A peer that our own link does not reach gets the
+    /// lane from a neighbour, so for it our best link to a peer that hears it counts.
     pub fn allowance(&self, agreement: &Agreement, peers: &Peers) -> (Allowance, bool) {
         let is_up = |route: &Route| {
             !self.supplies[&route.to].is_withheld && peers.get(route.to).is_some_and(|peer| peer.is_up())
-        };
-        let room = |route: Route| {
-            let spare_bytes = self.supplies[&route.to].room().spare_bytes;
-            Room { spare_bytes, ..self.supplies[&route.via.map_or(route.to, |via| via.peer)].room() }
         };
         // A link to a peer that has long not heard us carries nothing, and no report will ever raise its estimate.
         let is_dead = |route: &Route| {
@@ -314,7 +311,17 @@ impl Supplies {
         if !routes.iter().all(is_dead) {
             routes.retain(|route| !is_dead(route));
         }
-        Allowance::of(routes.into_iter().map(room).collect(), agreement.members().quorum().saturating_sub(1))
+        let room = |route: &Route| {
+            let spare_bytes = self.supplies[&route.to].room().spare_bytes;
+            Room { spare_bytes, ..self.supplies[&route.via.map_or(route.to, |via| via.peer)].room() }
+        };
+        let way_to = |to: &MemberId| {
+            let hears_it = |route: &&Route| peers.get(route.to).is_some_and(|peer| !peer.suspects(*to));
+            let relayed = || routes.iter().filter(hears_it).map(room).min_by_key(|room| room.wait);
+            routes.iter().find(|route| route.to == *to).map(room).or_else(relayed)
+        };
+        let rooms = self.supplies.keys().filter_map(way_to).collect();
+        Allowance::of(rooms, agreement.members().quorum().saturating_sub(1))
     }
 
     /// The batches of this lane that are unsent or in flight on the link to this peer, in order.
