@@ -8,6 +8,9 @@ use quorumline_agreement::{Agreement, MemberId};
 use crate::peers::{Pace, Peer, Peers};
 use crate::settings::Settings;
 
+/// Each batch has a header, and each opening names every lane. At the usual spacing, those take 3% of the first proposer's uplink
+/// at peak load. On full wires that is half of the room that is left, and every append waits in that proposer's queue.
+const SPACING_WHEN_FULL: Duration = Duration::from_millis(10);
 /// In a storm, we wait so many retry delays before we blame a first proposer.
 const STORM_RETRY_DELAYS: u32 = 3;
 
@@ -48,6 +51,8 @@ impl Situation {
         let furthest_applied = peers.alive().map(|(_, peer)| peer.applied()).max().unwrap_or(0);
         let applied = agreement.applied().slot();
         let headroom = peers.inbound_headroom();
+        let is_full = peers.are_most_links_full();
+        let least_spacing = settings.slot_spacing.max(if is_full { Duration::from_millis(quorumline_flow::knob!("SPACE", SPACING_WHEN_FULL.as_millis()) as u64) } else { Duration::ZERO });
         Self {
             now,
             connected: hears_majority_without(None, agreement, peers),
@@ -62,7 +67,7 @@ impl Situation {
             is_stormy: false,
             idle_bytes_per_s: 1e3 * f64::from(headroom.idle_kb_per_s),
             // On a very slow network the window of open slots must still span a few round trips.
-            spacing: settings.slot_spacing.max(Duration::from_millis(if headroom.is_busy { quorumline_flow::knob!("SPACE", 0) as u64 } else { 0 })).max(pace.floor / (OPEN_SLOTS_MAX as u32 / 4)),
+            spacing: least_spacing.max(pace.floor / (OPEN_SLOTS_MAX as u32 / 4)),
         }
     }
 }

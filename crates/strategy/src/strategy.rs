@@ -331,7 +331,7 @@ impl Strategy {
         if !self.situation.connected && self.connected_at.is_some() {
             self.stormy_until = now + STORM_MEMORY;
         }
-        self.situation.is_stormy = now < self.stormy_until && !self.situation.has_idle_links;
+        self.situation.is_stormy = now < self.stormy_until && ((quorumline_flow::knob!("STORM", 1) > 0.0 && self.situation.connected) || !self.situation.has_idle_links);
         if self.situation.connected {
             // A replica that hears a majority needs nobody's word, so one faulty peer cannot depose it.
             (self.connected_at, self.is_told_removed) = (Some(now), false);
@@ -441,7 +441,7 @@ impl Strategy {
         let (Situation { now, current, pace: Pace { floor, .. }, .. }, me) = (self.situation, agreement.me());
         let removed =
             agreement.applied().was_removed(me) || (self.is_told_removed && !self.situation.connected);
-        let hiccup = if self.situation.is_stormy { HICCUP_IN_STORM } else { HICCUP };
+        let hiccup = if self.situation.is_stormy && !self.situation.has_idle_links { HICCUP_IN_STORM } else { HICCUP };
         let connected = self.connected_at.is_some_and(|at| now <= at + hiccup);
         let members = self.peers.all().filter(|(_, peer)| peer.is_member);
         Status {

@@ -192,7 +192,7 @@ impl<W: Clone + Ord, T> Admission<W, T> {
 
         let budget = (self.allowance.bytes_per_s * crate::knob!("QT", 0.5)) as usize;
         let (queue, queued) = (&mut self.queues[index], usage.queued_bytes[index]);
-        let budget = budget.clamp(WRITER_BYTES_MAX, QUEUED_BYTES_MAX / 4 * 3);
+        let budget = budget.clamp(WRITER_BYTES_MAX, QUEUED_BYTES_MAX / 8 * 7);
         let is_past_share = queued > 0 && queued + weight > budget / queue.writers.max(1);
         if (is_past_share && queue.bytes + weight > budget) || queue.bytes + weight > QUEUED_BYTES_MAX {
             return Verdict::Refused;

@@ -102,12 +102,13 @@ struct Crowding {
 impl Crowding {
     fn tick(&mut self, now: Duration, median_wait: Duration, have_peers_room: bool) {
         self.waiting_since = (median_wait > WAIT_NORMAL).then(|| self.waiting_since.unwrap_or(now));
-        let after = if have_peers_room { CROWDED_AFTER } else { CROWDED_AMONG_FULL_AFTER };
+        let after = if have_peers_room || quorumline_flow::knob!("SOON") { CROWDED_AFTER } else { CROWDED_AMONG_FULL_AFTER };
         let has_lasted = |since: Duration| now > since + after || now < self.remembered_until;
-        self.is_crowded = self.waiting_since.is_some_and(has_lasted);
-        if self.is_crowded {
+        if self.waiting_since.is_some_and(has_lasted) {
             self.remembered_until = now + THIN_MEMORY;
         }
+        // Detours shorten the waits, which must not end them.
+        self.is_crowded = now < self.remembered_until;
     }
 }
 
@@ -211,7 +212,7 @@ impl Supplies {
         let first =
             self.routed.replace(agreement.own_lane()).filter(|old| old.run == run).map_or(0, |old| old.count);
         for (index, held) in agreement.lanes().get(run).into_iter().flat_map(|lane| lane.from(first)) {
-            let (mut routes, bytes) = (self.routes(run.member, peers), held.message().len());
+            let (mut routes, bytes) = (self.routes(agreement, peers), held.message().len());
             // A peer that has been sent this batch's piece ahead would get it twice by a detour.
             let is_prepaid = |to| bytes > BATCH_BYTES_MAX && self.supplies[&to].room().prepaid_bytes > 0;
             routes.iter_mut().filter(|route| is_prepaid(route.to)).for_each(|route| route.via = None);
@@ -229,11 +230,13 @@ impl Supplies {
         }
     }
 
-    fn routes(&self, me: MemberId, peers: &Peers) -> Vec<Route> {
+    fn routes(&self, agreement: &Agreement, peers: &Peers) -> Vec<Route> {
+        let (me, first) = (agreement.me(), agreement.tip().era.first().map(|run| run.member));
         let route = |(&to, supply): (_, &Supply)| Route {
             to,
             wait: if self.crowding.is_crowded { supply.wait() } else { supply.own_wait() },
             is_thin: supply.is_thin(),
+            is_first: Some(to) == first,
             via: None,
         };
         let mut routes: Vec<_> = self.supplies.iter().filter(|(_, it)| !it.is_declined).map(route).collect();
@@ -307,7 +310,7 @@ impl Supplies {
             let is_deaf = peers.get(route.to).is_some_and(|peer| peer.suspects(agreement.me()));
             is_deaf && route.via.is_none() && !self.supplies[&route.to].room.is_heard
         };
-        let mut routes: Vec<_> = self.routes(agreement.me(), peers).into_iter().filter(is_up).collect();
+        let mut routes: Vec<_> = self.routes(agreement, peers).into_iter().filter(is_up).collect();
         if !routes.iter().all(is_dead) {
             routes.retain(|route| !is_dead(route));
         }
