@@ -136,7 +136,7 @@ impl Allowance {
         (
             Self {
                 bytes: room.lane_bytes(),
-                burst_bytes: (crate::knob!("BURST", BURST_WAIT.as_secs_f64()) * room.bytes_per_s) as usize,
+                burst_bytes: (BURST_WAIT.as_secs_f64() * room.bytes_per_s) as usize,
                 spare_bytes,
                 bytes_per_s: room.bytes_per_s,
                 round_trip,

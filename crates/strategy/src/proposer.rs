@@ -194,7 +194,7 @@ impl Evidence<'_> {
         let Some(peer) = peers.get(first.member) else { return true };
         let opened_at = agreement.lanes().get(first).map_or(Duration::ZERO, |lane| lane.grew_at());
         // A spike silences the near peers first.
-        let spread = if self.situation.is_stormy { self.situation.pace.floor.mul_f64(quorumline_flow::knob!("SIL", 1)) } else { Duration::ZERO };
+        let spread = if self.situation.is_stormy { self.situation.pace.floor } else { Duration::ZERO };
         let is_quiet_since = |time: Duration| now >= time + self.hedging_delay.max(peer.slack()) + spread;
         let Some(since) = peer.suspected_since().filter(|_| !peer.is_reachable()) else {
             return (!peer.is_current() || peer.is_deaf(first.member, agreement))

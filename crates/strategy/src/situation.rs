@@ -35,15 +35,15 @@ pub(crate) struct Situation {
     pub idle_bytes_per_s: f64,
     /// At least half of the links to us are not busy, so second copies of batches delay nothing.
     pub has_idle_links: bool,
-    /// The links are busy, and we have lately lost the majority. If that was a spike of delay, the downlinks have dropped what
-    /// it held, and every lane is late everywhere. A new first proposer would do no better, and each handover costs seconds.
+    /// We have lately lost the majority, as in a spike of delay. Every lane is then late everywhere, so a new first proposer
+    /// would do no better. On busy links, which drop what a spike held, each handover costs seconds.
     pub is_stormy: bool,
 }
 
 impl Situation {
     /// How long a proposal or a batch may wait for a first proposer that seems to be working.
     pub fn patience(&self) -> Duration {
-        self.pace.retry_delay * if self.is_stormy { quorumline_flow::knob!("OVER", STORM_RETRY_DELAYS) as u32 } else { 1 }
+        self.pace.retry_delay * if self.is_stormy { STORM_RETRY_DELAYS } else { 1 }
     }
 
     pub fn assess(now: Duration, agreement: &Agreement, peers: &Peers, settings: &Settings) -> Self {
@@ -52,7 +52,7 @@ impl Situation {
         let applied = agreement.applied().slot();
         let headroom = peers.inbound_headroom();
         let is_full = peers.are_most_links_full();
-        let least_spacing = settings.slot_spacing.max(if is_full { Duration::from_millis(quorumline_flow::knob!("SPACE", SPACING_WHEN_FULL.as_millis()) as u64) } else { Duration::ZERO });
+        let least_spacing = settings.slot_spacing.max(if is_full { SPACING_WHEN_FULL } else { Duration::ZERO });
         Self {
             now,
             connected: hears_majority_without(None, agreement, peers),

@@ -24,8 +24,8 @@ use crate::status::{PeerStatus, Status};
 const STALL: Duration = Duration::from_millis(5);
 /// Clients are not sent away for a loss of the majority shorter than this, since moving would cost them more.
 const HICCUP: Duration = Duration::from_millis(120);
-/// The same in a storm, when their calls would also fill the wires further.
-const HICCUP_IN_STORM: Duration = Duration::from_secs(1);
+/// The same on busy links, when their calls would also fill the wires further.
+const HICCUP_WHEN_BUSY: Duration = Duration::from_secs(1);
 /// A storm lasts for this long after we last lacked a majority.
 const STORM_MEMORY: Duration = Duration::from_secs(3);
 /// How far our lane may run on while we hear no majority, or none hears us. Peers must fetch all of it before they can apply
@@ -331,7 +331,8 @@ impl Strategy {
         if !self.situation.connected && self.connected_at.is_some() {
             self.stormy_until = now + STORM_MEMORY;
         }
-        self.situation.is_stormy = now < self.stormy_until && ((quorumline_flow::knob!("STORM", 1) > 0.0 && self.situation.connected) || !self.situation.has_idle_links);
+        // While we still lack a majority on idle links, we may be the deaf one, and must give way at once.
+        self.situation.is_stormy = now < self.stormy_until && (self.situation.connected || !self.situation.has_idle_links);
         if self.situation.connected {
             // A replica that hears a majority needs nobody's word, so one faulty peer cannot depose it.
             (self.connected_at, self.is_told_removed) = (Some(now), false);
@@ -441,7 +442,7 @@ impl Strategy {
         let (Situation { now, current, pace: Pace { floor, .. }, .. }, me) = (self.situation, agreement.me());
         let removed =
             agreement.applied().was_removed(me) || (self.is_told_removed && !self.situation.connected);
-        let hiccup = if self.situation.is_stormy && !self.situation.has_idle_links { HICCUP_IN_STORM } else { HICCUP };
+        let hiccup = if self.situation.has_idle_links { HICCUP } else { HICCUP_WHEN_BUSY };
         let connected = self.connected_at.is_some_and(|at| now <= at + hiccup);
         let members = self.peers.all().filter(|(_, peer)| peer.is_member);
         Status {

@@ -190,7 +190,7 @@ impl<W: Clone + Ord, T> Admission<W, T> {
             return Verdict::Admitted(item);
         }
 
-        let budget = (self.allowance.bytes_per_s * crate::knob!("QT", 0.5)) as usize;
+        let budget = (self.allowance.bytes_per_s * QUEUE_TIME.as_secs_f64()) as usize;
         let (queue, queued) = (&mut self.queues[index], usage.queued_bytes[index]);
         let budget = budget.clamp(WRITER_BYTES_MAX, QUEUED_BYTES_MAX / 8 * 7);
         let is_past_share = queued > 0 && queued + weight > budget / queue.writers.max(1);
@@ -241,7 +241,7 @@ impl<W: Clone + Ord, T> Admission<W, T> {
         for class in [Class::Urgent, Class::Spare] {
             let appends = &mut self.queues[class as usize].appends;
             let old: Vec<_> =
-                appends.extract_if(.., |_, queued| now - queued.since > QUEUE_WAIT_MAX.mul_f64(if class == Class::Spare { crate::knob!("SW", 1) } else { 1.0 })).collect();
+                appends.extract_if(.., |_, queued| now - queued.since > QUEUE_WAIT_MAX).collect();
             old.iter().for_each(|(_, queued)| self.leave_queue(class, queued));
             expired.extend(old.into_iter().map(|((_, ticket), queued)| (ticket, queued.item)));
         }
@@ -351,7 +351,7 @@ impl<W: Clone + Ord, T> Admission<W, T> {
         self.lane_bytes += weight;
         self.lane_extra_work += size.extra_work();
         self.spare_debt = if class == Class::Spare {
-            (weight as f64 * crate::knob!("DIV", SPARE_SHARE_DIVISOR)) as usize
+            weight * SPARE_SHARE_DIVISOR
         } else {
             self.spare_debt.saturating_sub(weight)
         };

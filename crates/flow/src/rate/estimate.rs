@@ -39,7 +39,8 @@ const LOSS_HEAVY: f64 = 0.6;
 const LOSS_MEMORY_BYTES: f64 = 32e3;
 /// Heavy loss counts as normal for this long. Then we cut again, in case the last test was fooled.
 const HEAVY_LOSS_TRUSTED: Duration = Duration::from_secs(8);
-/// The longest pause for one report.
+/// Control messages go on during a pause, so it lasts so many times the queue. No report causes a longer one than the second.
+const PAUSE_GAIN: f64 = 1.25;
 const PAUSE_MAX_S: f64 = 0.2;
 /// The share of the measured rate that a cut leaves, and the share of the rate that traffic which can wait may fill.
 const BACKOFF: f64 = 0.95;
@@ -240,8 +241,7 @@ impl Estimate {
             return 0.0;
         }
         self.normal_queue_s = sample.queue_s;
-        // Control messages go on during a pause, so a queue takes longer to drain than it seems.
-        if is_idle { 0.0 } else { (crate::knob!("PAUSE", 1.25) * queue_s).min(PAUSE_MAX_S) }
+        if is_idle { 0.0 } else { (PAUSE_GAIN * queue_s).min(PAUSE_MAX_S) }
     }
 
     /// Keeps to what the wire is known to carry, since we would not see it overflow. A cut just now was the disturbance's doing.

@@ -266,11 +266,10 @@ fn a_flood_of_conditions_holds_up_another_writer_for_under_two_seconds() {
 
 /// Each store has a fifth of a core.
 #[test]
-#[should_panic(expected = "known issue: the lanes hold as much work however slow the stores")]
 fn a_flood_of_conditions_holds_up_another_writer_for_under_two_seconds_on_a_busy_host() {
     let wait = longest_wait_beside_a_flood_of_conditions(5 * LOOKUP);
     assert!(
         wait < Duration::from_secs(2),
-        "known issue: the lanes hold as much work however slow the stores: {wait:?}"
+        "the lanes hold as much work however slow the stores: {wait:?}"
     );
 }

@@ -102,7 +102,7 @@ struct Crowding {
 impl Crowding {
     fn tick(&mut self, now: Duration, median_wait: Duration, have_peers_room: bool) {
         self.waiting_since = (median_wait > WAIT_NORMAL).then(|| self.waiting_since.unwrap_or(now));
-        let after = if have_peers_room || quorumline_flow::knob!("SOON") { CROWDED_AFTER } else { CROWDED_AMONG_FULL_AFTER };
+        let after = if have_peers_room { CROWDED_AFTER } else { CROWDED_AMONG_FULL_AFTER };
         let has_lasted = |since: Duration| now > since + after || now < self.remembered_until;
         if self.waiting_since.is_some_and(has_lasted) {
             self.remembered_until = now + THIN_MEMORY;
@@ -240,7 +240,6 @@ impl Supplies {
             via: None,
         };
         let mut routes: Vec<_> = self.supplies.iter().filter(|(_, it)| !it.is_declined).map(route).collect();
-        if quorumline_flow::knob!("NODET") && peers.are_most_links_full() { return routes; }
         routes::choose(me, &mut routes, self.crowding.is_crowded, peers);
         routes
     }

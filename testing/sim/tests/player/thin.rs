@@ -80,11 +80,10 @@ fn a_replica_that_reaches_the_majority_through_a_neighbour_takes_all_appends() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: links that the majority does not need")]
 fn a_replica_behind_a_neighbour_takes_all_appends_although_its_other_links_crawl() {
     let crawl = "kind = 'throttle', links = [['syd', 'gru'], ['syd', 'lhr']], one_way = true, mbit_s = 0.1";
     let run = behind_a_neighbour().fault(0.0, FOR_GOOD, crawl).play(10.0);
     assert_eq!(missed(&run, IAD, 3.0..7.0).0, 0);
     let (missed, all) = missed(&run, SYD, 3.0..7.0);
-    assert!(missed == 0, "known issue: links that the majority does not need cost {missed} of {all} appends");
+    assert!(missed == 0, "links that the majority does not need cost {missed} of {all} appends");
 }
