@@ -77,7 +77,7 @@ impl Room {
             prepaid_bytes,
             wait: self.wait + time_for(bytes, self.bytes_per_s),
             own_wait: self.own_wait + time_for(bytes, self.own_bytes_per_s),
-            spare_bytes: if bytes == 0 { self.spare_bytes } else { 0 },
+            spare_bytes: if crate::knob!("LUMP") { if bytes == 0 { self.spare_bytes } else { 0 } } else { self.spare_bytes.saturating_sub(bytes) },
             ..self
         }
     }

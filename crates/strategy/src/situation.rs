@@ -10,7 +10,7 @@ use crate::settings::Settings;
 
 /// Each batch has a header, and each opening names every lane. At the usual spacing, those take 3% of the first proposer's uplink
 /// at peak load. On full wires that is half of the room that is left, and every append waits in that proposer's queue.
-const SPACING_WHEN_FULL: Duration = Duration::from_millis(10);
+const SPACING_WHEN_FULL: Duration = Duration::from_millis(8);
 /// In a storm, we wait so many retry delays before we blame a first proposer.
 const STORM_RETRY_DELAYS: u32 = 3;
 

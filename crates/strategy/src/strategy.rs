@@ -331,6 +331,10 @@ impl Strategy {
         if !self.situation.connected && self.connected_at.is_some() {
             self.stormy_until = now + STORM_MEMORY;
         }
+        let first = agreement.tip().era.first().and_then(|run| self.peers.get(run.member));
+        if first.is_some_and(|first| !first.is_up()) {
+            self.stormy_until = now;
+        }
         // While we still lack a majority on idle links, we may be the deaf one, and must give way at once.
         self.situation.is_stormy = now < self.stormy_until && (self.situation.connected || !self.situation.has_idle_links);
         if self.situation.connected {

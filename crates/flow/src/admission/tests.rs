@@ -271,8 +271,9 @@ fn a_window_that_has_grown_holds_no_more_work() {
     door.admission.window.handle_decided(door.now, QUEUE_TIME, WINDOW_BYTES_MAX, QUEUE_TIME);
     assert_eq!(door.admission.window.bytes(Duration::ZERO), WINDOW_BYTES_MAX);
     let admitted = (0..50).filter(|_| matches!(door.offer_dear('a'), Verdict::Admitted(_))).count();
-    assert_eq!(admitted + door.admitted().len(), 9);
+    assert_eq!(admitted + door.admitted().len(), 3);
     assert!(matches!(door.offer_dear('b'), Verdict::Admitted(_)), "a light writer does not wait");
+    door.now += Duration::from_secs(1);
     (1..=2).for_each(|ticket| door.admission.handle_decided(door.now, ticket));
     assert_eq!(door.admitted_writers(), "a");
 }
@@ -285,7 +286,22 @@ fn a_caller_with_many_names_puts_little_work_ahead_of_another() {
         door.allow(allowance, allowance);
         let admitted =
             ('0'..'z').filter(|name| matches!(door.offer_dear(*name), Verdict::Admitted(_))).count();
-        assert_eq!(admitted + door.allow(AMPLE, AMPLE).admitted().len(), 17);
+        assert_eq!(admitted + door.allow(AMPLE, AMPLE).admitted().len(), 5);
         assert!(door.admits('z', KIB));
     }
+}
+
+#[test]
+fn the_window_for_work_opens_only_as_far_as_the_stores_keep_up() {
+    let mut door = Door::default();
+    let mut round = |wait_ms| {
+        let first = door.last_ticket + 1;
+        door.allow(AMPLE, AMPLE);
+        let admitted = (0..20).take_while(|_| matches!(door.offer_dear('a'), Verdict::Admitted(_))).count();
+        door.now += Duration::from_millis(wait_ms);
+        (first..door.last_ticket).for_each(|ticket| door.admission.handle_decided(door.now, ticket));
+        door.admitted().into_iter().for_each(|(ticket, _)| door.admission.cancel(ticket));
+        admitted
+    };
+    assert_eq!([125, 125, 125, 1000, 1000].map(&mut round), [3, 6, 9, 9, 3]);
 }

@@ -49,7 +49,7 @@ pub const PROVED_SHARE: f64 = 0.9;
 /// A rate grows by a factor of e in this time.
 pub const GROWTH_TIME_S: f64 = 1.5;
 /// Within this ratio of the measured limit, it grows so many times slower.
-const SLOW_RATIOS: Range<f64> = 1.0..1.05;
+const SLOW_RATIOS: Range<f64> = 1.0..1.1;
 const SLOWDOWN: f64 = 8.0;
 const LIMIT_GONE: f64 = 1.15;
 /// Beyond what the wire is known to carry, a rate grows to at most this many times what was just delivered. So going too
@@ -327,8 +327,9 @@ impl Estimate {
             self.proved = self.proved.max(PROVED_SHARE * carried);
             grown = grown.max(if carried > LIMIT_GONE * self.limit { 2.0 * carried } else { 0.0 });
         }
-        let is_limit_in_doubt = carried > SLOW_RATIOS.end.sqrt() * self.limit;
-        let unproven = (UNPROVEN_GAIN * carried).min(if is_limit_in_doubt { f64::INFINITY } else { SLOW_RATIOS.end * self.limit });
+        // Just beyond the limit, the queue could grow too slowly to be seen. So a rate that is in use goes on growing.
+        let is_limit_in_doubt = carried > BACKOFF.sqrt() * self.limit;
+        let unproven = (UNPROVEN_GAIN * carried).min(if is_limit_in_doubt { f64::INFINITY } else { self.limit / BACKOFF });
         let ceiling = self.proved.max(unproven).min(BYTES_PER_S.end);
         self.rate = self.rate.max(grown.min(ceiling));
     }

@@ -76,11 +76,12 @@ fn an_uplink_is_crowded_only_if_more_than_half_of_the_links_wait() {
 }
 
 #[test]
-fn an_uplink_that_was_crowded_within_the_last_second_is_crowded_again_at_the_first_wait() {
+fn an_uplink_stays_crowded_for_a_second_although_detours_have_ended_some_waits() {
     let copies_at = |now| {
         let mut scene = Supplying::new();
         assert_eq!([100, 301].map(|now| scene.copies(now, CROWDED)), [4, 1]);
-        assert_eq!(scene.copies(302, [0, 0, 60, 60]), 4, "it ends with the wait");
+        assert_eq!(scene.copies(302, [0, 0, 60, 60]), 2, "the links that wait are still relieved");
+        assert_eq!(scene.copies(303, [0; 4]), 4, "no link that is free is passed over");
         scene.copies(now, CROWDED)
     };
     assert_eq!([1300, 1301].map(copies_at), [1, 4]);
