@@ -8,8 +8,6 @@ use crate::rate::time_for;
 pub const WAIT_NORMAL: Duration = Duration::from_millis(30);
 /// How long a lane may wait for the links to a majority before admission holds appends back.
 const LANE_WAIT_MAX: Duration = Duration::from_millis(100);
-/// The part of that which only a burst may fill. Appends that have had to queue gain nothing by moving on to another queue.
-const BURST_WAIT: Duration = Duration::from_millis(40);
 /// A full link takes one status for each time that it could carry this much, which gives statuses about 2% of it.
 const BYTES_PER_STATUS: usize = 16_000;
 /// A link that is rationed leaves this long between statuses. Six such links free about 3 Mbit/s of a downlink.
@@ -77,7 +75,7 @@ impl Room {
             prepaid_bytes,
             wait: self.wait + time_for(bytes, self.bytes_per_s),
             own_wait: self.own_wait + time_for(bytes, self.own_bytes_per_s),
-            spare_bytes: if crate::knob!("LUMP") { if bytes == 0 { self.spare_bytes } else { 0 } } else { self.spare_bytes.saturating_sub(bytes) },
+            spare_bytes: self.spare_bytes.saturating_sub(bytes),
             ..self
         }
     }
@@ -99,8 +97,6 @@ impl Room {
 pub struct Allowance {
     /// Before the lane would wait too long for them.
     pub bytes: usize,
-    /// The last so many of those are for appends that have not queued.
-    pub burst_bytes: usize,
     /// Within their spare rate.
     pub spare_bytes: usize,
     /// How much they would take of large values, which are sent ahead of the lane. With `None`, those go in the lane.
@@ -136,7 +132,6 @@ impl Allowance {
         (
             Self {
                 bytes: room.lane_bytes(),
-                burst_bytes: (BURST_WAIT.as_secs_f64() * room.bytes_per_s) as usize,
                 spare_bytes,
                 bytes_per_s: room.bytes_per_s,
                 round_trip,
@@ -147,13 +142,11 @@ impl Allowance {
     }
 
     pub fn at_least(self, bytes: usize) -> Self {
-        let burst_bytes = if bytes > 0 { 0 } else { self.burst_bytes };
-        Self { bytes: self.bytes.max(bytes), burst_bytes, spare_bytes: self.spare_bytes.max(bytes), ..self }
+        Self { bytes: self.bytes.max(bytes), spare_bytes: self.spare_bytes.max(bytes), ..self }
     }
 
     pub fn at_most(self, bytes: usize) -> Self {
-        let burst_bytes = self.burst_bytes.saturating_sub(self.bytes.saturating_sub(bytes));
-        Self { bytes: self.bytes.min(bytes), burst_bytes, spare_bytes: self.spare_bytes.min(bytes), ..self }
+        Self { bytes: self.bytes.min(bytes), spare_bytes: self.spare_bytes.min(bytes), ..self }
     }
 
     /// What is left after this many bytes.

@@ -223,9 +223,6 @@ impl<W: Clone + Ord, T> Admission<W, T> {
             (*class == Class::Urgent || is_owed || !self.is_holding_back())
                 && self.has_room(*class, &next.writer, next.size, next.is_demoted)
         };
-        if self.allowance.bytes <= self.allowance.burst_bytes {
-            return None;
-        }
         let class = [Class::Spare, Class::Urgent].into_iter().find(has_turn)?;
         let queue = &mut self.queues[class as usize];
         let ((finish, ticket), next) = queue.appends.pop_first()?;

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use super::sent::is_scattered;
 use super::wire::Report;
-use crate::rate::{QUEUE_SHORT_S, Sample};
+use crate::rate::{QUEUE_LONG_S, QUEUE_SHORT_S, Sample};
 
 /// Loss is counted over spans of at least this long, and of this many symbols. A longer silence is an outage or a spike.
 const SPAN: Duration = Duration::from_millis(200);
@@ -84,6 +84,11 @@ impl Gauge {
     /// The share of symbols that come far too late, by the newest report.
     pub fn late_share(&self) -> f64 {
         self.last.as_ref().map_or(0.0, |(report, _)| f64::from(report.late_percent) / 100.0)
+    }
+
+    /// Whether the newest report shows a long queue, on whichever wire.
+    pub fn has_long_queue(&self) -> bool {
+        self.queues.front().is_some_and(|(queue_s, _)| *queue_s > QUEUE_LONG_S)
     }
 
     pub fn is_new(&self) -> bool {

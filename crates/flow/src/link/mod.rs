@@ -416,12 +416,13 @@ impl Link {
 
     /// Error correction follows the measured random loss. A link without such loss gets the fewest repairs, or none if it is
     /// rationed. A link with room to spare repairs what is only late as well, since one such symbol holds up the whole
-    /// lane. Repairs add to the load, so they are the fewest while we send more than the peer's downlink has room for.
+    /// lane. Repairs add to the load, so they are the fewest while we send more than the peer's downlink has room for,
+    /// or add to a long queue on a busy path.
     fn loss_to_repair(&self, now: Duration) -> Option<f64> {
         let loss = if self.is_rationed(now) { self.gauge.measured_loss() } else { self.gauge.loss() };
         if loss < LOSS_NEGLIGIBLE && self.is_rationed(now) {
             None
-        } else if self.pacer.is_past_grant(now) {
+        } else if self.pacer.is_past_grant(now) || (self.gauge.has_long_queue() && self.load().is_busy) {
             Some(0.0)
         } else if self.gauge.late_share() < LATE_SHARE_MAX && self.has_room_to_spare() {
             Some(loss.max(self.gauge.late_share()))

@@ -185,11 +185,11 @@ impl Estimate {
         self.cut.is_some()
     }
 
-    /// Returns the seconds of queue that a pause should drain.
-    pub fn handle_sample(&mut self, now: Duration, sample: Sample) -> f64 {
+    /// Returns for how many seconds to pause everything, and for how many what can wait.
+    pub fn handle_sample(&mut self, now: Duration, sample: Sample) -> [f64; 2] {
         if sample.is_disturbed {
             self.fall_back(now);
-            return 0.0;
+            return [0.0; 2];
         }
         let age = sample.seconds.max(sample.sent_seconds()) / AVERAGE_S;
         self.recent.fade_and_add(age, sample);
@@ -221,7 +221,7 @@ impl Estimate {
         if self.cut.is_none() && !is_standing && !is_lossy {
             self.busy.fade_and_add(age * AVERAGE_S / REPORT_SPACING.as_secs_f64(), sample);
             self.grow(sample);
-            return 0.0;
+            return [0.0; 2];
         }
         // The few heartbeats on an idle link neither make a queue nor measure the link.
         let is_idle = self.peak < if is_lossy { BYTES_PER_S.start } else { IDLE_BYTES_PER_S.min(self.rate / 4.0) };
@@ -238,10 +238,13 @@ impl Estimate {
             None => self.busy.fade_and_add(1.0 - kept, sample),
         }
         if !must_drain {
-            return 0.0;
+            return [0.0; 2];
         }
         self.normal_queue_s = sample.queue_s;
-        if is_idle { 0.0 } else { (PAUSE_GAIN * queue_s).min(PAUSE_MAX_S) }
+        let pause_s = if is_idle { 0.0 } else { (PAUSE_GAIN * queue_s).min(PAUSE_MAX_S) };
+        // If we kept to the spare rate, a pause of what can wait drains a short queue, and the rest need not wait twice.
+        let has_filled_rate = self.cut.as_ref().is_some_and(|cut| cut.peak > BACKOFF.sqrt() * cut.rate);
+        [if has_filled_rate || sample.queue_s > QUEUE_LONG_S { pause_s } else { 0.0 }, pause_s]
     }
 
     /// Keeps to what the wire is known to carry, since we would not see it overflow. A cut just now was the disturbance's doing.

@@ -4,6 +4,6 @@ mod estimate;
 mod pacer;
 mod sample;
 
-pub use estimate::{GROWTH_TIME_S, IDLE_BYTES_PER_S, Load, PROVED_SHARE, UNPROVEN_GAIN};
+pub use estimate::{GROWTH_TIME_S, IDLE_BYTES_PER_S, Load, PROVED_SHARE, QUEUE_LONG_S, UNPROVEN_GAIN};
 pub use pacer::{Budget, Grant, LEAD, Pacer, Tier, time_for};
 pub use sample::{QUEUE_SHORT_S, REPORT_SPACING, Sample, Sum};

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use super::estimate::{Estimate, QUEUE_LONG_S};
+use super::estimate::Estimate;
 use super::sample::Sample;
 
 /// How far ahead of the wire we run, so that a late timer does not leave it idle.
@@ -74,11 +74,9 @@ pub struct Pacer {
 }
 
 impl Pacer {
-    /// What can wait pauses for a queue. The rest does too if it fills the rate, or the queue is long.
     pub fn handle_sample(&mut self, now: Duration, sample: Sample) {
-        let pause = Duration::from_secs_f64(self.estimate.handle_sample(now, sample));
-        let is_for_all = self.busy_for(now) > LEAD / 2 || sample.queue_s > QUEUE_LONG_S;
-        self.pause(now, [if is_for_all { pause } else { Duration::ZERO }, pause, pause]);
+        let [all, rest] = self.estimate.handle_sample(now, sample).map(Duration::from_secs_f64);
+        self.pause(now, [all, rest, rest]);
     }
 
     /// Counts packets that were sent, with their headers and repairs.

@@ -214,9 +214,9 @@ impl<P: Copy + Ord> Links<P> {
             }
         }
         self.bound_memory();
-        // The link that has sent least goes first next time. One that was idle has saved up at most a turn.
+        // The link that has sent least goes first next time. One that was idle has saved up about one batch at most.
         self.turns.sort_by_key(|(_, sent_bytes)| *sent_bytes);
-        let forgiven = self.turns.last().map_or(0, |(_, most)| most.saturating_sub(TURN_BYTES));
+        let forgiven = self.turns.last().map_or(0, |(_, most)| most.saturating_sub(TURN_BYTES / 4));
         self.turns.iter_mut().for_each(|(_, sent_bytes)| *sent_bytes = sent_bytes.saturating_sub(forgiven));
         transmits
     }
