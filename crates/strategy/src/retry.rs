@@ -53,7 +53,8 @@ impl Retry {
         if now < self.retried_at + retry_delay {
             return;
         }
-        let is_slow = |slot: &_| moves.known_since(*slot).is_some_and(|since| now > since + situation.patience());
+        let is_slow =
+            |slot: &_| moves.known_since(*slot).is_some_and(|since| now > since + situation.patience());
         let slow: Vec<_> =
             moves.tip().undecided.iter().copied().take(ASKED_SLOTS_MAX).take_while(is_slow).collect();
         for slot in slow {

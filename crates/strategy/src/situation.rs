@@ -52,7 +52,8 @@ impl Situation {
         let applied = agreement.applied().slot();
         let headroom = peers.inbound_headroom();
         let is_full = peers.are_most_links_full();
-        let least_spacing = settings.slot_spacing.max(if is_full { SPACING_WHEN_FULL } else { Duration::ZERO });
+        let least_spacing =
+            settings.slot_spacing.max(if is_full { SPACING_WHEN_FULL } else { Duration::ZERO });
         Self {
             now,
             connected: hears_majority_without(None, agreement, peers),

@@ -336,7 +336,8 @@ impl Strategy {
             self.stormy_until = now;
         }
         // While we still lack a majority on idle links, we may be the deaf one, and must give way at once.
-        self.situation.is_stormy = now < self.stormy_until && (self.situation.connected || !self.situation.has_idle_links);
+        self.situation.is_stormy =
+            now < self.stormy_until && (self.situation.connected || !self.situation.has_idle_links);
         if self.situation.connected {
             // A replica that hears a majority needs nobody's word, so one faulty peer cannot depose it.
             (self.connected_at, self.is_told_removed) = (Some(now), false);

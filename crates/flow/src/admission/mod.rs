@@ -358,7 +358,15 @@ impl<W: Clone + Ord, T> Admission<W, T> {
         }
         self.lane.insert(
             ticket,
-            InLane { writer, size, class, backlog_bytes, since: now, lane_bytes: self.lane_bytes, lane_extra_work: self.lane_extra_work },
+            InLane {
+                writer,
+                size,
+                class,
+                backlog_bytes,
+                since: now,
+                lane_bytes: self.lane_bytes,
+                lane_extra_work: self.lane_extra_work,
+            },
         );
     }
 

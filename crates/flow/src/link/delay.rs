@@ -2,8 +2,8 @@
 //!
 //! The two clocks differ by an unknown offset, so only changes in the one-way delay mean anything. A queue
 //! grows by at most one packet's time from each packet to the next. A greater leap is a new path or a stall,
-//! and is left out, unless the wire is so thin that the packet itself took that long. If the delay then falls back to near
-//! what it was, the leap was a *spike*, and what remains is the queue that the spike's packets have built.
+//! and is left out, unless the wire is so thin that the packet itself took that long. If the delay falls back to near what
+//! it was before a long leap, that was a *spike*, and what remains is the queue that the spike's packets have built.
 //! Each report gives the least delay since the last one, which neither jitter nor a short
 //! burst can raise: it is the *standing* queue of CoDel (RFC 8289).
 //!
@@ -12,8 +12,9 @@
 
 use std::time::Duration;
 
-/// The delay without a queue creeps up by this much each second, which absorbs the drift of the clocks.
-const CREEP_PER_S: f64 = 0.005;
+/// The delay without a queue creeps up by this much each second, which absorbs the drift of the clocks. A queue that
+/// grows more slowly stays unseen.
+const CREEP_PER_S: f64 = 0.001;
 /// A full packet takes this long at 0.5 Mbit/s.
 const LEAP_MICROS: i64 = 25_000;
 /// A delay that is within this of what it was before a leap has fallen back, since a queue explains the rest. A longer leap
@@ -40,7 +41,7 @@ pub struct Delay {
     jitter_micros: i64,
     /// The delay without any queue, and when it was last judged.
     base: Option<(i64, Duration)>,
-    /// The sum of the leaps that `micros` leaves out, and the base before the first of them.
+    /// The sum of the long leaps that `micros` leaves out, and the base before the first of them.
     left_out: Option<(i64, i64)>,
     spike_until: Duration,
 }
@@ -62,12 +63,10 @@ impl Delay {
             if step <= LEAP_MICROS || self.is_thin_wire(arrived_at, step, bytes) {
                 self.micros = self.micros.wrapping_add(step);
                 self.take_back_leaps();
-            } else if let Some((base, _)) = self.base {
+            } else if let Some((base, _)) = self.base.filter(|_| step > QUEUE_MICROS_MAX) {
                 let (leaps, before) = self.left_out.unwrap_or((0, base));
                 self.left_out = Some((leaps.saturating_add(step), before));
-                if step > QUEUE_MICROS_MAX {
-                    self.spike_until = arrived_at + Duration::from_micros(step.min(SPAN_MICROS_MAX) as u64);
-                }
+                self.spike_until = arrived_at + Duration::from_micros(step.min(SPAN_MICROS_MAX) as u64);
             }
             if step > LEAP_MICROS {
                 (self.leapt_at, self.bytes_since_leap) = (Some(arrived_at), 0);

@@ -147,16 +147,19 @@ impl Gauge {
         }
 
         // When a long delay ends, all that was in flight arrives at once. Deep jitter bunches packets a little all the time.
-        let bunching = sent_over.saturating_sub(arrived_over + Duration::from_secs_f64((last_queue_s - queue_s).max(0.0)));
+        let bunching = sent_over
+            .saturating_sub(arrived_over + Duration::from_secs_f64((last_queue_s - queue_s).max(0.0)));
         let has_train = self.train_at.take_if(|at| *at <= sent_at + Duration::from_micros(1)).is_some();
         if has_train || bunching > if report.late_percent == 0 { BUNCHING_MIN } else { SPAN } {
             self.burst_at = Some(sent_at);
         }
-        let has_drained = |at: Duration| sent_at > at + if queue_s > QUEUE_SHORT_S { DRAIN_TIME_MAX } else { BUNCHING_MIN };
+        let has_drained =
+            |at: Duration| sent_at > at + if queue_s > QUEUE_SHORT_S { DRAIN_TIME_MAX } else { BUNCHING_MIN };
         let is_after_burst = self.burst_at.is_some();
         self.burst_at.take_if(|at| has_drained(*at));
         // When a long delay begins, nothing arrives for a while.
-        let stall_s = arrived_over.saturating_sub(sent_over).as_secs_f64() - (queue_s - last_queue_s).max(0.0);
+        let stall_s =
+            arrived_over.saturating_sub(sent_over).as_secs_f64() - (queue_s - last_queue_s).max(0.0);
         let is_disturbed = is_after_burst || stall_s > SPAN.as_secs_f64();
         let was_mostly_lost = std::mem::replace(&mut self.is_mostly_lost, lost_bytes > bytes as f64);
         let is_outage = sent_over > SPAN && self.is_mostly_lost && !was_mostly_lost;
@@ -181,7 +184,11 @@ impl Gauge {
 
     fn standing_queue_s(&mut self, queue_s: f64, symbols: Range<u64>) -> f64 {
         self.queues.push_front((queue_s, symbols.start));
-        let too_few = self.queues.iter().take_while(|(_, start)| symbols.end.saturating_sub(*start) < STANDING_SYMBOLS).count();
+        let too_few = self
+            .queues
+            .iter()
+            .take_while(|(_, start)| symbols.end.saturating_sub(*start) < STANDING_SYMBOLS)
+            .count();
         self.queues.truncate((too_few + 1).min(STANDING_SYMBOLS as usize));
         self.queues.iter().map(|(queue_s, _)| *queue_s).fold(queue_s, f64::min)
     }

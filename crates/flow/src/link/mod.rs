@@ -403,7 +403,8 @@ impl Link {
         };
         let or_with_next_message = |due: Duration| due.max(self.transmitted_at + RIDE_WAIT);
         let pull = self.scheduler.lack().map(room_at);
-        let resend = (self.sender.sent.lost_bytes() > 0).then(|| room_at(Tier::Needed).max(self.receiver.spike_until()));
+        let resend = (self.sender.sent.lost_bytes() > 0)
+            .then(|| room_at(Tier::Needed).max(self.receiver.spike_until()));
         let due = [
             pull,
             resend,

@@ -32,7 +32,8 @@ const BYTES_PER_S_UNPROBED: f64 = 12.5e6;
 pub const IDLE_BYTES_PER_S: f64 = 125e3;
 /// The growth of the queue that we tolerate while we send at under half of the rate. Otherwise it is [`QUEUE_SHORT_S`].
 pub const QUEUE_LONG_S: f64 = 0.04;
-/// The same for the share of bytes that is lost: while we send at over half of the rate or meet a queue, and otherwise.
+/// The same for the share of bytes that is lost: while we send at over half of the rate, and otherwise. Beside a long queue it
+/// is half of the first.
 const LOSS_LIGHT: f64 = 0.15;
 const LOSS_HEAVY: f64 = 0.6;
 /// Loss is judged by about this many bytes, since among fewer, chance would look like an overflow.
@@ -98,6 +99,8 @@ pub struct Estimate {
     cut: Option<Cut>,
     /// The delay that we have already paid for.
     normal_queue_s: f64,
+    /// The last sample met a long queue, on this wire or at the receiver's downlink.
+    is_full: bool,
     /// The share that arrives of what the wire has room for, and when a cut last showed that.
     normal_share: f64,
     tested_at: Duration,
@@ -132,6 +135,7 @@ impl Default for Estimate {
             busy: Sum::default(),
             cut: None,
             normal_queue_s: 0.0,
+            is_full: false,
             normal_share: 1.0,
             tested_at: Duration::ZERO,
             grant: f64::INFINITY,
@@ -207,24 +211,36 @@ impl Estimate {
         let is_queued = queue_s > if is_binding { QUEUE_SHORT_S } else { QUEUE_LONG_S };
         let is_full = sample.queue_s + sample.hidden_s > QUEUE_LONG_S;
         // Random loss may have ended, and left too much for the wire.
-        if is_queued && is_full {
-            self.normal_share = self.normal_share.max(1.0 - LOSS_LIGHT);
+        if !std::mem::replace(&mut self.is_full, is_full) && is_full {
+            self.normal_share = 1.0;
         }
-        // If the queue grows after a cut, we measure afresh.
+        // If the queue grows after a cut, we measure afresh. A test for random loss goes on.
         if let Some(cut) = self.cut.take_if(|cut| is_queued && sample.first_sent_at >= cut.at) {
-            (self.busy, self.cut) = (Sum::default(), Some(Cut { rate: cut.rate, limit: cut.limit, ..self.new_cut(now) }));
+            let mut next = self.new_cut(now);
+            if self.excess_loss(&self.busy) > LOSS_LIGHT {
+                (next.rate, next.limit) = (cut.rate, cut.limit);
+            }
+            (self.busy, self.cut) = (Sum::default(), Some(next));
         }
         let loss = self.excess_loss(&self.losses);
         let is_lossy = self.losses.sent_bytes > LOSS_MEMORY_BYTES / 2.0
-            && loss > if is_binding || is_full { LOSS_LIGHT } else { LOSS_HEAVY };
+            && loss
+                > if is_full {
+                    LOSS_LIGHT / 2.0
+                } else if is_binding {
+                    LOSS_LIGHT
+                } else {
+                    LOSS_HEAVY
+                };
         let is_standing = queue_s > QUEUE_SHORT_S / 2.0;
         if self.cut.is_none() && !is_standing && !is_lossy {
             self.busy.fade_and_add(age * AVERAGE_S / REPORT_SPACING.as_secs_f64(), sample);
-            self.grow(sample);
+            self.grow(now, sample);
             return [0.0; 2];
         }
         // The few heartbeats on an idle link neither make a queue nor measure the link.
-        let is_idle = self.peak < if is_lossy { BYTES_PER_S.start } else { IDLE_BYTES_PER_S.min(self.rate / 4.0) };
+        let is_idle =
+            self.peak < if is_lossy { BYTES_PER_S.start } else { IDLE_BYTES_PER_S.min(self.rate / 4.0) };
         if self.cut.is_none() && (is_queued || is_lossy) && !is_idle {
             self.cut = Some(self.new_cut(now));
         }
@@ -258,7 +274,16 @@ impl Estimate {
 
     fn new_cut(&self, at: Duration) -> Cut {
         let (rate, peak, queue_s) = (self.rate, self.peak.min(self.rate), self.normal_queue_s);
-        Cut { at, rate, limit: self.limit, peak, queue_s, longest_queue_s: 0.0, after: Sum::default(), least_queue_s: f64::INFINITY }
+        Cut {
+            at,
+            rate,
+            limit: self.limit,
+            peak,
+            queue_s,
+            longest_queue_s: 0.0,
+            after: Sum::default(),
+            least_queue_s: f64::INFINITY,
+        }
     }
 
     /// The share of these bytes that was lost, beyond the normal loss.
@@ -269,7 +294,8 @@ impl Estimate {
     /// Takes a sample of what was sent before the cut.
     fn revise_cut(&mut self, sample: Sample) {
         self.busy.add(sample);
-        let (loss, carried) = (self.excess_loss(&self.busy), self.busy.carried_bytes_per_s(self.normal_share));
+        let (loss, carried) =
+            (self.excess_loss(&self.busy), self.busy.carried_bytes_per_s(self.normal_share));
         let Some(cut) = &mut self.cut else { return };
         cut.longest_queue_s = cut.longest_queue_s.max(sample.queue_s);
         // A queue that goes away before our cut can have helped, and drops nothing, was a burst's or a busy processor's.
@@ -291,7 +317,8 @@ impl Estimate {
         let was_lossy = self.excess_loss(&self.busy) > LOSS_LIGHT / 2.0;
         let Some(cut) = &mut self.cut else { return };
         cut.after.add(sample);
-        cut.least_queue_s = cut.least_queue_s.min(sample.queue_s + if was_lossy { sample.hidden_s } else { 0.0 });
+        cut.least_queue_s =
+            cut.least_queue_s.min(sample.queue_s + if was_lossy { sample.hidden_s } else { 0.0 });
         let (before, after) = (self.busy.arrived_share(), cut.after.arrived_share());
         // The loss is nearer to normal than to what it was, by ratio.
         let has_ended = after * after >= before * self.normal_share;
@@ -317,14 +344,22 @@ impl Estimate {
         (self.recent, self.busy, self.cut) = (cut.after, Sum::default(), None);
     }
 
-    fn grow(&mut self, sample: Sample) {
+    fn grow(&mut self, now: Duration, sample: Sample) {
         // The receiver takes a lasting queue for part of the path, so one that has begun to drain must drain to the end.
-        if self.rate < self.limit && self.recent.delivered_bytes_per_s() * BACKOFF.sqrt() > self.recent.sent_bytes_per_s() {
+        if self.rate < self.limit
+            && self.recent.delivered_bytes_per_s() * BACKOFF.sqrt() > self.recent.sent_bytes_per_s()
+        {
             return;
         }
         // Heavy loss may come before the bottleneck, so it proves nothing of the rate.
         let carried = self.recent.carried_bytes_per_s(self.normal_share.max(1.0 - LOSS_LIGHT));
-        let slowdown = if SLOW_RATIOS.contains(&(self.rate / self.limit)) { SLOWDOWN } else { 1.0 };
+        // The queue that going too far builds grows with the square of the time that a report takes.
+        let report_time = now.saturating_sub(sample.first_sent_at).as_secs_f64() / AVERAGE_S;
+        let slowdown = match SLOW_RATIOS.contains(&(self.rate / self.limit)) {
+            true if self.rate > self.proved => SLOWDOWN * report_time.max(1.0).powi(2),
+            true => SLOWDOWN,
+            false => 1.0,
+        };
         let mut grown = self.rate * (1.0 + sample.seconds / GROWTH_TIME_S / slowdown);
         if !sample.shows_queue() {
             self.proved = self.proved.max(PROVED_SHARE * carried);
@@ -332,7 +367,11 @@ impl Estimate {
         }
         // Just beyond the limit, the queue could grow too slowly to be seen. So a rate that is in use goes on growing.
         let is_limit_in_doubt = carried > BACKOFF.sqrt() * self.limit;
-        let unproven = (UNPROVEN_GAIN * carried).min(if is_limit_in_doubt { f64::INFINITY } else { self.limit / BACKOFF });
+        let unproven = (UNPROVEN_GAIN * carried).min(if is_limit_in_doubt {
+            f64::INFINITY
+        } else {
+            self.limit / BACKOFF
+        });
         let ceiling = self.proved.max(unproven).min(BYTES_PER_S.end);
         self.rate = self.rate.max(grown.min(ceiling));
     }

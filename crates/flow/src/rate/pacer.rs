@@ -76,7 +76,7 @@ pub struct Pacer {
 impl Pacer {
     pub fn handle_sample(&mut self, now: Duration, sample: Sample) {
         let [all, rest] = self.estimate.handle_sample(now, sample).map(Duration::from_secs_f64);
-        self.pause(now, [all, rest, rest]);
+        self.pause(now, [all, Duration::ZERO, rest]);
     }
 
     /// Counts packets that were sent, with their headers and repairs.

@@ -75,8 +75,16 @@ impl<P: Copy + Ord> Common<P> {
         let sent_seconds = (last_sent_at - first_sent_at).as_secs_f64();
         let seconds = (sent_seconds + queue_s - earlier_queue_s).max(sent_seconds / 2.0);
         let bytes = sent_bytes * arrived_share;
-        let judged =
-            Sample { first_sent_at, last_sent_at, sent_bytes, bytes, seconds, queue_s, hidden_s: 0.0, is_disturbed };
+        let judged = Sample {
+            first_sent_at,
+            last_sent_at,
+            sent_bytes,
+            bytes,
+            seconds,
+            queue_s,
+            hidden_s: 0.0,
+            is_disturbed,
+        };
         push(&mut self.judged, judged);
         // The first covers all the time since our start, and would outweigh those that follow.
         (self.judged.len() > 1).then_some(judged)
@@ -122,7 +130,11 @@ fn push(samples: &mut VecDeque<Sample>, sample: Sample) {
 fn around(samples: &VecDeque<Sample>, sent_at: Duration) -> Option<Option<(f64, f64)>> {
     let index = samples.partition_point(|sample| sample.last_sent_at < sent_at);
     let (at, mut sum) = (samples.get(index)?, Sum::default());
-    samples.range(..=index).rev().take_while(|it| it.last_sent_at + 2 * REPORT_SPACING > sent_at).for_each(|it| sum.add(*it));
+    samples
+        .range(..=index)
+        .rev()
+        .take_while(|it| it.last_sent_at + 2 * REPORT_SPACING > sent_at)
+        .for_each(|it| sum.add(*it));
     let is_sound = !at.is_disturbed && at.first_sent_at <= sent_at;
     Some(is_sound.then(|| (at.queue_s + at.hidden_s, sum.arrived_share())))
 }

@@ -20,7 +20,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use crate::rate::{PROVED_SHARE, GROWTH_TIME_S, Grant, UNPROVEN_GAIN};
+use crate::rate::{GROWTH_TIME_S, Grant, PROVED_SHARE, UNPROVEN_GAIN};
 
 /// Arrivals are summed over windows of this length. A queue counts once it is longer than one window.
 const WINDOW: Duration = Duration::from_millis(15);

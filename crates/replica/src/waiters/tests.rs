@@ -268,8 +268,5 @@ fn a_flood_of_conditions_holds_up_another_writer_for_under_two_seconds() {
 #[test]
 fn a_flood_of_conditions_holds_up_another_writer_for_under_two_seconds_on_a_busy_host() {
     let wait = longest_wait_beside_a_flood_of_conditions(5 * LOOKUP);
-    assert!(
-        wait < Duration::from_secs(2),
-        "the lanes hold as much work however slow the stores: {wait:?}"
-    );
+    assert!(wait < Duration::from_secs(2), "the lanes hold as much work however slow the stores: {wait:?}");
 }

@@ -52,7 +52,12 @@ pub(crate) fn choose(me: MemberId, routes: &mut [Route], is_crowded: bool, peers
     if !is_crowded && routes.iter().all(|route| !route.is_thin) {
         return;
     }
-    routes.sort_by_key(|route| (if route.is_first && !route.is_thin { Duration::ZERO } else { route.wait.max(WAIT_NORMAL) }, peers.get(route.to).map(Peer::distance)));
+    routes.sort_by_key(|route| {
+        (
+            if route.is_first && !route.is_thin { Duration::ZERO } else { route.wait.max(WAIT_NORMAL) },
+            peers.get(route.to).map(Peer::distance),
+        )
+    });
     for next in 1..routes.len() {
         let Route { to, wait, is_thin, .. } = routes[next];
         let through = |first: &Route| {

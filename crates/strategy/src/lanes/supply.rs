@@ -203,7 +203,8 @@ impl Supplies {
             let is_lasting = peer.suspected_since().is_some_and(|since| now > since + WITHHOLD_AFTER);
             supply.is_withheld = is_lasting && connected && peers.majority_suspects(id);
         }
-        let mut waits: Vec<_> = self.supplies.values().filter(|it| !it.is_withheld).map(Supply::wait).collect();
+        let mut waits: Vec<_> =
+            self.supplies.values().filter(|it| !it.is_withheld).map(Supply::wait).collect();
         waits.sort();
         self.median_wait = waits.get(waits.len().saturating_sub(1) / 2).copied().unwrap_or_default();
         self.crowding.tick(now, self.median_wait, !peers.are_most_links_full());

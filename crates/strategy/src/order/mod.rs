@@ -110,7 +110,8 @@ impl Ordering {
             }
             _ => Duration::ZERO,
         };
-        let hold = if situation.is_stormy && era.first().is_some() { hold.max(situation.patience()) } else { hold };
+        let hold =
+            if situation.is_stormy && era.first().is_some() { hold.max(situation.patience()) } else { hold };
         let is_due = differs_since.is_some_and(|since| now >= since + hold);
         *self = Self {
             map: unqueued,

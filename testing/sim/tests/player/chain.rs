@@ -26,7 +26,6 @@ fn a_chain_commits_while_three_of_its_four_copy_the_state() {
     let appends = run.due_in(8.0..18.0).filter(|append| append.site == iad);
     let waited = appends.map(|append| append.wait() / 1000).max().expect("appends were due");
     println!("the slowest append waited for {waited} ms");
-    run.expect_within("TMP", run.due_in(8.0..18.0).filter(|append| append.site == iad), 3000);
     assert!(waited <= 3000, "a chain of laggers kept an append waiting for {waited} ms");
 }
 

@@ -38,9 +38,8 @@ fn expect_a_full_link_and_a_short_queue(noises: &[u64], issue: &str) {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a copy leaves a link idle")]
 fn a_copy_fills_a_link_with_a_short_queue() {
-    expect_a_full_link_and_a_short_queue(&[0, 1], "known issue: a copy leaves a link idle");
+    expect_a_full_link_and_a_short_queue(&[0, 1], "a copy leaves a link idle");
 }
 
 #[test]
@@ -50,13 +49,12 @@ fn a_copy_fills_a_link_with_a_short_queue_however_noisy_the_delay() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a copy keeps a queue")]
 fn a_copy_keeps_the_queue_short_on_a_link_that_got_thinner() {
     for share in [0.8, 0.5, 0.1] {
         let figures =
             after_change(Wire { round_trip: ms(200), ..WIRE }, 10, |wire| wire.bytes_per_s *= share);
         assert!(figures.used > 0.9 && figures.queue_ms < 40.0, "share {share}: {figures:?}");
-        assert!(figures.queue_ms < 10.0, "known issue: a copy keeps a queue: share {share}: {figures:?}");
+        assert!(figures.queue_ms < 10.0, "a copy keeps a queue: share {share}: {figures:?}");
     }
 }
 
