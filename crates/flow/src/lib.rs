@@ -26,16 +26,3 @@ pub use ledger::Ledger;
 pub use link::{Class, Control, LinkStats, Malformed, Unpacker, pack, packet_bytes};
 pub use room::{Allowance, Room, WAIT_NORMAL};
 pub use site::{Links, Transmit};
-
-/// Reads a variant's switch from the environment.
-#[macro_export]
-macro_rules! knob {
-    ($name:literal, $default:expr) => {{
-        static K: std::sync::LazyLock<f64> =
-            std::sync::LazyLock::new(|| std::env::var($name).map_or($default as f64, |v| v.parse().unwrap()));
-        *K
-    }};
-    ($name:literal) => {
-        $crate::knob!($name, 0) != 0.0
-    };
-}
