@@ -7,7 +7,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use super::sent::is_scattered;
-use super::wire::Report;
+use super::wire::{Report, stamp};
 use crate::rate::{QUEUE_LONG_S, QUEUE_SHORT_S, Sample};
 
 /// Loss is counted over spans of at least this long, and of this many symbols. A longer silence is an outage or a spike.
@@ -101,7 +101,7 @@ impl Gauge {
         }
         let (at, [_, total]) = self.transmits.back_mut().expect("the newest transmit is kept");
         let totals = [*total, *total + bytes as i64];
-        match super::stamp(*at) == super::stamp(now) {
+        match stamp(*at) == stamp(now) {
             true => *total = totals[1],
             false => self.transmits.push_back((now, totals)),
         }

@@ -47,7 +47,7 @@ use sender::{Sender, repairs_per_symbol};
 use sent::Proof;
 pub use train::Train;
 use wire::{Datagram, HEADER_BYTES, Report};
-pub use wire::{Malformed, PREFIX_BYTES, packet_bytes};
+pub use wire::{Malformed, PREFIX_BYTES, packet_bytes, stamp};
 
 use crate::ledger::Ledger;
 use crate::limits::{DATAGRAM_BYTES_MIN, MESSAGE_BYTES_MAX, UNANSWERED_SYMBOLS_MAX};
@@ -513,8 +513,4 @@ impl Link {
 pub fn prefix(mut datagram: &[u8]) -> Result<(u32, u32), Malformed> {
     let prefix = datagram.try_get_u64().map_err(|_| Malformed("datagram length"))?;
     Ok(((prefix >> 32) as u32, prefix as u32))
-}
-
-pub fn stamp(now: Duration) -> u32 {
-    now.as_micros() as u32
 }

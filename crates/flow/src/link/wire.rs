@@ -16,6 +16,8 @@
 
 use std::ops::Range;
 
+use std::time::Duration;
+
 use bytes::{Buf, BufMut, Bytes, BytesMut};
 
 use super::train::Train;
@@ -24,6 +26,10 @@ use crate::limits::{MISSING_RUNS_MAX, UDP_PAYLOAD_BYTES_MAX, WINDOW_SYMBOLS_MAX}
 /// The link's ID, and the stamp: the sender's clock in microseconds, which wraps.
 pub const PREFIX_BYTES: usize = 2 * size_of::<u32>();
 pub const HEADER_BYTES: usize = 8;
+
+pub fn stamp(now: Duration) -> u32 {
+    now.as_micros() as u32
+}
 
 /// About what a datagram takes on the path, with the headers of QUIC, UDP and IP.
 pub fn packet_bytes(datagram: &[u8]) -> usize {
