@@ -63,9 +63,12 @@ An entry is true as of its writing; [docs](../docs) describes the present.
 - [Peer links](peer-links.md): QUIC without its congestion control and timeouts.
 - [One supplier for each batch](one-supplier.md): second copies kept full wires full, and what each rule against them gains.
 - [Estimates on full wires](estimates-on-full-wires.md): what the estimates misread once the waste was gone.
+- [One rate for each wire](one-rate.md): every cut is an experiment, in place of four controllers.
+- [Storms](storms.md): what kept spikes of delay from passing, and why patience beats a handover.
 - [Full links](full-links.md): why the cluster stopped when it should have slowed.
 - [A lane that is nearly empty](least-lane.md): no link's wait can shut appends out.
 - [Admission](admission.md): how much to let into a lane.
+- [Admission by what has been decided](admission-by-decisions.md): bursts, slow stores, and why the links still have a say.
 - [Overload](overload.md): heavy writers, clients that flee, and relays that feed on themselves.
 - [The backlog](backlog.md): newest first, and giving up in time to know that an append failed.
 - [Paced subscriptions](paced-subscriptions.md): a subscriber gets what its link has to spare, and lags.
@@ -169,14 +172,12 @@ or client, and T is a fault of the tests. Those without a letter were found whil
 - [An earlier restore that keeps running reaches the positions of a later one](bugs/restores-meet.md)
 - [A listing that is slower than the horizon never succeeds](bugs/slow-listing-expires.md)
 - [Three seeds stall for reasons that are not traced](bugs/three-seeds-stall.md)
-- [Heavy loss under jitter cut good links to nothing](bugs/busy-after-heavy-loss.md)
 - [Replicas stay behind for minutes when the log takes half of their downlink](bugs/laggers-stay-behind.md)
 - [A replica copied the state although four peers had its slots](bugs/needless-copy-after-restarts.md)
 - [Two stalls that were each seen once](bugs/two-stalls-seen-once.md)
 - [Two old stores wait for each other if the one that must go first retains most](bugs/longest-log-must-go-first.md)
 - [A crowded replica deletes its store, and then answers no stale read](bugs/discard-stops-stale-reads.md)
 - [At a replica that cannot catch up, appends that the log refused keep their credit](bugs/refusals-keep-their-credit.md)
-- [A replica behind a neighbour keeps to the pace of links that the majority does not need](bugs/behind-a-neighbour.md)
 - [On a busy host, a flood holds up appends and a new feed stays slow](bugs/busy-hosts.md)
 - [A replica that fetches old slots loses ground while a fifth of all messages are lost](bugs/fetching-under-heavy-loss.md)
 - [Seen once, and not shown](bugs/suspected-by-reading.md)
@@ -340,5 +341,7 @@ or client, and T is a fault of the tests. Those without a letter were found whil
 - [A vouched folder that had never run joined staging's volumes to a replica that was away](bugs/vouched-folder-that-never-ran.md)
 - [Vouched volumes from staging replaced the log beside a replica that was away](bugs/vouched-staging-volumes.md)
 - [A lasting flood, or one under many names, still held up everyone](bugs/work-outgrew-the-window.md)
+- [Heavy loss under jitter cut good links to nothing](bugs/busy-after-heavy-loss.md)
+- [A replica behind a neighbour keeps to the pace of links that the majority does not need](bugs/behind-a-neighbour.md)
 - [Appends are refused when most packets are seconds late](bugs/most-packets-seconds-late.md)
 - [A short pause can leave shared uplinks overloaded for as long as the load lasts](bugs/uplinks-stay-overloaded.md)

@@ -1,4 +1,4 @@
-# Heavy loss under jitter cut good links to nothing (open)
+# Heavy loss under jitter cut good links to nothing
 
 **How it showed.** In [the check of the promises](../../audit/promises/RESULTS.md), a replica whose links had been lossy for 7 s answered `BUSY` for 27 s more. In the player, 70% of loss alone does little. With 30 ms of jitter as well, a link
 of 1 Gbit/s took up to 10 s to carry 300 kB/s again, and appends were refused. That this is what the check met is an inference: its 27 s were not reproduced.
@@ -21,3 +21,5 @@ Both versions break the promise of progress when all links fall to 0.15, with 8 
 
 The sweep of fresh worlds was small, since the machine was overloaded. All 13 kept every promise, so none was compared with `9ee8435`. One was 771002, with `--site-caps --calm 90` at its full load, on `e5b60d3`. The others had 0.15 times their load,
 which leaves the wires far emptier, and no [holding through spikes](spikes-of-delay.md): 3 with those same options from 775000, 2 with `--reordering` from 772000, 5 plain from 773000, and 2 with `--shifts` from 774000. **A sweep at full load is still owed.**
+
+**Cured later.** A cut that does not end the loss is now [undone](../one-rate.md), so the floor and the eight samples are gone, and the last test passes.

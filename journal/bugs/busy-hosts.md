@@ -9,3 +9,5 @@ At the usual speed the same test passes. A cure would make that bound follow the
 **A follower's feed fell far below the log's rate.** `a_feed_that_begins_on_crowded_hosts_keeps_up` is expected to fail. In the packet model, source and follower each run an eighth of the time, and wait 25 ms in between. Over a round trip of 200 ms
 the feed then carries 7 of the log's 40 Mbit/s in its first minute. The hosts could carry it: a feed whose window had opened before they became crowded kept up, in all twelve mixes of waits and round trips that we tried.
 So it is a window that opens too slowly. Whether the real processes had that same cause is not known.
+
+**The flood was cured later,** by [a window for work that follows the stores](../admission-by-decisions.md).

@@ -31,3 +31,5 @@ A policed link carries 30 to 40% of its rate in whole batches. At 160 kbit/s, wh
 - A policer could drop every status and pass the repair that rebuilt it. Only originals asked for a report, so none came, and the limit was never lifted. A rebuilt symbol now asks too. `a_link_goes_on_reporting_when_only_repairs_arrive`
 
 Pauses were tried only as cuts, and nothing was tried on processes.
+
+**Replaced later.** [Every cut is now such an experiment](../one-rate.md), and the policer's own is gone. The tests are unchanged.

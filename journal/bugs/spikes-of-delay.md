@@ -68,3 +68,5 @@ The rule about samples went too. It was on in both columns, and against `9ee8435
 - Holding back only after 200 or 280 ms refused fewer, and left longer gaps.
 
 On wires that are 80% full, spikes [still break Progress](../one-supplier.md#what-it-gave). No test shows that yet.
+
+**Cured later for wires that are half full,** by [one rate](../one-rate.md) and [patience in storms](../storms.md). At 80%, `wires_that_are_four_fifths_full_keep_committing_through_spikes` is still expected to fail.

@@ -17,3 +17,5 @@ that is expected to fail unless the README's known issues name it.
 
 **What is open.** The misses themselves. They are matters of speed, and nobody has tried to cure them yet. Each test stops at its first miss, so
 its later checks guard nothing until then. The four add about two minutes of processor time to the suite.
+
+**Later,** [the burst was let in](../admission-by-decisions.md). The light writer meets its bound beside one flood, but not beside a hundred.

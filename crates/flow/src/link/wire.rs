@@ -15,7 +15,6 @@
 //! the kernel takes in a single call.
 
 use std::ops::Range;
-
 use std::time::Duration;
 
 use bytes::{Buf, BufMut, Bytes, BytesMut};

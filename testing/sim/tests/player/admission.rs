@@ -185,15 +185,14 @@ fn a_slower_network_costs_only_its_round_trip() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: part of the burst is refused")]
 fn a_burst_that_the_lane_can_carry_is_let_in() {
     let run = play(cluster(200.0).writer("a", KIB, 50_000.0, 1.0..FOR_GOOD));
-    assert_eq!(run.unwritten(0), 0, "known issue: part of the burst is refused");
+    assert_eq!(run.unwritten(0), 0, "part of the burst is refused");
     run.expect_of_first("3 s into a burst", 4.0, 201);
 }
 
 #[test]
-#[should_panic(expected = "known issue: beside 1 on a full link")]
+#[should_panic(expected = "known issue: beside 100 on a full link")]
 fn a_full_link_stays_busy_and_its_queue_short_however_many_write() {
     for writers in [1, 100] {
         let flood = |case: Case, _| case.writer("a", KIB, (10_000 / writers) as f64, WHOLE_RUN);
