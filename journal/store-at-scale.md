@@ -72,6 +72,9 @@ The nodes' cache is `quick_cache`, with a fixed hasher and a fixed number of sha
 
 **The memtable** was a B-tree, and a third of applying a new key. It is now a hash table, and the first reader of a range pays for the order, 4,096 keys at a time.
 
+**The sizes.** The new cache broke the sum of bounds that must fit in 1 GiB, by 38 MiB. So memtables went from 16 MiB to 12, the latest versions from 40 to 27, and the nodes from 32 to 12.
+The tables above are from before that.
+
 **A faster CRC** was not tried: checksums are 4% of applying, and the best library would halve that.
 
 ## What is left

@@ -146,7 +146,7 @@ mod tests {
             (
                 "the store's index",
                 2 * store.memtable_bytes as usize
-                    + store.latest_bytes() / 4 * 5
+                    + store.latest_bytes() / 8 * 9
                     + store.cached_nodes * store.index_node_bytes,
             ),
             ("every voter's lane", 7 * ADMITTED_BYTES_MAX),

@@ -78,9 +78,9 @@ impl Limits {
             mark_bytes: 4 << 10,
             unwritten_bytes_max: 128 << 20,
             tail_bytes: 8 << 20,
-            memtable_bytes: 16 << 20,
+            memtable_bytes: 12 << 20,
             index_node_bytes: 4 << 10,
-            cached_nodes: 8192,
+            cached_nodes: 3072,
             horizon_checkpoints: 30,
             deleted_rows_max: 100_000,
             // Replies aim for half of their limit: 8 MiB in flight fills 200 Mbit/s at 300 ms.
@@ -128,7 +128,7 @@ impl Limits {
         (index_bytes / 32).max(least).min(TREE_BYTES_MAX)
     }
 
-    /// For the latest versions of the keys that applying has met: at 128 bytes each, 262,144 on a real replica.
+    /// For the latest versions of the keys that applying has met: at 128 bytes each, 196,608 on a real replica.
     pub fn latest_bytes(&self) -> usize {
         2 * self.memtable_bytes as usize
     }

@@ -54,7 +54,7 @@ impl LatestVersions {
         Some(self.known[self.find(key, self.place(key))?].version)
     }
 
-    /// It must be told of every write to a key that it may know. It uses about `bytes_max` for its table, and a quarter of that for long keys.
+    /// It must be told of every write to a key that it may know. It uses about `bytes_max` for its table, and an eighth of that for long keys.
     pub fn set(&mut self, key: &[u8], version: Version, bytes_max: usize) {
         if self.sets.is_empty() {
             self.sets = vec![Set::default(); (bytes_max / (WAYS * size_of::<Known>())).max(1)];
@@ -73,7 +73,7 @@ impl LatestVersions {
         }
         let (old, key) = (&mut self.known[indexes[way] as usize], Key::from_slice(key));
         self.long_bytes -= long_bytes(&old.key);
-        let fits = self.long_bytes + long_bytes(&key) <= bytes_max / 4;
+        let fits = self.long_bytes + long_bytes(&key) <= bytes_max / 8;
         *old = Known { key: if fits { key } else { Key::new() }, version };
         self.long_bytes += long_bytes(&old.key);
     }
@@ -85,7 +85,7 @@ mod tests {
 
     #[test]
     fn it_knows_most_of_the_keys_that_fit_and_never_an_old_version() {
-        for (keys, key_bytes, known_min) in [(1000, 8, 950), (20_000, 8, 2000), (1000, 1000, 100)] {
+        for (keys, key_bytes, known_min) in [(1000, 8, 950), (20_000, 8, 2000), (1000, 1000, 50)] {
             let (mut cache, key) = (LatestVersions::default(), |number: u64| format!("{number:key_bytes$}"));
             for position in 0..5 * keys {
                 cache.set(key(position % keys).as_bytes(), Version::delete(position), 1 << 19);
@@ -93,7 +93,7 @@ mod tests {
             let known = (0..keys).filter_map(|number| Some((number, cache.get(key(number).as_bytes())?)));
             let count =
                 known.inspect(|(number, version)| assert_eq!(version.position(), 4 * keys + number)).count();
-            assert!(count >= known_min && cache.long_bytes <= 1 << 17, "{count}");
+            assert!(count >= known_min && cache.long_bytes <= 1 << 16, "{count}");
         }
     }
 }
