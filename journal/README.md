@@ -118,6 +118,7 @@ An entry is true as of its writing; [docs](../docs) describes the present.
 - [Followers](followers.md): a client in front of a store.
 - [Followers across lossy links](lossy-followers.md): QUIC in place of TCP, for the log alone.
 - [Three clients](three-clients.md): Go and Python ports that must behave as the Rust one does.
+- [Clients follow the members](clients-follow-members.md): replacing only an address that can never answer again.
 - [The data model in three clients](the-model-in-three-clients.md): pages after a commit, keys that are bytes, and a blocking Python client.
 - [Recorded routing](recorded-routing.md): three routers must reproduce one set of decisions.
 - [HTTP preconditions](http-preconditions.md): `If-Match` on a log whose conditions name one position.

@@ -16,7 +16,8 @@ const DevAddresses = "127.0.0.1:7401,127.0.0.1:7402,127.0.0.1:7403,127.0.0.1:740
 // Config says how to reach a cluster.
 type Config struct {
 	// Addresses has the host:port of each replica or follower that the client may use.
-	// It finds the best by itself, and never uses any other.
+	// It finds the best by itself, and uses no other, except that a member that is added takes the place of one of
+	// these that is removed.
 	Addresses []string
 	// Patience is how long a call is tried unless its context ends first: 20 s if zero, for ever if negative.
 	// A call that an overloaded cluster keeps refusing fails a few seconds sooner, known not to have happened.

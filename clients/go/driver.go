@@ -16,14 +16,15 @@ import (
 // driver runs the router: it feeds it calls, responses and the time, and carries out what it decides.
 type driver struct {
 	ctx        context.Context // Ends when the client is closed.
-	addresses  []string
-	began      time.Time // The router's times count from here.
+	began      time.Time       // The router's times count from here.
 	woken      chan struct{}
 	history    history
 	quicWished []chan struct{}
 
 	mu        sync.Mutex
 	router    *routing.Router
+	addresses []string
+	roster    roster
 	view      view
 	troubles  []string    // Why each address has no connection.
 	position  uint64      // The highest in any pulse.
@@ -148,6 +149,7 @@ func (d *driver) handleConnected(replica int, c *connection, roundTrip time.Dura
 		d.view.cluster = pulse.Cluster
 		d.note(pulse)
 		d.show(replica, c)
+		d.noteMembers(c.members)
 		d.router.HandleConnected(now, replica, roundTrip, pulse)
 	})
 	return err
@@ -157,6 +159,7 @@ func (d *driver) handleResponse(replica int, response *pb.PipelineResponse) {
 	d.input(func(now time.Duration) {
 		if d.view.connections[replica] != nil {
 			d.note(response.Pulse)
+			d.noteMembers(response.Members)
 			d.router.HandleResponse(now, replica, response)
 		}
 	})

@@ -41,8 +41,9 @@ type connection struct {
 	credentials *credentials.TransportCredentials
 	hangUp      context.CancelCauseFunc
 	woken       chan struct{}
-	peer        string      // The address that the name led to.
-	isServing   atomic.Bool // By its latest pulse.
+	peer        string              // The address that the name led to.
+	members     *pb.MemberAddresses // Of its first response.
+	isServing   atomic.Bool         // By its latest pulse.
 
 	mu    sync.Mutex
 	queue []*pb.PipelineRequest // Bounded by the router, which hangs up on a replica that confirms nothing.
@@ -69,7 +70,7 @@ func (l *link) run(ctx context.Context) {
 
 // connect keeps a new connection for as long as use runs.
 func (l *link) connect(ctx context.Context, use func(context.Context, *connection) error) error {
-	socket, err := dial(ctx, l.driver.addresses[l.replica])
+	socket, err := dial(ctx, l.driver.address(l.replica))
 	if err != nil {
 		return err
 	}
@@ -80,7 +81,7 @@ func (l *link) connect(ctx context.Context, use func(context.Context, *connectio
 func (l *link) serve(ctx context.Context, socket net.Conn, use func(context.Context, *connection) error) error {
 	defer socket.Close()
 	current := l.security.Load()
-	channel, err := channelOver(socket, l.driver.addresses[l.replica], *current)
+	channel, err := channelOver(socket, l.driver.address(l.replica), *current)
 	if err != nil {
 		return err
 	}
@@ -108,6 +109,7 @@ func (l *link) open(ctx context.Context, c *connection) (grpc.ClientStream, *pb.
 	if first.Pulse == nil {
 		return nil, nil, 0, errors.New("it sent no pulse")
 	}
+	c.members = first.Members
 	return pipeline, first.Pulse, time.Since(began), nil
 }
 

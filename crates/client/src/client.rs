@@ -29,6 +29,8 @@ pub struct Client {
 
 pub(crate) struct Shared {
     pub config: Config,
+    /// With the addresses and credentials that are in use now.
+    pub current: Mutex<Config>,
     pub driver: driver::Handle,
     pub seen: Seen,
     pub calls: AtomicU64,
@@ -58,11 +60,16 @@ impl Client {
             calls: AtomicU64::default(),
             room: Arc::new(Semaphore::new(OPEN_BYTES_MAX)),
             last_id: Mutex::default(),
+            current: Mutex::new(config.clone()),
             config,
         };
         let shared = Arc::new(shared);
         if let Some(credentials) = shared.config.credentials.clone() {
             tokio::spawn(crate::renewal::watch(Arc::downgrade(&shared), credentials));
+        }
+        // A follower's status names its sources by their places in its configuration.
+        if !is_follower {
+            tokio::spawn(crate::members::follow(Arc::downgrade(&shared), shared.driver.members.clone()));
         }
         Ok(Self { shared, pinned: None })
     }
@@ -207,8 +214,9 @@ impl Client {
 
     /// Our best account of why nothing is being answered.
     pub(crate) fn trouble(&self) -> String {
+        let addresses = self.shared.current.lock().addresses.clone();
         let view = self.shared.driver.view.borrow();
-        let links = self.shared.config.addresses.iter().zip(&view.links);
+        let links = addresses.iter().zip(&view.links);
         let down = links.filter_map(|(address, link)| match link {
             LinkState::Up { .. } => None,
             LinkState::Connecting => Some(format!("\n  {address}: no answer yet")),

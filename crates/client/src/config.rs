@@ -20,7 +20,7 @@ pub const DEV_ADDRESSES: &str = "127.0.0.1:7401,127.0.0.1:7402,127.0.0.1:7403,12
 #[derive(Clone)]
 pub struct Config {
     /// `host:port` of each replica or follower that the client may use. It finds the best by itself,
-    /// and never uses any other.
+    /// and uses no other, except that a member that is added takes the place of one of these that is removed.
     pub addresses: Vec<String>,
     /// How long a call is tried before the client gives up; `None` for ever. 20 s by default.
     /// A call that an overloaded cluster keeps refusing fails a few seconds sooner, known not to have happened.
@@ -83,16 +83,16 @@ impl Config {
         Ok(Self { credentials, ..Self::new(addresses.split(',')) })
     }
 
-    pub(crate) fn endpoints(&self) -> Result<Vec<(String, Endpoint)>, Error> {
+    pub(crate) fn endpoints(&self) -> Result<Vec<Endpoint>, Error> {
         if self.addresses.is_empty() {
             return Err(Error::Invalid("give the address of at least one replica".into()));
         }
         // People write lists as "a, b, c".
         let addresses = self.addresses.iter().map(|address| address.trim());
-        addresses.map(|address| Ok((address.into(), self.endpoint(address)?))).collect()
+        addresses.map(|address| self.endpoint(address)).collect()
     }
 
-    fn endpoint(&self, address: &str) -> Result<Endpoint, Error> {
+    pub(crate) fn endpoint(&self, address: &str) -> Result<Endpoint, Error> {
         let scheme = if self.credentials.is_some() { "https" } else { "http" };
         let endpoint = Endpoint::from_shared(format!("{scheme}://{address}"))
             .ok()

@@ -27,6 +27,7 @@ mod granted;
 mod id;
 mod lease;
 mod lock;
+mod members;
 mod moment;
 mod net;
 mod read;

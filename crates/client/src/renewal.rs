@@ -8,10 +8,12 @@ use crate::{Config, Credentials, Error, client::Shared, limits::CREDENTIALS_INTE
 
 /// Each connection lasts until one with the new credentials has been opened.
 pub(crate) fn renew(shared: &Shared, credentials: Credentials) -> Result<(), Error> {
-    let renewed = Config { credentials: Some(credentials), ..shared.config.clone() }.endpoints()?;
-    for (link, (_, endpoint)) in shared.driver.endpoints.iter().zip(renewed) {
+    let mut current = shared.current.lock();
+    let renewed = Config { credentials: Some(credentials), ..current.clone() };
+    for (link, endpoint) in shared.driver.endpoints.iter().zip(renewed.endpoints()?) {
         link.send_replace(endpoint);
     }
+    *current = renewed;
     Ok(())
 }
 

@@ -54,7 +54,7 @@ impl Log for Scripted {
                 only_forwards: false,
                 behind_at: None,
             };
-            Ok(PipelineResponse { answers: answers.collect(), pulse: Some(pulse), mark: None })
+            Ok(PipelineResponse { answers: answers.collect(), pulse: Some(pulse), ..Default::default() })
         }))))
     }
 

@@ -264,7 +264,9 @@ type PipelineResponse struct {
 	// Always present.
 	Pulse *Pulse `protobuf:"bytes,2,opt,name=pulse,proto3" json:"pulse,omitempty"`
 	// Of the highest position that the answers show, or of the last that the replica has if that is lower.
-	Mark          *Mark `protobuf:"bytes,3,opt,name=mark,proto3" json:"mark,omitempty"`
+	Mark *Mark `protobuf:"bytes,3,opt,name=mark,proto3" json:"mark,omitempty"`
+	// From a replica, not a follower: in the first response, and in the next after each change of the members.
+	Members       *MemberAddresses `protobuf:"bytes,4,opt,name=members,proto3" json:"members,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -320,6 +322,67 @@ func (x *PipelineResponse) GetMark() *Mark {
 	return nil
 }
 
+func (x *PipelineResponse) GetMembers() *MemberAddresses {
+	if x != nil {
+		return x.Members
+	}
+	return nil
+}
+
+type MemberAddresses struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Grows with each change.
+	Version uint64 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	// Where clients reach each member, as host:port.
+	Addresses     []string `protobuf:"bytes,2,rep,name=addresses,proto3" json:"addresses,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MemberAddresses) Reset() {
+	*x = MemberAddresses{}
+	mi := &file_quorumline_v1_log_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MemberAddresses) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MemberAddresses) ProtoMessage() {}
+
+func (x *MemberAddresses) ProtoReflect() protoreflect.Message {
+	mi := &file_quorumline_v1_log_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MemberAddresses.ProtoReflect.Descriptor instead.
+func (*MemberAddresses) Descriptor() ([]byte, []int) {
+	return file_quorumline_v1_log_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *MemberAddresses) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *MemberAddresses) GetAddresses() []string {
+	if x != nil {
+		return x.Addresses
+	}
+	return nil
+}
+
 type Answer struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Tag   uint64                 `protobuf:"varint,1,opt,name=tag,proto3" json:"tag,omitempty"`
@@ -339,7 +402,7 @@ type Answer struct {
 
 func (x *Answer) Reset() {
 	*x = Answer{}
-	mi := &file_quorumline_v1_log_proto_msgTypes[3]
+	mi := &file_quorumline_v1_log_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -351,7 +414,7 @@ func (x *Answer) String() string {
 func (*Answer) ProtoMessage() {}
 
 func (x *Answer) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumline_v1_log_proto_msgTypes[3]
+	mi := &file_quorumline_v1_log_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -364,7 +427,7 @@ func (x *Answer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Answer.ProtoReflect.Descriptor instead.
 func (*Answer) Descriptor() ([]byte, []int) {
-	return file_quorumline_v1_log_proto_rawDescGZIP(), []int{3}
+	return file_quorumline_v1_log_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Answer) GetTag() uint64 {
@@ -520,7 +583,7 @@ type Pulse struct {
 
 func (x *Pulse) Reset() {
 	*x = Pulse{}
-	mi := &file_quorumline_v1_log_proto_msgTypes[4]
+	mi := &file_quorumline_v1_log_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -532,7 +595,7 @@ func (x *Pulse) String() string {
 func (*Pulse) ProtoMessage() {}
 
 func (x *Pulse) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumline_v1_log_proto_msgTypes[4]
+	mi := &file_quorumline_v1_log_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -545,7 +608,7 @@ func (x *Pulse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pulse.ProtoReflect.Descriptor instead.
 func (*Pulse) Descriptor() ([]byte, []int) {
-	return file_quorumline_v1_log_proto_rawDescGZIP(), []int{4}
+	return file_quorumline_v1_log_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Pulse) GetCluster() uint64 {
@@ -622,11 +685,15 @@ const file_quorumline_v1_log_proto_rawDesc = "" +
 	"\x05query\x18\a \x01(\v2\x1b.quorumline.v1.QueryRequestH\x00R\x05query\x126\n" +
 	"\x06leases\x18\b \x01(\v2\x1c.quorumline.v1.LeasesRequestH\x00R\x06leases\x12\x18\n" +
 	"\abacklog\x18\x06 \x01(\bR\abacklogB\t\n" +
-	"\arequest\"\x98\x01\n" +
+	"\arequest\"\xd2\x01\n" +
 	"\x10PipelineResponse\x12/\n" +
 	"\aanswers\x18\x01 \x03(\v2\x15.quorumline.v1.AnswerR\aanswers\x12*\n" +
 	"\x05pulse\x18\x02 \x01(\v2\x14.quorumline.v1.PulseR\x05pulse\x12'\n" +
-	"\x04mark\x18\x03 \x01(\v2\x13.quorumline.v1.MarkR\x04mark\"\x92\x03\n" +
+	"\x04mark\x18\x03 \x01(\v2\x13.quorumline.v1.MarkR\x04mark\x128\n" +
+	"\amembers\x18\x04 \x01(\v2\x1e.quorumline.v1.MemberAddressesR\amembers\"I\n" +
+	"\x0fMemberAddresses\x12\x18\n" +
+	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1c\n" +
+	"\taddresses\x18\x02 \x03(\tR\taddresses\"\x92\x03\n" +
 	"\x06Answer\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x127\n" +
 	"\x06append\x18\x02 \x01(\v2\x1d.quorumline.v1.AppendResponseH\x00R\x06append\x12.\n" +
@@ -674,73 +741,75 @@ func file_quorumline_v1_log_proto_rawDescGZIP() []byte {
 	return file_quorumline_v1_log_proto_rawDescData
 }
 
-var file_quorumline_v1_log_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_quorumline_v1_log_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_quorumline_v1_log_proto_goTypes = []any{
 	(*PipelineRequest)(nil),       // 0: quorumline.v1.PipelineRequest
 	(*Call)(nil),                  // 1: quorumline.v1.Call
 	(*PipelineResponse)(nil),      // 2: quorumline.v1.PipelineResponse
-	(*Answer)(nil),                // 3: quorumline.v1.Answer
-	(*Pulse)(nil),                 // 4: quorumline.v1.Pulse
-	(*Mark)(nil),                  // 5: quorumline.v1.Mark
-	(*AppendRequest)(nil),         // 6: quorumline.v1.AppendRequest
-	(*GetRequest)(nil),            // 7: quorumline.v1.GetRequest
-	(*ReadRequest)(nil),           // 8: quorumline.v1.ReadRequest
-	(*ListRequest)(nil),           // 9: quorumline.v1.ListRequest
-	(*QueryRequest)(nil),          // 10: quorumline.v1.QueryRequest
-	(*LeasesRequest)(nil),         // 11: quorumline.v1.LeasesRequest
-	(*AppendResponse)(nil),        // 12: quorumline.v1.AppendResponse
-	(*GetResponse)(nil),           // 13: quorumline.v1.GetResponse
-	(*ReadResponse)(nil),          // 14: quorumline.v1.ReadResponse
-	(*ListResponse)(nil),          // 15: quorumline.v1.ListResponse
-	(*QueryResponse)(nil),         // 16: quorumline.v1.QueryResponse
-	(*LeasesResponse)(nil),        // 17: quorumline.v1.LeasesResponse
-	(*Error)(nil),                 // 18: quorumline.v1.Error
-	(*SubscribeRequest)(nil),      // 19: quorumline.v1.SubscribeRequest
-	(*SubscribePacedRequest)(nil), // 20: quorumline.v1.SubscribePacedRequest
-	(*SubscribeResponse)(nil),     // 21: quorumline.v1.SubscribeResponse
+	(*MemberAddresses)(nil),       // 3: quorumline.v1.MemberAddresses
+	(*Answer)(nil),                // 4: quorumline.v1.Answer
+	(*Pulse)(nil),                 // 5: quorumline.v1.Pulse
+	(*Mark)(nil),                  // 6: quorumline.v1.Mark
+	(*AppendRequest)(nil),         // 7: quorumline.v1.AppendRequest
+	(*GetRequest)(nil),            // 8: quorumline.v1.GetRequest
+	(*ReadRequest)(nil),           // 9: quorumline.v1.ReadRequest
+	(*ListRequest)(nil),           // 10: quorumline.v1.ListRequest
+	(*QueryRequest)(nil),          // 11: quorumline.v1.QueryRequest
+	(*LeasesRequest)(nil),         // 12: quorumline.v1.LeasesRequest
+	(*AppendResponse)(nil),        // 13: quorumline.v1.AppendResponse
+	(*GetResponse)(nil),           // 14: quorumline.v1.GetResponse
+	(*ReadResponse)(nil),          // 15: quorumline.v1.ReadResponse
+	(*ListResponse)(nil),          // 16: quorumline.v1.ListResponse
+	(*QueryResponse)(nil),         // 17: quorumline.v1.QueryResponse
+	(*LeasesResponse)(nil),        // 18: quorumline.v1.LeasesResponse
+	(*Error)(nil),                 // 19: quorumline.v1.Error
+	(*SubscribeRequest)(nil),      // 20: quorumline.v1.SubscribeRequest
+	(*SubscribePacedRequest)(nil), // 21: quorumline.v1.SubscribePacedRequest
+	(*SubscribeResponse)(nil),     // 22: quorumline.v1.SubscribeResponse
 }
 var file_quorumline_v1_log_proto_depIdxs = []int32{
 	1,  // 0: quorumline.v1.PipelineRequest.calls:type_name -> quorumline.v1.Call
-	5,  // 1: quorumline.v1.PipelineRequest.mark:type_name -> quorumline.v1.Mark
-	6,  // 2: quorumline.v1.Call.append:type_name -> quorumline.v1.AppendRequest
-	7,  // 3: quorumline.v1.Call.get:type_name -> quorumline.v1.GetRequest
-	8,  // 4: quorumline.v1.Call.read:type_name -> quorumline.v1.ReadRequest
-	9,  // 5: quorumline.v1.Call.list:type_name -> quorumline.v1.ListRequest
-	10, // 6: quorumline.v1.Call.query:type_name -> quorumline.v1.QueryRequest
-	11, // 7: quorumline.v1.Call.leases:type_name -> quorumline.v1.LeasesRequest
-	3,  // 8: quorumline.v1.PipelineResponse.answers:type_name -> quorumline.v1.Answer
-	4,  // 9: quorumline.v1.PipelineResponse.pulse:type_name -> quorumline.v1.Pulse
-	5,  // 10: quorumline.v1.PipelineResponse.mark:type_name -> quorumline.v1.Mark
-	12, // 11: quorumline.v1.Answer.append:type_name -> quorumline.v1.AppendResponse
-	13, // 12: quorumline.v1.Answer.get:type_name -> quorumline.v1.GetResponse
-	14, // 13: quorumline.v1.Answer.read:type_name -> quorumline.v1.ReadResponse
-	15, // 14: quorumline.v1.Answer.list:type_name -> quorumline.v1.ListResponse
-	16, // 15: quorumline.v1.Answer.query:type_name -> quorumline.v1.QueryResponse
-	17, // 16: quorumline.v1.Answer.leases:type_name -> quorumline.v1.LeasesResponse
-	18, // 17: quorumline.v1.Answer.error:type_name -> quorumline.v1.Error
-	6,  // 18: quorumline.v1.Log.Append:input_type -> quorumline.v1.AppendRequest
-	7,  // 19: quorumline.v1.Log.Get:input_type -> quorumline.v1.GetRequest
-	8,  // 20: quorumline.v1.Log.Read:input_type -> quorumline.v1.ReadRequest
-	9,  // 21: quorumline.v1.Log.List:input_type -> quorumline.v1.ListRequest
-	10, // 22: quorumline.v1.Log.Query:input_type -> quorumline.v1.QueryRequest
-	11, // 23: quorumline.v1.Log.Leases:input_type -> quorumline.v1.LeasesRequest
-	19, // 24: quorumline.v1.Log.Subscribe:input_type -> quorumline.v1.SubscribeRequest
-	20, // 25: quorumline.v1.Log.SubscribePaced:input_type -> quorumline.v1.SubscribePacedRequest
-	0,  // 26: quorumline.v1.Log.Pipeline:input_type -> quorumline.v1.PipelineRequest
-	12, // 27: quorumline.v1.Log.Append:output_type -> quorumline.v1.AppendResponse
-	13, // 28: quorumline.v1.Log.Get:output_type -> quorumline.v1.GetResponse
-	14, // 29: quorumline.v1.Log.Read:output_type -> quorumline.v1.ReadResponse
-	15, // 30: quorumline.v1.Log.List:output_type -> quorumline.v1.ListResponse
-	16, // 31: quorumline.v1.Log.Query:output_type -> quorumline.v1.QueryResponse
-	17, // 32: quorumline.v1.Log.Leases:output_type -> quorumline.v1.LeasesResponse
-	21, // 33: quorumline.v1.Log.Subscribe:output_type -> quorumline.v1.SubscribeResponse
-	21, // 34: quorumline.v1.Log.SubscribePaced:output_type -> quorumline.v1.SubscribeResponse
-	2,  // 35: quorumline.v1.Log.Pipeline:output_type -> quorumline.v1.PipelineResponse
-	27, // [27:36] is the sub-list for method output_type
-	18, // [18:27] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	6,  // 1: quorumline.v1.PipelineRequest.mark:type_name -> quorumline.v1.Mark
+	7,  // 2: quorumline.v1.Call.append:type_name -> quorumline.v1.AppendRequest
+	8,  // 3: quorumline.v1.Call.get:type_name -> quorumline.v1.GetRequest
+	9,  // 4: quorumline.v1.Call.read:type_name -> quorumline.v1.ReadRequest
+	10, // 5: quorumline.v1.Call.list:type_name -> quorumline.v1.ListRequest
+	11, // 6: quorumline.v1.Call.query:type_name -> quorumline.v1.QueryRequest
+	12, // 7: quorumline.v1.Call.leases:type_name -> quorumline.v1.LeasesRequest
+	4,  // 8: quorumline.v1.PipelineResponse.answers:type_name -> quorumline.v1.Answer
+	5,  // 9: quorumline.v1.PipelineResponse.pulse:type_name -> quorumline.v1.Pulse
+	6,  // 10: quorumline.v1.PipelineResponse.mark:type_name -> quorumline.v1.Mark
+	3,  // 11: quorumline.v1.PipelineResponse.members:type_name -> quorumline.v1.MemberAddresses
+	13, // 12: quorumline.v1.Answer.append:type_name -> quorumline.v1.AppendResponse
+	14, // 13: quorumline.v1.Answer.get:type_name -> quorumline.v1.GetResponse
+	15, // 14: quorumline.v1.Answer.read:type_name -> quorumline.v1.ReadResponse
+	16, // 15: quorumline.v1.Answer.list:type_name -> quorumline.v1.ListResponse
+	17, // 16: quorumline.v1.Answer.query:type_name -> quorumline.v1.QueryResponse
+	18, // 17: quorumline.v1.Answer.leases:type_name -> quorumline.v1.LeasesResponse
+	19, // 18: quorumline.v1.Answer.error:type_name -> quorumline.v1.Error
+	7,  // 19: quorumline.v1.Log.Append:input_type -> quorumline.v1.AppendRequest
+	8,  // 20: quorumline.v1.Log.Get:input_type -> quorumline.v1.GetRequest
+	9,  // 21: quorumline.v1.Log.Read:input_type -> quorumline.v1.ReadRequest
+	10, // 22: quorumline.v1.Log.List:input_type -> quorumline.v1.ListRequest
+	11, // 23: quorumline.v1.Log.Query:input_type -> quorumline.v1.QueryRequest
+	12, // 24: quorumline.v1.Log.Leases:input_type -> quorumline.v1.LeasesRequest
+	20, // 25: quorumline.v1.Log.Subscribe:input_type -> quorumline.v1.SubscribeRequest
+	21, // 26: quorumline.v1.Log.SubscribePaced:input_type -> quorumline.v1.SubscribePacedRequest
+	0,  // 27: quorumline.v1.Log.Pipeline:input_type -> quorumline.v1.PipelineRequest
+	13, // 28: quorumline.v1.Log.Append:output_type -> quorumline.v1.AppendResponse
+	14, // 29: quorumline.v1.Log.Get:output_type -> quorumline.v1.GetResponse
+	15, // 30: quorumline.v1.Log.Read:output_type -> quorumline.v1.ReadResponse
+	16, // 31: quorumline.v1.Log.List:output_type -> quorumline.v1.ListResponse
+	17, // 32: quorumline.v1.Log.Query:output_type -> quorumline.v1.QueryResponse
+	18, // 33: quorumline.v1.Log.Leases:output_type -> quorumline.v1.LeasesResponse
+	22, // 34: quorumline.v1.Log.Subscribe:output_type -> quorumline.v1.SubscribeResponse
+	22, // 35: quorumline.v1.Log.SubscribePaced:output_type -> quorumline.v1.SubscribeResponse
+	2,  // 36: quorumline.v1.Log.Pipeline:output_type -> quorumline.v1.PipelineResponse
+	28, // [28:37] is the sub-list for method output_type
+	19, // [19:28] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_quorumline_v1_log_proto_init() }
@@ -761,7 +830,7 @@ func file_quorumline_v1_log_proto_init() {
 		(*Call_Query)(nil),
 		(*Call_Leases)(nil),
 	}
-	file_quorumline_v1_log_proto_msgTypes[3].OneofWrappers = []any{
+	file_quorumline_v1_log_proto_msgTypes[4].OneofWrappers = []any{
 		(*Answer_Append)(nil),
 		(*Answer_Get)(nil),
 		(*Answer_Read)(nil),
@@ -770,14 +839,14 @@ func file_quorumline_v1_log_proto_init() {
 		(*Answer_Leases)(nil),
 		(*Answer_Error)(nil),
 	}
-	file_quorumline_v1_log_proto_msgTypes[4].OneofWrappers = []any{}
+	file_quorumline_v1_log_proto_msgTypes[5].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_quorumline_v1_log_proto_rawDesc), len(file_quorumline_v1_log_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   5,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -2,7 +2,6 @@
 
 import asyncio
 import os
-import re
 from collections.abc import Iterable
 from contextlib import suppress
 from dataclasses import replace
@@ -16,6 +15,7 @@ from ._credentials import Credentials
 from ._driver import Driver
 from ._granted import GrantedLeases
 from ._lock import Claim, Lock, acquisition, force_release
+from ._members import is_host_and_port
 from ._observer import Leader, Observer, leader_in
 from ._ops import Keys, keys_message
 from ._subscription import Subscription
@@ -36,12 +36,6 @@ from .v1.append_pb2 import AppendRequest
 from .v1.log_pb2 import Call
 
 DEV_ADDRESSES = ",".join(f"127.0.0.1:{port}" for port in range(7401, 7408))
-
-
-def _is_host_and_port(address: str) -> bool:
-    """A malformed address would otherwise pass for a replica that is down, until it is needed."""
-    parts = re.fullmatch(r"(?:[\w.-]+|\[[\w:.%-]+\]):(\d{1,5})", address, re.ASCII)
-    return parts is not None and 0 < int(parts[1]) < 2**16
 
 
 def environment() -> tuple[list[str], Credentials | None]:
@@ -77,7 +71,7 @@ class Client(GrantedLeases):
     ) -> None:
         # People write lists as "a, b, c".
         addresses, session = [address.strip() for address in addresses], session or Session()
-        if not addresses or not all(map(_is_host_and_port, addresses)):
+        if not addresses or not all(map(is_host_and_port, addresses)):
             raise errors.Invalid(
                 f"give a list of one or more addresses of the form host:port, not {addresses}"
             )

@@ -13,6 +13,7 @@ import grpc
 from . import _limits as limits
 from ._credentials import Credentials, Security
 from ._history import MARK_HEADER, OTHER_HISTORY, History
+from ._members import Roster
 from ._quic import Tunnel
 from ._routing import Router
 from ._values import Session
@@ -85,6 +86,7 @@ class Driver:
         self.fresh_position: asyncio.Future[int] | None = None
 
         self._addresses = addresses
+        self._roster = Roster()
         self._security = Security(credentials)
         self._troubles = ["no answer yet"] * len(addresses)
         self._timer: asyncio.TimerHandle | None = None
@@ -215,10 +217,10 @@ class Driver:
             async with asyncio.timeout(patience) as limit:
                 fresh = self._loop.create_task(self._try_afresh(replica, patience, limit))
                 try:
-                    pulse = (await anext(responses, PipelineResponse())).pulse
+                    first = await anext(responses, PipelineResponse())
                 finally:
                     fresh.cancel()
-            if not pulse.cluster:
+            if not (pulse := first.pulse).cluster:
                 return "it sent no pulse"
             if self.cluster not in (0, pulse.cluster):
                 return f"it belongs to cluster {pulse.cluster:016x}, and this session to {self.cluster:016x}"
@@ -227,12 +229,14 @@ class Driver:
             self._show(replica, connection)
             now = self.router_time()
             self.router.handle_connected(now, replica, now - began, pulse)
+            self._note_members(first)
             async for response in responses:
                 if not self.history.admits(response.mark):
                     return OTHER_HISTORY
                 connection.is_serving = response.pulse.serving
                 self._note(response.pulse)
                 self.router.handle_response(self.router_time(), replica, response)
+                self._note_members(response)
             return "it closed the connection"
         except grpc.aio.AioRpcError as error:
             return str(error.details())
@@ -336,6 +340,12 @@ class Driver:
             self.served = True
             self._announce()
         self.wake()
+
+    def _note_members(self, response: PipelineResponse) -> None:
+        if response.HasField("members"):
+            for replica in self._roster.update(self._addresses, response.members):
+                if self.connections[replica]:
+                    self._listeners[replica].cancel()
 
     def _show(self, replica: int, connection: Connection | None) -> None:
         self.connections[replica], self.quics[replica] = connection, None

@@ -10,7 +10,7 @@ use std::{
 };
 
 use parking_lot::Mutex;
-use quorumline_api::{PipelineRequest, PipelineResponse, Pulse, answer::Response};
+use quorumline_api::{MemberAddresses, PipelineRequest, PipelineResponse, Pulse, answer::Response};
 use tokio::{
     sync::{OwnedSemaphorePermit, mpsc, oneshot, watch},
     task::JoinSet,
@@ -116,6 +116,8 @@ pub struct Handle {
     pub position: Arc<AtomicU64>,
     pub source: Arc<Mutex<Option<Source>>>,
     pub history: History,
+    /// The latest that any replica has sent.
+    pub members: watch::Receiver<MemberAddresses>,
     /// How each link connects.
     pub endpoints: Vec<watch::Sender<Endpoint>>,
     /// Until when each link keeps a connection over QUIC.
@@ -139,13 +141,14 @@ struct Driver {
     generation: u64,
     replies: HashMap<CallId, Reply>,
     view: watch::Sender<View>,
+    members: watch::Sender<MemberAddresses>,
     position: Arc<AtomicU64>,
     source: Arc<Mutex<Option<Source>>>,
     history: History,
     began: Instant,
 }
 
-pub fn spawn(endpoints: Vec<(String, Endpoint)>, session: Session, is_follower: bool) -> Handle {
+pub fn spawn(endpoints: Vec<Endpoint>, session: Session, is_follower: bool) -> Handle {
     let Session { cluster, mark, .. } = session;
     let history = if is_follower { History::UNCHECKED } else { History::after(mark) };
     let (inputs, inbox) = mpsc::channel(INPUTS_MAX);
@@ -160,24 +163,24 @@ pub fn spawn(endpoints: Vec<(String, Endpoint)>, session: Session, is_follower: 
         generation: 0,
         replies: HashMap::new(),
         view: watch::Sender::new(View { cluster, links, prospects, ..View::default() }),
+        members: watch::Sender::default(),
         position: Arc::default(),
         source: Arc::default(),
         history: history.clone(),
         began: Instant::now(),
     };
     let (view, position, began) = (driver.view.subscribe(), driver.position.clone(), driver.began);
-    let source = driver.source.clone();
+    let (source, members) = (driver.source.clone(), driver.members.subscribe());
     let mut tasks = JoinSet::new();
     tasks.spawn(driver.run(inbox));
     let mut senders = Vec::new();
-    for (replica, (address, endpoint)) in endpoints.into_iter().enumerate() {
+    for (replica, endpoint) in endpoints.into_iter().enumerate() {
         let (sender, endpoint) = watch::channel(endpoint);
         senders.push(sender);
         let quic_until = quic_until[replica].subscribe();
         tasks.spawn(
             Link {
                 replica,
-                address,
                 endpoint,
                 quic_until,
                 history: history.clone(),
@@ -187,7 +190,18 @@ pub fn spawn(endpoints: Vec<(String, Endpoint)>, session: Session, is_follower: 
             .run(),
         );
     }
-    Handle { inputs, view, position, source, history, endpoints: senders, quic_until, began, _tasks: tasks }
+    Handle {
+        inputs,
+        view,
+        position,
+        source,
+        history,
+        members,
+        endpoints: senders,
+        quic_until,
+        began,
+        _tasks: tasks,
+    }
 }
 
 impl Driver {
@@ -262,6 +276,7 @@ impl Driver {
                 self.generation += 1;
                 self.view.send_modify(|view| view.cluster = theirs);
                 self.note(&connection.pulse);
+                self.note_members(connection.members.as_ref());
                 self.router.handle_connected(now, replica, connection.round_trip, &connection.pulse);
                 self.router.handle_checked(now, replica, false);
                 let channel = connection.channel.clone();
@@ -279,6 +294,7 @@ impl Driver {
             Input::Response { replica, response } => {
                 if self.connections[replica].is_some() {
                     self.note(&response.pulse.unwrap_or_default());
+                    self.note_members(response.members.as_ref());
                     self.note_outcomes(replica, &response);
                     self.router.handle_response(now, replica, response);
                 }
@@ -296,6 +312,12 @@ impl Driver {
         self.position.fetch_max(pulse.position, Relaxed);
         if (pulse.serving || pulse.only_forwards) && !self.view.borrow().served {
             self.view.send_modify(|view| view.served = true);
+        }
+    }
+
+    fn note_members(&self, members: Option<&MemberAddresses>) {
+        if let Some(members) = members.filter(|members| members.version > self.members.borrow().version) {
+            self.members.send_replace(members.clone());
         }
     }
 

@@ -14,7 +14,8 @@ use hyper_util::rt::TokioIo;
 use parking_lot::Mutex;
 use prost::Message;
 use quorumline_api::{
-    Mark, PipelineRequest, PipelineResponse, Pulse, limits::MESSAGE_BYTES_MAX, log_client::LogClient,
+    Mark, MemberAddresses, PipelineRequest, PipelineResponse, Pulse, limits::MESSAGE_BYTES_MAX,
+    log_client::LogClient,
 };
 use quorumline_transport::QuicStream;
 use rand::seq::SliceRandom;
@@ -51,12 +52,12 @@ pub struct Connection {
     pub channel: Channel,
     pub round_trip: Duration,
     pub pulse: Pulse,
+    pub members: Option<MemberAddresses>,
     _held: mpsc::Receiver<()>,
 }
 
 pub struct Link {
     pub replica: usize,
-    pub address: String,
     pub endpoint: watch::Receiver<Endpoint>,
     /// Until when a connection over QUIC is wanted. `None` is for ever.
     pub quic_until: watch::Receiver<Option<Instant>>,
@@ -66,14 +67,22 @@ pub struct Link {
     pub driver: mpsc::Sender<Input>,
 }
 
+fn address_of(endpoint: &Endpoint) -> &str {
+    endpoint.uri().authority().map_or("", |authority| authority.as_str())
+}
+
 impl Link {
+    fn address(&self) -> String {
+        address_of(&self.endpoint.borrow()).into()
+    }
+
     pub async fn run(self) {
         let (mut failures, mut patience) = (0, CONNECTION_PATIENCE);
         loop {
             let began = Instant::now();
             if let Err(error) = self.connect_and_listen(&mut patience).await {
                 let reason = root_cause(&*error);
-                tracing::debug!(address = self.address, reason, "no connection");
+                tracing::debug!(address = self.address(), reason, "no connection");
                 let _ = self.driver.send(Input::Disconnected { replica: self.replica, reason }).await;
             }
             failures = if began.elapsed() > CONNECTION_PATIENCE { 0 } else { failures + 1 };
@@ -94,7 +103,7 @@ impl Link {
                 error = self.listen(responses, &is_serving) => return Err(error),
                 never = quic => match never {},
                 () = held.closed() => return Ok(()),
-                Some(renewed) = self.renew(&mut endpoints, patience) => (renewed, "it has new credentials"),
+                Some(renewed) = self.renew(&mut endpoints, patience) => (renewed, "it has new credentials, or a new address"),
                 other = self.find_serving(cluster, &is_serving) => (other, "another replica serves at this address"),
             };
             opened = next;
@@ -115,7 +124,7 @@ impl Link {
                 continue;
             }
             let endpoint = self.endpoint.borrow().clone();
-            let attempt = async { self.open_tcp(endpoint, dial(&self.address).await?).await };
+            let attempt = async { self.open_tcp(endpoint.clone(), dial(address_of(&endpoint)).await?).await };
             if let Ok(Ok(opened)) = timeout(CONNECTION_PATIENCE, attempt).await {
                 let ((Connection { pulse, .. }, ..), _) = &opened;
                 if pulse.serving && pulse.cluster == cluster && is_stranded() {
@@ -126,7 +135,7 @@ impl Link {
         }
     }
 
-    /// Waits for new credentials, and then until the replica accepts them.
+    /// Waits for new credentials or a new address, and then until the replica accepts them.
     async fn renew(
         &self,
         endpoints: &mut watch::Receiver<Endpoint>,
@@ -138,7 +147,11 @@ impl Link {
                 Ok(opened) => return Some(opened),
                 Err(error) => {
                     let reason = root_cause(&*error);
-                    tracing::warn!(address = self.address, reason, "cannot connect with the new credentials");
+                    tracing::warn!(
+                        address = self.address(),
+                        reason,
+                        "cannot connect with the new credentials or address"
+                    );
                 }
             }
             sleep(REDIAL).await;
@@ -150,8 +163,8 @@ impl Link {
         endpoints: &mut watch::Receiver<Endpoint>,
         patience: &mut Duration,
     ) -> Result<(Opened, SocketAddr), AnyError> {
-        let socket = dial(&self.address).await?;
         let endpoint = endpoints.borrow_and_update().clone();
+        let socket = dial(address_of(&endpoint)).await?;
         let opened = tokio::select! {
             opened = timeout(*patience, self.open_tcp(endpoint.clone(), socket)) => opened,
             opened = self.open_afresh(endpoint), if *patience > CONNECTION_PATIENCE => Ok(Ok(opened)),
@@ -170,7 +183,7 @@ impl Link {
         loop {
             sleep_until(next_at).await;
             next_at = Instant::now() + CONNECTION_PATIENCE;
-            let attempt = async { self.open_tcp(endpoint.clone(), dial(&self.address).await?).await };
+            let attempt = async { self.open_tcp(endpoint.clone(), dial(address_of(&endpoint)).await?).await };
             if let Ok(Ok(opened)) = timeout_at(next_at, attempt).await {
                 return opened;
             }
@@ -225,11 +238,11 @@ impl Link {
                     self.report_quic(None).await;
                 }
                 Ok(_) => {
-                    tracing::warn!(address = self.address, "another cluster answers UDP at this address")
+                    tracing::warn!(address = self.address(), "another cluster answers UDP at this address")
                 }
                 Err(error) => {
                     tracing::debug!(
-                        address = self.address,
+                        address = self.address(),
                         reason = root_cause(&*error),
                         "no connection over QUIC"
                     );
@@ -254,9 +267,14 @@ impl Link {
             request.metadata_mut().insert_bin(Mark::HEADER, MetadataValue::from_bytes(&mark.encode_to_vec()));
         }
         let mut responses = log(channel.clone()).pipeline(request).await?.into_inner();
-        let pulse = responses.message().await?.and_then(|first| first.pulse).ok_or("it sent no pulse")?;
+        let PipelineResponse { pulse, members, .. } = responses.message().await?.unwrap_or_default();
+        let pulse = pulse.ok_or("it sent no pulse")?;
         let (held, _held) = mpsc::channel(1);
-        Ok((Connection { messages, channel, round_trip: began.elapsed(), pulse, _held }, responses, held))
+        Ok((
+            Connection { messages, channel, round_trip: began.elapsed(), pulse, members, _held },
+            responses,
+            held,
+        ))
     }
 
     async fn listen(&self, mut responses: Streaming<PipelineResponse>, is_serving: &AtomicBool) -> AnyError {

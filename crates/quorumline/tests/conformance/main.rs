@@ -14,6 +14,7 @@ mod calm;
 mod faults;
 mod histories;
 mod locks;
+mod members;
 mod model;
 mod remote;
 mod renewals;
@@ -67,6 +68,7 @@ mod client {
         histories::a_copy_that_is_connected_already_is_refused_too,
         histories::a_copy_that_is_too_short_to_check_writes_nothing,
         histories::a_session_with_a_merged_epoch_is_at_home_only_in_its_series,
+        members::a_client_outlives_every_member_that_it_was_given,
         model::transactions_compare_branch_nest_and_read,
         model::ranges_take_any_bytes_and_see_the_past,
         model::a_compacted_revision_is_refused,

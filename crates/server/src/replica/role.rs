@@ -204,6 +204,14 @@ impl Role for ReplicaRole {
         self.engine.pulse()
     }
 
+    fn members_after(&self, version: u64) -> Option<quorumline_api::MemberAddresses> {
+        let members = &self.engine.status().members;
+        (members.version > version).then(|| quorumline_api::MemberAddresses {
+            version: members.version,
+            addresses: members.list.iter().map(|member| member.client_address.clone()).collect(),
+        })
+    }
+
     fn mark_ahead(&self, position: u64) -> BoxFuture<'_, Option<Mark>> {
         self.engine.peers_mark(position).map(Some).boxed()
     }

@@ -136,10 +136,18 @@ impl Pipelines {
         outbox.caller.spawn(outbox.closed.clone().run_until_cancelled_owned(receiving));
 
         let guard = outbox.closed.clone().drop_guard();
-        futures::stream::unfold((self.clone(), outbox, guard), async |(pipelines, outbox, guard)| {
-            let response = pipelines.next_response(&outbox).await?;
-            Some((response, (pipelines, outbox, guard)))
-        })
+        futures::stream::unfold(
+            (self.clone(), outbox, guard, 0),
+            async |(pipelines, outbox, guard, mut told)| {
+                let mut response = pipelines.next_response(&outbox).await?;
+                if let Ok(response) = &mut response
+                    && let Some(members) = pipelines.role.members_after(told)
+                {
+                    (told, response.members) = (members.version, Some(members));
+                }
+                Some((response, (pipelines, outbox, guard, told)))
+            },
+        )
     }
 
     async fn receive_calls(self: Arc<Self>, mut calls: Streaming<PipelineRequest>, outbox: Arc<Outbox>) {
@@ -317,6 +325,7 @@ impl Pipelines {
             answers,
             pulse: Some(self.pulse(received)),
             mark: mark_at(self.role.store(), shown)?,
+            members: None,
         })
     }
 

@@ -37,6 +37,11 @@ pub trait Role: Send + Sync {
     /// What pipelines tell their clients, so that those can choose where to send.
     fn pulse(&self) -> Pulse;
 
+    /// The members' addresses, if the role has peers and their version is later than this.
+    fn members_after(&self, _version: u64) -> Option<quorumline_api::MemberAddresses> {
+        None
+    }
+
     /// Whether it takes appends although it is not serving. Its pulse then has a recent position.
     fn only_forwards(&self) -> bool {
         false

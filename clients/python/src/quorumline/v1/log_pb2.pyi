@@ -42,14 +42,24 @@ class Call(_message.Message):
     def __init__(self, tag: _Optional[int] = ..., append: _Optional[_Union[_append_pb2.AppendRequest, _Mapping]] = ..., get: _Optional[_Union[_read_pb2.GetRequest, _Mapping]] = ..., read: _Optional[_Union[_read_pb2.ReadRequest, _Mapping]] = ..., list: _Optional[_Union[_read_pb2.ListRequest, _Mapping]] = ..., query: _Optional[_Union[_txn_pb2.QueryRequest, _Mapping]] = ..., leases: _Optional[_Union[_lease_pb2.LeasesRequest, _Mapping]] = ..., backlog: _Optional[bool] = ...) -> None: ...
 
 class PipelineResponse(_message.Message):
-    __slots__ = ("answers", "pulse", "mark")
+    __slots__ = ("answers", "pulse", "mark", "members")
     ANSWERS_FIELD_NUMBER: _ClassVar[int]
     PULSE_FIELD_NUMBER: _ClassVar[int]
     MARK_FIELD_NUMBER: _ClassVar[int]
+    MEMBERS_FIELD_NUMBER: _ClassVar[int]
     answers: _containers.RepeatedCompositeFieldContainer[Answer]
     pulse: Pulse
     mark: _read_pb2.Mark
-    def __init__(self, answers: _Optional[_Iterable[_Union[Answer, _Mapping]]] = ..., pulse: _Optional[_Union[Pulse, _Mapping]] = ..., mark: _Optional[_Union[_read_pb2.Mark, _Mapping]] = ...) -> None: ...
+    members: MemberAddresses
+    def __init__(self, answers: _Optional[_Iterable[_Union[Answer, _Mapping]]] = ..., pulse: _Optional[_Union[Pulse, _Mapping]] = ..., mark: _Optional[_Union[_read_pb2.Mark, _Mapping]] = ..., members: _Optional[_Union[MemberAddresses, _Mapping]] = ...) -> None: ...
+
+class MemberAddresses(_message.Message):
+    __slots__ = ("version", "addresses")
+    VERSION_FIELD_NUMBER: _ClassVar[int]
+    ADDRESSES_FIELD_NUMBER: _ClassVar[int]
+    version: int
+    addresses: _containers.RepeatedScalarFieldContainer[str]
+    def __init__(self, version: _Optional[int] = ..., addresses: _Optional[_Iterable[str]] = ...) -> None: ...
 
 class Answer(_message.Message):
     __slots__ = ("tag", "append", "get", "read", "list", "query", "leases", "error")

@@ -220,7 +220,8 @@ impl World {
             !replica.open.is_empty() && now >= replica.sent_at + PULSE_INTERVAL.as_millis() as u64;
         if probed || pulse_due || !answers.is_empty() {
             replica.sent_at = now;
-            let response = PipelineResponse { answers, pulse: Some(replica.pulse(position)), mark: None };
+            let response =
+                PipelineResponse { answers, pulse: Some(replica.pulse(position)), ..Default::default() };
             replica.outbound.push_back((now + replica.one_way_ms, response));
         }
     }

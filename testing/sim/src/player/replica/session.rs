@@ -105,7 +105,8 @@ impl Session {
             || (self.open_calls > 0 && env.now >= self.pulse_due);
         if is_due && has_room(env) {
             let pulse = Some(Pulse { received: self.received, ..pulse() });
-            let response = PipelineResponse { answers: mem::take(&mut self.answers), pulse, mark: None };
+            let response =
+                PipelineResponse { answers: mem::take(&mut self.answers), pulse, ..Default::default() };
             env.send(number, End::Server, Frame::Answers { response, timings: mem::take(&mut self.timings) });
             (self.wants_pulse, self.pulse_due) = (false, env.now + PULSE_INTERVAL);
         }
