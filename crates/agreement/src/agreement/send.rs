@@ -12,6 +12,8 @@ use crate::members::MemberId;
 use crate::message::{Holding, Message, Report, Status};
 
 const REPORT_INTERVAL: Duration = Duration::from_millis(100);
+/// The same, if work has ended since the last report.
+const SETTLED_REPORT_INTERVAL: Duration = Duration::from_millis(8);
 
 /// When our status and our report were last sent, and whether peers are waiting for the next.
 #[derive(Debug, Default)]
@@ -20,6 +22,8 @@ pub(super) struct Announcer {
     statuses: u64,
     status_at: Option<Duration>,
     report_at: Duration,
+    /// The last report's `synced_slot`.
+    reported_slot: u64,
 }
 
 impl Announcer {
@@ -63,7 +67,12 @@ impl Agreement {
 
     /// The messages for each peer. Our status comes last, so that it announces nothing that is still to come.
     pub fn take_messages(&mut self) -> Vec<(MemberId, Vec<Bytes>)> {
-        if self.announcer.take_report_turn(self.now, self.vote_counts.is_untold()) {
+        // The report that left with our last vote came too soon to show that the WAL has outlived that slot.
+        let has_settled = self.is_idle() && self.synced_slot() > self.announcer.reported_slot;
+        let is_urgent = self.vote_counts.is_untold()
+            || has_settled && self.now >= self.announcer.report_at + SETTLED_REPORT_INTERVAL;
+        if self.announcer.take_report_turn(self.now, is_urgent) {
+            self.announcer.reported_slot = self.synced_slot();
             self.send_report();
             self.send_kept();
         }
