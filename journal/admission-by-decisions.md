@@ -12,7 +12,7 @@ and the first needs a larger window while the second needs a smaller one. Only t
 | A peer that only a neighbour reaches counts with our best link to such a neighbour | Three quarters were refused beside links that crawl. | none |
 | What can wait gets the spare room less our queued batches, where any queued batch shut it out | | It keeps a backlog draining under [the single rate](one-rate.md). |
 
-**What failed.** The variants are behind switches in the commits before the one that adds this entry.
+**What failed.** The first is behind a switch in `99999323`.
 
 - A limit of 40 ms on the lane's wait for appends that have queued. A light writer then waited 289 ms beside one flood, but 422 beside a hundred, and detours starved.
 - For [the backlog after a cut](bugs/m11-backlog-refused.md): a half or a third of the lane for it, and a longer queue. 108 to 256 appends still went unanswered, and the p99 of fresh ones rose to 10 s.

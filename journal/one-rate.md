@@ -26,7 +26,7 @@ The last row is a loss. The old spare rate ignored more of that noise, at the pr
 - Loss was counted in symbols, and a link with small statuses and large batches misjudged its bytes.
 - Links took turns by visits, so one with large batches got more of a full uplink. They now take them by bytes.
 
-**What failed.** The variants are behind switches in the commits before the one that adds this entry.
+**What failed.** The variants are behind switches in `48b80278` and `f1dfab19`.
 
 - Taking back every leap, however short, made noise look like a queue. A copy then used 6 to 15% of its link.
 - Undoing a cut to the rate before the *first* of several cuts looped on deep queues.

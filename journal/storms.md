@@ -21,7 +21,7 @@
 We kept the last. Its patience gains nothing in this table, and is there for seven sites, where a handover has more to void.
 The receiver's own delays say when a spike ends, so the wait needs no report and cannot silence a link that works, as [the earlier holding](bugs/spikes-of-delay.md) did.
 
-**What failed.** The variants are behind switches in the commits before the one that adds this entry.
+**What failed.** The variants are behind switches in `48b80278` and `f1dfab19`.
 
 - Holding all batches during a spike halved the p99 at one spike a second. At one each 0.83 s the wire then carried 3.5 to 3.9 of the 4.4 Mbit/s that were needed, and appends were refused.
 - A hundred times the patience left the backstop to hedge, with gaps of 7 to 8 s.
