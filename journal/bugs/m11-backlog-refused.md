@@ -30,5 +30,6 @@ hedged to the other site take 2 to 9 Mbit/s of that same downlink, and batches t
 appends went from 506, 596 and 490 to 474, 431 and 448. It also took `thin_neighbours_that_hold_a_batch_do_not_delay_its_fetch` past its bound, although twelve other seeds of that case got quicker, so it was not kept. Nearly all the other
 second copies are requests that cross their batch, or the link's own resending of it. The clients' hedges were not changed.
 
-**With [one rate for each wire](../one-rate.md)** about 160 to 250 go unanswered, where 334 did. Three causes remain. A site that returns waits 2 s for the roll call. Calls that cross to other sites take 20 to 40% of the wire.
+**[One rate for each wire](../one-rate.md) does not cure it.** On one seed of a scenario like the test's, 334 went unanswered before, 288 partway through that work, and 468 at `06b05808`. That rise is not traced, and is within the spread of the variants above.
+The traces show three causes. A site that returns waits 2 s for the roll call. Calls that cross to other sites take 20 to 40% of the wire.
 And a client closes its backlog's window whenever a fresh call is refused.
