@@ -17,6 +17,7 @@ const PRINTED_AS_JSON: &[&str] = &[
     "LinkView",
     "Member",
     "MembersResponse",
+    "StreamInfo",
 ];
 
 fn main() -> Result<(), Box<dyn Error>> {

@@ -5,8 +5,8 @@
 
 use crate::answer::Response;
 use crate::{
-    AppendResponse, Error, GetResponse, LeasesResponse, ListResponse, QueryResponse, ReadResponse,
-    SubscribeResponse,
+    AppendResponse, Error, GetResponse, HistoryResponse, LeasesResponse, ListResponse, QueryResponse,
+    ReadResponse, StreamsResponse, SubscribeResponse,
 };
 
 impl Response {
@@ -33,6 +33,14 @@ impl Response {
                 staleness_ms: _,
             })
             | Self::Leases(LeasesResponse { position, leases: _, next_page: _, revision: _ })
+            | Self::History(HistoryResponse {
+                position,
+                entries: _,
+                next_at: _,
+                kept_from: _,
+                staleness_ms: _,
+            })
+            | Self::Streams(StreamsResponse { position, streams: _ })
             | Self::List(ListResponse { position, entries: _, next_page: _, staleness_ms: _ }) => *position,
             Self::Error(error) => error.position_shown(),
         }

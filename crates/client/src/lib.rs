@@ -21,9 +21,11 @@
 mod append;
 mod client;
 mod config;
+mod consumer;
 mod election;
 mod error;
 mod granted;
+mod history;
 mod id;
 mod lease;
 mod lock;
@@ -45,17 +47,20 @@ pub mod routing;
 pub use quorumline_api::compare::{Operand, Relation};
 pub use quorumline_api::meta::LeaseEnd;
 pub use quorumline_api::{
-    Bookmark, Compare, Condition, DeleteOp, Entry, GetResponse, Keys, LeaseInfo, ListResponse, Mark, Meta,
-    Op, OpResult, PutOp, QueryResponse, ReadOp, ReadResponse, Txn, TxnResult,
+    Bookmark, Compare, Condition, DeleteOp, Entry, GetResponse, HistoryResponse, Keys, LeaseInfo,
+    ListResponse, Mark, Meta, Op, OpResult, PutOp, QueryResponse, ReadOp, ReadResponse, StreamInfo, Txn,
+    TxnResult,
 };
 
 pub use self::{
     append::{Append, OrderedStream},
     client::Client,
     config::{Config, Credentials, DEV_ADDRESSES, Session},
+    consumer::Consumer,
     election::{Election, Leader, Observer},
     error::Error,
     granted::LeaseId,
+    history::{Past, Retention, RolledBack},
     id::RequestId,
     lease::Lease,
     lock::Lock,

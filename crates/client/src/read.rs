@@ -30,6 +30,11 @@ impl From<u64> for Range {
 }
 
 impl Range {
+    /// From the first entry of this time or later.
+    pub fn since(time: std::time::SystemTime) -> Self {
+        Self(ReadRequest { from_time_ms: crate::history::unix_ms(time), ..ReadRequest::default() })
+    }
+
     pub fn limit(self, limit: u32) -> Self {
         Self(ReadRequest { limit, ..self.0 })
     }

@@ -63,7 +63,12 @@ impl Client {
         consistency: Consistency,
     ) -> Result<QueryResponse, Error> {
         check_levels(&txn, TXN_LEVELS_MAX)?;
-        let request = QueryRequest { txn: Some(txn), consistency: self.demand(consistency), at_position };
+        let request = QueryRequest {
+            txn: Some(txn),
+            consistency: self.demand(consistency),
+            at_position,
+            ..QueryRequest::default()
+        };
         let Response::Query(response) = self.ask(Request::Query(request)).await? else {
             return Err(mismatch());
         };

@@ -160,15 +160,12 @@ impl Upstream {
         })
     }
 
-    /// The same for a look at leases, which only replicas have.
-    pub fn leases(
+    /// The same for a read of something that the follower lacks.
+    pub fn read(
         &self,
-        request: api::LeasesRequest,
-    ) -> impl Future<Output = (Result<api::LeasesResponse, api::Error>, Vec<ConnectionId>)> + use<> {
-        self.pass_on(Request::Leases(request), false, |response| match response {
-            Response::Leases(response) => Some(response),
-            _ => None,
-        })
+        request: Request,
+    ) -> impl Future<Output = (Result<Response, api::Error>, Vec<ConnectionId>)> + use<> {
+        self.pass_on(request, false, Some)
     }
 
     fn pass_on<T>(

@@ -62,6 +62,20 @@ impl Log for Scripted {
         Err(Status::unimplemented("the client uses the pipeline"))
     }
 
+    async fn history(
+        &self,
+        _: Request<api::HistoryRequest>,
+    ) -> Result<Response<api::HistoryResponse>, Status> {
+        Err(Status::unimplemented("the client uses the pipeline"))
+    }
+
+    async fn streams(
+        &self,
+        _: Request<api::StreamsRequest>,
+    ) -> Result<Response<api::StreamsResponse>, Status> {
+        Err(Status::unimplemented("the client uses the pipeline"))
+    }
+
     async fn leases(&self, _: Request<api::LeasesRequest>) -> Result<Response<api::LeasesResponse>, Status> {
         Err(Status::unimplemented("the client uses the pipeline"))
     }

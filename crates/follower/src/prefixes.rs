@@ -30,6 +30,11 @@ impl Prefixes {
         &self.0
     }
 
+    /// Its prefix if it has only one, and otherwise the empty one.
+    fn sole(&self) -> &[u8] {
+        if let [prefix] = self.as_slice() { prefix.as_bytes() } else { b"" }
+    }
+
     /// Whether this key is included. Unless it is a watch's, so is every key that it is a prefix of.
     pub fn cover(&self, key: &[u8]) -> bool {
         match &self.1 {
@@ -72,7 +77,7 @@ impl Prefixes {
         })
     }
 
-    /// [`Store::read`], less the entries that are not included. Also returns the position to go on from,
+    /// [`Store::read_prefix`], less the entries that are not included. Also returns the position to go on from,
     /// which moves on even if none is.
     ///
     /// An entry stays `continued` only if its command made another that is included.
@@ -83,7 +88,7 @@ impl Prefixes {
         count_max: usize,
         bytes_max: usize,
     ) -> Result<(Page, u64), ReadError> {
-        let mut page = store.read(from, count_max, bytes_max)?;
+        let mut page = store.read_prefix(self.sole(), from, count_max, bytes_max)?;
         let next = match page.more {
             true => page.entries.last().map_or(from, |last| last.position + 1),
             false => page.position + 1,
@@ -106,7 +111,7 @@ impl Prefixes {
     /// Whether any entry is included from `from` to the end of the command that is under way there.
     fn include_rest_of_command(&self, store: &Store, mut from: u64) -> Result<bool, ReadError> {
         loop {
-            let entries = store.read(from, LOOK_AHEAD_ENTRIES, LOOK_AHEAD_BYTES)?.entries;
+            let entries = store.read_prefix(self.sole(), from, LOOK_AHEAD_ENTRIES, LOOK_AHEAD_BYTES)?.entries;
             match (entries.iter().find(|entry| self.include(entry) || !entry.continued), entries.last()) {
                 (None, Some(last)) => from = last.position + 1,
                 (found, _) => return Ok(found.is_some_and(|entry| self.include(entry))),

@@ -98,8 +98,12 @@ impl Append {
     /// Encodes and prices a valid request. `version` must be one that the log has already reached.
     pub fn at(version: ClusterVersion, request: &Request) -> Self {
         let (key, command) = request.encode_at(version);
-        let stores_value = matches!(request.operation, Operation::Acquire { .. } | Operation::Grant { .. })
-            || request.operation.writes().any(|write| write.value.is_some());
+        let stores_value = matches!(
+            request.operation,
+            Operation::Acquire { .. }
+                | Operation::Grant { .. }
+                | Operation::Retain { retention: Some(_), .. }
+        ) || request.operation.writes().any(|write| write.value.is_some());
         let bytes = command.len() as u64 + WAL_OVERHEAD_BYTES + cost_of(&request.operation);
         Self {
             key,

@@ -97,6 +97,8 @@ pub const RESPONSE_BYTES_MAX: usize = MIB;
 pub const RESPONSE_ENTRIES_MAX: usize = 4096;
 /// A read of no more entries than this is first tried on its caller's thread.
 pub const SHORT_READ_ENTRIES_MAX: usize = 16;
+/// Each entry of a key's history may cost a few reads of the disk.
+pub const HISTORY_ENTRIES_MAX: usize = 256;
 /// The entries of all of a transaction's results are cut off beyond this. With the last one, it is under gRPC's usual 4 MiB.
 pub const RESULTS_BYTES_MAX: usize = 2 * MIB;
 /// What such an entry counts for beyond its key and value.
@@ -161,6 +163,8 @@ pub const TURN_TIME_MAX: Duration = Duration::from_millis(50);
 pub const FOLLOWER_SPACING: Duration = Duration::from_millis(20);
 /// How many followers one append may pass through.
 pub const FORWARDS_MAX: usize = 8;
+/// How often a follower that has passed a read on looks whether its source still answers.
+pub const SOURCE_LOOK_INTERVAL: Duration = Duration::from_millis(100);
 /// For how long a written append still counts against its caller's share while the follower's copy lacks it.
 pub const COPY_WAIT_MAX: Duration = Duration::from_secs(10);
 /// Between the barriers with which a follower proves how stale it is.

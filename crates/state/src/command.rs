@@ -6,7 +6,7 @@ use crate::limits::*;
 use crate::quotas::{self, Quota, Scope};
 use crate::rights::{self, Rights};
 use crate::versions::VersionCommand;
-use crate::{LeaseId, RequestId, ServiceName, Txn, is_control_key};
+use crate::{LeaseId, RequestId, Retention, ServiceName, Txn, is_control_key};
 
 /// What a lane carries. Applying any command twice is the same as applying it once.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -100,6 +100,11 @@ pub enum Operation {
     /// Makes the log's revision at least this, so that a client which comes from another store never sees it fall.
     SkipToRevision {
         revision: u64,
+    },
+    /// Sets or ends the retention of the keys with this prefix.
+    Retain {
+        prefix: Bytes,
+        retention: Option<Retention>,
     },
 }
 
@@ -235,6 +240,7 @@ impl Request {
             Operation::SkipToRevision { revision } => {
                 require(*revision <= FIRST_POSITION_MAX, "a revision must stay well below 2^53")
             }
+            Operation::Retain { prefix, retention } => Retention::validate(prefix, *retention),
             Operation::Renew { .. }
             | Operation::Release { .. }
             | Operation::Revoke { .. }
@@ -254,11 +260,12 @@ impl Operation {
         writes.iter().chain(puts.into_iter().flatten())
     }
 
-    /// Whether it stores a lease, or a value other than rights or a quota.
+    /// Whether it stores a lease, a stream, or a value other than rights or a quota.
     pub(crate) fn is_growth(&self) -> bool {
         let grows =
             |write: &Write| write.value.is_some() && !write.key.as_deref().is_some_and(is_control_key);
-        matches!(self, Self::Acquire { .. } | Self::Grant { .. }) || self.writes().any(grows)
+        matches!(self, Self::Acquire { .. } | Self::Grant { .. } | Self::Retain { retention: Some(_), .. })
+            || self.writes().any(grows)
     }
 }
 

@@ -53,6 +53,14 @@ pub const LEASE_HOLD_BACK_MS_MIN: u64 = 30_000;
 
 /// What an entry counts for at least in a prefix's retention. That bounds the memory that the streams' positions take.
 pub const RETAINED_ENTRY_BYTES_MIN: u64 = 512;
+/// The bounds of a stream's retention.
+pub const RETAINED_BYTES: std::ops::RangeInclusive<u64> = 64 << 10..=1 << 50;
+pub const RETAINED_AGE_MS_MIN: u64 = 1000;
+/// Each manifest names every stream's prefix twice, so these bound what a checkpoint writes.
+pub const STREAMS_MAX: usize = 1024;
+pub const STREAM_PREFIX_BYTES_MAX: usize = 256;
+/// For a service other than `root`, so that one cannot take the whole table.
+pub const STREAMS_PER_OWNER_MAX: usize = 32;
 
 /// The highest position at which a history may begin. It leaves 2^50 more that JSON's numbers hold exactly.
 pub const FIRST_POSITION_MAX: u64 = (1 << 53) - (1 << 50);

@@ -55,6 +55,10 @@ pub enum Outcome {
     LeaseExists,
     /// The time to live of each lease that was kept alive, and 0 for each that has ended or is not the caller's.
     KeptAlive { ttls_ms: Box<[u64]> },
+    /// Not retained: another stream has some of the prefix's keys.
+    StreamsOverlap,
+    /// Not retained: the cluster, or the owner, has as many streams as it can.
+    TooManyStreams,
 }
 
 impl Outcome {

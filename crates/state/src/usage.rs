@@ -5,7 +5,7 @@
 //! overwritten or deleted. The charge is then refunded, whoever made that later write.
 //!
 //! Invariant: a service's usage is the sum over the keys whose latest entry names it as payer, and over the
-//! granted and the revoked leases that do.
+//! granted and the revoked leases that do, and the streams that it owns.
 
 use std::collections::BTreeMap;
 use std::num::NonZeroU32;

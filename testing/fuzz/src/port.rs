@@ -95,7 +95,8 @@ fn grpc_calls() -> Vec<(&'static str, Vec<u8>)> {
         Lease::Acquire(Acquire { key: "l".into(), value: "me".into(), ttl_ms: 1000, guarded: true });
     let on_lease = |lease| AppendRequest { lease: Some(lease), ..AppendRequest::default() }.encode_to_vec();
     let get = GetRequest { key: key(), consistency, with_epochs: false };
-    let read = ReadRequest { from: 1, limit: 3, prefix: key(), consistency, with_meta: true };
+    let read =
+        ReadRequest { from: 1, limit: 3, prefix: key(), consistency, with_meta: true, ..Default::default() };
     let list = ListRequest { prefix: key(), limit: 2, page: "\0\0\0\0\0\0\0\x01a".into(), consistency };
     let subscribe =
         SubscribeRequest { from: 1, snapshot: true, prefixes: vec![key()], ..SubscribeRequest::default() };
@@ -141,6 +142,12 @@ fn data_model_calls(consistency: Option<Consistency>) -> Vec<(&'static str, Vec<
         Operation::KeepAlive(KeepAlive { ids: vec![7, 8] }),
         Operation::Revoke(7),
         Operation::Compact(2),
+        Operation::Retain(quorumline_api::Retain { prefix: "a".into(), bytes: 1 << 20, age_ms: 1000 }),
+        Operation::RollBack(quorumline_api::RollBack {
+            keys: Some(Keys::prefix("a")),
+            to: Some(quorumline_api::roll_back::To::ToTimeMs(1)),
+            seen_position: Some(1),
+        }),
     ];
     let append = |operation| AppendRequest { operation: Some(operation), ..AppendRequest::default() };
     let lease = Some(quorumline_api::leases_request::Lease::Id(7));
@@ -150,10 +157,28 @@ fn data_model_calls(consistency: Option<Consistency>) -> Vec<(&'static str, Vec<
         from_revision: 2,
         ..Default::default()
     };
+    let history = quorumline_api::HistoryRequest {
+        key: "a".into(),
+        at_position: Some(1),
+        limit: 2,
+        consistency,
+        forwards: 1,
+    };
     let others = [
-        ("Log/Query", QueryRequest { txn: Some(query), consistency, at_position: Some(1) }.encode_to_vec()),
+        (
+            "Log/Query",
+            QueryRequest { txn: Some(query), consistency, at_position: Some(1), ..Default::default() }
+                .encode_to_vec(),
+        ),
         ("Log/Leases", LeasesRequest { lease, with_keys: true, ..Default::default() }.encode_to_vec()),
         ("Log/Leases", LeasesRequest { page: vec![1; 9].into(), ..Default::default() }.encode_to_vec()),
+        ("Log/History", history.encode_to_vec()),
+        ("Log/Streams", quorumline_api::StreamsRequest { prefix: "a".into(), forwards: 1 }.encode_to_vec()),
+        (
+            "Log/Read",
+            ReadRequest { from_time_ms: 1, prefix: "a".into(), forwards: 1, ..Default::default() }
+                .encode_to_vec(),
+        ),
         ("Log/Subscribe", watch.encode_to_vec()),
     ];
     operations.map(|it| ("Log/Append", append(it).encode_to_vec())).into_iter().chain(others).collect()

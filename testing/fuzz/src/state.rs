@@ -5,7 +5,7 @@ use std::sync::LazyLock;
 use bytes::Bytes;
 use quorumline_state::{
     Batch, ClientId, Command, Compare, Condition, Field, Keys, Machine, MemoryLedger, Op, Operand, Operation,
-    Relation, Request, RequestId, ServiceName, Tie, Txn, Write,
+    Relation, Request, RequestId, Retention, ServiceName, Tie, Txn, Write,
 };
 
 use crate::Dice;
@@ -34,6 +34,10 @@ pub fn command(sequence: u64) -> Bytes {
         10 => return Command::ExpireGranted { id: 2, renewals: token }.encode(),
         11 if sequence % 32 == 11 => Operation::Compact { revision: token },
         11 => Operation::SkipToRevision { revision: sequence },
+        12 => Operation::Retain {
+            prefix: key.slice(..4),
+            retention: (sequence != 28).then_some(Retention { bytes: 64 << 10, age_ms: Some(1000) }),
+        },
         _ => Operation::Append(Batch {
             writes: vec![Write::put(Some(key), value.clone()), Write::put(None, value)],
             ..Batch::default()

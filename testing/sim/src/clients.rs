@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use quorumline_state::{
     Batch, ClientId, Command, Compare, Condition, Field, KeyRange, Keys, LeaseId, Op, Operand, Operation,
-    RIGHTS_PREFIX, Relation, Request, RequestId, ServiceName, Tie, Txn, Write,
+    RIGHTS_PREFIX, Relation, Request, RequestId, Retention, ServiceName, Tie, Txn, Write,
 };
 use quorumline_storage::store;
 use rand::RngExt;
@@ -16,6 +16,8 @@ const CLIENTS: usize = 6;
 /// A service whose rights keep changing.
 pub const GUEST: &str = "guest";
 const KEYS: u32 = 12;
+/// The first two overlap.
+const STREAMS: [&str; 3] = ["key-1", "key-10", "key-2"];
 /// The IDs that clients choose for their leases count from 1, as tokens do.
 const GRANTED_IDS: u64 = 3;
 
@@ -38,6 +40,9 @@ impl Clients {
         let command = match env.rng.random_range(0..20) {
             0 => return reference.check_key(&process.store, &key(env)),
             1 => {
+                STREAMS
+                    .iter()
+                    .try_for_each(|prefix| crate::streams::check_store(reference, &process.store, prefix))?;
                 return reference
                     .check_log(&process.store, env.rng.random_range(1..=reference.machine.position() + 1));
             }
@@ -135,6 +140,13 @@ impl Clients {
             4 => Operation::Revoke { id },
             5 if env.rng.random_ratio(1, 8) => Operation::SkipToRevision { revision: revision + 5 },
             5 => Operation::Compact { revision },
+            6 => Operation::Retain {
+                prefix: env.rng.pick(&STREAMS).into(),
+                retention: env.rng.random_ratio(4, 5).then(|| Retention {
+                    bytes: env.rng.pick(&[64 << 10, 1 << 20]),
+                    age_ms: env.rng.pick(&[None, Some(1000), Some(20_000)]),
+                }),
+            },
             _ => {
                 let (txn, holding) =
                     (self.txn(env, revision, lock, 2), lock.filter(|_| env.rng.random_ratio(1, 5)));

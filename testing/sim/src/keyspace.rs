@@ -13,6 +13,7 @@ use quorumline_state::{
 pub struct Keyspace {
     keys: BTreeMap<Bytes, Entry>,
     granted: BTreeSet<u64>,
+    pub streams: crate::streams::Streams,
     /// They begin with the first command other than a barrier.
     has_revisions: bool,
     revision: u64,
@@ -34,6 +35,7 @@ impl Default for Keyspace {
         Self {
             keys: BTreeMap::new(),
             granted: BTreeSet::new(),
+            streams: Default::default(),
             has_revisions: false,
             revision: 1,
             compacted: 0,
@@ -105,6 +107,9 @@ impl Keyspace {
             }
             (Operation::Compact { revision }, Outcome::FutureRevision { .. }) => {
                 assert!(*revision > self.revision)
+            }
+            (Operation::Retain { prefix, retention }, _) => {
+                self.streams.handle_retain(prefix, *retention, outcome)
             }
             (Operation::SkipToRevision { revision }, Outcome::Transacted(_)) => {
                 self.revision = self.revision.max(*revision)

@@ -38,6 +38,7 @@ mod process;
 mod promise;
 mod reference;
 mod strategies;
+mod streams;
 mod sweep;
 mod tenants;
 mod volume;

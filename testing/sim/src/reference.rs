@@ -192,6 +192,7 @@ impl Reference {
         let before = self.ledger.log.len();
         let answer = self.apply_and_check(bytes, &command);
         self.keyspace.handle_entries(&command, &self.ledger.log[before..]);
+        self.keyspace.streams.handle_applied(&self.machine, &self.ledger.log[before..]);
         answer
     }
 

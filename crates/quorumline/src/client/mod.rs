@@ -2,6 +2,7 @@
 
 mod exit;
 mod granted;
+mod history;
 mod input;
 mod keys;
 mod lag;
@@ -12,6 +13,7 @@ mod parse;
 mod range;
 mod read;
 mod rights;
+mod stream;
 mod target;
 mod txn;
 mod write;
@@ -53,6 +55,13 @@ pub enum Command {
     Read(read::ReadCommand),
     /// Print the end of the log, and with -f follow it
     Tail(read::TailCommand),
+    /// Print who changed a key, when, and to what, newest first
+    History(history::HistoryCommand),
+    /// Give a key, or all keys with a prefix, the values that they had earlier
+    Rollback(history::RollbackCommand),
+    /// Keep a prefix's entries for as long as its owner chooses, and consume them
+    #[command(subcommand)]
+    Stream(stream::StreamCommand),
     /// Run a command only while holding a lock
     ///
     /// Waits for the lock, runs the command, and releases the lock when the command ends. The exit code is the
@@ -96,6 +105,9 @@ impl Command {
             Self::List(command) => of_read(command.run().await),
             Self::Read(command) => of_read(command.run().await),
             Self::Tail(command) => of_read(command.run().await),
+            Self::History(command) => of_read(command.run().await),
+            Self::Rollback(command) => command.run().await,
+            Self::Stream(command) => command.run().await,
             Self::Lock(command) => command.run().await,
             Self::LockWatchdog(command) => command.run().await,
             Self::LockExec(command) => command.run(),

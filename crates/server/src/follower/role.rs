@@ -8,7 +8,7 @@ use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use prost::Message;
-use quorumline_api::{AppendRequest, Code, Error, LeasesRequest, LeasesResponse, Mark};
+use quorumline_api::{AppendRequest, Code, Error, Mark, answer, call};
 use quorumline_client::limits::{CALL_OVERHEAD_BYTES, OPEN_BYTES_MAX};
 use quorumline_follower::Barrier;
 use quorumline_replica::{Pulse, Urgency};
@@ -88,8 +88,7 @@ impl Role for FollowerRole {
     }
 
     fn only_forwards(&self) -> bool {
-        let has_source = self.follower.upstream.source().is_some_and(|source| source.serving);
-        self.follower.is_out_of_room() && has_source || self.follower.forwards_ahead()
+        self.follower.is_out_of_room() && self.has_serving_source() || self.follower.forwards_ahead()
     }
 
     fn barrier_ahead(&self) -> BoxFuture<'_, Arc<Barrier>> {
@@ -155,10 +154,14 @@ impl Role for FollowerRole {
         true
     }
 
-    fn forward_leases(&self, request: LeasesRequest) -> BoxFuture<'_, Result<LeasesResponse, Error>> {
+    fn has_serving_source(&self) -> bool {
+        self.follower.upstream.source().is_some_and(|source| source.serving)
+    }
+
+    fn forward_read(&self, request: call::Request) -> BoxFuture<'_, Result<answer::Response, Error>> {
         Box::pin(async move {
             self.check_can_submit()?;
-            let (answer, connections) = self.follower.upstream.leases(request).await;
+            let (answer, connections) = self.follower.upstream.read(request).await;
             for connection in connections {
                 if !history::confirm(&self.follower, connection).await {
                     return Err(errors::unavailable(UNCONFIRMED));

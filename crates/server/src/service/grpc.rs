@@ -130,6 +130,16 @@ impl Log for Service {
         Ok(self.reads.leases(&caller, leases).await?.into())
     }
 
+    async fn history(&self, request: Request<HistoryRequest>) -> Reply<HistoryResponse> {
+        let (caller, history) = split(request)?;
+        Ok(self.reads.history(&caller, history).await?.into())
+    }
+
+    async fn streams(&self, request: Request<StreamsRequest>) -> Reply<StreamsResponse> {
+        let (caller, streams) = split(request)?;
+        Ok(self.reads.streams(&caller, streams).await?.into())
+    }
+
     async fn subscribe(&self, request: Request<SubscribeRequest>) -> Reply<Self::SubscribeStream> {
         let (caller, subscribe) = split(request)?;
         Ok(with_deliveries(self.subscriptions.subscribe(caller, subscribe, Format::Grpc).await?))

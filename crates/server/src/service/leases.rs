@@ -2,7 +2,7 @@
 
 use bytes::{Buf, BufMut, Bytes};
 use quorumline_api::leases_request::Lease as Wanted;
-use quorumline_api::{Error, LeaseInfo, LeasesRequest, LeasesResponse};
+use quorumline_api::{Error, LeaseInfo, LeasesRequest, LeasesResponse, answer, call};
 use quorumline_state::limits::KEY_BYTES_MAX;
 use quorumline_state::{Lease, LeaseId, Level, Machine, Operation, Rights, key_after};
 
@@ -26,7 +26,11 @@ impl Reads {
         }
         if self.role.forwards() {
             let _place = self.take_place(caller, false, request.page.len())?;
-            return self.role.forward_leases(LeasesRequest { forwarded_for: path.encode(), ..request }).await;
+            let request = call::Request::Leases(LeasesRequest { forwarded_for: path.encode(), ..request });
+            return match self.role.forward_read(request).await? {
+                answer::Response::Leases(response) => Ok(response),
+                _ => Err(super::lacking::mismatch()),
+            };
         }
         self.role.check_is_member()?;
         let _place = self.prepare_all(caller, &[""; 0], None).await?;

@@ -14,7 +14,9 @@ mod access;
 mod appends;
 mod barrier;
 mod grpc;
+mod history;
 mod http;
+mod lacking;
 mod leases;
 mod marks;
 mod pages;
@@ -26,6 +28,7 @@ mod reads;
 mod role;
 mod serve;
 mod store_reader;
+mod streams;
 mod subscriptions;
 mod txn;
 

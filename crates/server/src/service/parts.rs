@@ -36,7 +36,6 @@ impl Service {
         let barriers = Barriers::new(role.clone());
         let access = Access::new(role.clone(), barriers.clone());
         let reader = StoreReader::new(role.store().clone(), role.disk_calls().clone());
-        let appends = Arc::new(Appends::new(role.clone(), position.clone(), reader.clone()));
         let reads = Arc::new(Reads::new(
             role.clone(),
             position.clone(),
@@ -44,6 +43,7 @@ impl Service {
             access.clone(),
             reader.clone(),
         ));
+        let appends = Arc::new(Appends::new(role.clone(), position.clone(), reads.clone()));
         let subscriptions = Arc::new(Subscriptions::new(
             role.clone(),
             position.clone(),

@@ -79,6 +79,8 @@ impl Outbox {
             Response::Append(append) => 1 + append.txn.as_ref().map_or(0, |txn| txn.parts()),
             Response::Query(query) => query.txn.as_ref().map_or(0, |txn| txn.parts()),
             Response::Leases(found) => found.leases.iter().map(|lease| 1 + lease.keys.len()).sum(),
+            Response::History(history) => history.entries.len(),
+            Response::Streams(found) => found.streams.len(),
             Response::Get(_) => 1,
         };
         let answer = Answer { tag, response: Some(response) };
@@ -245,6 +247,13 @@ impl Pipelines {
                 Some(Request::List(list)) => reads.list(caller, list).await.map(Response::List),
                 Some(Request::Query(query)) => reads.query(caller, query).await.map(Response::Query),
                 Some(Request::Leases(leases)) => reads.leases(caller, leases).await.map(Response::Leases),
+                // In boxes, since every get would otherwise have room for them.
+                Some(Request::History(it)) => {
+                    Box::pin(reads.history(caller, it)).await.map(Response::History)
+                }
+                Some(Request::Streams(it)) => {
+                    Box::pin(reads.streams(caller, it)).await.map(Response::Streams)
+                }
                 _ => Err(errors::invalid("the call has a kind or a field that this release does not know")),
             };
             // A client that asks for more than its link carries is slowed down, not disconnected.
@@ -264,7 +273,8 @@ impl Pipelines {
             Request::Get(get) => get.consistency,
             Request::Read(read) => read.consistency,
             Request::Query(query) => query.consistency,
-            Request::Leases(_) => None,
+            Request::History(history) => history.consistency,
+            Request::Leases(_) | Request::Streams(_) => None,
             // The first page fixed the position.
             Request::List(list) if list.page.is_empty() => list.consistency,
             Request::List(_) | Request::Append(_) => return false,

@@ -3,10 +3,12 @@
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use quorumline_api::{Code, Error, QueryRequest, QueryResponse};
+use quorumline_api::{Code, Error, QueryRequest, QueryResponse, answer::Response, call::Request};
 use quorumline_follower::Prefixes;
-use quorumline_state::{Op, Revisions, Step, Txn};
+use quorumline_state::{KeyRange, Machine, Op, Revisions, Step, Txn};
+use quorumline_storage::store::{Keys, Store};
 
+use super::lacking::ask_source;
 use super::reads::Reads;
 use super::role::{staleness_ms, with_machine};
 use super::txn::{Outline, any_expired, evaluate, fetch, revision_at, translate};
@@ -15,8 +17,12 @@ use crate::port::Caller;
 
 impl Reads {
     pub async fn query(&self, caller: &Caller, request: QueryRequest) -> Result<QueryResponse, Error> {
-        let QueryRequest { txn, consistency, at_position } = request;
+        let QueryRequest { txn, consistency, at_position, at_time_ms, forwards } = request;
+        if at_position.is_some() && at_time_ms != 0 {
+            return Err(invalid("give `at_position` or `at_time_ms`, not both"));
+        }
         let txn = txn.ok_or_else(|| invalid("a query needs `txn`"))?;
+        let for_source = self.role.forwards().then(|| txn.clone());
         let (outline, txn) = (Outline::of(&txn)?, translate::txn(txn)?);
         txn.validate().map_err(invalid)?;
         if !txn.is_read_only() {
@@ -33,33 +39,76 @@ impl Reads {
         let staleness_ms = staleness_ms(&*self.role);
         self.authorize_early(caller, prefixes.as_slice())?;
 
+        let position = match at_time_ms {
+            0 => at_position,
+            _ => {
+                let prefixes = prefixes.clone();
+                let find =
+                    move |store: &Store| store.position_of_prefixes_at(prefixes.as_slice(), at_time_ms);
+                Some(self.reader.read_for(caller, find).await?)
+            }
+        };
+        let response = match self.run_query(caller, &outline, txn, position).await {
+            Err(error) if error.code() == Code::Trimmed => {
+                let head = self.role.store().head().position;
+                let at_position = at_position.or((at_time_ms == 0).then_some(head));
+                let ask = |forwards, consistency| {
+                    Request::Query(QueryRequest {
+                        txn: for_source,
+                        consistency,
+                        at_position,
+                        at_time_ms,
+                        forwards,
+                    })
+                };
+                match ask_source(&*self.role, caller, forwards, ask).await? {
+                    Some(Response::Query(response)) if response.position <= head => response,
+                    _ => return Err(error),
+                }
+            }
+            response => response?,
+        };
+        self.authorize(caller, prefixes.as_slice())?;
+        Ok(QueryResponse { staleness_ms: staleness_ms(), ..response })
+    }
+
+    /// Fails unless the log has stood at this position.
+    pub(super) fn check_has_position(&self, position: u64) -> Result<(), Error> {
+        let look = |machine: &Machine| (machine.position(), machine.histories().end_of_gap(position));
+        match with_machine(self.role.store(), look)? {
+            (head, _) if position > head => Err(errors::future_position(position, head)),
+            (_, Some(_)) => Err(errors::dropped_position(position)),
+            _ => Ok(()),
+        }
+    }
+
+    async fn run_query(
+        &self,
+        caller: &Caller,
+        outline: &Outline,
+        txn: Txn,
+        at_position: Option<u64>,
+    ) -> Result<QueryResponse, Error> {
+        at_position.map_or(Ok(()), |position| self.check_has_position(position))?;
         let (head, revisions) =
             with_machine(self.role.store(), |machine| (machine.position(), machine.revisions()))?;
-        let position = at_position.unwrap_or(head);
-        if position > head {
-            return Err(errors::future_position(position, head));
-        }
-        if with_machine(self.role.store(), |machine| machine.histories().end_of_gap(position))?.is_some() {
-            return Err(errors::dropped_position(position));
-        }
-        let txn = Arc::new(txn);
+        let (position, txn) = (at_position.unwrap_or(head), Arc::new(txn));
         let (steps, current) =
             self.choose(caller, &txn, position, at_position.is_none().then_some(revisions.current)).await?;
         check_revisions(&txn, &mut steps.iter(), Revisions { current, ..revisions })
             .map_err(|error| Error { as_of: position, ..error })?;
         let mut results = outline.results(position, &steps);
-        fetch(&self.reader, caller, &outline, &mut results, position).await?;
+        fetch(&self.reader, caller, outline, &mut results, position).await?;
         if any_expired(&results) {
-            return Err(self.history_gone());
+            return Err(self.history_gone(&txn));
         }
-        self.authorize(caller, prefixes.as_slice())?;
-        let (compacted_revision, staleness_ms) = (revisions.compacted, staleness_ms());
+        let compacted_revision = revisions.compacted;
         Ok(QueryResponse {
             txn: Some(results),
             position,
             revision: current,
             compacted_revision,
-            staleness_ms,
+            staleness_ms: None,
         })
     }
 
@@ -71,10 +120,10 @@ impl Reads {
         position: u64,
         revision: Option<u64>,
     ) -> Result<(Vec<Step>, u64), Error> {
-        let (needs_store, txn) = (revision.is_none() || txn.all_compares().next().is_some(), txn.clone());
+        let needs_store = revision.is_none() || txn.all_compares().next().is_some();
         let chosen = Arc::new(Mutex::new(None));
         let choose = {
-            let chosen = chosen.clone();
+            let (chosen, txn) = (chosen.clone(), txn.clone());
             move |store: &_| {
                 let revision = revision.map_or_else(|| revision_at(store, position), Ok)?;
                 *chosen.lock() = evaluate(store, &txn, position)?.map(|steps| (steps, revision));
@@ -85,16 +134,18 @@ impl Reads {
             true => self.reader.read_for(caller, choose).await,
             false => choose(self.role.store()).map_err(errors::unreadable),
         };
-        read.map_err(|error| if error.code() == Code::PageExpired { self.history_gone() } else { error })?;
+        read.map_err(|error| if error.code() == Code::PageExpired { self.history_gone(txn) } else { error })?;
         chosen.lock().take().ok_or_else(errors::too_many_keys)
     }
 
     /// Another replica may have kept more, and clients look for one when they are told `TRIMMED`.
-    fn history_gone(&self) -> Error {
-        let first_position =
-            self.role.store().history_start(quorumline_storage::store::Keys { start: b"", end: None });
+    fn history_gone(&self, txn: &Txn) -> Error {
+        let start_of = |KeyRange { start, end }| {
+            self.role.store().history_start(Keys { start: &start, end: end.as_deref() })
+        };
+        let first_position = txn.all_read().flat_map(|keys| keys.parts()).map(start_of).max().unwrap_or(0);
         let message = format!(
-            "the keys as of then are no longer kept; all can be read from position {first_position} on"
+            "the keys as of then are no longer kept; they can be read from position {first_position} on"
         );
         Error { first_position, ..Error::new(Code::Trimmed, message) }
     }

@@ -2,7 +2,6 @@
 
 use std::sync::Arc;
 
-use futures::FutureExt;
 use quorumline_api::*;
 use quorumline_follower::Prefixes;
 use quorumline_state::{Level, Machine, RIGHTS_PREFIX};
@@ -12,14 +11,13 @@ use tokio::time::timeout;
 use super::access::Access;
 use super::barrier::Barriers;
 use super::marks::check_marks;
-use super::pages::{NextPage, check_length, list_keys, read_log, to_api};
+use super::pages::{NextPage, check_length, list_keys, to_api};
 use super::position::Position;
 use super::role::{Role, epochs, staleness_ms, unless_lagging, with_machine};
 use super::store_reader::StoreReader;
 use crate::errors;
 use crate::limits::{
-    OPEN_READS_MAX, READ_OVERHEAD_BYTES, RESPONSE_BYTES_MAX, RESPONSE_ENTRIES_MAX, SHORT_READ_ENTRIES_MAX,
-    STALE_WAIT_MAX,
+    OPEN_READS_MAX, READ_OVERHEAD_BYTES, RESPONSE_BYTES_MAX, RESPONSE_ENTRIES_MAX, STALE_WAIT_MAX,
 };
 use crate::port::{Caller, Charge, Pool, Portion};
 
@@ -100,15 +98,7 @@ impl Reads {
 
     pub async fn read(&self, caller: &Caller, request: ReadRequest) -> Result<ReadResponse, Error> {
         let _place = self.prepare(caller, &request.prefix, request.consistency).await?;
-        let (prefix, count_max) = (Prefixes::new([&request.prefix]), count_max(request.limit));
-        let read = move |store: &Store| {
-            read_log(store, request.from, &prefix, count_max, RESPONSE_BYTES_MAX, request.with_meta)
-        };
-        // Under a prefix, a page may look at many more entries than it returns.
-        let reading = match count_max <= SHORT_READ_ENTRIES_MAX && request.prefix.is_empty() {
-            true => self.reader.read_short(caller, read).left_future(),
-            false => self.reader.read_for(caller, read).right_future(),
-        };
+        let reading = super::streams::read_page(&*self.role, &self.reader, caller, &request);
         let (response, staleness_ms) = self.fetch(caller, &request.prefix, reading).await?;
         Ok(ReadResponse { staleness_ms, ..response })
     }
@@ -210,6 +200,6 @@ impl Reads {
     }
 }
 
-fn count_max(limit: u32) -> usize {
+pub(super) fn count_max(limit: u32) -> usize {
     if limit == 0 { RESPONSE_ENTRIES_MAX } else { RESPONSE_ENTRIES_MAX.min(limit as usize) }
 }

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::BoxFuture;
-use quorumline_api::{AppendRequest, AppendResponse, Epoch, Error, Gap, LeasesRequest, LeasesResponse, Mark};
+use quorumline_api::{AppendRequest, AppendResponse, Epoch, Error, Gap, Mark, answer, call};
 use quorumline_follower::Barrier;
 use quorumline_replica::{Lag, Pulse, Urgency};
 use quorumline_state::{Jump, Lease, LeaseId, Machine};
@@ -113,13 +113,18 @@ pub trait Role: Send + Sync {
         Ok(())
     }
 
-    /// Whether it passes appends and looks at leases on to a source.
+    /// Whether it passes appends, and reads of what it lacks, on to a source.
     fn forwards(&self) -> bool {
         false
     }
 
+    /// Whether it has a source that answers promptly.
+    fn has_serving_source(&self) -> bool {
+        false
+    }
+
     /// Only for a role that [forwards](Self::forwards).
-    fn forward_leases(&self, _: LeasesRequest) -> BoxFuture<'_, Result<LeasesResponse, Error>> {
+    fn forward_read(&self, _: call::Request) -> BoxFuture<'_, Result<answer::Response, Error>> {
         Box::pin(std::future::ready(Err(errors::unavailable("unable to pass a call on"))))
     }
 

@@ -182,6 +182,8 @@ pub(crate) fn after_outcome(hash: u64, outcome: &Outcome) -> u64 {
         Outcome::FutureRevision { revision } => of(19, [*revision, 0, 0]),
         Outcome::Granted { id } => of(20, [*id, 0, 0]),
         Outcome::LeaseExists => of(21, [0; 3]),
+        Outcome::StreamsOverlap => of(30, [0; 3]),
+        Outcome::TooManyStreams => of(31, [0; 3]),
         Outcome::KeptAlive { ttls_ms } => {
             ttls_ms.iter().fold(of(22, [0; 3]), |hash, ttl_ms| link(hash, [tag::STEP, *ttl_ms]))
         }

@@ -27,7 +27,8 @@ use xxhash_rust::xxh3::xxh3_64;
 use crate::limits::FIRST_POSITION_MAX;
 use crate::versions::{Release, VersionCommand};
 use crate::{
-    Batch, ClientId, Command, Condition, Operation, Request, RequestId, RequestKey, ServiceName, Tie, Write,
+    Batch, ClientId, Command, Condition, Operation, Request, RequestId, RequestKey, Retention, ServiceName,
+    Tie, Write,
 };
 
 const REQUEST: u64 = 0;
@@ -55,6 +56,7 @@ const KEEP_ALIVE: u64 = 8;
 const REVOKE: u64 = 9;
 const COMPACT: u64 = 10;
 const SKIP_TO_REVISION: u64 = 11;
+const RETAIN: u64 = 12;
 
 const TIE_TOKEN: u64 = 1;
 const TIE_GRANTED: u64 = 2;
@@ -278,6 +280,10 @@ impl Writer {
             Operation::Revoke { id } => self.number(REVOKE).number(*id),
             Operation::Compact { revision } => self.number(COMPACT).number(*revision),
             Operation::SkipToRevision { revision } => self.number(SKIP_TO_REVISION).number(*revision),
+            Operation::Retain { prefix, retention } => {
+                self.number(RETAIN).string(prefix).optional_number(retention.map(|it| it.bytes));
+                retention.iter().fold(self, |out, retention| out.optional_number(retention.age_ms))
+            }
         }
     }
 
@@ -419,6 +425,14 @@ impl Reader {
                 revision @ ..=FIRST_POSITION_MAX => Operation::SkipToRevision { revision },
                 _ => return Err(Malformed::Garbled),
             },
+            RETAIN => {
+                let (prefix, bytes) = (self.string()?, self.optional_number()?);
+                let retention =
+                    bytes.map(|bytes| self.optional_number().map(|age_ms| Retention { bytes, age_ms }));
+                let retention = retention.transpose()?;
+                Retention::validate(&prefix, retention).map_err(|_| Malformed::Garbled)?;
+                Operation::Retain { prefix, retention }
+            }
             number => return unknown(number),
         })
     }

@@ -74,7 +74,9 @@ impl Machine {
             (LeaseId::Token(token), None) => (token <= self.position).then(|| rights.forward_any()),
         };
         let (may_read, holding) = match operation {
-            Operation::Acquire { key, .. } => return Some(on_key(key)),
+            Operation::Acquire { key, .. } | Operation::Retain { prefix: key, .. } => {
+                return Some(on_key(key));
+            }
             Operation::Renew { token } | Operation::Release { token, .. } => {
                 return on_lease(LeaseId::Token(*token));
             }

@@ -68,6 +68,7 @@ impl Machine {
                 unless(rights.allow(Level::Write, b"")).or_else(|| self.judge_compaction(*revision))
             }
             Operation::SkipToRevision { .. } => unless(rights.allow(Level::Admin, b"")),
+            Operation::Retain { prefix, .. } => unless(self.allows_retaining(service, rights, prefix)),
         }
     }
 
@@ -94,6 +95,9 @@ impl Machine {
                 self.judge_quotas(service, &[self.lease_write(key.clone(), value.clone())], rules, ledger)
             }
             Operation::Grant { .. } => Ok(self.judge_one_more_lease(service, rules)),
+            Operation::Retain { prefix, retention } => {
+                Ok(self.judge_retention(service, prefix, *retention, rules))
+            }
             _ => Ok(None),
         }
     }

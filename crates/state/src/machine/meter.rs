@@ -103,6 +103,10 @@ impl Machine {
         self.excess(writer, RESERVATION, &Refunds::default(), rules)
     }
 
+    pub(super) fn judge_more_bytes(&self, payer: &ServiceName, bytes: u64, rules: Rules) -> Option<Outcome> {
+        self.excess(payer, Amounts([bytes, 0, 0]), &Refunds::default(), rules)
+    }
+
     /// The first limit that this growth would pass: the writer's own quota, the cluster's, or the writer's share.
     fn excess(
         &self,

@@ -178,6 +178,7 @@ impl Machine {
                 .map_err(ApplyError::Ledger),
             (Command::Time { ms }, ..) => {
                 self.change_revisions(|revisions| revisions.time_ms = revisions.time_ms.max(ms));
+                self.streams.expire(self.revisions().time_ms, &mut self.dirty);
                 Ok(None)
             }
             (Command::Tick { ticks }, ..) => {
@@ -285,6 +286,7 @@ impl Machine {
             Operation::SkipToRevision { revision } => {
                 self.change_revisions(|it| it.current = it.current.max(revision))
             }
+            Operation::Retain { ref prefix, retention } => self.retain(request.payer(), prefix, retention),
             Operation::Txn { .. } => unreachable!("a transaction has become a batch"),
         }
         Ok(self.transacted(first, Vec::new()))
@@ -336,7 +338,7 @@ impl Machine {
             self.position += 1;
             *latest =
                 Some((Entry { position: self.position, key, value, continued: false, fence, meta }, payer));
-            latest.iter().for_each(|(entry, _)| self.note_in_streams(entry));
+            latest.iter().for_each(|(entry, _)| self.streams.note(entry, &mut self.dirty));
         }
         for lease in ended {
             let lease_end = terms.lease_end.or(Some(LeaseEnd::Released));

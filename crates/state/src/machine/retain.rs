@@ -1,7 +1,9 @@
 //! Setting a prefix's [retention](crate::retention).
 
 use super::Machine;
-use crate::{Amounts, Entry, Floors, Retention, ServiceName, Streams};
+use crate::codec::Rules;
+use crate::limits::{STREAMS_MAX, STREAMS_PER_OWNER_MAX};
+use crate::{Amounts, Floors, Level, Outcome, Retention, Rights, ServiceName, Stream, Streams};
 
 impl Machine {
     pub fn streams(&self) -> &Streams {
@@ -13,25 +15,51 @@ impl Machine {
         self.streams.floors()
     }
 
-    /// Sets or ends the retention of a prefix that overlaps no other stream, and charges it to `owner`.
-    pub fn retain(&mut self, prefix: &[u8], owner: &ServiceName, retention: Option<Retention>, now_ms: u64) {
-        if let Some((_, old)) = self.streams.covering(prefix) {
-            let payer = self.usage.payer(old.owner()).expect("an owner is charged");
+    /// Its owner may change a stream, and so may an admin of its prefix.
+    pub(super) fn allows_retaining(&self, service: &ServiceName, rights: &Rights, prefix: &[u8]) -> bool {
+        let is_anothers = self.streams.get(prefix).is_some_and(|stream| stream.owner() != service);
+        rights.allow(if is_anothers { Level::Admin } else { Level::Write }, prefix)
+    }
+
+    /// A stream keeps its owner, whoever changes it. A new one is the `payer`'s.
+    pub(super) fn judge_retention(
+        &self,
+        payer: &ServiceName,
+        prefix: &[u8],
+        retention: Option<Retention>,
+        rules: Rules,
+    ) -> Option<Outcome> {
+        let (owner, old_bytes) = match self.streams.get(prefix) {
+            Some(stream) => (stream.owner(), stream.retention().bytes),
+            None if self.streams.overlapping(prefix).is_some() => return Some(Outcome::StreamsOverlap),
+            None if retention.is_some() && !self.has_room_for_stream(payer) => {
+                return Some(Outcome::TooManyStreams);
+            }
+            None => (payer, 0),
+        };
+        self.judge_more_bytes(owner, retention?.bytes.saturating_sub(old_bytes), rules)
+    }
+
+    fn has_room_for_stream(&self, owner: &ServiceName) -> bool {
+        let owned = self.streams.iter().filter(|(_, stream)| stream.owner() == owner).count();
+        self.streams.iter().len() < STREAMS_MAX && (owned < STREAMS_PER_OWNER_MAX || owner.is_root())
+    }
+
+    pub(super) fn retain(&mut self, payer: &ServiceName, prefix: &[u8], retention: Option<Retention>) {
+        let old = self.streams.get(prefix);
+        let owner = old.map_or(payer, Stream::owner).clone();
+        if let Some(old) = old {
+            let payer = self.usage.payer(&owner).expect("an owner is charged");
             self.usage.refund(payer, cost_of(old.retention()), &mut self.dirty);
         }
         match retention {
             Some(retention) => {
-                self.usage.charge(owner, cost_of(retention), &mut self.dirty);
-                self.streams.set(prefix, owner.clone(), retention, (self.position, now_ms), &mut self.dirty);
+                self.usage.charge(&owner, cost_of(retention), &mut self.dirty);
+                let now = (self.position, self.revisions().time_ms);
+                self.streams.set(prefix, owner, retention, now, &mut self.dirty);
             }
             None => self.streams.remove(prefix, &mut self.dirty),
         }
-    }
-
-    /// Call it for each new entry.
-    pub(super) fn note_in_streams(&mut self, entry: &Entry) {
-        self.streams.note(entry, &mut self.dirty);
-        self.streams.expire(entry.time_ms(), &mut self.dirty);
     }
 }
 

@@ -37,6 +37,10 @@ impl Streams {
         before.next_back().filter(|(prefix, _)| key.starts_with(prefix))
     }
 
+    pub fn get(&self, prefix: &[u8]) -> Option<&Stream> {
+        self.by_prefix.get(prefix)
+    }
+
     /// A stream that has some of the keys with this prefix.
     pub fn overlapping(&self, prefix: &[u8]) -> Option<(&Bytes, &Stream)> {
         let mut after = self.by_prefix.range::<[u8], _>((Bound::Included(prefix), Bound::Unbounded));

@@ -8,9 +8,10 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::limits::RETAINED_ENTRY_BYTES_MIN;
+use crate::command::{at_most, require};
+use crate::limits::*;
 use crate::rows::{self, Dirty, Row};
-use crate::{Charge, Entry, ServiceName};
+use crate::{Charge, Entry, Invalid, QUOTAS_PREFIX, RIGHTS_PREFIX, ServiceName, is_control_key};
 
 const PAGE_ENTRIES: u32 = 256;
 /// A page is closed at this part of the stream's bytes or age, so that is about how much too long entries are kept.
@@ -22,6 +23,23 @@ pub struct Retention {
     /// All of it counts against the owner's quota of live bytes, however much is in use.
     pub bytes: u64,
     pub age_ms: Option<u64>,
+}
+
+impl Retention {
+    pub(crate) fn validate(prefix: &[u8], retention: Option<Self>) -> Result<(), Invalid> {
+        at_most("the size of a stream's prefix in bytes", prefix.len(), STREAM_PREFIX_BYTES_MAX)?;
+        require(str::from_utf8(prefix).is_ok(), "a stream's prefix must be UTF-8")?;
+        // Their entries raise no revision, and it is by revisions that a stream tells where its requests end.
+        let has_control_keys =
+            [QUOTAS_PREFIX, RIGHTS_PREFIX].iter().any(|it| it.as_bytes().starts_with(prefix));
+        require(
+            !has_control_keys && !is_control_key(prefix),
+            "a stream's prefix cannot be empty, or overlap `.rights/` or `.quotas/`",
+        )?;
+        let Some(Self { bytes, age_ms }) = retention else { return Ok(()) };
+        require(RETAINED_BYTES.contains(&bytes), "a stream must retain between 64 KiB and 1 PiB")?;
+        require(age_ms.is_none_or(|ms| ms >= RETAINED_AGE_MS_MIN), "a stream's age must be at least a second")
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]

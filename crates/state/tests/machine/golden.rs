@@ -229,6 +229,11 @@ fn golden_commands() {
         Operation::Revoke { id: 7 },
         Operation::Compact { revision: 300 },
         Operation::SkipToRevision { revision: 300 },
+        Operation::Retain {
+            prefix: bytes("a/"),
+            retention: Some(Retention { bytes: 1 << 20, age_ms: Some(1000) }),
+        },
+        Operation::Retain { prefix: bytes("a/"), retention: None },
     ];
     commands.extend(operations.map(request).map(Command::Request));
     commands.extend([Command::Time { ms: 300 }, Command::ExpireGranted { id: 7, renewals: 300 }]);

@@ -9,6 +9,7 @@ mod quotas;
 mod random;
 mod requests;
 mod rights;
+mod streams;
 mod tenants;
 mod transactions;
 mod versions;

@@ -10,7 +10,7 @@
 //!  | only the keys' latest  | every entry, until it is trimmed                     |
 //! ```
 //!
-//! - `memory` applies slots, and `read`, `keys` and `timeline` answer from memory and files together. `glance` waits for neither.
+//! - `memory` applies slots, and `read`, `keys`, `streams` and `timeline` answer from memory and files together. `glance` waits for neither.
 //! - `retention` says how much of the keys' past is kept, and `liveness` which entries that leaves.
 //! - `upkeep` writes checkpoints, trims and scrubs. `files`, `index` and `rows` are what it writes.
 //! - `space` says what all of that needs of the disk's budget.
@@ -40,6 +40,7 @@ mod read;
 mod retention;
 mod rows;
 mod space;
+mod streams;
 mod timeline;
 mod transfer;
 mod unmarked;

@@ -27,6 +27,10 @@ fn lacking_right(rights: &Rights, operation: &Operation) -> String {
         Operation::Revoke { .. } => return "the right to end a lease that is not its own".into(),
         Operation::Compact { .. } => return "the right to write every key, which a compaction needs".into(),
         Operation::SkipToRevision { .. } => return "the right to administer the whole log".into(),
+        Operation::Retain { prefix, .. } if rights.allow(Level::Write, prefix) => {
+            return format!("the right to administer {}, which another service retains", quoted(prefix));
+        }
+        Operation::Retain { prefix, .. } => return format!("the right to write {}", quoted(prefix)),
     };
     let keys = || batch.writes.iter().map(|write| write.key.as_deref().unwrap_or_default());
     let is_granted = |write: &Write| matches!(write.lease, Some(Tie::Granted(_)));

@@ -11,6 +11,7 @@ mod ids;
 mod keep_alives;
 mod path;
 mod results;
+mod roll_back;
 pub mod translate;
 
 use std::sync::Arc;
@@ -25,8 +26,8 @@ use self::keep_alives::KeepAlives;
 pub use self::path::Path;
 use self::results::Results;
 use super::position::Position;
+use super::reads::Reads;
 use super::role::{Reply, Role};
-use super::store_reader::StoreReader;
 use crate::errors;
 use crate::port::Caller;
 
@@ -35,13 +36,15 @@ pub struct Appends {
     ids: Arc<Ids>,
     keep_alives: Arc<KeepAlives>,
     results: Arc<Results>,
+    reads: Arc<Reads>,
 }
 
 impl Appends {
-    pub fn new(role: Arc<dyn Role>, position: Position, reader: StoreReader) -> Self {
+    pub fn new(role: Arc<dyn Role>, position: Position, reads: Arc<Reads>) -> Self {
         let ids = Arc::new(Ids::new(role.clone(), position.clone()));
         let keep_alives = Arc::new(KeepAlives::new(role.clone(), ids.clone()));
-        Self { results: Arc::new(Results { role: role.clone(), position, reader }), role, ids, keep_alives }
+        let results = Arc::new(Results { role: role.clone(), position, reader: reads.reader.clone() });
+        Self { role, ids, keep_alives, results, reads }
     }
 
     pub async fn append(&self, caller: &Caller, append: AppendRequest) -> Result<AppendResponse, Error> {
@@ -50,13 +53,16 @@ impl Appends {
         answer.await.unwrap_or_else(|_| Err(errors::outcome_unknown("shutting down")))
     }
 
-    /// Appends of one caller are submitted in the order of these calls.
+    /// Appends of one caller are submitted in the order of these calls, except that a rollback first reads the keys.
     pub fn start(&self, caller: &Caller, mut append: AppendRequest, urgency: Urgency, reply: Reply) {
         if let Err(error) = self.role.check_can_submit() {
             return reply(Err(error));
         }
         if let Some(ids) = keep_alives::take_ids(&mut append) {
             return self.keep_alives.add(caller, append.forwarded_for, ids, reply);
+        }
+        if matches!(append.operation, Some(Operation::RollBack(_))) {
+            return self.roll_back(caller, append, urgency, reply);
         }
         let reply = match &append.operation {
             Some(Operation::Txn(txn)) => self.results.with_reads(caller, &append.forwarded_for, txn, reply),

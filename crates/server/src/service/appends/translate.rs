@@ -4,7 +4,7 @@ use bytes::Bytes;
 use quorumline_api::append_request::{Lease, Operation as Other};
 use quorumline_api::{self as api, AppendRequest, AppendResponse, Code, Error};
 use quorumline_state::{
-    Batch, ClientId, Condition, Operation, Outcome, Request, RequestId, ServiceName, Write,
+    Batch, ClientId, Condition, Operation, Outcome, Request, RequestId, Retention, ServiceName, Write,
 };
 
 use crate::errors::{self, invalid};
@@ -109,6 +109,14 @@ fn other_operation(other: Other, mut batch: Batch, question: &mut Question) -> R
         Other::Revoke(id) => Operation::Revoke { id: id.cast_unsigned() },
         Other::Compact(revision) => Operation::Compact { revision },
         Other::SkipToRevision(revision) => Operation::SkipToRevision { revision },
+        Other::Retain(api::Retain { bytes: 0, age_ms: 1.., .. }) => {
+            return Err(invalid("a stream needs `bytes` too, since that is what its owner is charged"));
+        }
+        Other::Retain(api::Retain { prefix, bytes, age_ms }) => {
+            let retention = unless_zero(bytes).map(|bytes| Retention { bytes, age_ms: unless_zero(age_ms) });
+            Operation::Retain { prefix: prefix.into(), retention }
+        }
+        Other::RollBack(_) => unreachable!("the service has made a transaction of it"),
     };
     match batch == Batch::default() {
         true => Ok(operation),
@@ -186,6 +194,14 @@ impl Question {
                 "not written: a put was to keep the value or the lease of a key that does not exist",
             ),
             Outcome::LeaseExists => (Code::LeaseExists, "not granted: a lease has that ID"),
+            Outcome::StreamsOverlap => (
+                Code::Invalid,
+                "not done: the prefix overlaps another stream's; `quorumline stream list` shows them",
+            ),
+            Outcome::TooManyStreams => (
+                Code::TableFull,
+                "not done: a service can own 32 streams, and a cluster can have 1,024; end some",
+            ),
             Outcome::HeldBack { total_ms } => return Err(held_back(total_ms)),
             Outcome::ConditionFailed { current } => {
                 let message = if self.is_acquire && *current == [0] {

@@ -37,6 +37,8 @@ with_keys!(SubscribeOptions {
     with_meta: bool,
     with_previous: bool,
     from_revision: u64,
+    #[serde(deserialize_with = "json::time")]
+    from_time: u64,
 });
 
 pub async fn subscribe(
@@ -62,6 +64,7 @@ pub async fn subscribe(
         with_meta,
         with_previous,
         from_revision,
+        from_time_ms: options.from_time,
         ..SubscribeRequest::default()
     };
     let mut start = from;

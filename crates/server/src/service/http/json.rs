@@ -88,6 +88,15 @@ pub fn ttl_ms<'de, D: Deserializer<'de>>(deserializer: D) -> Result<u64, D::Erro
     ttl_ms.ok_or_else(|| de::Error::custom("a time to live cannot be 0: leave it out for a key that stays"))
 }
 
+/// A query parameter that is a time, as milliseconds since 1970. It is never 0, which means no time.
+pub fn time<'de, D: Deserializer<'de>>(deserializer: D) -> Result<u64, D::Error> {
+    let text = String::deserialize(deserializer)?;
+    let as_date = || humantime::parse_rfc3339(&text).ok()?.duration_since(std::time::UNIX_EPOCH).ok();
+    let ms = text.parse().ok().or_else(|| as_date().map(|since| since.as_millis() as u64));
+    ms.map(|ms| ms.max(1))
+        .ok_or_else(|| de::Error::custom("a time is like 2030-01-31T12:00:00Z, or milliseconds since 1970"))
+}
+
 /// A null value is most likely a variable that was never set, and must not blank the key.
 pub fn not_null<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Option<String>, D::Error> {
     let problem = r#"a value cannot be null: give "" for an empty one, or "delete": true to delete a key"#;

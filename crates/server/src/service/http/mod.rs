@@ -6,6 +6,7 @@ mod events;
 mod extract;
 pub mod grants;
 pub mod json;
+mod history;
 pub mod monitoring;
 mod preconditions;
 mod reads;
@@ -44,6 +45,9 @@ pub fn router(service: &Arc<Service>) -> Router {
         .route("/v1/txn", post(txns::txn))
         .route("/v1/range", get(txns::range).delete(txns::delete))
         .route("/v1/compact", post(txns::compact))
+        .route("/v1/history", get(history::of_key))
+        .route("/v1/rollback", post(history::roll_back))
+        .route("/v1/streams", get(history::streams).put(history::retain).delete(history::stop_retaining))
         .route("/v1/ids", post(writes::new_id))
         .route("/v1/openapi.json", get(async move |_: NoInput| description))
         .route_layer(from_fn_with_state(service.clone(), bookmarks::exchange))

@@ -33,6 +33,8 @@ pub struct GetOptions {
 pub struct ReadOptions {
     #[serde(deserialize_with = "bookmarks::in_query")]
     from: Bookmark,
+    #[serde(deserialize_with = "json::time")]
+    from_time: u64,
     limit: u32,
     prefix: String,
     with_meta: bool,
@@ -90,13 +92,24 @@ pub async fn read(
     State(service): State<Arc<Service>>,
     caller: Caller,
     seen: Seen,
-    InQuery(ReadOptions { from, limit, prefix, with_meta, stale, min_position }): InQuery<ReadOptions>,
+    InQuery(ReadOptions { from, from_time, limit, prefix, with_meta, stale, min_position }): InQuery<
+        ReadOptions,
+    >,
     _: NoBody,
 ) -> Result<impl IntoResponse, Refusal> {
     let read = |consistency| {
-        service
-            .reads
-            .read(&caller, ReadRequest { from: from.position, limit, prefix, consistency, with_meta })
+        service.reads.read(
+            &caller,
+            ReadRequest {
+                from: from.position,
+                from_time_ms: from_time,
+                limit,
+                prefix,
+                consistency,
+                with_meta,
+                forwards: 0,
+            },
+        )
     };
     let response = seen.and(min_position).and_history_of(from).read(&service, stale, read).await?;
     let entries = json::entries(&response.entries);

@@ -77,7 +77,7 @@ pub fn deleted_keys(keys: Option<api::Keys>, all: bool) -> Result<api::Keys, Err
         (None, true) => Ok(api::Keys::prefix("")),
         (Some(_), true) => Err(invalid("`all` cannot go with a key, a prefix or a range")),
         (Some(keys), false) if is_everything(&keys) => {
-            Err(invalid("to delete every key, give `all` in place of an empty prefix"))
+            Err(invalid("to mean every key, give `all` in place of an empty prefix"))
         }
         (keys, false) => required(keys),
     }

@@ -34,6 +34,8 @@ pub struct TxnOptions {
     #[serde(deserialize_with = "bookmarks::in_query")]
     min_position: Bookmark,
     at_position: Option<u64>,
+    #[serde(deserialize_with = "json::time")]
+    at_time: u64,
 }
 
 with_keys!(RangeOptions {
@@ -43,6 +45,8 @@ with_keys!(RangeOptions {
     count_only: bool,
     at_revision: u64,
     at_position: Option<u64>,
+    #[serde(deserialize_with = "json::time")]
+    at_time: u64,
     stale: bool,
     #[serde(deserialize_with = "bookmarks::in_query")]
     min_position: Bookmark,
@@ -68,20 +72,21 @@ pub async fn txn(
     State(service): State<Arc<Service>>,
     caller: Caller,
     seen: Seen,
-    InQuery(TxnOptions { id, holding, stale, min_position, at_position }): InQuery<TxnOptions>,
+    InQuery(TxnOptions { id, holding, stale, min_position, at_position, at_time }): InQuery<TxnOptions>,
     RawBody(body): RawBody,
 ) -> Answered {
     let txn = txn_json::parse(&body)?;
     if txn.is_read_only() && id.is_none() && holding == 0 {
-        let response = query(&service, &caller, seen.and(min_position), stale, &txn, at_position).await?;
+        let response =
+            query(&service, &caller, seen.and(min_position), stale, &txn, (at_position, at_time)).await?;
         return Ok(queried(
             txn_json::results(&txn, response.txn.as_ref().unwrap_or(&Default::default())),
             &response,
         ));
     }
-    if stale || min_position != Bookmark::default() || at_position.is_some() {
+    if stale || min_position != Bookmark::default() || at_position.is_some() || at_time != 0 {
         return Err(invalid(
-            "`stale`, `min_position` and `at_position` go only with a transaction that only reads",
+            "`stale`, `min_position`, `at_position` and `at_time` go only with a transaction that only reads",
         )
         .into());
     }
@@ -104,12 +109,14 @@ pub async fn range(
         count_only,
         at_revision,
         at_position,
+        at_time,
         stale,
         min_position,
         ..
     } = options;
     let txn = Txn::new().then(ReadOp { keys, limit, keys_only, count, count_only, at_revision });
-    let response = query(&service, &caller, seen.and(min_position), stale, &txn, at_position).await?;
+    let response =
+        query(&service, &caller, seen.and(min_position), stale, &txn, (at_position, at_time)).await?;
     let results = response.txn.iter().flat_map(|txn| &txn.results);
     Ok(queried(txn.then.iter().zip(results).map(txn_json::op_result).next().unwrap_or_default(), &response))
 }
@@ -162,9 +169,15 @@ async fn query(
     seen: Seen,
     stale: bool,
     txn: &Txn,
-    at_position: Option<u64>,
+    (at_position, at_time_ms): (Option<u64>, u64),
 ) -> Result<QueryResponse, Error> {
-    let request = |consistency| QueryRequest { txn: Some(txn.clone()), consistency, at_position };
+    let request = |consistency| QueryRequest {
+        txn: Some(txn.clone()),
+        consistency,
+        at_position,
+        at_time_ms,
+        forwards: 0,
+    };
     seen.read(service, stale, |consistency| service.reads.query(caller, request(consistency))).await
 }
 

@@ -34,7 +34,7 @@ use std::sync::Arc;
 
 use futures::Stream;
 use quorumline_api::limits::HEARTBEAT_INTERVAL;
-use quorumline_api::{Code, Error, SubscribePacedRequest, SubscribeRequest};
+use quorumline_api::{Code, Error, ReadRequest, SubscribePacedRequest, SubscribeRequest};
 use quorumline_follower::Prefixes;
 use quorumline_follower::limits::PREFIXES_MAX;
 use quorumline_state::Level;
@@ -57,6 +57,7 @@ use super::pages::check_length;
 use super::position::Position;
 use super::role::{Role, with_machine};
 use super::store_reader::StoreReader;
+use super::streams::read_page;
 use crate::errors;
 use crate::limits::{SUBSCRIPTION_GREED, SUBSCRIPTION_OVERHEAD_BYTES, SUBSCRIPTIONS_MAX};
 use crate::port::{Caller, Pool};
@@ -81,7 +82,7 @@ impl Subscriptions {
         let (places, room) = (Pool::with_greed(SUBSCRIPTIONS_MAX, SUBSCRIPTION_GREED), Room::new());
         let feeds = [false, true]
             .map(|with_meta| Feeds::new(position.clone(), reader.clone(), room.clone(), with_meta));
-        let shelf = Shelf::new(reader.clone(), room.clone());
+        let shelf = Shelf::new(role.clone(), reader.clone(), room.clone());
         Self {
             all: Arc::new(Common { role, position, access, reader, room, shelf, shutdown }),
             barriers,
@@ -126,7 +127,7 @@ impl Subscriptions {
     ) -> Result<Box<Subscription>, Error> {
         validate(&request)?;
         let (watch, watched) = Watch::of(&request)?;
-        let SubscribeRequest { from, prefix, snapshot, cluster, prefixes, marks, .. } = request;
+        let SubscribeRequest { from, from_time_ms, prefix, snapshot, cluster, prefixes, marks, .. } = request;
         let prefix = watched.as_ref().map_or(prefix, |watched| watched.as_slice()[0].clone());
         let is_follower = !prefixes.is_empty();
         let prefixes = if is_follower {
@@ -156,6 +157,12 @@ impl Subscriptions {
             }
         }
         let position = match from {
+            0 if from_time_ms != 0 => {
+                let request =
+                    ReadRequest { from_time_ms, prefix: prefix.clone(), limit: 1, ..Default::default() };
+                let page = Box::pin(read_page(&*self.all.role, &self.all.reader, &caller, &request)).await?;
+                page.entries.first().map_or(page.next, |entry| entry.position) - 1
+            }
             0 => {
                 watch.start(&self.all.reader, self.all.role.store(), &caller, self.all.position.get()).await?
             }

@@ -8,7 +8,7 @@ use std::sync::{Arc, Weak};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use quorumline_api::{Code, Error};
+use quorumline_api::{Code, Error, ReadRequest};
 use quorumline_feed::limits::SUBSCRIPTION_BYTES_MAX;
 use quorumline_follower::Prefixes;
 use quorumline_storage::store::{ReadError, Store};
@@ -17,9 +17,11 @@ use tokio::sync::OnceCell;
 use super::page::Page;
 use super::room::Room;
 use super::watch::Watch;
-use crate::limits::{PAGE_OVERHEAD_BYTES, RESPONSE_ENTRIES_MAX};
+use crate::limits::{PAGE_OVERHEAD_BYTES, RESPONSE_BYTES_MAX, RESPONSE_ENTRIES_MAX};
 use crate::port::{Caller, Owner};
+use crate::service::lacking::read_stream;
 use crate::service::pages::{NextPage, list_keys};
+use crate::service::role::Role;
 use crate::service::store_reader::StoreReader;
 
 #[derive(Clone, PartialEq, Eq, Hash)]
@@ -34,6 +36,7 @@ type Key = (Owner, Prefixes, Watch, Wanted);
 type Places = Mutex<HashMap<Key, Weak<Place>>>;
 
 pub struct Shelf {
+    role: Arc<dyn Role>,
     reader: StoreReader,
     room: Arc<Room>,
     places: Arc<Places>,
@@ -52,8 +55,8 @@ pub struct Loan {
 }
 
 impl Shelf {
-    pub fn new(reader: StoreReader, room: Arc<Room>) -> Shelf {
-        Shelf { reader, room, places: Arc::default() }
+    pub fn new(role: Arc<dyn Role>, reader: StoreReader, room: Arc<Room>) -> Shelf {
+        Shelf { role, reader, room, places: Arc::default() }
     }
 
     /// `position_min` keeps a new snapshot from sharing a page that is older than its subscription.
@@ -112,17 +115,53 @@ impl Shelf {
         // Few requests are larger than a page. For one that is, we give back our memory and wait for more.
         let mut bytes = SUBSCRIPTION_BYTES_MAX;
         loop {
-            let (prefixes, limit) = (prefixes.clone(), bytes.min(request_bytes_max));
+            let (wanted, limit) = (prefixes.clone(), bytes.min(request_bytes_max));
             let read = move |store: &Store| {
                 store.check_can_stream(from)?;
-                Page::of_log(store, from, &prefixes, watch, limit)
+                Page::of_log(store, from, &wanted, watch, limit)
             };
-            let page = self.read_paid(caller, bytes, read).await?;
+            let page = match self.read_paid(caller, bytes, read).await {
+                Err(error) if error.code() == Code::Trimmed => {
+                    return self.read_source(caller, prefixes, watch, from).await?.ok_or(error);
+                }
+                page => page?,
+            };
             if !page.ends_within_request() || limit == request_bytes_max || page.encoded_len() < limit {
                 return Ok(page);
             }
             bytes = request_bytes_max.min(4 * page.encoded_len());
         }
+    }
+
+    /// At a follower whose copy no longer has this part of a stream: whole requests of it, from the source.
+    async fn read_source(
+        &self,
+        caller: &Caller,
+        prefixes: &Prefixes,
+        watch: Watch,
+        from: u64,
+    ) -> Result<Option<Arc<Page>>, Error> {
+        let ([prefix], true) = (prefixes.as_slice(), self.role.forwards() && !watch.needs_store()) else {
+            return Ok(None);
+        };
+        let mut grant = self.room.for_page(caller, RESPONSE_BYTES_MAX + PAGE_OVERHEAD_BYTES).await;
+        let mut request =
+            ReadRequest { from, prefix: prefix.clone(), with_meta: watch.with_meta, ..Default::default() };
+        let mut entries = Vec::new();
+        loop {
+            let Some(more) = read_stream(&*self.role, caller, &request).await? else { return Ok(None) };
+            entries.extend(more.entries);
+            request.from = more.next;
+            if entries.last().is_none_or(|last| !last.continued) {
+                break;
+            }
+        }
+        let revision = entries.last().and_then(|last| Some(last.meta.as_ref()?.revision));
+        let mut page = Page::new(entries, request.from - 1, Bytes::new());
+        grant.settle(caller, page.bytes());
+        page.revision = revision;
+        page.payment = Some(Box::new(grant));
+        Ok(Some(Arc::new(page)))
     }
 
     async fn read_paid(

@@ -28,6 +28,9 @@ impl Watch {
         if from_revision != 0 && request.snapshot {
             return Err(invalid("give `from_revision` or `snapshot`, not both"));
         }
+        if request.from_time_ms != 0 && (from_revision != 0 || request.snapshot) {
+            return Err(invalid("`from_time_ms` goes with neither `from_revision` nor `snapshot`"));
+        }
         let watch =
             Self { with_meta: with_meta || !request.prefixes.is_empty(), with_previous, from_revision };
         if request.keys.is_none() {

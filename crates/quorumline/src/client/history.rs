@@ -1,0 +1,145 @@
+//! `history` and `rollback`.
+
+use std::io::{self, Write};
+use std::time::{Duration, SystemTime};
+
+use clap::Args;
+use quorumline_client::{Append, Consistency, Entry, Error, Keys, Past, ReadOp, RequestId, Txn};
+use serde_json::json;
+
+use super::exit::after_write;
+use super::output::{Format, entry_json, print_json};
+use super::{Target, parse};
+use crate::text;
+
+#[derive(Args)]
+pub struct HistoryCommand {
+    #[arg(value_parser = parse::key)]
+    key: String,
+    /// The most entries to print [default: all that are kept]
+    #[arg(short = 'n', long, value_parser = clap::value_parser!(u32).range(1..))]
+    limit: Option<u32>,
+    /// Take what one replica has, without asking a majority
+    #[arg(long)]
+    stale: bool,
+    #[command(flatten)]
+    format: Format,
+    #[command(flatten)]
+    target: Target,
+}
+
+#[derive(Args)]
+pub struct RollbackCommand {
+    #[arg(value_parser = parse::key, required_unless_present = "prefix")]
+    key: Option<String>,
+    /// All keys that begin with this. Those that did not exist then are deleted, and those with a lease are left alone
+    #[arg(long, value_parser = parse::key, conflicts_with = "key")]
+    prefix: Option<String>,
+    /// A position, a time like 2030-01-31T12:00:00Z, or how long ago, like 90m
+    #[arg(long, value_name = "WHEN", value_parser = past)]
+    to: Past,
+    /// Fail if a key has been written after this position [default: the present one]
+    #[arg(long, value_name = "POSITION")]
+    seen: Option<u64>,
+    /// The request ID: however often the command is repeated with it, it writes once
+    #[arg(long, requires = "seen")]
+    id: Option<RequestId>,
+    #[command(flatten)]
+    format: Format,
+    #[command(flatten)]
+    target: Target,
+}
+
+const TIME_SYNTAX: &str = "give a time in UTC like 2030-01-31T12:00:00Z, or how long ago, like 90m";
+
+pub fn time(text: &str) -> Result<SystemTime, &'static str> {
+    let ago = || SystemTime::now().checked_sub(humantime::parse_duration(text).ok()?);
+    humantime::parse_rfc3339(text).ok().or_else(ago).ok_or(TIME_SYNTAX)
+}
+
+pub fn past(text: &str) -> Result<Past, String> {
+    let as_time = |_| time(text).map(Past::Time).map_err(|syntax| format!("{syntax}, or a position"));
+    text.parse().map(Past::Position).or_else(as_time)
+}
+
+/// A dash for an entry from before there were times.
+pub fn format_time(time_ms: u64) -> String {
+    const YEAR_10000_MS: u64 = 253_402_300_800_000;
+    match time_ms {
+        0 => "-".into(),
+        1..YEAR_10000_MS => {
+            humantime::format_rfc3339_millis(SystemTime::UNIX_EPOCH + Duration::from_millis(time_ms))
+                .to_string()
+        }
+        _ => time_ms.to_string(),
+    }
+}
+
+impl HistoryCommand {
+    pub async fn run(self) -> anyhow::Result<()> {
+        let client = self.target.connect().await?;
+        let mut consistency = if self.stale { Consistency::Stale } else { Consistency::Linearizable };
+        let (mut at, mut left) = (None, self.limit.unwrap_or(u32::MAX));
+        loop {
+            let page = client.history(&self.key, at, left, consistency).await?;
+            page.entries.iter().try_for_each(|entry| self.print(entry))?;
+            (at, left, consistency) = (page.next_at, left - page.entries.len() as u32, Consistency::Stale);
+            let begins_with_creation =
+                page.entries.last().and_then(|it| it.meta.as_ref()).is_some_and(|it| it.version == 1);
+            if at.is_none() && page.kept_from > 0 && !begins_with_creation {
+                eprintln!(
+                    "the history before position {} is no longer kept; `quorumline stream set` keeps more",
+                    page.kept_from
+                );
+            }
+            if at.is_none() || left == 0 {
+                return Ok(());
+            }
+        }
+    }
+
+    fn print(&self, entry: &Entry) -> io::Result<()> {
+        let meta = entry.meta.as_deref().cloned().unwrap_or_default();
+        if self.format.json {
+            let mut object = entry_json(entry);
+            (object["author"], object["time_ms"]) = (meta.author.into(), meta.time_ms.into());
+            return print_json(&object);
+        }
+        let author = if meta.author.is_empty() { "-".into() } else { text::field(&meta.author) };
+        let value = if entry.deleted { "(deleted)".into() } else { text::field(&entry.value) };
+        writeln!(io::stdout(), "{}\t{}\t{author}\t{value}", entry.position, format_time(meta.time_ms))
+    }
+}
+
+impl RollbackCommand {
+    pub async fn run(self) -> anyhow::Result<()> {
+        let client = self.target.connect().await?;
+        let keys = self.key.as_ref().map_or_else(|| Keys::prefix(self.prefix.unwrap_or_default()), Keys::one);
+        let look = Txn::new().then(ReadOp { limit: 1, keys_only: true, ..ReadOp::new(keys.clone()) });
+        let seen = match self.seen {
+            Some(seen) => seen,
+            None => client.query(look, None, Consistency::Linearizable).await?.position,
+        };
+        // "90m" would mean another moment in a retry, so the hint names a position.
+        let to = client.position_of(keys.clone(), self.to, Consistency::Linearizable).await?;
+        let to = if matches!(self.to, Past::Time(_)) { to.min(seen) } else { to };
+        let append = Append::roll_back(keys, Past::Position(to), seen);
+        let done = match client.roll_back(self.id.into_iter().fold(append, Append::with_id)).await {
+            Err(error @ Error::OutcomeUnknown { .. }) => {
+                return Err(anyhow::Error::new(error).context(format!("with `--to {to} --seen {seen}`")));
+            }
+            Err(error @ Error::ConditionFailed { .. }) => {
+                return Err(anyhow::Error::new(error)
+                    .context(format!("a key has been written since position {seen}")));
+            }
+            done => done?,
+        };
+        let printed = match self.format.json {
+            true => {
+                print_json(&json!({ "changed_keys": done.changed_keys, "as_of": done.as_of, "seen": seen }))
+            }
+            false => writeln!(io::stdout(), "changed {} keys; `--to {seen}` undoes that", done.changed_keys),
+        };
+        after_write(done.as_of, printed)
+    }
+}

@@ -1,0 +1,78 @@
+//! One key's history. The index has each version's position, so nothing else is read.
+
+use quorumline_api::answer::Response;
+use quorumline_api::call::Request;
+use quorumline_api::{Code, Error, HistoryRequest, HistoryResponse};
+use quorumline_storage::store::{Keys, Store};
+
+use super::lacking::{ask_source, mismatch};
+use super::pages::to_api_with_meta;
+use super::reads::{Reads, count_max};
+use super::role::staleness_ms;
+use crate::errors::invalid;
+use crate::limits::{HISTORY_ENTRIES_MAX, RESPONSE_BYTES_MAX};
+use crate::port::Caller;
+
+impl Reads {
+    pub async fn history(&self, caller: &Caller, request: HistoryRequest) -> Result<HistoryResponse, Error> {
+        let keys = quorumline_state::Keys::One(request.key.clone());
+        keys.validate().map_err(invalid)?;
+        let prefix = [keys.text_prefix()];
+        let _place = self.prepare_all(caller, &prefix, request.consistency).await?;
+        let staleness_ms = staleness_ms(&*self.role);
+        self.authorize_early(caller, &prefix)?;
+
+        let position = self.role.store().head().position;
+        let request = HistoryRequest { at_position: request.at_position.or(Some(position)), ..request };
+        let mut page = self.history_page(caller, request.clone()).await;
+        let may_lack_some = match &page {
+            Ok(page) => page.next_at.is_none() && page.kept_from > 0,
+            Err(error) => error.code() == Code::Trimmed,
+        };
+        if may_lack_some {
+            let passed = request.forwards;
+            let ask =
+                |forwards, consistency| Request::History(HistoryRequest { forwards, consistency, ..request });
+            match ask_source(&*self.role, caller, passed, ask).await {
+                Ok(Some(Response::History(theirs))) => {
+                    if !page.as_ref().is_ok_and(|ours| ours.kept_from <= theirs.kept_from) {
+                        page = Ok(theirs);
+                    }
+                }
+                Ok(Some(_)) => return Err(mismatch()),
+                Ok(None) => {}
+                Err(error) => page = page.or(Err(error)),
+            }
+        }
+        self.authorize(caller, &prefix)?;
+        Ok(HistoryResponse { position, staleness_ms: staleness_ms(), ..page? })
+    }
+
+    async fn history_page(&self, caller: &Caller, request: HistoryRequest) -> Result<HistoryResponse, Error> {
+        let HistoryRequest { key, at_position, limit, .. } = request;
+        at_position.map_or(Ok(()), |position| self.check_has_position(position))?;
+        let wanted = key.clone();
+        let read = move |store: &Store| {
+            let page = store.history(
+                &key,
+                at_position,
+                count_max(limit).min(HISTORY_ENTRIES_MAX),
+                RESPONSE_BYTES_MAX,
+            )?;
+            Ok(HistoryResponse {
+                entries: page.entries.iter().map(to_api_with_meta).collect(),
+                next_at: page.entries.last().filter(|_| page.more).map(|last| last.position - 1),
+                kept_from: store.history_start(Keys::only(&key)),
+                ..HistoryResponse::default()
+            })
+        };
+        self.reader.read_for(caller, read).await.map_err(|error| match error.code() {
+            Code::PageExpired => {
+                let first_position = self.role.store().history_start(Keys::only(&wanted));
+                let message = format!("the key's history is kept only from position {first_position} on");
+                Error { first_position, ..Error::new(Code::Trimmed, message) }
+            }
+            _ => error,
+        })
+    }
+}

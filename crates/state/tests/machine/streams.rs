@@ -1,0 +1,72 @@
+//! Who may retain a prefix, and who pays for it.
+
+use super::*;
+
+const MB: u64 = 1_000_000;
+
+fn retain(prefix: &str, bytes: u64) -> Operation {
+    let retention = (bytes > 0).then_some(Retention { bytes, age_ms: Some(1000) });
+    Operation::Retain { prefix: prefix.to_owned().into(), retention }
+}
+
+fn is_done(outcome: Outcome) -> bool {
+    matches!(outcome, Outcome::Transacted(_))
+}
+
+fn log() -> Log {
+    let mut log = Log::default();
+    let rights = [("owner", "write a/"), ("other", "write a/"), ("admin", "admin a/")];
+    for (service, rights) in rights {
+        log.ask("root", append(put(&format!(".rights/{service}"), rights)));
+    }
+    log.ask("root", append(put(".quotas/services/owner", "live_bytes 10000000")));
+    log
+}
+
+#[test]
+fn only_its_owner_or_an_admin_changes_a_stream_and_the_owner_pays() {
+    let mut log = log();
+    let used = |log: &Log| log.machine.usage(&Scope::Service(name("owner")))[Resource::LiveBytes];
+    assert_eq!(log.ask("owner", retain("b/", MB)), Outcome::Denied);
+    assert!(is_done(log.ask("owner", retain("a/b/", 6 * MB))));
+    assert_eq!(
+        [MB, 0].map(|bytes| log.ask("other", retain("a/b/", bytes))),
+        [Outcome::Denied, Outcome::Denied]
+    );
+    for prefix in ["a/", "a/b/c"] {
+        assert_eq!(log.ask("owner", retain(prefix, MB)), Outcome::StreamsOverlap);
+    }
+    assert!(matches!(log.ask("owner", retain("a/c/", 6 * MB)), Outcome::OverQuota { .. }));
+    assert!(matches!(log.ask("admin", retain("a/b/", 11 * MB)), Outcome::OverQuota { .. }));
+    assert!(is_done(log.ask("admin", retain("a/b/", 9 * MB))));
+    assert_eq!((used(&log), log.machine.streams().get(b"a/b/").unwrap().owner()), (9 * MB, &name("owner")));
+    assert!(is_done(log.ask("owner", retain("a/b/", 0))));
+    assert_eq!(used(&log), 0);
+}
+
+#[test]
+fn streams_are_bounded_for_each_service_and_for_the_cluster() {
+    let mut log = log();
+    for (service, count) in [("owner", 32), ("root", 992)] {
+        let mut begin = |number| log.ask(service, retain(&format!("a/{service}/{number}/"), 64 << 10));
+        assert!((0..count).map(&mut begin).all(is_done));
+        assert_eq!(begin(count), Outcome::TooManyStreams);
+    }
+    for (prefix, bytes) in
+        [("", MB), (".", MB), (".rights/a", MB), (&"a".repeat(257), MB), ("a", 1), ("a", u64::MAX)]
+    {
+        let request = Request { operation: retain(prefix, bytes), ..Request::append(id(0, 0, 1), vec![]) };
+        assert!(request.validate().is_err() && Command::decode(&request.encode().1).is_err());
+    }
+}
+
+#[test]
+fn time_alone_trims_a_stream() {
+    let mut log = log();
+    log.ask("owner", retain("a/", MB));
+    log.ask("other", append(put("a/1", "")));
+    for (ms, entries) in [(999, 1), (1000, 0)] {
+        log.machine.apply(&Command::Time { ms }.encode(), &mut log.ledger).unwrap();
+        assert_eq!(log.machine.streams().get(b"a/").unwrap().entries(), entries);
+    }
+}
