@@ -5,6 +5,7 @@ mod codec;
 mod entry;
 pub mod limits;
 mod mark;
+pub mod object;
 mod schema;
 mod shown;
 mod status;

@@ -32,6 +32,7 @@ mod lock;
 mod members;
 mod moment;
 mod net;
+mod object;
 mod read;
 mod renewal;
 mod subscription;
@@ -64,6 +65,7 @@ pub use self::{
     id::RequestId,
     lease::Lease,
     lock::Lock,
+    object::{Object, PutObject},
     read::{Consistency, Range},
     routing::ConnectionId,
     subscription::{Event, Start, Subscription, Watch},

@@ -157,6 +157,16 @@ pub const TURN_BYTES_MAX: usize = 8 * MIB;
 /// A response that has not left by then no longer counts. So clients that do not read still leave the rest 160 MB/s.
 pub const TURN_TIME_MAX: Duration = Duration::from_millis(50);
 
+// Large objects.
+
+/// Another service's append may wait behind one chunk on a link: 10 ms at 100 Mbit/s.
+pub const OBJECT_CHUNK_BYTES: usize = 128 * KIB;
+/// Of one upload. That is 7 MB/s if a commit takes 150 ms.
+pub const OBJECT_CHUNKS_IN_FLIGHT: usize = 8;
+pub const OBJECT_CHUNKS_PER_READ: u32 = 4;
+pub const OBJECT_KEY_BYTES_MAX: usize = KIB;
+pub const OBJECT_ID_BYTES_MAX: usize = 64;
+
 // Followers.
 
 /// Entries, or news that there are none, gather for this long between two messages to a follower.

@@ -179,6 +179,25 @@ fn data_model_calls(consistency: Option<Consistency>) -> Vec<(&'static str, Vec<
             ReadRequest { from_time_ms: 1, prefix: "a".into(), forwards: 1, ..Default::default() }
                 .encode_to_vec(),
         ),
+        (
+            "Objects/Put",
+            quorumline_api::PutObjectRequest {
+                upload: Some(quorumline_api::Upload {
+                    key: "a".into(),
+                    if_at: Some(0),
+                    holding: 0,
+                    id: "1".into(),
+                }),
+                data: "value".into(),
+                last: true,
+            }
+            .encode_to_vec(),
+        ),
+        (
+            "Objects/Get",
+            quorumline_api::GetObjectRequest { key: "a".into(), consistency, ..Default::default() }
+                .encode_to_vec(),
+        ),
         ("Log/Subscribe", watch.encode_to_vec()),
     ];
     operations.map(|it| ("Log/Append", append(it).encode_to_vec())).into_iter().chain(others).collect()

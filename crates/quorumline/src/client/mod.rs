@@ -8,6 +8,7 @@ mod keys;
 mod lag;
 mod lease;
 mod lock;
+mod object;
 mod output;
 mod parse;
 mod range;
@@ -62,6 +63,9 @@ pub enum Command {
     /// Keep a prefix's entries for as long as its owner chooses, and consume them
     #[command(subcommand)]
     Stream(stream::StreamCommand),
+    /// Publish and fetch values of up to 256 MiB, whole
+    #[command(subcommand)]
+    Object(object::ObjectCommand),
     /// Run a command only while holding a lock
     ///
     /// Waits for the lock, runs the command, and releases the lock when the command ends. The exit code is the
@@ -108,6 +112,7 @@ impl Command {
             Self::History(command) => of_read(command.run().await),
             Self::Rollback(command) => command.run().await,
             Self::Stream(command) => command.run().await,
+            Self::Object(command) => command.run().await,
             Self::Lock(command) => command.run().await,
             Self::LockWatchdog(command) => command.run().await,
             Self::LockExec(command) => command.run(),

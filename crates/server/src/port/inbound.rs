@@ -84,10 +84,11 @@ impl Inbound {
             Version::HTTP_2 => self.read_ahead(chunks, meter.clone()).left_stream(),
             _ => chunks.right_stream(),
         };
-        // A body that is not gRPC is one message.
+        // A body that is not gRPC is one message, but an object's is passed on piece by piece.
+        let is_object = head.uri.path().starts_with("/v1/objects/");
         let (mut framing, mut received) = (is_grpc(&head.uri).then(Framing::default), 0);
         Body::from_stream(chunks.inspect_ok(move |data| {
-            received += data.len();
+            received = data.len() + if is_object { 0 } else { received };
             meter.handle_inbound(framing.as_mut().map_or(received, |framing| framing.handle_data(data)));
         }))
     }

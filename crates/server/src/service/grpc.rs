@@ -40,6 +40,7 @@ pub fn router(service: &Arc<Service>) -> (axum::Router, HealthReporter) {
     let v1alpha = reflection().build_v1alpha().expect("the descriptors are built in");
     let routes = Routes::from(axum::Router::new())
         .add_service(LogServer::from_arc(service.clone()).max_decoding_message_size(MESSAGE_BYTES_MAX))
+        .add_service(super::objects::server(service))
         .add_service(health.max_decoding_message_size(DISCOVERY_REQUEST_BYTES_MAX))
         .add_service(v1.max_decoding_message_size(DISCOVERY_REQUEST_BYTES_MAX))
         .add_service(v1alpha.max_decoding_message_size(DISCOVERY_REQUEST_BYTES_MAX));

@@ -19,6 +19,7 @@ mod http;
 mod lacking;
 mod leases;
 mod marks;
+mod objects;
 mod pages;
 mod parts;
 mod pipeline;

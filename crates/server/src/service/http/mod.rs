@@ -8,6 +8,7 @@ pub mod grants;
 pub mod json;
 mod history;
 pub mod monitoring;
+mod objects;
 mod preconditions;
 mod reads;
 pub mod txn_json;
@@ -45,6 +46,7 @@ pub fn router(service: &Arc<Service>) -> Router {
         .route("/v1/txn", post(txns::txn))
         .route("/v1/range", get(txns::range).delete(txns::delete))
         .route("/v1/compact", post(txns::compact))
+        .route("/v1/objects/{*key}", get(objects::get).put(objects::put).delete(objects::delete))
         .route("/v1/history", get(history::of_key))
         .route("/v1/rollback", post(history::roll_back))
         .route("/v1/streams", get(history::streams).put(history::retain).delete(history::stop_retaining))

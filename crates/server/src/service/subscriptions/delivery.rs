@@ -62,6 +62,10 @@ fn entries_of(run: &Run<Arc<Page>>) -> impl Iterator<Item = Entry> {
 }
 
 impl Delivery {
+    pub fn has_entries(&self) -> bool {
+        !self.runs.is_empty()
+    }
+
     /// One gRPC message, in pieces. Protobuf lets fields come in any order, so the shared entries follow the header as they are.
     pub fn into_grpc(self) -> impl Iterator<Item = Bytes> + Send {
         /// Whether the message is compressed, and its length.

@@ -1,0 +1,133 @@
+//! Large objects are published and read whole, and leave no chunks behind.
+
+use quorumline_api::objects_client::ObjectsClient;
+use quorumline_api::{PutObjectRequest, Upload};
+use tokio::sync::mpsc;
+
+use super::*;
+
+/// No two of its chunks are alike.
+fn data(seed: u64, bytes: usize) -> bytes::Bytes {
+    Vec::from_iter((0..bytes as u64 / 8).flat_map(|word| (word ^ seed << 40).to_le_bytes())).into()
+}
+
+async fn keys(client: &Client) -> u64 {
+    let count = ReadOp { count_only: true, ..ReadOp::new(Keys::prefix("r/")) };
+    client.range(count, Linearizable).await.unwrap().count
+}
+
+/// Starts an upload, and returns once the cluster has two chunks of it. Sending `true` ends its data.
+async fn half_an_upload(client: &Client) -> (mpsc::Sender<bool>, tokio::task::JoinHandle<bool>) {
+    let (before, (end, mut ended)) = (keys(client).await, mpsc::channel(1));
+    let upload = Some(Upload { key: "r/table".into(), ..Upload::default() });
+    let first = futures::stream::iter([PutObjectRequest { upload, data: data(9, 256 << 10), last: false }]);
+    let rest = futures::stream::poll_fn(move |context| {
+        ended.poll_recv(context).map(|last| last.map(|last| PutObjectRequest { last, ..Default::default() }))
+    });
+    let mut objects = ObjectsClient::new(client.channel().await.unwrap());
+    let call = tokio::spawn(async move { objects.put(futures::StreamExt::chain(first, rest)).await.is_ok() });
+    eventually("the chunks are written", async || (keys(client).await == before + 3).then_some(())).await;
+    (end, call)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_edge_swaps_to_50_mb_whole_while_anothers_appends_pass_the_upload() {
+    let cluster = Cluster::start_secure(3).await;
+    let root = cluster.client();
+    put(&root, ".quotas/services/router", "live_bytes 120000000").await;
+    put(&root, ".rights/edge", "read .rights/\nforward r/").await;
+    let (router, other) =
+        (enrol(&cluster, "router", "write r/").await, enrol(&cluster, "other", "write o/").await);
+    let edge = Follower::start(&cluster, "edge", &cluster.addresses(), &["r/"]);
+    let (near, old, new) = (edge.client_as("router"), data(1, 1_000_000), data(2, 50_000_000));
+    let first = near.put_object(PutObject::new("r/table", old.clone()).if_at(0)).await.unwrap();
+    assert!(near.next_object("r/table", 0).await.unwrap().unwrap().data == old);
+
+    let (uploader, upload) = (router.via(0), PutObject::new("r/table", new.clone()).if_at(first));
+    let uploading = tokio::spawn(async move { uploader.put_object(upload).await.unwrap() });
+    let meanwhile = async {
+        let mut positions = Vec::new();
+        while !uploading.is_finished() {
+            positions.push(put(&other.via(0), "o/key", "").await);
+        }
+        positions
+    };
+    let (positions, watched) = tokio::join!(meanwhile, near.next_object("r/table", first));
+    let (watched, second) = (watched.unwrap().unwrap(), uploading.await.unwrap());
+    assert!(watched.data == new && (watched.position, &*watched.meta.author) == (second, "router"));
+    // It has 382 chunks, of which an append can find 8 ahead of it.
+    assert!(positions.iter().filter(|position| **position < second).count() >= 10, "{positions:?}");
+    assert_eq!(keys(&root).await, 1 + 382);
+    assert!(router.get_object_at("r/table", Past::Position(first)).await.unwrap().unwrap().data == old);
+
+    assert!(matches!(other.get_object("r/table", Stale).await, Err(Error::Denied(_))));
+    assert!(matches!(other.put_object(PutObject::new("r/table", "")).await, Err(Error::Denied(_))));
+    put(&root, ".quotas/services/router", "live_bytes 51000000").await;
+    let over = router.put_object(PutObject::new("r/table", data(3, 2_000_000))).await;
+    assert!(matches!(over, Err(Error::QuotaExceeded(_))));
+    eventually("its chunks are deleted", async || (keys(&root).await == 383).then_some(())).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_upload_that_is_cut_short_overtaken_or_loses_its_replica_publishes_nothing_and_leaves_nothing() {
+    let mut cluster = Cluster::start(3).await;
+    let client = cluster.client_of(1);
+    let first = client.put_object(PutObject::new("r/table", "old")).await.unwrap();
+    let content = async || client.get_object("r/table", Linearizable).await.unwrap().unwrap().data;
+
+    let (end, call) = half_an_upload(&client).await;
+    drop(end);
+    assert!(!call.await.unwrap());
+    eventually("its chunks are deleted", async || (keys(&client).await == 2).then_some(())).await;
+    assert_eq!(content().await, "old");
+
+    let (end, call) = half_an_upload(&client).await;
+    client.put_object(PutObject::new("r/table", "newer")).await.unwrap();
+    end.send(true).await.unwrap();
+    assert!(!call.await.unwrap());
+    assert_eq!((content().await, keys(&client).await), ("newer".into(), 2));
+    let outdated = client.put_object(PutObject::new("r/table", "").if_at(first)).await;
+    assert!(matches!(outdated, Err(Error::ConditionFailed { .. })));
+
+    // The library begins again at another replica.
+    let (all, large) = (cluster.client(), data(4, 20_000_000));
+    let (sent, pinned) = (large.clone(), cluster.client_of(0));
+    let _unfinished = half_an_upload(&pinned).await;
+    let uploading = tokio::spawn(async move { all.put_object(PutObject::new("r/table", sent)).await });
+    eventually("it is under way", async || (keys(&client).await > 10).then_some(())).await;
+    cluster.kill(&[0]);
+    uploading.await.unwrap().unwrap();
+    assert!(content().await == large);
+    assert_eq!(keys(&client).await, 1 + 153);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_shell_and_curl_move_objects_and_are_never_given_a_damaged_one() {
+    let cluster = Cluster::start(1).await;
+    let (client, file) = (cluster.client(), cluster.dir().join("sent"));
+    std::fs::write(&file, data(5, 9_000_000)).unwrap();
+    let upload =
+        || succeed(curl(cluster.address(0), "PUT", "objects/r/table?id=once&if_at=0").arg("-T").arg(&file));
+    assert_eq!(upload(), upload());
+    cluster.shell("quorumline object get r/table | cmp - sent; echo small | quorumline object put r/table");
+    assert_eq!(succeed(&mut curl(cluster.address(0), "GET", "objects/r/table?unless_at=0")), "small\n");
+
+    let copy = cluster.dir().join("copy");
+    let mut watcher =
+        cluster.command(["object", "watch", "r/table", copy.to_str().unwrap()]).spawn().unwrap();
+    for version in [data(6, 300_000), data(7, 0)] {
+        client.put_object(PutObject::new("r/table", version.clone())).await.unwrap();
+        eventually("the file is replaced", async || std::fs::read(&copy).ok().filter(|it| *it == version))
+            .await;
+    }
+    watcher.kill().and_then(|()| watcher.wait()).unwrap();
+
+    client.put_object(PutObject::new("r/table", "right")).await.unwrap();
+    put(&client, &client.list("r/table/", Linearizable).await.unwrap().entries[0].key, "wrong").await;
+    refuse(&mut cluster.command(["object", "get", "r/table"]), "do not match");
+    assert!(!curl(cluster.address(0), "GET", "objects/r/table").output().unwrap().status.success());
+    call(&cluster, "DELETE", "objects/r/table");
+    assert_eq!((keys(&client).await, client.get_object("r/table", Stale).await), (0, Ok(None)));
+    put(&client, "r/plain", "1").await;
+    refuse(&mut cluster.command(["object", "get", "r/plain"]), "no object");
+}
