@@ -93,6 +93,8 @@ An entry is true as of its writing; [docs](../docs) describes the present.
 - [Store format 6](store-format-6.md): a manifest that can grow, and one migration for everything older.
 - [History in the store](store-history.md): a floor for each key, snapshots for long listings, and format 7.
 - [The store at scale](store-at-scale.md): filters, merges in steps, and a set of live positions.
+- [Retention for each prefix](retention.md): streams with a replicated floor, and rolling back from two positions.
+- [Large objects](large-objects.md): chunks in ordinary keys, fenced by a marker.
 - [Skipped entries](skipped-entries.md): a catch-up may jump only over what enough stores hold.
 
 ## What services see

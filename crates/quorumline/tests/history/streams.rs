@@ -122,7 +122,6 @@ async fn a_consumer_goes_on_where_it_stopped_and_is_told_what_it_has_missed() {
     flood(&cluster).await;
     assert_eq!(values(&open().await.next().await.unwrap()), ["1a", "1b"]);
     assert!(cluster.shell("quorumline stream list").starts_with("ev/\troot\t2.0 KiB of "));
-    assert_eq!(call(&cluster, "GET", "log?prefix=ev/&from_time=1")["code"], "TRIMMED");
 
     call(&cluster, "PUT", "streams?prefix=ev/&bytes=1000000&age_ms=1000");
     eventually("age has trimmed the stream", async || {
@@ -131,6 +130,7 @@ async fn a_consumer_goes_on_where_it_stopped_and_is_told_what_it_has_missed() {
     })
     .await;
     assert!(matches!(open().await.next().await, Err(Error::Trimmed { .. })));
+    assert_eq!(call(&cluster, "GET", "log?prefix=ev/&from_time=1")["code"], "TRIMMED");
     refuse(&mut cluster.command(["stream", "set", "ev/a", "--bytes", "1MB"]), "overlaps");
     call(&cluster, "DELETE", "streams?prefix=ev/");
     assert_eq!(client.streams("").await, Ok(vec![]));
