@@ -1,14 +1,14 @@
 //! `history` and `rollback`.
 
 use std::io::{self, Write};
-use std::time::{Duration, SystemTime};
+use std::time::SystemTime;
 
 use clap::Args;
 use quorumline_client::{Append, Consistency, Entry, Error, Keys, Past, ReadOp, RequestId, Txn};
 use serde_json::json;
 
 use super::exit::after_write;
-use super::output::{Format, entry_json, print_json};
+use super::output::{Format, entry_json, format_time, print_json, value_text};
 use super::{Target, parse};
 use crate::text;
 
@@ -62,19 +62,6 @@ pub fn past(text: &str) -> Result<Past, String> {
     text.parse().map(Past::Position).or_else(as_time)
 }
 
-/// A dash for an entry from before there were times.
-pub fn format_time(time_ms: u64) -> String {
-    const YEAR_10000_MS: u64 = 253_402_300_800_000;
-    match time_ms {
-        0 => "-".into(),
-        1..YEAR_10000_MS => {
-            humantime::format_rfc3339_millis(SystemTime::UNIX_EPOCH + Duration::from_millis(time_ms))
-                .to_string()
-        }
-        _ => time_ms.to_string(),
-    }
-}
-
 impl HistoryCommand {
     pub async fn run(self) -> anyhow::Result<()> {
         let client = self.target.connect().await?;
@@ -101,12 +88,10 @@ impl HistoryCommand {
     fn print(&self, entry: &Entry) -> io::Result<()> {
         let meta = entry.meta.as_deref().cloned().unwrap_or_default();
         if self.format.json {
-            let mut object = entry_json(entry);
-            (object["author"], object["time_ms"]) = (meta.author.into(), meta.time_ms.into());
-            return print_json(&object);
+            return print_json(&entry_json(entry));
         }
         let author = if meta.author.is_empty() { "-".into() } else { text::field(&meta.author) };
-        let value = if entry.deleted { "(deleted)".into() } else { text::field(&entry.value) };
+        let value = value_text(entry);
         writeln!(io::stdout(), "{}\t{}\t{author}\t{value}", entry.position, format_time(meta.time_ms))
     }
 }

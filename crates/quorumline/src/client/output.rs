@@ -163,7 +163,7 @@ fn remove(object: &mut Value, field: &str) {
     object.as_object_mut().map(|fields| fields.remove(field));
 }
 
-fn value_text(entry: &Entry) -> String {
+pub fn value_text(entry: &Entry) -> String {
     match entry.meta.as_deref().map(Meta::lease_end) {
         _ if !entry.deleted => text::field(&entry.value),
         Some(LeaseEnd::Expired) => "(expired)".into(),
@@ -173,11 +173,15 @@ fn value_text(entry: &Entry) -> String {
 }
 
 /// A field that the entry lacks is a dash.
-fn meta_text(meta: &Meta) -> String {
-    let time = match UNIX_EPOCH + Duration::from_millis(meta.time_ms.min(TIME_MS_MAX)) {
+pub fn format_time(time_ms: u64) -> String {
+    match UNIX_EPOCH + Duration::from_millis(time_ms.min(TIME_MS_MAX)) {
         UNIX_EPOCH => "-".into(),
         time => humantime::format_rfc3339_millis(time).to_string(),
-    };
+    }
+}
+
+fn meta_text(meta: &Meta) -> String {
+    let time = format_time(meta.time_ms);
     let author = if meta.author.is_empty() { "-".into() } else { text::field(&meta.author) };
     format!("{}\t{}\t{time}\t{author}", meta.revision, meta.version)
 }

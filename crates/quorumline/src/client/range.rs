@@ -51,9 +51,9 @@ pub struct ListCommand {
 #[derive(Args, Clone, Copy)]
 #[group(multiple = false)]
 struct Past {
-    /// Read as of this position
-    #[arg(long, value_name = "POSITION")]
-    at: Option<u64>,
+    /// Read as of a position, a time like 2030-01-31T12:00:00Z, or so long ago, like 90m
+    #[arg(long, value_name = "WHEN", value_parser = super::history::past)]
+    at: Option<quorumline_client::Past>,
     /// Read as of this revision
     #[arg(long, value_name = "REVISION", value_parser = clap::value_parser!(u64).range(1..))]
     at_revision: Option<u64>,
@@ -62,6 +62,20 @@ struct Past {
 impl Past {
     fn is_given(self) -> bool {
         self.at.is_some() || self.at_revision.is_some()
+    }
+
+    /// The latest of the positions that these keys give for a time is right for them all.
+    async fn position(
+        self,
+        client: &Client,
+        all: impl IntoIterator<Item = Keys>,
+        consistency: Consistency,
+    ) -> Result<Option<u64>, Error> {
+        let (Some(past), mut position) = (self.at, 0) else { return Ok(None) };
+        for keys in all {
+            position = position.max(client.position_of(keys, past, consistency).await?);
+        }
+        Ok(Some(position))
     }
 
     fn read(self, keys: Keys) -> ReadOp {
@@ -97,7 +111,9 @@ impl GetCommand {
             return Ok((vec![found.entry], as_of(found.position, found.staleness_ms)));
         }
         let reads = self.keys.iter().map(|key| self.past.read(Keys::one(key))).fold(Txn::new(), Txn::then);
-        let found = client.query_whole(reads, self.past.at, self.reader.consistency()).await?;
+        let at =
+            self.past.position(client, self.keys.iter().map(Keys::one), self.reader.consistency()).await?;
+        let found = client.query_whole(reads, at, self.reader.consistency()).await?;
         let results = found.txn.unwrap_or_default().results;
         let as_of = as_of(results.first().map_or(found.position, |it| it.position), found.staleness_ms);
         Ok((results.into_iter().map(|mut result| result.entries.pop()).collect(), as_of))
@@ -159,8 +175,8 @@ impl ListCommand {
         // A read of keys only also leaves out their authors and times.
         let (limit, keys_only) = (self.limit.unwrap_or(0), self.keys_only && !self.reader.meta);
         let first = ReadOp { limit, keys_only, count_only: self.count, ..self.past.read(keys.clone()) };
-        let (mut page, staleness_ms) =
-            page_of(client, first, self.past.at, self.reader.consistency()).await?;
+        let at = self.past.position(client, [keys.clone()], self.reader.consistency()).await?;
+        let (mut page, staleness_ms) = page_of(client, first, at, self.reader.consistency()).await?;
         let format = self.reader.format(client);
         let (as_of, mut printed) = (format.as_of(page.position, staleness_ms), 0);
         if self.count {

@@ -31,6 +31,9 @@ pub struct ReadCommand {
     /// The first position, or its bookmark [default: the first that is still kept]
     #[arg(long, value_name = "POSITION")]
     from: Option<Bookmark>,
+    /// Begin at a time like 2030-01-31T12:00:00Z, or so long ago, like 90m
+    #[arg(long, value_name = "TIME", value_parser = super::history::time, conflicts_with = "from")]
+    since: Option<std::time::SystemTime>,
     /// The most entries to print [default: up to the end]
     #[arg(short = 'n', long)]
     limit: Option<u64>,
@@ -52,6 +55,10 @@ pub struct TailCommand {
     /// Begin at this position or bookmark instead
     #[arg(long, value_name = "POSITION", requires = "follow", conflicts_with = "entries")]
     from: Option<Bookmark>,
+    /// Begin at a time like 2030-01-31T12:00:00Z, or so long ago, like 90m
+    #[arg(long, value_name = "TIME", value_parser = super::history::time, requires = "follow")]
+    #[arg(conflicts_with_all = ["entries", "from", "snapshot"])]
+    since: Option<std::time::SystemTime>,
     /// Begin with the latest entry of every key instead
     #[arg(long, requires = "follow", conflicts_with_all = ["entries", "from"])]
     snapshot: bool,
@@ -147,8 +154,11 @@ impl ReadCommand {
             consistency: self.reader.consistency(),
         };
         let print = |entries: Vec<Entry>| self.reader.format(&client).entries(&entries);
-        let end =
-            scan.run(self.from.unwrap_or_default().position, self.limit.unwrap_or(u64::MAX), print).await?;
+        let from = match self.since {
+            Some(time) => client.position_since(scan.prefix, time).await?,
+            None => self.from.unwrap_or_default().position,
+        };
+        let end = scan.run(from, self.limit.unwrap_or(u64::MAX), print).await?;
         self.reader.report(end);
         Ok(())
     }
@@ -166,6 +176,9 @@ impl TailCommand {
                 Start::Position(position)
             }
             None if self.snapshot => Start::Snapshot,
+            None if let Some(time) = self.since => Start::Position(
+                client.position_since(self.prefix.as_deref().unwrap_or_default(), time).await?,
+            ),
             None => Start::Position(self.print_last(&client).await? + 1),
         };
         if !self.follow {

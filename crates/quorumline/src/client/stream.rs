@@ -7,8 +7,7 @@ use bytesize::ByteSize;
 use clap::Subcommand;
 use quorumline_client::{Append, Retention, StreamInfo};
 
-use super::history::format_time;
-use super::output::{Format, print_json};
+use super::output::{Format, format_time, print_json};
 use super::{Target, of_read, parse};
 use crate::text;
 

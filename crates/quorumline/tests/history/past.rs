@@ -96,6 +96,11 @@ async fn the_shell_and_curl_show_the_past_and_return_to_it() {
     put(&client, "flag", "off").await;
     assert_eq!(cluster.shell("quorumline history flag | tail -1"), format!("1\t{then}\troot\ton\n"));
     assert_eq!(call(&cluster, "GET", &format!("range?key=flag&at_time={then}"))["entries"][0]["value"], "on");
+    assert_eq!(
+        cluster.shell(&format!("quorumline get flag --at {then}; quorumline list --at {then}")),
+        "on1\tflag\ton\n"
+    );
+    assert_eq!(cluster.shell("quorumline read --since 1h | wc -l; quorumline read --since 0s"), "2\n");
     assert_eq!(call(&cluster, "GET", "history?key=flag&limit=1")["next_at"], 1);
     assert_eq!(call(&cluster, "GET", "range?key=flag&at_time=yesterday")["code"], "INVALID");
 

@@ -6,8 +6,8 @@ use quorumline_api::{Code, Error, HistoryRequest, HistoryResponse};
 use quorumline_storage::store::{Keys, Store};
 
 use super::lacking::{ask_source, mismatch};
-use super::pages::to_api_with_meta;
-use super::reads::{Reads, count_max};
+use super::pages::{count_max, to_api_with_meta};
+use super::reads::Reads;
 use super::role::staleness_ms;
 use crate::errors::invalid;
 use crate::limits::{HISTORY_ENTRIES_MAX, RESPONSE_BYTES_MAX};

@@ -18,6 +18,7 @@ mod history;
 mod http;
 mod lacking;
 mod leases;
+mod log_reader;
 mod marks;
 mod objects;
 mod pages;

@@ -185,3 +185,7 @@ pub fn check_length(key_or_prefix: &str) -> Result<(), Error> {
         ))),
     }
 }
+
+pub fn count_max(limit: u32) -> usize {
+    if limit == 0 { RESPONSE_ENTRIES_MAX } else { RESPONSE_ENTRIES_MAX.min(limit as usize) }
+}

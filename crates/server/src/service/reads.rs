@@ -11,14 +11,12 @@ use tokio::time::timeout;
 use super::access::Access;
 use super::barrier::Barriers;
 use super::marks::check_marks;
-use super::pages::{NextPage, check_length, list_keys, to_api};
+use super::pages::{NextPage, check_length, count_max, list_keys, to_api};
 use super::position::Position;
 use super::role::{Role, epochs, staleness_ms, unless_lagging, with_machine};
 use super::store_reader::StoreReader;
 use crate::errors;
-use crate::limits::{
-    OPEN_READS_MAX, READ_OVERHEAD_BYTES, RESPONSE_BYTES_MAX, RESPONSE_ENTRIES_MAX, STALE_WAIT_MAX,
-};
+use crate::limits::{OPEN_READS_MAX, READ_OVERHEAD_BYTES, RESPONSE_BYTES_MAX, STALE_WAIT_MAX};
 use crate::port::{Caller, Charge, Pool, Portion};
 
 pub struct Reads {
@@ -98,7 +96,7 @@ impl Reads {
 
     pub async fn read(&self, caller: &Caller, request: ReadRequest) -> Result<ReadResponse, Error> {
         let _place = self.prepare(caller, &request.prefix, request.consistency).await?;
-        let reading = super::streams::read_page(&*self.role, &self.reader, caller, &request);
+        let reading = super::log_reader::read_page(&*self.role, &self.reader, caller, &request);
         let (response, staleness_ms) = self.fetch(caller, &request.prefix, reading).await?;
         Ok(ReadResponse { staleness_ms, ..response })
     }
@@ -198,8 +196,4 @@ impl Reads {
     pub(super) fn authorize_early(&self, caller: &Caller, prefixes: &[impl AsRef<str>]) -> Result<(), Error> {
         self.authorize(caller, prefixes).map_err(|denial| unless_lagging(&*self.role, denial))
     }
-}
-
-pub(super) fn count_max(limit: u32) -> usize {
-    if limit == 0 { RESPONSE_ENTRIES_MAX } else { RESPONSE_ENTRIES_MAX.min(limit as usize) }
 }
