@@ -36,6 +36,7 @@ fn main() -> Result<(), Box<dyn Error>> {
         .bytes(".")
         .boxed(".quorumline.v1.Entry.meta")
         .boxed(".quorumline.v1.AppendRequest.operation.txn")
+        .boxed(".quorumline.v1.AppendRequest.operation.roll_back")
         .boxed(".quorumline.v1.AppendResponse.txn")
         .btree_map(".quorumline.v1.QuotasResponse")
         .codec_path("crate::codec::Codec");

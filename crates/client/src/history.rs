@@ -47,11 +47,11 @@ impl Append {
             Past::Position(position) => To::ToPosition(position),
             Past::Time(time) => To::ToTimeMs(unix_ms(time)),
         };
-        Self::of(Operation::RollBack(RollBack {
+        Self::of(Operation::RollBack(Box::new(RollBack {
             keys: Some(keys.into()),
             to: Some(to),
             seen_position: Some(seen),
-        }))
+        })))
     }
 }
 

@@ -143,11 +143,11 @@ fn data_model_calls(consistency: Option<Consistency>) -> Vec<(&'static str, Vec<
         Operation::Revoke(7),
         Operation::Compact(2),
         Operation::Retain(quorumline_api::Retain { prefix: "a".into(), bytes: 1 << 20, age_ms: 1000 }),
-        Operation::RollBack(quorumline_api::RollBack {
+        Operation::RollBack(Box::new(quorumline_api::RollBack {
             keys: Some(Keys::prefix("a")),
             to: Some(quorumline_api::roll_back::To::ToTimeMs(1)),
             seen_position: Some(1),
-        }),
+        })),
     ];
     let append = |operation| AppendRequest { operation: Some(operation), ..AppendRequest::default() };
     let lease = Some(quorumline_api::leases_request::Lease::Id(7));

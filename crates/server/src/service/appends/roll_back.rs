@@ -59,7 +59,7 @@ impl Appends {
         caller.spawn(async move {
             let (mut planner, _held) =
                 (Planner { reads: &reads, caller: &owned, held: Vec::new() }, (held, place));
-            match planner.plan(roll_back).await {
+            match planner.plan(*roll_back).await {
                 Ok(txn) => {
                     let append = AppendRequest { operation: Some(Operation::Txn(Box::new(txn))), ..append };
                     role.append(&owned, append, urgency, Box::new(|result| reply(result.and_then(answer))));
