@@ -13,7 +13,7 @@ const PROJECT: &str = "clients/python/pyproject.toml";
 /// A copy of [`PROJECT`], made once the environment has all that it names.
 const INSTALLED: &str = "target/python/installed.toml";
 pub const PYTHON: &str = "target/python/bin/python";
-const PROTOS: [&str; 6] = ["append", "error", "lease", "log", "read", "txn"];
+const PROTOS: [&str; 8] = ["append", "error", "history", "lease", "log", "object", "read", "txn"];
 
 /// Makes a Python environment under `target/`. Go fetches its modules by itself.
 pub fn install_missing() -> Result<()> {

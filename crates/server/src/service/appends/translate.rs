@@ -11,6 +11,11 @@ use crate::errors::{self, invalid};
 use crate::limits::{PART_OVERHEAD_BYTES, RETRY_AFTER_MIN};
 use crate::service::txn::{self, Outline};
 
+const STREAMS_OVERLAP: &str =
+    "not done: the prefix overlaps another stream's; `quorumline stream list` shows them";
+const TOO_MANY_STREAMS: &str =
+    "not done: a service can own 32 streams, and a cluster can have 1,024; end some";
+
 /// What an answer needs to know of its request.
 pub struct Question {
     condition_keys: Keys,
@@ -194,14 +199,8 @@ impl Question {
                 "not written: a put was to keep the value or the lease of a key that does not exist",
             ),
             Outcome::LeaseExists => (Code::LeaseExists, "not granted: a lease has that ID"),
-            Outcome::StreamsOverlap => (
-                Code::Invalid,
-                "not done: the prefix overlaps another stream's; `quorumline stream list` shows them",
-            ),
-            Outcome::TooManyStreams => (
-                Code::TableFull,
-                "not done: a service can own 32 streams, and a cluster can have 1,024; end some",
-            ),
+            Outcome::StreamsOverlap => (Code::Invalid, STREAMS_OVERLAP),
+            Outcome::TooManyStreams => (Code::TableFull, TOO_MANY_STREAMS),
             Outcome::HeldBack { total_ms } => return Err(held_back(total_ms)),
             Outcome::ConditionFailed { current } => {
                 let message = if self.is_acquire && *current == [0] {

@@ -16,6 +16,8 @@ use crate::service::Service;
 use crate::service::subscriptions::Format;
 
 type Responses = BoxStream<'static, Result<GetObjectResponse, Error>>;
+/// With whether each response of a watch has entries.
+type Waiting = (BoxStream<'static, Result<bool, Error>>, Arc<Service>, Caller, GetObjectRequest);
 
 struct Download {
     service: Arc<Service>,
@@ -45,12 +47,7 @@ pub async fn get(
         SubscribeRequest { from: as_of + 1, keys: Some(Keys::one(&request.key)), ..Default::default() };
     let changes = Box::pin(service.subscriptions.subscribe(caller.clone(), watch, Format::Grpc)).await?;
     // Each heartbeat of the watch becomes an empty response, and its first entry the download.
-    let step = |state: Option<(
-        BoxStream<'static, Result<bool, Error>>,
-        Arc<Service>,
-        Caller,
-        GetObjectRequest,
-    )>| async move {
+    let step = |state: Option<Waiting>| async move {
         let Some((mut changes, service, caller, request)) = state else { return Ok(None) };
         if changes.try_next().await? == Some(true) {
             let consistency = Some(Consistency { stale: true, min_position: 0 });
