@@ -157,13 +157,6 @@ fn data_model_calls(consistency: Option<Consistency>) -> Vec<(&'static str, Vec<
         from_revision: 2,
         ..Default::default()
     };
-    let history = quorumline_api::HistoryRequest {
-        key: "a".into(),
-        at_position: Some(1),
-        limit: 2,
-        consistency,
-        forwards: 1,
-    };
     let others = [
         (
             "Log/Query",
@@ -172,6 +165,25 @@ fn data_model_calls(consistency: Option<Consistency>) -> Vec<(&'static str, Vec<
         ),
         ("Log/Leases", LeasesRequest { lease, with_keys: true, ..Default::default() }.encode_to_vec()),
         ("Log/Leases", LeasesRequest { page: vec![1; 9].into(), ..Default::default() }.encode_to_vec()),
+        ("Log/Subscribe", watch.encode_to_vec()),
+    ];
+    operations
+        .map(|it| ("Log/Append", append(it).encode_to_vec()))
+        .into_iter()
+        .chain(others)
+        .chain(history_calls(consistency))
+        .collect()
+}
+
+fn history_calls(consistency: Option<Consistency>) -> Vec<(&'static str, Vec<u8>)> {
+    let history = quorumline_api::HistoryRequest {
+        key: "a".into(),
+        at_position: Some(1),
+        limit: 2,
+        consistency,
+        forwards: 1,
+    };
+    vec![
         ("Log/History", history.encode_to_vec()),
         ("Log/Streams", quorumline_api::StreamsRequest { prefix: "a".into(), forwards: 1 }.encode_to_vec()),
         (
@@ -198,9 +210,7 @@ fn data_model_calls(consistency: Option<Consistency>) -> Vec<(&'static str, Vec<
             quorumline_api::GetObjectRequest { key: "a".into(), consistency, ..Default::default() }
                 .encode_to_vec(),
         ),
-        ("Log/Subscribe", watch.encode_to_vec()),
-    ];
-    operations.map(|it| ("Log/Append", append(it).encode_to_vec())).into_iter().chain(others).collect()
+    ]
 }
 
 /// The replica's threads are not the test's, so their panics would go unnoticed.
