@@ -125,6 +125,8 @@ type AppendRequest struct {
 	//	*AppendRequest_Revoke
 	//	*AppendRequest_Compact
 	//	*AppendRequest_SkipToRevision
+	//	*AppendRequest_RollBack
+	//	*AppendRequest_Retain
 	Operation     isAppendRequest_Operation `protobuf_oneof:"operation"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -304,6 +306,24 @@ func (x *AppendRequest) GetSkipToRevision() uint64 {
 	return 0
 }
 
+func (x *AppendRequest) GetRollBack() *RollBack {
+	if x != nil {
+		if x, ok := x.Operation.(*AppendRequest_RollBack); ok {
+			return x.RollBack
+		}
+	}
+	return nil
+}
+
+func (x *AppendRequest) GetRetain() *Retain {
+	if x != nil {
+		if x, ok := x.Operation.(*AppendRequest_Retain); ok {
+			return x.Retain
+		}
+	}
+	return nil
+}
+
 type isAppendRequest_Lease interface {
 	isAppendRequest_Lease()
 }
@@ -366,6 +386,14 @@ type AppendRequest_SkipToRevision struct {
 	SkipToRevision uint64 `protobuf:"varint,16,opt,name=skip_to_revision,json=skipToRevision,proto3,oneof"`
 }
 
+type AppendRequest_RollBack struct {
+	RollBack *RollBack `protobuf:"bytes,20,opt,name=roll_back,json=rollBack,proto3,oneof"`
+}
+
+type AppendRequest_Retain struct {
+	Retain *Retain `protobuf:"bytes,21,opt,name=retain,proto3,oneof"`
+}
+
 func (*AppendRequest_Txn) isAppendRequest_Operation() {}
 
 func (*AppendRequest_Grant) isAppendRequest_Operation() {}
@@ -377,6 +405,10 @@ func (*AppendRequest_Revoke) isAppendRequest_Operation() {}
 func (*AppendRequest_Compact) isAppendRequest_Operation() {}
 
 func (*AppendRequest_SkipToRevision) isAppendRequest_Operation() {}
+
+func (*AppendRequest_RollBack) isAppendRequest_Operation() {}
+
+func (*AppendRequest_Retain) isAppendRequest_Operation() {}
 
 // Writes an absent key and holds it as a lease, until that is released, runs out or is revoked.
 // A write or delete of the key that does not name the lease, as `lease` or `holding`, revokes it.
@@ -603,13 +635,15 @@ type AppendResponse struct {
 	AsOf uint64 `protobuf:"varint,2,opt,name=as_of,json=asOf,proto3" json:"as_of,omitempty"`
 	// For `acquire` and `renew`: the lease's fence. A later holder's is greater as a string, across restores too.
 	Fence string `protobuf:"bytes,3,opt,name=fence,proto3" json:"fence,omitempty"`
-	// For `txn`, `revoke`, `compact` and `skip_to_revision`: the log's revision afterwards.
+	// For an `operation` other than `grant` and `keep_alive`: the log's revision afterwards.
 	Revision uint64     `protobuf:"varint,4,opt,name=revision,proto3" json:"revision,omitempty"`
 	Txn      *TxnResult `protobuf:"bytes,5,opt,name=txn,proto3" json:"txn,omitempty"`
 	// For `grant`.
 	LeaseId int64 `protobuf:"varint,6,opt,name=lease_id,json=leaseId,proto3" json:"lease_id,omitempty"`
 	// For `keep_alive`: each lease's time to live, or 0 if it has ended or is not the caller's.
-	TtlsMs        []uint64 `protobuf:"varint,7,rep,packed,name=ttls_ms,json=ttlsMs,proto3" json:"ttls_ms,omitempty"`
+	TtlsMs []uint64 `protobuf:"varint,7,rep,packed,name=ttls_ms,json=ttlsMs,proto3" json:"ttls_ms,omitempty"`
+	// For `roll_back`: how many keys it has put or deleted.
+	ChangedKeys   uint64 `protobuf:"varint,20,opt,name=changed_keys,json=changedKeys,proto3" json:"changed_keys,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -693,15 +727,22 @@ func (x *AppendResponse) GetTtlsMs() []uint64 {
 	return nil
 }
 
+func (x *AppendResponse) GetChangedKeys() uint64 {
+	if x != nil {
+		return x.ChangedKeys
+	}
+	return 0
+}
+
 var File_quorumline_v1_append_proto protoreflect.FileDescriptor
 
 const file_quorumline_v1_append_proto_rawDesc = "" +
 	"\n" +
-	"\x1aquorumline/v1/append.proto\x12\rquorumline.v1\x1a\x19quorumline/v1/lease.proto\x1a\x17quorumline/v1/txn.proto\"S\n" +
+	"\x1aquorumline/v1/append.proto\x12\rquorumline.v1\x1a\x1bquorumline/v1/history.proto\x1a\x19quorumline/v1/lease.proto\x1a\x17quorumline/v1/txn.proto\"S\n" +
 	"\tRequestId\x12\x16\n" +
 	"\x06client\x18\x01 \x01(\x06R\x06client\x12\x12\n" +
 	"\x04born\x18\x02 \x01(\x04R\x04born\x12\x1a\n" +
-	"\bsequence\x18\x03 \x01(\x04R\bsequence\"\xfd\x04\n" +
+	"\bsequence\x18\x03 \x01(\x04R\bsequence\"\xe6\x05\n" +
 	"\rAppendRequest\x12(\n" +
 	"\x02id\x18\x01 \x01(\v2\x18.quorumline.v1.RequestIdR\x02id\x12,\n" +
 	"\x06writes\x18\x02 \x03(\v2\x14.quorumline.v1.WriteR\x06writes\x128\n" +
@@ -722,7 +763,9 @@ const file_quorumline_v1_append_proto_rawDesc = "" +
 	"keep_alive\x18\r \x01(\v2\x18.quorumline.v1.KeepAliveH\x01R\tkeepAlive\x12\x18\n" +
 	"\x06revoke\x18\x0e \x01(\x03H\x01R\x06revoke\x12\x1a\n" +
 	"\acompact\x18\x0f \x01(\x04H\x01R\acompact\x12*\n" +
-	"\x10skip_to_revision\x18\x10 \x01(\x04H\x01R\x0eskipToRevisionB\a\n" +
+	"\x10skip_to_revision\x18\x10 \x01(\x04H\x01R\x0eskipToRevision\x126\n" +
+	"\troll_back\x18\x14 \x01(\v2\x17.quorumline.v1.RollBackH\x01R\brollBack\x12/\n" +
+	"\x06retain\x18\x15 \x01(\v2\x15.quorumline.v1.RetainH\x01R\x06retainB\a\n" +
 	"\x05leaseB\v\n" +
 	"\toperation\"b\n" +
 	"\aAcquire\x12\x10\n" +
@@ -739,7 +782,7 @@ const file_quorumline_v1_append_proto_rawDesc = "" +
 	"\x06ttl_ms\x18\x06 \x01(\x04R\x05ttlMs\"9\n" +
 	"\tCondition\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x1a\n" +
-	"\bposition\x18\x02 \x01(\x04R\bposition\"\xd3\x01\n" +
+	"\bposition\x18\x02 \x01(\x04R\bposition\"\xf6\x01\n" +
 	"\x0eAppendResponse\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x13\n" +
 	"\x05as_of\x18\x02 \x01(\x04R\x04asOf\x12\x14\n" +
@@ -747,7 +790,8 @@ const file_quorumline_v1_append_proto_rawDesc = "" +
 	"\brevision\x18\x04 \x01(\x04R\brevision\x12*\n" +
 	"\x03txn\x18\x05 \x01(\v2\x18.quorumline.v1.TxnResultR\x03txn\x12\x19\n" +
 	"\blease_id\x18\x06 \x01(\x03R\aleaseId\x12\x17\n" +
-	"\attls_ms\x18\a \x03(\x04R\x06ttlsMsb\x06proto3"
+	"\attls_ms\x18\a \x03(\x04R\x06ttlsMs\x12!\n" +
+	"\fchanged_keys\x18\x14 \x01(\x04R\vchangedKeysb\x06proto3"
 
 var (
 	file_quorumline_v1_append_proto_rawDescOnce sync.Once
@@ -772,22 +816,26 @@ var file_quorumline_v1_append_proto_goTypes = []any{
 	(*Txn)(nil),            // 6: quorumline.v1.Txn
 	(*Grant)(nil),          // 7: quorumline.v1.Grant
 	(*KeepAlive)(nil),      // 8: quorumline.v1.KeepAlive
-	(*TxnResult)(nil),      // 9: quorumline.v1.TxnResult
+	(*RollBack)(nil),       // 9: quorumline.v1.RollBack
+	(*Retain)(nil),         // 10: quorumline.v1.Retain
+	(*TxnResult)(nil),      // 11: quorumline.v1.TxnResult
 }
 var file_quorumline_v1_append_proto_depIdxs = []int32{
-	0, // 0: quorumline.v1.AppendRequest.id:type_name -> quorumline.v1.RequestId
-	3, // 1: quorumline.v1.AppendRequest.writes:type_name -> quorumline.v1.Write
-	4, // 2: quorumline.v1.AppendRequest.conditions:type_name -> quorumline.v1.Condition
-	2, // 3: quorumline.v1.AppendRequest.acquire:type_name -> quorumline.v1.Acquire
-	6, // 4: quorumline.v1.AppendRequest.txn:type_name -> quorumline.v1.Txn
-	7, // 5: quorumline.v1.AppendRequest.grant:type_name -> quorumline.v1.Grant
-	8, // 6: quorumline.v1.AppendRequest.keep_alive:type_name -> quorumline.v1.KeepAlive
-	9, // 7: quorumline.v1.AppendResponse.txn:type_name -> quorumline.v1.TxnResult
-	8, // [8:8] is the sub-list for method output_type
-	8, // [8:8] is the sub-list for method input_type
-	8, // [8:8] is the sub-list for extension type_name
-	8, // [8:8] is the sub-list for extension extendee
-	0, // [0:8] is the sub-list for field type_name
+	0,  // 0: quorumline.v1.AppendRequest.id:type_name -> quorumline.v1.RequestId
+	3,  // 1: quorumline.v1.AppendRequest.writes:type_name -> quorumline.v1.Write
+	4,  // 2: quorumline.v1.AppendRequest.conditions:type_name -> quorumline.v1.Condition
+	2,  // 3: quorumline.v1.AppendRequest.acquire:type_name -> quorumline.v1.Acquire
+	6,  // 4: quorumline.v1.AppendRequest.txn:type_name -> quorumline.v1.Txn
+	7,  // 5: quorumline.v1.AppendRequest.grant:type_name -> quorumline.v1.Grant
+	8,  // 6: quorumline.v1.AppendRequest.keep_alive:type_name -> quorumline.v1.KeepAlive
+	9,  // 7: quorumline.v1.AppendRequest.roll_back:type_name -> quorumline.v1.RollBack
+	10, // 8: quorumline.v1.AppendRequest.retain:type_name -> quorumline.v1.Retain
+	11, // 9: quorumline.v1.AppendResponse.txn:type_name -> quorumline.v1.TxnResult
+	10, // [10:10] is the sub-list for method output_type
+	10, // [10:10] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_quorumline_v1_append_proto_init() }
@@ -795,6 +843,7 @@ func file_quorumline_v1_append_proto_init() {
 	if File_quorumline_v1_append_proto != nil {
 		return
 	}
+	file_quorumline_v1_history_proto_init()
 	file_quorumline_v1_lease_proto_init()
 	file_quorumline_v1_txn_proto_init()
 	file_quorumline_v1_append_proto_msgTypes[1].OneofWrappers = []any{
@@ -807,6 +856,8 @@ func file_quorumline_v1_append_proto_init() {
 		(*AppendRequest_Revoke)(nil),
 		(*AppendRequest_Compact)(nil),
 		(*AppendRequest_SkipToRevision)(nil),
+		(*AppendRequest_RollBack)(nil),
+		(*AppendRequest_Retain)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -103,6 +103,8 @@ type Call struct {
 	//	*Call_List
 	//	*Call_Query
 	//	*Call_Leases
+	//	*Call_History
+	//	*Call_Streams
 	Request isCall_Request `protobuf_oneof:"request"`
 	// The append is late already: it was refused as `BUSY`, or has sat out an outage. It then takes only room that
 	// fresh appends leave spare, so that what an overload left behind does not prolong it.
@@ -209,6 +211,24 @@ func (x *Call) GetLeases() *LeasesRequest {
 	return nil
 }
 
+func (x *Call) GetHistory() *HistoryRequest {
+	if x != nil {
+		if x, ok := x.Request.(*Call_History); ok {
+			return x.History
+		}
+	}
+	return nil
+}
+
+func (x *Call) GetStreams() *StreamsRequest {
+	if x != nil {
+		if x, ok := x.Request.(*Call_Streams); ok {
+			return x.Streams
+		}
+	}
+	return nil
+}
+
 func (x *Call) GetBacklog() bool {
 	if x != nil {
 		return x.Backlog
@@ -244,6 +264,14 @@ type Call_Leases struct {
 	Leases *LeasesRequest `protobuf:"bytes,8,opt,name=leases,proto3,oneof"`
 }
 
+type Call_History struct {
+	History *HistoryRequest `protobuf:"bytes,9,opt,name=history,proto3,oneof"`
+}
+
+type Call_Streams struct {
+	Streams *StreamsRequest `protobuf:"bytes,10,opt,name=streams,proto3,oneof"`
+}
+
 func (*Call_Append) isCall_Request() {}
 
 func (*Call_Get) isCall_Request() {}
@@ -255,6 +283,10 @@ func (*Call_List) isCall_Request() {}
 func (*Call_Query) isCall_Request() {}
 
 func (*Call_Leases) isCall_Request() {}
+
+func (*Call_History) isCall_Request() {}
+
+func (*Call_Streams) isCall_Request() {}
 
 // Sent on opening, for a probe, when answers are ready, and otherwise every 20 ms while any call is open.
 type PipelineResponse struct {
@@ -394,6 +426,8 @@ type Answer struct {
 	//	*Answer_List
 	//	*Answer_Query
 	//	*Answer_Leases
+	//	*Answer_History
+	//	*Answer_Streams
 	//	*Answer_Error
 	Response      isAnswer_Response `protobuf_oneof:"response"`
 	unknownFields protoimpl.UnknownFields
@@ -498,6 +532,24 @@ func (x *Answer) GetLeases() *LeasesResponse {
 	return nil
 }
 
+func (x *Answer) GetHistory() *HistoryResponse {
+	if x != nil {
+		if x, ok := x.Response.(*Answer_History); ok {
+			return x.History
+		}
+	}
+	return nil
+}
+
+func (x *Answer) GetStreams() *StreamsResponse {
+	if x != nil {
+		if x, ok := x.Response.(*Answer_Streams); ok {
+			return x.Streams
+		}
+	}
+	return nil
+}
+
 func (x *Answer) GetError() *Error {
 	if x != nil {
 		if x, ok := x.Response.(*Answer_Error); ok {
@@ -535,6 +587,14 @@ type Answer_Leases struct {
 	Leases *LeasesResponse `protobuf:"bytes,8,opt,name=leases,proto3,oneof"`
 }
 
+type Answer_History struct {
+	History *HistoryResponse `protobuf:"bytes,9,opt,name=history,proto3,oneof"`
+}
+
+type Answer_Streams struct {
+	Streams *StreamsResponse `protobuf:"bytes,10,opt,name=streams,proto3,oneof"`
+}
+
 type Answer_Error struct {
 	Error *Error `protobuf:"bytes,15,opt,name=error,proto3,oneof"`
 }
@@ -550,6 +610,10 @@ func (*Answer_List) isAnswer_Response() {}
 func (*Answer_Query) isAnswer_Response() {}
 
 func (*Answer_Leases) isAnswer_Response() {}
+
+func (*Answer_History) isAnswer_Response() {}
+
+func (*Answer_Streams) isAnswer_Response() {}
 
 func (*Answer_Error) isAnswer_Response() {}
 
@@ -671,11 +735,11 @@ var File_quorumline_v1_log_proto protoreflect.FileDescriptor
 
 const file_quorumline_v1_log_proto_rawDesc = "" +
 	"\n" +
-	"\x17quorumline/v1/log.proto\x12\rquorumline.v1\x1a\x1aquorumline/v1/append.proto\x1a\x19quorumline/v1/error.proto\x1a\x19quorumline/v1/lease.proto\x1a\x18quorumline/v1/read.proto\x1a\x17quorumline/v1/txn.proto\"\x80\x01\n" +
+	"\x17quorumline/v1/log.proto\x12\rquorumline.v1\x1a\x1aquorumline/v1/append.proto\x1a\x19quorumline/v1/error.proto\x1a\x1bquorumline/v1/history.proto\x1a\x19quorumline/v1/lease.proto\x1a\x18quorumline/v1/read.proto\x1a\x17quorumline/v1/txn.proto\"\x80\x01\n" +
 	"\x0fPipelineRequest\x12)\n" +
 	"\x05calls\x18\x01 \x03(\v2\x13.quorumline.v1.CallR\x05calls\x12'\n" +
 	"\x04mark\x18\x02 \x01(\v2\x13.quorumline.v1.MarkR\x04mark\x12\x19\n" +
-	"\bis_local\x18\x03 \x01(\bR\aisLocal\"\xf5\x02\n" +
+	"\bis_local\x18\x03 \x01(\bR\aisLocal\"\xeb\x03\n" +
 	"\x04Call\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x126\n" +
 	"\x06append\x18\x02 \x01(\v2\x1c.quorumline.v1.AppendRequestH\x00R\x06append\x12-\n" +
@@ -683,7 +747,10 @@ const file_quorumline_v1_log_proto_rawDesc = "" +
 	"\x04read\x18\x04 \x01(\v2\x1a.quorumline.v1.ReadRequestH\x00R\x04read\x120\n" +
 	"\x04list\x18\x05 \x01(\v2\x1a.quorumline.v1.ListRequestH\x00R\x04list\x123\n" +
 	"\x05query\x18\a \x01(\v2\x1b.quorumline.v1.QueryRequestH\x00R\x05query\x126\n" +
-	"\x06leases\x18\b \x01(\v2\x1c.quorumline.v1.LeasesRequestH\x00R\x06leases\x12\x18\n" +
+	"\x06leases\x18\b \x01(\v2\x1c.quorumline.v1.LeasesRequestH\x00R\x06leases\x129\n" +
+	"\ahistory\x18\t \x01(\v2\x1d.quorumline.v1.HistoryRequestH\x00R\ahistory\x129\n" +
+	"\astreams\x18\n" +
+	" \x01(\v2\x1d.quorumline.v1.StreamsRequestH\x00R\astreams\x12\x18\n" +
 	"\abacklog\x18\x06 \x01(\bR\abacklogB\t\n" +
 	"\arequest\"\xd2\x01\n" +
 	"\x10PipelineResponse\x12/\n" +
@@ -693,7 +760,7 @@ const file_quorumline_v1_log_proto_rawDesc = "" +
 	"\amembers\x18\x04 \x01(\v2\x1e.quorumline.v1.MemberAddressesR\amembers\"I\n" +
 	"\x0fMemberAddresses\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1c\n" +
-	"\taddresses\x18\x02 \x03(\tR\taddresses\"\x92\x03\n" +
+	"\taddresses\x18\x02 \x03(\tR\taddresses\"\x8a\x04\n" +
 	"\x06Answer\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x127\n" +
 	"\x06append\x18\x02 \x01(\v2\x1d.quorumline.v1.AppendResponseH\x00R\x06append\x12.\n" +
@@ -701,7 +768,10 @@ const file_quorumline_v1_log_proto_rawDesc = "" +
 	"\x04read\x18\x04 \x01(\v2\x1b.quorumline.v1.ReadResponseH\x00R\x04read\x121\n" +
 	"\x04list\x18\x05 \x01(\v2\x1b.quorumline.v1.ListResponseH\x00R\x04list\x124\n" +
 	"\x05query\x18\a \x01(\v2\x1c.quorumline.v1.QueryResponseH\x00R\x05query\x127\n" +
-	"\x06leases\x18\b \x01(\v2\x1d.quorumline.v1.LeasesResponseH\x00R\x06leases\x12,\n" +
+	"\x06leases\x18\b \x01(\v2\x1d.quorumline.v1.LeasesResponseH\x00R\x06leases\x12:\n" +
+	"\ahistory\x18\t \x01(\v2\x1e.quorumline.v1.HistoryResponseH\x00R\ahistory\x12:\n" +
+	"\astreams\x18\n" +
+	" \x01(\v2\x1e.quorumline.v1.StreamsResponseH\x00R\astreams\x12,\n" +
 	"\x05error\x18\x0f \x01(\v2\x14.quorumline.v1.ErrorH\x00R\x05errorB\n" +
 	"\n" +
 	"\bresponse\"\x92\x02\n" +
@@ -717,14 +787,16 @@ const file_quorumline_v1_log_proto_rawDesc = "" +
 	"\ronly_forwards\x18\a \x01(\bR\fonlyForwards\x12 \n" +
 	"\tbehind_at\x18\x14 \x01(\x04H\x00R\bbehindAt\x88\x01\x01B\f\n" +
 	"\n" +
-	"_behind_at2\x98\x05\n" +
+	"_behind_at2\xac\x06\n" +
 	"\x03Log\x12E\n" +
 	"\x06Append\x12\x1c.quorumline.v1.AppendRequest\x1a\x1d.quorumline.v1.AppendResponse\x12<\n" +
 	"\x03Get\x12\x19.quorumline.v1.GetRequest\x1a\x1a.quorumline.v1.GetResponse\x12?\n" +
 	"\x04Read\x12\x1a.quorumline.v1.ReadRequest\x1a\x1b.quorumline.v1.ReadResponse\x12?\n" +
 	"\x04List\x12\x1a.quorumline.v1.ListRequest\x1a\x1b.quorumline.v1.ListResponse\x12B\n" +
 	"\x05Query\x12\x1b.quorumline.v1.QueryRequest\x1a\x1c.quorumline.v1.QueryResponse\x12E\n" +
-	"\x06Leases\x12\x1c.quorumline.v1.LeasesRequest\x1a\x1d.quorumline.v1.LeasesResponse\x12P\n" +
+	"\x06Leases\x12\x1c.quorumline.v1.LeasesRequest\x1a\x1d.quorumline.v1.LeasesResponse\x12H\n" +
+	"\aHistory\x12\x1d.quorumline.v1.HistoryRequest\x1a\x1e.quorumline.v1.HistoryResponse\x12H\n" +
+	"\aStreams\x12\x1d.quorumline.v1.StreamsRequest\x1a\x1e.quorumline.v1.StreamsResponse\x12P\n" +
 	"\tSubscribe\x12\x1f.quorumline.v1.SubscribeRequest\x1a .quorumline.v1.SubscribeResponse0\x01\x12\\\n" +
 	"\x0eSubscribePaced\x12$.quorumline.v1.SubscribePacedRequest\x1a .quorumline.v1.SubscribeResponse(\x010\x01\x12O\n" +
 	"\bPipeline\x12\x1e.quorumline.v1.PipelineRequest\x1a\x1f.quorumline.v1.PipelineResponse(\x010\x01b\x06proto3"
@@ -756,16 +828,20 @@ var file_quorumline_v1_log_proto_goTypes = []any{
 	(*ListRequest)(nil),           // 10: quorumline.v1.ListRequest
 	(*QueryRequest)(nil),          // 11: quorumline.v1.QueryRequest
 	(*LeasesRequest)(nil),         // 12: quorumline.v1.LeasesRequest
-	(*AppendResponse)(nil),        // 13: quorumline.v1.AppendResponse
-	(*GetResponse)(nil),           // 14: quorumline.v1.GetResponse
-	(*ReadResponse)(nil),          // 15: quorumline.v1.ReadResponse
-	(*ListResponse)(nil),          // 16: quorumline.v1.ListResponse
-	(*QueryResponse)(nil),         // 17: quorumline.v1.QueryResponse
-	(*LeasesResponse)(nil),        // 18: quorumline.v1.LeasesResponse
-	(*Error)(nil),                 // 19: quorumline.v1.Error
-	(*SubscribeRequest)(nil),      // 20: quorumline.v1.SubscribeRequest
-	(*SubscribePacedRequest)(nil), // 21: quorumline.v1.SubscribePacedRequest
-	(*SubscribeResponse)(nil),     // 22: quorumline.v1.SubscribeResponse
+	(*HistoryRequest)(nil),        // 13: quorumline.v1.HistoryRequest
+	(*StreamsRequest)(nil),        // 14: quorumline.v1.StreamsRequest
+	(*AppendResponse)(nil),        // 15: quorumline.v1.AppendResponse
+	(*GetResponse)(nil),           // 16: quorumline.v1.GetResponse
+	(*ReadResponse)(nil),          // 17: quorumline.v1.ReadResponse
+	(*ListResponse)(nil),          // 18: quorumline.v1.ListResponse
+	(*QueryResponse)(nil),         // 19: quorumline.v1.QueryResponse
+	(*LeasesResponse)(nil),        // 20: quorumline.v1.LeasesResponse
+	(*HistoryResponse)(nil),       // 21: quorumline.v1.HistoryResponse
+	(*StreamsResponse)(nil),       // 22: quorumline.v1.StreamsResponse
+	(*Error)(nil),                 // 23: quorumline.v1.Error
+	(*SubscribeRequest)(nil),      // 24: quorumline.v1.SubscribeRequest
+	(*SubscribePacedRequest)(nil), // 25: quorumline.v1.SubscribePacedRequest
+	(*SubscribeResponse)(nil),     // 26: quorumline.v1.SubscribeResponse
 }
 var file_quorumline_v1_log_proto_depIdxs = []int32{
 	1,  // 0: quorumline.v1.PipelineRequest.calls:type_name -> quorumline.v1.Call
@@ -776,40 +852,48 @@ var file_quorumline_v1_log_proto_depIdxs = []int32{
 	10, // 5: quorumline.v1.Call.list:type_name -> quorumline.v1.ListRequest
 	11, // 6: quorumline.v1.Call.query:type_name -> quorumline.v1.QueryRequest
 	12, // 7: quorumline.v1.Call.leases:type_name -> quorumline.v1.LeasesRequest
-	4,  // 8: quorumline.v1.PipelineResponse.answers:type_name -> quorumline.v1.Answer
-	5,  // 9: quorumline.v1.PipelineResponse.pulse:type_name -> quorumline.v1.Pulse
-	6,  // 10: quorumline.v1.PipelineResponse.mark:type_name -> quorumline.v1.Mark
-	3,  // 11: quorumline.v1.PipelineResponse.members:type_name -> quorumline.v1.MemberAddresses
-	13, // 12: quorumline.v1.Answer.append:type_name -> quorumline.v1.AppendResponse
-	14, // 13: quorumline.v1.Answer.get:type_name -> quorumline.v1.GetResponse
-	15, // 14: quorumline.v1.Answer.read:type_name -> quorumline.v1.ReadResponse
-	16, // 15: quorumline.v1.Answer.list:type_name -> quorumline.v1.ListResponse
-	17, // 16: quorumline.v1.Answer.query:type_name -> quorumline.v1.QueryResponse
-	18, // 17: quorumline.v1.Answer.leases:type_name -> quorumline.v1.LeasesResponse
-	19, // 18: quorumline.v1.Answer.error:type_name -> quorumline.v1.Error
-	7,  // 19: quorumline.v1.Log.Append:input_type -> quorumline.v1.AppendRequest
-	8,  // 20: quorumline.v1.Log.Get:input_type -> quorumline.v1.GetRequest
-	9,  // 21: quorumline.v1.Log.Read:input_type -> quorumline.v1.ReadRequest
-	10, // 22: quorumline.v1.Log.List:input_type -> quorumline.v1.ListRequest
-	11, // 23: quorumline.v1.Log.Query:input_type -> quorumline.v1.QueryRequest
-	12, // 24: quorumline.v1.Log.Leases:input_type -> quorumline.v1.LeasesRequest
-	20, // 25: quorumline.v1.Log.Subscribe:input_type -> quorumline.v1.SubscribeRequest
-	21, // 26: quorumline.v1.Log.SubscribePaced:input_type -> quorumline.v1.SubscribePacedRequest
-	0,  // 27: quorumline.v1.Log.Pipeline:input_type -> quorumline.v1.PipelineRequest
-	13, // 28: quorumline.v1.Log.Append:output_type -> quorumline.v1.AppendResponse
-	14, // 29: quorumline.v1.Log.Get:output_type -> quorumline.v1.GetResponse
-	15, // 30: quorumline.v1.Log.Read:output_type -> quorumline.v1.ReadResponse
-	16, // 31: quorumline.v1.Log.List:output_type -> quorumline.v1.ListResponse
-	17, // 32: quorumline.v1.Log.Query:output_type -> quorumline.v1.QueryResponse
-	18, // 33: quorumline.v1.Log.Leases:output_type -> quorumline.v1.LeasesResponse
-	22, // 34: quorumline.v1.Log.Subscribe:output_type -> quorumline.v1.SubscribeResponse
-	22, // 35: quorumline.v1.Log.SubscribePaced:output_type -> quorumline.v1.SubscribeResponse
-	2,  // 36: quorumline.v1.Log.Pipeline:output_type -> quorumline.v1.PipelineResponse
-	28, // [28:37] is the sub-list for method output_type
-	19, // [19:28] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	13, // 8: quorumline.v1.Call.history:type_name -> quorumline.v1.HistoryRequest
+	14, // 9: quorumline.v1.Call.streams:type_name -> quorumline.v1.StreamsRequest
+	4,  // 10: quorumline.v1.PipelineResponse.answers:type_name -> quorumline.v1.Answer
+	5,  // 11: quorumline.v1.PipelineResponse.pulse:type_name -> quorumline.v1.Pulse
+	6,  // 12: quorumline.v1.PipelineResponse.mark:type_name -> quorumline.v1.Mark
+	3,  // 13: quorumline.v1.PipelineResponse.members:type_name -> quorumline.v1.MemberAddresses
+	15, // 14: quorumline.v1.Answer.append:type_name -> quorumline.v1.AppendResponse
+	16, // 15: quorumline.v1.Answer.get:type_name -> quorumline.v1.GetResponse
+	17, // 16: quorumline.v1.Answer.read:type_name -> quorumline.v1.ReadResponse
+	18, // 17: quorumline.v1.Answer.list:type_name -> quorumline.v1.ListResponse
+	19, // 18: quorumline.v1.Answer.query:type_name -> quorumline.v1.QueryResponse
+	20, // 19: quorumline.v1.Answer.leases:type_name -> quorumline.v1.LeasesResponse
+	21, // 20: quorumline.v1.Answer.history:type_name -> quorumline.v1.HistoryResponse
+	22, // 21: quorumline.v1.Answer.streams:type_name -> quorumline.v1.StreamsResponse
+	23, // 22: quorumline.v1.Answer.error:type_name -> quorumline.v1.Error
+	7,  // 23: quorumline.v1.Log.Append:input_type -> quorumline.v1.AppendRequest
+	8,  // 24: quorumline.v1.Log.Get:input_type -> quorumline.v1.GetRequest
+	9,  // 25: quorumline.v1.Log.Read:input_type -> quorumline.v1.ReadRequest
+	10, // 26: quorumline.v1.Log.List:input_type -> quorumline.v1.ListRequest
+	11, // 27: quorumline.v1.Log.Query:input_type -> quorumline.v1.QueryRequest
+	12, // 28: quorumline.v1.Log.Leases:input_type -> quorumline.v1.LeasesRequest
+	13, // 29: quorumline.v1.Log.History:input_type -> quorumline.v1.HistoryRequest
+	14, // 30: quorumline.v1.Log.Streams:input_type -> quorumline.v1.StreamsRequest
+	24, // 31: quorumline.v1.Log.Subscribe:input_type -> quorumline.v1.SubscribeRequest
+	25, // 32: quorumline.v1.Log.SubscribePaced:input_type -> quorumline.v1.SubscribePacedRequest
+	0,  // 33: quorumline.v1.Log.Pipeline:input_type -> quorumline.v1.PipelineRequest
+	15, // 34: quorumline.v1.Log.Append:output_type -> quorumline.v1.AppendResponse
+	16, // 35: quorumline.v1.Log.Get:output_type -> quorumline.v1.GetResponse
+	17, // 36: quorumline.v1.Log.Read:output_type -> quorumline.v1.ReadResponse
+	18, // 37: quorumline.v1.Log.List:output_type -> quorumline.v1.ListResponse
+	19, // 38: quorumline.v1.Log.Query:output_type -> quorumline.v1.QueryResponse
+	20, // 39: quorumline.v1.Log.Leases:output_type -> quorumline.v1.LeasesResponse
+	21, // 40: quorumline.v1.Log.History:output_type -> quorumline.v1.HistoryResponse
+	22, // 41: quorumline.v1.Log.Streams:output_type -> quorumline.v1.StreamsResponse
+	26, // 42: quorumline.v1.Log.Subscribe:output_type -> quorumline.v1.SubscribeResponse
+	26, // 43: quorumline.v1.Log.SubscribePaced:output_type -> quorumline.v1.SubscribeResponse
+	2,  // 44: quorumline.v1.Log.Pipeline:output_type -> quorumline.v1.PipelineResponse
+	34, // [34:45] is the sub-list for method output_type
+	23, // [23:34] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_quorumline_v1_log_proto_init() }
@@ -819,6 +903,7 @@ func file_quorumline_v1_log_proto_init() {
 	}
 	file_quorumline_v1_append_proto_init()
 	file_quorumline_v1_error_proto_init()
+	file_quorumline_v1_history_proto_init()
 	file_quorumline_v1_lease_proto_init()
 	file_quorumline_v1_read_proto_init()
 	file_quorumline_v1_txn_proto_init()
@@ -829,6 +914,8 @@ func file_quorumline_v1_log_proto_init() {
 		(*Call_List)(nil),
 		(*Call_Query)(nil),
 		(*Call_Leases)(nil),
+		(*Call_History)(nil),
+		(*Call_Streams)(nil),
 	}
 	file_quorumline_v1_log_proto_msgTypes[4].OneofWrappers = []any{
 		(*Answer_Append)(nil),
@@ -837,6 +924,8 @@ func file_quorumline_v1_log_proto_init() {
 		(*Answer_List)(nil),
 		(*Answer_Query)(nil),
 		(*Answer_Leases)(nil),
+		(*Answer_History)(nil),
+		(*Answer_Streams)(nil),
 		(*Answer_Error)(nil),
 	}
 	file_quorumline_v1_log_proto_msgTypes[5].OneofWrappers = []any{}

@@ -907,9 +907,13 @@ type ReadRequest struct {
 	// The most entries wanted; 0 leaves it to the replica. It may return fewer to bound the response's size.
 	Limit uint32 `protobuf:"varint,2,opt,name=limit,proto3" json:"limit,omitempty"`
 	// Only entries whose keys begin with this.
-	Prefix        string       `protobuf:"bytes,3,opt,name=prefix,proto3" json:"prefix,omitempty"`
-	Consistency   *Consistency `protobuf:"bytes,4,opt,name=consistency,proto3" json:"consistency,omitempty"`
-	WithMeta      bool         `protobuf:"varint,5,opt,name=with_meta,json=withMeta,proto3" json:"with_meta,omitempty"`
+	Prefix      string       `protobuf:"bytes,3,opt,name=prefix,proto3" json:"prefix,omitempty"`
+	Consistency *Consistency `protobuf:"bytes,4,opt,name=consistency,proto3" json:"consistency,omitempty"`
+	WithMeta    bool         `protobuf:"varint,5,opt,name=with_meta,json=withMeta,proto3" json:"with_meta,omitempty"`
+	// In place of `from`, if not 0: begins with the first entry of this time or later, in milliseconds since 1970.
+	FromTimeMs uint64 `protobuf:"varint,6,opt,name=from_time_ms,json=fromTimeMs,proto3" json:"from_time_ms,omitempty"`
+	// Set by followers: how many of them have passed the call on. Only a stream is then read, and all else is `TRIMMED`.
+	Forwards      uint32 `protobuf:"varint,7,opt,name=forwards,proto3" json:"forwards,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -977,6 +981,20 @@ func (x *ReadRequest) GetWithMeta() bool {
 		return x.WithMeta
 	}
 	return false
+}
+
+func (x *ReadRequest) GetFromTimeMs() uint64 {
+	if x != nil {
+		return x.FromTimeMs
+	}
+	return 0
+}
+
+func (x *ReadRequest) GetForwards() uint32 {
+	if x != nil {
+		return x.Forwards
+	}
+	return 0
 }
 
 type ReadResponse struct {
@@ -1217,7 +1235,9 @@ type SubscribeRequest struct {
 	WithPrevious bool `protobuf:"varint,13,opt,name=with_previous,json=withPrevious,proto3" json:"with_previous,omitempty"`
 	// If not 0, the first revision wanted, which may lie in the future. With a `from` of 0 it says where to begin, and one before
 	// the compaction point fails with `COMPACTED`.
-	FromRevision  uint64 `protobuf:"varint,14,opt,name=from_revision,json=fromRevision,proto3" json:"from_revision,omitempty"`
+	FromRevision uint64 `protobuf:"varint,14,opt,name=from_revision,json=fromRevision,proto3" json:"from_revision,omitempty"`
+	// If not 0, and `from` is: begins with the first entry of this time or later, or with whatever comes next if there is none.
+	FromTimeMs    uint64 `protobuf:"varint,15,opt,name=from_time_ms,json=fromTimeMs,proto3" json:"from_time_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1318,6 +1338,13 @@ func (x *SubscribeRequest) GetWithPrevious() bool {
 func (x *SubscribeRequest) GetFromRevision() uint64 {
 	if x != nil {
 		return x.FromRevision
+	}
+	return 0
+}
+
+func (x *SubscribeRequest) GetFromTimeMs() uint64 {
+	if x != nil {
+		return x.FromTimeMs
 	}
 	return 0
 }
@@ -1608,13 +1635,16 @@ const file_quorumline_v1_read_proto_rawDesc = "" +
 	"\x06epochs\x18\x04 \x03(\v2\x14.quorumline.v1.EpochR\x06epochs\x12\x14\n" +
 	"\x05moves\x18\x05 \x01(\x04R\x05moves\x12#\n" +
 	"\rawaited_moves\x18\x06 \x01(\x04R\fawaitedMovesB\x0f\n" +
-	"\r_staleness_ms\"\xaa\x01\n" +
+	"\r_staleness_ms\"\xe8\x01\n" +
 	"\vReadRequest\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\rR\x05limit\x12\x16\n" +
 	"\x06prefix\x18\x03 \x01(\tR\x06prefix\x12<\n" +
 	"\vconsistency\x18\x04 \x01(\v2\x1a.quorumline.v1.ConsistencyR\vconsistency\x12\x1b\n" +
-	"\twith_meta\x18\x05 \x01(\bR\bwithMeta\"\xa7\x01\n" +
+	"\twith_meta\x18\x05 \x01(\bR\bwithMeta\x12 \n" +
+	"\ffrom_time_ms\x18\x06 \x01(\x04R\n" +
+	"fromTimeMs\x12\x1a\n" +
+	"\bforwards\x18\a \x01(\rR\bforwards\"\xa7\x01\n" +
 	"\fReadResponse\x12.\n" +
 	"\aentries\x18\x01 \x03(\v2\x14.quorumline.v1.EntryR\aentries\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12\x12\n" +
@@ -1631,7 +1661,7 @@ const file_quorumline_v1_read_proto_rawDesc = "" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12\x1b\n" +
 	"\tnext_page\x18\x03 \x01(\fR\bnextPage\x12&\n" +
 	"\fstaleness_ms\x18\x04 \x01(\x04H\x00R\vstalenessMs\x88\x01\x01B\x0f\n" +
-	"\r_staleness_ms\"\xcb\x02\n" +
+	"\r_staleness_ms\"\xed\x02\n" +
 	"\x10SubscribeRequest\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x16\n" +
 	"\x06prefix\x18\x02 \x01(\tR\x06prefix\x12\x1a\n" +
@@ -1643,7 +1673,9 @@ const file_quorumline_v1_read_proto_rawDesc = "" +
 	"\x04keys\x18\v \x01(\v2\x13.quorumline.v1.KeysR\x04keys\x12\x1b\n" +
 	"\twith_meta\x18\f \x01(\bR\bwithMeta\x12#\n" +
 	"\rwith_previous\x18\r \x01(\bR\fwithPrevious\x12#\n" +
-	"\rfrom_revision\x18\x0e \x01(\x04R\ffromRevision\"V\n" +
+	"\rfrom_revision\x18\x0e \x01(\x04R\ffromRevision\x12 \n" +
+	"\ffrom_time_ms\x18\x0f \x01(\x04R\n" +
+	"fromTimeMs\"V\n" +
 	"\x15SubscribePacedRequest\x12=\n" +
 	"\tsubscribe\x18\x01 \x01(\v2\x1f.quorumline.v1.SubscribeRequestR\tsubscribe\"\xcc\x04\n" +
 	"\x11SubscribeResponse\x129\n" +

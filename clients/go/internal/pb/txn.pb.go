@@ -844,7 +844,11 @@ type QueryRequest struct {
 	Txn         *Txn                   `protobuf:"bytes,1,opt,name=txn,proto3" json:"txn,omitempty"`
 	Consistency *Consistency           `protobuf:"bytes,2,opt,name=consistency,proto3" json:"consistency,omitempty"`
 	// Sees the keys as of this position, in place of the latest. If they are no longer kept the error is `TRIMMED`.
-	AtPosition    *uint64 `protobuf:"varint,3,opt,name=at_position,json=atPosition,proto3,oneof" json:"at_position,omitempty"`
+	AtPosition *uint64 `protobuf:"varint,3,opt,name=at_position,json=atPosition,proto3,oneof" json:"at_position,omitempty"`
+	// In place of `at_position`, if not 0: sees the keys as of this time, in milliseconds since 1970.
+	AtTimeMs uint64 `protobuf:"varint,4,opt,name=at_time_ms,json=atTimeMs,proto3" json:"at_time_ms,omitempty"`
+	// Set by followers: how many of them have passed the call on.
+	Forwards      uint32 `protobuf:"varint,5,opt,name=forwards,proto3" json:"forwards,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -896,6 +900,20 @@ func (x *QueryRequest) GetConsistency() *Consistency {
 func (x *QueryRequest) GetAtPosition() uint64 {
 	if x != nil && x.AtPosition != nil {
 		return *x.AtPosition
+	}
+	return 0
+}
+
+func (x *QueryRequest) GetAtTimeMs() uint64 {
+	if x != nil {
+		return x.AtTimeMs
+	}
+	return 0
+}
+
+func (x *QueryRequest) GetForwards() uint32 {
+	if x != nil {
+		return x.Forwards
 	}
 	return 0
 }
@@ -1044,12 +1062,15 @@ const file_quorumline_v1_txn_proto_rawDesc = "" +
 	"\x04more\x18\x05 \x01(\bR\x04more\x12\x19\n" +
 	"\blast_key\x18\b \x01(\fR\alastKey\x12\x18\n" +
 	"\aexpired\x18\x06 \x01(\bR\aexpired\x12*\n" +
-	"\x03txn\x18\a \x01(\v2\x18.quorumline.v1.TxnResultR\x03txn\"\xa8\x01\n" +
+	"\x03txn\x18\a \x01(\v2\x18.quorumline.v1.TxnResultR\x03txn\"\xe2\x01\n" +
 	"\fQueryRequest\x12$\n" +
 	"\x03txn\x18\x01 \x01(\v2\x12.quorumline.v1.TxnR\x03txn\x12<\n" +
 	"\vconsistency\x18\x02 \x01(\v2\x1a.quorumline.v1.ConsistencyR\vconsistency\x12$\n" +
 	"\vat_position\x18\x03 \x01(\x04H\x00R\n" +
-	"atPosition\x88\x01\x01B\x0e\n" +
+	"atPosition\x88\x01\x01\x12\x1c\n" +
+	"\n" +
+	"at_time_ms\x18\x04 \x01(\x04R\batTimeMs\x12\x1a\n" +
+	"\bforwards\x18\x05 \x01(\rR\bforwardsB\x0e\n" +
 	"\f_at_position\"\xdb\x01\n" +
 	"\rQueryResponse\x12*\n" +
 	"\x03txn\x18\x01 \x01(\v2\x18.quorumline.v1.TxnResultR\x03txn\x12\x1a\n" +

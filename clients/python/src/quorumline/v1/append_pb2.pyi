@@ -1,3 +1,4 @@
+from quorumline.v1 import history_pb2 as _history_pb2
 from quorumline.v1 import lease_pb2 as _lease_pb2
 from quorumline.v1 import txn_pb2 as _txn_pb2
 from google.protobuf.internal import containers as _containers
@@ -19,7 +20,7 @@ class RequestId(_message.Message):
     def __init__(self, client: _Optional[int] = ..., born: _Optional[int] = ..., sequence: _Optional[int] = ...) -> None: ...
 
 class AppendRequest(_message.Message):
-    __slots__ = ("id", "writes", "conditions", "after", "holding", "acquire", "renew", "release", "forwarded_for", "force", "txn", "grant", "keep_alive", "revoke", "compact", "skip_to_revision")
+    __slots__ = ("id", "writes", "conditions", "after", "holding", "acquire", "renew", "release", "forwarded_for", "force", "txn", "grant", "keep_alive", "revoke", "compact", "skip_to_revision", "roll_back", "retain")
     ID_FIELD_NUMBER: _ClassVar[int]
     WRITES_FIELD_NUMBER: _ClassVar[int]
     CONDITIONS_FIELD_NUMBER: _ClassVar[int]
@@ -36,6 +37,8 @@ class AppendRequest(_message.Message):
     REVOKE_FIELD_NUMBER: _ClassVar[int]
     COMPACT_FIELD_NUMBER: _ClassVar[int]
     SKIP_TO_REVISION_FIELD_NUMBER: _ClassVar[int]
+    ROLL_BACK_FIELD_NUMBER: _ClassVar[int]
+    RETAIN_FIELD_NUMBER: _ClassVar[int]
     id: RequestId
     writes: _containers.RepeatedCompositeFieldContainer[Write]
     conditions: _containers.RepeatedCompositeFieldContainer[Condition]
@@ -52,7 +55,9 @@ class AppendRequest(_message.Message):
     revoke: int
     compact: int
     skip_to_revision: int
-    def __init__(self, id: _Optional[_Union[RequestId, _Mapping]] = ..., writes: _Optional[_Iterable[_Union[Write, _Mapping]]] = ..., conditions: _Optional[_Iterable[_Union[Condition, _Mapping]]] = ..., after: _Optional[int] = ..., holding: _Optional[int] = ..., acquire: _Optional[_Union[Acquire, _Mapping]] = ..., renew: _Optional[int] = ..., release: _Optional[int] = ..., forwarded_for: _Optional[str] = ..., force: _Optional[bool] = ..., txn: _Optional[_Union[_txn_pb2.Txn, _Mapping]] = ..., grant: _Optional[_Union[_lease_pb2.Grant, _Mapping]] = ..., keep_alive: _Optional[_Union[_lease_pb2.KeepAlive, _Mapping]] = ..., revoke: _Optional[int] = ..., compact: _Optional[int] = ..., skip_to_revision: _Optional[int] = ...) -> None: ...
+    roll_back: _history_pb2.RollBack
+    retain: _history_pb2.Retain
+    def __init__(self, id: _Optional[_Union[RequestId, _Mapping]] = ..., writes: _Optional[_Iterable[_Union[Write, _Mapping]]] = ..., conditions: _Optional[_Iterable[_Union[Condition, _Mapping]]] = ..., after: _Optional[int] = ..., holding: _Optional[int] = ..., acquire: _Optional[_Union[Acquire, _Mapping]] = ..., renew: _Optional[int] = ..., release: _Optional[int] = ..., forwarded_for: _Optional[str] = ..., force: _Optional[bool] = ..., txn: _Optional[_Union[_txn_pb2.Txn, _Mapping]] = ..., grant: _Optional[_Union[_lease_pb2.Grant, _Mapping]] = ..., keep_alive: _Optional[_Union[_lease_pb2.KeepAlive, _Mapping]] = ..., revoke: _Optional[int] = ..., compact: _Optional[int] = ..., skip_to_revision: _Optional[int] = ..., roll_back: _Optional[_Union[_history_pb2.RollBack, _Mapping]] = ..., retain: _Optional[_Union[_history_pb2.Retain, _Mapping]] = ...) -> None: ...
 
 class Acquire(_message.Message):
     __slots__ = ("key", "value", "ttl_ms", "guarded")
@@ -91,7 +96,7 @@ class Condition(_message.Message):
     def __init__(self, key: _Optional[str] = ..., position: _Optional[int] = ...) -> None: ...
 
 class AppendResponse(_message.Message):
-    __slots__ = ("position", "as_of", "fence", "revision", "txn", "lease_id", "ttls_ms")
+    __slots__ = ("position", "as_of", "fence", "revision", "txn", "lease_id", "ttls_ms", "changed_keys")
     POSITION_FIELD_NUMBER: _ClassVar[int]
     AS_OF_FIELD_NUMBER: _ClassVar[int]
     FENCE_FIELD_NUMBER: _ClassVar[int]
@@ -99,6 +104,7 @@ class AppendResponse(_message.Message):
     TXN_FIELD_NUMBER: _ClassVar[int]
     LEASE_ID_FIELD_NUMBER: _ClassVar[int]
     TTLS_MS_FIELD_NUMBER: _ClassVar[int]
+    CHANGED_KEYS_FIELD_NUMBER: _ClassVar[int]
     position: int
     as_of: int
     fence: str
@@ -106,4 +112,5 @@ class AppendResponse(_message.Message):
     txn: _txn_pb2.TxnResult
     lease_id: int
     ttls_ms: _containers.RepeatedScalarFieldContainer[int]
-    def __init__(self, position: _Optional[int] = ..., as_of: _Optional[int] = ..., fence: _Optional[str] = ..., revision: _Optional[int] = ..., txn: _Optional[_Union[_txn_pb2.TxnResult, _Mapping]] = ..., lease_id: _Optional[int] = ..., ttls_ms: _Optional[_Iterable[int]] = ...) -> None: ...
+    changed_keys: int
+    def __init__(self, position: _Optional[int] = ..., as_of: _Optional[int] = ..., fence: _Optional[str] = ..., revision: _Optional[int] = ..., txn: _Optional[_Union[_txn_pb2.TxnResult, _Mapping]] = ..., lease_id: _Optional[int] = ..., ttls_ms: _Optional[_Iterable[int]] = ..., changed_keys: _Optional[int] = ...) -> None: ...

@@ -24,30 +24,31 @@ _sym_db = _symbol_database.Default()
 
 from quorumline.v1 import append_pb2 as quorumline_dot_v1_dot_append__pb2
 from quorumline.v1 import error_pb2 as quorumline_dot_v1_dot_error__pb2
+from quorumline.v1 import history_pb2 as quorumline_dot_v1_dot_history__pb2
 from quorumline.v1 import lease_pb2 as quorumline_dot_v1_dot_lease__pb2
 from quorumline.v1 import read_pb2 as quorumline_dot_v1_dot_read__pb2
 from quorumline.v1 import txn_pb2 as quorumline_dot_v1_dot_txn__pb2
 
 
-DESCRIPTOR = _descriptor_pool.Default().AddSerializedFile(b'\n\x17quorumline/v1/log.proto\x12\rquorumline.v1\x1a\x1aquorumline/v1/append.proto\x1a\x19quorumline/v1/error.proto\x1a\x19quorumline/v1/lease.proto\x1a\x18quorumline/v1/read.proto\x1a\x17quorumline/v1/txn.proto\"j\n\x0fPipelineRequest\x12\"\n\x05\x63\x61lls\x18\x01 \x03(\x0b\x32\x13.quorumline.v1.Call\x12!\n\x04mark\x18\x02 \x01(\x0b\x32\x13.quorumline.v1.Mark\x12\x10\n\x08is_local\x18\x03 \x01(\x08\"\xbf\x02\n\x04\x43\x61ll\x12\x0b\n\x03tag\x18\x01 \x01(\x04\x12.\n\x06\x61ppend\x18\x02 \x01(\x0b\x32\x1c.quorumline.v1.AppendRequestH\x00\x12(\n\x03get\x18\x03 \x01(\x0b\x32\x19.quorumline.v1.GetRequestH\x00\x12*\n\x04read\x18\x04 \x01(\x0b\x32\x1a.quorumline.v1.ReadRequestH\x00\x12*\n\x04list\x18\x05 \x01(\x0b\x32\x1a.quorumline.v1.ListRequestH\x00\x12,\n\x05query\x18\x07 \x01(\x0b\x32\x1b.quorumline.v1.QueryRequestH\x00\x12.\n\x06leases\x18\x08 \x01(\x0b\x32\x1c.quorumline.v1.LeasesRequestH\x00\x12\x0f\n\x07\x62\x61\x63klog\x18\x06 \x01(\x08\x42\t\n\x07request\"\xb3\x01\n\x10PipelineResponse\x12&\n\x07\x61nswers\x18\x01 \x03(\x0b\x32\x15.quorumline.v1.Answer\x12#\n\x05pulse\x18\x02 \x01(\x0b\x32\x14.quorumline.v1.Pulse\x12!\n\x04mark\x18\x03 \x01(\x0b\x32\x13.quorumline.v1.Mark\x12/\n\x07members\x18\x04 \x01(\x0b\x32\x1e.quorumline.v1.MemberAddresses\"5\n\x0fMemberAddresses\x12\x0f\n\x07version\x18\x01 \x01(\x04\x12\x11\n\taddresses\x18\x02 \x03(\t\"\xde\x02\n\x06\x41nswer\x12\x0b\n\x03tag\x18\x01 \x01(\x04\x12/\n\x06\x61ppend\x18\x02 \x01(\x0b\x32\x1d.quorumline.v1.AppendResponseH\x00\x12)\n\x03get\x18\x03 \x01(\x0b\x32\x1a.quorumline.v1.GetResponseH\x00\x12+\n\x04read\x18\x04 \x01(\x0b\x32\x1b.quorumline.v1.ReadResponseH\x00\x12+\n\x04list\x18\x05 \x01(\x0b\x32\x1b.quorumline.v1.ListResponseH\x00\x12-\n\x05query\x18\x07 \x01(\x0b\x32\x1c.quorumline.v1.QueryResponseH\x00\x12/\n\x06leases\x18\x08 \x01(\x0b\x32\x1d.quorumline.v1.LeasesResponseH\x00\x12%\n\x05\x65rror\x18\x0f \x01(\x0b\x32\x14.quorumline.v1.ErrorH\x00\x42\n\n\x08response\"\xb8\x01\n\x05Pulse\x12\x0f\n\x07\x63luster\x18\x01 \x01(\x06\x12\x10\n\x08position\x18\x02 \x01(\x04\x12\x0f\n\x07serving\x18\x03 \x01(\x08\x12\x18\n\x10\x65xpected_wait_us\x18\x04 \x01(\r\x12\x10\n\x08received\x18\x05 \x01(\x04\x12\x12\n\noverloaded\x18\x06 \x01(\x08\x12\x15\n\ronly_forwards\x18\x07 \x01(\x08\x12\x16\n\tbehind_at\x18\x14 \x01(\x04H\x00\x88\x01\x01\x42\x0c\n\n_behind_at2\x98\x05\n\x03Log\x12\x45\n\x06\x41ppend\x12\x1c.quorumline.v1.AppendRequest\x1a\x1d.quorumline.v1.AppendResponse\x12<\n\x03Get\x12\x19.quorumline.v1.GetRequest\x1a\x1a.quorumline.v1.GetResponse\x12?\n\x04Read\x12\x1a.quorumline.v1.ReadRequest\x1a\x1b.quorumline.v1.ReadResponse\x12?\n\x04List\x12\x1a.quorumline.v1.ListRequest\x1a\x1b.quorumline.v1.ListResponse\x12\x42\n\x05Query\x12\x1b.quorumline.v1.QueryRequest\x1a\x1c.quorumline.v1.QueryResponse\x12\x45\n\x06Leases\x12\x1c.quorumline.v1.LeasesRequest\x1a\x1d.quorumline.v1.LeasesResponse\x12P\n\tSubscribe\x12\x1f.quorumline.v1.SubscribeRequest\x1a .quorumline.v1.SubscribeResponse0\x01\x12\\\n\x0eSubscribePaced\x12$.quorumline.v1.SubscribePacedRequest\x1a .quorumline.v1.SubscribeResponse(\x01\x30\x01\x12O\n\x08Pipeline\x12\x1e.quorumline.v1.PipelineRequest\x1a\x1f.quorumline.v1.PipelineResponse(\x01\x30\x01\x62\x06proto3')
+DESCRIPTOR = _descriptor_pool.Default().AddSerializedFile(b'\n\x17quorumline/v1/log.proto\x12\rquorumline.v1\x1a\x1aquorumline/v1/append.proto\x1a\x19quorumline/v1/error.proto\x1a\x1bquorumline/v1/history.proto\x1a\x19quorumline/v1/lease.proto\x1a\x18quorumline/v1/read.proto\x1a\x17quorumline/v1/txn.proto\"j\n\x0fPipelineRequest\x12\"\n\x05\x63\x61lls\x18\x01 \x03(\x0b\x32\x13.quorumline.v1.Call\x12!\n\x04mark\x18\x02 \x01(\x0b\x32\x13.quorumline.v1.Mark\x12\x10\n\x08is_local\x18\x03 \x01(\x08\"\xa3\x03\n\x04\x43\x61ll\x12\x0b\n\x03tag\x18\x01 \x01(\x04\x12.\n\x06\x61ppend\x18\x02 \x01(\x0b\x32\x1c.quorumline.v1.AppendRequestH\x00\x12(\n\x03get\x18\x03 \x01(\x0b\x32\x19.quorumline.v1.GetRequestH\x00\x12*\n\x04read\x18\x04 \x01(\x0b\x32\x1a.quorumline.v1.ReadRequestH\x00\x12*\n\x04list\x18\x05 \x01(\x0b\x32\x1a.quorumline.v1.ListRequestH\x00\x12,\n\x05query\x18\x07 \x01(\x0b\x32\x1b.quorumline.v1.QueryRequestH\x00\x12.\n\x06leases\x18\x08 \x01(\x0b\x32\x1c.quorumline.v1.LeasesRequestH\x00\x12\x30\n\x07history\x18\t \x01(\x0b\x32\x1d.quorumline.v1.HistoryRequestH\x00\x12\x30\n\x07streams\x18\n \x01(\x0b\x32\x1d.quorumline.v1.StreamsRequestH\x00\x12\x0f\n\x07\x62\x61\x63klog\x18\x06 \x01(\x08\x42\t\n\x07request\"\xb3\x01\n\x10PipelineResponse\x12&\n\x07\x61nswers\x18\x01 \x03(\x0b\x32\x15.quorumline.v1.Answer\x12#\n\x05pulse\x18\x02 \x01(\x0b\x32\x14.quorumline.v1.Pulse\x12!\n\x04mark\x18\x03 \x01(\x0b\x32\x13.quorumline.v1.Mark\x12/\n\x07members\x18\x04 \x01(\x0b\x32\x1e.quorumline.v1.MemberAddresses\"5\n\x0fMemberAddresses\x12\x0f\n\x07version\x18\x01 \x01(\x04\x12\x11\n\taddresses\x18\x02 \x03(\t\"\xc4\x03\n\x06\x41nswer\x12\x0b\n\x03tag\x18\x01 \x01(\x04\x12/\n\x06\x61ppend\x18\x02 \x01(\x0b\x32\x1d.quorumline.v1.AppendResponseH\x00\x12)\n\x03get\x18\x03 \x01(\x0b\x32\x1a.quorumline.v1.GetResponseH\x00\x12+\n\x04read\x18\x04 \x01(\x0b\x32\x1b.quorumline.v1.ReadResponseH\x00\x12+\n\x04list\x18\x05 \x01(\x0b\x32\x1b.quorumline.v1.ListResponseH\x00\x12-\n\x05query\x18\x07 \x01(\x0b\x32\x1c.quorumline.v1.QueryResponseH\x00\x12/\n\x06leases\x18\x08 \x01(\x0b\x32\x1d.quorumline.v1.LeasesResponseH\x00\x12\x31\n\x07history\x18\t \x01(\x0b\x32\x1e.quorumline.v1.HistoryResponseH\x00\x12\x31\n\x07streams\x18\n \x01(\x0b\x32\x1e.quorumline.v1.StreamsResponseH\x00\x12%\n\x05\x65rror\x18\x0f \x01(\x0b\x32\x14.quorumline.v1.ErrorH\x00\x42\n\n\x08response\"\xb8\x01\n\x05Pulse\x12\x0f\n\x07\x63luster\x18\x01 \x01(\x06\x12\x10\n\x08position\x18\x02 \x01(\x04\x12\x0f\n\x07serving\x18\x03 \x01(\x08\x12\x18\n\x10\x65xpected_wait_us\x18\x04 \x01(\r\x12\x10\n\x08received\x18\x05 \x01(\x04\x12\x12\n\noverloaded\x18\x06 \x01(\x08\x12\x15\n\ronly_forwards\x18\x07 \x01(\x08\x12\x16\n\tbehind_at\x18\x14 \x01(\x04H\x00\x88\x01\x01\x42\x0c\n\n_behind_at2\xac\x06\n\x03Log\x12\x45\n\x06\x41ppend\x12\x1c.quorumline.v1.AppendRequest\x1a\x1d.quorumline.v1.AppendResponse\x12<\n\x03Get\x12\x19.quorumline.v1.GetRequest\x1a\x1a.quorumline.v1.GetResponse\x12?\n\x04Read\x12\x1a.quorumline.v1.ReadRequest\x1a\x1b.quorumline.v1.ReadResponse\x12?\n\x04List\x12\x1a.quorumline.v1.ListRequest\x1a\x1b.quorumline.v1.ListResponse\x12\x42\n\x05Query\x12\x1b.quorumline.v1.QueryRequest\x1a\x1c.quorumline.v1.QueryResponse\x12\x45\n\x06Leases\x12\x1c.quorumline.v1.LeasesRequest\x1a\x1d.quorumline.v1.LeasesResponse\x12H\n\x07History\x12\x1d.quorumline.v1.HistoryRequest\x1a\x1e.quorumline.v1.HistoryResponse\x12H\n\x07Streams\x12\x1d.quorumline.v1.StreamsRequest\x1a\x1e.quorumline.v1.StreamsResponse\x12P\n\tSubscribe\x12\x1f.quorumline.v1.SubscribeRequest\x1a .quorumline.v1.SubscribeResponse0\x01\x12\\\n\x0eSubscribePaced\x12$.quorumline.v1.SubscribePacedRequest\x1a .quorumline.v1.SubscribeResponse(\x01\x30\x01\x12O\n\x08Pipeline\x12\x1e.quorumline.v1.PipelineRequest\x1a\x1f.quorumline.v1.PipelineResponse(\x01\x30\x01\x62\x06proto3')
 
 _globals = globals()
 _builder.BuildMessageAndEnumDescriptors(DESCRIPTOR, _globals)
 _builder.BuildTopDescriptorsAndMessages(DESCRIPTOR, 'quorumline.v1.log_pb2', _globals)
 if not _descriptor._USE_C_DESCRIPTORS:
   DESCRIPTOR._loaded_options = None
-  _globals['_PIPELINEREQUEST']._serialized_start=175
-  _globals['_PIPELINEREQUEST']._serialized_end=281
-  _globals['_CALL']._serialized_start=284
-  _globals['_CALL']._serialized_end=603
-  _globals['_PIPELINERESPONSE']._serialized_start=606
-  _globals['_PIPELINERESPONSE']._serialized_end=785
-  _globals['_MEMBERADDRESSES']._serialized_start=787
-  _globals['_MEMBERADDRESSES']._serialized_end=840
-  _globals['_ANSWER']._serialized_start=843
-  _globals['_ANSWER']._serialized_end=1193
-  _globals['_PULSE']._serialized_start=1196
-  _globals['_PULSE']._serialized_end=1380
-  _globals['_LOG']._serialized_start=1383
-  _globals['_LOG']._serialized_end=2047
+  _globals['_PIPELINEREQUEST']._serialized_start=204
+  _globals['_PIPELINEREQUEST']._serialized_end=310
+  _globals['_CALL']._serialized_start=313
+  _globals['_CALL']._serialized_end=732
+  _globals['_PIPELINERESPONSE']._serialized_start=735
+  _globals['_PIPELINERESPONSE']._serialized_end=914
+  _globals['_MEMBERADDRESSES']._serialized_start=916
+  _globals['_MEMBERADDRESSES']._serialized_end=969
+  _globals['_ANSWER']._serialized_start=972
+  _globals['_ANSWER']._serialized_end=1424
+  _globals['_PULSE']._serialized_start=1427
+  _globals['_PULSE']._serialized_end=1611
+  _globals['_LOG']._serialized_start=1614
+  _globals['_LOG']._serialized_end=2426
 # @@protoc_insertion_point(module_scope)

@@ -1,5 +1,6 @@
 from quorumline.v1 import append_pb2 as _append_pb2
 from quorumline.v1 import error_pb2 as _error_pb2
+from quorumline.v1 import history_pb2 as _history_pb2
 from quorumline.v1 import lease_pb2 as _lease_pb2
 from quorumline.v1 import read_pb2 as _read_pb2
 from quorumline.v1 import txn_pb2 as _txn_pb2
@@ -22,7 +23,7 @@ class PipelineRequest(_message.Message):
     def __init__(self, calls: _Optional[_Iterable[_Union[Call, _Mapping]]] = ..., mark: _Optional[_Union[_read_pb2.Mark, _Mapping]] = ..., is_local: _Optional[bool] = ...) -> None: ...
 
 class Call(_message.Message):
-    __slots__ = ("tag", "append", "get", "read", "list", "query", "leases", "backlog")
+    __slots__ = ("tag", "append", "get", "read", "list", "query", "leases", "history", "streams", "backlog")
     TAG_FIELD_NUMBER: _ClassVar[int]
     APPEND_FIELD_NUMBER: _ClassVar[int]
     GET_FIELD_NUMBER: _ClassVar[int]
@@ -30,6 +31,8 @@ class Call(_message.Message):
     LIST_FIELD_NUMBER: _ClassVar[int]
     QUERY_FIELD_NUMBER: _ClassVar[int]
     LEASES_FIELD_NUMBER: _ClassVar[int]
+    HISTORY_FIELD_NUMBER: _ClassVar[int]
+    STREAMS_FIELD_NUMBER: _ClassVar[int]
     BACKLOG_FIELD_NUMBER: _ClassVar[int]
     tag: int
     append: _append_pb2.AppendRequest
@@ -38,8 +41,10 @@ class Call(_message.Message):
     list: _read_pb2.ListRequest
     query: _txn_pb2.QueryRequest
     leases: _lease_pb2.LeasesRequest
+    history: _history_pb2.HistoryRequest
+    streams: _history_pb2.StreamsRequest
     backlog: bool
-    def __init__(self, tag: _Optional[int] = ..., append: _Optional[_Union[_append_pb2.AppendRequest, _Mapping]] = ..., get: _Optional[_Union[_read_pb2.GetRequest, _Mapping]] = ..., read: _Optional[_Union[_read_pb2.ReadRequest, _Mapping]] = ..., list: _Optional[_Union[_read_pb2.ListRequest, _Mapping]] = ..., query: _Optional[_Union[_txn_pb2.QueryRequest, _Mapping]] = ..., leases: _Optional[_Union[_lease_pb2.LeasesRequest, _Mapping]] = ..., backlog: _Optional[bool] = ...) -> None: ...
+    def __init__(self, tag: _Optional[int] = ..., append: _Optional[_Union[_append_pb2.AppendRequest, _Mapping]] = ..., get: _Optional[_Union[_read_pb2.GetRequest, _Mapping]] = ..., read: _Optional[_Union[_read_pb2.ReadRequest, _Mapping]] = ..., list: _Optional[_Union[_read_pb2.ListRequest, _Mapping]] = ..., query: _Optional[_Union[_txn_pb2.QueryRequest, _Mapping]] = ..., leases: _Optional[_Union[_lease_pb2.LeasesRequest, _Mapping]] = ..., history: _Optional[_Union[_history_pb2.HistoryRequest, _Mapping]] = ..., streams: _Optional[_Union[_history_pb2.StreamsRequest, _Mapping]] = ..., backlog: _Optional[bool] = ...) -> None: ...
 
 class PipelineResponse(_message.Message):
     __slots__ = ("answers", "pulse", "mark", "members")
@@ -62,7 +67,7 @@ class MemberAddresses(_message.Message):
     def __init__(self, version: _Optional[int] = ..., addresses: _Optional[_Iterable[str]] = ...) -> None: ...
 
 class Answer(_message.Message):
-    __slots__ = ("tag", "append", "get", "read", "list", "query", "leases", "error")
+    __slots__ = ("tag", "append", "get", "read", "list", "query", "leases", "history", "streams", "error")
     TAG_FIELD_NUMBER: _ClassVar[int]
     APPEND_FIELD_NUMBER: _ClassVar[int]
     GET_FIELD_NUMBER: _ClassVar[int]
@@ -70,6 +75,8 @@ class Answer(_message.Message):
     LIST_FIELD_NUMBER: _ClassVar[int]
     QUERY_FIELD_NUMBER: _ClassVar[int]
     LEASES_FIELD_NUMBER: _ClassVar[int]
+    HISTORY_FIELD_NUMBER: _ClassVar[int]
+    STREAMS_FIELD_NUMBER: _ClassVar[int]
     ERROR_FIELD_NUMBER: _ClassVar[int]
     tag: int
     append: _append_pb2.AppendResponse
@@ -78,8 +85,10 @@ class Answer(_message.Message):
     list: _read_pb2.ListResponse
     query: _txn_pb2.QueryResponse
     leases: _lease_pb2.LeasesResponse
+    history: _history_pb2.HistoryResponse
+    streams: _history_pb2.StreamsResponse
     error: _error_pb2.Error
-    def __init__(self, tag: _Optional[int] = ..., append: _Optional[_Union[_append_pb2.AppendResponse, _Mapping]] = ..., get: _Optional[_Union[_read_pb2.GetResponse, _Mapping]] = ..., read: _Optional[_Union[_read_pb2.ReadResponse, _Mapping]] = ..., list: _Optional[_Union[_read_pb2.ListResponse, _Mapping]] = ..., query: _Optional[_Union[_txn_pb2.QueryResponse, _Mapping]] = ..., leases: _Optional[_Union[_lease_pb2.LeasesResponse, _Mapping]] = ..., error: _Optional[_Union[_error_pb2.Error, _Mapping]] = ...) -> None: ...
+    def __init__(self, tag: _Optional[int] = ..., append: _Optional[_Union[_append_pb2.AppendResponse, _Mapping]] = ..., get: _Optional[_Union[_read_pb2.GetResponse, _Mapping]] = ..., read: _Optional[_Union[_read_pb2.ReadResponse, _Mapping]] = ..., list: _Optional[_Union[_read_pb2.ListResponse, _Mapping]] = ..., query: _Optional[_Union[_txn_pb2.QueryResponse, _Mapping]] = ..., leases: _Optional[_Union[_lease_pb2.LeasesResponse, _Mapping]] = ..., history: _Optional[_Union[_history_pb2.HistoryResponse, _Mapping]] = ..., streams: _Optional[_Union[_history_pb2.StreamsResponse, _Mapping]] = ..., error: _Optional[_Union[_error_pb2.Error, _Mapping]] = ...) -> None: ...
 
 class Pulse(_message.Message):
     __slots__ = ("cluster", "position", "serving", "expected_wait_us", "received", "overloaded", "only_forwards", "behind_at")

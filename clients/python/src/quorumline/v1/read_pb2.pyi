@@ -142,17 +142,21 @@ class GetResponse(_message.Message):
     def __init__(self, entry: _Optional[_Union[Entry, _Mapping]] = ..., position: _Optional[int] = ..., staleness_ms: _Optional[int] = ..., epochs: _Optional[_Iterable[_Union[Epoch, _Mapping]]] = ..., moves: _Optional[int] = ..., awaited_moves: _Optional[int] = ...) -> None: ...
 
 class ReadRequest(_message.Message):
-    __slots__ = ("limit", "prefix", "consistency", "with_meta")
+    __slots__ = ("limit", "prefix", "consistency", "with_meta", "from_time_ms", "forwards")
     FROM_FIELD_NUMBER: _ClassVar[int]
     LIMIT_FIELD_NUMBER: _ClassVar[int]
     PREFIX_FIELD_NUMBER: _ClassVar[int]
     CONSISTENCY_FIELD_NUMBER: _ClassVar[int]
     WITH_META_FIELD_NUMBER: _ClassVar[int]
+    FROM_TIME_MS_FIELD_NUMBER: _ClassVar[int]
+    FORWARDS_FIELD_NUMBER: _ClassVar[int]
     limit: int
     prefix: str
     consistency: Consistency
     with_meta: bool
-    def __init__(self, limit: _Optional[int] = ..., prefix: _Optional[str] = ..., consistency: _Optional[_Union[Consistency, _Mapping]] = ..., with_meta: _Optional[bool] = ..., **kwargs) -> None: ...
+    from_time_ms: int
+    forwards: int
+    def __init__(self, limit: _Optional[int] = ..., prefix: _Optional[str] = ..., consistency: _Optional[_Union[Consistency, _Mapping]] = ..., with_meta: _Optional[bool] = ..., from_time_ms: _Optional[int] = ..., forwards: _Optional[int] = ..., **kwargs) -> None: ...
 
 class ReadResponse(_message.Message):
     __slots__ = ("entries", "position", "next", "staleness_ms")
@@ -191,7 +195,7 @@ class ListResponse(_message.Message):
     def __init__(self, entries: _Optional[_Iterable[_Union[Entry, _Mapping]]] = ..., position: _Optional[int] = ..., next_page: _Optional[bytes] = ..., staleness_ms: _Optional[int] = ...) -> None: ...
 
 class SubscribeRequest(_message.Message):
-    __slots__ = ("prefix", "snapshot", "cluster", "prefixes", "marks", "keys", "with_meta", "with_previous", "from_revision")
+    __slots__ = ("prefix", "snapshot", "cluster", "prefixes", "marks", "keys", "with_meta", "with_previous", "from_revision", "from_time_ms")
     FROM_FIELD_NUMBER: _ClassVar[int]
     PREFIX_FIELD_NUMBER: _ClassVar[int]
     SNAPSHOT_FIELD_NUMBER: _ClassVar[int]
@@ -202,6 +206,7 @@ class SubscribeRequest(_message.Message):
     WITH_META_FIELD_NUMBER: _ClassVar[int]
     WITH_PREVIOUS_FIELD_NUMBER: _ClassVar[int]
     FROM_REVISION_FIELD_NUMBER: _ClassVar[int]
+    FROM_TIME_MS_FIELD_NUMBER: _ClassVar[int]
     prefix: str
     snapshot: bool
     cluster: int
@@ -211,7 +216,8 @@ class SubscribeRequest(_message.Message):
     with_meta: bool
     with_previous: bool
     from_revision: int
-    def __init__(self, prefix: _Optional[str] = ..., snapshot: _Optional[bool] = ..., cluster: _Optional[int] = ..., prefixes: _Optional[_Iterable[str]] = ..., marks: _Optional[_Iterable[_Union[Mark, _Mapping]]] = ..., keys: _Optional[_Union[Keys, _Mapping]] = ..., with_meta: _Optional[bool] = ..., with_previous: _Optional[bool] = ..., from_revision: _Optional[int] = ..., **kwargs) -> None: ...
+    from_time_ms: int
+    def __init__(self, prefix: _Optional[str] = ..., snapshot: _Optional[bool] = ..., cluster: _Optional[int] = ..., prefixes: _Optional[_Iterable[str]] = ..., marks: _Optional[_Iterable[_Union[Mark, _Mapping]]] = ..., keys: _Optional[_Union[Keys, _Mapping]] = ..., with_meta: _Optional[bool] = ..., with_previous: _Optional[bool] = ..., from_revision: _Optional[int] = ..., from_time_ms: _Optional[int] = ..., **kwargs) -> None: ...
 
 class SubscribePacedRequest(_message.Message):
     __slots__ = ("subscribe",)
