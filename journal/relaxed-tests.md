@@ -661,3 +661,48 @@ A second reader, who wrote neither, read both. The verdicts are by reading.
 | change | what is no longer checked |
 |---|---|
 | The simulator accepts an empty command that no client submitted, and a ticket for one that no call holds | Replicas now add those for [overdue reads](quorum-reads.md). An empty command that was made up would pass, and changes nothing. A ticket that comes back twice still fails the run. |
+
+## A reading of the changes since format 6
+
+A second reader, who had written none of it, compared every test and checker that changed from `dedae7dd` to `4e32e323`.
+**The verdicts are by reading only:** that reader ran nothing. No passing fault test had its bound, seed or load eased to make it pass again.
+Most of what is weaker went with the window that copies of the state used to have.
+
+### Weaker
+
+| change | what is no longer checked |
+|---|---|
+| Copies moved from their own window to the links | **A regression, and the README lists it.** The old window filled a link under 5, 20 and 50 ms of noise. Its successor's test has the same bounds, and is expected to fail. It stops at its first miss, so it guards none of its six cases. |
+| The same move dropped the copies' half of five tests of the feeds' window, and two tests of their own now run on the feeds' window only | Nothing plays a copy under a drifting delay, beside another flow that queues now and then, or on a link that thins *before* its path grows. Nothing bounds the queue when three to eight copies share a thin link. **These could be ported** to `replica/src/bulk/tests`. |
+| A request on a very slow path | The first request had to succeed at a round trip of 6 s. Now one of three must, at 30 s. **The old case could be added back.** |
+| A restored machine counts as lost until the chaos ends, and no longer until it has caught up | It may learn of its age from any peer, however late, so the checker's reason is sound. But the seeds with images can no longer restore more than a minority of the machines, one after another. The new last phase adds one more round. |
+| A store that is put back alone adds its disk to `may_rename` | That disk may give up its ID until it is whole again. It follows from the tag that ties a store to its WAL. |
+| Seed 310000273 is no longer played | Its test was expected to fail. A constructed test has its name, and every seed still fails on a false alert. |
+| Format 5's follower may join batches | By design, since that format may hide unmarked ones. The old assertion now runs with the operator's word that 0.1.0 founded the cluster. |
+| The most urgent class's share of a full link | There are six classes, and each takes a sixteenth. The bound for repairs fell from 0.8 to 0.74. The lane's is unchanged. |
+| The tenants' longest key is still 1 KiB | Keys may now have 4 KiB, so the seeds with small disks no longer draw the longest. **They could, for keys without a lease.** |
+| Opening a store may read 1,512 bytes more | It reads the filter of a thousand keys. |
+
+### As strict, or stricter
+
+| change | verdict |
+|---|---|
+| `check_writes` expects a holder's put to be tied even after the batch has deleted the lock's key | **Stricter.** The checker was wrong, and took its expectation from the entry that it checked. It now takes it from earlier entries. A new test shows that such a key is deleted. |
+| The seeds of a twin that only settles its open slots | **Stricter.** The same 100 seeds run, and the case must come ten times, where once in 9,100 seeds would do. The 50 that construct it have three replicas and no other fault. |
+| `may_rename` no longer excuses a whole disk's doubt, and the anchor is not synced before each stop | **Stricter.** A rollback that the anchor cannot notice is played only with the endless wait or a witness. Those never came before. |
+| Late statuses of stopped processes last 30 s, and not 5 | **Stricter.** |
+| `a_replica_that_hears_only_one_that_copies…` counts from 60 ms after the restart | **Accepted.** The simulated process takes 50 ms to start, and that writer never calls again, so no replica could have passed. The test was expected to fail and now passes, with the same bound. |
+| The forgeries test pauses the real member while its key is borrowed | **As strict.** That half is only the control. The attack with the removed key, and both assertions, are unchanged. |
+| Agreement's chains and stars deliver control messages as a mesh, and five tests of relayed questions are gone | **As strict overall.** Agreement no longer relays. The player's chains keep their bounds, the seeds keep their shapes, and real processes now commit as a chain and as a star. No test plays those two exact split rounds through tunnels. |
+| The tests that lost `should_panic` | **Stricter.** Each keeps its load, faults and bound. The full link must now pass with one writer, and still fails with 100. |
+| The feeds' window is tested under noise up to 5 ms | **Stricter for feeds.** The cases of 20 and 50 ms ran only on the copies' window: see the first row above. |
+| The other tests of bulk requests | **As strict,** now with bounds on time, but on a model of the wire. Only the process tests copy over sockets. The test of a request in too many pieces went with the peers' streams. |
+| The plateau's unit test is gone | So is its code. The policer had none, and the link's two tests of policers are unchanged. |
+| Admission lets in 3 and 5 dear appends, and not 9 and 17. An uplink stays crowded for a second. | They follow deliberate changes, and still assert exact counts on both sides. |
+| `cut_off_it_serves…` skips the certificates' metrics | **As strict.** Those are new, and the test of revocation checks each one. |
+| The test of quick heartbeats makes its replica the first proposer | **As strict.** A new test pins the others' slower beat. |
+| The WAL's tests | **Stricter.** The old cases are unchanged, and run again with spares. |
+| Reads as barriers | **Stricter.** The seeds still submit barriers and now also reads. The test of a caller without rights still counts something, since a read is booked as a wait. |
+| A listing whose position expires during a page | **As strict.** That page must be whole, and the next must be refused. |
+| The hashes of results | **As strict.** Version 5 keeps its numbers, and version 6 has its own. |
+| The tests of the catch-up's tail, the horizon and trimming; the audit's longest key; format numbers | They follow deliberate changes, and pin both sides as before. |
