@@ -107,8 +107,10 @@ pub enum Recorded {
     Vote((u64, u64), Step),
     /// It keeps this batch.
     Batch(Run, u64),
-    /// It voids every record before it.
-    FreshStart,
+    /// It voids every record before it. Those after it are of this disk.
+    FreshStart(DiskId),
+    /// It names the disk that the records are of.
+    Disk(DiskId),
 }
 
 impl Recorded {
@@ -119,7 +121,8 @@ impl Recorded {
                 Some(Self::Vote((slot.number, slot.era.0), register.step))
             }
             Record::Batch(batch) => Some(Self::Batch(batch.header.run, batch.header.index)),
-            Record::FreshBase(_) => Some(Self::FreshStart),
+            Record::FreshBase(base) => Some(Self::FreshStart(base.disk)),
+            Record::Base(base) => Some(Self::Disk(base.disk)),
             _ => None,
         }
     }

@@ -48,24 +48,36 @@ struct Synced {
 
 /// The votes and batches in the records that a WAL has synced and must not delete yet, each with its record's number.
 #[derive(Default)]
-pub struct WalContents(VecDeque<(u64, Recorded)>);
+pub struct WalContents {
+    records: VecDeque<(u64, Recorded)>,
+    /// The disk ID that the records were written under.
+    disk: Option<DiskId>,
+}
 
 impl WalContents {
     pub fn add(&mut self, first_number: u64, records: &[Bytes]) {
         for (number, record) in (first_number..).zip(records) {
             match Recorded::by(record) {
-                Some(Recorded::FreshStart) => self.0.clear(),
-                recorded => self.0.extend(recorded.map(|recorded| (number, recorded))),
+                Some(Recorded::FreshStart(disk)) => {
+                    *self = Self { records: VecDeque::new(), disk: Some(disk) }
+                }
+                Some(Recorded::Disk(disk)) => self.disk = Some(disk),
+                recorded => self.records.extend(recorded.map(|recorded| (number, recorded))),
             }
         }
     }
 
     pub fn trim(&mut self, keep_from: u64) {
-        while self.0.pop_front_if(|(number, _)| *number < keep_from).is_some() {}
+        while self.records.pop_front_if(|(number, _)| *number < keep_from).is_some() {}
     }
 
     fn iter(&self) -> impl Iterator<Item = Recorded> {
-        self.0.iter().map(|(_, recorded)| *recorded)
+        self.records.iter().map(|(_, recorded)| *recorded)
+    }
+
+    /// A replica that takes a new ID gives up its votes at once, and its WAL keeps them until the next sync.
+    fn of_disk(&self, disk: DiskId) -> impl Iterator<Item = Recorded> {
+        self.iter().filter(move |_| self.disk.is_none_or(|own| own == disk))
     }
 }
 
@@ -167,7 +179,7 @@ impl Witness {
     fn check_owed_votes(&mut self, process: &Process) -> Votes {
         let (id, consensus) = (process.id.host, process.replica.consensus());
         let mut now = consensus.votes();
-        for recorded in process.wal_contents.iter() {
+        for recorded in process.wal_contents.of_disk(now.disk) {
             if let Recorded::Vote(slot, step) = recorded
                 && consensus.agreement().is_slot_stowed(slot.0)
             {
