@@ -1,11 +1,15 @@
-//! Certificate rotation: a chain and its key change together, once, even if the rotator crashes.
+//! Certificate rotation: a chain and its key change together, once, even if the rotator crashes. Both go when they expire.
 //!
 //! Start `quorumline dev`, then `cargo run --example certificates`.
 
-use anyhow::{Result, ensure};
-use quorumline_client::{Append, Client, Config, Consistency};
+use std::time::Duration;
 
-const SITE: &str = "certificates/shop.example/";
+use anyhow::{Context, Result, ensure};
+use quorumline_client::{Append, Client, Compare, Config, Consistency, PutOp, Txn};
+
+const CHAIN: &str = "certificates/shop.example/chain";
+const KEY: &str = "certificates/shop.example/key";
+const VALIDITY: Duration = Duration::from_secs(90 * 24 * 3600);
 
 #[tokio::main]
 async fn main() -> Result<()> {
@@ -14,29 +18,32 @@ async fn main() -> Result<()> {
 
 pub async fn run(config: Config) -> Result<()> {
     let rotator = Client::new(config.clone())?;
-    let (chain, key) = (format!("{SITE}chain"), format!("{SITE}key"));
-    let replaces = rotator.get(&chain, Consistency::Linearizable).await?.entry.map_or(0, |old| old.position);
-    let rotation = Append::new()
-        .put(&chain, format!("the chain that replaces the one at {replaces}"))
-        .put(&key, "its private key")
+    let old = rotator.get_many([CHAIN], Consistency::Linearizable).await?.remove(0);
+    let replaces = old.and_then(|chain| chain.meta).map_or(0, |meta| meta.revision);
+    let lease_id = rotator.grant(VALIDITY).await?.0;
+    let rotation = Txn::new()
         // If another rotator gets there first, ours writes nothing.
-        .if_at(&chain, replaces);
+        .when(Compare::revision_is(CHAIN, replaces))
+        .then(PutOp { lease_id, ..PutOp::new(CHAIN, format!("the chain after revision {replaces}")) })
+        .then(PutOp { lease_id, ..PutOp::new(KEY, "its private key") });
 
     // A real rotator saves this text beside the new certificate before it sends anything.
     let saved_id = rotator.request_id().await?.to_string();
-    let position = rotator.append(rotation.clone().with_id(saved_id.parse()?)).await?;
-    println!("rotated at position {position}");
+    let rotated = rotator.txn(Append::from(rotation.clone()).with_id(saved_id.parse()?)).await?;
+    println!("rotated at revision {}", rotated.revision);
 
-    // Suppose that it crashed before hearing the answer. It starts again and sends the same thing.
+    // Suppose that it crashed before hearing the answer. It sends the same again, and is told the first outcome.
     let restarted = Client::new(config)?;
-    let again = restarted.append(rotation.with_id(saved_id.parse()?)).await?;
-    println!("the retry wrote nothing, and was told the first outcome: position {again}");
-    ensure!(again == position);
+    ensure!(
+        rotated.succeeded
+            && rotated == restarted.txn(Append::from(rotation).with_id(saved_id.parse()?)).await?
+    );
 
-    // A listing is of one position, so it never pairs a new chain with an old key.
-    for entry in restarted.list(SITE, Consistency::Linearizable).await?.entries {
-        println!("{} is at position {}", entry.key, entry.position);
-        ensure!(entry.position >= position);
+    // Both keys are read at one position, so an edge never pairs a new chain with an old key.
+    for entry in restarted.get_many([CHAIN, KEY], Consistency::Stale).await? {
+        ensure!(entry.and_then(|entry| entry.meta).is_some_and(|meta| meta.revision == rotated.revision));
     }
+    let lease = restarted.lease_of(CHAIN).await?.context("it has no lease")?;
+    println!("it expires in {} hours", lease.left_ms / 3_600_000);
     Ok(())
 }

@@ -1,9 +1,11 @@
-//! Feature flags: changed without losing anyone's update, and read without leaving the site.
+//! Feature flags: changed without losing anyone's update, read without leaving the site, and rolled back after a mistake.
 //!
 //! Start `quorumline dev`, then `cargo run --example flags`.
 
 use anyhow::{Result, ensure};
-use quorumline_client::{Append, Client, Config, Consistency, Error};
+use quorumline_client::{
+    Append, Client, Compare, Config, Consistency, Keys, Past, PutOp, ReadOp, Retention, Txn,
+};
 
 const FLAG: &str = "flags/http3-percent";
 
@@ -14,32 +16,39 @@ async fn main() -> Result<()> {
 
 pub async fn run(config: Config) -> Result<()> {
     let client = Client::new(config)?;
-    client.append(Append::new().put(FLAG, "0")).await?;
+    // No other service's traffic can now push out the flags' history.
+    client.retain("flags/", Retention { bytes: 10 << 20, age: None }).await?;
+    let known_good = client.append(Append::new().put(FLAG, "0")).await?;
 
     // Three operators widen the rollout at the same moment.
     tokio::try_join!(widen(&client, 5), widen(&client, 10), widen(&client, 20))?;
 
     // A stale read takes no trip across the world, yet never shows less than this client has seen.
-    let (percent, _) = read(&client, Consistency::Stale).await?;
-    println!("HTTP/3 is on for {percent}% of visitors");
-    ensure!(percent == 35);
+    let history = client.history(FLAG, None, 4, Consistency::Stale).await?;
+    ensure!(history.entries[0].value == "35");
+    for entry in history.entries {
+        let meta = entry.meta.unwrap_or_default();
+        println!("{} set it to {:?} at {} ms", meta.author, entry.value, meta.time_ms);
+    }
+
+    // It goes badly. This puts every flag back, unless someone has changed one since we looked.
+    let undo = Append::roll_back(Keys::prefix("flags/"), Past::Position(known_good), history.position);
+    println!("rolled back {} flag", client.roll_back(undo).await?.changed_keys);
+    ensure!(client.get(FLAG, Consistency::Stale).await?.entry.is_some_and(|flag| flag.value == "0"));
     Ok(())
 }
 
-/// Compare and set: the write goes in only if the flag is still the entry that we read.
+/// Compare and set. Whoever loses the race gets the winner's value from the same transaction.
 async fn widen(client: &Client, by: u32) -> Result<()> {
+    let mut flag = client.range(ReadOp::new(FLAG), Consistency::Stale).await?;
     loop {
-        let (percent, position) = read(client, Consistency::Linearizable).await?;
-        match client.append(Append::new().put(FLAG, (percent + by).to_string()).if_at(FLAG, position)).await {
-            Err(Error::ConditionFailed { .. }) => println!("adding {by}: someone else was first, so again"),
-            result => return Ok(result.map(drop)?),
+        let old = flag.entries.remove(0).value;
+        let new = str::from_utf8(&old)?.parse::<u32>()? + by;
+        let txn = Txn::new().when(Compare::value_is(FLAG, old)).then(PutOp::new(FLAG, new.to_string()));
+        let mut outcome = client.txn(txn.otherwise(ReadOp::new(FLAG))).await?;
+        if outcome.succeeded {
+            return Ok(());
         }
-    }
-}
-
-async fn read(client: &Client, consistency: Consistency) -> Result<(u32, u64)> {
-    match client.get(FLAG, consistency).await?.entry {
-        Some(entry) => Ok((str::from_utf8(&entry.value)?.parse()?, entry.position)),
-        None => Ok((0, 0)),
+        flag = outcome.results.remove(0);
     }
 }
