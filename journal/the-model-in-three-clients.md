@@ -37,5 +37,8 @@ when asked, and at the end of its block.
 
 **`txn` exits with 12 when a comparison fails.** `etcdctl` exits with 0, so `txn && deploy` deploys. Our code 4 promises that nothing was written, which an `else` branch breaks.
 
+**An upload is in doubt only once its last message has left**, in Python. At first any error without details counted, as in Rust and Go, and the test of a denied
+21 MB upload got "outcome unknown". When the refusal comes during a write, `grpc.aio` can replace the call's status by an internal error. An upload without its last message publishes nothing, so that attempt is simply repeated.
+
 **One suite.** Tests in each language would have needed no adapters, but the same assertions three times. The adapters take the HTTP API's JSON for transactions.
 The command line does too, by the server's own parser.

@@ -72,6 +72,14 @@ func (k Keys) message() (*pb.Keys, error) {
 	return &pb.Keys{Kind: &pb.Keys_Range{Range: &pb.KeyRange{Start: []byte(k.start), End: []byte(k.end)}}}, nil
 }
 
+// changed is the message of keys that are to be deleted or rolled back.
+func (k Keys) changed() (*pb.Keys, error) {
+	if k == Prefix("") || k == FromKey("") {
+		return nil, errorf(ErrInvalid, "to change every key, give AllKeys in place of an empty prefix or start")
+	}
+	return k.message()
+}
+
 // Relation is how a key's side of a [Compare] must stand to the operand.
 type Relation int
 

@@ -108,10 +108,7 @@ func (p PutOp) message(int) (*pb.Op, error) {
 }
 
 func (d DeleteOp) message(int) (*pb.Op, error) {
-	if d.Keys == Prefix("") || d.Keys == FromKey("") {
-		return nil, errorf(ErrInvalid, "to delete every key, give AllKeys in place of an empty prefix or start")
-	}
-	keys, err := d.Keys.message()
+	keys, err := d.Keys.changed()
 	return &pb.Op{Kind: &pb.Op_Delete{Delete: &pb.DeleteOp{Keys: keys, Limit: d.Limit, WithPrevious: d.WithPrevious}}}, err
 }
 

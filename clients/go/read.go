@@ -81,6 +81,8 @@ type Range struct {
 	Prefix string // Only entries whose keys begin with this.
 	// WithMeta gives each entry its author, time and revision.
 	WithMeta bool
+	// Since, in place of From, begins with the first entry of this time or later.
+	Since time.Time
 }
 
 // ReadResult is the start of a range.
@@ -114,6 +116,9 @@ func (c *Client) Get(ctx context.Context, key string, consistency Consistency) (
 // Read returns as much of a range as fits one response.
 func (c *Client) Read(ctx context.Context, r Range, consistency Consistency) (ReadResult, error) {
 	request := &pb.ReadRequest{From: r.From, Limit: r.Limit, Prefix: r.Prefix, WithMeta: r.WithMeta, Consistency: c.demand(consistency)}
+	if !r.Since.IsZero() {
+		request.FromTimeMs = unixMs(r.Since)
+	}
 	response, err := ask(ctx, c, &pb.Call{Request: &pb.Call_Read{Read: request}}, (*pb.Answer).GetRead)
 	if err != nil {
 		return ReadResult{}, err
@@ -203,14 +208,17 @@ func metaOf(m *pb.Meta) *Meta {
 	if m == nil {
 		return nil
 	}
-	meta := &Meta{
-		Revision: m.Revision, CreateRevision: m.CreateRevision, Version: m.Version, Author: m.Author,
+	return &Meta{
+		Revision: m.Revision, CreateRevision: m.CreateRevision, Version: m.Version, Author: m.Author, Time: timeOf(m.TimeMs),
 		LeaseID: LeaseID(m.LeaseId), Lease: Lease(m.LeaseToken), LeaseEnd: LeaseEnd(m.LeaseEnd),
 	}
-	if m.TimeMs != 0 {
-		meta.Time = time.UnixMilli(signed(m.TimeMs))
+}
+
+func timeOf(unixMs uint64) time.Time {
+	if unixMs == 0 {
+		return time.Time{}
 	}
-	return meta
+	return time.UnixMilli(signed(unixMs))
 }
 
 func errMismatch() *Error {

@@ -8,7 +8,7 @@ import "quorumline.example/quorumline/internal/pb"
 func (c *Client) seeResult(p *pending) {
 	answer := p.result.Answer
 	c.see(answer.GetGet().GetPosition(), answer.GetRead().GetPosition(), answer.GetList().GetPosition())
-	c.see(answer.GetQuery().GetPosition(), answer.GetLeases().GetPosition())
+	c.see(answer.GetQuery().GetPosition(), answer.GetLeases().GetPosition(), answer.GetHistory().GetPosition(), answer.GetStreams().GetPosition())
 	if appended := answer.GetAppend(); appended != nil {
 		// The count of writes matters only with a replica of a release that sends no AsOf.
 		c.see(appended.AsOf, appended.Position+uint64(max(p.writes-1, 0)))

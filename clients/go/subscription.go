@@ -15,6 +15,7 @@ import (
 type Start struct {
 	position uint64
 	revision uint64
+	timeMs   uint64
 	snapshot bool
 }
 

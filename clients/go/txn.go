@@ -50,7 +50,7 @@ type RangeResult struct {
 	Revision uint64 // The log's, at Position. To watch the keys from here, begin with the next one.
 }
 
-// View says which state of the keys a query sees: [Linearizable], [Stale] or [AtPosition].
+// View says which state of the keys a query sees: [Linearizable], [Stale], [AtPosition] or [AtTime].
 type View interface {
 	request(*Client) *pb.QueryRequest
 }

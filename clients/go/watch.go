@@ -23,7 +23,7 @@ func (c *Client) Watch(start Start, watch Watch) *Subscription {
 
 // selection is the part of a subscription's request that never changes.
 func (s *Subscription) selection() (*pb.SubscribeRequest, error) {
-	request := &pb.SubscribeRequest{Prefix: s.prefix, FromRevision: s.start.revision}
+	request := &pb.SubscribeRequest{Prefix: s.prefix, FromRevision: s.start.revision, FromTimeMs: s.start.timeMs}
 	if s.watch == nil {
 		return request, checkText(s.prefix)
 	}

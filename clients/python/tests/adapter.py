@@ -9,6 +9,7 @@ import operator
 import sys
 from base64 import b64decode
 from dataclasses import asdict
+from datetime import UTC, datetime, timedelta
 
 from quorumline import (
     ALL_KEYS,
@@ -69,8 +70,8 @@ class Adapter:
         found = await self.client.get(key, stale=stale)
         return answer([found.entry] if found.entry else [], found.position, found.staleness_ms)
 
-    async def read(self, **arguments):
-        found = await self.client.read(arguments.pop("from", 0), **arguments)
+    async def read(self, time_ms=None, **arguments):
+        found = await self.client.read(arguments.pop("from", 0), since=time_of(time_ms), **arguments)
         return answer(found.entries, found.position, found.staleness_ms) | {"next": found.next}
 
     async def list(self, prefix, stale=False):
@@ -120,8 +121,10 @@ class Adapter:
         leader = await anext(self.observer)
         return leader and [leader.token, leader.value.decode()]
 
-    async def subscribe(self, **arguments):
-        self.subscription = self.client.subscribe(start=arguments.pop("from", None), **arguments)
+    async def subscribe(self, time_ms=None, **arguments):
+        self.subscription = self.client.subscribe(
+            since=time_of(time_ms), start=arguments.pop("from", None), **arguments
+        )
 
     async def progress(self):
         return {name: getattr(self.subscription, name) for name in ["position", "lag", "silence_ms"]}
@@ -140,8 +143,8 @@ class Adapter:
         committed = await self.client.txn(txn_of(txn), id=id and RequestId.parse(id), holding=holding)
         return results(committed) | {"revision": committed.revision}
 
-    async def query(self, txn, **arguments):
-        found = await self.client.query(txn_of(txn), **arguments)
+    async def query(self, txn, time_ms=None, **arguments):
+        found = await self.client.query(txn_of(txn), at_time=time_of(time_ms), **arguments)
         return results(found) | {"revision": found.revision, "position": found.position}
 
     async def range(self, keys, **arguments):
@@ -178,6 +181,54 @@ class Adapter:
 
     async def leases(self):
         return [*map(lease_json, await self.client.leases())]
+
+    async def history(self, key, limit=0):
+        return [*map(row, (await self.client.history(key, limit=limit)).entries)]
+
+    async def roll_back(self, keys, at_position=None, time_ms=None, seen=None, id=None):
+        to = time_of(time_ms) or at_position
+        return await self.client.roll_back(take_keys(keys), to, seen=seen, id=id and RequestId.parse(id))
+
+    async def retain(self, prefix, bytes, age_ms=None):
+        await self.client.retain(prefix, max_bytes=bytes, max_age=age_ms and age_ms / 1e3)
+
+    async def stop_retaining(self, prefix):
+        await self.client.stop_retaining(prefix)
+
+    async def streams(self, prefix):
+        streams = await self.client.streams(prefix)
+        return [
+            [it.prefix, it.owner, it.max_bytes, round((it.max_age or 0) * 1e3), it.entries] for it in streams
+        ]
+
+    async def put_object(self, key, value, limit, if_at=None):
+        return await self.client.put_object(key, value.encode() * limit, if_at=if_at)
+
+    async def get_object(self, key, at_position=None):
+        return summary(await self.client.get_object(key, at_position=at_position))
+
+    async def next_object(self, key, seen):
+        return summary(await self.client.next_object(key, seen))
+
+    async def delete_object(self, key):
+        await self.client.delete_object(key)
+
+    async def consumer(self, prefix, key):
+        self.consuming = await self.client.consumer(prefix, key)
+
+    async def consume(self):
+        return [*map(row, await anext(self.consuming))]
+
+    async def commit(self, key, value):
+        await self.consuming.commit(Batch().put(key, value.encode()))
+
+
+def summary(found):
+    return found and [found.position, found.meta.author, found.data.decode()]
+
+
+def time_of(unix_ms):
+    return unix_ms and datetime.fromtimestamp(0, UTC) + timedelta(milliseconds=unix_ms)
 
 
 # Transactions and keys come in the JSON of the HTTP API.

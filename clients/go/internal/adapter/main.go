@@ -36,8 +36,12 @@ type command struct {
 	LeaseIDs                            []quorumline.LeaseID `json:"lease_ids"`
 	AtPosition                          *uint64              `json:"at_position"`
 	FromRevision                        uint64               `json:"from_revision"`
-	WithMeta                            bool                 `json:"with_meta"`
-	WithPrevious                        bool                 `json:"with_previous"`
+	TimeMs                              int64                `json:"time_ms"`
+	AgeMs                               time.Duration        `json:"age_ms"`
+	Bytes, Seen                         uint64
+	IfAt                                *uint64 `json:"if_at"`
+	WithMeta                            bool    `json:"with_meta"`
+	WithPrevious                        bool    `json:"with_previous"`
 }
 
 type batch struct {
@@ -94,7 +98,7 @@ func obey(c command) (any, error) {
 		}
 		return answer([]quorumline.Entry{*found.Entry}, found.AsOf), err
 	case "read":
-		found, err := client.Read(ctx, quorumline.Range{From: c.From, Limit: c.Limit, Prefix: c.Prefix, WithMeta: c.WithMeta}, consistency)
+		found, err := client.Read(ctx, quorumline.Range{From: c.From, Limit: c.Limit, Prefix: c.Prefix, WithMeta: c.WithMeta, Since: c.time()}, consistency)
 		page := answer(found.Entries, found.AsOf)
 		page["next"] = found.Next
 		return page, err
@@ -135,6 +139,8 @@ func obey(c command) (any, error) {
 			start = quorumline.FromSnapshot()
 		} else if c.From > 0 {
 			start = quorumline.FromPosition(c.From)
+		} else if c.TimeMs > 0 {
+			start = quorumline.FromTime(c.time())
 		} else if c.FromRevision > 0 {
 			start = quorumline.FromRevision(c.FromRevision)
 		}

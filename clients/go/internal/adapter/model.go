@@ -101,8 +101,8 @@ func each[T, U any](items []T, convert func(T) U) []U {
 }
 
 func obeyModel(c command, view quorumline.View) (any, error) {
-	if c.AtPosition != nil {
-		view = quorumline.AtPosition(*c.AtPosition)
+	if past := c.past(); past != nil {
+		view = past
 	}
 	switch c.Op {
 	case "txn":
@@ -140,7 +140,7 @@ func obeyModel(c command, view quorumline.View) (any, error) {
 		leases, err := client.Leases(ctx)
 		return each(leases, lease), err
 	}
-	panic("no such operation: " + c.Op)
+	return obeyPast(c)
 }
 
 func results(txn quorumline.TxnResult, shown object) object {

@@ -114,6 +114,11 @@ const (
 	DeletedKeys = 1000
 	// How deeply transactions can be nested, the outermost included.
 	TxnLevelsMax = 32
+	// The largest object, and how much of one each message of an upload has.
+	ObjectBytesMax     = 256 << 20
+	ObjectMessageBytes = 64 << 10
+	// An object's transfer that makes no progress for this long begins again, and then bears twice as much.
+	ObjectStall = 10 * time.Second
 
 	// A lock is renewed this many times in each time to live.
 	LockRenewalsPerTTL = 3

@@ -7,11 +7,14 @@ each append is written once. It needs asyncio; `quorumline.blocking.Client` does
 
 from . import errors
 from ._client import Client, Election, OrderedStream
+from ._consumer import Consumer
 from ._credentials import Credentials
 from ._granted import LeaseInfo
 from ._lock import Lock
+from ._objects import Object
 from ._observer import Leader, Observer
 from ._ops import ALL_KEYS, Compare, DeleteOp, Key, KeyRange, Keys, Op, Prefix, PutOp, ReadOp, Txn, rest_of
+from ._past import HistoryResult, StreamInfo
 from ._subscription import Event, Snapshot, SnapshotBegin, SnapshotEnd, Subscription, Tail
 from ._txn import Committed, OpResult, QueryResult, RangeResult, TxnResult
 from ._values import (
@@ -37,12 +40,14 @@ __all__ = [
     "Client",
     "Committed",
     "Compare",
+    "Consumer",
     "Credentials",
     "DeleteOp",
     "Election",
     "Entry",
     "Event",
     "GetResult",
+    "HistoryResult",
     "Key",
     "KeyRange",
     "Keys",
@@ -55,6 +60,7 @@ __all__ = [
     "Lock",
     "Mark",
     "Meta",
+    "Object",
     "Observer",
     "Op",
     "OpResult",
@@ -70,6 +76,7 @@ __all__ = [
     "Snapshot",
     "SnapshotBegin",
     "SnapshotEnd",
+    "StreamInfo",
     "Subscription",
     "Tail",
     "Txn",

@@ -2,20 +2,23 @@
 
 import asyncio
 import os
+import re
 from collections.abc import Iterable
 from contextlib import suppress
 from dataclasses import replace
+from datetime import datetime
 from math import inf
 from typing import Self
 
 from . import _limits as limits
 from . import errors
 from ._calls import Calls
+from ._consumer import Consumer
 from ._credentials import Credentials
 from ._driver import Driver
-from ._granted import GrantedLeases
 from ._lock import Claim, Lock, acquisition, force_release
 from ._members import is_host_and_port
+from ._objects import Objects
 from ._observer import Leader, Observer, leader_in
 from ._ops import Keys, keys_message
 from ._subscription import Subscription
@@ -30,6 +33,7 @@ from ._values import (
     Session,
     entries_of,
     next_id,
+    unix_ms,
 )
 from .v1 import read_pb2
 from .v1.append_pb2 import AppendRequest
@@ -46,7 +50,7 @@ def environment() -> tuple[list[str], Credentials | None]:
     return addresses, Credentials.load(folder) if folder else None
 
 
-class Client(GrantedLeases):
+class Client(Objects):
     """One session with a cluster. Make it inside a running event loop, and use it on that loop alone.
 
     It returns at once and connects in the background. A read is linearizable: it includes every append
@@ -148,11 +152,15 @@ class Client(GrantedLeases):
         prefix: str = "",
         stale: bool = False,
         with_meta: bool = False,
+        since: datetime | None = None,
     ) -> ReadResult:
-        """The log from `start`, or from the first position that is kept, as much as fits one response."""
+        """The log from `start`, or from the first position that is kept, as much as fits one response.
+
+        `since`, in place of `start`, begins with the first entry of that time or later.
+        """
         request = read_pb2.ReadRequest(limit=limit, prefix=prefix, consistency=self._demand(stale))
         setattr(request, "from", start)
-        request.with_meta = with_meta
+        request.with_meta, request.from_time_ms = with_meta, unix_ms(since)
         found = (await self._calls.ask(Call(read=request))).read
         return ReadResult(*self._as_of(found), entries_of(found.entries), found.next)
 
@@ -185,9 +193,15 @@ class Client(GrantedLeases):
         return found.position, found.staleness_ms if found.HasField("staleness_ms") else None
 
     def subscribe(
-        self, prefix: str = "", *, start: int | None = None, snapshot: bool = False, progress: bool = False
+        self,
+        prefix: str = "",
+        *,
+        start: int | None = None,
+        since: datetime | None = None,
+        snapshot: bool = False,
+        progress: bool = False,
     ) -> Subscription:
-        """Follows the entries whose keys begin with `prefix`: from `start`, or else from now on.
+        """Follows the entries whose keys begin with `prefix`: from `start`, `since` a time, or from now on.
 
         "Now" is when the next word from a replica comes, which is asked for at once, and before any later
         append of this client. To be sure of another client's append, give a `start`.
@@ -198,7 +212,9 @@ class Client(GrantedLeases):
         With `progress` it also gives a `Tail` without entries about once a second while no entry has the
         prefix, so that a loop over the events can save its position or export its lag.
         """
-        return self._subscribe(read_pb2.SubscribeRequest(prefix=prefix), start, snapshot, progress)
+        return self._subscribe(
+            read_pb2.SubscribeRequest(prefix=prefix, from_time_ms=unix_ms(since)), start, snapshot, progress
+        )
 
     def watch(
         self,
@@ -206,6 +222,7 @@ class Client(GrantedLeases):
         *,
         start: int | None = None,
         from_revision: int | None = None,
+        since: datetime | None = None,
         snapshot: bool = False,
         with_previous: bool = False,
         progress: bool = False,
@@ -222,14 +239,28 @@ class Client(GrantedLeases):
             keys=keys_message(keys), with_meta=True, with_previous=with_previous
         )
         wanted.from_revision = 0 if from_revision is None else max(from_revision, 1)
+        wanted.from_time_ms = unix_ms(since)
         return self._subscribe(wanted, start, snapshot, progress)
 
     def _subscribe(
         self, wanted: read_pb2.SubscribeRequest, start: int | None, snapshot: bool, progress: bool
     ) -> Subscription:
-        if snapshot + (start is not None) + bool(wanted.from_revision) > 1:
-            raise errors.Invalid("give only one of a start, a revision and a snapshot")
+        if snapshot + (start is not None) + bool(wanted.from_revision) + bool(wanted.from_time_ms) > 1:
+            raise errors.Invalid("give only one of a start, a revision, a time and a snapshot")
         return Subscription(self._calls, wanted, 0 if start is None else max(start, 1), snapshot, progress)
+
+    async def consumer(self, prefix: str, key: str) -> Consumer:
+        """Follows a prefix from the position that `key` holds, or else from the first entry that is kept."""
+        if key.startswith(prefix):
+            raise errors.Invalid("a consumer's key cannot lie in the prefix that it consumes")
+        if saved := (await self.get(key)).entry:
+            if not re.fullmatch(rb"0*[1-9][0-9]{0,18}", saved.value.strip()):
+                raise errors.Invalid(f"the key {key!r} holds no position")
+            return Consumer(self._calls, prefix, int(saved.value), key, saved.position)
+        first = await self.read(prefix=prefix, limit=1)
+        return Consumer(
+            self._calls, prefix, first.entries[0].position if first.entries else first.next, key, 0
+        )
 
     async def acquire(self, key: str, value: bytes, *, ttl: float) -> Lease:
         """Writes an absent key and holds it until it is released or goes `ttl` seconds without a renewal.

@@ -65,6 +65,11 @@ LIST_RESTARTS_MAX = 8
 DELETED_KEYS = 1000
 # How deeply transactions can be nested, the outermost included.
 TXN_LEVELS_MAX = 32
+# The largest object, and how much of one each message of an upload has.
+OBJECT_BYTES_MAX = 256 << 20
+OBJECT_MESSAGE_BYTES = 64 << 10
+# An object's transfer that makes no progress for this long begins again, and then bears twice as much.
+OBJECT_STALL = 10.0
 
 # A lock is renewed this many times in each time to live.
 LOCK_RENEWALS_PER_TTL = 3

@@ -57,6 +57,14 @@ def keys_message(keys: Keys) -> read_pb2.Keys:
     return read_pb2.Keys(key=key_bytes(keys))
 
 
+def changed_keys_message(keys: Keys) -> read_pb2.Keys:
+    """For keys that are to be deleted or rolled back."""
+    match keys:
+        case Prefix("" | b"") | KeyRange("" | b"", None):
+            raise Invalid("to change every key, give ALL_KEYS in place of an empty prefix or start")
+    return keys_message(keys)
+
+
 def rest_of(keys: Keys, next_key: Key) -> Keys:
     """Those of the keys from a result's `next_key` on."""
     match keys:
@@ -222,10 +230,8 @@ def _op_message(op: Op, depth: int) -> txn_pb2.Op:
             put.value, put.with_previous = op.value, op.with_previous
             put.keep_value, put.keep_lease = op.keep_value, op.keep_lease
             return txn_pb2.Op(put=put)
-        case DeleteOp(Prefix("" | b"") | KeyRange("" | b"", None)):
-            raise Invalid("to delete every key, give ALL_KEYS in place of an empty prefix or start")
         case DeleteOp():
-            delete = txn_pb2.DeleteOp(keys=keys_message(op.keys), with_previous=op.with_previous)
+            delete = txn_pb2.DeleteOp(keys=changed_keys_message(op.keys), with_previous=op.with_previous)
             delete.limit = op.limit
             return txn_pb2.Op(delete=delete)
         case Txn():

@@ -17,6 +17,7 @@ class Seen:
         if (answer := result.answer) is not None:
             self._raise(answer.get.position, answer.read.position, answer.list.position)
             self._raise(answer.query.position, answer.leases.position)
+            self._raise(answer.history.position, answer.streams.position)
             if answer.HasField("append"):
                 # The count of writes matters only with a replica of a release that sends no `as_of`.
                 self._raise(answer.append.as_of, answer.append.position + max(writes - 1, 0))
@@ -32,6 +33,10 @@ class Seen:
             self._raise(*(key.position for key in received.current))
         else:
             self._raise(received.position, received.head)
+
+    def handle_position(self, position: int) -> None:
+        """An object has been written or read as of this position."""
+        self._raise(position)
 
     def _raise(self, *positions: int) -> None:
         self.position = max((self.position, *positions))

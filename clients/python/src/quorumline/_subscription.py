@@ -70,7 +70,7 @@ class Subscription:
         self._calls, self._driver = calls, calls.driver
         self._wanted = wanted  # The part of the request that never changes.
         self._next = start  # The first position not yet delivered; 0 until we know where "now" is.
-        is_from_now = not (start or snapshot or wanted.from_revision)
+        is_from_now = not (start or snapshot or wanted.from_revision or wanted.from_time_ms)
         self._now = self._driver.ask_position() if is_from_now and not self._driver.closed else None
         self._position = max(start - 1, 0)  # It trails `_next` while events wait.
         self._head = 0

@@ -2,12 +2,13 @@
 
 from collections.abc import Iterable
 from dataclasses import dataclass
+from datetime import datetime
 
 from . import _limits as limits
 from . import errors
 from ._calls import Calls
 from ._ops import DeleteOp, Key, Keys, Op, PutOp, ReadOp, Txn, rest_of, txn_message
-from ._values import AsOf, Entry, Lease, RequestId, entries_of, key_text, lease_fields
+from ._values import AsOf, Entry, Lease, RequestId, entries_of, key_text, lease_fields, unix_ms
 from .v1 import txn_pb2
 from .v1.append_pb2 import AppendRequest
 from .v1.log_pb2 import Call
@@ -96,12 +97,19 @@ class Transactions:
         """Gives up reading and watching from any earlier revision. It takes the right to write every key."""
         await self._calls.submit(AppendRequest(compact=revision))
 
-    async def query(self, txn: Txn, *, stale: bool = False, at_position: int | None = None) -> QueryResult:
-        """Runs a transaction that only compares and reads, as of `at_position` or else the latest.
+    async def query(
+        self,
+        txn: Txn,
+        *,
+        stale: bool = False,
+        at_position: int | None = None,
+        at_time: datetime | None = None,
+    ) -> QueryResult:
+        """Runs a transaction that only compares and reads, as of a position, a time, or else now.
 
         It costs what a read does, and needs only the right to read.
         """
-        found = await self._query(txn, stale, at_position)
+        found = await self._query(txn, stale, at_position, at_time)
         failures: list[errors.Error] = []
         result = await self._complete(txn, found.txn, failures)
         if failures:
@@ -119,11 +127,12 @@ class Transactions:
         count: bool = False,
         at_revision: int = 0,
         at_position: int | None = None,
+        at_time: datetime | None = None,
         stale: bool = False,
     ) -> RangeResult:
         """A query of one `ReadOp`."""
         read = ReadOp(keys, limit=limit, keys_only=keys_only, count=count, at_revision=at_revision)
-        found = await self.query(Txn(then=[read]), stale=stale, at_position=at_position)
+        found = await self.query(Txn(then=[read]), stale=stale, at_position=at_position, at_time=at_time)
         (only,), revision = found.results, at_revision or found.revision
         return RangeResult(
             only.position, found.staleness_ms, only.entries, only.count, only.next_key, revision
@@ -134,17 +143,26 @@ class Transactions:
         return (await self.query(Txn(then=[ReadOp(keys, count_only=True)]), stale=stale)).results[0].count
 
     async def get_many(
-        self, keys: Iterable[Key], *, stale: bool = False, at_position: int | None = None
+        self,
+        keys: Iterable[Key],
+        *,
+        stale: bool = False,
+        at_position: int | None = None,
+        at_time: datetime | None = None,
     ) -> list[Entry | None]:
         """The latest entry of each of up to 1,000 keys, with its `meta`, all as of one position."""
         if isinstance(keys, str | bytes):
             raise TypeError("give a list of keys")
         reads = Txn(then=[ReadOp(key) for key in keys])
-        found = await self.query(reads, stale=stale, at_position=at_position)
+        found = await self.query(reads, stale=stale, at_position=at_position, at_time=at_time)
         return [result.entries[0] if result.entries else None for result in found.results]
 
-    async def _query(self, txn: Txn, stale: bool, at_position: int | None) -> txn_pb2.QueryResponse:
-        request = txn_pb2.QueryRequest(txn=txn_message(txn), at_position=at_position)
+    async def _query(
+        self, txn: Txn, stale: bool, at_position: int | None, at_time: datetime | None = None
+    ) -> txn_pb2.QueryResponse:
+        request = txn_pb2.QueryRequest(
+            txn=txn_message(txn), at_position=at_position, at_time_ms=unix_ms(at_time)
+        )
         seen = request.consistency.min_position = self._calls.seen.position
         # The past never changes, so only a position that we have not seen needs the word of a majority.
         request.consistency.stale = stale or (at_position is not None and at_position <= seen)

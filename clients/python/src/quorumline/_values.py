@@ -209,7 +209,7 @@ def entries_of(messages: Iterable[read_pb2.Entry]) -> list[Entry]:
             entry.deleted,
             Lease(entry.token) or None,
             entry.fence,
-            _meta_of(entry.meta) if entry.HasField("meta") else None,
+            meta_of(entry.meta) if entry.HasField("meta") else None,
             entries_of([entry.previous])[0] if entry.HasField("previous") else None,
         )
         for entry in messages
@@ -220,10 +220,20 @@ _EPOCH = datetime.fromtimestamp(0, UTC)
 _LEASE_ENDS: dict[int, LeaseEnd] = {end.value: end for end in LeaseEnd}
 
 
-def _meta_of(meta: read_pb2.Meta) -> Meta:
-    time = _EPOCH + timedelta(milliseconds=meta.time_ms) if meta.time_ms else None
+def time_of(unix_ms: int) -> datetime | None:
+    return _EPOCH + timedelta(milliseconds=unix_ms) if unix_ms else None
+
+
+def unix_ms(time: datetime | None) -> int:
+    """On the wire 0 means that there is no time. One without a zone is local, as everywhere in Python."""
+    return 0 if time is None else max((time.astimezone(UTC) - _EPOCH) // timedelta(milliseconds=1), 1)
+
+
+def meta_of(meta: read_pb2.Meta) -> Meta:
     leases = LeaseId(meta.lease_id) or None, Lease(meta.lease_token) or None, _LEASE_ENDS.get(meta.lease_end)
-    return Meta(meta.revision, meta.create_revision, meta.version, meta.author, time, *leases)
+    return Meta(
+        meta.revision, meta.create_revision, meta.version, meta.author, time_of(meta.time_ms), *leases
+    )
 
 
 @dataclass(frozen=True, slots=True)

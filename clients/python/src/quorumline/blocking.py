@@ -22,7 +22,7 @@ from . import errors
 from ._client import environment
 from ._lock import TRANSIENT
 
-__all__ = ["Client", "Election", "Lock", "Observer", "OrderedStream", "Subscription"]
+__all__ = ["Client", "Consumer", "Election", "Lock", "Observer", "OrderedStream", "Subscription"]
 
 _P = ParamSpec("_P")
 _Inner = TypeVar("_Inner")
@@ -172,6 +172,16 @@ class Observer(_Events[aio.Leader | None]):
     """Gives the leader, or None if nobody leads, and then each change. See `quorumline.Observer`."""
 
 
+class Consumer(_Events[list[aio.Entry]]):
+    """Gives lists of entries, and keeps its position in a key. See `quorumline.Consumer`.
+
+    After a KeyboardInterrupt in `next`, do not commit: that could count entries which you never got.
+    """
+
+    def commit(self, batch: aio.Batch | None = None) -> None:
+        _run(self._inner.commit(batch))
+
+
 class Subscription(_Events[aio.Event]):
     """Gives the events of the log. `quorumline.Subscription` explains the properties."""
 
@@ -295,6 +305,16 @@ class Client(_Wrapper[aio.Client]):
     lease_info = _blocking(aio.Client.lease_info)
     lease_of = _blocking(aio.Client.lease_of)
     leases = _blocking(aio.Client.leases)
+    history = _blocking(aio.Client.history)
+    roll_back = _blocking(aio.Client.roll_back)
+    retain = _blocking(aio.Client.retain)
+    stop_retaining = _blocking(aio.Client.stop_retaining)
+    streams = _blocking(aio.Client.streams)
+    put_object = _blocking(aio.Client.put_object)
+    get_object = _blocking(aio.Client.get_object)
+    next_object = _blocking(aio.Client.next_object)
+    delete_object = _blocking(aio.Client.delete_object)
+    consumer = _making(Consumer, aio.Client.consumer)
     ordered = _making(OrderedStream, aio.Client.ordered)
     subscribe = _making(Subscription, aio.Client.subscribe)
     watch = _making(Subscription, aio.Client.watch)

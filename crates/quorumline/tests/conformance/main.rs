@@ -16,10 +16,13 @@ mod histories;
 mod locks;
 mod members;
 mod model;
+mod objects;
+mod past;
 mod remote;
 mod renewals;
 mod rust;
 mod rust_model;
+mod rust_past;
 mod sessions;
 mod sources;
 
@@ -76,6 +79,10 @@ mod client {
         model::leases_end_and_a_watch_tells_how,
         model::a_kept_lease_and_a_watch_outlast_any_one_replica,
         model::a_transaction_in_doubt_takes_effect_once_and_repeats_its_reads,
+        objects::an_object_is_published_and_read_whole,
+        objects::an_upload_and_a_wait_outlast_their_replica,
+        past::a_key_has_a_history_and_can_be_rolled_back,
+        past::a_stream_is_consumed_exactly_once,
         renewals::a_running_client_follows_its_files_to_a_new_authority,
         renewals::a_client_leaves_its_old_certificate_without_being_refused,
         sessions::every_answer_and_error_advances_the_session,

@@ -5,13 +5,13 @@ use std::time::Duration;
 
 use futures::future::{FutureExt, join_all, pending, ready};
 use quorumline_client::{
-    Append, Client, Config, Consistency, Credentials, Entry, Error, Event, Leader, Lease, LeaseId, Lock,
-    Mark, Observer, Range, Session, Start, Subscription, Watch,
+    Append, Client, Config, Consistency, Consumer, Credentials, Entry, Error, Event, Leader, Lease, LeaseId,
+    Lock, Mark, Observer, Range, Session, Start, Subscription, Watch,
 };
 use serde_json::{Value, json};
 use tokio::time::Instant;
 
-use crate::{adapter::items, rust_model};
+use crate::{adapter::items, rust_model, rust_past};
 
 #[derive(Default)]
 pub struct Adapter {
@@ -19,6 +19,7 @@ pub struct Adapter {
     subscription: Option<Subscription>,
     lock: Option<Lock>,
     observer: Option<Observer>,
+    consumer: Option<Consumer>,
 }
 
 impl Adapter {
@@ -28,16 +29,15 @@ impl Adapter {
             self.client = Some(connect(command)?);
             return Ok(Value::Null);
         };
-        let (key, prefix, from) = (text(&command["key"]), text(&command["prefix"]), number(&command["from"]));
+        if let Some(result) = rust_past::obey(client, &mut self.consumer, command).await? {
+            return Ok(result);
+        }
+        let (key, prefix) = (text(&command["key"]), text(&command["prefix"]));
         let consistency =
             if command["stale"] == true { Consistency::Stale } else { Consistency::Linearizable };
         let (lease, ttl) = (lease(&command["lease"]), Duration::from_millis(number(&command["ttl_ms"])));
         Ok(match command["op"].as_str().unwrap() {
-            "session" => {
-                let Session { cluster, position, mark } = client.session();
-                let mark = json!({ "first": mark.first, "position": mark.position, "epoch": mark.epoch });
-                json!({ "cluster": cluster, "position": position, "mark": mark })
-            }
+            "session" => session(client.session()),
             "request_id" => client.request_id().await?.to_string().into(),
             "append" => {
                 append_all(client, items(&command["batches"]), command["ordered"] == true).await.into()
@@ -47,7 +47,10 @@ impl Adapter {
                 answer(found.entry.as_slice(), found.position, found.staleness_ms)
             }
             "read" => {
-                let range = Range::from(from).limit(number(&command["limit"]) as u32).prefix(prefix);
+                let range = rust_past::time_of(command)
+                    .map_or_else(|| Range::from(number(&command["from"])), Range::since)
+                    .limit(number(&command["limit"]) as u32)
+                    .prefix(prefix);
                 let range = if command["with_meta"] == true { range.with_meta() } else { range };
                 let found = client.read(range, consistency).await?;
                 let mut page = answer(&found.entries, found.position, found.staleness_ms);
@@ -81,7 +84,7 @@ impl Adapter {
                 leader(self.observer.get_or_insert_with(|| client.election(key).observe()).next().await?)
             }
             "subscribe" | "watch" => {
-                self.subscription = Some(subscribe(client, command)?);
+                self.subscription = Some(subscribe(client, command).await?);
                 Value::Null
             }
             "progress" => progress(self.subscription.as_ref().unwrap()),
@@ -89,6 +92,11 @@ impl Adapter {
             _ => rust_model::obey(client, command, consistency).await?,
         })
     }
+}
+
+fn session(Session { cluster, position, mark }: Session) -> Value {
+    let mark = json!({ "first": mark.first, "position": mark.position, "epoch": mark.epoch });
+    json!({ "cluster": cluster, "position": position, "mark": mark })
 }
 
 fn connect(command: &Value) -> Result<Client, Error> {
@@ -146,9 +154,12 @@ fn append_of(batch: &Value) -> Append {
     }
 }
 
-fn subscribe(client: &Client, command: &Value) -> Result<Subscription, Error> {
+async fn subscribe(client: &Client, command: &Value) -> Result<Subscription, Error> {
     let start = match number(&command["from"]) {
         _ if command["snapshot"] == true => Start::Snapshot,
+        _ if let Some(time) = rust_past::time_of(command) => {
+            Start::Position(client.position_since(&text(&command["prefix"]), time).await?)
+        }
         0 => Start::Now,
         from => Start::Position(from),
     };

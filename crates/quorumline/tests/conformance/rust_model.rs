@@ -30,7 +30,15 @@ pub async fn obey(client: &Client, command: &Value, consistency: Consistency) ->
         }
         "query" => {
             let txn = txn_of(&command["txn"])?;
-            let found = client.query_whole(txn.clone(), command["at_position"].as_u64(), consistency).await?;
+            let at = match crate::rust_past::past_of(command) {
+                Some(past) => Some(
+                    client
+                        .position_of(keys_of(&command["txn"]["then"][0]["read"])?, past, consistency)
+                        .await?,
+                ),
+                None => None,
+            };
+            let found = client.query_whole(txn.clone(), at, consistency).await?;
             let (shown, found) =
                 (json!({ "revision": found.revision, "position": found.position }), found.txn.unwrap());
             results(&txn, found.succeeded, &found.results, shown)

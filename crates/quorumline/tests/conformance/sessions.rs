@@ -73,6 +73,8 @@ pub async fn every_answer_and_error_advances_the_session(language: Language) {
         ),
         ("a revoke of no lease", released, json!([{ "op": "revoke", "lease_id": 5 }])),
         ("a keep-alive of no lease", released, json!([{ "op": "keep_alive_once", "lease_ids": [5] }])),
+        ("a history", released, json!([{ "op": "history", "key": "a" }])),
+        ("a list of streams", released, json!([{ "op": "streams", "prefix": "" }])),
         ("a listing", released, json!([{ "op": "list", "prefix": "" }])),
         ("a read beyond the end", released, json!([{ "op": "read", "from": 99 }])),
         ("an observer", token, json!([{ "op": "observe", "key": "b" }])),

@@ -1,0 +1,162 @@
+package quorumline
+
+import (
+	"context"
+	"errors"
+	"io"
+	"slices"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/status"
+
+	"quorumline.example/quorumline/internal/limits"
+	"quorumline.example/quorumline/internal/pb"
+)
+
+// Object is one version of a value of up to 256 MiB, which is published and read whole.
+type Object struct {
+	Position uint64
+	Meta     *Meta
+	Data     []byte
+}
+
+// Upload says what [Client.PutObject] is to publish.
+type Upload struct {
+	Key     string
+	Data    []byte
+	IfAt    *uint64 // If set, the key's latest entry must be at this position, or for 0, the key must be absent.
+	Holding Lease   // As in a [Batch].
+}
+
+// PutObject returns the new version's position. If a replica fails, the upload begins again at another.
+// [ErrConditionFailed] can also mean that another upload of the key has begun since.
+func (c *Client) PutObject(ctx context.Context, upload Upload) (position uint64, err error) {
+	if len(upload.Data) > limits.ObjectBytesMax {
+		return 0, errorf(ErrInvalid, "an object may have up to %d bytes", limits.ObjectBytesMax)
+	}
+	id, err := c.RequestID(ctx)
+	if err != nil {
+		return 0, err
+	}
+	first := &pb.Upload{Key: upload.Key, IfAt: upload.IfAt, Holding: uint64(upload.Holding), Id: id.String()}
+	failure, inDoubt := c.transfer(ctx, upload.Key, "Put", func(call grpc.ClientStream, progress func()) *pb.Error {
+		for start, message := 0, (&pb.PutObjectRequest{Upload: first}); ; message = (&pb.PutObjectRequest{}) {
+			end := min(start+limits.ObjectMessageBytes, len(upload.Data))
+			message.Data, message.Last, start = upload.Data[start:end], end == len(upload.Data), end
+			// Receiving tells why, if sending fails.
+			if progress(); call.SendMsg(message) != nil || message.Last {
+				break
+			}
+		}
+		_ = call.CloseSend()
+		info := &pb.ObjectInfo{}
+		if err := call.RecvMsg(info); err != nil {
+			return refusalIn(status.Convert(err))
+		}
+		position = info.Position
+		c.see(info.AsOf)
+		return nil
+	})
+	if failure == nil {
+		return position, nil
+	} else if inDoubt {
+		return 0, unknown(id, failure)
+	}
+	return 0, failure
+}
+
+// GetObject returns nil if the key is absent.
+func (c *Client) GetObject(ctx context.Context, key string, view View) (*Object, error) {
+	return c.download(ctx, key, view, nil)
+}
+
+// NextObject waits until the object is no longer the version at a position, or for 0, no longer absent.
+// It returns the latest version then, or nil if the object has been deleted.
+func (c *Client) NextObject(ctx context.Context, key string, position uint64) (*Object, error) {
+	return c.download(ctx, key, Stale, &position)
+}
+
+// DeleteObject deletes the key and the object's chunks.
+func (c *Client) DeleteObject(ctx context.Context, key string) error {
+	_, err := c.Txn(ctx, Txn{Then: []Op{DeleteOp{Keys: Key(key)}, DeleteOp{Keys: Prefix(key + "/.object/")}}})
+	return err
+}
+
+func (c *Client) download(ctx context.Context, key string, view View, unlessAt *uint64) (object *Object, _ error) {
+	failure, _ := c.transfer(ctx, key, "Get", func(call grpc.ClientStream, progress func()) *pb.Error {
+		at := view.request(c)
+		_ = call.SendMsg(&pb.GetObjectRequest{Key: key, Consistency: at.Consistency, UnlessAt: unlessAt, AtPosition: at.AtPosition, AtTimeMs: at.AtTimeMs})
+		_ = call.CloseSend()
+		var info *pb.ObjectInfo
+		var data []byte
+		for len(data) <= limits.ObjectBytesMax {
+			response := &pb.GetObjectResponse{}
+			if err := call.RecvMsg(response); err == io.EOF {
+				break
+			} else if err != nil {
+				refusal := refusalIn(status.Convert(err))
+				if _, isPast := view.(Past); refusal.Code == pb.Error_TRIMMED && !isPast {
+					refusal.Code = pb.Error_UNAVAILABLE // The version was replaced and given up while we read it.
+				}
+				return refusal
+			}
+			if progress(); response.Info != nil {
+				info, data = response.Info, slices.Grow(data, int(min(response.Info.Size, limits.ObjectBytesMax)))
+			}
+			data = append(data, response.Data...)
+		}
+		if info == nil || info.Size != uint64(len(data)) {
+			return &pb.Error{Code: pb.Error_UNAVAILABLE, Message: "the object was cut short"}
+		}
+		if c.see(info.AsOf); info.Position > 0 {
+			object = &Object{info.Position, metaOf(info.Meta), data}
+		}
+		return nil
+	})
+	if failure != nil {
+		return nil, failure
+	}
+	return object, nil
+}
+
+// transfer repeats an attempt until it succeeds, fails for good, or has been failing for all of the client's patience.
+// With a failure comes whether an attempt may have taken effect.
+func (c *Client) transfer(ctx context.Context, key, method string, attempt func(grpc.ClientStream, func()) *pb.Error) (_ *Error, inDoubt bool) {
+	stall, deadline := limits.ObjectStall, c.deadline()
+	for failures := 1; ; failures++ {
+		// A call on the pipeline is what moves the client to a replica that answers, and that has its history.
+		_, err := c.Get(ctx, key, Stale)
+		if failure, _ := errors.AsType[*Error](err); failure != nil && (failure.Kind == ErrUnavailable || checkText(key) != nil) {
+			return failure, inDoubt
+		}
+		refusal := &pb.Error{Code: pb.Error_UNAVAILABLE, Message: "the connection was lost"}
+		if view, _ := c.driver.look(); view.connections[view.favourite] != nil {
+			attempting, cancel := context.WithCancel(ctx)
+			began, watchdog := time.Now(), time.AfterFunc(stall, cancel)
+			description := &grpc.StreamDesc{ClientStreams: method == "Put", ServerStreams: method == "Get"}
+			if call, err := view.connections[view.favourite].channel.NewStream(attempting, description, "/quorumline.v1.Objects/"+method); err == nil {
+				refusal = attempt(call, func() {
+					// A wait for the next version may have been well for days.
+					if watchdog.Reset(stall); time.Since(began) > limits.ObjectStall {
+						failures, deadline = 1, c.deadline()
+					}
+				})
+			}
+			if cancel(); !watchdog.Stop() {
+				stall *= 2 // The network may merely be slow.
+			}
+		}
+		if refusal == nil {
+			return nil, false
+		}
+		c.seeRefusal(refusal)
+		inDoubt = inDoubt || refusal.Code == pb.Error_OUTCOME_UNKNOWN
+		if failure := errorOf(refusal); failure.Kind != ErrUnavailable || time.Now().After(deadline) {
+			return failure, inDoubt
+		}
+		if !c.pause(ctx, limits.Backoff(failures)) {
+			return c.gaveUp(ctx, refusal.Message), inDoubt
+		}
+	}
+}

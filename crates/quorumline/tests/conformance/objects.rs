@@ -1,0 +1,78 @@
+//! Large objects. An upload is `value`, repeated `limit` times.
+
+use quorumline_client::{Consistency, Keys, ReadOp};
+use serde_json::{Value, json};
+
+use crate::adapter::{Language, number};
+use crate::harness::{Cluster, eventually};
+use crate::model::Site;
+
+/// Its length divides no message or chunk, so a piece that is out of place shows.
+const PATTERN: &str = "0123456";
+
+fn upload(repeats: usize) -> Value {
+    json!({ "key": "t/table", "value": PATTERN, "limit": repeats })
+}
+
+#[track_caller]
+fn assert_is(object: &Value, position: &Value, repeats: usize) {
+    assert!(object[0] == *position && object[2] == PATTERN.repeat(repeats), "{:.100}", object.to_string());
+}
+
+pub async fn an_object_is_published_and_read_whole(language: Language) {
+    for site in Site::both(language).await {
+        let (mut app, mut reader) =
+            (site.service("app", "write t/").await, site.service("reader", "read t/").await);
+        let table = json!({ "key": "t/table" });
+        assert_eq!(reader.ok("get_object", table.clone()).await, Value::Null);
+        let first = app.ok("put_object", upload(1_500_000)).await;
+        assert!(number(&app.ok("session", json!({})).await["position"]) >= number(&first));
+        let found = reader.ok("get_object", table.clone()).await;
+        assert_is(&found, &first, 1_500_000);
+        assert_eq!(found[1], "app");
+
+        // Both are refused long before their last message.
+        assert_eq!(reader.error("put_object", upload(3_000_000)).await, "Denied");
+        let mut guarded = upload(3_000_000);
+        guarded["if_at"] = 0.into();
+        assert_eq!(app.error("put_object", guarded).await, "ConditionFailed");
+        assert_eq!(reader.error("get_object", json!({ "key": "other" })).await, "Denied");
+
+        // No data, and then exactly seven messages.
+        let mut latest = first.clone();
+        for repeats in [0, 1 << 16] {
+            let wait = reader.ok("next_object", json!({ "key": "t/table", "seen": latest }));
+            let (found, position) = tokio::join!(wait, app.ok("put_object", upload(repeats)));
+            assert_is(&found, &position, repeats);
+            latest = position;
+        }
+        assert_is(
+            &reader.ok("get_object", json!({ "key": "t/table", "at_position": first })).await,
+            &first,
+            1_500_000,
+        );
+        app.ok("delete_object", table).await;
+        assert_eq!(reader.ok("next_object", json!({ "key": "t/table", "seen": latest })).await, Value::Null);
+        assert_eq!(reader.range(json!({ "prefix": "t/" })).await["entries"], json!([]));
+    }
+}
+
+/// All replicas are killed, so that it does not matter which of them the clients had chosen.
+pub async fn an_upload_and_a_wait_outlast_their_replica(language: Language) {
+    const REPEATS: usize = 4_000_000;
+    let mut cluster = Cluster::start(3).await;
+    let (mut app, mut edge, observer) =
+        (language.client(&cluster).await, language.client(&cluster).await, cluster.client());
+    let crash = async {
+        let chunks = ReadOp { count_only: true, ..ReadOp::new(Keys::prefix("t/")) };
+        eventually("the upload has begun", async || {
+            observer.range(chunks.clone(), Consistency::Stale).await.ok().filter(|it| it.count > 0)
+        })
+        .await;
+        cluster.kill(&[0, 1, 2]);
+        (0..3).for_each(|index| cluster.spawn(index));
+    };
+    let wait = edge.ok("next_object", json!({ "key": "t/table", "seen": 0 }));
+    let (position, found, ()) = tokio::join!(app.ok("put_object", upload(REPEATS)), wait, crash);
+    assert_is(&found, &position, REPEATS);
+}

@@ -1,0 +1,98 @@
+//! History, rollbacks and streams, as a service with rights, at a replica and at a follower.
+
+use std::time::Duration;
+
+use quorumline_client::Append;
+use serde_json::json;
+
+use crate::adapter::{Language, items, number};
+use crate::harness::eventually;
+use crate::model::{Site, pairs, then};
+
+pub async fn a_key_has_a_history_and_can_be_rolled_back(language: Language) {
+    for site in Site::both(language).await {
+        let (mut app, mut reader) =
+            (site.service("app", "write f/").await, site.service("reader", "read f/").await);
+        let first = app.put("f/a", "one").await;
+        let of_a = json!({ "key": "f/a" });
+        let then_ms = number(&reader.ok("history", of_a.clone()).await[0][3]["time_ms"]);
+        eventually("the log's time has moved on", async || {
+            tokio::time::sleep(Duration::from_millis(50)).await;
+            let tick =
+                site.cluster.client().append(Append::new().put("f/tick", "").delete("f/tick")).await.unwrap();
+            let latest = reader.ok("history", json!({ "key": "f/tick", "limit": 1 })).await;
+            assert_eq!(latest[0][0], tick + 1);
+            (number(&latest[0][3]["time_ms"]) > then_ms).then_some(())
+        })
+        .await;
+        let second = app.put("f/a", "two").await;
+        let seen = app.put("f/b", "new").await;
+
+        let history = reader.ok("history", of_a.clone()).await;
+        assert_eq!(
+            json!([pairs(&history), history[0][3]["author"]]),
+            json!([[["f/a", "two"], ["f/a", "one"]], "app"])
+        );
+        assert_eq!(reader.error("history", json!({ "key": "g" })).await, "Denied");
+        let mut past = then([json!({ "read": { "prefix": "f/" } })]);
+        past["time_ms"] = then_ms.into();
+        assert_eq!(pairs(&reader.ok("query", past).await["results"][0]["entries"])[0], json!(["f/a", "one"]));
+        let since = json!({ "prefix": "f/a", "time_ms": then_ms + 1 });
+        assert_eq!(reader.ok("read", since.clone()).await["entries"], json!([[second, "f/a", "two"]]));
+        reader.ok("subscribe", since).await;
+        assert_eq!(reader.entries(1).await, [json!([second, "f/a", "two"])]);
+
+        let mut back = json!({ "keys": { "prefix": "f/" }, "at_position": first, "seen": second });
+        assert_eq!(app.error("roll_back", back.clone()).await, "ConditionFailed");
+        back["seen"] = seen.into();
+        assert_eq!(reader.error("roll_back", back.clone()).await, "Denied");
+        back["id"] = app.ok("request_id", json!({})).await;
+        for _ in 0..2 {
+            assert_eq!(app.ok("roll_back", back.clone()).await, 2);
+        }
+        assert_eq!(pairs(&reader.range(json!({ "prefix": "f/" })).await["entries"]), json!([["f/a", "one"]]));
+
+        // More than one page holds.
+        for _ in 0..5 {
+            app.put("f/a", &"x".repeat(900_000)).await;
+        }
+        assert_eq!(items(&reader.ok("history", of_a.clone()).await).len(), 8);
+        assert_eq!(app.ok("roll_back", json!({ "keys": of_a, "time_ms": then_ms })).await, 1);
+        assert_eq!(reader.get("f/a").await[2], "one");
+    }
+}
+
+pub async fn a_stream_is_consumed_exactly_once(language: Language) {
+    for site in Site::both(language).await {
+        let rights = "write jobs/\nwrite done/";
+        let (mut app, mut rival) = (site.service("app", rights).await, site.service("rival", rights).await);
+        assert_eq!(app.error("retain", json!({ "prefix": "jobs/", "bytes": 0 })).await, "Invalid");
+        app.ok("retain", json!({ "prefix": "jobs/", "bytes": 1 << 20, "age_ms": 3_600_000 })).await;
+        assert_eq!(rival.error("stop_retaining", json!({ "prefix": "jobs/" })).await, "Denied");
+        app.put("jobs/a", "1").await;
+        let of_jobs = json!({ "prefix": "jobs/" });
+        assert_eq!(
+            app.ok("streams", of_jobs.clone()).await,
+            json!([["jobs/", "app", 1 << 20, 3_600_000, 1]])
+        );
+
+        let (consumer, done) =
+            (json!({ "prefix": "jobs/", "key": "done/at" }), json!({ "key": "done/a", "value": "" }));
+        for worker in [&mut app, &mut rival] {
+            worker.ok("consumer", consumer.clone()).await;
+            assert_eq!(pairs(&worker.ok("consume", json!({})).await), json!([["jobs/a", "1"]]));
+        }
+        for _ in 0..2 {
+            app.ok("commit", done.clone()).await;
+        }
+        assert_eq!(rival.error("commit", done).await, "ConditionFailed");
+        app.put("jobs/b", "2").await;
+        rival.ok("consumer", consumer).await;
+        assert_eq!(pairs(&rival.ok("consume", json!({})).await), json!([["jobs/b", "2"]]));
+        for key in ["jobs/at", "done/a"] {
+            assert_eq!(app.error("consumer", json!({ "prefix": "jobs/", "key": key })).await, "Invalid");
+        }
+        app.ok("stop_retaining", of_jobs.clone()).await;
+        assert_eq!(app.ok("streams", of_jobs).await, json!([]));
+    }
+}
