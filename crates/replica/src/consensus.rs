@@ -371,9 +371,14 @@ impl Consensus {
             self.control = self.agreement.take_messages().into_iter().map(control).collect();
             self.agreement.take_hellos().into_iter().for_each(|(to, hello)| self.send_first(to, hello));
         }
-        self.agreement.take_probes().into_iter().for_each(|(to, probing)| self.send_first(to, probing));
         // A roll call may cross several replicas, so it waits for the next status at none of them.
         self.agreement.take_roll_calls().into_iter().rev().for_each(|(to, call)| self.send_first(to, call));
+    }
+
+    /// Adds the probes that are due to the control messages. Call it in every turn, after the tick if there is one.
+    pub fn send_probes(&mut self, now: Duration) {
+        self.agreement.handle_time(now);
+        self.agreement.take_probes().into_iter().for_each(|(to, probing)| self.send_first(to, probing));
     }
 
     fn send_first(&mut self, to: MemberId, message: Bytes) {

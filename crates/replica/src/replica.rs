@@ -198,7 +198,6 @@ impl<T> Replica<T> {
     /// Answers once the store holds everything that any replica acknowledged before this call. It usually writes nothing.
     pub fn read(&mut self, now: Duration, token: T) {
         self.waiters.read(now, || self.consensus.begin_read(now), token);
-        self.has_news = true;
     }
 
     /// Like [`Self::read`], but it commits an empty command, and so shows that a majority's disks work.
@@ -348,24 +347,25 @@ impl<T> Replica<T> {
         let mut control = BTreeMap::new();
         if mem::take(&mut self.has_news) || now >= self.consensus.next_tick() {
             self.consensus.tick(now);
-            while let Some(reads) = self.consensus.poll_confirmed_reads() {
-                self.waiters.reads.handle_confirmed(reads);
+        }
+        self.consensus.send_probes(now);
+        while let Some(reads) = self.consensus.poll_confirmed_reads() {
+            self.waiters.reads.handle_confirmed(reads);
+        }
+        let mut reports = None;
+        while let Some((to, Control { messages, status })) = self.consensus.poll_control() {
+            // A roll call or a probe goes to some peers only, and must not use up a report that is meant for all.
+            if status.is_empty() {
+                control.insert(to, Control { messages, status });
+                continue;
             }
-            let mut reports = None;
-            while let Some((to, Control { messages, status })) = self.consensus.poll_control() {
-                // A roll call goes to some peers only, and must not use up a report that is meant for all.
-                if status.is_empty() {
-                    control.insert(to, Control { messages, status });
-                    continue;
-                }
-                let reports = reports.get_or_insert_with(|| Vec::from_iter(self.space.poll_message(now)));
-                let is_member = self.consensus.members().get(to).is_some();
-                let reports = if is_member { reports.clone() } else { Vec::new() };
-                let mut ours = [self.outcomes.take_messages(to), reports].concat();
-                ours.extend(self.clocks.poll_message(now, to));
-                ours.retain(|_| self.consensus.agreement().speaks_to(to));
-                control.insert(to, Control { messages: [ours, messages].concat(), status });
-            }
+            let reports = reports.get_or_insert_with(|| Vec::from_iter(self.space.poll_message(now)));
+            let is_member = self.consensus.members().get(to).is_some();
+            let reports = if is_member { reports.clone() } else { Vec::new() };
+            let mut ours = [self.outcomes.take_messages(to), reports].concat();
+            ours.extend(self.clocks.poll_message(now, to));
+            ours.retain(|_| self.consensus.agreement().speaks_to(to));
+            control.insert(to, Control { messages: [ours, messages].concat(), status });
         }
         self.transmit(now, control);
         while let Some((from, Forwarded { part, skipped, outcomes, position })) = self.outcomes.poll_due(now)
@@ -390,6 +390,7 @@ impl<T> Replica<T> {
             at_once,
             self.links.next_transmit(),
             self.waiters.next_tick(),
+            self.consensus.agreement().next_probe(),
             self.outcomes.next_due(),
             self.bulk.asker.next_tick(),
             Some(self.consensus.next_tick()),

@@ -194,8 +194,7 @@ impl Agreement {
     /// The latest time at which to call [`Self::tick`], whatever the strategy thinks.
     pub fn next_tick(&self) -> Duration {
         let next_call = self.roll_call.next_tick(self.now).unwrap_or(Duration::MAX);
-        let next_probe = self.probes.next_due(self.members().quorum()).unwrap_or(Duration::MAX);
-        self.backstop.next_look().min(self.announcer.deadline()).min(next_call).min(next_probe)
+        self.backstop.next_look().min(self.announcer.deadline()).min(next_call)
     }
 
     /// The next records for the WAL.

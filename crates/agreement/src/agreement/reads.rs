@@ -1,5 +1,7 @@
 //! Linearizable reads; see [`crate::probes`].
 
+use std::time::Duration;
+
 use bytes::Bytes;
 
 use super::Agreement;
@@ -7,6 +9,9 @@ use crate::codec::encode;
 use crate::members::MemberId;
 use crate::message::Message;
 use crate::probes::{ConfirmedReads, Frontier, Probing};
+
+/// Longer messages need not be decoded to tell that they are something else.
+const PROBING_BYTES_MAX: usize = 80;
 
 impl Agreement {
     /// Begins a linearizable read, and returns its number, which is greater than any before.
@@ -26,14 +31,28 @@ impl Agreement {
         self.probes.poll_confirmed(applied, self.run())
     }
 
-    /// The probes and answers that cannot wait for the next status. Take and send them after every tick.
+    /// When to call [`Self::take_probes`]. Reads need no tick.
+    pub fn next_probe(&self) -> Option<Duration> {
+        self.probes.next_due(self.members().quorum())
+    }
+
+    /// Whether this message is only about reads, and so needs no tick.
+    pub fn is_probing(message: &[u8]) -> bool {
+        message.len() <= PROBING_BYTES_MAX && matches!(Message::decode(message), Ok(Message::Probing(_)))
+    }
+
+    /// The probes and answers that cannot wait for the next status.
     pub fn take_probes(&mut self) -> Vec<(MemberId, Bytes)> {
-        let quorum = self.members().quorum();
-        if self.probes.next_due(quorum).is_none_or(|due| due > self.now) {
+        if self.next_probe().is_none_or(|due| due > self.now) {
             return Vec::new();
         }
         let peers = self.peers.ids().filter(|id| self.handshakes.speaks_to(*id));
-        let probings = self.probes.take(Some(self.now), self.own.end().run, quorum, peers);
+        let probings = self.probes.take(
+            Some(self.now),
+            self.own.end().run,
+            self.history.applied().members().quorum(),
+            peers,
+        );
         probings.into_iter().map(|(to, probing)| (to, encode(&Message::Probing(probing)))).collect()
     }
 

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
+use quorumline_agreement::Agreement;
 
 use super::transfer::Peers;
 use super::{BadInput, Replica, Transmit};
@@ -137,9 +138,10 @@ impl<T> Replica<T> {
             self.side_messages.control += message.len() as u64;
         }
         if !is_room_message(&message) && !is_outcomes_message(&message) {
+            self.has_news |= !Agreement::is_probing(&message);
             return Ok(match way {
-                Way::Link => self.consensus_mut().handle_message(now, from, message),
-                Way::Tunnel => self.consensus_mut().handle_tunnelled(now, from, message),
+                Way::Link => self.consensus.handle_message(now, from, message),
+                Way::Tunnel => self.consensus.handle_tunnelled(now, from, message),
             }?);
         }
         if !self.consensus.believes(now, from) {

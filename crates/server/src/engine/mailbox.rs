@@ -95,11 +95,17 @@ impl Mailbox {
     }
 
     pub fn post_call(&self, call: Call, token: Token) {
+        self.post_call_quietly(call, token);
+        self.wake();
+    }
+
+    /// It wakes nobody.
+    pub fn post_call_quietly(&self, call: Call, token: Token) {
         let bytes = match &call {
             Call::Append { append: Append { command, .. }, .. } | Call::Own(command) => command.len(),
             Call::Read | Call::Barrier => 0,
         };
-        let refused = self.post(|contents| {
+        let refused = self.post_quietly(|contents| {
             if contents.is_closed
                 || charge(&mut contents.call_bytes, bytes + ITEM_OVERHEAD_BYTES, CALLS_BYTES_MAX).is_err()
             {

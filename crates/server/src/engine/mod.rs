@@ -70,7 +70,7 @@ use turns::Turns;
 
 /// What the services see of the engine. No call waits for the replica loop.
 #[derive(Clone)]
-pub struct Handle(Arc<Shared>);
+pub struct Handle(Arc<Shared>, Arc<Turns>);
 
 impl Handle {
     /// Calls are offered to the replica in the order in which they are made.
@@ -78,15 +78,18 @@ impl Handle {
         self.0.mailbox.post_call(call, Box::new(reply));
     }
 
-    /// Replies once the store is recent enough for a linearizable read that began before this call.
+    /// Replies once the store is recent enough for a linearizable read that began before this call. This thread may take the
+    /// replica's turn, so it must hold no lock.
     pub fn read(&self, reply: impl FnOnce(Reply) + Send + 'static) {
         let (shared, began) = (Arc::downgrade(&self.0), self.now());
-        self.call(Call::Read, move |answer| {
+        let token = Box::new(move |answer| {
             if let Some(shared) = shared.upgrade().filter(|_| answer == Reply::Applied) {
                 shared.metrics.observe_wait(shared.now() - began);
             }
             reply(answer)
         });
+        self.0.mailbox.post_call_quietly(Call::Read, token);
+        self.1.take_or_wake();
     }
 
     /// Commits an empty command, and returns whether the store has applied it.
@@ -305,7 +308,7 @@ impl Engine {
     }
 
     pub fn handle(&self) -> Handle {
-        Handle(self.shared.clone())
+        Handle(self.shared.clone(), self.turns.clone())
     }
 
     /// Cancel it to begin a graceful stop. The engine works on, and its status tells clients to leave.

@@ -130,7 +130,7 @@ impl ReplicaRole {
             Err(busy) => return reply(Err(busy)),
         };
         let (role, (passed, barrier)) = (self.clone(), oneshot::channel());
-        self.engine.read(move |answer| drop(passed.send((answer, room))));
+        self.engine.call(Call::Read, move |answer| drop(passed.send((answer, room))));
         // The engine answers on the threads that vote and apply. Judging may be slow, so it waits for the caller's own turn.
         caller.spawn(async move {
             let Ok((answer, _room)) = barrier.await else { return };
