@@ -10,6 +10,7 @@ import (
 	"context"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -27,9 +28,9 @@ type Client struct {
 	room     *semaphore.Weighted
 	stop     context.CancelCauseFunc
 	running  sync.WaitGroup
+	seen     atomic.Uint64 // The highest position that a caller has been shown.
 
 	mu       sync.Mutex
-	seen     uint64 // The highest position that a caller has been shown.
 	lastID   RequestID
 	lastIDAt time.Time
 }
@@ -54,8 +55,8 @@ func New(config Config) (*Client, error) {
 		patience: min(cmp.Or(config.Patience, limits.Patience), routing.Never),
 		room:     semaphore.NewWeighted(limits.OpenBytesMax),
 		stop:     stop,
-		seen:     config.Session.Position,
 	}
+	c.seen.Store(config.Session.Position)
 	if c.patience < 0 {
 		c.patience = routing.Never
 	}
@@ -83,9 +84,7 @@ func (c *Client) Ready(ctx context.Context) error {
 // Session is for another client's [Config], which will then see at least what this one has.
 func (c *Client) Session() Session {
 	view, _ := c.driver.look()
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	return Session{view.cluster, c.seen, c.driver.history.mark()}
+	return Session{view.cluster, c.seen.Load(), c.driver.history.mark()}
 }
 
 func (c *Client) deadline() time.Time {
@@ -138,12 +137,13 @@ func (c *Client) start(ctx context.Context, request *pb.Call, follows routing.Ca
 		return nil, errorf(ErrInvalid, "the request has %d bytes; split it into %d or fewer", len(encoded), limits.CallBytesMax)
 	}
 	share := int64(len(encoded) + limits.CallOverheadBytes)
-	waiting, cancel := context.WithDeadline(ctx, deadline)
-	defer cancel()
-	if c.room.Acquire(waiting, share) != nil {
+	neededBy := deadline
+	if callers, ok := ctx.Deadline(); ok && callers.Before(deadline) {
+		neededBy = callers
+	}
+	if !c.takeRoom(ctx, share, neededBy) {
 		return nil, c.gaveUp(ctx, "the call was never sent")
 	}
-	neededBy, _ := waiting.Deadline()
 	p := &pending{writes: len(request.GetAppend().GetWrites()), done: make(chan struct{})}
 	p.id = c.driver.handleOrder(routing.Order{
 		Request:  request,
@@ -179,4 +179,14 @@ func (c *Client) finish(ctx context.Context, p *pending) (*pb.Answer, *Error) {
 	default:
 		return nil, c.gaveUp(ctx, c.driver.trouble())
 	}
+}
+
+// takeRoom makes a context only if it must wait, since that takes a timer and a lock of the caller's context.
+func (c *Client) takeRoom(ctx context.Context, share int64, deadline time.Time) bool {
+	if ctx.Err() == nil && time.Now().Before(deadline) && c.room.TryAcquire(share) {
+		return true
+	}
+	waiting, cancel := context.WithDeadline(ctx, deadline)
+	defer cancel()
+	return c.room.Acquire(waiting, share) == nil
 }

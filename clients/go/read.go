@@ -156,7 +156,7 @@ func (c *Client) ListPage(ctx context.Context, prefix string, page []byte, consi
 }
 
 func (c *Client) demand(consistency Consistency) *pb.Consistency {
-	return &pb.Consistency{Stale: consistency == Stale, MinPosition: c.Session().Position}
+	return &pb.Consistency{Stale: consistency == Stale, MinPosition: c.seen.Load()}
 }
 
 func ask[R any](ctx context.Context, c *Client, request *pb.Call, pick func(*pb.Answer) *R) (*R, error) {

@@ -1,6 +1,10 @@
 package quorumline
 
-import "quorumline.example/quorumline/internal/pb"
+import (
+	"slices"
+
+	"quorumline.example/quorumline/internal/pb"
+)
 
 // A session's position is the highest that any answer, error or subscription has shown to the caller. Each of those
 // passes through seeResult or seeReceived before the caller gets it.
@@ -34,9 +38,8 @@ func (c *Client) seeRefusal(refusal *pb.Error) {
 }
 
 func (c *Client) see(positions ...uint64) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	for _, position := range positions {
-		c.seen = max(c.seen, position)
+	highest := slices.Max(positions)
+	for seen := c.seen.Load(); seen < highest && !c.seen.CompareAndSwap(seen, highest); {
+		seen = c.seen.Load()
 	}
 }
