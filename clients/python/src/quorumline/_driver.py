@@ -2,7 +2,7 @@
 
 import asyncio
 import random
-from collections.abc import AsyncIterator, Sequence
+from collections.abc import AsyncIterator, Callable, Sequence
 from contextlib import suppress
 from dataclasses import dataclass, field
 from math import inf
@@ -39,6 +39,7 @@ class Connection:
     channel: grpc.aio.Channel
     is_quic: bool = False
     is_serving: bool = False  # By its latest pulse.
+    is_writing: bool = False
     pipeline: Any = None
     # Bounded by the router, which hangs up on a replica that does not confirm what it was sent.
     queue: asyncio.Queue[PipelineRequest] = field(default_factory=asyncio.Queue)
@@ -50,10 +51,13 @@ class Connection:
         header = [(MARK_HEADER, history.mark.SerializeToString())] if history.mark.position else None
         self.pipeline = method(metadata=header)
 
-    async def pump(self) -> None:
+    async def pump(self, handle_written: Callable[[], None]) -> None:
         try:
             while True:
                 await self.pipeline.write(await self.queue.get())
+                if self.queue.empty():
+                    self.is_writing = False
+                    handle_written()
         except (grpc.RpcError, asyncio.InvalidStateError):
             pass  # The receiving half learns why.
 
@@ -91,6 +95,7 @@ class Driver:
         self._troubles = ["no answer yet"] * len(addresses)
         self._timer: asyncio.TimerHandle | None = None
         self._woken = False
+        self._gathering: asyncio.TimerHandle | None = None
         self._routes: object = None  # As last announced.
         self._quic_until = [-inf] * len(addresses)
         self._quic_keepers: dict[int, asyncio.Task[None]] = {}
@@ -134,13 +139,26 @@ class Driver:
         return elapsed if elapsed == inf else round(elapsed * 1e9)
 
     def wake(self) -> None:
-        """Has one tick follow a burst of inputs, so that calls made together share a message."""
+        """Has one tick follow a burst of inputs, so that calls made together share a message.
+
+        A message costs gRPC several times what a call costs us. So calls also gather while one is written.
+        """
         if not self._woken:
             self._woken = True
+            connection = self.connections[self.router.favourite]
+            if connection and connection.is_writing:
+                self._gathering = self._loop.call_later(limits.GATHERING_MAX, self._tick)
+            else:
+                self._loop.call_soon(self._tick)
+
+    def _handle_written(self) -> None:
+        if gathering := self._gathering:
+            gathering.cancel()
+            self._gathering = None
             self._loop.call_soon(self._tick)
 
     def _tick(self) -> None:
-        self._woken = False
+        self._woken, self._gathering = False, None
         if self._timer:
             self._timer.cancel()
         if not self.closed:
@@ -157,6 +175,7 @@ class Driver:
         if connection := self.connections[replica]:
             message.mark.CopyFrom(self.history.mark)
             message.is_local = self.router.prospect(replica).is_local
+            connection.is_writing = True
             connection.queue.put_nowait(message)
 
     def hang_up(self, replica: int) -> None:
@@ -212,7 +231,7 @@ class Driver:
         """Returns why the connection ended."""
         began, responses = self.router_time(), connection.responses()
         connection.open(self.history)
-        pump = self._loop.create_task(connection.pump())
+        pump = self._loop.create_task(connection.pump(self._handle_written))
         try:
             async with asyncio.timeout(patience) as limit:
                 fresh = self._loop.create_task(self._try_afresh(replica, patience, limit))

@@ -14,6 +14,8 @@ HEARTBEAT_INTERVAL = 1.0
 OPEN_BYTES_MAX = 64 << 20
 # What a call counts for beyond its encoded size.
 CALL_OVERHEAD_BYTES = 512
+# The longest that new calls wait for the message before them to be written.
+GATHERING_MAX = 0.002
 # A subscription takes in this much while its user is busy, and then stops acknowledging.
 READ_AHEAD_BYTES = 1 << 20
 # The most of one request that a subscription puts together.
