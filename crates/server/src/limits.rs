@@ -80,6 +80,8 @@ pub const HOUSEKEEPING_INTERVAL: Duration = Duration::from_millis(100);
 pub const OPEN_READS_MAX: usize = 32 << 10;
 /// What an open read is taken to cost beyond its key.
 pub const READ_OVERHEAD_BYTES: usize = 2 * KIB;
+/// The reads of one message share tasks. A task polls all of its reads whenever one is woken.
+pub const READS_PER_TASK_MAX: usize = 30;
 /// Pipelines send their pulses at multiples of this, which divides the interval between them.
 pub const PULSE_GRAIN: Duration = Duration::from_millis(10);
 /// So many barriers may be under way before the next waits for [`BARRIER_SPACING`].

@@ -22,6 +22,7 @@ mod inbound;
 mod meter;
 mod outbound;
 mod quic;
+mod repoll;
 mod tls;
 mod turns;
 
@@ -60,6 +61,7 @@ pub use self::inbound::is_grpc;
 use self::meter::Meter;
 use self::outbound::Outbound;
 pub use self::outbound::Prepaid;
+use self::repoll::Repoll;
 pub use self::tls::Tls;
 pub use self::turns::Turn;
 use crate::limits::*;
@@ -148,7 +150,7 @@ impl Port {
             let was_used = AtomicBool::new(false);
             let serving = async { port.serve_socket(opening.await?, &connection, &was_used).await };
             tokio::select! {
-                served = connection.run(serving) => {
+                served = connection.run(Repoll::new(serving)) => {
                     if let Some(Err(error)) = served {
                         debug!(%address, %error, "a client's connection failed");
                     }

@@ -7,6 +7,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::{BoxFuture, join_all};
 use futures::{FutureExt, Stream};
 use parking_lot::Mutex;
 use prost::Message;
@@ -32,7 +33,8 @@ use super::reads::Reads;
 use super::role::Role;
 use crate::errors;
 use crate::limits::{
-    PART_OVERHEAD_BYTES, PIPELINE_UNSENT_BYTES_MAX, PULSE_GRAIN, RESPONSE_BYTES_MAX, RETRY_AFTER_MIN,
+    PART_OVERHEAD_BYTES, PIPELINE_UNSENT_BYTES_MAX, PULSE_GRAIN, READS_PER_TASK_MAX, RESPONSE_BYTES_MAX,
+    RETRY_AFTER_MIN,
 };
 use crate::port::{Caller, Charge};
 
@@ -70,7 +72,16 @@ struct State {
     end: Option<Result<(), Status>>,
 }
 
+type WaitingRead = BoxFuture<'static, ()>;
+
 impl Outbox {
+    /// Gives these reads one task. Those that wait for the same barrier then wake once, and their answers leave in one message.
+    fn finish_reads(&self, reads: &mut Vec<WaitingRead>) {
+        if !reads.is_empty() {
+            self.caller.spawn(self.closed.clone().run_until_cancelled_owned(join_all(std::mem::take(reads))));
+        }
+    }
+
     fn answer(&self, tag: u64, response: Response, mark: Option<Mark>) {
         let parts = match &response {
             Response::Read(read) => read.entries.len(),
@@ -200,10 +211,11 @@ impl Pipelines {
             state.pulse_wanted |= calls.is_empty();
         }
         consume_budget().await;
-        let mut verdict = None;
+        let (mut verdict, mut waiting) = (None, Vec::new());
         for call in calls {
             let is_append = matches!(call.request, Some(Request::Append(_)));
             if let Some(mark) = mark.filter(|_| is_append && verdict.is_none()) {
+                outbox.finish_reads(&mut waiting);
                 let settled = settle_mark(&*self.role, &self.position, &self.barriers, mark, ahead);
                 let settled = self.shutdown.run_until_cancelled(settled).await;
                 verdict = Some(settled.unwrap_or_else(|| Err(errors::unavailable("shutting down"))));
@@ -212,13 +224,23 @@ impl Pipelines {
                 Some(Err(refusal)) if is_append => {
                     outbox.answer(call.tag, Response::Error(refusal.clone()), None)
                 }
-                _ => self.start_call(call, outbox),
+                _ => self.start_call(call, outbox, &mut waiting),
+            }
+            if waiting.len() == READS_PER_TASK_MAX {
+                outbox.finish_reads(&mut waiting);
             }
             consume_budget().await;
         }
+        outbox.finish_reads(&mut waiting);
     }
 
-    fn start_call(&self, Call { tag, request, backlog }: Call, outbox: &Arc<Outbox>) {
+    /// A read that has to wait is added to `waiting`.
+    fn start_call(
+        &self,
+        Call { tag, request, backlog }: Call,
+        outbox: &Arc<Outbox>,
+        waiting: &mut Vec<WaitingRead>,
+    ) {
         if let Some(Request::Append(append)) = request {
             // An append can outlast its connection by a whole outage, and must not keep the other answers alive.
             let replies = Arc::downgrade(outbox);
@@ -263,7 +285,7 @@ impl Pipelines {
         });
         // The first poll refuses the read or charges the caller for it, so no task exists that is not paid for.
         if (&mut read).now_or_never().is_none() {
-            outbox.caller.spawn(outbox.closed.clone().run_until_cancelled_owned(read));
+            waiting.push(read);
         }
     }
 
