@@ -147,7 +147,8 @@ func report(out io.Writer, lines []*line) {
 	fmt.Fprintf(out, "\ngeometric mean of the ratios: %.2f\n", math.Exp(logs/float64(len(lines))))
 }
 
+// quantile is by nearest rank, so the median of two ratios is the worse one.
 func quantile(values []float64, share float64) float64 {
 	slices.Sort(values)
-	return values[int(share*float64(len(values)))]
+	return values[int(math.Ceil(share*float64(len(values))))-1]
 }
