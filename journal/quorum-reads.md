@@ -44,7 +44,7 @@ The timer of leases and changes of members still commit an empty command. A leas
 ## When probes leave
 
 A probe leaves at once, as a message of its own, if no earlier one lacks a majority's answers. It is then answered at once too. Otherwise both ride in the next status, or leave alone after 5 ms. So in one room one probe is under way at a
-time, and the reads that come meanwhile share the next. Across the wide area one probe in each round trip travels alone. Each status repeats a probe that has had no answer, so nothing else resends one.
+time, and the reads that come meanwhile share the next. Across the wide area one probe in each round trip travels alone. Neither needs a tick of agreement. Each status repeats a probe that has had no answer, so nothing else resends one.
 
 ## Figures
 
