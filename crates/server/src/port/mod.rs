@@ -22,7 +22,6 @@ mod inbound;
 mod meter;
 mod outbound;
 mod quic;
-mod repoll;
 mod tls;
 mod turns;
 
@@ -61,7 +60,6 @@ pub use self::inbound::is_grpc;
 use self::meter::Meter;
 use self::outbound::Outbound;
 pub use self::outbound::Prepaid;
-use self::repoll::Repoll;
 pub use self::tls::Tls;
 pub use self::turns::Turn;
 use crate::limits::*;
@@ -150,7 +148,7 @@ impl Port {
             let was_used = AtomicBool::new(false);
             let serving = async { port.serve_socket(opening.await?, &connection, &was_used).await };
             tokio::select! {
-                served = connection.run(Repoll::new(serving)) => {
+                served = connection.run(serving) => {
                     if let Some(Err(error)) = served {
                         debug!(%address, %error, "a client's connection failed");
                     }
