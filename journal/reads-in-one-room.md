@@ -51,6 +51,8 @@ On `steady` they took a third of a replica's processor, with over 4,000 wake-ups
 | One worker | 0.24, and a third of the wake-ups | Not taken. One slow poll would hold up every caller's pulses, and no caller may take more than half of the threads. |
 | Pulses at multiples of 10 ms | No change in processor time that we could measure. About 30% fewer sleeps in two starved runs. | Kept, since it is three lines. No pulse comes later than before. |
 | Reads of up to 16 entries in place | Not measured alone | Kept. It saves three hand-offs for a fifth of the reads. |
-| A connection that wakes itself is polled again at once, so that the runtime wakes no idle worker | No fewer sleeps in two starved runs | Removed. |
+| A connection that wakes itself is polled again at once, so that the runtime wakes no idle worker | No fewer sleeps in two starved runs | Removed. It is in `98cc54c5`. |
+
+With all of this, one starved run still had them at 0.18 of a replica's 0.48 cores, so their share has not fallen.
 
 We had guessed that the pulses' timers caused most wake-ups. Idle workers that wake each other cause more. The way to the single worker's figure is to run light connections on one thread and move heavy ones to a pool, which is not built.
