@@ -110,14 +110,14 @@ impl Node {
         if new != current {
             return Err(CertificateError::OtherIdentity { current, new });
         }
-        tls.revoked = self.tls.read().revoked.clone();
+        tls.signatures.revoked = self.tls.read().signatures.revoked.clone();
         *self.tls.write() = tls;
         self.drop_distrusted();
         Ok(())
     }
 
     pub fn set_revoked(&self, fingerprints: Arc<BTreeSet<String>>) {
-        self.tls.write().revoked = fingerprints;
+        self.tls.write().signatures.revoked = fingerprints;
         self.drop_distrusted();
     }
 

@@ -4,7 +4,6 @@
 //! decide nothing: QUIC never resends a datagram, and the idle timeout only clears away the dead.
 
 use std::any::Any;
-use std::collections::BTreeSet;
 use std::io;
 use std::net::{SocketAddr, UdpSocket};
 use std::sync::Arc;
@@ -22,7 +21,7 @@ use rustls::server::{WebPkiClientVerifier, danger::ClientCertVerifier};
 use rustls::sign::CertifiedKey;
 use socket2::{Domain, Socket, Type};
 
-use crate::certificates::{Undated, fingerprint, peer_name};
+use crate::certificates::{Undated, peer_name};
 use crate::endpoint::{Connection, Endpoint, Incoming, Patient, Watched, forwarded};
 use crate::limits::*;
 use crate::{CertificateError, Credentials, Identity, ShortChains, Signatures, versions};
@@ -105,8 +104,6 @@ pub fn bind(address: SocketAddr, credentials: &Credentials, tls: &Tls) -> io::Re
 /// One set of credentials, ready for handshakes.
 pub struct Tls {
     pub signatures: Signatures,
-    /// The fingerprints of keys that are not trusted, whoever has certified them.
-    pub revoked: Arc<BTreeSet<String>>,
     /// By [`Purpose`].
     configs: [(quinn_proto::ClientConfig, Arc<quinn_proto::ServerConfig>); 2],
 }
@@ -139,6 +136,7 @@ impl Tls {
         let signatures = Signatures {
             key: CertifiedKey::from_der(chain.clone(), key.clone_key(), &provider)?,
             verifier: verifier.clone(),
+            revoked: Arc::default(),
             algorithms: provider.signature_verification_algorithms,
         };
 
@@ -155,7 +153,7 @@ impl Tls {
         server.send_tls13_tickets = 0;
         let configs =
             [Purpose::Live, Purpose::Tunnel].map(|purpose| configs(purpose, client.clone(), server.clone()));
-        Ok(Tls { signatures, revoked: Arc::default(), configs })
+        Ok(Tls { signatures, configs })
     }
 
     pub fn client(&self, purpose: Purpose) -> quinn_proto::ClientConfig {
@@ -171,7 +169,7 @@ impl Tls {
         let chain = connection.peer_identity()?.downcast::<Vec<CertificateDer>>().ok()?;
         let (certificate, intermediates) = chain.split_first()?;
         self.signatures.verifier.verify_client_cert(certificate, intermediates, UnixTime::now()).ok()?;
-        fingerprint(certificate).filter(|key| !self.revoked.contains(key)).and(Identity::of(certificate))
+        self.signatures.unless_revoked(certificate)
     }
 }
 

@@ -2,6 +2,7 @@
 //!
 //! A signature carries its signer's certificates, so checking one needs only the authorities that TLS trusts too.
 
+use std::collections::BTreeSet;
 use std::fmt;
 use std::sync::Arc;
 
@@ -12,6 +13,7 @@ use rustls::server::danger::ClientCertVerifier;
 use rustls::sign::CertifiedKey;
 use webpki::EndEntityCert;
 
+use crate::certificates::fingerprint;
 use crate::quic::Tls;
 use crate::{CertificateError, Credentials, Identity, PeerId};
 
@@ -23,6 +25,8 @@ pub struct Signatures {
     pub(crate) key: CertifiedKey,
     pub(crate) verifier: Arc<dyn ClientCertVerifier>,
     pub(crate) algorithms: WebPkiSupportedAlgorithms,
+    /// The fingerprints of keys that are not trusted, whoever has certified them.
+    pub revoked: Arc<BTreeSet<String>>,
 }
 
 impl Signatures {
@@ -52,7 +56,12 @@ impl Signatures {
             self.algorithms.mapping.iter().find(|(it, _)| *it == SignatureScheme::from(scheme))?;
         let parsed = EndEntityCert::try_from(certificate).ok()?;
         let is_valid = algorithms.iter().any(|it| parsed.verify_signature(*it, statement, signature).is_ok());
-        Identity::of(certificate).filter(|_| is_valid)
+        self.unless_revoked(certificate).filter(|_| is_valid)
+    }
+
+    /// Whom a verified certificate names.
+    pub(crate) fn unless_revoked(&self, certificate: &CertificateDer) -> Option<Identity> {
+        fingerprint(certificate).filter(|key| !self.revoked.contains(key)).and(Identity::of(certificate))
     }
 }
 

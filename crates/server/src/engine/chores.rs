@@ -106,6 +106,7 @@ pub fn reload_certificates(shared: &Shared, mut renewal: Renewal) -> Result<(), 
                     "this replica's peer key is revoked, so peers refuse it: run `quorumline recertify`"
                 );
             }
+            shared.notary.set_revoked(revoked.clone());
             shared.transport.set_revoked(revoked);
         }
         if !shared.halt.sleep(TLS_RELOAD_INTERVAL) {

@@ -1,5 +1,8 @@
 //! Signs the roll call's answers with the key of the peer certificate.
 
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
 use parking_lot::RwLock;
 use quorumline_replica::consensus::{MemberId, Notary};
 use quorumline_transport::{CertificateError, Credentials, Signatures};
@@ -13,8 +16,16 @@ impl PeerNotary {
     }
 
     pub fn reload(&self, credentials: &Credentials) -> Result<(), CertificateError> {
-        *self.0.write() = Signatures::new(credentials)?;
+        let mut signatures = self.0.write();
+        let revoked = signatures.revoked.clone();
+        *signatures = Signatures::new(credentials)?;
+        signatures.revoked = revoked;
         Ok(())
+    }
+
+    /// A signature can come through any peer, so refusing a revoked key's connections is not enough.
+    pub fn set_revoked(&self, fingerprints: Arc<BTreeSet<String>>) {
+        self.0.write().revoked = fingerprints;
     }
 }
 
@@ -25,5 +36,26 @@ impl Notary for PeerNotary {
 
     fn verify(&self, signer: MemberId, statement: &[u8], signature: &[u8]) -> bool {
         self.0.read().verify(signer.0, statement, signature)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use quorumline_transport::{Authority, Description};
+
+    use super::*;
+
+    #[test]
+    fn a_revoked_key_signs_nothing_even_after_our_own_key_is_renewed() {
+        let authority = Authority::generate("edge").unwrap();
+        let [own, leaked, renewed] = [1, 2, 2].map(|member| authority.issue_peer(member).unwrap());
+        let notary = PeerNotary::new(&own).unwrap();
+        let believes = |signer| {
+            notary.verify(MemberId(2), b"roll", &PeerNotary::new(signer).unwrap().sign(b"roll").unwrap())
+        };
+        assert!(believes(&leaked));
+        notary.set_revoked(Arc::new([Description::of_first(&leaked.certificate).unwrap().fingerprint].into()));
+        notary.reload(&own).unwrap();
+        assert!(!believes(&leaked) && believes(&renewed));
     }
 }
