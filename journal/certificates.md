@@ -53,3 +53,9 @@ The move from certificates until 4096 was also made by hand, on a cluster that t
 - `rcgen` keeps one value for each kind of attribute in a name, so it would write the issuer `DC=example, DC=corp` as `DC=corp`, and nothing would verify. We put the issuer's bytes in ourselves.
 - `rcgen`'s reader of signing requests copies the names and `CA:TRUE` from the request. We take only the key.
 - Go's `tls.Config` has a callback for a client's certificate, but none for its roots. `LoadCredentials` notes the folder beside its result, so that existing programs renew without a change.
+
+## A revoked key could still sign
+
+A second reader found, by reading, that revocation reached only the links. A roll call's answers and the signed lists of members travel through other peers, so a thief with a removed member's key and
+another member's revoked one could make half of five voters. The list now belongs to the checker of signatures, which the links use too. A step of the chain of lists that rests on keys which were revoked since
+no longer counts, which costs time and never an entry. Test: `a_revoked_key_signs_nothing_even_after_our_own_key_is_renewed`.

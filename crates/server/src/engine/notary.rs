@@ -54,7 +54,8 @@ mod tests {
             notary.verify(MemberId(2), b"roll", &PeerNotary::new(signer).unwrap().sign(b"roll").unwrap())
         };
         assert!(believes(&leaked));
-        notary.set_revoked(Arc::new([Description::of_first(&leaked.certificate).unwrap().fingerprint].into()));
+        notary
+            .set_revoked(Arc::new([Description::of_first(&leaked.certificate).unwrap().fingerprint].into()));
         notary.reload(&own).unwrap();
         assert!(!believes(&leaked) && believes(&renewed));
     }
