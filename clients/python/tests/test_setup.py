@@ -5,7 +5,7 @@ import unittest
 from pathlib import Path
 
 from quorumline import Client, errors
-from quorumline._client import _is_host_and_port
+from quorumline._members import is_host_and_port
 
 PROJECT = Path(__file__).parent.parent
 
@@ -27,7 +27,7 @@ class Setup(unittest.TestCase):
         ]:
             with self.subTest(address), self.assertRaises(errors.Invalid):
                 Client(["127.0.0.1:1", address])
-        self.assertTrue(_is_host_and_port("[::1]:7400") and _is_host_and_port("log_1.example.:7400"))
+        self.assertTrue(is_host_and_port("[::1]:7400") and is_host_and_port("log_1.example.:7400"))
 
     def test_the_oldest_protobuf_that_we_allow_can_load_the_stubs(self):
         def version(path, before):
