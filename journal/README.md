@@ -161,8 +161,6 @@ or client, and T is a fault of the tests. Those without a letter were found whil
 
 - [M11: A short fault gets appends refused when each site has one wire](bugs/m11-backlog-refused.md)
 - [Spikes of delay stall a cluster whose wires are half full](bugs/spikes-of-delay.md)
-- [A replica that a move left running raises a false alert of a fork](bugs/false-fork-after-a-move.md)
-- [The roll call finds no witness just after a removal](bugs/no-witness-after-a-removal.md)
 - [F8: A small disk that the majority needs stops deletes](bugs/f8-a-small-disk-that-is-needed.md)
 - [T3: Four tests that miss their bounds did not run](bugs/t3-missed-bounds-were-hidden.md)
 - [A replica that was away during a `vouch` cannot be the fourth of a restart](bugs/away-during-a-vouch.md)
@@ -170,10 +168,8 @@ or client, and T is a fault of the tests. Those without a letter were found whil
 - [A restart beside three thin replicas can take over 3 s](bugs/restart-beside-thin-replicas.md)
 - [The WAL of a copying voter passes the bound on disk use](bugs/copying-voter-outgrows-the-bound.md)
 - [Transfers from machines whose clocks disagree fill a link's queue](bugs/lulls-need-clocks.md)
-- [Long keys with short values take over twice their size on disk](bugs/long-keys-outgrow-the-bound.md)
 - [A subscriber cannot begin among old entries whose batches are unmarked](bugs/requests-from-before-the-upgrade.md)
 - [An earlier restore that keeps running reaches the positions of a later one](bugs/restores-meet.md)
-- [A listing that is slower than the horizon never succeeds](bugs/slow-listing-expires.md)
 - [Three seeds stall for reasons that are not traced](bugs/three-seeds-stall.md)
 - [Replicas stay behind for minutes when the log takes half of their downlink](bugs/laggers-stay-behind.md)
 - [A replica copied the state although four peers had its slots](bugs/needless-copy-after-restarts.md)
@@ -181,7 +177,6 @@ or client, and T is a fault of the tests. Those without a letter were found whil
 - [Two old stores wait for each other if the one that must go first retains most](bugs/longest-log-must-go-first.md)
 - [A crowded replica deletes its store, and then answers no stale read](bugs/discard-stops-stale-reads.md)
 - [At a replica that cannot catch up, appends that the log refused keep their credit](bugs/refusals-keep-their-credit.md)
-- [On a busy host, a flood holds up appends and a new feed stays slow](bugs/busy-hosts.md)
 - [A replica that fetches old slots loses ground while a fifth of all messages are lost](bugs/fetching-under-heavy-loss.md)
 - [Seen once, and not shown](bugs/suspected-by-reading.md)
 
@@ -189,6 +184,9 @@ or client, and T is a fault of the tests. Those without a letter were found whil
 
 [What the fixes cost together](cost-of-the-fixes.md) has the measurements.
 
+- [Long keys with short values take over twice their size on disk](bugs/long-keys-outgrow-the-bound.md)
+- [A listing that is slower than the horizon never succeeds](bugs/slow-listing-expires.md)
+- [On a busy host, a flood holds up appends and a new feed stays slow](bugs/busy-hosts.md)
 - [A replica that a move left running raises a false alert of a fork](bugs/false-fork-after-a-move.md)
 - [Links of under 0.5 Mbit/s carry far less of the log than their rate](bugs/very-thin-links.md)
 - [M18: Replies that nobody awaited filled a new member's link](bugs/m18-abandoned-replies.md)

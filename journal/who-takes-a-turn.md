@@ -20,4 +20,22 @@ Three smaller changes came from the same trace:
 
 The most that one system call sends also rose from 10 packets to 40.
 
-**What it gains.** Not measured one by one: on a busy machine the differences between runs were larger than any of them. In one room, two alternated pairs on a busy machine could not tell these changes from the cadence alone.
+**What it gains.** The changes were not measured one by one. In one room, two alternated pairs on a busy machine could not tell them from the cadence alone, so borrowing turns has yet to show that it pays.
+Across regions, `steady` on an idle machine gave these medians of three alternated runs, without link-time optimisation. The other changes of those days are in them too.
+
+| cores a replica, and wake-ups a second | transport | replica | WAL | apply | service | all |
+|---|--:|--:|--:|--:|--:|--:|
+| `dedae7dd` | 0.30, 3,315 | 0.45, 3,153 | 0.11 | 0.10 | 0.58, 9,139 | 1.56 |
+| `92a13f1e` | 0.16, 2,938 | 0.35, 1,949 | 0.09 | 0.11 | 0.58, 9,275 | 1.31 |
+
+The p99 was 273 ms in five of the six runs, and 274 in one of the old code. The figures are too high by some fixed share, since reading the threads' counters lengthened the window that we divided by, so only compare them with each other.
+We had expected the rests to leave under 1,000 turns a second. Each rest is a wake-up of its own, which the count includes.
+
+At 50,000 appends a second, in 16 s of `sustained`, the p99 was 1,594, 338 and 320 before, and 330, 778 and 296 after. The lab was itself 5 to 6 ms late in the two bad runs. No thread used more than 0.75 cores.
+
+## What is left
+
+- **The service's threads** are now the largest part at the brief's load.
+- **A turn is still about as dear.** Each runs all of the strategy, and looks at every open slot.
+- **In one room, 64 callers wait for the disk.** Their groups are over 8 KB, and so take two syncs of a growing file. Larger spares would cure that, if they were used only where a sync is long beside the round trip.
+- **Payloads are still copied as often, and written twice.**
