@@ -173,6 +173,7 @@ or client, and T is a fault of the tests. Those without a letter were found whil
 - [Three seeds stall for reasons that are not traced](bugs/three-seeds-stall.md)
 - [Replicas stay behind for minutes when the log takes half of their downlink](bugs/laggers-stay-behind.md)
 - [A replica copied the state although four peers had its slots](bugs/needless-copy-after-restarts.md)
+- [Stale reads wait 20 s when their own replica lags and its downlink is full](bugs/stale-reads-behind-laggers.md)
 - [Two stalls that were each seen once](bugs/two-stalls-seen-once.md)
 - [Two old stores wait for each other if the one that must go first retains most](bugs/longest-log-must-go-first.md)
 - [A crowded replica deletes its store, and then answers no stale read](bugs/discard-stops-stale-reads.md)

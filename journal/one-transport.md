@@ -19,6 +19,9 @@ On a model of one wire (`crates/replica/src/bulk/tests/speed.rs`):
 | Share of the wire in use, 15 to 45 s after the round trip has grown by 1 s | under the test's 80% | 81%, as before the change; the same after 3 s |
 | The wait of a batch beside a copy, with a lane of half the wire | not measured | 3 ms at the p99 |
 
+**It was slower on loopback.** A replica that had missed 600 MB was current after 6.8 s, against 4.5 s before, in one run each on a busy machine. The link's spare rate held it to about 110 MB/s, and two sources sent much of it twice.
+Both have been changed since, and it has not been measured again. Nor have `weather`, `lossy` and `long-cut` been played with this change alone. [One world with full downlinks](bugs/stale-reads-behind-laggers.md) did worse than it had.
+
 ## How a lost piece is found
 
 The link repairs random loss, but gives up a long run of lost packets, and the seeds lose messages above it. So the pieces need a recovery of their own.

@@ -110,3 +110,43 @@ fn a_request_finishes_on_a_very_slow_path() {
     let is_answered = |_| (pair.ask(100_000), pair.response().1 == Some(100_000)).1;
     assert!((0..3).any(is_answered));
 }
+
+/// A member with a bug may send anything. The responses are then wrong, which the store finds out.
+#[test]
+fn damaged_messages_cause_no_panic() {
+    let mut pair = Pair::new(WIRE);
+    let (now, mut control, mut accepted) = (pair.now, BTreeMap::new(), 0);
+    for round in 0..2000 {
+        let now = now + ms(20 * round);
+        pair.ask(0);
+        let [asker, source] = &mut pair.ends;
+        // A damaged number can make the source ignore its asker for seconds.
+        if round % 20 == 0 {
+            source.bulk = Bulk::new(round as u32);
+        }
+        asker.bulk.tick(now, VERSION, &View(pair.now, &asker.links, true), &mut control);
+        while let Some(Question { ticket, .. }) = source.bulk.source.poll_question(now) {
+            source.bulk.source.handle_answer(ticket, pattern(5000, 0));
+        }
+        source.bulk.tick(now, VERSION, &View(pair.now, &source.links, true), &mut control);
+        let mut messages = Vec::new();
+        for (to, control) in std::mem::take(&mut control) {
+            messages.extend(control.messages.into_iter().map(|message| (to.0 as usize, message)));
+        }
+        while let Some(piece) = source.bulk.source.poll_piece(now, VERSION, MemberId(ASKER as u32)) {
+            messages.push((ASKER, piece));
+        }
+        for (to, message) in messages {
+            let mut message = message.to_vec();
+            if pair.random.random_bool(0.3) {
+                let at = pair.random.random_range(0..message.len().min(32));
+                message[at] = pair.random.random();
+            }
+            let End { bulk, links, .. } = &mut pair.ends[to];
+            let (from, view) = (MemberId(1 - to as u32), View(pair.now, links, true));
+            accepted += usize::from(bulk.handle_message(now, from, &message.into(), &view).is_ok());
+        }
+        while pair.ends[ASKER].bulk.asker.poll_response().map(Response::into_body).is_some() {}
+    }
+    assert!(accepted > 2000, "only {accepted} messages were taken");
+}
