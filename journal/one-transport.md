@@ -43,7 +43,20 @@ Each response has a random name, which is in every piece. A source that has rest
 ## Deleted
 
 The bulk connections, their handshake, keep-alives and window (`transport/src/bulk`, `flow/src/bulk`), the flag for waiting batches, and the player's model of all that. Subscribers and followers keep a window of their own in `crates/feed`.
-Each test of the old path has a successor in `crates/replica/src/bulk/tests`, with the same limits, but over real links and not a fluid model.
+The tests of the old path have successors in `crates/replica/src/bulk/tests`, with the same limits, but over real links and not a fluid model.
+
+## What it made worse
+
+We first left out some cases that sat among the feeds' tests. A second reader found that, and once they were ported, these failed. The old window passed them all. Each is a known issue.
+
+| case | wanted | now |
+|---|---|---|
+| Noise of 20 ms on a round trip of 20, or of 50 ms on 20 or 200 | 90% of the wire | 51 to 72% |
+| The delay swings by up to 60 ms, at 2 ms in every 4, on a round trip of up to 90 ms | 50%, or 25% from a cold start | 5 to 22% |
+| Another flow queues 50 ms for a fifth of every second, on a round trip of 100 ms | 60% | 14% |
+| 3, 6 and 8 copies share 20 Mbit/s: the p99 of the queue | under 60, 40 and 40 ms | 61 ms, and then the whole queue of 200 |
+
+A copy has no rate of its own, so these lie in the link's estimate, which was built for a lane that leaves the wire idle. We have not traced them.
 
 ## Wrong guesses
 

@@ -672,9 +672,9 @@ Most of what is weaker went with the window that copies of the state used to hav
 
 | change | what is no longer checked |
 |---|---|
-| Copies moved from their own window to the links | **A regression, and the README lists it.** The old window filled a link under 5, 20 and 50 ms of noise. Its successor's test has the same bounds, and is expected to fail. It stops at its first miss, so it guards none of its six cases. |
-| The same move dropped the copies' half of five tests of the feeds' window, and two tests of their own now run on the feeds' window only | Nothing plays a copy under a drifting delay, beside another flow that queues now and then, or on a link that thins *before* its path grows. Nothing bounds the queue when three to eight copies share a thin link. **These could be ported** to `replica/src/bulk/tests`. |
-| A request on a very slow path | The first request had to succeed at a round trip of 6 s. Now one of three must, at 30 s. **The old case could be added back.** |
+| Copies moved from their own window to the links | **A regression, and the README lists it.** The old window filled a link under 5, 20 and 50 ms of noise. Its successor's test has the same bounds, and is expected to fail. It stopped at its first miss, so it guarded none of its six cases. The three that pass have since been split out. |
+| The same move dropped the copies' half of five tests of the feeds' window, and two tests of their own now run on the feeds' window only | Nothing plays a copy under a drifting delay, beside another flow that queues now and then, or on a link that thins *before* its path grows. Nothing bounds the queue when three to eight copies share a thin link. They have since been ported, and [some fail](one-transport.md#what-it-made-worse). |
+| A request on a very slow path | The first request had to succeed at a round trip of 6 s. Now one of three must, at 30 s. The old case has since been added back, and passes. |
 | A restored machine counts as lost until the chaos ends, and no longer until it has caught up | It may learn of its age from any peer, however late, so the checker's reason is sound. But the seeds with images can no longer restore more than a minority of the machines, one after another. The new last phase adds one more round. |
 | A store that is put back alone adds its disk to `may_rename` | That disk may give up its ID until it is whole again. It follows from the tag that ties a store to its WAL. |
 | Seed 310000273 is no longer played | Its test was expected to fail. A constructed test has its name, and every seed still fails on a false alert. |

@@ -1,5 +1,6 @@
 //! An asker and a source, over real links and a model of one wire each way.
 
+mod neighbours;
 mod requests;
 mod speed;
 
@@ -184,15 +185,27 @@ impl Pair {
     }
 
     /// Asks again after each response, as a store does.
+    fn step_copy(&mut self) -> usize {
+        let mut bytes = 0;
+        self.step();
+        while let Some((_, length)) = self.poll_response() {
+            bytes += length.unwrap_or(0);
+            self.ask(RESPONSE_BYTES);
+        }
+        bytes
+    }
+
     fn copy(&mut self, seconds: u64) -> Figures {
+        self.copy_while(seconds, |_, _| {})
+    }
+
+    /// `change` is called in each millisecond, with its number.
+    fn copy_while(&mut self, seconds: u64, mut change: impl FnMut(&mut Wire, u64)) -> Figures {
         let mut bytes = 0;
         (self.piece_bytes, self.queued, self.busy, self.lane_waits) = Default::default();
-        for _ in 0..1000 * seconds {
-            self.step();
-            while let Some((_, length)) = self.poll_response() {
-                bytes += length.unwrap_or(0);
-                self.ask(RESPONSE_BYTES);
-            }
+        for ms in 0..1000 * seconds {
+            change(&mut self.wire, ms);
+            bytes += self.step_copy();
         }
         Figures {
             used: self.busy.as_secs_f64() / seconds as f64,

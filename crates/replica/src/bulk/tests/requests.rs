@@ -106,6 +106,10 @@ fn a_source_reads_little_ahead_of_its_link_and_keeps_nothing_for_an_asker_that_i
 
 #[test]
 fn a_request_finishes_on_a_very_slow_path() {
+    let mut pair = Pair::new(Wire { round_trip: ms(6000), ..WIRE });
+    pair.ask(3);
+    assert_eq!(pair.response().1, Some(3));
+
     let mut pair = Pair::new(Wire { round_trip: ms(30_000), ..WIRE });
     let is_answered = |_| (pair.ask(100_000), pair.response().1 == Some(100_000)).1;
     assert!((0..3).any(is_answered));

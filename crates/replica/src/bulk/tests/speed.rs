@@ -27,9 +27,9 @@ fn a_copy_takes_over_half_of_a_fast_link_from_its_first_seconds() {
     }
 }
 
-fn expect_a_full_link_and_a_short_queue(noises: &[u64], issue: &str) {
-    for (round_trip, &noise) in [20, 200].into_iter().flat_map(|trip| noises.iter().map(move |it| (trip, it)))
-    {
+/// Each case is a round trip and a noise, in ms.
+fn expect_a_full_link_and_a_short_queue(cases: &[(u64, u64)], issue: &str) {
+    for &(round_trip, noise) in cases {
         let figures = steady(Wire { round_trip: ms(round_trip), noise: ms(noise), ..WIRE });
         let queue_max_ms = if noise > 1 { 20.0 + noise as f64 } else { 8.0 };
         let is_met = figures.used > 0.9 && figures.queue_ms < queue_max_ms;
@@ -39,13 +39,19 @@ fn expect_a_full_link_and_a_short_queue(noises: &[u64], issue: &str) {
 
 #[test]
 fn a_copy_fills_a_link_with_a_short_queue() {
-    expect_a_full_link_and_a_short_queue(&[0, 1], "a copy leaves a link idle");
+    expect_a_full_link_and_a_short_queue(
+        &[(20, 0), (20, 1), (20, 5), (200, 0), (200, 1), (200, 5), (200, 20)],
+        "a copy leaves a link idle",
+    );
 }
 
 #[test]
 #[should_panic(expected = "known issue: noise passes for a queue")]
 fn a_copy_fills_a_link_with_a_short_queue_however_noisy_the_delay() {
-    expect_a_full_link_and_a_short_queue(&[5, 20, 50], "known issue: noise passes for a queue");
+    expect_a_full_link_and_a_short_queue(
+        &[(20, 20), (20, 50), (200, 50)],
+        "known issue: noise passes for a queue",
+    );
 }
 
 #[test]
@@ -55,6 +61,20 @@ fn a_copy_keeps_the_queue_short_on_a_link_that_got_thinner() {
             after_change(Wire { round_trip: ms(200), ..WIRE }, 10, |wire| wire.bytes_per_s *= share);
         assert!(figures.used > 0.9 && figures.queue_ms < 40.0, "share {share}: {figures:?}");
         assert!(figures.queue_ms < 10.0, "a copy keeps a queue: share {share}: {figures:?}");
+    }
+}
+
+#[test]
+fn a_copy_keeps_the_queue_short_on_a_link_that_got_thinner_before_the_path_grew_longer() {
+    for longer in [300, 1000] {
+        let mut pair = Pair::new(Wire { round_trip: ms(90), bytes_per_s: 25e6, noise: ms(1), ..WIRE });
+        pair.start_copy();
+        pair.copy(10);
+        pair.wire.bytes_per_s *= 0.01;
+        pair.copy(5);
+        pair.wire.round_trip += ms(longer);
+        let figures = (pair.copy(15), pair.copy(30)).1;
+        assert!(figures.queue_ms < 100.0, "{longer} ms longer: {figures:?}");
     }
 }
 
