@@ -94,6 +94,7 @@ An entry is true as of its writing; [docs](../docs) describes the present.
 - [History in the store](store-history.md): a floor for each key, snapshots for long listings, and format 7.
 - [The store at scale](store-at-scale.md): filters, merges in steps, and a set of live positions.
 - [Retention for each prefix](retention.md): streams with a replicated floor, and rolling back from two positions.
+- [Purge](purge.md): erasing a value from every file, without letting a lagging replica fork.
 - [Large objects](large-objects.md): chunks in ordinary keys, fenced by a marker.
 - [Skipped entries](skipped-entries.md): a catch-up may jump only over what enough stores hold.
 

@@ -107,6 +107,12 @@ impl Client {
         Ok(RolledBack { changed_keys: response.changed_keys, as_of: response.as_of })
     }
 
+    /// Deletes a key, and has every replica and follower erase its earlier values. It takes an admin of the key.
+    /// Returns the position of the delete.
+    pub async fn purge(&self, key: impl AsRef<[u8]>) -> Result<u64, Error> {
+        self.append(Append::of(Operation::Purge(Bytes::copy_from_slice(key.as_ref())))).await
+    }
+
     /// Makes a prefix a stream, or changes its retention. It keeps what is written from now on.
     pub async fn retain(&self, prefix: &str, Retention { bytes, age }: Retention) -> Result<(), Error> {
         // A 0 is refused like any number that is too small, and is not taken for none.

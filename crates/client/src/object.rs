@@ -1,6 +1,7 @@
 //! Values of up to 256 MiB, which are published and read whole. The replica splits and joins them.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -64,10 +65,14 @@ impl Client {
         }
         let id = self.request_id().await?;
         let upload = Upload { id: id.to_string(), holding: holding.map_or(0, |lease| lease.token), ..upload };
+        // Only an attempt that has sent its last message can have published.
+        let has_sent_all = Arc::new(AtomicBool::new(false));
         let attempt = |channel, progress: Arc<Notify>| {
             let (mut upload, data, count) =
                 (Some(upload.clone()), data.clone(), data.len() / MESSAGE_BYTES + 1);
+            let has_sent_all = has_sent_all.clone();
             let messages = (0..count).map(move |index| {
+                has_sent_all.fetch_or(index + 1 == count, Relaxed);
                 progress.notify_one();
                 let data = data.slice(index * MESSAGE_BYTES..data.len().min((index + 1) * MESSAGE_BYTES));
                 PutObjectRequest { upload: upload.take(), data, last: index + 1 == count }
@@ -79,8 +84,10 @@ impl Client {
                 self.shared.seen.raise(as_of);
                 Ok(position)
             }
-            Err((error, true)) => Err(Error::OutcomeUnknown { id, reason: error.to_string() }),
-            Err((error, false)) => Err(error),
+            Err((error, true)) if has_sent_all.load(Relaxed) => {
+                Err(Error::OutcomeUnknown { id, reason: error.to_string() })
+            }
+            Err((error, _)) => Err(error),
         }
     }
 

@@ -106,6 +106,10 @@ pub enum Operation {
         prefix: Bytes,
         retention: Option<Retention>,
     },
+    /// Deletes a key, and has every store erase its earlier values.
+    Purge {
+        key: Bytes,
+    },
 }
 
 /// Writes that take consecutive positions if every condition holds, and otherwise none.
@@ -239,6 +243,10 @@ impl Request {
             }
             Operation::SkipToRevision { revision } => {
                 require(*revision <= FIRST_POSITION_MAX, "a revision must stay well below 2^53")
+            }
+            Operation::Purge { key } => {
+                require(!is_control_key(key), "rights and quotas cannot be purged")?;
+                validate_key(key)
             }
             Operation::Retain { prefix, retention } => Retention::validate(prefix, *retention),
             Operation::Renew { .. }

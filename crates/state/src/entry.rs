@@ -40,6 +40,9 @@ pub struct Meta {
     pub time_ms: u64,
     /// Set if the entry deletes its key because a lease ended.
     pub lease_end: Option<LeaseEnd>,
+    /// 0, or the position of a [purge](crate::Purges). That is its own in the delete that purges a key. In a put it says that
+    /// a store has erased the value.
+    pub purged_by: u64,
 }
 
 /// Names a lease. A client may choose any number for a lease that it is granted, so the two kinds count apart.
@@ -69,6 +72,16 @@ impl Entry {
     /// Milliseconds since 1970, or 0 if that is unknown.
     pub fn time_ms(&self) -> u64 {
         self.meta.as_ref().map_or(0, |meta| meta.time_ms)
+    }
+
+    /// See [`Meta::purged_by`].
+    pub fn purged_by(&self) -> u64 {
+        self.meta.as_ref().map_or(0, |meta| meta.purged_by)
+    }
+
+    /// This put, as the purge at that position leaves it.
+    pub fn erased_by(&self, purged_by: u64) -> Self {
+        Self { value: Some(Bytes::new()), meta: Some(Meta { purged_by, ..self.metadata() }), ..self.clone() }
     }
 
     /// Its metadata. An entry that has none counts as a revision of its own, and a put as the first version of its key.

@@ -61,6 +61,9 @@ pub const STREAMS_MAX: usize = 1024;
 pub const STREAM_PREFIX_BYTES_MAX: usize = 256;
 /// For a service other than `root`, so that one cannot take the whole table.
 pub const STREAMS_PER_OWNER_MAX: usize = 32;
+/// How many purges are remembered, for stores that missed them, and for how long at least.
+pub const PURGES_MAX: usize = 4096;
+pub const PURGE_REMEMBERED_MS_MIN: u64 = 60 * 60 * 1000;
 
 /// The highest position at which a history may begin. It leaves 2^50 more that JSON's numbers hold exactly.
 pub const FIRST_POSITION_MAX: u64 = (1 << 53) - (1 << 50);

@@ -59,6 +59,8 @@ pub enum Outcome {
     StreamsOverlap,
     /// Not retained: the cluster, or the owner, has as many streams as it can.
     TooManyStreams,
+    /// Not purged: too many keys have been purged lately.
+    TooManyPurges,
 }
 
 impl Outcome {

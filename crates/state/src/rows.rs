@@ -51,6 +51,8 @@ pub(crate) enum Row {
     Stream(Bytes),
     /// Some positions of a retained prefix, by the first.
     StreamPage(Bytes, u64),
+    /// A key whose earlier values are to be erased.
+    Purge(Bytes),
 }
 
 /// The rows that have changed since the last checkpoint.

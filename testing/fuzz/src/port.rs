@@ -142,6 +142,7 @@ fn data_model_calls(consistency: Option<Consistency>) -> Vec<(&'static str, Vec<
         Operation::KeepAlive(KeepAlive { ids: vec![7, 8] }),
         Operation::Revoke(7),
         Operation::Compact(2),
+        Operation::Purge("a".into()),
         Operation::Retain(quorumline_api::Retain { prefix: "a".into(), bytes: 1 << 20, age_ms: 1000 }),
         Operation::RollBack(Box::new(quorumline_api::RollBack {
             keys: Some(Keys::prefix("a")),

@@ -34,6 +34,7 @@ pub fn command(sequence: u64) -> Bytes {
         10 => return Command::ExpireGranted { id: 2, renewals: token }.encode(),
         11 if sequence % 32 == 11 => Operation::Compact { revision: token },
         11 => Operation::SkipToRevision { revision: sequence },
+        13 if sequence > 16 => Operation::Purge { key },
         12 => Operation::Retain {
             prefix: key.slice(..4),
             retention: (sequence != 28).then_some(Retention { bytes: 64 << 10, age_ms: Some(1000) }),

@@ -63,6 +63,10 @@ impl Holders {
             (Operation::Release { token, force }, Outcome::Written { .. } | Outcome::LeaseGone) => {
                 self.release(*token, &request.service, *force);
             }
+            (Operation::Purge { key }, Outcome::Written { .. }) => {
+                let writes = vec![quorumline_state::Write::delete(key.clone())];
+                self.handle_batch(&Batch { writes, ..Batch::default() }, &request.service, written)
+            }
             (Operation::Append(batch), Outcome::Written { .. }) => {
                 self.handle_batch(batch, &request.service, written)
             }

@@ -108,6 +108,9 @@ impl Keyspace {
             (Operation::Compact { revision }, Outcome::FutureRevision { .. }) => {
                 assert!(*revision > self.revision)
             }
+            (Operation::Purge { key }, Outcome::Written { .. }) => {
+                self.check_writes(&[Write::delete(key.clone())], None, written)
+            }
             (Operation::Retain { prefix, retention }, _) => {
                 self.streams.handle_retain(prefix, *retention, outcome)
             }
@@ -155,7 +158,11 @@ impl Keyspace {
             );
             assert!(lease_end.is_none() || before.is_some_and(|before| before.lease.is_some()));
             let (revision, time_ms) = (self.revision, self.time_ms);
-            let expected = Meta { revision, create_revision, version, lease, author, time_ms, lease_end };
+            let is_purge =
+                matches!(command, Command::Request(Request { operation: Operation::Purge { .. }, .. }));
+            let purged_by = if is_purge && lease_end.is_none() { entry.position } else { 0 };
+            let expected =
+                Meta { revision, create_revision, version, lease, author, time_ms, lease_end, purged_by };
             assert_eq!(entry.meta, Some(expected), "entry {} has wrong metadata", entry.position);
             if let (Some(key), Some(_)) = (&entry.key, &entry.value) {
                 self.keys.insert(key.clone(), entry.clone());

@@ -306,8 +306,13 @@ impl Reference {
             |entry: &Entry| [&entry.key, &entry.value].into_iter().flatten().map(Bytes::len).sum::<usize>();
         let payer =
             |entry: &Entry| if entry.key.is_some() && entry.value.is_some() { PAYER_BYTES } else { 0 };
+        // A store counts an erased value by the position of its purge, which may be the longer of the two.
+        let purges = BTreeMap::from_iter(self.machine.purges().iter());
+        let is_purged =
+            |entry: &Entry| entry.key.as_ref().and_then(|key| purges.get(key)) >= Some(&entry.position);
         let kept = self.entries(first..=u64::MAX).iter().map(|entry| {
             size(entry)
+                + usize::from(is_purged(entry) && entry.value.as_ref().is_none_or(|value| value.len() < 8))
                 + FRAME_BYTES
                 + payer(entry)
                 + entry.fence.map_or(0, |_| FENCE_BYTES)
@@ -316,11 +321,26 @@ impl Reference {
         kept.sum::<usize>() as u64
     }
 
+    /// Whether a store may hold this in place of the entry that was made: it is the same, or a later purge has erased its value.
+    pub fn is_copy(&self, held: &Entry, made: &Entry) -> bool {
+        let purge = held.purged_by();
+        let is_purge = |entry: &Entry| entry.key == made.key && entry.purged_by() == purge;
+        held == made
+            || purge > made.position
+                && made.value.is_some()
+                && self.entries(purge..=purge).iter().any(is_purge)
+                && *held == made.erased_by(purge)
+    }
+
+    pub fn are_copies(&self, held: &[Entry], made: &[Entry]) -> bool {
+        held.len() == made.len() && held.iter().zip(made).all(|(held, made)| self.is_copy(held, made))
+    }
+
     pub fn check_log(&self, store: &Store, from: u64) -> Result<(), store::Error> {
         if let Some(page) = answered(store.read(from, usize::MAX, usize::MAX))? {
             let all = self.entries(from..=page.position);
             let end = if page.more { page.entries.len() } else { all.len() };
-            assert!(page.entries == all[..end], "a store's log is wrong after {from}");
+            assert!(self.are_copies(&page.entries, &all[..end]), "a store's log is wrong after {from}");
         }
         Ok(())
     }

@@ -127,6 +127,7 @@ type AppendRequest struct {
 	//	*AppendRequest_SkipToRevision
 	//	*AppendRequest_RollBack
 	//	*AppendRequest_Retain
+	//	*AppendRequest_Purge
 	Operation     isAppendRequest_Operation `protobuf_oneof:"operation"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -324,6 +325,15 @@ func (x *AppendRequest) GetRetain() *Retain {
 	return nil
 }
 
+func (x *AppendRequest) GetPurge() []byte {
+	if x != nil {
+		if x, ok := x.Operation.(*AppendRequest_Purge); ok {
+			return x.Purge
+		}
+	}
+	return nil
+}
+
 type isAppendRequest_Lease interface {
 	isAppendRequest_Lease()
 }
@@ -394,6 +404,12 @@ type AppendRequest_Retain struct {
 	Retain *Retain `protobuf:"bytes,21,opt,name=retain,proto3,oneof"`
 }
 
+type AppendRequest_Purge struct {
+	// Deletes this key, and erases all its earlier values from the files of every replica and follower. It takes an admin of
+	// the key. The response's position is the delete's.
+	Purge []byte `protobuf:"bytes,22,opt,name=purge,proto3,oneof"`
+}
+
 func (*AppendRequest_Txn) isAppendRequest_Operation() {}
 
 func (*AppendRequest_Grant) isAppendRequest_Operation() {}
@@ -409,6 +425,8 @@ func (*AppendRequest_SkipToRevision) isAppendRequest_Operation() {}
 func (*AppendRequest_RollBack) isAppendRequest_Operation() {}
 
 func (*AppendRequest_Retain) isAppendRequest_Operation() {}
+
+func (*AppendRequest_Purge) isAppendRequest_Operation() {}
 
 // Writes an absent key and holds it as a lease, until that is released, runs out or is revoked.
 // A write or delete of the key that does not name the lease, as `lease` or `holding`, revokes it.
@@ -635,7 +653,7 @@ type AppendResponse struct {
 	AsOf uint64 `protobuf:"varint,2,opt,name=as_of,json=asOf,proto3" json:"as_of,omitempty"`
 	// For `acquire` and `renew`: the lease's fence. A later holder's is greater as a string, across restores too.
 	Fence string `protobuf:"bytes,3,opt,name=fence,proto3" json:"fence,omitempty"`
-	// For an `operation` other than `grant` and `keep_alive`: the log's revision afterwards.
+	// For an `operation` other than `grant`, `keep_alive` and `purge`: the log's revision afterwards.
 	Revision uint64     `protobuf:"varint,4,opt,name=revision,proto3" json:"revision,omitempty"`
 	Txn      *TxnResult `protobuf:"bytes,5,opt,name=txn,proto3" json:"txn,omitempty"`
 	// For `grant`.
@@ -742,7 +760,7 @@ const file_quorumline_v1_append_proto_rawDesc = "" +
 	"\tRequestId\x12\x16\n" +
 	"\x06client\x18\x01 \x01(\x06R\x06client\x12\x12\n" +
 	"\x04born\x18\x02 \x01(\x04R\x04born\x12\x1a\n" +
-	"\bsequence\x18\x03 \x01(\x04R\bsequence\"\xe6\x05\n" +
+	"\bsequence\x18\x03 \x01(\x04R\bsequence\"\xfe\x05\n" +
 	"\rAppendRequest\x12(\n" +
 	"\x02id\x18\x01 \x01(\v2\x18.quorumline.v1.RequestIdR\x02id\x12,\n" +
 	"\x06writes\x18\x02 \x03(\v2\x14.quorumline.v1.WriteR\x06writes\x128\n" +
@@ -765,7 +783,8 @@ const file_quorumline_v1_append_proto_rawDesc = "" +
 	"\acompact\x18\x0f \x01(\x04H\x01R\acompact\x12*\n" +
 	"\x10skip_to_revision\x18\x10 \x01(\x04H\x01R\x0eskipToRevision\x126\n" +
 	"\troll_back\x18\x14 \x01(\v2\x17.quorumline.v1.RollBackH\x01R\brollBack\x12/\n" +
-	"\x06retain\x18\x15 \x01(\v2\x15.quorumline.v1.RetainH\x01R\x06retainB\a\n" +
+	"\x06retain\x18\x15 \x01(\v2\x15.quorumline.v1.RetainH\x01R\x06retain\x12\x16\n" +
+	"\x05purge\x18\x16 \x01(\fH\x01R\x05purgeB\a\n" +
 	"\x05leaseB\v\n" +
 	"\toperation\"b\n" +
 	"\aAcquire\x12\x10\n" +
@@ -858,6 +877,7 @@ func file_quorumline_v1_append_proto_init() {
 		(*AppendRequest_SkipToRevision)(nil),
 		(*AppendRequest_RollBack)(nil),
 		(*AppendRequest_Retain)(nil),
+		(*AppendRequest_Purge)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -138,7 +138,10 @@ type Entry struct {
 	// In the results of a transaction or a query, and elsewhere `with_meta`.
 	Meta *Meta `protobuf:"bytes,9,opt,name=meta,proto3" json:"meta,omitempty"`
 	// In a subscription's tail `with_previous`: the entry that this one replaced or deleted, if its key existed.
-	Previous      *Entry `protobuf:"bytes,10,opt,name=previous,proto3" json:"previous,omitempty"`
+	Previous *Entry `protobuf:"bytes,10,opt,name=previous,proto3" json:"previous,omitempty"`
+	// If not 0, the position of a purge. Either this entry is that purge, or it was a put whose value that purge has erased.
+	// Both are `deleted`, so that nobody takes an erased value for an empty one.
+	PurgedBy      uint64 `protobuf:"varint,11,opt,name=purged_by,json=purgedBy,proto3" json:"purged_by,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -241,6 +244,13 @@ func (x *Entry) GetPrevious() *Entry {
 		return x.Previous
 	}
 	return nil
+}
+
+func (x *Entry) GetPurgedBy() uint64 {
+	if x != nil {
+		return x.PurgedBy
+	}
+	return 0
 }
 
 // An entry from before release 0.2.0 has its position as its revision, the version 1, and nothing else.
@@ -1570,7 +1580,7 @@ var File_quorumline_v1_read_proto protoreflect.FileDescriptor
 
 const file_quorumline_v1_read_proto_rawDesc = "" +
 	"\n" +
-	"\x18quorumline/v1/read.proto\x12\rquorumline.v1\"\xa9\x02\n" +
+	"\x18quorumline/v1/read.proto\x12\rquorumline.v1\"\xc6\x02\n" +
 	"\x05Entry\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\x14\n" +
@@ -1583,7 +1593,8 @@ const file_quorumline_v1_read_proto_rawDesc = "" +
 	"binary_key\x18\b \x01(\fR\tbinaryKey\x12'\n" +
 	"\x04meta\x18\t \x01(\v2\x13.quorumline.v1.MetaR\x04meta\x120\n" +
 	"\bprevious\x18\n" +
-	" \x01(\v2\x14.quorumline.v1.EntryR\bprevious\"\xbe\x02\n" +
+	" \x01(\v2\x14.quorumline.v1.EntryR\bprevious\x12\x1b\n" +
+	"\tpurged_by\x18\v \x01(\x04R\bpurgedBy\"\xbe\x02\n" +
 	"\x04Meta\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12'\n" +
 	"\x0fcreate_revision\x18\x02 \x01(\x04R\x0ecreateRevision\x12\x18\n" +

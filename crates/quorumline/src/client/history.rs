@@ -1,4 +1,4 @@
-//! `history` and `rollback`.
+//! `history`, `rollback` and `purge`.
 
 use std::io::{self, Write};
 use std::time::SystemTime;
@@ -7,7 +7,7 @@ use clap::Args;
 use quorumline_client::{Append, Consistency, Entry, Error, Keys, Past, ReadOp, RequestId, Txn};
 use serde_json::json;
 
-use super::exit::after_write;
+use super::exit::{InDoubt, after_write};
 use super::output::{Format, entry_json, format_time, print_json, value_text};
 use super::{Target, parse};
 use crate::text;
@@ -44,6 +44,16 @@ pub struct RollbackCommand {
     /// The request ID: however often the command is repeated with it, it writes once
     #[arg(long, requires = "seen")]
     id: Option<RequestId>,
+    #[command(flatten)]
+    format: Format,
+    #[command(flatten)]
+    target: Target,
+}
+
+#[derive(Args)]
+pub struct PurgeCommand {
+    #[arg(value_parser = parse::key)]
+    key: String,
     #[command(flatten)]
     format: Format,
     #[command(flatten)]
@@ -126,5 +136,16 @@ impl RollbackCommand {
             false => writeln!(io::stdout(), "changed {} keys; `--to {seen}` undoes that", done.changed_keys),
         };
         after_write(done.as_of, printed)
+    }
+}
+
+impl PurgeCommand {
+    pub async fn run(self) -> anyhow::Result<()> {
+        match self.target.connect().await?.purge(&self.key).await {
+            Err(Error::OutcomeUnknown { reason, .. }) => {
+                Err(InDoubt(format!("the key may not be purged; repeat the command: {reason}")).into())
+            }
+            position => self.format.written("position", position?),
+        }
     }
 }

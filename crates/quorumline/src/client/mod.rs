@@ -60,6 +60,10 @@ pub enum Command {
     History(history::HistoryCommand),
     /// Give a key, or all keys with a prefix, the values that they had earlier
     Rollback(history::RollbackCommand),
+    /// Delete a key, and erase all its earlier values from the files of every replica and follower
+    ///
+    /// It cannot be undone. Backups that were taken earlier still have the values.
+    Purge(history::PurgeCommand),
     /// Keep a prefix's entries for as long as its owner chooses, and consume them
     #[command(subcommand)]
     Stream(stream::StreamCommand),
@@ -110,6 +114,7 @@ impl Command {
             Self::Read(command) => of_read(command.run().await),
             Self::Tail(command) => of_read(command.run().await),
             Self::History(command) => of_read(command.run().await),
+            Self::Purge(command) => command.run().await,
             Self::Rollback(command) => command.run().await,
             Self::Stream(command) => command.run().await,
             Self::Object(command) => command.run().await,

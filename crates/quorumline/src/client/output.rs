@@ -166,6 +166,7 @@ fn remove(object: &mut Value, field: &str) {
 pub fn value_text(entry: &Entry) -> String {
     match entry.meta.as_deref().map(Meta::lease_end) {
         _ if !entry.deleted => text::field(&entry.value),
+        _ if entry.purged_by != 0 => "(purged)".into(),
         Some(LeaseEnd::Expired) => "(expired)".into(),
         Some(LeaseEnd::Released) => "(released)".into(),
         _ => "(deleted)".into(),

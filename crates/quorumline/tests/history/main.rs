@@ -8,6 +8,7 @@ mod harness;
 
 mod objects;
 mod past;
+mod purges;
 mod streams;
 
 use std::process::Command;

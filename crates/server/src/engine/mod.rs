@@ -99,6 +99,11 @@ impl Handle {
         replied.await == Ok(Reply::Applied)
     }
 
+    /// Has the WAL begin a new segment with its next write.
+    pub fn close_wal_segment(&self) {
+        self.0.is_wal_closing.store(true, std::sync::atomic::Ordering::SeqCst);
+    }
+
     pub fn disk_calls(&self) -> &DiskCalls {
         &self.0.disk_calls
     }
@@ -252,6 +257,7 @@ impl Engine {
             pulse: Mutex::new(replica.pulse()),
             replica: Mutex::new(replica),
             metrics,
+            is_wal_closing: Default::default(),
             is_wal_settled: is_settled.into(),
             runtime: tokio::runtime::Handle::current(),
             draining: CancellationToken::new(),

@@ -44,6 +44,7 @@ pub struct Shared {
     pub metrics: Metrics,
     /// Until the WAL is settled no peer may hear of our votes, so the replica runs as if it were cut off.
     pub is_wal_settled: AtomicBool,
+    pub is_wal_closing: AtomicBool,
     pub runtime: tokio::runtime::Handle,
     pub draining: CancellationToken,
     pub halt: Halt,

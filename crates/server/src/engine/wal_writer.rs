@@ -39,6 +39,9 @@ pub fn run(shared: &Shared, turns: &Turns, mut wal: Wal, writes: &Receiver<Write
             "the WAL and the consensus number records differently"
         );
 
+        if shared.is_wal_closing.swap(false, SeqCst) {
+            wal.close_segment();
+        }
         let started = Instant::now();
         // Without room the votes wait, as they would for a slow disk.
         while !shared.disk_calls.watch(|| wal.try_append(&records))? {

@@ -117,6 +117,7 @@ async fn serve(config: &Config, folder: Arc<DataFolder>, mut last_failure: Optio
         let (timers, service) = (role.timers.clone(), Service::new(Arc::new(role), position));
         let mut tasks = JoinSet::new();
         tasks.spawn(expiry::run(handle.clone(), service.barriers.clone(), timers));
+        tasks.spawn(super::purges::clear_wal(handle.clone()));
         tasks.spawn(versions::advertise(handle.clone()));
         let routes = observe::routes(handle.clone()).merge(admin::routes(handle.clone(), service.clone()));
         if config.access.open && !address.ip().is_loopback() {

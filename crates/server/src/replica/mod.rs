@@ -12,6 +12,7 @@ mod admin;
 mod expiry;
 mod lifecycle;
 mod observe;
+mod purges;
 mod quotas;
 mod role;
 mod versions;

@@ -17,7 +17,8 @@ pub fn to_api(entry: &quorumline_state::Entry) -> Entry {
     Entry {
         position: entry.position,
         value: Bytes::copy_from_slice(entry.value.as_deref().unwrap_or_default()),
-        deleted: entry.value.is_none(),
+        deleted: entry.value.is_none() || entry.purged_by() != 0,
+        purged_by: entry.purged_by(),
         continued: false,
         token: entry.fence.map_or(0, |fence| fence.token),
         fence: entry.fence.map(|fence| fence.to_string()).unwrap_or_default(),
@@ -26,7 +27,8 @@ pub fn to_api(entry: &quorumline_state::Entry) -> Entry {
 }
 
 pub fn to_api_with_meta(entry: &quorumline_state::Entry) -> Entry {
-    let Meta { revision, create_revision, version, lease, author, time_ms, lease_end } = entry.metadata();
+    let Meta { revision, create_revision, version, lease, author, time_ms, lease_end, purged_by: _ } =
+        entry.metadata();
     let lease_end = match lease_end {
         None => meta::LeaseEnd::None,
         Some(LeaseEnd::Expired) => meta::LeaseEnd::Expired,
@@ -51,8 +53,19 @@ fn converter(with_meta: bool) -> fn(&quorumline_state::Entry) -> Entry {
 
 /// For a follower: the entry that its source has.
 pub fn from_api(entry: Entry) -> quorumline_state::Entry {
-    let Entry { position, key, binary_key, value, deleted, continued, token: _, fence, meta, previous: _ } =
-        entry;
+    let Entry {
+        position,
+        key,
+        binary_key,
+        value,
+        deleted,
+        continued,
+        token: _,
+        fence,
+        meta,
+        previous: _,
+        purged_by,
+    } = entry;
     let key = if binary_key.is_empty() { key.into() } else { binary_key };
     let meta = meta.map(|meta| Meta {
         revision: meta.revision,
@@ -70,8 +83,10 @@ pub fn from_api(entry: Entry) -> quorumline_state::Entry {
             meta::LeaseEnd::Released => Some(LeaseEnd::Released),
         },
         author: meta.author.into(),
+        purged_by,
     });
-    let (key, value) = ((!key.is_empty()).then_some(key), (!deleted).then_some(value));
+    let (key, value) =
+        ((!key.is_empty()).then_some(key), (!deleted || purged_by > position).then_some(value));
     quorumline_state::Entry { position, key, value, continued, fence: Fence::parse(&fence), meta }
 }
 

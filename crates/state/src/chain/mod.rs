@@ -123,6 +123,7 @@ mod tag {
     pub const FENCE: u64 = 6;
     pub const META: u64 = 7;
     pub const STEP: u64 = 8;
+    pub const PURGE: u64 = 9;
 }
 
 /// One link: the xxh3 of these words in little-endian order, seeded with the hash so far.
@@ -135,7 +136,9 @@ pub(crate) fn after_entry(hash: u64, Entry { position, key, value, continued, fe
     let digest = |bytes: &Option<Bytes>| bytes.as_deref().map_or(0, xxh3_64);
     let hash = link(hash, [tag::ENTRY, *position, digest(key), digest(value), u64::from(*continued)]);
     let hash = fence.map_or(hash, |fence| link(hash, [tag::FENCE, fence.began_at_micros, fence.token]));
-    let Some(Meta { revision, create_revision, version, lease, author, time_ms, lease_end }) = meta else {
+    let Some(Meta { revision, create_revision, version, lease, author, time_ms, lease_end, purged_by }) =
+        meta
+    else {
         return hash;
     };
     let (kind, lease) = match *lease {
@@ -143,6 +146,7 @@ pub(crate) fn after_entry(hash: u64, Entry { position, key, value, continued, fe
         Some(LeaseId::Token(token)) => (1, token),
         Some(LeaseId::Granted(id)) => (2, id),
     };
+    let hash = if *purged_by == 0 { hash } else { link(hash, [tag::PURGE]) };
     let kinds = kind + lease_end.map_or(0, |end| if end == LeaseEnd::Expired { 4 } else { 8 });
     link(hash, [tag::META, *revision, *create_revision, *version, kinds, lease, xxh3_64(author), *time_ms])
 }
@@ -184,6 +188,7 @@ pub(crate) fn after_outcome(hash: u64, outcome: &Outcome) -> u64 {
         Outcome::LeaseExists => of(21, [0; 3]),
         Outcome::StreamsOverlap => of(30, [0; 3]),
         Outcome::TooManyStreams => of(31, [0; 3]),
+        Outcome::TooManyPurges => of(32, [0; 3]),
         Outcome::KeptAlive { ttls_ms } => {
             ttls_ms.iter().fold(of(22, [0; 3]), |hash, ttl_ms| link(hash, [tag::STEP, *ttl_ms]))
         }

@@ -57,6 +57,7 @@ const REVOKE: u64 = 9;
 const COMPACT: u64 = 10;
 const SKIP_TO_REVISION: u64 = 11;
 const RETAIN: u64 = 12;
+const PURGE: u64 = 13;
 
 const TIE_TOKEN: u64 = 1;
 const TIE_GRANTED: u64 = 2;
@@ -280,6 +281,7 @@ impl Writer {
             Operation::Revoke { id } => self.number(REVOKE).number(*id),
             Operation::Compact { revision } => self.number(COMPACT).number(*revision),
             Operation::SkipToRevision { revision } => self.number(SKIP_TO_REVISION).number(*revision),
+            Operation::Purge { key } => self.number(PURGE).string(key),
             Operation::Retain { prefix, retention } => {
                 self.number(RETAIN).string(prefix).optional_number(retention.map(|it| it.bytes));
                 retention.iter().fold(self, |out, retention| out.optional_number(retention.age_ms))
@@ -425,6 +427,7 @@ impl Reader {
                 revision @ ..=FIRST_POSITION_MAX => Operation::SkipToRevision { revision },
                 _ => return Err(Malformed::Garbled),
             },
+            PURGE => Operation::Purge { key: self.string()? },
             RETAIN => {
                 let (prefix, bytes) = (self.string()?, self.optional_number()?);
                 let retention =

@@ -27,7 +27,7 @@ impl Machine {
         let all = [Row::Header].into_iter().chain(self.requests.rows()).chain(self.leases.rows());
         let all = all.chain(rights).chain(quotas).chain(self.usage.rows());
         let all = all.chain(self.chain.rows());
-        let all = all.chain(self.histories.rows()).chain(self.streams.rows());
+        let all = all.chain(self.histories.rows()).chain(self.streams.rows()).chain(self.purges.rows());
         let all = all.chain((!self.is_unversioned).then_some(Row::Versions));
         let all = all.chain(self.revisions.map(|_| Row::Revisions));
         all.map(|row| (rows::encode(&row), self.row(&row).expect("a listed row exists")))
@@ -66,6 +66,7 @@ impl Machine {
             Row::Usage(payer) => self.usage.row(*payer),
             Row::Versions => Some(rows::encode(&self.versions)),
             Row::LowDisk(_) => None,
+            Row::Purge(key) => self.purges.row(key),
             Row::Stream(prefix) => self.streams.row(prefix, None),
             Row::StreamPage(prefix, first) => self.streams.row(prefix, Some(*first)),
             Row::Epoch(_) | Row::OldEpoch(_) | Row::ChainHash => self.chain.row(row),
@@ -99,6 +100,7 @@ impl Machine {
             Row::Usage(payer) => self.usage.load(payer, rows::decode(value)?),
             Row::Versions => (self.versions, self.is_unversioned) = (rows::decode(value)?, false),
             Row::LowDisk(_) => {}
+            Row::Purge(key) => self.purges.load(key, value)?,
             Row::Stream(prefix) => self.streams.load(prefix, None, value)?,
             Row::StreamPage(prefix, first) => self.streams.load(prefix, Some(first), value)?,
             Row::Gaps | Row::Jump(_) => self.histories.load(&row, value)?,

@@ -23,7 +23,7 @@ impl Machine {
         self.dirty.extend(jumps.iter().map(|jump| self.histories.insert(jump.clone())));
     }
 
-    /// Takes in entries that another machine made, and moves to `position`. Rights and the revision are all that can be
+    /// Takes in entries that another machine made, and moves to `position`. Rights, purges and the revision are all that can be
     /// told from entries, so a machine that follows cannot also apply.
     pub fn follow(&mut self, entries: &[Entry], position: u64) {
         for entry in entries {
@@ -34,6 +34,7 @@ impl Machine {
                     time_ms: meta.time_ms,
                 });
             }
+            self.purges.note(entry, &mut self.dirty);
             if let Some(service) = entry.key.as_deref().and_then(rights::subject) {
                 self.set_rights(service, entry.value.as_deref());
             }
@@ -74,7 +75,9 @@ impl Machine {
             (LeaseId::Token(token), None) => (token <= self.position).then(|| rights.forward_any()),
         };
         let (may_read, holding) = match operation {
-            Operation::Acquire { key, .. } | Operation::Retain { prefix: key, .. } => {
+            Operation::Acquire { key, .. }
+            | Operation::Purge { key }
+            | Operation::Retain { prefix: key, .. } => {
                 return Some(on_key(key));
             }
             Operation::Renew { token } | Operation::Release { token, .. } => {

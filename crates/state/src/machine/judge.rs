@@ -68,6 +68,10 @@ impl Machine {
                 unless(rights.allow(Level::Write, b"")).or_else(|| self.judge_compaction(*revision))
             }
             Operation::SkipToRevision { .. } => unless(rights.allow(Level::Admin, b"")),
+            // It takes the past from every reader, and from a stream's owner.
+            Operation::Purge { key } => unless(rights.allow(Level::Admin, key)).or_else(|| {
+                (!self.purges.has_room(key, self.revisions().time_ms)).then_some(Outcome::TooManyPurges)
+            }),
             Operation::Retain { prefix, .. } => unless(self.allows_retaining(service, rights, prefix)),
         }
     }

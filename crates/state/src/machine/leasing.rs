@@ -238,7 +238,11 @@ impl Machine {
             self.leases.end_stage(&mut self.dirty);
         } else {
             let (author, lease_end) = (&Bytes::new(), Some(LeaseEnd::Expired));
-            self.end_lease(id, Terms { rules, writer: None, frees: Some(id), author, lease_end }, ledger)?;
+            self.end_lease(
+                id,
+                Terms { rules, writer: None, frees: Some(id), author, lease_end, purges: false },
+                ledger,
+            )?;
         }
         self.dirty.insert(Row::Header);
         Ok(())

@@ -54,6 +54,7 @@ pub struct Machine {
     chain: Chain,
     histories: Histories,
     streams: crate::Streams,
+    purges: crate::Purges,
     requests: Requests,
     leases: Leases,
     rights: BTreeMap<ServiceName, Rights>,
@@ -78,6 +79,8 @@ struct Terms<'a> {
     /// As in [`crate::Meta`].
     author: &'a Bytes,
     lease_end: Option<LeaseEnd>,
+    /// The writes are deletes that purge their keys.
+    purges: bool,
 }
 
 impl Default for Machine {
@@ -96,6 +99,7 @@ impl Machine {
             chain: Chain::default(),
             histories: Histories::default(),
             streams: crate::Streams::default(),
+            purges: crate::Purges::default(),
             requests: Requests::default(),
             leases: Leases::default(),
             rights: BTreeMap::new(),
@@ -112,6 +116,10 @@ impl Machine {
     /// The position of the last entry, or 0.
     pub fn position(&self) -> u64 {
         self.position
+    }
+
+    pub fn purges(&self) -> &crate::Purges {
+        &self.purges
     }
 
     /// The outcome that a further copy of this request would have, if that is settled already.
@@ -222,7 +230,7 @@ impl Machine {
         let moves_log = refusal.is_none()
             && match &request.operation {
                 Operation::Append(batch) => steps.is_none() || !batch.writes.is_empty(),
-                Operation::Acquire { .. } => true,
+                Operation::Acquire { .. } | Operation::Purge { .. } => true,
                 Operation::Release { token, .. } => self.leases.held(LeaseId::Token(*token)).is_some(),
                 _ => false,
             };
@@ -236,7 +244,8 @@ impl Machine {
             None => {
                 let (author, first) = (&self.author_named(&request.service), self.position + 1);
                 let frees = self.lease_freed_by(&request);
-                let terms = Terms { rules, writer: payer.as_ref(), frees, author, lease_end: None };
+                let terms =
+                    Terms { rules, writer: payer.as_ref(), frees, author, lease_end: None, purges: false };
                 let outcome = self.carry_out(request, terms, ledger)?;
                 steps.map_or(outcome, |steps| self.transacted(first, steps))
             }
@@ -268,6 +277,10 @@ impl Machine {
         match request.operation {
             Operation::Append(batch) => {
                 self.write(batch.writes, terms, ledger)?;
+                return Ok(Outcome::Written { first });
+            }
+            Operation::Purge { key } => {
+                self.write(vec![Write::delete(key)], Terms { purges: true, ..terms }, ledger)?;
                 return Ok(Outcome::Written { first });
             }
             Operation::Acquire { key, value, ttl_ms, guarded } => {
@@ -338,13 +351,16 @@ impl Machine {
             self.position += 1;
             *latest =
                 Some((Entry { position: self.position, key, value, continued: false, fence, meta }, payer));
-            latest.iter().for_each(|(entry, _)| self.streams.note(entry, &mut self.dirty));
+            if let Some((entry, _)) = latest {
+                self.streams.note(entry, &mut self.dirty);
+                self.purges.note(entry, &mut self.dirty);
+            }
         }
         for lease in ended {
             let lease_end = terms.lease_end.or(Some(LeaseEnd::Released));
             self.write_each(
                 self.deletes_of(lease),
-                Terms { writer: None, lease_end, ..terms },
+                Terms { writer: None, lease_end, purges: false, ..terms },
                 ledger,
                 latest,
             )?;

@@ -98,6 +98,7 @@ impl Machine {
             None => (revision, 1),
         };
         let (author, lease_end) = (terms.author.clone(), terms.lease_end);
-        Some(Meta { revision, create_revision, version, lease, author, time_ms, lease_end })
+        let purged_by = if terms.purges { self.position + 1 } else { 0 };
+        Some(Meta { revision, create_revision, version, lease, author, time_ms, lease_end, purged_by })
     }
 }

@@ -229,6 +229,7 @@ fn golden_commands() {
         Operation::Revoke { id: 7 },
         Operation::Compact { revision: 300 },
         Operation::SkipToRevision { revision: 300 },
+        Operation::Purge { key: bytes("key") },
         Operation::Retain {
             prefix: bytes("a/"),
             retention: Some(Retention { bytes: 1 << 20, age_ms: Some(1000) }),

@@ -1,4 +1,4 @@
-//! Who may retain a prefix, and who pays for it.
+//! Who may retain a prefix or purge a key, and what bounds that.
 
 use super::*;
 
@@ -69,4 +69,24 @@ fn time_alone_trims_a_stream() {
         log.machine.apply(&Command::Time { ms }.encode(), &mut log.ledger).unwrap();
         assert_eq!(log.machine.streams().get(b"a/").unwrap().entries(), entries);
     }
+}
+
+#[test]
+fn a_purge_takes_an_admin_and_is_remembered_for_an_hour_at_least() {
+    let mut log = log();
+    let purge = |number: usize| Operation::Purge { key: format!("a/{number}").into() };
+    assert_eq!(log.ask("owner", purge(0)), Outcome::Denied);
+    assert!(
+        (0..limits::PURGES_MAX)
+            .all(|number| matches!(log.ask("admin", purge(number)), Outcome::Written { .. }))
+    );
+    assert_eq!(log.ask("admin", purge(9999)), Outcome::TooManyPurges);
+    log.machine.apply(&Command::Time { ms: 3_600_000 }.encode(), &mut log.ledger).unwrap();
+    assert_eq!(log.ask("admin", purge(9999)), written(log.machine.position()));
+    let loaded = Machine::load(log.machine.rows()).unwrap();
+    assert_eq!(
+        (loaded.purges().last(), loaded.purges().iter().count()),
+        (loaded.position(), limits::PURGES_MAX)
+    );
+    assert_eq!(loaded.purges().iter().next().unwrap().0, "a/1");
 }

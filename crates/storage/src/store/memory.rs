@@ -227,6 +227,10 @@ impl View for Appender<'_> {
             Some(frame) => frame.clone(),
             None => self.files.frame(latest.position)?,
         };
+        // Transfers see to it that no store has an erased value before it has the purge. Going on would fork the log.
+        if frame.purged_by() != 0 {
+            return Err(Error::damaged("manifest", "a key's latest value has been erased"));
+        }
         Ok(frame.entry().value.unwrap_or_default())
     }
 

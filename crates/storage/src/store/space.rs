@@ -92,6 +92,7 @@ pub fn cost_of(operation: &Operation) -> u64 {
             Operation::Revoke { .. } | Operation::Compact { .. } | Operation::SkipToRevision { .. } => {
                 TRACE_ROW_BYTES
             }
+            Operation::Purge { key } => 2 * write(Some(key), None, false),
             Operation::Retain { prefix, .. } => TRACE_ROW_BYTES + LEASE_ROW_BYTES + 5 * prefix.len() as u64,
             Operation::Renew { .. } | Operation::Release { .. } => 0,
         }

@@ -56,6 +56,8 @@ pub struct Wal {
     /// What recovery has yet to write, because the disk was full.
     unsettled: Option<Unsettled>,
     failed: bool,
+    /// The next group begins a new segment.
+    is_closing: bool,
 }
 
 impl Wal {
@@ -112,6 +114,11 @@ impl Wal {
         self.write_group(records).inspect_err(|_| self.failed = true)
     }
 
+    /// Has the next group begin a new segment, so that all records so far leave the disk once they are given up.
+    pub fn close_segment(&mut self) {
+        self.is_closing = true;
+    }
+
     /// Gives up the records below `keep_from`. Their segments go after the next append.
     pub fn trim(&mut self, keep_from: u64) -> io::Result<()> {
         self.keep_from = keep_from.clamp(self.keep_from, self.end());
@@ -154,7 +161,11 @@ impl Wal {
         let is_short = self.budget.balance().is_short;
         let wants_spares = !is_short && spare::fits(&frames) && segment::gets_spares(segment_bytes);
         match &mut self.newest {
-            Some(segment) if segment.size() < segment_bytes && (segment.has_spares() || !wants_spares) => {
+            Some(segment)
+                if !self.is_closing
+                    && segment.size() < segment_bytes
+                    && (segment.has_spares() || !wants_spares) =>
+            {
                 let length = segment.length();
                 // Segments may be deleted only once the mark that gives them up is synced.
                 let filler = segment
@@ -181,6 +192,7 @@ impl Wal {
                     return Segment::remove_draft(&*self.disk).map(|()| false);
                 };
                 self.starts.push_back(start);
+                self.is_closing = false;
                 self.bytes += segment.length();
                 // The closed segment now claims records that it lacks, and so reveals the loss of the new one.
                 if let Some(mut closed) = newest.replace(segment) {

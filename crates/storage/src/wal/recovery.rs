@@ -104,6 +104,7 @@ impl Wal {
             keep_from,
             unsettled,
             failed: false,
+            is_closing: false,
         };
         wal.measure()?;
         wal.settle()?;

@@ -22,8 +22,11 @@ impl Site {
 
         let keys = reference.keys_at(position);
         let listed = whole(list_all(store))?;
+        let alone = |entry: &Entry| Entry { continued: false, ..entry.clone() };
+        let expected = keys.values().copied().filter(is_kept).map(alone);
         assert!(
-            listed.entries.iter().map(content).eq(keys.values().copied().filter(is_kept).map(content)),
+            reference
+                .are_copies(&Vec::from_iter(listed.entries.iter().map(alone)), &Vec::from_iter(expected)),
             "follower {name} has wrong keys"
         );
 
@@ -38,7 +41,10 @@ impl Site {
         let log = log
             .filter(is_kept)
             .map(|entry| Entry { continued: is_continued(entry.position), ..entry.clone() });
-        assert!(!read.more && read.entries.into_iter().eq(log), "follower {name} has a wrong log");
+        assert!(
+            !read.more && reference.are_copies(&read.entries, &Vec::from_iter(log)),
+            "follower {name} has a wrong log"
+        );
         let last = reference.entries(0..=position).iter().rfind(is_kept);
         assert!(
             last.is_none_or(|last| !is_continued(last.position)),
@@ -64,10 +70,6 @@ impl Site {
         let owed = follower.current_at().map_or(0, |at| self.owed[&at]);
         assert!(follower.store().head().position >= owed, "follower {} is staler than it says", self.name);
     }
-}
-
-fn content(entry: &Entry) -> (u64, &Option<Bytes>, &Option<Bytes>) {
-    (entry.position, &entry.key, &entry.value)
 }
 
 /// A copy has no holes, so it has no excuse for declining.

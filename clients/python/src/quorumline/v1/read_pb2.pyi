@@ -8,7 +8,7 @@ from typing import ClassVar as _ClassVar, Optional as _Optional, Union as _Union
 DESCRIPTOR: _descriptor.FileDescriptor
 
 class Entry(_message.Message):
-    __slots__ = ("position", "key", "value", "deleted", "continued", "token", "fence", "binary_key", "meta", "previous")
+    __slots__ = ("position", "key", "value", "deleted", "continued", "token", "fence", "binary_key", "meta", "previous", "purged_by")
     POSITION_FIELD_NUMBER: _ClassVar[int]
     KEY_FIELD_NUMBER: _ClassVar[int]
     VALUE_FIELD_NUMBER: _ClassVar[int]
@@ -19,6 +19,7 @@ class Entry(_message.Message):
     BINARY_KEY_FIELD_NUMBER: _ClassVar[int]
     META_FIELD_NUMBER: _ClassVar[int]
     PREVIOUS_FIELD_NUMBER: _ClassVar[int]
+    PURGED_BY_FIELD_NUMBER: _ClassVar[int]
     position: int
     key: str
     value: bytes
@@ -29,7 +30,8 @@ class Entry(_message.Message):
     binary_key: bytes
     meta: Meta
     previous: Entry
-    def __init__(self, position: _Optional[int] = ..., key: _Optional[str] = ..., value: _Optional[bytes] = ..., deleted: _Optional[bool] = ..., continued: _Optional[bool] = ..., token: _Optional[int] = ..., fence: _Optional[str] = ..., binary_key: _Optional[bytes] = ..., meta: _Optional[_Union[Meta, _Mapping]] = ..., previous: _Optional[_Union[Entry, _Mapping]] = ...) -> None: ...
+    purged_by: int
+    def __init__(self, position: _Optional[int] = ..., key: _Optional[str] = ..., value: _Optional[bytes] = ..., deleted: _Optional[bool] = ..., continued: _Optional[bool] = ..., token: _Optional[int] = ..., fence: _Optional[str] = ..., binary_key: _Optional[bytes] = ..., meta: _Optional[_Union[Meta, _Mapping]] = ..., previous: _Optional[_Union[Entry, _Mapping]] = ..., purged_by: _Optional[int] = ...) -> None: ...
 
 class Meta(_message.Message):
     __slots__ = ("revision", "create_revision", "version", "author", "time_ms", "lease_id", "lease_token", "lease_end")

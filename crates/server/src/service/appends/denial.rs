@@ -27,6 +27,9 @@ fn lacking_right(rights: &Rights, operation: &Operation) -> String {
         Operation::Revoke { .. } => return "the right to end a lease that is not its own".into(),
         Operation::Compact { .. } => return "the right to write every key, which a compaction needs".into(),
         Operation::SkipToRevision { .. } => return "the right to administer the whole log".into(),
+        Operation::Purge { key } => {
+            return format!("the right to administer {}, which a purge needs", quoted(key));
+        }
         Operation::Retain { prefix, .. } if rights.allow(Level::Write, prefix) => {
             return format!("the right to administer {}, which another service retains", quoted(prefix));
         }

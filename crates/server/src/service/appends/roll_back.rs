@@ -175,6 +175,12 @@ impl Planner<'_> {
             let results = self.read(Vec::from_iter(reads), at).await?;
             for result in results.into_iter().take_while(|result| result.next_key.is_empty()) {
                 for entry in result.entries {
+                    if entry.purged_by != 0 {
+                        return Err(invalid(format!(
+                            "not rolled back: {:?} has been purged",
+                            String::from_utf8_lossy(keys[0])
+                        )));
+                    }
                     bytes += entry.value.len();
                     values.insert(keys[0].clone(), entry.value);
                 }

@@ -13,6 +13,7 @@ use crate::service::txn::{self, Outline};
 
 const STREAMS_OVERLAP: &str =
     "not done: the prefix overlaps another stream's; `quorumline stream list` shows them";
+const TOO_MANY_PURGES: &str = "not purged: a cluster purges up to 4,096 keys in an hour; try again later";
 const TOO_MANY_STREAMS: &str =
     "not done: a service can own 32 streams, and a cluster can have 1,024; end some";
 
@@ -113,6 +114,7 @@ fn other_operation(other: Other, mut batch: Batch, question: &mut Question) -> R
         }
         Other::Revoke(id) => Operation::Revoke { id: id.cast_unsigned() },
         Other::Compact(revision) => Operation::Compact { revision },
+        Other::Purge(key) => Operation::Purge { key },
         Other::SkipToRevision(revision) => Operation::SkipToRevision { revision },
         Other::Retain(api::Retain { bytes: 0, age_ms: 1.., .. }) => {
             return Err(invalid("a stream needs `bytes` too, since that is what its owner is charged"));
@@ -200,6 +202,7 @@ impl Question {
             ),
             Outcome::LeaseExists => (Code::LeaseExists, "not granted: a lease has that ID"),
             Outcome::StreamsOverlap => (Code::Invalid, STREAMS_OVERLAP),
+            Outcome::TooManyPurges => (Code::TableFull, TOO_MANY_PURGES),
             Outcome::TooManyStreams => (Code::TableFull, TOO_MANY_STREAMS),
             Outcome::HeldBack { total_ms } => return Err(held_back(total_ms)),
             Outcome::ConditionFailed { current } => {

@@ -1,4 +1,4 @@
-//! A key's history, rollbacks and streams.
+//! A key's history, rollbacks, purges and streams.
 
 use std::sync::Arc;
 
@@ -45,6 +45,14 @@ with_keys!(RollBackOptions {
     #[serde(deserialize_with = "json::token")]
     holding: u64,
 });
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct PurgeOptions {
+    key: Option<String>,
+    key_base64: Option<String>,
+    id: Option<String>,
+}
 
 #[derive(Default, Deserialize)]
 #[serde(default, deny_unknown_fields)]
@@ -107,6 +115,17 @@ pub async fn roll_back(
         Operation::RollBack(Box::new(RollBack { keys, to, seen_position: options.seen_position }));
     let response = submit(&service, &caller, options.id, options.holding, operation).await?;
     Ok(committed(json!({ "changed_keys": response.changed_keys }), &response))
+}
+
+pub async fn purge(
+    State(service): State<Arc<Service>>,
+    caller: Caller,
+    InQuery(PurgeOptions { key, key_base64, id }): InQuery<PurgeOptions>,
+    _: NoBody,
+) -> Answered {
+    let key = bytes_of("key", key, key_base64)?.ok_or_else(|| invalid("give `key`"))?;
+    let response = submit(&service, &caller, id, 0, Operation::Purge(key)).await?;
+    Ok(committed(json!({ "position": response.position }), &response))
 }
 
 pub async fn streams(

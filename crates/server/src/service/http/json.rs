@@ -203,6 +203,9 @@ pub fn entry(entry: &api::Entry) -> Value {
         json["token"] = entry.token.into();
         json["fence"] = entry.fence.as_str().into();
     }
+    if entry.purged_by != 0 {
+        json["purged_by"] = entry.purged_by.into();
+    }
     if entry.continued {
         json["continued"] = true.into();
     }

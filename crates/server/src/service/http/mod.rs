@@ -48,6 +48,7 @@ pub fn router(service: &Arc<Service>) -> Router {
         .route("/v1/compact", post(txns::compact))
         .route("/v1/objects/{*key}", get(objects::get).put(objects::put).delete(objects::delete))
         .route("/v1/history", get(history::of_key))
+        .route("/v1/purge", post(history::purge))
         .route("/v1/rollback", post(history::roll_back))
         .route("/v1/streams", get(history::streams).put(history::retain).delete(history::stop_retaining))
         .route("/v1/ids", post(writes::new_id))

@@ -121,6 +121,10 @@ impl Feeds {
         else {
             return self.tail.lock().jump(self.log_position.get());
         };
+        // The pages so far may hold values that the store is about to erase.
+        if page.entries.iter().any(|entry| entry.purged_by != 0) {
+            return self.tail.lock().jump(self.log_position.get());
+        }
         page.payment = Some(Box::new(self.room.count_tail(page.bytes())));
         let is_at_head =
             page.encoded_len() < SUBSCRIPTION_BYTES_MAX / 2 && page.entries.len() < RESPONSE_ENTRIES_MAX / 2;

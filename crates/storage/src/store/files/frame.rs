@@ -9,7 +9,7 @@
 //! | key | | always |
 //! | fence | 16 | `HAS_FENCE` |
 //! | payer | 4 | `HAS_PAYER` |
-//! | the metadata's length, and then varints: revision, time, create revision and version, lease. Then the author. | | `HAS_META` |
+//! | the metadata's length, and then varints: revision, time, create revision and version, lease, purge. Then the author. | | `HAS_META` |
 //! | value | | always |
 
 use std::num::NonZeroU32;
@@ -33,7 +33,7 @@ const TOKEN_LEASE: u32 = 1 << 3;
 const GRANTED_LEASE: u32 = 1 << 4;
 const EXPIRED: u32 = 1 << 5;
 const RELEASED: u32 = 1 << 6;
-const UNUSED: u32 = 1 << 7;
+const PURGED: u32 = 1 << 7;
 const KEY_LENGTH_SHIFT: u32 = 8;
 const SHORT_KEY_BYTES_MAX: usize = (1 << 11) - 1;
 const HAS_FENCE: u32 = 1 << 19;
@@ -86,9 +86,13 @@ fn put_meta(out: &mut impl BufMut, entry: &Entry, meta: &Meta) -> u32 {
     if let Some(LeaseId::Token(number) | LeaseId::Granted(number)) = meta.lease {
         varint::put(out, number);
     }
+    if meta.purged_by != 0 {
+        varint::put_near(out, entry.position, meta.purged_by);
+    }
     out.put_slice(&meta.author);
     HAS_META
         | flag(HAS_VERSION, has_version)
+        | flag(PURGED, meta.purged_by != 0)
         | flag(TOKEN_LEASE, matches!(meta.lease, Some(LeaseId::Token(_))))
         | flag(GRANTED_LEASE, matches!(meta.lease, Some(LeaseId::Granted(_))))
         | flag(EXPIRED, meta.lease_end == Some(LeaseEnd::Expired))
@@ -137,7 +141,7 @@ impl Frame {
     pub fn parse(block: Block) -> Option<Self> {
         let frame = (block.payload().len() >= PREFIX_BYTES).then_some(Self(block))?;
         let parts = frame.try_parts()?;
-        let is_known = !frame.has(UNUSED) && (!frame.has(HAS_META) || frame.try_meta(&parts).is_some());
+        let is_known = !frame.has(HAS_META | PURGED) || frame.try_meta(&parts).is_some();
         is_known.then_some(frame)
     }
 
@@ -187,6 +191,17 @@ impl Frame {
         let marks = flag(CONTINUES, continues) | flag(CONTINUED, is_continued);
         let prefix = prefix(self.position(), self.flags() & !(CONTINUES | CONTINUED) | marks);
         Self(Block::new(&[&prefix, &self.0.payload()[PREFIX_BYTES..]]))
+    }
+
+    /// See [`Meta::purged_by`].
+    pub fn purged_by(&self) -> u64 {
+        if self.has(PURGED) { self.entry().purged_by() } else { 0 }
+    }
+
+    /// This put, as the purge at that position leaves it.
+    pub fn erased_by(&self, purge: u64) -> Self {
+        Self::new(&self.entry().erased_by(purge), self.latest().charge.map(|charge| charge.payer))
+            .with_marks(self.continues(), self.is_continued())
     }
 
     /// What the entry would count for in a quota.
@@ -277,8 +292,12 @@ impl Frame {
             RELEASED => Some(LeaseEnd::Released),
             _ => return None,
         };
+        let purged_by = if self.has(PURGED) { varint::take_near(rest, self.position())? } else { 0 };
         let author = Default::default();
-        Some((Meta { revision, create_revision, version, lease, author, time_ms, lease_end }, *rest))
+        Some((
+            Meta { revision, create_revision, version, lease, author, time_ms, lease_end, purged_by },
+            *rest,
+        ))
     }
 }
 
@@ -308,6 +327,7 @@ mod tests {
                 author: vec![b'a'; [0, 64][pick(5, 2)]].into(),
                 time_ms: number(6),
                 lease_end: [None, Some(LeaseEnd::Expired), Some(LeaseEnd::Released)][pick(7, 3)],
+                purged_by: number(17),
             };
             let entry = Entry {
                 position: numbers[1 + pick(8, 3)],

@@ -89,6 +89,7 @@ impl Backfill {
             first = theirs.min(hole.fetch.left().end);
         }
         if hole.fetch.awaits(id) {
+            hole.fetch.purges_to = self.store.files()?.head.position;
             is_useful = hole.fetch.handle_reply(id, reply);
         }
         if !is_useful && first <= hole.fetch.left().start {

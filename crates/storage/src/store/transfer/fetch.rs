@@ -64,6 +64,9 @@ pub(super) struct Fetch {
     latest_at: Option<u64>,
     /// Without `latest_at`, a reply must have an entry for every position that these did not skip.
     pub histories: Histories,
+    /// A reply is of no use if a purge beyond this position has erased a value in it. The slots between may read that value.
+    pub purges_to: u64,
+    pub has_met_later_purge: bool,
     wanted: BTreeMap<u64, Wanted>,
     asked: BTreeMap<u64, Asked>,
     received: BTreeMap<u64, Piece>,
@@ -81,6 +84,8 @@ impl Fetch {
             left: positions,
             latest_at,
             histories: Histories::default(),
+            purges_to: u64::MAX,
+            has_met_later_purge: false,
             wanted: all.into_iter().collect(),
             asked: BTreeMap::new(),
             received: BTreeMap::new(),
@@ -151,7 +156,10 @@ impl Fetch {
             Reply::Entries(entries) => self.check(entries, &(start..asked.end)),
             _ => None,
         };
-        let Some(piece) = piece else {
+        let is_erased =
+            piece.iter().flat_map(|it| &it.frames).any(|frame| frame.purged_by() > self.purges_to);
+        self.has_met_later_purge |= is_erased;
+        let Some(piece) = piece.filter(|_| !is_erased) else {
             asked.ids.retain(|&other| other != id);
             if asked.ids.is_empty() {
                 self.wanted.insert(start, Wanted { end: asked.end, retry: true });

@@ -153,7 +153,7 @@ impl Store {
             }),
         };
         let density = if latest_at.is_some() { Density::Thinned } else { Density::Every };
-        let (mut frames, mut scanned, mut end) = (Vec::new(), 0, positions.start);
+        let (mut frames, mut scanned, mut end, mut last_purge) = (Vec::new(), 0, positions.start, 0);
         let cost = |frames: &Vec<u8>, scanned: u64| (frames.len() as u64).max(scanned / SCANNED_PER_SENT);
         'scan: while end < positions.end {
             let chunk = match self.chunk(end, density) {
@@ -163,6 +163,7 @@ impl Store {
             for frame in chunk.frames.iter().take_while(|frame| frame.position() < positions.end) {
                 if selection.as_mut().map_or(Ok(true), |selection| selection.takes(self, frame))? {
                     frames.extend_from_slice(frame.block().bytes());
+                    last_purge = last_purge.max(frame.purged_by());
                 }
                 scanned += frame.size() + LOOKUP_BYTES;
                 if cost(&frames, scanned) >= self.0.limits.reply_bytes {
@@ -181,6 +182,8 @@ impl Store {
                 // A state that the log no longer follows would need another catch-up at once, so another round is cheaper.
                 let is_exact = files.retention.can_read(Keys::default(), at) && bounds.first <= at + 1;
                 bounds.horizon = if is_exact { at } else { bounds.horizon.max(bounds.first - 1) };
+                // The state from before a purge needs the values that it has erased.
+                bounds.horizon = bounds.horizon.max(last_purge);
                 let floors = retention.floors.higher(&files.retention.floors);
                 (floors.lower(&Floors::flat(bounds.horizon)), superseded)
             }

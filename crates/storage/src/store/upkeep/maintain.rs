@@ -42,6 +42,7 @@ struct Surveys {
 pub(in crate::store) struct Maintainer {
     surveys: Surveys,
     turns_owed: u32,
+    purging: super::purge::Pass,
     /// The retention by which the index was last merged for its garbage alone.
     index_swept_by: Option<Arc<Retention>>,
 }
@@ -107,7 +108,9 @@ impl Store {
     pub fn maintain(&self) -> Result<bool> {
         self.watch(|| {
             let maintainer = &mut *self.0.maintainer.lock();
-            let has_worked = self.trim_or_tidy(maintainer)? | self.learn_liveness()?;
+            let has_worked = self.trim_or_tidy(maintainer)?
+                | self.learn_liveness()?
+                | self.purge_some(&mut maintainer.purging)?;
             let merge = |files: &Files| {
                 Some(self.merge_runs(index::ripe(&files.runs).or(index::unfinished(&files.runs))?, files))
             };

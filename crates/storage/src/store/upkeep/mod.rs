@@ -5,6 +5,7 @@
 
 mod checkpoint;
 mod maintain;
+mod purge;
 mod scrub;
 mod sieve;
 

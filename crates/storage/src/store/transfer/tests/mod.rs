@@ -4,6 +4,7 @@ mod backfill;
 mod catch_up;
 mod fetch;
 mod histories;
+mod purges;
 mod source;
 
 use std::ops::Range;

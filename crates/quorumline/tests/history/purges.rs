@@ -1,0 +1,112 @@
+//! A purged value leaves every file, and nothing takes its place.
+
+use std::path::Path;
+
+use super::*;
+
+/// The files under a folder that hold this text.
+fn holders(folder: &Path, text: &str) -> String {
+    let found = Command::new("grep")
+        .args(["--recursive", "--files-with-matches", "--text", text])
+        .arg(folder)
+        .output();
+    String::from_utf8(found.unwrap().stdout).unwrap()
+}
+
+async fn until_gone(folder: &Path, text: &str) {
+    let mut last = String::new();
+    eventually("the value has left every file", async || {
+        let now = holders(folder, text);
+        if std::mem::replace(&mut last, now.clone()) != now {
+            eprintln!("held by {now}");
+        }
+        now.is_empty().then_some(())
+    })
+    .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_secret_leaves_a_quiet_cluster_and_its_followers_and_readers_see_that_it_was_purged() {
+    let cluster = Cluster::start_secure(3).await;
+    let root = cluster.client();
+    put(&root, ".rights/hub", "forward").await;
+    put(&root, ".rights/edge", "read .rights/\nforward s/").await;
+    let (writer, admin) =
+        (enrol(&cluster, "writer", "write s/").await, enrol(&cluster, "admin", "admin s/").await);
+    let hub = Follower::start(&cluster, "hub", &cluster.addresses(), &[]);
+    let edge = Follower::start(&cluster, "edge", &hub.as_source(), &["s/"]);
+    let nodes =
+        [cluster.client_of(0), cluster.client_of(1), cluster.client_of(2), hub.client(), edge.client()];
+    // These keep the newest entries in each node's memory.
+    let mut subscribers =
+        nodes.each_ref().map(|node| node.subscribe(Start::Position(1), "s/").with_progress());
+    for subscriber in &mut subscribers {
+        subscriber.next().await.unwrap();
+    }
+    let first =
+        writer.append(Append::new().put("s/key", "SECRET-1").put("s/key2", "neighbour")).await.unwrap();
+    put(&writer, "s/key", "SECRET-2").await;
+    for kind in ["r0/data/wal", "r0/data/store", "edge"] {
+        eventually("it is on disk", async || {
+            holders(&cluster.dir().join(kind), "SECRET").lines().next().map(drop)
+        })
+        .await;
+    }
+    assert!(matches!(writer.purge("s/key").await, Err(Error::Denied(_))));
+    assert!(matches!(root.purge(".rights/writer").await, Err(Error::Invalid(_))));
+    let purge = edge.client_as("admin").purge("s/key").await.unwrap();
+    let began = std::time::Instant::now();
+    put(&writer, "s/key", "fresh").await;
+    until_gone(cluster.dir(), "SECRET").await;
+    eprintln!("gone after {:?}", began.elapsed());
+
+    for node in &nodes {
+        let log = node.read(Range::from(first).prefix("s/"), Linearizable).await.unwrap().entries;
+        assert_eq!(values(&log), ["-", "neighbour", "-", "-", "fresh"]);
+        assert!(log.iter().map(|entry| entry.purged_by).eq([purge, 0, purge, purge, 0]) && log[0].continued);
+        let event = node.subscribe(Start::Position(first), "s/").next().await.unwrap();
+        assert_eq!(event, Event::Entries(log));
+        let oldest = node.history("s/key", None, 0, Stale).await.unwrap().entries.pop().unwrap();
+        assert_eq!((oldest.purged_by, &*oldest.meta.unwrap().author), (purge, "writer"));
+    }
+    let undo = Append::roll_back("s/key", Past::Position(first), purge + 1);
+    assert!(matches!(admin.roll_back(undo).await, Err(Error::Invalid(why)) if why.contains("purged")));
+    assert!(cluster.shell("quorumline history s/key | tail -1").ends_with("\twriter\t(purged)\n"));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_secret_leaves_trimmed_files_a_stream_and_nodes_that_missed_the_purge() {
+    let mut cluster = Cluster::found(3, &["init", "--open"]).forgetful().started().await;
+    let client = cluster.client();
+    let mut follower = Follower::start(&cluster, "edge", &cluster.addresses(), &[]);
+    client.retain("s/", Retention { bytes: 1 << 20, age: None }).await.unwrap();
+    let first = client.append(Append::new().put("s/key", "SECRET-1").put("plain", "SECRET-2")).await.unwrap();
+    flood(&cluster).await;
+    put(&client, "s/key", "SECRET-3").await;
+    follower.client().get("s/key", Linearizable).await.unwrap();
+    cluster.client_of(2).get("s/key", Linearizable).await.unwrap();
+    follower.stop();
+    cluster.stop(2).await;
+
+    let purge = call(&cluster, "POST", "purge?key=s/key")["position"].clone();
+    cluster.shell("quorumline purge plain");
+    // Its restart must not lose the work.
+    cluster.kill(&[1]);
+    cluster.spawn(1);
+    until_gone(&cluster.data(1), "SECRET").await;
+    flood(&cluster).await;
+    assert!(
+        !holders(&cluster.data(2), "SECRET").is_empty() && !holders(&follower.folder, "SECRET").is_empty()
+    );
+    cluster.spawn(2);
+    follower.spawn();
+    until_gone(cluster.dir(), "SECRET").await;
+    for node in [cluster.client_of(2), follower.client()] {
+        let log = node.read(Range::from(first).prefix("s/"), Linearizable).await.unwrap().entries;
+        assert!(log.len() == 3 && log.iter().all(|entry| entry.deleted && entry.purged_by == purge));
+    }
+    assert_eq!(
+        call(&cluster, "GET", &format!("range?key=s/key&at_position={first}"))["entries"][0]["purged_by"],
+        purge
+    );
+}

@@ -1,0 +1,66 @@
+//! The keys whose earlier values every store must erase.
+//!
+//! A purge is a delete with a mark, so followers learn of it from the log. The table is for a store that has skipped that
+//! entry, or has since been given files from before it: after a catch-up, a backfill or a restore.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+
+use crate::limits::{PURGE_REMEMBERED_MS_MIN, PURGES_MAX};
+use crate::rows::{self, Dirty, Row};
+use crate::{Entry, Malformed};
+
+#[derive(Clone, Debug, Default)]
+pub struct Purges {
+    /// The position and the time of each key's latest purge.
+    by_key: BTreeMap<Bytes, (u64, u64)>,
+    last: u64,
+}
+
+impl Purges {
+    /// The position of the latest purge, or 0.
+    pub fn last(&self) -> u64 {
+        self.last
+    }
+
+    /// Each key, and the position before which its values are to be erased.
+    pub fn iter(&self) -> impl Iterator<Item = (&Bytes, u64)> {
+        self.by_key.iter().map(|(key, (position, _))| (key, *position))
+    }
+
+    /// A purge is not forgotten before the stores have had time to carry it out.
+    pub(crate) fn has_room(&self, key: &[u8], now_ms: u64) -> bool {
+        let is_old = |(_, time_ms): &(u64, u64)| now_ms.saturating_sub(*time_ms) >= PURGE_REMEMBERED_MS_MIN;
+        self.by_key.len() < PURGES_MAX || self.by_key.contains_key(key) || self.by_key.values().any(is_old)
+    }
+
+    /// Call it for each entry of the log, in order.
+    pub(crate) fn note(&mut self, entry: &Entry, dirty: &mut Dirty) {
+        let Some(key) = entry.key.as_deref().filter(|_| entry.purged_by() == entry.position) else { return };
+        let key = Bytes::copy_from_slice(key);
+        self.by_key.insert(key.clone(), (entry.position, entry.time_ms()));
+        self.last = self.last.max(entry.position);
+        dirty.insert(Row::Purge(key));
+        if self.by_key.len() > PURGES_MAX {
+            let oldest = self.iter().min_by_key(|(_, position)| *position).expect("there are many").0.clone();
+            self.by_key.remove(&oldest);
+            dirty.insert(Row::Purge(oldest));
+        }
+    }
+
+    pub(crate) fn rows(&self) -> impl Iterator<Item = Row> {
+        self.by_key.keys().cloned().map(Row::Purge)
+    }
+
+    pub(crate) fn row(&self, key: &[u8]) -> Option<Bytes> {
+        self.by_key.get(key).map(rows::encode)
+    }
+
+    pub(crate) fn load(&mut self, key: Bytes, value: &[u8]) -> Result<(), Malformed> {
+        let purge: (u64, u64) = rows::decode(value)?;
+        self.by_key.insert(key, purge);
+        self.last = self.last.max(purge.0);
+        Ok(())
+    }
+}
