@@ -146,7 +146,7 @@ type Sent struct {
 }
 
 // These are not recorded under the request's ID, so they speak for one attempt only.
-var unsettled = []error{ErrUnavailable, ErrDenied, ErrDiskFull, ErrOutOfOrder, ErrFuturePosition}
+var unsettled = []error{ErrUnavailable, ErrDenied, ErrDiskFull, ErrOutOfOrder, ErrFuturePosition, ErrTrimmed}
 
 // Wait returns what [Client.Append] would.
 func (s *Sent) Wait(ctx context.Context) (uint64, error) {

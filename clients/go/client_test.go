@@ -67,6 +67,39 @@ func TestAnAppendEndedByItsContextOrByCloseHasAnUnknownOutcome(t *testing.T) {
 	}
 }
 
+// The first attempt of a rollback may be written, and its history gone by the second.
+func TestTrimmedHistoryDoesNotSpeakForAnAttemptThatIsInDoubt(t *testing.T) {
+	server := grpc.NewServer(grpc.UnknownServiceHandler(func(_ any, pipeline grpc.ServerStream) error {
+		code, answers := pb.Error_OUTCOME_UNKNOWN, []*pb.Answer(nil)
+		for received := uint64(0); ; received++ {
+			message := &pb.PipelineRequest{}
+			pulse := &pb.PipelineResponse{Pulse: &pb.Pulse{Cluster: 1, Serving: true, Received: received}, Answers: answers}
+			if err := errors.Join(pipeline.SendMsg(pulse), pipeline.RecvMsg(message)); err != nil {
+				return err
+			}
+			answers = nil
+			for _, call := range message.Calls {
+				answers = append(answers, &pb.Answer{Tag: call.Tag, Response: &pb.Answer_Error{Error: &pb.Error{Code: code}}})
+				code = pb.Error_TRIMMED
+			}
+		}
+	}))
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	go server.Serve(listener)
+	defer server.Stop()
+
+	client, _ := New(Config{Addresses: []string{listener.Addr().String()}})
+	defer client.Close()
+	for _, expected := range []error{ErrOutcomeUnknown, ErrTrimmed} {
+		if _, err := client.Put(t.Context(), "key", nil); !errors.Is(err, expected) {
+			t.Errorf("got %v, not %v", err, expected)
+		}
+	}
+}
+
 // For how long the machine is taken to have been suspended.
 var suspended atomic.Int64
 

@@ -10,6 +10,7 @@ import grpc
 
 from quorumline import Client, errors
 from quorumline.v1.append_pb2 import AppendResponse
+from quorumline.v1.error_pb2 import Error
 from quorumline.v1.log_pb2 import Answer, PipelineRequest, PipelineResponse, Pulse
 from quorumline.v1.read_pb2 import Entry, SubscribePacedRequest, SubscribeResponse
 
@@ -58,6 +59,14 @@ class ClientTest(unittest.IsolatedAsyncioTestCase):
         await server.start()
         self.addAsyncCleanup(server.stop, None)
         self.client = await self.enterAsyncContext(Client([address]))
+
+    async def test_trimmed_history_does_not_speak_for_an_attempt_that_is_in_doubt(self):
+        # The first attempt of a rollback may be written, and its history gone by the second.
+        codes = iter([Error.OUTCOME_UNKNOWN, Error.TRIMMED, Error.TRIMMED])
+        self.replica.answer = lambda call: Answer(tag=call.tag, error=Error(code=next(codes)))
+        for expected in errors.OutcomeUnknown, errors.Trimmed:
+            with self.assertRaises(expected):
+                await self.client.put("key", b"")
 
     async def test_a_lost_lock_ends_a_block_that_swallows_cancellations(self):
         with self.assertRaises(errors.LeaseInDoubt):

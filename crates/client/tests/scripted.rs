@@ -305,8 +305,18 @@ async fn a_refusal_that_is_no_outcome_does_not_speak_for_an_attempt_that_is_in_d
     .await;
     let upstream = Upstream::new(config).unwrap();
     upstream.trust(upstream.connection_after(0, None).await.unwrap()).await;
-    let outcomes =
-        [Code::ConditionFailed, Code::IdReused, Code::LeaseGone, Code::TableFull, Code::QuotaExceeded];
+    let outcomes = [
+        Code::ConditionFailed,
+        Code::IdReused,
+        Code::LeaseGone,
+        Code::TableFull,
+        Code::QuotaExceeded,
+        Code::Compacted,
+        Code::FutureRevision,
+        Code::KeyAbsent,
+        Code::LeaseExists,
+        Code::TooManyKeys,
+    ];
     let is_retried = |code: &Code| [Code::OutcomeUnknown, Code::Busy, Code::Unavailable].contains(code);
     for code in (0..100).filter_map(|code| Code::try_from(code).ok()).filter(|code| !is_retried(code)) {
         let append = api::AppendRequest { holding: code as u64, ..Default::default() };

@@ -21,6 +21,7 @@ UNSETTLED = (
     errors.DiskFull,
     errors.OutOfOrder,
     errors.FuturePosition,
+    errors.Trimmed,
 )
 
 
