@@ -102,10 +102,10 @@ impl Report {
         };
         let subscribers = match &self.measures.subscribers {
             figures if figures.delivered + figures.undelivered == 0 => String::new(),
-            figures => format!("; subscribers' p99 {} ms", figures.p99_ms),
+            figures => format!("subscribers' p99 {} ms, ", figures.p99_ms),
         };
         format!(
-            "{} on {}: p50 {} ms, p99 {} ms, p99 stretch {:.2}, longest gap {} ms, {} of {} unanswered ({} refused){apart}{subscribers}; {}",
+            "{} on {}: p50 {} ms, p99 {} ms, p99 stretch {:.2}, longest gap {} ms, {subscribers}{} of {} unanswered ({} refused){apart}; {}",
             self.system,
             self.scenario,
             waits.p50_ms,
