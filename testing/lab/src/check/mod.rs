@@ -15,6 +15,7 @@ mod read_back;
 mod reads;
 mod requests;
 mod stalls;
+mod stored;
 #[cfg(test)]
 mod tests;
 mod verdict;

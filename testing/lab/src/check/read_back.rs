@@ -2,16 +2,10 @@
 
 use std::collections::HashMap;
 
-use super::log::{Log, Slot};
+use super::log::Log;
 use super::requests::{Frontier, acknowledgements};
-use super::{Findings, Promise, leases};
-use crate::history::{Digest, History, Key, LeaseUse, Position, ReadBack, System};
-use crate::system::{key_name, lease_name};
-
-/// What Quorumline adds to a key and a value to store them as an entry.
-const ENTRY_OVERHEAD_BYTES: usize = 18;
-/// What it adds besides if the entry has both: the number of the service whose quota is charged.
-const PAYER_BYTES: usize = 4;
+use super::{Findings, Promise, stored};
+use crate::history::{History, Key, Position, ReadBack, System};
 
 pub fn check(history: &History, log: &Log, findings: &mut Findings) {
     let last = Frontier::new(acknowledgements(history)).last();
@@ -58,9 +52,7 @@ fn check_keys(site: &str, read_back: &ReadBack, log: &Log, findings: &mut Findin
 fn check_trimming(history: &History, site: &str, read_back: &ReadBack, log: &Log, findings: &mut Findings) {
     let Some((oldest, _)) = log.slots().find(|(_, slot)| slot.acknowledged) else { return };
     let first = read_back.log.first().unwrap_or(Position::MAX);
-    let kept = log.slots().filter(|(position, _)| *position >= first);
-    let expiries = leases::expiries(history);
-    let kept_bytes: u64 = kept.map(|(_, slot)| stored_bytes(log, &expiries, slot) as u64).sum();
+    let kept_bytes = stored::bytes_from(history, log, first);
     let is_enough = first <= oldest
         // Only the end of etcd's history can be read back in reasonable time.
         || history.run.system == System::Etcd
@@ -68,17 +60,4 @@ fn check_trimming(history: &History, site: &str, read_back: &ReadBack, log: &Log
     findings.require(Promise::NothingLost, is_enough, || {
         format!("{site} did not give back position {oldest}, and its log holds only {kept_bytes} bytes")
     });
-}
-
-/// The bytes that an entry counts for against the retention. An entry that nobody sent is a lease's expiry.
-fn stored_bytes(log: &Log, expiries: &HashMap<Digest, usize>, slot: &Slot) -> usize {
-    let Some(origin) = slot.origin else {
-        return ENTRY_OVERHEAD_BYTES + expiries.get(&slot.digest).map_or(0, |&lease| lease_name(lease).len());
-    };
-    let key = match log.requests[origin.request].append.lease {
-        Some(LeaseUse::Acquire { lease }) => lease_name(lease),
-        _ => key_name(log.entry(origin).key),
-    };
-    let payer_bytes = if key.is_empty() { 0 } else { PAYER_BYTES };
-    ENTRY_OVERHEAD_BYTES + key.len() + payer_bytes + log.entry(origin).bytes as usize
 }

@@ -36,10 +36,16 @@ fn only_retention_excuses_a_missing_start() {
     });
 }
 
+/// An entry's 18 bytes, and its metadata: a length, a time of 6 bytes, and a revision of 2 at the end of the example's log.
+const FRAME: usize = 18 + 1 + 6 + 2;
+const AUTHOR: usize = "root".len();
+
 #[test]
 fn a_log_one_byte_short_of_its_retention_is_caught() {
     // Three entries with no key and a value of one byte.
-    for (retained_bytes, broken) in [(57, &[][..]), (58, &[NothingLost])] {
+    for (retained_bytes, broken) in
+        [(3 * (FRAME + AUTHOR + 1) as u64, &[][..]), (3 * (FRAME + AUTHOR + 1) as u64 + 1, &[NothingLost])]
+    {
         assert_breaks(broken, |history| {
             let first = extend_logs(history, &[7, 8, 9]);
             send(history, &[7, 8, 9], Outcome::Written(first));
@@ -51,9 +57,10 @@ fn a_log_one_byte_short_of_its_retention_is_caught() {
 
 #[test]
 fn retention_is_exact_to_the_byte_for_keys_and_leases() {
-    // Each entry has a frame of 18 bytes. One with a key and a value also names its payer, in 4 bytes.
-    let keyed = 18 + key_name(Some(500)).len() + 4 + 1;
-    let [acquired, fenced, expired] = [18 + "lease/0".len() + 4 + 1, 18 + 1, 18 + "lease/0".len()];
+    // An entry with a key and a value also names its payer, in 4 bytes. The lease's token takes 2, and an expiry has no author.
+    let keyed = FRAME + AUTHOR + key_name(Some(500)).len() + 4 + 1;
+    let acquired = FRAME + AUTHOR + "lease/0".len() + 4 + 2 + 1;
+    let [fenced, expired] = [FRAME + AUTHOR + 1, FRAME + "lease/0".len()];
     let kept_bytes = (keyed + acquired + fenced + expired) as u64;
     for (retained_bytes, broken) in [(kept_bytes, &[][..]), (kept_bytes + 1, &[NothingLost])] {
         assert_breaks(broken, |history| {

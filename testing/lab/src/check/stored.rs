@@ -1,0 +1,65 @@
+//! The bytes that Quorumline's entries count for against its retention.
+
+use std::collections::HashMap;
+
+use super::leases;
+use super::log::Log;
+use crate::history::{History, LeaseUse, Position};
+use crate::system::{key_name, lease_name};
+
+/// What it adds to a key and a value to store them as an entry.
+const ENTRY_OVERHEAD_BYTES: u64 = 18;
+/// What it adds besides if the entry has both: the number of the service whose quota is charged.
+const PAYER_BYTES: u64 = 4;
+/// The metadata's length, and the time.
+const META_BYTES: u64 = 1 + 6;
+/// The lab's clusters are open, so every request has this author.
+const AUTHOR: &str = "root";
+
+/// The size of the log from position `first` on.
+pub fn bytes_from(history: &History, log: &Log, first: Position) -> u64 {
+    let expiries = leases::expiries(history);
+    // For each key that exists, the revision that created it and its version.
+    let mut keys: HashMap<String, (u64, u64)> = HashMap::new();
+    let (mut revision, mut revised_by, mut total) = (1, None, 0);
+    for (position, slot) in log.slots() {
+        let mut bytes = ENTRY_OVERHEAD_BYTES + META_BYTES;
+        if let Some(origin) = slot.origin {
+            let append = log.requests[origin.request].append;
+            let key = match append.lease {
+                Some(LeaseUse::Acquire { lease }) => {
+                    bytes += varint_bytes(position);
+                    lease_name(lease)
+                }
+                _ => key_name(log.entry(origin).key),
+            };
+            bytes += (key.len() + AUTHOR.len()) as u64 + u64::from(log.entry(origin).bytes);
+            if !key.is_empty() {
+                revision += u64::from(revised_by.replace(origin.request) != Some(origin.request));
+                let (created, version) = keys.entry(key).or_insert((revision, 0));
+                *version += 1;
+                bytes += PAYER_BYTES;
+                if *version > 1 {
+                    bytes += distance_bytes(revision, *created) + varint_bytes(*version);
+                }
+            }
+        } else if let Some(&lease) = expiries.get(&slot.digest) {
+            revision += 1;
+            keys.remove(&lease_name(lease));
+            bytes += lease_name(lease).len() as u64;
+        }
+        if position >= first {
+            total += bytes + distance_bytes(position, revision);
+        }
+    }
+    total
+}
+
+fn varint_bytes(number: u64) -> u64 {
+    u64::from(number.max(1).ilog2() / 7 + 1)
+}
+
+/// A number that is near another is stored as their distance, with a sign.
+fn distance_bytes(base: u64, number: u64) -> u64 {
+    varint_bytes(2 * base.abs_diff(number))
+}
