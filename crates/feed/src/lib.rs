@@ -84,11 +84,11 @@ impl FeedWindow {
 
     /// How many bytes of entries the next response may hold.
     pub fn response_bytes(&self) -> usize {
+        let room = self.window_bytes().saturating_sub(self.in_flight_bytes);
         if self.is_local {
-            return LOCAL_RESPONSE_BYTES;
+            return (room as usize).clamp(RESPONSE_BYTES_MIN, LOCAL_RESPONSE_BYTES);
         }
         let burst = self.bytes_per_s().map_or(0.0, |rate| rate * BURST_TIME.as_secs_f64()) as u64;
-        let room = self.window.bytes().saturating_sub(self.in_flight_bytes);
         (burst.min(room) as usize).clamp(RESPONSE_BYTES_MIN, SUBSCRIPTION_BYTES_MAX)
     }
 

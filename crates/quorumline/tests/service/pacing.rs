@@ -56,14 +56,23 @@ async fn without_acknowledgements_one_window_is_sent_and_a_stop_does_not_wait_fo
     let mut cluster = Cluster::start(1).await;
     let log = connect(&cluster, 0).await;
     fill(&log, 1000).await;
-    let (_acks, mut responses) = subscribe(&log, from_the_start()).await;
-    let mut last = responses.message().await.unwrap().unwrap();
-    while let Ok(response) = timeout(Duration::from_millis(500), responses.message()).await {
-        last = response.unwrap().unwrap();
+    // On its own connection the library may say that it is local, which gets it a window of 256 KiB.
+    let plain = LogClient::connect(format!("http://{}", cluster.address(0))).await.unwrap();
+    let mut stalled = Vec::new();
+    for (log, window_entries) in [(&plain, 16), (&log, 262)] {
+        let (acks, mut responses) = subscribe(log, from_the_start()).await;
+        let mut last = responses.message().await.unwrap().unwrap();
+        while let Ok(response) = timeout(Duration::from_millis(500), responses.message()).await {
+            last = response.unwrap().unwrap();
+        }
+        assert!(last.position < window_entries && last.head == 1000, "at {} of {}", last.position, last.head);
+        stalled.push((acks, responses));
     }
-    assert!(last.position < 16 && last.head == 1000, "at {} of {}", last.position, last.head);
-    let (end, ()) = tokio::join!(end_of(responses), cluster.stop(0));
-    assert_eq!(end.code(), Code::Unavailable, "{end:?}");
+    let ends = futures::future::join_all(
+        stalled.into_iter().map(async |(_acks, responses)| end_of(responses).await),
+    );
+    let (ends, ()) = tokio::join!(ends, cluster.stop(0));
+    assert!(ends.iter().all(|end| end.code() == Code::Unavailable), "{ends:?}");
 }
 
 #[tokio::test]
