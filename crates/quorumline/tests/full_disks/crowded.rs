@@ -193,6 +193,7 @@ async fn the_last_member_keeps_its_damaged_store_on_a_disk_without_a_free_byte()
     eventually("it knows that it is alone", async || (!disks[0].has("replicated")).then_some(())).await;
     cluster.stop(0).await;
     disks[0].damage_store();
+    disks[0].cut_filler();
     disks[0].take_every_byte();
     disks[0].spawn(&mut cluster);
     let has_decided = async || {

@@ -75,6 +75,17 @@ impl SmallDisk {
         fs::write(self.folder.join("manifest"), "damaged").unwrap();
     }
 
+    /// A start cuts the filler off the WAL, which makes room on a full disk. This leaves it none to gain.
+    pub fn cut_filler(&self) {
+        for entry in fs::read_dir(self.folder.join("wal")).unwrap().map(Result::unwrap) {
+            let bytes = fs::read(entry.path()).unwrap();
+            let filler = bytes.iter().rev().take_while(|byte| **byte == 0xff).count();
+            // A record may end in such bytes too.
+            let length = bytes.len() - filler.saturating_sub(16);
+            fs::File::options().write(true).open(entry.path()).unwrap().set_len(length as u64).unwrap();
+        }
+    }
+
     pub fn has(&self, name: &str) -> bool {
         self.folder.join(name).exists()
     }

@@ -77,7 +77,8 @@ pub fn watch_space(shared: &Shared, folder: &DataFolder) -> Result<(), Failure> 
         folder.note_removed(status.consensus.removed);
         let is_repaired =
             || status.is_serving() && status.consensus.voting && shared.store.status().durable_slot > 0;
-        if has_damaged_parts && (status.state_lacks_room || is_repaired()) {
+        // As at a start, what may be the only copy of the log does not give way.
+        if has_damaged_parts && (status.state_lacks_room && folder.is_replicated() || is_repaired()) {
             folder.delete_damaged_parts()?;
             has_damaged_parts = false;
         }
