@@ -348,4 +348,5 @@ or client, and T is a fault of the tests. Those without a letter were found whil
 - [A replica behind a neighbour keeps to the pace of links that the majority does not need](bugs/behind-a-neighbour.md)
 - [Appends are refused when most packets are seconds late](bugs/most-packets-seconds-late.md)
 - [A short pause can leave shared uplinks overloaded for as long as the load lasts](bugs/uplinks-stay-overloaded.md)
+- [A first subscriber that never got an entry, and three smaller faults](bugs/a-first-subscriber-got-nothing.md)
 - [Two false alarms of the simulator's checks](bugs/false-alarms-of-the-simulator.md)

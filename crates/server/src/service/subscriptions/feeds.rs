@@ -90,8 +90,10 @@ impl Feeds {
             tail.jump(self.log_position.get());
         }
         tail.last_number += 1;
+        let feed = Feed { tail: self.tail.clone(), key: (prefix.as_bytes().into(), tail.last_number) };
+        // Only now: if `run` woke before the feed counted, it would go back to sleep for good.
         self.joined.notify_one();
-        Feed { tail: self.tail.clone(), key: (prefix.as_bytes().into(), tail.last_number) }
+        feed
     }
 
     fn has_subscribers(&self) -> bool {
@@ -245,9 +247,37 @@ impl Tail {
 
 #[cfg(test)]
 mod tests {
+    use std::sync::Weak;
+    use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+    use std::task::{Context, Wake, Waker};
+
     use quorumline_api::Entry;
+    use quorumline_storage::disk::RealDisk;
+    use quorumline_storage::store::{Limits, Store};
 
     use super::*;
+
+    /// Notes what the task would find if another thread ran it the moment that it was woken.
+    struct AtOnce(Weak<Feeds>, AtomicBool);
+
+    impl Wake for AtOnce {
+        fn wake(self: Arc<Self>) {
+            self.1.store(self.0.upgrade().is_some_and(|feeds| feeds.has_subscribers()), Relaxed);
+        }
+    }
+
+    #[tokio::test]
+    async fn the_first_subscriber_counts_before_it_wakes_the_task_that_follows_the_log() {
+        let folder = tempfile::tempdir().unwrap();
+        let store = Store::create(Arc::new(RealDisk::lock(&folder).unwrap()), Limits::tiny(), 0, "".into());
+        let reader = StoreReader::new(store.unwrap(), Default::default());
+        let feeds = Arc::new(Feeds::new(Position::default(), reader, Room::new(), false));
+        let found = Arc::new(AtOnce(Arc::downgrade(&feeds), false.into()));
+        let (mut running, waker) = (Box::pin(feeds.run()), Waker::from(found.clone()));
+        assert!(running.as_mut().poll(&mut Context::from_waker(&waker)).is_pending());
+        let _feed = feeds.join("");
+        assert!(found.1.load(Relaxed), "it finds no subscriber, and nothing wakes it again");
+    }
 
     #[test]
     fn a_page_wakes_just_the_waiters_whose_prefix_begins_one_of_its_keys() {
