@@ -108,6 +108,12 @@ func (c *Client) RollBack(ctx context.Context, r RollBack) (changed uint64, err 
 	return response.GetChangedKeys(), err
 }
 
+// Purge deletes a key, and has every replica and follower erase its earlier values, which takes them some seconds.
+// It needs an admin of the key, and returns the position of the delete.
+func (c *Client) Purge(ctx context.Context, key string) (uint64, error) {
+	return c.append(ctx, &pb.AppendRequest{Operation: &pb.AppendRequest_Purge{Purge: []byte(key)}}, RequestID{})
+}
+
 // Retention is how much of a prefix's history is kept. Entries go once they are beyond either limit.
 type Retention struct {
 	Bytes uint64        // At least 64 KiB. All of it counts against the owner's quota.

@@ -34,6 +34,8 @@ type Entry struct {
 	Meta *Meta
 	// Previous is set by [Watch.WithPrevious]: the entry that this one replaced or deleted, if its key existed.
 	Previous *Entry
+	// PurgedBy is the position of a purge, if this entry is that purge or a put whose value it has erased. Both are Deleted.
+	PurgedBy uint64
 }
 
 // Meta says who made an entry, and when. One from before release 0.2.0 has only a Revision and the Version 1.
@@ -195,7 +197,7 @@ func entriesOf(messages ...*pb.Entry) []Entry {
 	for i, m := range messages {
 		entries[i] = Entry{
 			Position: m.Position, Key: m.Key + string(m.BinaryKey), Value: m.Value, Deleted: m.Deleted,
-			Token: Lease(m.Token), Fence: m.Fence, Meta: metaOf(m.Meta),
+			Token: Lease(m.Token), Fence: m.Fence, Meta: metaOf(m.Meta), PurgedBy: m.PurgedBy,
 		}
 		if m.Previous != nil {
 			entries[i].Previous = &entriesOf(m.Previous)[0]

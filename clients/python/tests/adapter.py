@@ -189,6 +189,9 @@ class Adapter:
         to = time_of(time_ms) or at_position
         return await self.client.roll_back(take_keys(keys), to, seen=seen, id=id and RequestId.parse(id))
 
+    async def purge(self, key):
+        return await self.client.purge(key)
+
     async def retain(self, prefix, bytes, age_ms=None):
         await self.client.retain(prefix, max_bytes=bytes, max_age=age_ms and age_ms / 1e3)
 
@@ -298,6 +301,8 @@ def row(entry):
     if entry is None:
         return None
     fields = [entry.position, key_of(entry.key), None if entry.deleted else entry.value.decode()]
+    if entry.purged_by:
+        fields[2] = {"purged_by": entry.purged_by}
     if meta := entry.meta:
         shown = {name: getattr(meta, name) for name in ["revision", "create_revision", "version", "author"]}
         shown["time_ms"] = round(meta.time.timestamp() * 1e3) if meta.time else 0

@@ -193,5 +193,8 @@ func row(e quorumline.Entry) []any {
 			"time_ms": max(m.Time.UnixMilli(), 0), "lease_id": m.LeaseID, "lease_end": m.LeaseEnd, "previous": optionalRow(e.Previous),
 		})
 	}
+	if e.PurgedBy != 0 {
+		fields[2] = object{"purged_by": e.PurgedBy}
+	}
 	return fields
 }

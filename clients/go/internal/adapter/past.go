@@ -45,6 +45,8 @@ func obeyPast(c command) (_ any, err error) {
 		return rows, nil
 	case "roll_back":
 		return client.RollBack(ctx, quorumline.RollBack{Keys: c.Keys.keys(), To: c.past(), Seen: c.Seen, ID: c.ID})
+	case "purge":
+		return client.Purge(ctx, c.Key)
 	case "retain":
 		return nil, client.Retain(ctx, c.Prefix, quorumline.Retention{Bytes: c.Bytes, Age: c.AgeMs * time.Millisecond})
 	case "stop_retaining":

@@ -79,6 +79,13 @@ class Past(GrantedLeases):
             await (self._calls.submit_again(request, id) if id else self._calls.submit(request))
         ).changed_keys
 
+    async def purge(self, key: Key) -> int:
+        """Deletes a key, and has every replica and follower erase its earlier values within some seconds.
+
+        It needs an admin of the key, and returns the position of the delete.
+        """
+        return await self._calls.append(AppendRequest(purge=key_bytes(key)))
+
     async def retain(self, prefix: str, *, max_bytes: int, max_age: float | None = None) -> None:
         """Makes a prefix a stream, which no other traffic can trim, or changes its retention.
 

@@ -194,6 +194,8 @@ class Entry:
     meta: Meta | None = field(default=None, compare=False)
     # In a watch `with_previous`: the entry that this one replaced or deleted, if its key existed.
     previous: "Entry | None" = field(default=None, compare=False)
+    # The position of a purge, if this is that purge or a put whose value it has erased. Both are `deleted`.
+    purged_by: int | None = field(default=None, compare=False)
 
     @property
     def key_bytes(self) -> bytes:
@@ -211,6 +213,7 @@ def entries_of(messages: Iterable[read_pb2.Entry]) -> list[Entry]:
             entry.fence,
             meta_of(entry.meta) if entry.HasField("meta") else None,
             entries_of([entry.previous])[0] if entry.HasField("previous") else None,
+            entry.purged_by or None,
         )
         for entry in messages
     ]

@@ -307,6 +307,7 @@ class Client(_Wrapper[aio.Client]):
     leases = _blocking(aio.Client.leases)
     history = _blocking(aio.Client.history)
     roll_back = _blocking(aio.Client.roll_back)
+    purge = _blocking(aio.Client.purge)
     retain = _blocking(aio.Client.retain)
     stop_retaining = _blocking(aio.Client.stop_retaining)
     streams = _blocking(aio.Client.streams)

@@ -82,6 +82,7 @@ mod client {
         objects::an_object_is_published_and_read_whole,
         objects::an_upload_and_a_wait_outlast_their_replica,
         past::a_key_has_a_history_and_can_be_rolled_back,
+        past::a_purged_value_reads_as_purged,
         past::a_stream_is_consumed_exactly_once,
         renewals::a_running_client_follows_its_files_to_a_new_authority,
         renewals::a_client_leaves_its_old_certificate_without_being_refused,

@@ -62,6 +62,21 @@ pub async fn a_key_has_a_history_and_can_be_rolled_back(language: Language) {
     }
 }
 
+pub async fn a_purged_value_reads_as_purged(language: Language) {
+    for site in Site::both(language).await {
+        let (mut app, mut admin) =
+            (site.service("app", "write s/").await, site.service("keeper", "admin s/").await);
+        let key = json!({ "key": "s/key" });
+        app.put("s/key", "secret").await;
+        assert_eq!(app.error("purge", key.clone()).await, "Denied");
+        let erased = json!(["s/key", { "purged_by": admin.ok("purge", key.clone()).await }]);
+        assert!(app.get("s/key").await.is_null());
+        let is_erased =
+            async || (pairs(&app.ok("history", key.clone()).await) == json!([erased, erased])).then_some(());
+        eventually("the value is erased", is_erased).await;
+    }
+}
+
 pub async fn a_stream_is_consumed_exactly_once(language: Language) {
     for site in Site::both(language).await {
         let rights = "write jobs/\nwrite done/";

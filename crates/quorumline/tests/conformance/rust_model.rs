@@ -121,10 +121,13 @@ pub fn rows(entries: &[Entry]) -> Value {
 }
 
 fn row(entry: &Entry) -> Value {
-    let value = (!entry.deleted).then(|| String::from_utf8_lossy(&entry.value));
+    let value = match entry.purged_by {
+        0 => json!((!entry.deleted).then(|| String::from_utf8_lossy(&entry.value))),
+        position => json!({ "purged_by": position }),
+    };
     let meta = entry.meta.iter().map(|meta| json!({
         "revision": meta.revision, "create_revision": meta.create_revision, "version": meta.version, "author": meta.author,
         "time_ms": meta.time_ms, "lease_id": meta.lease_id, "lease_end": meta.lease_end, "previous": entry.previous.as_deref().map(row),
     }));
-    [json!(entry.position), key_of(entry.key_bytes()), json!(value)].into_iter().chain(meta).collect()
+    [json!(entry.position), key_of(entry.key_bytes()), value].into_iter().chain(meta).collect()
 }

@@ -50,6 +50,7 @@ pub async fn obey(
             let id = command["id"].as_str().map(|id| id.parse().unwrap());
             client.roll_back(id.into_iter().fold(append, Append::with_id)).await?.changed_keys.into()
         }
+        "purge" => client.purge(key).await?.into(),
         "retain" => {
             let age = command["age_ms"].as_u64().map(Duration::from_millis);
             client.retain(&prefix, Retention { bytes: number(&command["bytes"]), age }).await?.into()
