@@ -350,3 +350,4 @@ or client, and T is a fault of the tests. Those without a letter were found whil
 - [A short pause can leave shared uplinks overloaded for as long as the load lasts](bugs/uplinks-stay-overloaded.md)
 - [A first subscriber that never got an entry, and three smaller faults](bugs/a-first-subscriber-got-nothing.md)
 - [Two false alarms of the simulator's checks](bugs/false-alarms-of-the-simulator.md)
+- [A catch-up onto a low disk dropped a stream's deletes](bugs/low-disk-dropped-a-streams-deletes.md)

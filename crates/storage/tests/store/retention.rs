@@ -244,6 +244,25 @@ fn a_disk_as_large_as_a_peers_that_is_just_low_gets_the_log_back_and_keeps_its_k
 }
 
 #[test]
+fn a_catch_up_onto_a_low_disk_brings_the_deletes_of_pinned_history() {
+    let (source, pinned) = (store(10, 0), name(1));
+    source.pin_history([(&pinned[..], 0)]);
+    put(&source, [1], 100);
+    grow(&source, 50);
+    delete(&source, [1]);
+    grow(&source, 100);
+
+    let receiver = store(10, 0);
+    receiver.pin_history([(&pinned[..], 0)]);
+    receiver.budget().watch(Box::new(|| Some(DISK_BYTES)), 2 * DISK_BYTES);
+    assert!(receiver.budget().balance().is_short);
+    jump(&receiver, &source);
+    assert_eq!(receiver.head(), source.head());
+    let history = receiver.history(&pinned, None, 10, 1000).unwrap();
+    assert_eq!(Vec::from_iter(history.entries.iter().map(|entry| entry.position)), [51, 1]);
+}
+
+#[test]
 fn applying_does_not_wait_for_a_trim_that_has_no_room() {
     let disk = SimDisk::new();
     drop(store_on(&disk, 500, 400));

@@ -78,7 +78,8 @@ impl Staging {
     }
 
     /// A delete of a key that we do not hold is kept only to pass it on to other catch-ups. A source with a larger disk
-    /// may have more of those than ours can hold, so we keep them only while we have room to spare.
+    /// may have more of those than ours can hold, so we keep them only while we have room to spare. A delete after its
+    /// key's floor is history that readers are promised, so it always stays.
     fn wanted_frames<'a>(&self, piece: &'a Piece) -> Result<Vec<&'a Frame>> {
         if !self.store.is_short_of_space() {
             return Ok(piece.frames.iter().collect());
@@ -89,6 +90,7 @@ impl Staging {
         for frame in &piece.frames {
             let may_matter = Some(frame.position()) >= self.stage().deletes_needed_from;
             if !frame.is_delete()
+                || frame.position() > piece.floors.at(frame.key().unwrap_or_default())
                 || put.contains(&frame.key())
                 || (may_matter && self.holds(frame.key().unwrap_or_default())?)
             {
