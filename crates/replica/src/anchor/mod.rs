@@ -27,6 +27,8 @@ use verdict::{Evidence, Found, Note, Record, StartId};
 
 const ANCHOR: &str = AnchorPlace::FILE;
 const NOTE: &str = "last-start";
+/// Stands in for a first note that had no room, and says only that the folder has a lasting anchor. It is empty, so it needs no block.
+const STAND_IN: &str = "anchored";
 /// Each file is this long, whatever it says. It is within one sector, so no crash tears it, and overwriting it needs no room.
 const FILE_BYTES: usize = 128;
 const FORMAT: u8 = quorumline_version::same_at_every_version!(anchor);
@@ -73,6 +75,8 @@ pub struct Anchor {
     record: Record,
     /// For how many checkpoints the anchor has not described the folder, because a write has failed.
     lapsed_for: Option<u32>,
+    /// The folder has neither a note nor the stand-in, so on another host it would pass for one that has never run.
+    lacks_stand_in: bool,
     problem: Option<io::Error>,
 }
 
@@ -97,6 +101,7 @@ impl Anchor {
             boot: place.boot,
             other: others.max_by_key(|other| (other.start.count, other.wal_end)),
             is_stamped_copy: place.is_stamped_copy,
+            has_stand_in: open_if_there(&*folder, STAND_IN)?.is_some(),
             has_strange_store: note
                 .whole()
                 .is_some_and(|note| tags.iter().any(|tag| !note.tags.contains(&Some(*tag)))),
@@ -115,6 +120,7 @@ impl Anchor {
             file: record.and(file),
             record: Record { wal_end, ..record.unwrap_or(unknown) },
             lapsed_for: None,
+            lacks_stand_in: false,
             problem: None,
         };
         // The last start may have ended between its note and the anchor.
@@ -173,8 +179,20 @@ impl Anchor {
         if wal_end > self.evidence.wal_end {
             self.renew()?;
         }
+        if self.lacks_stand_in {
+            self.write_stand_in()?;
+        }
         self.record.wal_end = wal_end;
         self.write_progress()
+    }
+
+    fn write_stand_in(&mut self) -> io::Result<()> {
+        match self.folder.create(STAND_IN).and_then(|file| file.sync()).and_then(|()| self.folder.sync()) {
+            Ok(()) => self.lacks_stand_in = false,
+            Err(error) if disk::is_full(&error) => {}
+            Err(error) => return Err(error),
+        }
+        Ok(())
     }
 
     /// The store has synced this slot. The anchor goes back only for one that `is_repaired`, since it may have been of another log.
@@ -248,6 +266,8 @@ impl Anchor {
             }
             Err(error) => {
                 self.record.start.random = random;
+                self.lacks_stand_in =
+                    note.has_lasting_anchor && noted.is_none() && !self.evidence.has_stand_in;
                 return self.give_up(error);
             }
         }
@@ -259,9 +279,10 @@ impl Anchor {
             },
             None => self.overwrite(true)?,
         }
-        let mut stamps =
-            self.folder.list()?.into_iter().filter(|name| name.starts_with(AnchorPlace::STAMP_PREFIX));
-        stamps.try_for_each(|name| self.folder.remove(&name))
+        let is_outdated = |name: &String| {
+            name.starts_with(AnchorPlace::STAMP_PREFIX) || (name == STAND_IN && self.lapsed_for.is_none())
+        };
+        self.folder.list()?.into_iter().filter(is_outdated).try_for_each(|name| self.folder.remove(&name))
     }
 
     /// Makes sure that there is an anchor, if only an empty one.

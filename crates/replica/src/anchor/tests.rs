@@ -195,6 +195,22 @@ fn an_anchor_that_a_full_disk_has_refused_is_written_once_there_is_room() {
 }
 
 #[test]
+fn a_folder_that_had_no_room_for_its_first_note_is_moved_on_another_host() {
+    for (is_fleeting, elsewhere) in [(false, Moved), (true, Rebooted)] {
+        let (mut host, mut folder) = (Host { is_fleeting, ..Host::default() }, Folder::default());
+        let mut anchor = host.open(&folder);
+        folder.0.fail_after(0, Fault::Full);
+        sync(&mut anchor, &mut folder, 1).unwrap();
+        folder.0.heal();
+        sync(&mut anchor, &mut folder, 1).unwrap();
+        host.lose_power(&mut folder, 0);
+        assert_eq!(Host { boot: 7, ..Host::default() }.open(&folder).verdict(), elsewhere);
+        assert_eq!([host.run(&mut folder), host.run(&mut folder)], [Rebooted, Proven]);
+        assert_eq!(folder.0.list().unwrap(), [NOTE]);
+    }
+}
+
+#[test]
 fn an_old_folder_with_no_room_for_a_note_is_still_old_when_it_is_put_back_again() {
     let (mut host, mut folder) = after_one_run();
     let snapshot = folder.snapshot();
