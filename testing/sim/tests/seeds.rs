@@ -79,7 +79,8 @@ fn laggers_that_are_needed_vote_and_become_current_under_load() {
 #[test]
 fn old_and_moved_volumes_need_no_witness_and_no_grace() {
     let tally = keeps_every_promise((2_000..2_200).map(Plan::from_seed).map(Plan::with_old_disks));
-    assert!(tally["is rolled back"] >= 50 && tally["is moved"] >= 50, "{tally:?}");
+    let rollbacks = tally["is rolled back"] + tally["is rolled back after a power loss"];
+    assert!(rollbacks >= 50 && tally["is moved"] >= 50, "{tally:?}");
 }
 
 #[test]

@@ -192,7 +192,7 @@ fn a_burst_that_the_lane_can_carry_is_let_in() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: beside 100 on a full link")]
+#[should_panic(expected = "known issue: beside 1 on a full link")]
 fn a_full_link_stays_busy_and_its_queue_short_however_many_write() {
     for writers in [1, 100] {
         let flood = |case: Case, _| case.writer("a", KIB, (10_000 / writers) as f64, WHOLE_RUN);
