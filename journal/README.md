@@ -161,6 +161,7 @@ The letter gives the kind: L loses data, W gives a wrong answer, S lets a caller
 or client, and T is a fault of the tests. Those without a letter were found while the others were being fixed.
 
 - [M11: A short fault gets appends refused when each site has one wire](bugs/m11-backlog-refused.md)
+- [After a pause on full wires, a retry waits behind fresh appends](bugs/retries-wait-behind-fresh-appends.md)
 - [Spikes of delay stall a cluster whose wires are half full](bugs/spikes-of-delay.md)
 - [F8: A small disk that the majority needs stops deletes](bugs/f8-a-small-disk-that-is-needed.md)
 - [T3: Four tests that miss their bounds did not run](bugs/t3-missed-bounds-were-hidden.md)
