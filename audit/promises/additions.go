@@ -58,6 +58,7 @@ func init() {
 	addSilenceRule("A14", "an old volume answers nothing, and makes no majority")
 	addSilenceRule("A16", "a restored machine makes no majority during the wait")
 	addSilenceRule("A19", "a removed member answers nobody, and makes no majority")
+	addSilenceRule("A37", "a revoked peer key makes no majority")
 
 	addRule(rule{"A15", "no honest restart puts a replica in doubt", true, func(m *model, t *tally) {
 		for _, o := range m.Obstacles {

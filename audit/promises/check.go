@@ -106,7 +106,7 @@ var rules = []rule{
 			}
 		})
 		for _, e := range m.log[1:] {
-			t.require(sent[e.Pos] || e.Del && (strings.HasPrefix(e.Key, "lease/") || strings.HasPrefix(e.Key, "tied/")), "nobody sent %v", e)
+			t.require(sent[e.Pos] || m.isModelled(e) || e.Key == revokedKeys || e.Del && (strings.HasPrefix(e.Key, "lease/") || strings.HasPrefix(e.Key, "tied/")), "nobody sent %v", e)
 		}
 	}},
 	{"D3", "the order respects real time", false, func(m *model, t *tally) {
@@ -346,7 +346,7 @@ var rules = []rule{
 	{"B8", "a response that says that its request goes on is right", false, func(m *model, t *tally) {
 		m.views("subscription", func(v *View) {
 			if v.Piece {
-				t.require(m.splits(v.Pos, v.Prefix) != nil || m.splitsLeaseEnd(v.Pos), "%v is marked as a piece, and ends a request", v)
+				t.require(m.splits(v.Pos, v.Prefix) != nil || m.splitsLeaseEnd(v.Pos) || m.isModelled(m.entry(v.Pos)) && (m.ledger.entry(v.Pos).Continued || !m.ledger.whole), "%v is marked as a piece, and ends a request", v)
 			}
 		})
 	}},

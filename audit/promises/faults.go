@@ -448,3 +448,26 @@ func (w *world) readBackup(c *client, b backup, prefix, what string) {
 		}
 	})
 }
+
+// chain leaves a majority linked only as a chain, with all the others cut off.
+func chain(w *world) {
+	w.settle("D30")
+	some, _ := w.split(len(w.members())/2+1, len(w.members()))
+	w.note("chain", "%v", some)
+	w.net.both(w.members(), w.members(), cut)
+	for i := range some[1:] {
+		w.net.both(some[i:i+1], some[i+1:i+2], mend)
+	}
+	if w.coin() {
+		w.note("restart", "%v", some)
+		w.kill(some...)
+		w.start(some...)
+	}
+	var group sync.WaitGroup
+	for _, i := range some {
+		group.Go(func() { w.probe("A41", w.commitsAt(i, patience), "%s commits in the chain %v", name(i), some) })
+	}
+	group.Wait()
+	w.hold(2, 4)
+	w.heal()
+}

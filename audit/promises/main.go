@@ -50,6 +50,7 @@ type plan struct {
 	fleeting   bool    // Its hosts keep their anchors in memory, as a container without a mount does.
 	honest     bool    // No disk of it is ever old, moved or lost, so no replica may be in doubt.
 	allClients bool    // Its load also has guarded locks, HTTP conditions and watchers of the lag.
+	dataModel  bool    // Its load also has transactions, queries, watches and granted leases.
 	previous   bool    // It begins on the previous release.
 	unborn     []int   // These founders do not start until an episode says so.
 	tls        bool
@@ -85,6 +86,12 @@ var plans = []plan{
 	{name: "containers", fleeting: true, honest: true, allClients: true, rate: 150, first: containers},
 	{name: "moves", allClients: true, rate: 150, episodes: []episode{moveMajority(false), moveMajority(true), moveEachInTurn, needlessVouch, allRolledBack}},
 	{name: "removed-members", ext4: true, thin: true, allClients: true, rate: 150, diskMB: 400, retained: 16e6, fits: true, episodes: []episode{removeAndLosePower, removeAndLosePower, removedBesideLaggards, removedBesideLaggards}},
+	{name: "model-crashes", dataModel: true, rate: 100, consensus: shortHistory, episodes: []episode{minorityFails, minorityFails, killAnySet, killAllSeven, soundFourRestart, majorityShifts, partialLinks, followerFails}},
+	{name: "model-disks", dataModel: true, rate: 200, size: 2000, retained: 16e6, consensus: shortHistory, episodes: []episode{badDisks, badDisks, chaos, laggardsAreNeeded, followerFails}},
+	{name: "model-members", dataModel: true, rate: 50, consensus: shortHistory, episodes: []episode{changeMembers, changeMembers, changeMembers, partialLinks, partialLinks, noMajority}},
+	{name: "model-power", dataModel: true, ext4: true, thin: true, rate: 100, retained: 16e6, diskMB: 400, fits: true, consensus: shortHistory, episodes: []episode{blackout, blackout, powerFlickers, removedBesideLaggards}},
+	{name: "model-short", dataModel: true, rate: 50, episodes: []episode{minorityFails, killAllSeven}},
+	{name: "model-chains", dataModel: true, rate: 50, consensus: shortHistory, episodes: []episode{chain, chain, chain, chain, partialLinks, partialLinks}},
 	{name: "guarded-locks", allClients: true, honest: true, rate: 150, episodes: []episode{minorityFails, minorityFails, minorityFails, killAllSeven, soundFourRestart, majorityShifts, noMajority, partialLinks, rollingRestart, briefsFaults}},
 	{name: "histories", allClients: true, rate: 100, episodes: []episode{bookmarksAtACopy, lockCommands}},
 	{name: "upgrade", previous: true, rate: 300, retained: 16e6, consensus: shortHistory, first: upgrade(false), episodes: []episode{killAllSeven, majorityShifts, badDisks}},
@@ -104,6 +111,7 @@ var plans = []plan{
 	{name: "stalled-disks", meddled: true, rate: 300, retained: 16e6, consensus: shortHistory, episodes: []episode{minorityStalls("wal"), minorityStalls("store"), minorityStalls(""),
 		majorityOfSyncsStalls, allStoresStall}},
 	{name: "certificates", tls: true, thin: true, rate: 300, retained: 16e6, consensus: shortHistory, episodes: []episode{newAuthority, newAuthority, newAuthority}},
+	{name: "revocation", tls: true, thin: true, rate: 150, consensus: shortHistory, episodes: []episode{revokeService, revokeService, revokePeer, revokePeer}},
 	{name: "large-restore", thin: true, rate: 100, first: largeRestore},
 	{name: "wipe-each", thin: true, rate: 50, consensus: shortHistory, first: wipeEachInTurn},
 	{name: "rejoins-then-failures", thin: true, rate: 100, retained: 64e6, first: rejoinsAndThenFailures},
@@ -228,6 +236,9 @@ func (w *world) finish() {
 				}
 				code := w.readBack(w.clients[i][i], v, goal)
 				w.probe("D30", code == "OK", "%s can be read back (%s)", name(i), code)
+				if w.dataModel && i != prefixFollower {
+					w.readBackWithMeta(i, goal)
+				}
 				w.measure(i, p)
 			})
 		}
@@ -259,6 +270,9 @@ func (s *summary) add(r *Record) (clean bool) {
 	if m.holes > 0 {
 		s.Unsure = append(s.Unsure, fmt.Sprintf("%s: no replica showed %d of the entries", label, m.holes))
 	}
+	if len(r.Requests) > 0 && !m.ledger.whole {
+		clean, s.Unsure = false, append(s.Unsure, label+": no replica showed the metadata of some entries")
+	}
 	for _, what := range r.Unplayed {
 		s.Unsure = append(s.Unsure, fmt.Sprintf("%s was not played as meant. Not true: %s", label, what))
 	}
@@ -287,6 +301,11 @@ func (s *summary) add(r *Record) (clean bool) {
 			s.Counts[t.Code]++
 		}
 	}
+	for _, q := range r.Requests {
+		for _, a := range q.Answers {
+			s.Counts[q.Kind+" "+a.Code]++
+		}
+	}
 	for _, v := range r.Views {
 		s.Counts[v.Via]++
 		if v.Node > spare {
@@ -300,7 +319,7 @@ func (s *summary) add(r *Record) (clean bool) {
 }
 
 // additions are the promises of ADDITIONS.md that have a rule.
-var additions = strings.Fields("A1 A14 A15 A16 A17 A18 A19 A20 A21 A22 A23 A24 A25 A26")
+var additions = strings.Fields("A1 A14 A15 A16 A17 A18 A19 A20 A21 A22 A23 A24 A25 A26 A28 A29 A30 A31 A32 A33 A34 A35 A36 A37 A41")
 
 func promises() (all []string) {
 	for i := 1; i <= 17; i++ {

@@ -64,6 +64,7 @@ type model struct {
 	sources     map[Entry]source
 	landed      map[*Append][]uint64
 	acked, seen stairs
+	ledger      *ledger
 }
 
 func (v *View) ofReplica() bool { return v.Node >= 0 && v.Node <= spare }
@@ -110,6 +111,7 @@ func newModel(r *Record) *model {
 		}
 	}
 	m.keys = slices.Sorted(maps.Keys(m.history))
+	m.ledger = newLedger(m)
 	return m
 }
 
@@ -118,6 +120,11 @@ func (m *model) entry(pos uint64) Entry {
 		return Entry{}
 	}
 	return m.log[pos]
+}
+
+// isModelled says whether the rules of the data model account for an entry.
+func (m *model) isModelled(e Entry) bool {
+	return len(m.Requests) > 0 && strings.HasPrefix(e.Key, modelled)
 }
 
 // latest is the position of a key's entry as of a position, or 0 if the key is absent.
