@@ -51,6 +51,7 @@ type plan struct {
 	honest     bool    // No disk of it is ever old, moved or lost, so no replica may be in doubt.
 	allClients bool    // Its load also has guarded locks, HTTP conditions and watchers of the lag.
 	dataModel  bool    // Its load also has transactions, queries, watches and granted leases.
+	streams    bool    // With dataModel: also streams, reads of the past and rollbacks.
 	previous   bool    // It begins on the previous release.
 	unborn     []int   // These founders do not start until an episode says so.
 	tls        bool
@@ -90,6 +91,8 @@ var plans = []plan{
 	{name: "model-disks", dataModel: true, rate: 200, size: 2000, retained: 16e6, consensus: shortHistory, episodes: []episode{badDisks, badDisks, chaos, laggardsAreNeeded, followerFails}},
 	{name: "model-members", dataModel: true, rate: 50, consensus: shortHistory, episodes: []episode{changeMembers, changeMembers, changeMembers, partialLinks, partialLinks, noMajority}},
 	{name: "model-power", dataModel: true, ext4: true, thin: true, rate: 100, retained: 16e6, diskMB: 400, fits: true, consensus: shortHistory, episodes: []episode{blackout, blackout, powerFlickers, removedBesideLaggards}},
+	{name: "model-streams", dataModel: true, streams: true, rate: 200, size: 2000, retained: 16e6, consensus: shortHistory, episodes: []episode{badDisks, badDisks, chaos, laggardsAreNeeded, changeMembers, killAllSeven}},
+	{name: "model-purges", dataModel: true, streams: true, rate: 100, consensus: shortHistory, episodes: []episode{purgeSecret, purgeSecret, purgeSecret}},
 	{name: "model-short", dataModel: true, rate: 50, episodes: []episode{minorityFails, killAllSeven}},
 	{name: "model-chains", dataModel: true, rate: 50, consensus: shortHistory, episodes: []episode{chain, chain, chain, chain, partialLinks, partialLinks}},
 	{name: "guarded-locks", allClients: true, honest: true, rate: 150, episodes: []episode{minorityFails, minorityFails, minorityFails, killAllSeven, soundFourRestart, majorityShifts, noMajority, partialLinks, rollingRestart, briefsFaults}},
@@ -239,6 +242,9 @@ func (w *world) finish() {
 				if w.dataModel && i != prefixFollower {
 					w.readBackWithMeta(i, goal)
 				}
+				if w.streams && i <= spare {
+					w.readBackStream(i, goal)
+				}
 				w.measure(i, p)
 			})
 		}
@@ -319,7 +325,7 @@ func (s *summary) add(r *Record) (clean bool) {
 }
 
 // additions are the promises of ADDITIONS.md that have a rule.
-var additions = strings.Fields("A1 A14 A15 A16 A17 A18 A19 A20 A21 A22 A23 A24 A25 A26 A28 A29 A30 A31 A32 A33 A34 A35 A36 A37 A41")
+var additions = strings.Fields("A1 A14 A15 A16 A17 A18 A19 A20 A21 A22 A23 A24 A25 A26 A28 A29 A30 A31 A32 A33 A34 A35 A36 A37 A41 A42 A43 A44 A45")
 
 func promises() (all []string) {
 	for i := 1; i <= 17; i++ {

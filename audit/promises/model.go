@@ -124,7 +124,7 @@ func (m *model) entry(pos uint64) Entry {
 
 // isModelled says whether the rules of the data model account for an entry.
 func (m *model) isModelled(e Entry) bool {
-	return len(m.Requests) > 0 && strings.HasPrefix(e.Key, modelled)
+	return len(m.Requests) > 0 && (strings.HasPrefix(e.Key, modelled) || isSecret(e))
 }
 
 // latest is the position of a key's entry as of a position, or 0 if the key is absent.
@@ -173,6 +173,9 @@ func (m *model) isTrue(v *View) bool {
 				want = append(want, m.log[p])
 			}
 		}
+	}
+	if v.Kind == "list" && len(m.Requests) > 0 {
+		return slices.Equal(want, slices.DeleteFunc(slices.Clone(v.Entries), isSecret))
 	}
 	return slices.Equal(want, v.Entries)
 }

@@ -20,6 +20,9 @@ type hints struct {
 
 func (w *world) startModelClients() {
 	w.record.BeganMillis = uint64(w.began.UnixMilli())
+	if w.streams {
+		w.startStreamClients()
+	}
 	for site := range founders {
 		for range 4 {
 			w.repeat(60*time.Millisecond, func() { w.transact(site) })
@@ -56,7 +59,7 @@ func (w *world) ask(limit Time, site, node int, q *Request) Answer {
 	if a.End = w.now(); a.Code != "UNSENT" {
 		w.locked(func() { q.Answers = append(q.Answers, a) })
 	}
-	if a.Result != nil && a.Pos > w.hints.pos.Load() {
+	if a.Result != nil && a.Rev > 0 && a.Pos > w.hints.pos.Load() {
 		w.hints.pos.Store(a.Pos)
 		w.hints.revision.Store(a.Rev)
 		for _, op := range a.Result.Ops {
@@ -187,7 +190,7 @@ func (w *world) lateTransaction() {
 			old = w.record.Requests[rand.N(n)]
 		}
 	})
-	if old != nil && (old.Kind == "txn" || old.Kind == "grant") {
+	if old != nil && (old.Kind == "txn" || old.Kind == "grant" || old.Kind == "roll-back") {
 		w.calls.Go(func() { w.ask(patience, rand.N(founders), w.anyNode(), old) })
 	}
 }

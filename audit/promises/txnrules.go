@@ -10,7 +10,7 @@ import (
 )
 
 func init() {
-	for _, r := range modelRules {
+	for _, r := range slices.Concat(modelRules, streamRules) {
 		forgeries[r.title] = func(f forger) bool { return len(f.Requests) > 0 && f.m.ledger.whole && r.forge(f) }
 		rules = append(rules, rule{r.promise, r.title, false, func(m *model, t *tally) {
 			if len(m.Requests) > 0 && m.ledger.whole {
@@ -111,11 +111,13 @@ func isPut(_ *Stretch, e Shown) bool      { return strings.HasPrefix(e.Key, cont
 func foundKeys(_ *Request, a Answer) bool { return a.Result != nil && len(a.Result.Ops[0].Entries) > 0 }
 func loseKey(_ *Request, a *Answer)       { a.Result.Ops[0].Entries = a.Result.Ops[0].Entries[1:] }
 
-var modelRules = []struct {
+type modelRule struct {
 	promise, title string
 	check          func(*model, *ledger, *tally)
 	forge          func(forger) bool
-}{
+}
+
+var modelRules = []modelRule{
 	{"A28", "revisions are dense, and one request has one", func(_ *model, l *ledger, t *tally) {
 		l.requests(func(entries []Shown) {
 			before := l.log[entries[0].Pos-1].Rev
@@ -179,6 +181,12 @@ var modelRules = []struct {
 				made[p] = true
 			}
 		})
+		m.answers("roll-back", func(q *Request, _ Answer) {
+			entries, _ := l.rolledBack(q)
+			for _, p := range entries {
+				made[p] = true
+			}
+		})
 		for _, e := range l.log[1:] {
 			if strings.HasPrefix(e.Key, modelled) {
 				old := l.latest(e.Key, e.Pos-1)
@@ -237,16 +245,18 @@ var modelRules = []struct {
 		return f.answerWhere("query", func(q *Request, a Answer) bool { return q.AtPosition != nil && foundKeys(q, a) }, loseKey)
 	}},
 	{"A36", "queries and lookups of leases are linearizable, or keep to their session", func(m *model, l *ledger, t *tally) {
-		for _, kind := range []string{"query", "lease"} {
+		for _, kind := range []string{"query", "lease", "history"} {
 			m.answers(kind, func(q *Request, a Answer) {
 				need := map[bool]uint64{true: q.Seen, false: l.seen.before(a.Start)}[q.Stale]
-				if a.Code == "OK" && q.AtPosition == nil {
+				if a.Code == "OK" && q.AtPosition == nil && q.AtTime == 0 {
 					t.require(a.Pos >= need, "%v at node %d is as of %d, and began after %d was seen", q, a.Node, a.Pos, need)
 				}
 			})
 		}
 	}, func(f forger) bool {
-		return f.answerWhere("query", func(q *Request, a Answer) bool { return !q.Stale && q.AtPosition == nil && a.Code == "OK" }, func(_ *Request, a *Answer) { a.Pos = 1 })
+		return f.answerWhere("query", func(q *Request, a Answer) bool {
+			return !q.Stale && q.AtPosition == nil && q.AtTime == 0 && a.Code == "OK"
+		}, func(_ *Request, a *Answer) { a.Pos = 1 })
 	}},
 	{"A33", "a watch has every entry of its keys once, with the one that it replaced", func(m *model, l *ledger, t *tally) {
 		for _, s := range m.Stretches {
@@ -257,13 +267,13 @@ var modelRules = []struct {
 			for _, e := range s.Entries {
 				got = append(got, [2]Fact{e.Fact, e.Previous})
 			}
-			for p := max(s.From, l.lastOf(s.FromRevision-1)+1, 1); p <= min(s.Pos, l.end()); p++ {
+			for p := max(s.From, l.lastOf(max(s.FromRevision, 1)-1)+1, 1); p <= min(s.Pos, l.end()); p++ {
 				if e := l.log[p]; s.Keys.covers(e.Key) {
 					want = append(want, [2]Fact{e.Fact, map[bool]Fact{true: l.latest(e.Key, p-1)}[s.WithPrevious]})
 				}
 			}
 			t.require(slices.Equal(got, want) && s.Pos+1 >= s.From, "%v, from revision %d, has %.300v in place of %.300v", s, s.FromRevision, got[:min(2, len(got))], want[:min(2, len(want))])
-			t.require(s.Rev == l.entry(s.Pos).Rev, "%v has revision %d, and the log %d", s, s.Rev, l.entry(s.Pos).Rev)
+			t.require(s.FromRevision == 0 || s.Rev == l.entry(s.Pos).Rev, "%v has revision %d, and the log %d", s, s.Rev, l.entry(s.Pos).Rev)
 		}
 	}, func(f forger) bool {
 		return f.entryWhere(func(_ *Stretch, e Shown) bool { return e.Previous.Pos != 0 }, func(e *Shown) { e.Previous.Value += "x" })

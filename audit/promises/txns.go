@@ -31,6 +31,9 @@ func factOf(e in) Fact {
 	if !strings.HasPrefix(f.Key, modelled) {
 		f.Value = fmt.Sprintf("%x", crc32.ChecksumIEEE(e.get(3).bytes))
 	}
+	if strings.HasPrefix(f.Key, secrets) {
+		f.Value, f.Del, f.Create, f.Version = "", true, 0, 0
+	}
 	return f
 }
 
@@ -150,33 +153,36 @@ func resultOf(m in) *Result {
 
 // Request is a call of the data model, with all its attempts.
 type Request struct {
-	N          int
-	Kind       string  // "txn", "query", "grant", "keep-alive", "revoke", "lease" or "compact".
-	ID         ID      `json:",omitzero"`
-	Txn        *Txn    `json:",omitempty"`
-	TTL        Time    `json:",omitempty"`
-	LeaseID    uint64  `json:",omitempty"`
-	Revision   uint64  `json:",omitempty"`
-	Stale      bool    `json:",omitempty"`
-	Seen       uint64  `json:",omitempty"`
-	AtPosition *uint64 `json:",omitempty"`
-	Start      Time
-	Answers    []Answer
+	N             int
+	Kind          string  // "txn", "query", "grant", "keep-alive", "revoke", "lease", "compact", or one of streams.go.
+	ID            ID      `json:",omitzero"`
+	Txn           *Txn    `json:",omitempty"`
+	TTL           Time    `json:",omitempty"`
+	LeaseID       uint64  `json:",omitempty"`
+	Revision      uint64  `json:",omitempty"`
+	Stale         bool    `json:",omitempty"`
+	Seen          uint64  `json:",omitempty"`
+	AtPosition    *uint64 `json:",omitempty"`
+	Keys          Span    `json:",omitzero"`
+	Limit, AtTime uint64  `json:",omitempty"`
+	Start         Time
+	Answers       []Answer
 }
 
 type Answer struct {
-	Node         int
-	Start, End   Time
-	Code         string
-	Pos, Rev     uint64   `json:",omitempty"` // As of which it is true.
-	Result       *Result  `json:",omitempty"`
-	LeaseID      uint64   `json:",omitempty"`
-	Alive        bool     `json:",omitempty"`
-	KeysOfALease []string `json:",omitempty"`
+	Node              int
+	Start, End        Time
+	Code              string
+	Pos, Rev          uint64   `json:",omitempty"` // As of which it is true.
+	Result            *Result  `json:",omitempty"`
+	LeaseID           uint64   `json:",omitempty"`
+	Alive             bool     `json:",omitempty"`
+	KeptFrom, Changed uint64   `json:",omitempty"`
+	KeysOfALease      []string `json:",omitempty"`
 }
 
 func (a Answer) isOutcome() bool {
-	return a.Code == "OK" || a.Code == "KEY_ABSENT" || a.Code == "LEASE_GONE" || a.Code == "LEASE_EXISTS"
+	return a.Code == "OK" || a.Code == "KEY_ABSENT" || a.Code == "LEASE_GONE" || a.Code == "LEASE_EXISTS" || a.Code == "CONDITION_FAILED"
 }
 
 func (q *Request) String() string {
@@ -196,10 +202,21 @@ func (q *Request) encode() (call int, request out) {
 		return callAppend, o.num(14, q.LeaseID)
 	case "compact":
 		return callAppend, o.num(15, q.Revision)
+	case "roll-back":
+		return callAppend, o.bytes(20, out{}.bytes(1, q.Keys.encode()).num(2, *q.AtPosition).num(4, q.Seen))
+	case "retain":
+		return callAppend, o.bytes(21, out{}.text(1, q.Keys.Start).num(2, q.Limit))
+	case "purge":
+		return callAppend, o.text(22, q.Keys.Start)
+	case "history":
+		if o = (out{}).text(1, q.Keys.Start).num(3, q.Limit).bytes(4, out{}.flag(1, q.Stale)); q.AtPosition != nil {
+			o = o.always(2, *q.AtPosition)
+		}
+		return callHistory, o
 	case "lease":
 		return callLeases, out{}.num(1, q.LeaseID).flag(3, true)
 	}
-	o = out{}.bytes(1, q.Txn.encode()).bytes(2, out{}.flag(1, q.Stale).num(2, q.Seen))
+	o = out{}.bytes(1, q.Txn.encode()).bytes(2, out{}.flag(1, q.Stale).num(2, q.Seen)).num(4, q.AtTime)
 	if q.AtPosition != nil {
 		o = o.always(3, *q.AtPosition)
 	}
@@ -212,6 +229,12 @@ func (a *Answer) decode(kind string, r reply) {
 		a.Pos = r.body.num(6)
 	case kind == "query":
 		a.Result, a.Pos, a.Rev = resultOf(r.body.sub(1)), r.body.num(2), r.body.num(3)
+	case kind == "history":
+		page := OpResult{Pos: r.body.num(3), More: r.body.has(3)}
+		for _, e := range r.body.all(1) {
+			page.Entries = append(page.Entries, factOf(e))
+		}
+		a.Result, a.Pos, a.KeptFrom = &Result{Ops: []OpResult{page}}, r.body.num(2), r.body.num(4)
 	case kind == "lease":
 		a.Pos, a.Rev, a.Alive = r.body.num(3), r.body.num(4), r.body.has(1)
 		for _, f := range r.body.sub(1) {
@@ -220,6 +243,7 @@ func (a *Answer) decode(kind string, r reply) {
 			}
 		}
 	default:
+		a.Changed = r.body.num(20)
 		ttl, _ := binary.Uvarint(r.body.get(7).bytes)
 		if a.Pos, a.Rev, a.LeaseID, a.Alive = r.body.num(2), r.body.num(4), r.body.num(6), ttl > 0; kind == "txn" {
 			a.Result = resultOf(r.body.sub(5))
