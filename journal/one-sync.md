@@ -23,3 +23,8 @@ Small groups are written over *filler*, which is synced 256 KiB at a time, so th
 | Filler of zeros | An empty record of one number in four billion has a checksum of zero, and would be read from it. So the filler is 0xff. |
 
 `a_group_that_took_one_sync_outlasts_a_power_loss_and_then_the_loss_of_any_sector_or_of_the_tail` fails if recovery ignores the spares. The tests of crashes and refusals now run on both layouts.
+
+**What the filler broke.** A start cuts it off, and so finds 256 KiB on a disk that another program has filled. Two tests of full disks rested on there being none, and one of them led to [a real gap](bugs/a-first-subscriber-got-nothing.md).
+In the other, a replica's second copy of the state never ended. We suppose that its sources had used that room to commit a slot, and then had none to checkpoint it; that was not traced. A graceful stop now cuts the filler.
+
+**What the speed broke.** A test's 300 puts of 16 KiB now fit between two checkpoints, and so became one segment that could not be trimmed. A replica now also checkpoints once a segment's worth is unwritten.

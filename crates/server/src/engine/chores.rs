@@ -27,7 +27,10 @@ pub fn checkpoint(shared: &Shared) -> Result<(), Failure> {
         if let Some(DiskId(disk)) = shared.status().whole_under.filter(|disk| Some(disk.0) != noted) {
             noted = shared.store.note_whole(disk).ok().map(|()| disk);
         }
-        if started.elapsed() >= CHECKPOINT_INTERVAL || shared.store.wants_checkpoint() {
+        if started.elapsed() >= CHECKPOINT_INTERVAL
+            || shared.store.wants_checkpoint()
+            || shared.store.has_unwritten_segment()
+        {
             started = Instant::now();
             let (slot, is_repaired) = (shared.store.checkpoint()?, shared.status().repair == Repair::Done);
             shared.update_anchor(|anchor| anchor.handle_stored(slot, is_repaired))?;

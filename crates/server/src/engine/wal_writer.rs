@@ -24,7 +24,11 @@ pub fn run(shared: &Shared, turns: &Turns, mut wal: Wal, writes: &Receiver<Write
     loop {
         let first = match writes.recv_timeout(CHECKPOINT_INTERVAL) {
             Ok(write) => write,
-            Err(RecvTimeoutError::Disconnected) => return Ok(()),
+            Err(RecvTimeoutError::Disconnected) => {
+                // The filler does no harm where it stays.
+                _ = wal.close();
+                return Ok(());
+            }
             Err(RecvTimeoutError::Timeout) => {
                 shared.disk_calls.watch(|| wal.trim_now())?;
                 continue;

@@ -119,6 +119,13 @@ impl Wal {
         self.is_closing = true;
     }
 
+    /// Gives back the space that was written ahead of the records. Otherwise the next start would.
+    pub fn close(self) -> io::Result<()> {
+        let is_sound = !self.failed && self.unsettled.is_none();
+        let filled = self.newest.filter(|newest| is_sound && newest.length() > newest.size());
+        filled.map_or(Ok(()), |mut newest| newest.cut_off_after(0))
+    }
+
     /// Gives up the records below `keep_from`. Their segments go after the next append.
     pub fn trim(&mut self, keep_from: u64) -> io::Result<()> {
         self.keep_from = keep_from.clamp(self.keep_from, self.end());

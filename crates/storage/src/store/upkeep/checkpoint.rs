@@ -54,6 +54,12 @@ impl Store {
         self.0.memory.read().recent.unwritten_bytes >= (self.fitted_limits().unwritten_bytes_max / 8).max(1)
     }
 
+    /// Whether a segment's worth is unwritten. A checkpoint seals one segment at most, and only whole ones are trimmed, so
+    /// a burst between two checkpoints would otherwise keep the log far above a small retention.
+    pub fn has_unwritten_segment(&self) -> bool {
+        self.0.memory.read().recent.unwritten_bytes >= self.0.limits.segment_bytes.max(256 << 10)
+    }
+
     /// Makes all that has been applied durable, and returns its slot. Applying goes on meanwhile.
     ///
     /// Call it about once a second, even when idle: it then costs nothing, but reports any failure that
