@@ -22,6 +22,9 @@ from . import errors
 from ._client import environment
 from ._lock import TRANSIENT
 
+# In a forked child, gRPC tries to start its threads again, and can abort the process. A child uses no client.
+os.environ.setdefault("GRPC_ENABLE_FORK_SUPPORT", "0")
+
 __all__ = ["Client", "Consumer", "Election", "Lock", "Observer", "OrderedStream", "Subscription"]
 
 _P = ParamSpec("_P")
