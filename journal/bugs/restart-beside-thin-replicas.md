@@ -9,3 +9,5 @@ In the slowest seed that slot then went into rounds, which took 0.5 s more. So t
 **Test.** `a_restart_beside_three_thin_replicas_takes_under_three_seconds_with_any_seed` is expected to fail. The older test is unchanged, so about one change of history in twelve will fail it.
 
 **Toward a cure.** None was tried. The eras that a minority has opened would have to be settled together.
+
+**Since `19dc70c2` or just before, the scenario's own seed misses too**, with 3.23 s. It passed at `4fae625a`, and we did not bisect. Its test keeps its seed and its bound, and is expected to fail.
