@@ -64,6 +64,8 @@ pub const ACCEPT_BACKLOG: u32 = 4096;
 
 /// How long the replica makes request IDs under one identity.
 pub const IDENTITY_AGE_MAX: Duration = Duration::from_secs(10);
+/// For how long a write of etcd's API is tried again after its first refusal. etcd gives a request as long.
+pub const ETCD_RETRY_TIME: Duration = Duration::from_secs(7);
 /// Appends that seem to be denied, and wait for a barrier to confirm that. One caller can have half of it.
 pub const DENIED_BYTES_MAX: usize = 16 * MIB;
 /// A replica that is behind its sessions asks its peers about their marks at most this often, and about so many at once.

@@ -25,7 +25,8 @@ use crate::limits::{CHUNK_OVERHEAD_BYTES, CONNECTION_UNREAD_BYTES_MAX, SILENCE_M
 
 /// The path picks the handler, and so says how the body will be read. A content type can lie.
 pub fn is_grpc(uri: &Uri) -> bool {
-    ["/quorumline.", "/grpc."].iter().any(|package| uri.path().starts_with(package))
+    let mut packages = ["/quorumline.", "/grpc."].iter().chain(&quorumline_etcd::GRPC_PACKAGES);
+    packages.any(|package| uri.path().starts_with(package))
 }
 
 /// The request bodies of one connection.

@@ -212,6 +212,10 @@ impl Role for ReplicaRole {
         })
     }
 
+    fn replica_status(&self) -> Option<Arc<quorumline_replica::ReplicaStatus>> {
+        Some(self.engine.status())
+    }
+
     fn mark_ahead(&self, position: u64) -> BoxFuture<'_, Option<Mark>> {
         self.engine.peers_mark(position).map(Some).boxed()
     }

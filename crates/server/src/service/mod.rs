@@ -6,13 +6,14 @@
 //!                     └─▶ subscriptions ─┴─▶ store_reader ─▶ pages ─▶ the role's store
 //! ```
 //!
-//! `grpc` and `http` only translate: each operation is written once, over the API's messages. No call has a fixed
+//! `grpc`, `http` and `etcd` only translate: each operation is written once, over the API's messages. No call has a fixed
 //! deadline of our making, so a slow network costs only time. What calls can hold is bounded instead, by the
 //! [port](crate::port) and by the replica's admission control.
 
 mod access;
 mod appends;
 mod barrier;
+mod etcd;
 mod grpc;
 mod history;
 mod http;

@@ -9,7 +9,7 @@ use std::time::Duration;
 use futures::future::BoxFuture;
 use quorumline_api::{AppendRequest, AppendResponse, Epoch, Error, Gap, Mark, answer, call};
 use quorumline_follower::Barrier;
-use quorumline_replica::{Lag, Pulse, Urgency};
+use quorumline_replica::{Lag, Pulse, ReplicaStatus, Urgency};
 use quorumline_state::{Jump, Lease, LeaseId, Machine};
 use quorumline_storage::store::{ReadError, Store};
 
@@ -39,6 +39,11 @@ pub trait Role: Send + Sync {
 
     /// The members' addresses, if the role has peers and their version is later than this.
     fn members_after(&self, _version: u64) -> Option<quorumline_api::MemberAddresses> {
+        None
+    }
+
+    /// `None` at a follower.
+    fn replica_status(&self) -> Option<Arc<ReplicaStatus>> {
         None
     }
 

@@ -11,7 +11,7 @@ use tracing::warn;
 
 use super::http::Hosts;
 use super::parts::Service;
-use super::{grpc, http};
+use super::{etcd, grpc, http};
 use crate::memory::Memory;
 use crate::port::{Port, Tls};
 
@@ -30,7 +30,8 @@ pub async fn serve(service: Arc<Service>, endpoint: Endpoint, role_routes: Route
     let tls = endpoint.tls.map(Arc::new);
     let hosts = if tls.is_some() { Hosts::Any } else { Hosts::Only(endpoint.hosts.into()) };
     let (grpc, health) = grpc::router(&service);
-    let router = http::router(&service).merge(grpc).merge(role_routes);
+    let router =
+        http::router(&service).merge(grpc).merge(etcd::router(&service, tls.is_some())).merge(role_routes);
     let router = router.layer(map_request_with_state(hosts, http::refuse_web_pages));
     let port = Port::new(router, tls.clone(), service.shutdown.clone());
 

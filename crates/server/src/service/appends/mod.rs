@@ -72,6 +72,11 @@ impl Appends {
         self.role.append(caller, append, urgency, reply);
     }
 
+    /// A request ID for a caller that brings none.
+    pub fn next_own_id(&self) -> RequestId {
+        self.ids.next_own_id()
+    }
+
     /// The first request ID of a new client identity.
     pub fn new_identity(&self) -> RequestId {
         self.ids.new_identity()

@@ -147,6 +147,13 @@ impl Feeds {
 }
 
 impl Feed {
+    pub fn set_prefix(&mut self, prefix: &str) {
+        if *self.key.0 != *prefix.as_bytes() {
+            self.tail.lock().waiters.remove(&self.key);
+            self.key.0 = prefix.as_bytes().into();
+        }
+    }
+
     /// Waits for something to follow `position`, but not beyond the deadline.
     pub async fn next(&mut self, position: u64, deadline: Instant) -> Next {
         let mut woken = {

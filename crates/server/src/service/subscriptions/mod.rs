@@ -3,6 +3,7 @@
 //! | module | holds |
 //! |---|---|
 //! | `subscription` | one subscriber's cursor, and the steps to its next response |
+//! | `cursor` | the same for a stream of etcd's watches, which makes its own responses |
 //! | `feeds` | the newest pages of the log, which are read once for everyone |
 //! | `shelf` | the pages that are read from the store, for snapshots and for subscribers that are behind |
 //! | `page`, `selection`, `delivery` | encoded entries, those of them that go into a response, and its bytes |
@@ -20,6 +21,7 @@
 //! every `FOLLOWER_SPACING` while the log moves.
 
 mod common;
+mod cursor;
 mod delivery;
 mod feeds;
 mod pacing;
@@ -43,6 +45,7 @@ use tokio_util::sync::CancellationToken;
 use tonic::Streaming;
 
 use self::common::Common;
+pub use self::cursor::{Cursor, gone_as_compacted};
 pub use self::delivery::{Delivery, Format};
 use self::feeds::Feeds;
 use self::pacing::Pacing;
@@ -117,6 +120,13 @@ impl Subscriptions {
         let mut subscription = self.open(caller.clone(), request, Format::Grpc).await?;
         subscription.pacing = Some(Pacing::start(&caller, requests));
         subscription.start().await
+    }
+
+    /// The log after this revision, with metadata. The reader must check the caller's rights.
+    pub async fn cursor(&self, caller: Caller, revision: u64) -> Result<Cursor, Error> {
+        let place = self.places.take(&caller.account.owner, 1)?;
+        caller.meter.handle_subscription(crate::limits::REQUEST_OVERHEAD_BYTES);
+        Cursor::open(self.all.clone(), caller, self.feeds[1].join(""), place, revision).await
     }
 
     async fn open(

@@ -1,0 +1,118 @@
+//! The Lease service, over granted leases.
+
+use std::sync::Arc;
+
+use futures::{StreamExt, TryStreamExt, stream};
+use quorumline_api::append_request::Operation;
+use quorumline_api::{Grant, KeepAlive, LeaseInfo, LeasesRequest, leases_request};
+use quorumline_state::limits::{KEEP_ALIVE_LEASES_MAX, LONG_TTL_MS_MAX};
+
+use crate::errors::{self, Result};
+use crate::limits::{KEEP_ALIVE_GROUPS_MAX, KEEP_ALIVE_OVERHEAD_BYTES, LEASE_SECONDS_MIN};
+use crate::node::{Held, Node};
+use crate::pb::*;
+use crate::wire::Messages;
+
+fn seconds(milliseconds: u64) -> i64 {
+    (milliseconds / 1000).cast_signed()
+}
+
+pub async fn grant(node: Arc<dyn Node>, request: LeaseGrantRequest) -> Result<LeaseGrantResponse> {
+    let ttl = request.ttl.max(LEASE_SECONDS_MIN);
+    if ttl > seconds(LONG_TTL_MS_MAX) {
+        return Err(errors::TTL_TOO_LARGE);
+    }
+    let granted =
+        node.append(Operation::Grant(Grant { ttl_ms: ttl.cast_unsigned() * 1000, id: request.id })).await?;
+    // A grant's outcome has no revision, and an older one than the log had then would not be linearizable.
+    node.reach(granted.as_of).await;
+    let header = node.current_header().map_err(|error| errors::TIMED_OUT.because(&error.message))?;
+    Ok(LeaseGrantResponse { header, id: granted.lease_id, ttl })
+}
+
+pub async fn revoke(node: Arc<dyn Node>, request: LeaseRevokeRequest) -> Result<LeaseRevokeResponse> {
+    if request.id == 0 {
+        return Err(errors::LEASE_NOT_FOUND);
+    }
+    Ok(LeaseRevokeResponse {
+        header: node.header(node.append(Operation::Revoke(request.id)).await?.revision),
+    })
+}
+
+/// Requests that arrive together go on together, and none waits for an earlier one's answer. The node joins them with those of the
+/// service's other streams, so that one command renews them all.
+pub fn keep_alive(
+    node: Arc<dyn Node>,
+    requests: Messages<LeaseKeepAliveRequest>,
+) -> Messages<LeaseKeepAliveResponse> {
+    let groups = requests.ready_chunks(KEEP_ALIVE_LEASES_MAX).map(move |requests| {
+        let ids =
+            requests.iter().map(|request| request.clone().map(|request| request.id)).collect::<Result<_>>();
+        let node = node.clone();
+        async move { renew(&*node, ids?).await }
+    });
+    groups
+        .buffered(KEEP_ALIVE_GROUPS_MAX)
+        .map_ok(|(responses, _held)| stream::iter(responses).map(Ok))
+        .try_flatten()
+        .boxed()
+}
+
+async fn renew(node: &dyn Node, ids: Vec<i64>) -> Result<(Vec<LeaseKeepAliveResponse>, Held)> {
+    let held = node.hold(KEEP_ALIVE_OVERHEAD_BYTES + ids.len() * size_of::<LeaseKeepAliveResponse>());
+    // From before the renewal, so that the header never shows the lease alive at a revision that has deleted its keys.
+    let header = node.current_header()?;
+    let ttls_ms = node.append(Operation::KeepAlive(KeepAlive { ids: ids.clone() })).await?.ttls_ms;
+    let respond = |(id, ttl_ms)| LeaseKeepAliveResponse { header, id, ttl: seconds(ttl_ms) };
+    Ok((ids.into_iter().zip(ttls_ms).map(respond).collect(), held))
+}
+
+pub async fn time_to_live(
+    node: Arc<dyn Node>,
+    request: LeaseTimeToLiveRequest,
+) -> Result<LeaseTimeToLiveResponse> {
+    let lease = Some(leases_request::Lease::Id(request.id));
+    let gone = LeaseTimeToLiveResponse { id: request.id, ttl: -1, ..Default::default() };
+    let mut response = gone.clone();
+    let header = look_up(
+        &*node,
+        LeasesRequest { lease, with_keys: request.keys, ..Default::default() },
+        |mut page| match page.pop() {
+            Some(lease) => {
+                (response.ttl, response.granted_ttl) = (seconds(lease.left_ms), seconds(lease.ttl_ms));
+                response.keys.extend(lease.keys);
+            }
+            None => response = gone.clone(),
+        },
+    );
+    Ok(LeaseTimeToLiveResponse { header: header.await?, ..response })
+}
+
+/// The one that ends first comes first.
+pub async fn list(node: Arc<dyn Node>, _: LeaseLeasesRequest) -> Result<LeaseLeasesResponse> {
+    let mut leases = Vec::new();
+    let add = |page: Vec<LeaseInfo>| {
+        leases.extend(page.iter().filter(|it| it.id != 0).map(|it| (it.left_ms, it.id)))
+    };
+    let header = look_up(&*node, LeasesRequest::default(), add).await?;
+    leases.sort_unstable();
+    Ok(LeaseLeasesResponse { header, leases: leases.into_iter().map(|(_, id)| LeaseStatus { id }).collect() })
+}
+
+/// Visits every page, and returns the header of the last.
+async fn look_up(
+    node: &dyn Node,
+    mut request: LeasesRequest,
+    mut visit: impl FnMut(Vec<LeaseInfo>),
+) -> Result<Option<ResponseHeader>> {
+    let mut held = Vec::new();
+    loop {
+        let page = node.leases(request.clone()).await?;
+        held.push(node.hold(prost::Message::encoded_len(&page)));
+        visit(page.leases);
+        if page.next_page.is_empty() {
+            return Ok(node.header(page.revision));
+        }
+        request.page = page.next_page;
+    }
+}

@@ -1,0 +1,50 @@
+//! Every bound of the translation. Those that a client can notice are etcd's defaults.
+
+use std::time::Duration;
+
+const KIB: usize = 1 << 10;
+const MIB: usize = 1 << 20;
+
+pub const TXN_OPS_MAX: usize = 128;
+/// Of a request that writes.
+pub const WRITE_BYTES_MAX: usize = 3 * MIB / 2;
+/// Of any request, and of a fragment of a watch's response.
+pub const MESSAGE_BYTES_MAX: usize = 2 * MIB;
+pub const JSON_BYTES_MAX: usize = 2 * MESSAGE_BYTES_MAX;
+/// Of one of a stream's requests in JSON, which holds two keys at most.
+pub const STREAMED_JSON_BYTES_MAX: usize = 16 * KIB;
+/// An empty operation takes two bytes on the wire and over a hundred once decoded, so they are counted first.
+pub const REQUEST_PARTS_MAX: usize = 16 << 10;
+/// The buffers of a gRPC call begin with this size. A stream joins responses that are ready up to the second.
+pub const GRPC_BUFFER_BYTES: usize = 512;
+pub const GRPC_JOINED_BYTES: usize = 32 * KIB;
+
+/// One response is held in memory whole. This is half of what the client port has for everyone.
+pub const RESPONSE_BYTES_MAX: usize = 128 * MIB;
+/// What a decoded key-value takes beyond its key and value.
+pub const KEY_VALUE_OVERHEAD_BYTES: usize = 128;
+
+pub const LEASE_SECONDS_MIN: i64 = 2;
+/// How many groups of one stream's keep-alives may be under way.
+pub const KEEP_ALIVE_GROUPS_MAX: usize = 4096;
+/// What such a group takes beyond its leases.
+pub const KEEP_ALIVE_OVERHEAD_BYTES: usize = 2 * KIB;
+/// Of the lease that a lock or a campaign gets if it names none.
+pub const LOCK_LEASE_SECONDS: i64 = 60;
+
+/// What a watch takes beyond its keys.
+pub const WATCH_OVERHEAD_BYTES: usize = 512;
+/// Of one stream, before its connection takes them.
+pub const QUEUED_RESPONSES_MAX: usize = 4;
+/// A watch's response ends with the first revision that brings it to this size.
+pub const EVENTS_BYTES: usize = MIB;
+/// How many previous values are read at once. So few can be read without a change of threads.
+pub const PREVIOUS_VALUES_AT_ONCE: usize = 16;
+/// Between a stream's progress notifications: the first, or the second for each of its watches if that is longer.
+pub const PROGRESS_INTERVAL: Duration = Duration::from_secs(1);
+pub const PROGRESS_INTERVAL_PER_WATCH: Duration = Duration::from_millis(5);
+/// A stream's unanswered progress requests. More are dropped, as etcd drops any that it cannot answer at once.
+pub const PROGRESS_REQUESTS_MAX: usize = 256;
+
+/// How often a stream that requires a leader looks whether its node is cut off.
+pub const CUT_OFF_POLL_INTERVAL: Duration = Duration::from_secs(1);

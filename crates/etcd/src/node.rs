@@ -1,0 +1,125 @@
+//! What the translation needs of a replica or a follower. The node applies rights and quotas, as it does for its own API.
+
+use std::any::Any;
+use std::sync::Arc;
+
+use axum::http::Extensions;
+use bytes::Bytes;
+use quorumline_api::append_request::Operation;
+use quorumline_api::{
+    AppendResponse, Entry, Error, LeasesRequest, LeasesResponse, QueryRequest, QueryResponse,
+};
+use quorumline_state::Revisions;
+
+use crate::pb::ResponseHeader;
+
+pub trait Connect: Send + Sync {
+    /// The node, acting for whoever made the request with these extensions.
+    fn connect(&self, extensions: &Extensions) -> Result<Arc<dyn Node>, Error>;
+
+    /// Whether every kind of call would be answered now.
+    fn is_serving(&self) -> bool;
+}
+
+/// Counts memory against the caller until it is dropped.
+pub type Held = Box<dyn Any + Send + Sync>;
+
+#[tonic::async_trait]
+pub trait Node: Send + Sync {
+    /// Takes effect at most once. etcd's clients never resend a write, so the node does, under a request ID of its own.
+    async fn append(&self, operation: Operation) -> Result<AppendResponse, Error>;
+
+    async fn query(&self, request: QueryRequest) -> Result<QueryResponse, Error>;
+
+    async fn leases(&self, request: LeasesRequest) -> Result<LeasesResponse, Error>;
+
+    /// Returns once the node's store holds every write that was acknowledged anywhere before the call.
+    async fn barrier(&self) -> Result<(), Error>;
+
+    /// Returns once the node's store has this position.
+    async fn reach(&self, position: u64);
+
+    /// Waits a little for the node's store to hold the writes that this node has acknowledged. A member of etcd always does.
+    async fn settle(&self);
+
+    /// As of the node's store.
+    fn revisions(&self) -> Result<Revisions, Error>;
+
+    /// Fails unless the node keeps the keys with this prefix, and the caller may read them. It may wait for a right that is new.
+    async fn admit_watch(&self, prefix: &str) -> Result<(), Error>;
+
+    /// Judges by the rights that the store holds now.
+    fn check_may_read(&self, prefix: &str) -> Result<(), Error>;
+
+    /// The log after this revision, or from its end if that is earlier. If that is no longer kept, this and the cursor fail with
+    /// `COMPACTED` and the first revision that is.
+    async fn follow(&self, revision: u64) -> Result<Box<dyn Cursor>, Error>;
+
+    /// For each key, position and revision of an entry: the key's entry before that revision. Fails like [`Self::follow`].
+    async fn previous(&self, entries: Vec<(Bytes, u64, u64)>) -> Result<Vec<Option<Entry>>, Error>;
+
+    fn hold(&self, bytes: usize) -> Held;
+
+    /// The cluster's ID and the node's.
+    fn ids(&self) -> (u64, u64);
+
+    fn cluster(&self) -> Result<Cluster, Error>;
+
+    /// Whether it has not heard from a majority for several seconds.
+    fn is_cut_off(&self) -> bool;
+
+    /// Returns once the node is shutting down.
+    async fn stopping(&self);
+}
+
+impl dyn Node + '_ {
+    pub(crate) fn header(&self, revision: u64) -> Option<ResponseHeader> {
+        let (cluster_id, member_id) = self.ids();
+        Some(ResponseHeader { cluster_id, member_id, revision: revision.cast_signed(), raft_term: 1 })
+    }
+
+    pub(crate) fn current_header(&self) -> Result<Option<ResponseHeader>, Error> {
+        Ok(self.header(self.revisions()?.current))
+    }
+}
+
+/// A place in the log. It checks no rights.
+#[tonic::async_trait]
+pub trait Cursor: Send {
+    /// Waits for something to read, or for about a second. Meanwhile it may skip entries that lack the prefix.
+    /// Nothing is lost if it is cancelled.
+    async fn wait(&mut self, prefix: &str);
+
+    /// What [`Self::wait`] has found.
+    async fn read(&mut self) -> Result<Batch, Error>;
+}
+
+/// Entries with their metadata, which may be shared with other readers.
+pub type Entries = Arc<dyn AsRef<[Entry]> + Send + Sync>;
+
+pub struct Batch {
+    /// Consecutive, and of whole revisions. The first may begin with entries from before the cursor.
+    pub pages: Vec<Entries>,
+    /// The cursor has now passed every entry up to this revision.
+    pub revision: u64,
+}
+
+pub struct Cluster {
+    /// Empty at a follower.
+    pub members: Vec<Member>,
+    pub first_proposer: Option<u64>,
+    pub is_serving: bool,
+    pub has_tls: bool,
+    pub are_disks_full: bool,
+    pub position: u64,
+    pub disk_bytes: u64,
+    pub quota_bytes: Option<u64>,
+}
+
+pub struct Member {
+    pub id: u64,
+    pub name: String,
+    pub peer_address: String,
+    pub client_address: String,
+    pub is_voter: bool,
+}

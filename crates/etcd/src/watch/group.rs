@@ -1,0 +1,175 @@
+//! Watches that share one cursor, and how a batch of the log becomes their events.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use quorumline_api::{Entry, Error};
+use quorumline_state::is_control_key;
+
+use super::outbox::Outbox;
+use super::watchers::Watchers;
+use crate::errors::Failure;
+use crate::keys::{copy_key_value, into_key_value, memory_bytes};
+use crate::limits::{EVENTS_BYTES, PREVIOUS_VALUES_AT_ONCE};
+use crate::mvccpb::event::EventType;
+use crate::mvccpb::{Event, KeyValue};
+use crate::node::{Batch, Cursor, Held, Node};
+
+pub struct Group {
+    pub watchers: Watchers,
+    cursor: Box<dyn Cursor>,
+    /// Its watches have been sent everything up to here.
+    pub revision: u64,
+}
+
+/// An entry that some watch wants.
+struct Change {
+    kv: KeyValue,
+    position: u64,
+    is_delete: bool,
+    /// Some watch wants the previous value, and it has not been read yet.
+    lacks_previous: bool,
+    previous: Option<KeyValue>,
+}
+
+impl Change {
+    fn revision(&self) -> u64 {
+        self.kv.mod_revision.cast_unsigned()
+    }
+
+    fn bytes(&self) -> usize {
+        memory_bytes(&self.kv) + self.previous.as_ref().map_or(0, memory_bytes)
+    }
+}
+
+impl Group {
+    /// Begins after `revision`, which the log has reached.
+    pub async fn open(node: &dyn Node, revision: u64) -> Result<Self, Error> {
+        Ok(Self { watchers: Watchers::default(), cursor: node.follow(revision).await?, revision })
+    }
+
+    /// May be cancelled. With `for_any_key` it also ends at entries that nobody watches.
+    pub async fn wait(&mut self, for_any_key: bool) {
+        self.cursor.wait(if for_any_key { "" } else { self.watchers.common_prefix() }).await;
+    }
+
+    /// Sends what [`Self::wait`] has found.
+    pub async fn advance(&mut self, outbox: &mut Outbox) -> Result<(), Error> {
+        let (Batch { pages, revision }, node) = (self.cursor.read().await?, outbox.node.clone());
+        let entries = pages.iter().flat_map(|page| (**page).as_ref());
+        let mut changes = Vec::from_iter(entries.filter_map(|entry| self.change(entry)));
+        drop(pages);
+        let _unsent = (!changes.is_empty()).then(|| node.hold(changes.iter().map(Change::bytes).sum()));
+        while !changes.is_empty() {
+            let (count, held) = complete_some(&*node, &mut changes).await?;
+            let rest = changes.split_off(count);
+            let reached =
+                rest.first().map_or(revision, |next| next.revision() - 1).max(changes[count - 1].revision());
+            self.deliver(&changes, reached, &Arc::new(held), outbox).await?;
+            (changes, self.revision) = (rest, reached);
+        }
+        self.revision = self.revision.max(revision);
+        Ok(())
+    }
+
+    fn change(&self, entry: &Entry) -> Option<Change> {
+        let (key, meta) = (entry.key_bytes(), entry.meta.as_ref()?);
+        if meta.revision <= self.revision || key.is_empty() || is_control_key(key) {
+            return None;
+        }
+        let mut takers =
+            self.watchers.near(key).filter(|it| it.wants(key, meta.revision, entry.deleted)).peekable();
+        takers.peek()?;
+        let is_new = !entry.deleted && meta.create_revision == meta.revision;
+        let lacks_previous = !is_new && takers.any(|watcher| watcher.wants_previous(meta.revision));
+        Some(Change {
+            kv: copy_key_value(entry),
+            position: entry.position,
+            is_delete: entry.deleted,
+            lacks_previous,
+            previous: None,
+        })
+    }
+
+    /// Builds one watch's response at a time, since thousands of them may want the same changes.
+    async fn deliver(
+        &mut self,
+        changes: &[Change],
+        revision: u64,
+        held: &Arc<Vec<Held>>,
+        outbox: &mut Outbox,
+    ) -> Result<(), Error> {
+        let mut by_prefix = BTreeMap::<Bytes, Vec<&Change>>::new();
+        for change in changes {
+            for prefix in self.watchers.prefixes_of(&change.kv.key) {
+                by_prefix.entry(prefix.clone()).or_default().push(change);
+            }
+        }
+        for (prefix, changes) in by_prefix {
+            let mut verdict = None;
+            for id in Vec::from_iter(self.watchers.under(&prefix)) {
+                let watcher = self.watchers.get_mut(id).expect("it is in the index");
+                // After the read, so the rights are never older than the entries.
+                match verdict
+                    .get_or_insert_with(|| outbox.node.check_may_read(watcher.keys.text_prefix()))
+                    .clone()
+                {
+                    Err(denial) if denial.code() == quorumline_api::Code::Denied => {
+                        self.watchers.remove(id);
+                        outbox.canceled(id, self.revision, Failure::from(denial).as_cancel_reason()).await;
+                        continue;
+                    }
+                    verdict => verdict?,
+                }
+                let wanted =
+                    changes.iter().filter(|it| watcher.wants(&it.kv.key, it.revision(), it.is_delete));
+                let events = Vec::from_iter(wanted.map(|change| {
+                    Event {
+                        r#type: if change.is_delete { EventType::Delete } else { EventType::Put }.into(),
+                        kv: Some(change.kv.clone()),
+                        prev_kv: change
+                            .previous
+                            .as_ref()
+                            .filter(|_| watcher.wants_previous(change.revision()))
+                            .cloned(),
+                    }
+                }));
+                if !events.is_empty() {
+                    watcher.is_quiet = false;
+                    outbox.events(id, revision, events, watcher.takes_fragments, held).await;
+                }
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Reads previous values for enough whole revisions to fill a response. Returns how many changes those have.
+async fn complete_some(node: &dyn Node, changes: &mut [Change]) -> Result<(usize, Vec<Held>), Error> {
+    let (mut count, mut bytes, mut held) = (0, 0, Vec::new());
+    while count < changes.len()
+        && (bytes < EVENTS_BYTES || changes[count].revision() == changes[count - 1].revision())
+    {
+        if changes[count].lacks_previous {
+            let ahead = changes[count..].iter_mut().take(PREVIOUS_VALUES_AT_ONCE);
+            let lacking = Vec::from_iter(ahead.filter(|change| change.lacks_previous));
+            let wanted = lacking
+                .iter()
+                .map(|change| (change.kv.key.clone(), change.position, change.revision()))
+                .collect();
+            let mut read_bytes = 0;
+            for (previous, change) in node.previous(wanted).await?.into_iter().zip(lacking) {
+                (change.previous, change.lacks_previous) = (previous.map(into_key_value), false);
+                read_bytes += change.bytes();
+            }
+            held.push(node.hold(read_bytes));
+        }
+        bytes += changes[count].bytes();
+        count += 1;
+    }
+    if held.is_empty() {
+        held.push(node.hold(bytes));
+    }
+    Ok((count, held))
+}

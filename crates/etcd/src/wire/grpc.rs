@@ -1,0 +1,129 @@
+//! Messages over gRPC. Tonic does the framing.
+
+use std::marker::PhantomData;
+
+use axum::body::Body;
+use axum::http::header::CONTENT_TYPE;
+use axum::response::Response;
+use bytes::Buf;
+use futures::stream::BoxStream;
+use futures::{Stream, StreamExt, TryStreamExt, stream};
+use prost::encoding::{DecodeContext, WireType, decode_key, decode_varint, skip_field};
+use prost::{Message, Name};
+use tonic::codec::{BufferSettings, DecodeBuf, EncodeBody};
+use tonic::{Code, Status, Streaming};
+use tonic_prost::ProstEncoder;
+
+use crate::errors::{self, Failure, Result};
+use crate::limits::{GRPC_BUFFER_BYTES, GRPC_JOINED_BYTES, MESSAGE_BYTES_MAX, REQUEST_PARTS_MAX};
+use crate::pb::TxnRequest;
+
+fn buffers() -> BufferSettings {
+    BufferSettings::new(GRPC_BUFFER_BYTES, GRPC_JOINED_BYTES)
+}
+
+fn decode<Q: Name + Default + 'static>(body: Body) -> Streaming<Q> {
+    Streaming::new_request(Decoder(PhantomData), body, None, Some(quorumline_api::limits::MESSAGE_BYTES_MAX))
+}
+
+pub async fn request<Q: Name + Default + 'static>(body: Body) -> Result<Q> {
+    let mut requests = decode(body);
+    // A body that is dropped before its end would reset the stream.
+    match (requests.message().await?, requests.message().await?) {
+        (Some(request), None) => Ok(request),
+        _ => Err(Failure::new(Code::Internal, "this method takes exactly one request")),
+    }
+}
+
+pub fn requests<Q: Name + Default + 'static>(body: Body) -> BoxStream<'static, Result<Q>> {
+    decode(body).map_err(Failure::from).boxed()
+}
+
+pub fn respond<R: Message + 'static>(response: R) -> Response {
+    respond_with_all(stream::iter([Ok(response)]))
+}
+
+pub fn respond_with_all<R: Message + 'static>(
+    responses: impl Stream<Item = Result<R>> + Send + 'static,
+) -> Response {
+    let responses = responses.map_err(Status::from);
+    let body =
+        EncodeBody::new_server(ProstEncoder::new(buffers()), responses, None, Default::default(), None);
+    let mut response = Response::new(Body::new(body));
+    response.headers_mut().insert(CONTENT_TYPE, tonic::metadata::GRPC_CONTENT_TYPE);
+    response
+}
+
+pub fn refuse(failure: Failure) -> Response {
+    Status::from(failure).into_http()
+}
+
+struct Decoder<Q>(PhantomData<Q>);
+
+impl<Q: Name + Default> tonic::codec::Decoder for Decoder<Q> {
+    type Item = Q;
+    type Error = Status;
+
+    fn buffer_settings(&self) -> BufferSettings {
+        buffers()
+    }
+
+    fn decode(&mut self, buffer: &mut DecodeBuf<'_>) -> std::result::Result<Option<Q>, Status> {
+        let bytes = buffer.copy_to_bytes(buffer.remaining());
+        if bytes.len() > MESSAGE_BYTES_MAX {
+            let message =
+                format!("grpc: received message larger than max ({} vs. {MESSAGE_BYTES_MAX})", bytes.len());
+            return Err(Status::resource_exhausted(message));
+        }
+        if Q::NAME == TxnRequest::NAME
+            && bytes.len() / 2 > REQUEST_PARTS_MAX
+            && parts_of_txn(&bytes, 0) > REQUEST_PARTS_MAX
+        {
+            return Err(errors::TOO_MANY_OPS.into());
+        }
+        Q::decode(bytes).map(Some).map_err(|error| Status::internal(error.to_string()))
+    }
+}
+
+/// The comparisons and operations of an encoded transaction, as deep as the decoder would go.
+fn parts_of_txn(bytes: &[u8], depth: usize) -> usize {
+    const DEPTH_MAX: usize = 50;
+    const NESTED_TXN_FIELD: u32 = 4;
+    let within = |(_, op)| {
+        let nested = messages(op).filter(|(field, _)| *field == NESTED_TXN_FIELD && depth < DEPTH_MAX);
+        1 + nested.map(|(_, txn)| parts_of_txn(txn, depth + 1)).sum::<usize>()
+    };
+    messages(bytes).map(within).sum()
+}
+
+/// The fields that have a length, up to the first that is garbled.
+fn messages(mut bytes: &[u8]) -> impl Iterator<Item = (u32, &[u8])> {
+    std::iter::from_fn(move || {
+        loop {
+            let (field, wire_type) = decode_key(&mut bytes).ok()?;
+            let mut value = bytes;
+            skip_field(wire_type, field, &mut bytes, DecodeContext::default()).ok()?;
+            if wire_type == WireType::LengthDelimited {
+                decode_varint(&mut value).ok()?;
+                return Some((field, &value[..value.len() - bytes.len()]));
+            }
+        }
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::pb::{RequestOp, request_op::Request};
+
+    #[test]
+    fn the_parts_of_nested_transactions_are_counted() {
+        let inner = TxnRequest {
+            compare: vec![Default::default(); 2],
+            success: vec![Default::default(); 3],
+            failure: vec![],
+        };
+        let failure = vec![RequestOp { request: Some(Request::RequestTxn(inner)) }; 2];
+        assert_eq!(parts_of_txn(&TxnRequest { failure, ..Default::default() }.encode_to_vec(), 0), 12);
+    }
+}

@@ -1,0 +1,217 @@
+//! Serves each method over gRPC and over the JSON gateway. A method is a function of the node and its messages, and knows neither.
+
+mod grpc;
+mod json;
+
+use std::sync::Arc;
+
+use axum::Router;
+use axum::body::Body;
+use axum::extract::Request;
+use axum::http::header::HOST;
+use axum::http::request::Parts;
+use axum::response::Response;
+use axum::routing::{any, post};
+use futures::stream::{self, BoxStream};
+use futures::{FutureExt, StreamExt};
+use prost::Name;
+
+use crate::errors::{self, Failure, Result};
+use crate::limits::CUT_OFF_POLL_INTERVAL;
+use crate::node::{Connect, Node};
+
+pub type Messages<T> = BoxStream<'static, Result<T>>;
+
+/// The gateway has the second name for clients of etcd 3.3.
+const JSON_ROOTS: [&str; 2] = ["/v3", "/v3beta"];
+
+pub struct Methods {
+    connect: Arc<dyn Connect>,
+    pub router: Router,
+}
+
+/// A request that has been let in.
+struct Call {
+    node: Arc<dyn Node>,
+    /// The client wants an error, and not silence, from a node that is cut off.
+    requires_leader: bool,
+    head: Parts,
+}
+
+impl Call {
+    fn begin(connect: &dyn Connect, head: Parts) -> Result<Self> {
+        let node = connect.connect(&head.extensions)?;
+        let is_set = |name: &&str| head.headers.get(*name).is_some_and(|value| value == "true");
+        let requires_leader = ["hasleader", "grpc-metadata-hasleader"].iter().any(is_set);
+        if requires_leader && node.is_cut_off() {
+            Err(errors::NO_LEADER)
+        } else {
+            Ok(Self { node, requires_leader, head })
+        }
+    }
+
+    fn authority(&self) -> String {
+        let host = || self.head.headers.get(HOST)?.to_str().ok();
+        self.head.uri.authority().map(|it| it.as_str()).or_else(host).unwrap_or_default().into()
+    }
+
+    /// Ends the responses at their first error, or with one if the node stops or is cut off.
+    fn supervise<R: Send + 'static>(self, responses: Messages<R>) -> Messages<R> {
+        let Self { node, requires_leader, .. } = self;
+        let ended = async move {
+            let cut_off = async {
+                while !node.is_cut_off() {
+                    tokio::time::sleep(CUT_OFF_POLL_INTERVAL).await;
+                }
+            };
+            tokio::select! {
+                () = node.stopping() => errors::STOPPED,
+                () = cut_off, if requires_leader => errors::NO_LEADER,
+            }
+        };
+        // In a set of its own, it is polled only when it is woken, and not for every response.
+        let mut open = Some((responses, stream::FuturesUnordered::from_iter([ended.map(Err)])));
+        let supervised = stream::poll_fn(move |context| {
+            let Some((responses, ended)) = &mut open else { return None.into() };
+            let next = match ended.poll_next_unpin(context) {
+                std::task::Poll::Ready(failure) => failure,
+                std::task::Poll::Pending => std::task::ready!(responses.poll_next_unpin(context)),
+            };
+            open.take_if(|_| !matches!(next, Some(Ok(_))));
+            next.into()
+        });
+        supervised.boxed()
+    }
+}
+
+impl Methods {
+    pub fn new(connect: Arc<dyn Connect>) -> Self {
+        Self { connect, router: Router::new() }
+    }
+
+    fn route<F>(
+        &mut self,
+        path: &str,
+        refuse: fn(Failure) -> Response,
+        serve: impl Fn(Call, Body) -> F + Copy + Send + Sync + 'static,
+    ) where
+        F: Future<Output = Result<Response>> + Send + 'static,
+    {
+        let connect = self.connect.clone();
+        let handler = move |request: Request| {
+            let (head, body) = request.into_parts();
+            let call = Call::begin(&*connect, head);
+            async move { serve(call?, body).await }.map(move |served| served.unwrap_or_else(refuse))
+        };
+        self.router = std::mem::take(&mut self.router).route(path, post(handler));
+    }
+
+    fn json_routes<F>(
+        &mut self,
+        paths: &[&str],
+        serve: impl Fn(Call, Body) -> F + Copy + Send + Sync + 'static,
+    ) where
+        F: Future<Output = Result<Response>> + Send + 'static,
+    {
+        for path in paths {
+            JSON_ROOTS.iter().for_each(|root| self.route(&format!("{root}/{path}"), json::refuse, serve));
+        }
+    }
+
+    pub fn unary<Q, R, F>(
+        &mut self,
+        grpc: &str,
+        json: &[&str],
+        method: impl Fn(Arc<dyn Node>, Q) -> F + Copy + Send + Sync + 'static,
+    ) where
+        Q: Name + Default + 'static,
+        R: Name + 'static,
+        F: Future<Output = Result<R>> + Send + 'static,
+    {
+        self.unary_of_call(grpc, json, move |call, request| method(call.node, request));
+    }
+
+    /// For a method that also needs the host and port by which it was called.
+    pub fn unary_with_authority<Q, R, F>(
+        &mut self,
+        grpc: &str,
+        json: &[&str],
+        method: fn(Arc<dyn Node>, Q, String) -> F,
+    ) where
+        Q: Name + Default + 'static,
+        R: Name + 'static,
+        F: Future<Output = Result<R>> + Send + 'static,
+    {
+        self.unary_of_call(grpc, json, move |call, request| {
+            method(call.node.clone(), request, call.authority())
+        });
+    }
+
+    fn unary_of_call<Q, R, F>(
+        &mut self,
+        grpc: &str,
+        json: &[&str],
+        method: impl Fn(Call, Q) -> F + Copy + Send + Sync + 'static,
+    ) where
+        Q: Name + Default + 'static,
+        R: Name + 'static,
+        F: Future<Output = Result<R>> + Send + 'static,
+    {
+        self.route(grpc, grpc::refuse, move |call, body| async move {
+            Ok(grpc::respond(method(call, grpc::request(body).await?).await?))
+        });
+        self.json_routes(json, move |call, body| async move {
+            Ok(json::respond(&method(call, json::request(body).await?).await?))
+        });
+    }
+
+    /// One request, and many responses.
+    pub fn server_stream<Q, R, F>(&mut self, grpc: &str, json: &[&str], method: fn(Arc<dyn Node>, Q) -> F)
+    where
+        Q: Name + Default + 'static,
+        R: Name + 'static,
+        F: Future<Output = Result<Messages<R>>> + Send + 'static,
+    {
+        self.route(grpc, grpc::refuse, move |call, body| async move {
+            let responses = method(call.node.clone(), grpc::request(body).await?).await?;
+            Ok(grpc::respond_with_all(call.supervise(responses)))
+        });
+        self.json_routes(json, move |call, body| async move {
+            let responses = method(call.node.clone(), json::request(body).await?).await?;
+            Ok(json::respond_with_all(call.supervise(responses)))
+        });
+    }
+
+    /// Many of each.
+    pub fn stream<Q, R>(
+        &mut self,
+        grpc: &str,
+        json: &[&str],
+        method: fn(Arc<dyn Node>, Messages<Q>) -> Messages<R>,
+    ) where
+        Q: Name + Default + 'static,
+        R: Name + 'static,
+    {
+        self.route(grpc, grpc::refuse, move |call, body| async move {
+            let responses = method(call.node.clone(), grpc::requests(body));
+            Ok(grpc::respond_with_all(call.supervise(responses)))
+        });
+        self.json_routes(json, move |call, body| async move {
+            let responses = method(call.node.clone(), json::requests(body));
+            Ok(json::respond_with_all(call.supervise(responses)))
+        });
+    }
+
+    /// Whatever else a service has answers UNIMPLEMENTED.
+    pub fn leave_out_the_rest(&mut self, grpc_service: &str, json_service: &str) {
+        let mut router = std::mem::take(&mut self.router);
+        for root in JSON_ROOTS {
+            router = router.route(
+                &format!("{root}/{json_service}/{{*method}}"),
+                any(async || json::refuse(errors::LEFT_OUT)),
+            );
+        }
+        self.router = router
+            .route(&format!("{grpc_service}/{{*method}}"), any(async || grpc::refuse(errors::LEFT_OUT)));
+    }
+}

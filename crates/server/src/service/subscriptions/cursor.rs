@@ -1,0 +1,129 @@
+//! A place in the whole log, for a reader within this process that picks its own entries: one stream of etcd's watches.
+//!
+//! It shares the pages of the tail and of the shelf with the subscribers, and takes one subscriber's place.
+
+use std::sync::Arc;
+
+use quorumline_api::limits::HEARTBEAT_INTERVAL;
+use quorumline_api::{Code, Entry, Error};
+use quorumline_etcd::{Batch, Entries};
+use quorumline_follower::Prefixes;
+use quorumline_storage::store::{Keys, Store};
+use tokio::time::Instant;
+
+use super::common::Common;
+use super::feeds::{Feed, Next};
+use super::page::Page;
+use super::shelf::Wanted;
+use super::watch::Watch;
+use crate::errors;
+use crate::port::{Caller, Portion};
+use crate::service::role::with_machine;
+use crate::service::store_reader::StoreReader;
+use crate::service::txn::revision_at;
+
+pub struct Cursor {
+    all: Arc<Common>,
+    caller: Caller,
+    feed: Feed,
+    /// It is at the end of a request.
+    position: u64,
+    found: Option<Next>,
+    _place: Portion,
+}
+
+impl AsRef<[Entry]> for Page {
+    fn as_ref(&self) -> &[Entry] {
+        &self.entries
+    }
+}
+
+impl Cursor {
+    /// Begins after `revision`.
+    pub(super) async fn open(
+        all: Arc<Common>,
+        caller: Caller,
+        feed: Feed,
+        _place: Portion,
+        revision: u64,
+    ) -> Result<Self, Error> {
+        all.check_can_feed()?;
+        let (head, current) =
+            with_machine(all.role.store(), |machine| (machine.position(), machine.revisions().current))?;
+        let mut cursor = Self { all, caller, feed, position: head, found: None, _place };
+        if revision < current {
+            let find = move |store: &Store| store.position_at_revision(revision);
+            let found = cursor.all.reader.read_short(&cursor.caller, find).await;
+            cursor.position = gone_as_compacted(&cursor.all.reader, &cursor.caller, found).await?;
+        }
+        Ok(cursor)
+    }
+
+    /// A page of only some keys could end within a request, and the reader may come to want the others.
+    async fn read_store(&self) -> Result<Arc<Page>, Error> {
+        let (all, wanted) =
+            (Prefixes::new([""]), Wanted::Log { from: self.position + 1, request_bytes_max: usize::MAX });
+        let loan = self.all.shelf.borrow(&self.caller, &all, Watch::of_tail(true), wanted, 0).await;
+        Ok(gone_as_compacted(&self.all.reader, &self.caller, loan).await?.page)
+    }
+}
+
+#[tonic::async_trait]
+impl quorumline_etcd::Cursor for Cursor {
+    async fn wait(&mut self, prefix: &str) {
+        self.feed.set_prefix(prefix);
+        self.found = Some(self.feed.next(self.position, Instant::now() + HEARTBEAT_INTERVAL).await);
+    }
+
+    async fn read(&mut self) -> Result<Batch, Error> {
+        self.all.check_can_feed()?;
+        self.all.role.check_is_member()?;
+        let (pages, mut reached) = match self.found.take() {
+            Some(Next::Pages(pages)) => (pages, (self.position, None)),
+            Some(Next::Behind) => (vec![Box::pin(self.read_store()).await?], (self.position, None)),
+            Some(Next::NothingUntil(position, revision)) => (Vec::new(), (position, revision)),
+            None => (Vec::new(), (self.position, None)),
+        };
+        match pages.last() {
+            Some(last) => {
+                let of_entry = pages.iter().rev().find_map(|page| page.entries.last()?.meta.as_ref());
+                reached = (last.position, last.revision.max(Some(of_entry.map_or(0, |meta| meta.revision))));
+            }
+            // The tail knows no revision until it has a page, and an import raises the revision without an entry.
+            None => with_machine(self.all.role.store(), |machine| {
+                if machine.position() == reached.0 {
+                    reached.1 = Some(machine.revisions().current);
+                }
+            })?,
+        }
+        // The reader must learn of every revision that is skipped, or it would take a watch that begins there.
+        if reached.1.is_some() {
+            self.position = self.position.max(reached.0);
+        }
+        Ok(Batch {
+            pages: pages.into_iter().map(|page| page as Entries).collect(),
+            revision: reached.1.unwrap_or(0),
+        })
+    }
+}
+
+/// To etcd's clients, history that is gone has been compacted. They are told the first revision that can be watched.
+pub async fn gone_as_compacted<T>(
+    reader: &StoreReader,
+    caller: &Caller,
+    read: Result<T, Error>,
+) -> Result<T, Error> {
+    let first_position = match read {
+        Err(error) if matches!(error.code(), Code::Trimmed | Code::PageExpired) => error.first_position,
+        read => return read,
+    };
+    let first_revision = move |store: &Store| {
+        let start = first_position
+            .checked_sub(1)
+            .unwrap_or_else(|| store.history_start(Keys { start: b"", end: None }));
+        let compacted = store.with_machine(|machine| machine.compacted_revision())?;
+        // The entry at `start` may be gone, and the next may be from the middle of a request.
+        Ok(compacted.max(revision_at(store, store.head().position.min(start + 1))? + 1))
+    };
+    Err(errors::compacted(reader.read_in_turn(caller, first_revision).await?))
+}
