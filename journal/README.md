@@ -185,6 +185,7 @@ or client, and T is a fault of the tests. Those without a letter were found whil
 
 ## Bugs that are fixed
 
+- [Entries' times were seconds too early](bugs/early-times.md)
 [What the fixes cost together](cost-of-the-fixes.md) has the measurements.
 
 - [Long keys with short values take over twice their size on disk](bugs/long-keys-outgrow-the-bound.md)

@@ -14,9 +14,9 @@
 Replicas are not assumed to lie, only to have wrong clocks. So the check can happen at the source, outside the log. Each replica tells its peers its wall clock twice a second, and keeps theirs as offsets from its own steady clock.
 Before it puts a command in its lane it adds a `Time`, unless it has done so in the last 20 ms. That is its own clock if this is at most a second ahead of the median, and otherwise the median. The machine keeps the highest.
 
-- A report arrives late, so a peer's clock always seems behind. That errs on the safe side, and the second of slack lets a right clock be used as it is.
+- A report arrives late, so a peer's clock always seems behind. We took that for the safe side, and thought that a second of slack covered it. [It did not](bugs/early-times.md), so reports now give an upper bound too.
 - With two clocks the median is the earlier. A time that is too early is forgotten with the next right one.
-- A replica that has heard no peer's clock adds no time, unless it is the only voter.
+- A replica that has heard no peer's clock holds its commands back, unless it is the only voter.
 - Barriers get none, so reads cost what they did.
 
 In the simulator's `steady` the bytes that a site sends did not change in the first four digits. In every seed one host's clock is three years ahead, and the checker fails if that reaches the log.

@@ -164,7 +164,6 @@ impl<T> Replica<T> {
     pub fn handle_connected(&mut self, now: Duration, peer: MemberId, datagram_bytes: usize) {
         if !self.links.is_connected(peer) {
             self.consensus_mut().handle_connected(peer);
-            self.clocks.handle_connected(peer);
         }
         self.links.handle_connected(now, peer, datagram_bytes);
     }
@@ -174,9 +173,10 @@ impl<T> Replica<T> {
         self.is_short_of_memory = is_short;
     }
 
-    /// Says what the wall clock shows. Say so at each turn: the times of entries come from it.
-    pub fn handle_wall_clock(&mut self, now: Duration, since_1970: Duration) {
-        self.clocks.handle_wall_clock(now, since_1970);
+    /// Says what the wall clock shows, and a clock that cannot be set but counts suspensions of the machine. Read them at each
+    /// turn, after its calls have arrived: the times of entries come from them.
+    pub fn handle_clocks(&mut self, now: Duration, since_1970: Duration, steady: Duration) {
+        self.clocks.handle_clocks(now, since_1970, steady);
     }
 
     pub fn handle_disconnected(&mut self, peer: MemberId) {
@@ -331,11 +331,10 @@ impl<T> Replica<T> {
         }
         if !self.unsynced.is_full() {
             self.waiters.feed_lane(|ticket, command, is_demand| {
-                if !command.is_empty() {
-                    let is_alone = self.consensus.members().quorum() == 1;
-                    self.clocks.stamp(now, is_alone, |ticket, time| {
-                        self.consensus.submit(now, ticket, time).is_ok()
-                    });
+                let quorum = self.consensus.members().quorum();
+                let submit = |ticket, time| self.consensus.submit(now, ticket, time).is_ok();
+                if !command.is_empty() && !self.clocks.stamp(now, quorum, submit) {
+                    return false;
                 }
                 let is_taken = self.consensus.submit(now, ticket, command).is_ok();
                 self.consensus.handle_demand(usize::from(is_taken && is_demand));
@@ -363,7 +362,7 @@ impl<T> Replica<T> {
             let is_member = self.consensus.members().get(to).is_some();
             let reports = if is_member { reports.clone() } else { Vec::new() };
             let mut ours = [self.outcomes.take_messages(to), reports].concat();
-            ours.extend(self.clocks.poll_message(now, to));
+            ours.extend(self.clocks.poll_message(now, to, self.consensus.members().quorum()));
             ours.retain(|_| self.consensus.agreement().speaks_to(to));
             control.insert(to, Control { messages: [ours, messages].concat(), status });
         }

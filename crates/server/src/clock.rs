@@ -1,6 +1,7 @@
 //! The clock by which staleness is measured.
 
 use std::fs;
+use std::sync::LazyLock;
 use std::time::{Duration, SystemTime};
 
 use nix::time::ClockId;
@@ -35,6 +36,12 @@ impl Clock {
     pub fn now(self) -> Duration {
         self.began_at + (since_boot() - self.began)
     }
+}
+
+/// The time by a [`Clock`] that starts with the first call.
+pub fn steady() -> Duration {
+    static CLOCK: LazyLock<Clock> = LazyLock::new(Clock::start);
+    CLOCK.now()
 }
 
 pub fn wall() -> Duration {

@@ -31,6 +31,8 @@ pub struct Slot {
     checkpoint: Checkpoint,
     commands: Vec<Bytes>,
     pub answers: Vec<Option<Answer>>,
+    /// The log's time at each command.
+    times_ms: Vec<u64>,
     position: u64,
     /// A hash of the machine's rows.
     rows: u64,
@@ -62,6 +64,7 @@ impl Reference {
                 checkpoint: genesis,
                 commands: vec![],
                 answers: vec![],
+                times_ms: vec![],
                 position: 0,
                 rows: hash(&machine),
             }],
@@ -117,6 +120,10 @@ impl Reference {
         &self.slots[slot as usize].commands
     }
 
+    pub fn times_in(&self, slot: u64) -> &[u64] {
+        &self.slots[slot as usize].times_ms
+    }
+
     pub fn answers_in(&self, slot: u64) -> &[Option<Answer>] {
         &self.slots[slot as usize].answers
     }
@@ -164,7 +171,8 @@ impl Reference {
 
     fn extend(&mut self, checkpoint: Checkpoint, parting: Option<Parting>, commands: Vec<Bytes>) {
         self.machine.begin_slot(parting);
-        let answers = commands.iter().map(|command| self.apply(command)).collect();
+        let (answers, times_ms) =
+            commands.iter().map(|command| (self.apply(command), self.machine.revisions().time_ms)).unzip();
         let before = self.machine.position();
         self.machine.end_slot(parting);
         let position = self.machine.position();
@@ -179,13 +187,19 @@ impl Reference {
         } else {
             hash(&self.machine)
         };
-        self.slots.push(Slot { checkpoint, commands, answers, position: self.machine.position(), rows });
+        self.slots.push(Slot {
+            checkpoint,
+            commands,
+            answers,
+            times_ms,
+            position: self.machine.position(),
+            rows,
+        });
     }
 
     fn apply(&mut self, bytes: &Bytes) -> Option<Answer> {
         // The replicas put times and barriers in the log of their own accord.
         let time = Command::decode(bytes).ok().filter(|command| matches!(command, Command::Time { .. }));
-        time.iter().for_each(crate::clocks::check);
         let own = time.or(bytes.is_empty().then_some(Command::Barrier));
         let command =
             own.or_else(|| self.submitted.get(bytes).cloned()).expect("nobody submitted this command");

@@ -68,7 +68,11 @@ impl ReplicaLoop {
         if self.shared.draining.is_cancelled() {
             replica.handle_draining();
         }
-        replica.handle_wall_clock(now, std::time::UNIX_EPOCH.elapsed().unwrap_or_default());
+        replica.handle_clocks(
+            now,
+            std::time::UNIX_EPOCH.elapsed().unwrap_or_default(),
+            crate::clock::steady(),
+        );
         replica.handle_memory(self.shared.memory.is_short());
         if let Some(records_end) = synced {
             replica.handle_synced(now, records_end);

@@ -145,7 +145,7 @@ impl Process {
             self.do_chores(env, sync_delay)?;
         }
         self.read_socket(env);
-        self.replica.handle_wall_clock(now, crate::clocks::wall(self.replica.status().me, env.now));
+        self.replica.handle_clocks(now, crate::clocks::wall(self.replica.status().me, env.now), env.now);
         self.replica.tick(now);
         let (port, backend) = self.split();
         port.note_admissions(&backend);
