@@ -186,6 +186,8 @@ or client, and T is a fault of the tests. Those without a letter were found whil
 ## Bugs that are fixed
 
 - [Entries' times were seconds too early](bugs/early-times.md)
+- [Reads of the past named wrong revisions](bugs/wrong-revisions.md)
+- [A follower answered a revision that had been compacted](bugs/follower-missed-a-compaction.md)
 [What the fixes cost together](cost-of-the-fixes.md) has the measurements.
 
 - [Long keys with short values take over twice their size on disk](bugs/long-keys-outgrow-the-bound.md)

@@ -23,6 +23,8 @@ impl Response {
                 epochs: _,
                 moves: _,
                 awaited_moves: _,
+                revision: _,
+                compacted_revision: _,
             })
             | Self::Read(ReadResponse { position, entries: _, next: _, staleness_ms: _ })
             | Self::Query(QueryResponse {

@@ -53,8 +53,12 @@ impl Range {
 impl Client {
     /// The latest entry of a key.
     pub async fn get(&self, key: impl Into<String>, consistency: Consistency) -> Result<GetResponse, Error> {
-        let request =
-            GetRequest { key: key.into(), consistency: self.demand(consistency), with_epochs: false };
+        let request = GetRequest {
+            key: key.into(),
+            consistency: self.demand(consistency),
+            with_epochs: false,
+            with_meta: false,
+        };
         let Response::Get(response) = self.ask(Request::Get(request)).await? else { return Err(mismatch()) };
         Ok(response)
     }
@@ -96,8 +100,13 @@ impl Client {
         page: Bytes,
         consistency: Consistency,
     ) -> Result<ListResponse, Error> {
-        let request =
-            ListRequest { prefix: prefix.into(), limit: 0, page, consistency: self.demand(consistency) };
+        let request = ListRequest {
+            prefix: prefix.into(),
+            limit: 0,
+            page,
+            with_meta: false,
+            consistency: self.demand(consistency),
+        };
         let Response::List(response) = self.ask(Request::List(request)).await? else {
             return Err(mismatch());
         };

@@ -113,8 +113,12 @@ impl Upstream {
         source: Option<usize>,
         deadline: Option<Instant>,
     ) -> Result<GetResponse, Error> {
-        let request =
-            Request::Get(GetRequest { key: key.into(), consistency: Some(consistency), with_epochs: true });
+        let request = Request::Get(GetRequest {
+            key: key.into(),
+            consistency: Some(consistency),
+            with_epochs: true,
+            with_meta: false,
+        });
         let client = source.map_or_else(|| self.0.clone(), |source| self.0.via(source));
         let pending = client.start(request, None, deadline).await?;
         match client.finish(pending, None).await? {

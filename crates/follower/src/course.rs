@@ -43,6 +43,7 @@ fn decode(bytes: &[u8]) -> Option<Barrier> {
     Some(Barrier {
         position,
         epochs: epochs.into_iter().map(|(first, name)| Epoch { first, name }).collect(),
+        revisions: None,
     })
 }
 
@@ -53,7 +54,7 @@ mod tests {
     use super::*;
 
     fn course(position: u64) -> Barrier {
-        Barrier { position, epochs: vec![Epoch::START, Epoch { first: position, name: u64::MAX }] }
+        Barrier::new(position, vec![Epoch::START, Epoch { first: position, name: u64::MAX }])
     }
 
     #[test]

@@ -33,6 +33,7 @@ pub struct Follower {
     start: Option<(Duration, Uptime)>,
     snapshot: Option<Snapshot>,
     jumps: Vec<Jump>,
+    revisions: Option<Revisions>,
     /// A barrier whose position the copy has yet to reach: when it was asked for, and what it found.
     awaited: Option<(Duration, Barrier)>,
 }
@@ -76,6 +77,7 @@ impl Follower {
             position: head.position,
             snapshot: None,
             jumps: Vec::new(),
+            revisions: None,
             awaited: None,
         })
     }
@@ -166,20 +168,26 @@ impl Follower {
         }
         self.snapshot = None;
         if position > self.position {
-            self.store.extend_across(&jumps, epochs, entries, position, self.note.encode())?;
+            self.store.extend_across(
+                &jumps,
+                epochs,
+                entries,
+                (position, self.revisions.take()),
+                self.note.encode(),
+            )?;
+        } else if let Some(revisions) = self.revisions.take() {
+            self.store.follow_revisions(revisions)?;
         }
         self.position = position;
         self.review_barrier()
     }
 
-    /// Takes the log's revision at the copy's position, which entries of other prefixes raise too, and its compaction point.
-    pub fn handle_revisions(&mut self, current: u64, compacted: u64) -> Result<(), Error> {
+    /// Notes the log's revision and compaction point at the position of the next entries, or of the snapshot that ends next.
+    /// Entries of other prefixes raise the revision too. Readers see both move together.
+    pub fn expect_revisions(&mut self, current: u64, compacted: u64) -> Result<(), Error> {
         ensure(current < REVISION_END, "a revision that no log reaches")?;
-        Ok(self.store.follow_revisions(Revisions {
-            current,
-            compacted: compacted.min(current),
-            time_ms: 0,
-        })?)
+        self.revisions = Revisions::of_source(current, compacted);
+        Ok(())
     }
 
     /// Forgets any snapshot that had not ended.
@@ -228,7 +236,7 @@ impl Follower {
         all_epochs.extend(epochs);
         let start = || Snapshot {
             rebuild: Rebuild::new(self.store.clone(), &all_epochs, position),
-            log: Barrier { position, epochs: epochs.to_vec() },
+            log: Barrier::new(position, epochs.to_vec()),
         };
         let snapshot = self.snapshot.get_or_insert_with(start);
         ensure(snapshot.log.position == position, "a snapshot of two positions")?;
@@ -238,8 +246,9 @@ impl Follower {
 
     /// Puts the snapshot in the place of the copy, on the disk too.
     pub fn handle_snapshot_end(&mut self) -> Result<(), Error> {
-        let Snapshot { rebuild, log } =
+        let Snapshot { mut rebuild, log } =
             self.snapshot.take().ok_or(Error::BadFeed("the end of no snapshot"))?;
+        self.revisions.take().into_iter().for_each(|revisions| rebuild.set_revisions(revisions));
         rebuild.install(self.note.encode())?;
         self.position = log.position;
         self.review_barrier()

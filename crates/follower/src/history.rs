@@ -3,7 +3,7 @@
 //! A staging copy of a cluster has the original's identity and other entries. So every message from a source, and every
 //! barrier, names its [`Epoch`]s from the copy's position on, and counts only if the copy has the same.
 
-use quorumline_state::{Epoch, Verdict};
+use quorumline_state::{Epoch, Revisions, Verdict};
 use quorumline_storage::store::Store;
 
 use crate::Error;
@@ -14,6 +14,8 @@ pub struct Barrier {
     pub position: u64,
     /// From where the copy stood when the barrier was asked for, up to `position`.
     pub epochs: Vec<Epoch>,
+    /// The revisions there, if known. A compaction changes them and moves no position, so the copy cannot wait for it.
+    pub revisions: Option<Revisions>,
 }
 
 /// Where a copy stands against a barrier.
@@ -27,6 +29,10 @@ pub enum Standing {
 }
 
 impl Barrier {
+    pub fn new(position: u64, epochs: Vec<Epoch>) -> Self {
+        Self { position, epochs, revisions: None }
+    }
+
     /// Fails as soon as the copy is seen to have another history, which may be long before it reaches the barrier.
     pub fn check(&self, copy: &Store) -> Result<Standing, Error> {
         let position = copy.head().position.min(self.position);

@@ -23,7 +23,7 @@ fn a_copy_is_as_old_as_either_clock_says_and_of_any_age_after_a_reboot() {
 
     // It is current at 1,000 by the wall clock, and 50 s after boot 1.
     let mut follower = start(990, Some((1, 40)));
-    follower.handle_barrier(seconds(1000), Barrier { position: 0, epochs: vec![Epoch::START] }).unwrap();
+    follower.handle_barrier(seconds(1000), Barrier::new(0, vec![Epoch::START])).unwrap();
     follower.store().checkpoint().unwrap();
     drop(follower);
     assert_eq!([1010, 1003, 1020].map(|wall| age(wall, Some((1, 60)))), [10, 10, 20]);

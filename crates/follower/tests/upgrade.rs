@@ -25,12 +25,12 @@ fn a_copy_from_before_requests_were_marked_is_not_read_until_it_has_caught_up() 
     let mut follower = reopen(follower);
     assert_eq!((follower.cluster(), follower.position(), follower.current_at()), (5, 1, None));
 
-    follower.handle_barrier(time, Barrier { position: 3, epochs: epochs.into() }).unwrap();
+    follower.handle_barrier(time, Barrier::new(3, epochs.into())).unwrap();
     follower.handle_entries(&epochs, &[], 2).unwrap();
     let mut follower = reopen(follower);
     assert_eq!(follower.current_at(), None);
 
     follower.handle_entries(&epochs, &[], 3).unwrap();
-    follower.handle_barrier(time, Barrier { position: 3, epochs: epochs.into() }).unwrap();
+    follower.handle_barrier(time, Barrier::new(3, epochs.into())).unwrap();
     assert_eq!(reopen(follower).current_at(), Some(time));
 }

@@ -765,6 +765,7 @@ type GetRequest struct {
 	Consistency *Consistency           `protobuf:"bytes,2,opt,name=consistency,proto3" json:"consistency,omitempty"`
 	// For followers: answer with `epochs` too.
 	WithEpochs    bool `protobuf:"varint,3,opt,name=with_epochs,json=withEpochs,proto3" json:"with_epochs,omitempty"`
+	WithMeta      bool `protobuf:"varint,4,opt,name=with_meta,json=withMeta,proto3" json:"with_meta,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -820,6 +821,13 @@ func (x *GetRequest) GetWithEpochs() bool {
 	return false
 }
 
+func (x *GetRequest) GetWithMeta() bool {
+	if x != nil {
+		return x.WithMeta
+	}
+	return false
+}
+
 type GetResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Absent if the key is.
@@ -833,9 +841,12 @@ type GetResponse struct {
 	// With `epochs`: the latest move or restore that this node has gone along with, by its `began_at_micros`; 0 for none.
 	Moves uint64 `protobuf:"varint,5,opt,name=moves,proto3" json:"moves,omitempty"`
 	// With `epochs`, from a follower that has no source left but those that have had a later move: that one.
-	AwaitedMoves  uint64 `protobuf:"varint,6,opt,name=awaited_moves,json=awaitedMoves,proto3" json:"awaited_moves,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	AwaitedMoves uint64 `protobuf:"varint,6,opt,name=awaited_moves,json=awaitedMoves,proto3" json:"awaited_moves,omitempty"`
+	// With `epochs`: the log's revision and its compaction point, from after the call began and no later than `position`.
+	Revision          uint64 `protobuf:"varint,7,opt,name=revision,proto3" json:"revision,omitempty"`
+	CompactedRevision uint64 `protobuf:"varint,8,opt,name=compacted_revision,json=compactedRevision,proto3" json:"compacted_revision,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *GetResponse) Reset() {
@@ -906,6 +917,20 @@ func (x *GetResponse) GetMoves() uint64 {
 func (x *GetResponse) GetAwaitedMoves() uint64 {
 	if x != nil {
 		return x.AwaitedMoves
+	}
+	return 0
+}
+
+func (x *GetResponse) GetRevision() uint64 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
+}
+
+func (x *GetResponse) GetCompactedRevision() uint64 {
+	if x != nil {
+		return x.CompactedRevision
 	}
 	return 0
 }
@@ -1086,6 +1111,7 @@ type ListRequest struct {
 	// The previous page's `next_page`; empty for the first.
 	Page          []byte       `protobuf:"bytes,3,opt,name=page,proto3" json:"page,omitempty"`
 	Consistency   *Consistency `protobuf:"bytes,4,opt,name=consistency,proto3" json:"consistency,omitempty"`
+	WithMeta      bool         `protobuf:"varint,5,opt,name=with_meta,json=withMeta,proto3" json:"with_meta,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1146,6 +1172,13 @@ func (x *ListRequest) GetConsistency() *Consistency {
 		return x.Consistency
 	}
 	return nil
+}
+
+func (x *ListRequest) GetWithMeta() bool {
+	if x != nil {
+		return x.WithMeta
+	}
+	return false
 }
 
 type ListResponse struct {
@@ -1441,7 +1474,7 @@ type SubscribeResponse struct {
 	Gaps []*Gap `protobuf:"bytes,11,rep,name=gaps,proto3" json:"gaps,omitempty"`
 	// Only with `prefixes`: as in `GetResponse`.
 	Moves uint64 `protobuf:"varint,12,opt,name=moves,proto3" json:"moves,omitempty"`
-	// With `with_meta`, and for followers: the log's revision at `position`, and its compaction point.
+	// With `with_meta`, and for followers: the log's revision at `position`, or 0 as in `QueryResponse`, and its compaction point.
 	Revision          uint64 `protobuf:"varint,13,opt,name=revision,proto3" json:"revision,omitempty"`
 	CompactedRevision uint64 `protobuf:"varint,14,opt,name=compacted_revision,json=compactedRevision,proto3" json:"compacted_revision,omitempty"`
 	unknownFields     protoimpl.UnknownFields
@@ -1632,20 +1665,23 @@ const file_quorumline_v1_read_proto_rawDesc = "" +
 	"\x05epoch\x18\x03 \x01(\x06R\x05epoch\"F\n" +
 	"\vConsistency\x12\x14\n" +
 	"\x05stale\x18\x01 \x01(\bR\x05stale\x12!\n" +
-	"\fmin_position\x18\x02 \x01(\x04R\vminPosition\"}\n" +
+	"\fmin_position\x18\x02 \x01(\x04R\vminPosition\"\x9a\x01\n" +
 	"\n" +
 	"GetRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12<\n" +
 	"\vconsistency\x18\x02 \x01(\v2\x1a.quorumline.v1.ConsistencyR\vconsistency\x12\x1f\n" +
 	"\vwith_epochs\x18\x03 \x01(\bR\n" +
-	"withEpochs\"\xf7\x01\n" +
+	"withEpochs\x12\x1b\n" +
+	"\twith_meta\x18\x04 \x01(\bR\bwithMeta\"\xc2\x02\n" +
 	"\vGetResponse\x12*\n" +
 	"\x05entry\x18\x01 \x01(\v2\x14.quorumline.v1.EntryR\x05entry\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12&\n" +
 	"\fstaleness_ms\x18\x03 \x01(\x04H\x00R\vstalenessMs\x88\x01\x01\x12,\n" +
 	"\x06epochs\x18\x04 \x03(\v2\x14.quorumline.v1.EpochR\x06epochs\x12\x14\n" +
 	"\x05moves\x18\x05 \x01(\x04R\x05moves\x12#\n" +
-	"\rawaited_moves\x18\x06 \x01(\x04R\fawaitedMovesB\x0f\n" +
+	"\rawaited_moves\x18\x06 \x01(\x04R\fawaitedMoves\x12\x1a\n" +
+	"\brevision\x18\a \x01(\x04R\brevision\x12-\n" +
+	"\x12compacted_revision\x18\b \x01(\x04R\x11compactedRevisionB\x0f\n" +
 	"\r_staleness_ms\"\xe8\x01\n" +
 	"\vReadRequest\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x14\n" +
@@ -1661,12 +1697,13 @@ const file_quorumline_v1_read_proto_rawDesc = "" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12\x12\n" +
 	"\x04next\x18\x03 \x01(\x04R\x04next\x12&\n" +
 	"\fstaleness_ms\x18\x04 \x01(\x04H\x00R\vstalenessMs\x88\x01\x01B\x0f\n" +
-	"\r_staleness_ms\"\x8d\x01\n" +
+	"\r_staleness_ms\"\xaa\x01\n" +
 	"\vListRequest\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\tR\x06prefix\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\rR\x05limit\x12\x12\n" +
 	"\x04page\x18\x03 \x01(\fR\x04page\x12<\n" +
-	"\vconsistency\x18\x04 \x01(\v2\x1a.quorumline.v1.ConsistencyR\vconsistency\"\xb0\x01\n" +
+	"\vconsistency\x18\x04 \x01(\v2\x1a.quorumline.v1.ConsistencyR\vconsistency\x12\x1b\n" +
+	"\twith_meta\x18\x05 \x01(\bR\bwithMeta\"\xb0\x01\n" +
 	"\fListResponse\x12.\n" +
 	"\aentries\x18\x01 \x03(\v2\x14.quorumline.v1.EntryR\aentries\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12\x1b\n" +

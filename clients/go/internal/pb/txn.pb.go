@@ -921,7 +921,8 @@ func (x *QueryRequest) GetForwards() uint32 {
 type QueryResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Txn   *TxnResult             `protobuf:"bytes,1,opt,name=txn,proto3" json:"txn,omitempty"`
-	// The position and the revision as of which this is true.
+	// The position and the revision as of which this is true. The revision is 0 if the position is an old one, and the
+	// entries that would tell are not kept.
 	Position uint64 `protobuf:"varint,2,opt,name=position,proto3" json:"position,omitempty"`
 	Revision uint64 `protobuf:"varint,3,opt,name=revision,proto3" json:"revision,omitempty"`
 	// The compaction point, or 0.

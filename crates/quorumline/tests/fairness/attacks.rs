@@ -133,8 +133,12 @@ impl Attack {
             }
             Self::UnreachablePositions => {
                 let consistency = Some(Consistency { stale: true, min_position: u64::MAX });
-                let get =
-                    Request::Get(GetRequest { key: "greedy/k".into(), consistency, with_epochs: false });
+                let get = Request::Get(GetRequest {
+                    key: "greedy/k".into(),
+                    consistency,
+                    with_epochs: false,
+                    with_meta: false,
+                });
                 open(PIPELINE).await?.keep_open(4096, 1024, get, report).await
             }
             Self::PipelinedListings => {

@@ -162,3 +162,53 @@ async fn a_subscription_and_the_shells_consumer_begin_at_a_time_and_a_saved_posi
     consumer.kill().unwrap();
     assert_eq!(consumer.wait_with_output().unwrap().stdout, b"2\tev/a\tlate\n");
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_read_of_the_past_names_no_wrong_revision_and_no_position_within_a_request() {
+    let cluster = Cluster::found(1, &["init"]).forgetful().started().await;
+    let client = enrol(&cluster, "app", "write").await;
+    put(&cluster.client(), ".rights/edge", "read .rights/\nforward ev/").await;
+    let edge = Follower::start(&cluster, "edge", &cluster.addresses(), &["ev/"]);
+    let near = edge.client_as("app");
+    let as_of = async |node: &Client, at| {
+        let found = node.query(Txn::new().then(ReadOp::new("ev/last")), at, Linearizable).await.unwrap();
+        (found.position, found.revision)
+    };
+    client.retain("ev/", KEEP).await.unwrap();
+    publish(&client, 0..1).await;
+    let ((end, revision), then) = (as_of(&near, None).await, time_of(&client, "ev/last").await);
+    for _ in 0..3 {
+        put(&client, "x", "").await;
+    }
+    publish(&client, 1..2).await;
+    for later in 0..=3 {
+        assert_eq!(as_of(&near, Some(end + later)).await.1, revision + later);
+    }
+
+    flood(&cluster).await;
+    flood(&cluster).await;
+    for node in [&client, &near] {
+        assert_eq!(node.position_of(Keys::prefix("ev/"), Past::Time(then), Linearizable).await, Ok(end));
+        assert_eq!(as_of(node, Some(end)).await.1, revision);
+        assert!([0, revision + 2].contains(&as_of(node, Some(end + 2)).await.1));
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_chain_of_followers_refuses_a_revision_as_soon_as_it_is_compacted() {
+    let cluster = Cluster::found(1, &["init"]).started().await;
+    let client = enrol(&cluster, "app", "write").await;
+    put(&cluster.client(), ".rights/hub", "forward").await;
+    put(&cluster.client(), ".rights/edge", "read .rights/\nforward ev/").await;
+    let hub = Follower::start(&cluster, "hub", &cluster.addresses(), &[]);
+    let edge = Follower::start(&cluster, "edge", &hub.as_source(), &["ev/"]);
+    let near = edge.client_as("app");
+    for _ in 0..10 {
+        put(&client, "x", "").await;
+        let read = |op| near.query(Txn::new().then(op), None, Linearizable);
+        let revision = read(ReadOp::new("ev/a")).await.unwrap().revision;
+        client.compact(revision).await.unwrap();
+        let old = read(ReadOp { at_revision: revision - 1, ..ReadOp::new("ev/a") }).await;
+        assert!(matches!(old, Err(Error::Compacted { .. })), "{old:?}");
+    }
+}

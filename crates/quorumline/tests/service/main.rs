@@ -56,8 +56,12 @@ async fn append(log: &Log, append: AppendRequest) -> Result<u64, Code> {
 }
 
 async fn get(log: &Log, key: &str) -> Result<Option<Entry>, Code> {
-    answer(log.clone().get(GetRequest { key: key.into(), consistency: None, with_epochs: false }).await)
-        .map(|found| found.entry)
+    answer(
+        log.clone()
+            .get(GetRequest { key: key.into(), consistency: None, with_epochs: false, with_meta: false })
+            .await,
+    )
+    .map(|found| found.entry)
 }
 
 fn answer<T>(response: Result<tonic::Response<T>, tonic::Status>) -> Result<T, Code> {

@@ -4,7 +4,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use quorumline_client::Error::FuturePosition;
 use quorumline_follower::{Barrier, Error};
-use quorumline_state::{Epoch, RIGHTS_PREFIX};
+use quorumline_state::{Epoch, RIGHTS_PREFIX, Revisions};
 use tokio::time::Instant;
 
 use super::handle::Handle;
@@ -28,7 +28,8 @@ pub async fn ask(
     // No entry has this key, and every follower keeps it and may read it.
     match handle.upstream.barrier(RIGHTS_PREFIX, position, source, deadline).await {
         Ok(found) if found.position >= known => {
-            let barrier = Barrier { position: found.position, epochs: from_api(&found.epochs) };
+            let revisions = Revisions::of_source(found.revision, found.compacted_revision);
+            let barrier = Barrier { revisions, ..Barrier::new(found.position, from_api(&found.epochs)) };
             barrier.check(&handle.store)?;
             handle.check_course(&barrier)?;
             if !moves::admit(handle, source, found.moves).await {

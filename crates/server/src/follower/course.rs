@@ -170,7 +170,7 @@ mod tests {
     fn course(logs: &[(u64, u64)], sources: usize) -> Option<u64> {
         let seen = |&(position, name)| {
             let epochs = vec![Epoch { first: 0, name: 1 }, Epoch { first: 10, name }];
-            let log = Arc::new(Barrier { position, epochs });
+            let log = Arc::new(Barrier::new(position, epochs));
             Seen { log, asked_at: Instant::now(), connection: None, is_short: false }
         };
         of_most(&Vec::from_iter(logs.iter().map(seen)), sources).map(|seen| seen.log.position)

@@ -139,7 +139,7 @@ fn handle_event(
         }
         Event::Entries(_) | Event::SnapshotBegin => feed.position(),
     };
-    let theirs = Barrier { position, epochs: ask::from_api(feed.epochs()) };
+    let theirs = Barrier::new(position, ask::from_api(feed.epochs()));
     handle.check_course(&theirs)?;
     let epochs = theirs.epochs;
     let jump = |gap: &quorumline_api::Gap| Jump {
@@ -147,11 +147,9 @@ fn handle_event(
         gap: gap.first..gap.end,
     };
     follower.expect_jumps(feed.gaps().iter().map(jump).collect());
+    follower.expect_revisions(feed.revision(), feed.compacted_revision())?;
     match event {
-        Event::Entries(entries) => {
-            follower.handle_entries(&epochs, &from_api(entries), feed.position())?;
-            follower.handle_revisions(feed.revision(), feed.compacted_revision())
-        }
+        Event::Entries(entries) => follower.handle_entries(&epochs, &from_api(entries), feed.position()),
         Event::SnapshotBegin => {
             info!(
                 position = follower.position(),

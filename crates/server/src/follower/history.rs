@@ -33,7 +33,7 @@ pub async fn barrier(handle: &Handle) -> Option<Barrier> {
     Some(barrier)
 }
 
-/// Returns `Some` once the copy holds every append that was acknowledged before the call.
+/// Returns `Some` once the copy holds every append and compaction that was acknowledged before the call.
 pub async fn pass_barrier(handle: &Handle, copied: &Position) -> Option<()> {
     let barrier = barrier(handle).await?;
     // If the copy goes on with another history, it may never get there.
@@ -41,7 +41,9 @@ pub async fn pass_barrier(handle: &Handle, copied: &Position) -> Option<()> {
         let has_reached = timeout(PROOF_INTERVAL, copied.reached(barrier.position)).await.is_ok();
         match barrier.check(&handle.store).ok()? {
             Standing::Unknown => return None,
-            Standing::Passed if has_reached => return Some(()),
+            Standing::Passed if has_reached => {
+                return barrier.revisions.map_or(Ok(()), |it| handle.store.follow_revisions(it)).ok();
+            }
             Standing::Passed | Standing::Behind => {}
         }
     }
@@ -55,7 +57,7 @@ pub async fn mark_ahead(handle: &Handle, position: u64) -> Option<Mark> {
             None => timeout(COPY_WAIT_MAX, course::fresh(handle)).await.ok(),
             course => course,
         };
-        if let Some(Barrier { position: end, epochs }) = log.as_deref().cloned() {
+        if let Some(Barrier { epochs, position: end, .. }) = log.as_deref().cloned() {
             let next = epochs.iter().find(|epoch| epoch.first > position);
             let last = next.map_or(end, |next| next.first - 1);
             let mark = |epoch: Epoch| Mark { first: epoch.first, position: last, epoch: epoch.name };
@@ -173,7 +175,7 @@ async fn prove_by_growth(handle: &Handle, copied: &Position, source: usize) -> I
         let found = handle.upstream.epochs_from(RIGHTS_PREFIX, position, source, deadline).await;
         // A difference is left for the next barrier to find.
         let is_shared = found.is_ok_and(|found| {
-            let theirs = Barrier { position, epochs: from_api(&found.epochs) };
+            let theirs = Barrier::new(position, from_api(&found.epochs));
             found.position >= position && matches!(theirs.check(&handle.store), Ok(Standing::Passed))
         });
         if is_shared && position > first_end && is_open(connection) {

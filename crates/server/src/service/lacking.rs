@@ -37,7 +37,9 @@ pub async fn ask_source(
                 return Ok(Some(response));
             }
             Ok(Err(error)) if error.code() == Code::Trimmed && error.first_position > 0 => return Err(error),
-            Ok(Err(error)) if matches!(error.code(), Code::Busy | Code::Unavailable) => return Err(error),
+            Ok(Err(error)) if matches!(error.code(), Code::Busy | Code::Unavailable | Code::Compacted) => {
+                return Err(error);
+            }
             Ok(Err(_)) => break,
             Err(_) => {}
         }

@@ -47,7 +47,7 @@ pub fn to_api_with_meta(entry: &quorumline_state::Entry) -> Entry {
     Entry { meta: Some(Box::new(meta)), ..to_api(entry) }
 }
 
-fn converter(with_meta: bool) -> fn(&quorumline_state::Entry) -> Entry {
+pub fn converter(with_meta: bool) -> fn(&quorumline_state::Entry) -> Entry {
     if with_meta { to_api_with_meta } else { to_api }
 }
 

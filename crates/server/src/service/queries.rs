@@ -5,13 +5,13 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use quorumline_api::{Code, Error, QueryRequest, QueryResponse, answer::Response, call::Request};
 use quorumline_follower::Prefixes;
-use quorumline_state::{KeyRange, Machine, Op, Revisions, Step, Txn};
+use quorumline_state::{KeyRange, Machine, Op, Step, Txn};
 use quorumline_storage::store::{Keys, Store};
 
 use super::lacking::ask_source;
 use super::reads::Reads;
 use super::role::{staleness_ms, with_machine};
-use super::txn::{Outline, any_expired, evaluate, fetch, revision_at, translate};
+use super::txn::{Outline, any_expired, evaluate, fetch, translate};
 use crate::errors::{self, invalid};
 use crate::port::Caller;
 
@@ -48,26 +48,26 @@ impl Reads {
                 Some(self.reader.read_for(caller, find).await?)
             }
         };
-        let response = match self.run_query(caller, &outline, txn, position).await {
-            Err(error) if error.code() == Code::Trimmed => {
-                let head = self.role.store().head().position;
-                let at_position = at_position.or((at_time_ms == 0).then_some(head));
-                let ask = |forwards, consistency| {
-                    Request::Query(QueryRequest {
-                        txn: for_source,
-                        consistency,
-                        at_position,
-                        at_time_ms,
-                        forwards,
-                    })
-                };
-                match ask_source(&*self.role, caller, forwards, ask).await? {
-                    Some(Response::Query(response)) if response.position <= head => response,
-                    _ => return Err(error),
-                }
+        let mut response = self.run_query(caller, &outline, txn, position).await;
+        if response.as_ref().map_or_else(|error| error.code() == Code::Trimmed, |found| found.revision == 0) {
+            let head = self.role.store().head().position;
+            let at_position = at_position.or((at_time_ms == 0).then_some(head));
+            let ask = |forwards, consistency| {
+                Request::Query(QueryRequest {
+                    txn: for_source,
+                    consistency,
+                    at_position,
+                    at_time_ms,
+                    forwards,
+                })
+            };
+            match ask_source(&*self.role, caller, forwards, ask).await {
+                Ok(Some(Response::Query(theirs))) if theirs.position <= head => response = Ok(theirs),
+                Ok(_) => {}
+                Err(error) => response = response.or(Err(error)),
             }
-            response => response?,
-        };
+        }
+        let response = response?;
         self.authorize(caller, prefixes.as_slice())?;
         Ok(QueryResponse { staleness_ms: staleness_ms(), ..response })
     }
@@ -95,7 +95,7 @@ impl Reads {
         let (position, txn) = (at_position.unwrap_or(head), Arc::new(txn));
         let (steps, current) =
             self.choose(caller, &txn, position, at_position.is_none().then_some(revisions.current)).await?;
-        check_revisions(&txn, &mut steps.iter(), Revisions { current, ..revisions })
+        check_revisions(&txn, &mut steps.iter(), current, revisions.compacted)
             .map_err(|error| Error { as_of: position, ..error })?;
         let mut results = outline.results(position, &steps);
         fetch(&self.reader, caller, outline, &mut results, position).await?;
@@ -106,26 +106,26 @@ impl Reads {
         Ok(QueryResponse {
             txn: Some(results),
             position,
-            revision: current,
+            revision: current.unwrap_or(0),
             compacted_revision,
             staleness_ms: None,
         })
     }
 
-    /// The steps that the transaction takes at this position, and the revision there.
+    /// The steps that the transaction takes at this position, and the revision there if that is known.
     async fn choose(
         &self,
         caller: &Caller,
         txn: &Arc<Txn>,
         position: u64,
         revision: Option<u64>,
-    ) -> Result<(Vec<Step>, u64), Error> {
+    ) -> Result<(Vec<Step>, Option<u64>), Error> {
         let needs_store = revision.is_none() || txn.all_compares().next().is_some();
         let chosen = Arc::new(Mutex::new(None));
         let choose = {
             let (chosen, txn) = (chosen.clone(), txn.clone());
-            move |store: &_| {
-                let revision = revision.map_or_else(|| revision_at(store, position), Ok)?;
+            move |store: &Store| {
+                let revision = if revision.is_some() { revision } else { store.revision_at(position)? };
                 *chosen.lock() = evaluate(store, &txn, position)?.map(|steps| (steps, revision));
                 Ok(())
             }
@@ -152,15 +152,20 @@ impl Reads {
 }
 
 /// Only the reads that are reached count.
-fn check_revisions(txn: &Txn, steps: &mut std::slice::Iter<Step>, revisions: Revisions) -> Result<(), Error> {
+fn check_revisions(
+    txn: &Txn,
+    steps: &mut std::slice::Iter<Step>,
+    current: Option<u64>,
+    compacted: u64,
+) -> Result<(), Error> {
     txn.branch(steps.next() == Some(&Step::Chose(true))).iter().try_for_each(|op| match *op {
-        Op::Txn(ref nested) => check_revisions(nested, steps, revisions),
-        Op::Read { revision: Some(wanted), .. } if wanted > revisions.current => {
-            Err(errors::future_revision(revisions.current))
-        }
-        Op::Read { revision: Some(wanted), .. } if wanted < revisions.compacted => {
-            Err(errors::compacted(revisions.compacted))
-        }
+        Op::Txn(ref nested) => check_revisions(nested, steps, current, compacted),
+        Op::Read { revision: Some(wanted), .. } => match current {
+            Some(current) if wanted > current => Err(errors::future_revision(current)),
+            _ if wanted < compacted => Err(errors::compacted(compacted)),
+            None => Err(Error::new(Code::Trimmed, "the revision at that position is no longer known")),
+            Some(_) => Ok(()),
+        },
         _ => Ok(()),
     })
 }

@@ -4,14 +4,14 @@ use std::sync::Arc;
 
 use quorumline_api::*;
 use quorumline_follower::Prefixes;
-use quorumline_state::{Level, Machine, RIGHTS_PREFIX};
+use quorumline_state::{Level, Machine, RIGHTS_PREFIX, Revisions};
 use quorumline_storage::store::Store;
 use tokio::time::timeout;
 
 use super::access::Access;
 use super::barrier::Barriers;
 use super::marks::check_marks;
-use super::pages::{NextPage, check_length, count_max, list_keys, to_api};
+use super::pages::{NextPage, check_length, converter, count_max, list_keys};
 use super::position::Position;
 use super::role::{Role, epochs, staleness_ms, unless_lagging, with_machine};
 use super::store_reader::StoreReader;
@@ -52,7 +52,10 @@ impl Reads {
             place = self.prepare(caller, &request.key, request.consistency) => place?,
             Some(response) = self.barrier_ahead(caller, &request) => return Ok(response),
         };
-        let key = request.key.clone();
+        // Before the key, so that they are from no later position.
+        let revisions =
+            request.with_epochs.then(|| with_machine(self.role.store(), Machine::revisions)).transpose()?;
+        let (key, to_api) = (request.key.clone(), converter(request.with_meta));
         let get = move |store: &Store| {
             let found = store.get(key.as_bytes())?;
             Ok(GetResponse {
@@ -63,13 +66,21 @@ impl Reads {
         };
         let (response, staleness_ms) =
             self.fetch(caller, &request.key, self.reader.read_short(caller, get)).await?;
-        if !request.with_epochs {
+        let Some(Revisions { current: revision, compacted: compacted_revision, .. }) = revisions else {
             return Ok(GetResponse { staleness_ms, ..response });
-        }
+        };
         let from = request.consistency.unwrap_or_default().min_position;
         let epochs = epochs(self.role.store(), from, response.position)?;
         let (moves, awaited_moves) = (self.role.history()?, self.role.awaited_history());
-        Ok(GetResponse { staleness_ms, epochs, moves, awaited_moves, ..response })
+        Ok(GetResponse {
+            staleness_ms,
+            epochs,
+            moves,
+            awaited_moves,
+            revision,
+            compacted_revision,
+            ..response
+        })
     }
 
     /// Answers a follower's barrier ahead of the store, if the role can. It asks only for a position and its epochs,
@@ -90,6 +101,8 @@ impl Reads {
             epochs: epochs.map(|epoch| Epoch { first: epoch.first, name: epoch.name }).collect(),
             staleness_ms: staleness_ms(&*self.role)(),
             moves,
+            revision: ahead.revisions.map_or(0, |it| it.current),
+            compacted_revision: ahead.revisions.map_or(0, |it| it.compacted),
             ..GetResponse::default()
         })
     }
@@ -108,7 +121,9 @@ impl Reads {
         let _place = self.prepare(caller, &request.prefix, at_page.or(request.consistency)).await?;
         check_marks(self.role.store(), &page.as_ref().map(NextPage::mark))?;
         let (prefix, count_max) = (Prefixes::new([&request.prefix]), count_max(request.limit));
-        let list = move |store: &Store| list_keys(store, &prefix, page, count_max, RESPONSE_BYTES_MAX, false);
+        let list = move |store: &Store| {
+            list_keys(store, &prefix, page, count_max, RESPONSE_BYTES_MAX, request.with_meta)
+        };
         let (response, staleness_ms) =
             self.fetch(caller, &request.prefix, self.reader.read_for(caller, list)).await?;
         Ok(ListResponse { staleness_ms: staleness_ms.filter(|_| at_page.is_none()), ..response })

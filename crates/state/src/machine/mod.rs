@@ -313,7 +313,18 @@ impl Machine {
         }
         let mut latest = None;
         self.write_each(writes, terms, ledger, &mut latest)?;
-        latest.map_or(Ok(()), |(entry, payer)| ledger.append(entry, payer))
+        latest.map_or(Ok(()), |(entry, payer)| self.append(entry, payer, ledger))
+    }
+
+    fn append<L: Ledger>(
+        &mut self,
+        entry: Entry,
+        payer: Option<Payer>,
+        ledger: &mut L,
+    ) -> Result<(), L::Error> {
+        self.streams.note(&entry, &mut self.dirty);
+        self.purges.note(&entry, &mut self.dirty);
+        ledger.append(entry, payer)
     }
 
     /// Each entry waits in `latest` until we know whether another follows it.
@@ -327,7 +338,7 @@ impl Machine {
         let (writer, mut ended) = (terms.writer, Vec::new());
         for write in writes {
             if let Some((entry, payer)) = latest.take() {
-                ledger.append(Entry { continued: true, ..entry }, payer)?;
+                self.append(Entry { continued: true, ..entry }, payer, ledger)?;
             }
             let charged = writer.filter(|_| write.key.is_some() && write.value.is_some());
             let payer =
@@ -351,10 +362,6 @@ impl Machine {
             self.position += 1;
             *latest =
                 Some((Entry { position: self.position, key, value, continued: false, fence, meta }, payer));
-            if let Some((entry, _)) = latest {
-                self.streams.note(entry, &mut self.dirty);
-                self.purges.note(entry, &mut self.dirty);
-            }
         }
         for lease in ended {
             let lease_end = terms.lease_end.or(Some(LeaseEnd::Released));

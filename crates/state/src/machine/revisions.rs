@@ -18,6 +18,13 @@ pub struct Revisions {
     pub time_ms: u64,
 }
 
+impl Revisions {
+    /// What a follower's source has said, unless it named no revision. Its compaction point may be from further on.
+    pub fn of_source(current: u64, compacted: u64) -> Option<Self> {
+        (current > 0).then_some(Self { current, compacted: compacted.min(current), time_ms: 0 })
+    }
+}
+
 impl Machine {
     /// Until a log has revisions of its own, each position counts as one.
     pub fn revisions(&self) -> Revisions {

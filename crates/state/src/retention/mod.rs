@@ -8,7 +8,7 @@ mod stream;
 #[cfg(test)]
 mod tests;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound;
 
 use bytes::Bytes;
@@ -24,6 +24,8 @@ pub struct Streams {
     by_prefix: BTreeMap<Bytes, Stream>,
     /// No stream has a page that is too old before this time.
     no_expiry_before_ms: u64,
+    /// The streams that have an entry of the request that is being written, other than its last.
+    within_request: BTreeSet<Bytes>,
 }
 
 impl Streams {
@@ -76,10 +78,23 @@ impl Streams {
 
     /// Call it for each entry of the log, in order.
     pub(crate) fn note(&mut self, entry: &Entry, dirty: &mut Dirty) {
+        self.push(entry, dirty);
+        while !entry.continued
+            && let Some(prefix) = self.within_request.pop_first()
+        {
+            self.by_prefix
+                .get_mut(&prefix)
+                .expect("no stream ends within a request")
+                .end_request(entry.position);
+        }
+    }
+
+    fn push(&mut self, entry: &Entry, dirty: &mut Dirty) {
         let Some(key) = entry.key.as_deref() else { return };
         let mut before = self.by_prefix.range_mut::<[u8], _>((Bound::Unbounded, Bound::Included(key)));
         if let Some((prefix, stream)) = before.next_back().filter(|(prefix, _)| key.starts_with(prefix)) {
             stream.push(prefix, entry, dirty);
+            self.within_request.extend(entry.continued.then(|| prefix.clone()));
             stream.trim(prefix, entry.time_ms(), dirty);
             self.no_expiry_before_ms = self.no_expiry_before_ms.min(stream.next_expiry_ms());
         }
@@ -101,7 +116,7 @@ impl Streams {
     pub(crate) fn row(&self, prefix: &[u8], page: Option<u64>) -> Option<Bytes> {
         let stream = self.by_prefix.get(prefix)?;
         match page {
-            None => Some(rows::encode(&stream.header)),
+            None => Some(stream.header.encode()),
             Some(first) => stream.pages.get(&first).map(rows::encode),
         }
     }
@@ -109,7 +124,7 @@ impl Streams {
     pub(crate) fn load(&mut self, prefix: Bytes, page: Option<u64>, value: &[u8]) -> Result<(), Malformed> {
         let stream = self.by_prefix.entry(prefix).or_insert_with(|| Stream::beginning_at((0, 0)));
         match page {
-            None => stream.header = rows::decode(value)?,
+            None => stream.header = stream::Header::decode(value)?,
             Some(first) => stream.load_page(first, rows::decode(value)?),
         }
         Ok(())

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use crate::command::{at_most, require};
 use crate::limits::*;
 use crate::rows::{self, Dirty, Row};
-use crate::{Charge, Entry, Invalid, QUOTAS_PREFIX, RIGHTS_PREFIX, ServiceName, is_control_key};
+use crate::{Charge, Entry, Invalid, Malformed, QUOTAS_PREFIX, RIGHTS_PREFIX, ServiceName, is_control_key};
 
 const PAGE_ENTRIES: u32 = 256;
 /// A page is closed at this part of the stream's bytes or age, so that is about how much too long entries are kept.
@@ -58,11 +58,15 @@ pub(super) struct Header {
     retention: Retention,
     floor: u64,
     floor_time_ms: u64,
+    /// As in [`Step`]. It follows the other fields in the row, unless it is 0.
+    #[serde(skip)]
+    floor_rest: u64,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct Page {
-    /// Each entry's position and time, as differences from those of the entry before.
+    /// Each entry's position and time, as differences from those of the entry before. A pair that begins with 0 is no
+    /// entry: it gives the [`Step::rest`] of the one before.
     steps: Vec<u8>,
     entries: u32,
     bytes: u64,
@@ -72,14 +76,41 @@ pub(super) struct Page {
     last_revision: u64,
 }
 
+/// One entry of a stream.
+struct Step {
+    position: u64,
+    time_ms: u64,
+    /// If it is the stream's last of its request: how many more entries that request made.
+    rest: u64,
+}
+
+impl Header {
+    pub(super) fn encode(&self) -> Bytes {
+        if self.floor_rest == 0 { rows::encode(self) } else { rows::encode(&(self, self.floor_rest)) }
+    }
+
+    pub(super) fn decode(row: &[u8]) -> Result<Self, Malformed> {
+        match rows::decode_prefix(row)? {
+            (header, []) => Ok(header),
+            (header, more) => Ok(Self { floor_rest: rows::decode(more)?, ..header }),
+        }
+    }
+}
+
 impl Page {
-    fn iter(&self) -> impl Iterator<Item = (u64, u64)> {
-        let (mut rest, mut last) = (&self.steps[..], (0u64, 0u64));
+    fn iter(&self) -> impl Iterator<Item = Step> {
+        let (mut bytes, mut last) = (&self.steps[..], (0u64, 0u64));
+        let next_pair = move || {
+            let pair: (u64, u64);
+            (pair, bytes) = rows::decode_prefix(bytes).ok()?;
+            Some(pair)
+        };
+        let mut pairs = std::iter::from_fn(next_pair).peekable();
         std::iter::from_fn(move || {
-            let (positions, ms): (u64, u64);
-            ((positions, ms), rest) = rows::decode_prefix(rest).ok()?;
+            let (positions, ms) = pairs.next()?;
             last = (last.0.saturating_add(positions), last.1.saturating_add(ms));
-            Some(last)
+            let rest = pairs.next_if(|(positions, _)| *positions == 0).map_or(0, |(_, rest)| rest);
+            Some(Step { position: last.0, time_ms: last.1, rest })
         })
     }
 
@@ -95,7 +126,7 @@ impl Page {
 impl Stream {
     pub(super) fn beginning_at((floor, floor_time_ms): (u64, u64)) -> Self {
         let retention = Retention { bytes: 0, age_ms: None };
-        let header = Header { owner: ServiceName::root(), retention, floor, floor_time_ms };
+        let header = Header { owner: ServiceName::root(), retention, floor, floor_time_ms, floor_rest: 0 };
         Self { header, pages: BTreeMap::new(), bytes: 0, entries: 0 }
     }
 
@@ -130,14 +161,34 @@ impl Stream {
     pub fn positions(&self, from: u64) -> impl Iterator<Item = u64> {
         let start = self.pages.range(..=from).next_back().map_or(0, |(first, _)| *first);
         let all = self.pages.range(start..).flat_map(|(_, page)| page.iter());
-        all.map(|(position, _)| position).skip_while(move |position| *position < from)
+        all.map(|step| step.position).skip_while(move |position| *position < from)
     }
 
-    /// A position at which its keys were as they were at this time, unless that time is before the floor's.
+    /// The end of a request, at which its keys were as they were at this time. `None` if that time is before the floor's.
     pub fn position_at(&self, time_ms: u64) -> Option<u64> {
         let page = self.pages.values().rfind(|page| page.first_time_ms <= time_ms);
-        let last = page.and_then(|page| page.iter().take_while(|(_, at_ms)| *at_ms <= time_ms).last());
-        last.map(|(position, _)| position).or((time_ms >= self.floor_time_ms()).then_some(self.floor()))
+        let last = page.and_then(|page| page.iter().take_while(|step| step.time_ms <= time_ms).last());
+        (last.is_some() || time_ms >= self.floor_time_ms()).then(|| self.end_of_request(last))
+    }
+
+    /// Where the request ends that made the stream's last entry up to this position. `None` before the floor.
+    pub fn request_end(&self, position: u64) -> Option<u64> {
+        let page = self.pages.range(..=position).next_back();
+        let last = page.and_then(|(_, page)| page.iter().take_while(|step| step.position <= position).last());
+        (position >= self.floor()).then(|| self.end_of_request(last))
+    }
+
+    fn end_of_request(&self, step: Option<Step>) -> u64 {
+        let (position, rest) =
+            step.map_or((self.floor(), self.header.floor_rest), |it| (it.position, it.rest));
+        position.saturating_add(rest)
+    }
+
+    /// The request that made the stream's latest entry has ended at this position.
+    pub(super) fn end_request(&mut self, position: u64) {
+        if let Some(page) = self.pages.values_mut().next_back().filter(|page| page.last.0 < position) {
+            page.steps.extend(rows::encode(&(0u64, position - page.last.0)));
+        }
     }
 
     pub(super) fn set(&mut self, owner: ServiceName, retention: Retention) {
@@ -171,6 +222,7 @@ impl Stream {
             && (self.bytes - page.bytes >= self.retention().bytes || self.next_expiry_ms() <= now_ms)
         {
             (self.header.floor, self.header.floor_time_ms) = page.last;
+            self.header.floor_rest = page.iter().last().map_or(0, |step| step.rest);
             (self.entries, self.bytes) = (self.entries - u64::from(page.entries), self.bytes - page.bytes);
             self.pages.remove(&first);
             dirty.extend([Row::Stream(prefix.clone()), Row::StreamPage(prefix.clone(), first)]);

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use quorumline_state::{Entry, Epoch, Jump, Machine};
+use quorumline_state::{Entry, Epoch, Jump, Machine, Revisions};
 use quorumline_version::ClusterVersion;
 
 use super::error::{Error, Result};
@@ -21,14 +21,17 @@ use super::space::cost_of_entry;
 use super::{Head, Store};
 use crate::budget::{Purpose, Spender};
 
+/// A copy moves at most every 20 ms, so these cover over a minute.
+const COPIED_HEADS_MAX: usize = 4096;
+
 impl Store {
     /// A source has reached this cluster version. The copy's files follow from the next [`Self::extend`] on.
     pub fn follow_cluster_version(&self, version: ClusterVersion) -> Result<()> {
         Ok(self.0.memory.write().machine.adopt_cluster_version(version)?)
     }
 
-    /// A source had these at the copy's position.
-    pub fn follow_revisions(&self, revisions: quorumline_state::Revisions) -> Result<()> {
+    /// A source had these at the copy's position, or before.
+    pub fn follow_revisions(&self, revisions: Revisions) -> Result<()> {
         let memory = &mut *self.0.memory.write();
         memory.check().map(|()| memory.machine.follow_revisions(revisions))
     }
@@ -40,16 +43,16 @@ impl Store {
     /// It takes no entries that the budget cannot pay for. It stops well before the disk is full, so that a snapshot
     /// of fewer keys can still replace the copy.
     pub fn extend(&self, epochs: &[Epoch], entries: &[Entry], position: u64, note: Bytes) -> Result<()> {
-        self.extend_across(&[], epochs, entries, position, note)
+        self.extend_across(&[], epochs, entries, (position, None), note)
     }
 
-    /// The same, where new histories begin on the way.
+    /// The same, where new histories begin on the way, and with the source's revisions at that position.
     pub fn extend_across(
         &self,
         jumps: &[Jump],
         epochs: &[Epoch],
         entries: &[Entry],
-        position: u64,
+        (position, revisions): (u64, Option<Revisions>),
         note: Bytes,
     ) -> Result<()> {
         let memory = &mut *self.0.memory.write();
@@ -66,10 +69,15 @@ impl Store {
         }
         assert!(last <= position, "a copy never goes back");
         if position > memory.head.position {
+            if memory.copied_heads.len() == COPIED_HEADS_MAX {
+                memory.copied_heads.pop_front();
+            }
+            memory.copied_heads.push_back((memory.head.position, memory.machine.revisions().current));
             memory.machine.follow_epochs(epochs);
             memory.machine.follow_jumps(jumps);
         }
         memory.machine.follow(entries, position);
+        revisions.into_iter().for_each(|revisions| memory.machine.follow_revisions(revisions));
         memory.head = Head { slot: memory.head.slot + 1, position, checkpoint: note };
         self.budget().set_store_needs(memory.needs());
         Ok(())
@@ -99,6 +107,10 @@ impl Rebuild {
         machine.follow_epochs(epochs);
         let folder = store.0.folder.paid_by(Spender::Transfer(Purpose::Free));
         Self { store, folder, position, machine, unsorted: Vec::new(), unsorted_bytes: 0, pieces: Vec::new() }
+    }
+
+    pub fn set_revisions(&mut self, revisions: Revisions) {
+        self.machine.follow_revisions(revisions);
     }
 
     pub fn add_jumps(&mut self, jumps: &[Jump]) {

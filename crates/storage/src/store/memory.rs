@@ -32,6 +32,8 @@ pub(super) struct Memory {
     pub liveness: Arc<Mutex<Liveness>>,
     /// Set for good by the first error: a slot may be half applied, or a sync's data lost.
     pub failure: Option<Error>,
+    /// A copy's latest positions, each with the log's revision there. Its entries cannot tell, if it keeps only some.
+    pub copied_heads: VecDeque<(u64, u64)>,
 }
 
 impl Memory {
@@ -46,7 +48,16 @@ impl Memory {
             liveness: Arc::new(Mutex::new(Liveness::new(files.head.position))),
             files,
             failure: None,
+            copied_heads: VecDeque::new(),
         }
+    }
+
+    pub fn revision_at(&self, position: u64) -> Option<u64> {
+        if position == self.machine.position() {
+            return Some(self.machine.revisions().current);
+        }
+        let index = self.copied_heads.binary_search_by_key(&position, |(position, _)| *position).ok()?;
+        Some(self.copied_heads[index].1)
     }
 
     pub fn check(&self) -> Result<()> {

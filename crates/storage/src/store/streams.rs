@@ -48,13 +48,19 @@ impl Store {
     }
 
     /// The last position whose time is at most this, or an earlier one at which the keys with these prefixes were the same.
+    /// If they can be read there, it is the end of a request.
     pub fn position_of_prefixes_at(&self, prefixes: &[String], time_ms: u64) -> Result<u64, ReadError> {
-        // The store may hold no entry between a quiet stream's floor and that time.
+        let by_log = self.position_at_time(time_ms)?;
+        let status = self.status();
+        if by_log >= status.first && status.missing == 0 {
+            return Ok(by_log);
+        }
+        // The entries that trimming has left may end within a request, or before a quiet stream's floor.
         let by_streams = self.with_machine(|machine| {
-            let streams = prefixes.iter().filter_map(|prefix| machine.streams().covering(prefix.as_bytes()));
-            streams.filter_map(|(_, stream)| stream.position_at(time_ms)).max()
+            let of = |prefix: &String| machine.streams().covering(prefix.as_bytes())?.1.position_at(time_ms);
+            prefixes.iter().map(of).collect::<Option<Vec<u64>>>()?.into_iter().max()
         })?;
-        Ok(self.position_at_time(time_ms)?.max(by_streams.unwrap_or(0)))
+        Ok(by_streams.unwrap_or(by_log))
     }
 
     fn fill_with(

@@ -2,7 +2,7 @@
 //!
 //! Neither revisions nor times fall from one position to the next, so a binary search of the entries needs no index.
 
-use quorumline_state::Entry;
+use quorumline_state::{Entry, Machine, Stream};
 
 use super::error::ReadError;
 use super::files::{Frame, covering};
@@ -45,15 +45,39 @@ impl Store {
         self.watch_read(|| Ok(self.first_frame(position, position)?.map(|frame| frame.detached().entry())))
     }
 
-    /// The last entry at or before this position that the store still holds. It tells the log's revision and time there.
-    pub fn entry_at_or_before(&self, position: u64) -> Result<Option<Entry>, ReadError> {
+    /// The log's revision at a position. `None` if the entries that would tell have been trimmed, or were never copied.
+    pub fn revision_at(&self, position: u64) -> Result<Option<u64>, ReadError> {
         self.watch_read(|| {
-            let there = self.first_frame(position.max(1), position)?;
-            let early = match there {
-                None => self.border(|entry| entry.position <= position)?.early,
-                there => there,
+            if let Some(revision) = self.memory()?.revision_at(position) {
+                return Ok(Some(revision));
+            }
+            if let Some(frame) = self.first_frame(position.max(1), position)? {
+                return Ok(Some(frame.entry().revision()));
+            }
+            let Border { early, late, .. } = self.border(|entry| entry.position <= position)?;
+            let least = early.as_ref().map_or(1, |frame| frame.entry().revision());
+            let most = match &late {
+                Some(frame) => frame.entry().revision(),
+                None => self.with_machine(|machine| machine.revisions().current)?,
             };
-            Ok(early.map(|frame| frame.entry()))
+            // A stream keeps its entries, so `early` is of the request that it says ends here.
+            let ends_request = |machine: &Machine| {
+                let has_early =
+                    |stream: &Stream| early.as_ref().is_some_and(|it| it.position() >= stream.floor());
+                machine
+                    .streams()
+                    .iter()
+                    .any(|(_, it)| has_early(it) && it.request_end(position) >= Some(position))
+            };
+            Ok((position == 0 || least == most || self.with_machine(ends_request)?).then_some(least))
+        })
+    }
+
+    /// The revision of the first entry that the store holds from this position on, or else the log's.
+    pub fn next_revision_kept(&self, position: u64) -> Result<u64, ReadError> {
+        self.watch_read(|| {
+            let (head, current) = self.with_machine(|it| (it.position(), it.revisions().current))?;
+            Ok(self.first_frame(position.max(1), head)?.map_or(current, |frame| frame.entry().revision()))
         })
     }
 

@@ -132,8 +132,10 @@ impl Past {
                 assert!(expected.map(|(_, entry)| entry).eq(listed), "{answer} for {truth}");
             }
         }
-        let before = store.entry_at_or_before(entry.position).unwrap();
-        assert!(before.as_ref() == Some(entry) || entry.position < status.first || status.missing > 0);
+        match store.revision_at(entry.position).unwrap() {
+            Some(revision) => assert_eq!(revision, entry.revision()),
+            None => assert!(entry.position < status.first || status.missing > 0),
+        }
     }
 }
 

@@ -164,7 +164,7 @@ impl Followers {
                 let (connection, position) = (site.connection, around.reference.machine.position());
                 site.owed.insert(env.now, position);
                 let epochs = around.reference.machine.epochs(follower.position(), position);
-                let (wait, barrier) = (env.a_while(), Barrier { position, epochs });
+                let (wait, barrier) = (env.a_while(), Barrier::new(position, epochs));
                 env.schedule(
                     wait,
                     Event::Follower(index, Input::Barrier { connection, asked_at: env.now, barrier }),

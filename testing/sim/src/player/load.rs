@@ -178,9 +178,12 @@ impl Load {
             min_position: self.clients[client].seen.position(),
         });
         let request = match query {
-            Query::Key(key) => {
-                Request::Get(GetRequest { key: key_name(Some(key)), consistency, with_epochs: false })
-            }
+            Query::Key(key) => Request::Get(GetRequest {
+                key: key_name(Some(key)),
+                consistency,
+                with_epochs: false,
+                with_meta: false,
+            }),
             Query::Range { from, limit } => {
                 Request::Read(ReadRequest { from, limit, consistency, ..Default::default() })
             }

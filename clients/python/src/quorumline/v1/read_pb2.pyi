@@ -118,30 +118,36 @@ class Consistency(_message.Message):
     def __init__(self, stale: _Optional[bool] = ..., min_position: _Optional[int] = ...) -> None: ...
 
 class GetRequest(_message.Message):
-    __slots__ = ("key", "consistency", "with_epochs")
+    __slots__ = ("key", "consistency", "with_epochs", "with_meta")
     KEY_FIELD_NUMBER: _ClassVar[int]
     CONSISTENCY_FIELD_NUMBER: _ClassVar[int]
     WITH_EPOCHS_FIELD_NUMBER: _ClassVar[int]
+    WITH_META_FIELD_NUMBER: _ClassVar[int]
     key: str
     consistency: Consistency
     with_epochs: bool
-    def __init__(self, key: _Optional[str] = ..., consistency: _Optional[_Union[Consistency, _Mapping]] = ..., with_epochs: _Optional[bool] = ...) -> None: ...
+    with_meta: bool
+    def __init__(self, key: _Optional[str] = ..., consistency: _Optional[_Union[Consistency, _Mapping]] = ..., with_epochs: _Optional[bool] = ..., with_meta: _Optional[bool] = ...) -> None: ...
 
 class GetResponse(_message.Message):
-    __slots__ = ("entry", "position", "staleness_ms", "epochs", "moves", "awaited_moves")
+    __slots__ = ("entry", "position", "staleness_ms", "epochs", "moves", "awaited_moves", "revision", "compacted_revision")
     ENTRY_FIELD_NUMBER: _ClassVar[int]
     POSITION_FIELD_NUMBER: _ClassVar[int]
     STALENESS_MS_FIELD_NUMBER: _ClassVar[int]
     EPOCHS_FIELD_NUMBER: _ClassVar[int]
     MOVES_FIELD_NUMBER: _ClassVar[int]
     AWAITED_MOVES_FIELD_NUMBER: _ClassVar[int]
+    REVISION_FIELD_NUMBER: _ClassVar[int]
+    COMPACTED_REVISION_FIELD_NUMBER: _ClassVar[int]
     entry: Entry
     position: int
     staleness_ms: int
     epochs: _containers.RepeatedCompositeFieldContainer[Epoch]
     moves: int
     awaited_moves: int
-    def __init__(self, entry: _Optional[_Union[Entry, _Mapping]] = ..., position: _Optional[int] = ..., staleness_ms: _Optional[int] = ..., epochs: _Optional[_Iterable[_Union[Epoch, _Mapping]]] = ..., moves: _Optional[int] = ..., awaited_moves: _Optional[int] = ...) -> None: ...
+    revision: int
+    compacted_revision: int
+    def __init__(self, entry: _Optional[_Union[Entry, _Mapping]] = ..., position: _Optional[int] = ..., staleness_ms: _Optional[int] = ..., epochs: _Optional[_Iterable[_Union[Epoch, _Mapping]]] = ..., moves: _Optional[int] = ..., awaited_moves: _Optional[int] = ..., revision: _Optional[int] = ..., compacted_revision: _Optional[int] = ...) -> None: ...
 
 class ReadRequest(_message.Message):
     __slots__ = ("limit", "prefix", "consistency", "with_meta", "from_time_ms", "forwards")
@@ -173,16 +179,18 @@ class ReadResponse(_message.Message):
     def __init__(self, entries: _Optional[_Iterable[_Union[Entry, _Mapping]]] = ..., position: _Optional[int] = ..., next: _Optional[int] = ..., staleness_ms: _Optional[int] = ...) -> None: ...
 
 class ListRequest(_message.Message):
-    __slots__ = ("prefix", "limit", "page", "consistency")
+    __slots__ = ("prefix", "limit", "page", "consistency", "with_meta")
     PREFIX_FIELD_NUMBER: _ClassVar[int]
     LIMIT_FIELD_NUMBER: _ClassVar[int]
     PAGE_FIELD_NUMBER: _ClassVar[int]
     CONSISTENCY_FIELD_NUMBER: _ClassVar[int]
+    WITH_META_FIELD_NUMBER: _ClassVar[int]
     prefix: str
     limit: int
     page: bytes
     consistency: Consistency
-    def __init__(self, prefix: _Optional[str] = ..., limit: _Optional[int] = ..., page: _Optional[bytes] = ..., consistency: _Optional[_Union[Consistency, _Mapping]] = ...) -> None: ...
+    with_meta: bool
+    def __init__(self, prefix: _Optional[str] = ..., limit: _Optional[int] = ..., page: _Optional[bytes] = ..., consistency: _Optional[_Union[Consistency, _Mapping]] = ..., with_meta: _Optional[bool] = ...) -> None: ...
 
 class ListResponse(_message.Message):
     __slots__ = ("entries", "position", "next_page", "staleness_ms")

@@ -23,6 +23,7 @@ use crate::service::Service;
 #[derive(Default, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct GetOptions {
+    with_meta: bool,
     stale: bool,
     #[serde(deserialize_with = "bookmarks::in_query")]
     min_position: Bookmark,
@@ -49,6 +50,7 @@ pub struct ListOptions {
     prefix: String,
     limit: u32,
     page: String,
+    with_meta: bool,
     stale: bool,
     #[serde(deserialize_with = "bookmarks::in_query")]
     min_position: Bookmark,
@@ -59,11 +61,13 @@ pub async fn get(
     caller: Caller,
     seen: Seen,
     InPath(key): InPath<String>,
-    InQuery(GetOptions { stale, min_position }): InQuery<GetOptions>,
+    InQuery(GetOptions { with_meta, stale, min_position }): InQuery<GetOptions>,
     preconditions: Preconditions,
     _: NoBody,
 ) -> Result<Response, Refusal> {
-    let get = |consistency| service.reads.get(&caller, GetRequest { key, consistency, with_epochs: false });
+    let get = |consistency| {
+        service.reads.get(&caller, GetRequest { key, consistency, with_epochs: false, with_meta })
+    };
     let response = seen.and(min_position).read(&service, stale, get).await?;
     let entry = response.entry.as_ref().map(json::entry);
     let body = json!({ "entry": entry, "position": response.position });
@@ -121,12 +125,12 @@ pub async fn list(
     State(service): State<Arc<Service>>,
     caller: Caller,
     seen: Seen,
-    InQuery(ListOptions { prefix, limit, page, stale, min_position }): InQuery<ListOptions>,
+    InQuery(ListOptions { prefix, limit, page, with_meta, stale, min_position }): InQuery<ListOptions>,
     _: NoBody,
 ) -> Result<impl IntoResponse, Refusal> {
     let page = URL_SAFE_NO_PAD.decode(page).map_err(|_| invalid("`page` must be a listing's `next_page`"))?;
     let list = |consistency| {
-        service.reads.list(&caller, ListRequest { prefix, limit, page: page.into(), consistency })
+        service.reads.list(&caller, ListRequest { prefix, limit, page: page.into(), consistency, with_meta })
     };
     let response = seen.and(min_position).read(&service, stale, list).await?;
     let next_page = (!response.next_page.is_empty()).then(|| URL_SAFE_NO_PAD.encode(&response.next_page));

@@ -20,7 +20,6 @@ use crate::errors;
 use crate::port::{Caller, Portion};
 use crate::service::role::with_machine;
 use crate::service::store_reader::StoreReader;
-use crate::service::txn::revision_at;
 
 pub struct Cursor {
     all: Arc<Common>,
@@ -123,7 +122,7 @@ pub async fn gone_as_compacted<T>(
             .unwrap_or_else(|| store.history_start(Keys { start: b"", end: None }));
         let compacted = store.with_machine(|machine| machine.compacted_revision())?;
         // The entry at `start` may be gone, and the next may be from the middle of a request.
-        Ok(compacted.max(revision_at(store, store.head().position.min(start + 1))? + 1))
+        Ok(compacted.max(store.next_revision_kept(start + 1)? + 1))
     };
     Err(errors::compacted(reader.read_in_turn(caller, first_revision).await?))
 }

@@ -10,7 +10,6 @@ use quorumline_follower::Prefixes;
 use quorumline_storage::store::{ReadError, Store};
 
 use super::watch::Watch;
-use crate::service::txn::revision_at;
 
 /// The number of `SubscribeResponse.entries`.
 const ENTRIES_FIELD: u32 = 2;
@@ -74,7 +73,10 @@ impl Page {
     }
 
     pub fn with_revision(self, store: &Store, watch: Watch) -> Result<Page, ReadError> {
-        Ok(Page { revision: watch.with_meta.then(|| revision_at(store, self.position)).transpose()?, ..self })
+        Ok(Page {
+            revision: watch.with_meta.then(|| store.revision_at(self.position)).transpose()?.flatten(),
+            ..self
+        })
     }
 
     pub fn ends_within_request(&self) -> bool {

@@ -156,7 +156,8 @@ impl Shelf {
                 break;
             }
         }
-        let revision = entries.last().and_then(|last| Some(last.meta.as_ref()?.revision));
+        let last = entries.last().filter(|last| last.position + 1 == request.from);
+        let revision = last.and_then(|last| Some(last.meta.as_ref()?.revision));
         let mut page = Page::new(entries, request.from - 1, Bytes::new());
         grant.settle(caller, page.bytes());
         page.revision = revision;

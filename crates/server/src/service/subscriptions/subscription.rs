@@ -25,7 +25,6 @@ use crate::port::{Caller, Portion};
 use crate::service::marks::{check_marks, mark_at};
 use crate::service::pages::NextPage;
 use crate::service::role::{epochs, epochs_of_tail, gaps, staleness_ms, with_machine};
-use crate::service::txn::revision_at;
 
 /// What a subscriber has asked for, and been allowed.
 pub struct Terms {
@@ -266,14 +265,11 @@ impl Subscription {
             with_machine(self.all.role.store(), |machine| (machine.position(), machine.revisions()))?;
         let revision = match revision.or((position == head).then_some(revisions.current)) {
             Some(revision) => revision,
-            None => {
-                Box::pin(
-                    self.all
-                        .reader
-                        .read_in_turn(&self.terms.caller, move |store| revision_at(store, position)),
-                )
-                .await?
-            }
+            None => Box::pin(
+                self.all.reader.read_in_turn(&self.terms.caller, move |store| store.revision_at(position)),
+            )
+            .await?
+            .unwrap_or(0),
         };
         Ok((revision, revisions.compacted))
     }

@@ -11,4 +11,4 @@ pub mod translate;
 
 pub use self::fetch::{any_expired, fetch, withhold_unreadable};
 pub use self::outline::Outline;
-pub use self::query::{evaluate, revision_at};
+pub use self::query::evaluate;

@@ -19,14 +19,6 @@ pub fn evaluate(store: &Store, txn: &Txn, position: u64) -> Result<Option<Vec<St
     }
 }
 
-/// The log's revision at a position. Behind its head, a follower of prefixes may know only a lower one, at which its keys were the same.
-pub fn revision_at(store: &Store, position: u64) -> Result<u64, ReadError> {
-    match store.with_machine(|machine| (machine.position(), machine.revisions().current))? {
-        (head, revision) if head == position => Ok(revision),
-        _ => Ok(store.entry_at_or_before(position)?.map_or(1, |entry| entry.revision())),
-    }
-}
-
 impl View for AsOf<'_> {
     type Error = ReadError;
 
