@@ -356,3 +356,4 @@ or client, and T is a fault of the tests. Those without a letter were found whil
 - [Two false alarms of the simulator's checks](bugs/false-alarms-of-the-simulator.md)
 - [A catch-up onto a low disk dropped a stream's deletes](bugs/low-disk-dropped-a-streams-deletes.md)
 - [A folder with no room for its first note was moved unnoticed](bugs/moved-without-a-note.md)
+- [A test of a retry without a majority hung once](bugs/a-retry-without-a-majority-hung.md)

@@ -16,4 +16,7 @@ With that file and no anchor, the folder counts as moved. The note replaces the 
 | Try the whole note at each sync | It takes several syncs each time, and the WAL may have room for long while a new file gets no block. |
 | Call any long WAL without a note moved | Every upgrade would need an operator. |
 
-**What remains.** A disk that takes the WAL's writes and refuses even an empty file leaves the folder unmarked. Elsewhere it then counts as rebooted, like a founding folder on a second host.
+**The rest of it.** That fix still let a folder vote while even the empty file was refused. Now its votes wait for the file, as they wait for room in the WAL.
+We had feared for a full folder of release 0.1.0, but that fear was wrong. A file system that takes writes and refuses an empty file has no inode left, so the store could not
+write a checkpoint there either. A bit in the WAL's own format would have needed no wait, and was rejected as a second place for the same fact.
+`a_folder_that_refuses_even_an_empty_file_votes_only_once_a_move_would_show` guards it.

@@ -20,6 +20,8 @@ async fn a_retry_is_answered_even_without_a_majority() {
     let mut cluster = Cluster::start(3).await;
     let log = connect(&cluster, 0).await;
     assert_eq!(append(&log, numbered(1, put("k", "v"))).await, Ok(1));
+    // A peer may have sent that outcome ahead. The read waits for the replica's own store, which is what answers a retry.
+    assert!(get(&log, "k").await.unwrap().is_some());
     cluster.kill(&[1, 2]);
     assert_eq!(append(&log, numbered(1, put("k", "v"))).await, Ok(1));
 }

@@ -186,6 +186,12 @@ impl Anchor {
         self.write_progress()
     }
 
+    /// Whether the records that [`Self::handle_synced`] was told of may be shown. If not, call that again later: on another host
+    /// the folder would still pass for one that has never voted.
+    pub fn allows_votes(&self) -> bool {
+        !self.lacks_stand_in
+    }
+
     fn write_stand_in(&mut self) -> io::Result<()> {
         match self.folder.create(STAND_IN).and_then(|file| file.sync()).and_then(|()| self.folder.sync()) {
             Ok(()) => self.lacks_stand_in = false,

@@ -211,6 +211,21 @@ fn a_folder_that_had_no_room_for_its_first_note_is_moved_on_another_host() {
 }
 
 #[test]
+fn a_folder_that_refuses_even_an_empty_file_votes_only_once_a_move_would_show() {
+    let (mut host, mut folder) = <(Host, Folder)>::default();
+    folder.0.fail_after(0, Fault::Full);
+    for has_room in [false, false, true] {
+        let mut anchor = host.open(&folder);
+        sync(&mut anchor, &mut folder, 1).unwrap();
+        (0..RETRY_CHECKPOINTS).for_each(|_| anchor.handle_stored(0, false).unwrap());
+        has_room.then(|| folder.0.heal());
+        sync(&mut anchor, &mut folder, 0).unwrap();
+        let elsewhere = Host { boot: 7, ..Host::default() }.open(&folder).verdict();
+        assert_eq!((anchor.allows_votes(), elsewhere == Moved), (has_room, has_room));
+    }
+}
+
+#[test]
 fn an_old_folder_with_no_room_for_a_note_is_still_old_when_it_is_put_back_again() {
     let (mut host, mut folder) = after_one_run();
     let snapshot = folder.snapshot();

@@ -54,6 +54,12 @@ pub fn run(shared: &Shared, turns: &Turns, mut wal: Wal, writes: &Receiver<Write
             }
         }
         shared.update_anchor(|anchor| anchor.handle_synced(end))?;
+        while !shared.anchor.lock().allows_votes() {
+            if !shared.halt.sleep(CHORE_INTERVAL) {
+                return Ok(());
+            }
+            shared.update_anchor(|anchor| anchor.handle_synced(end))?;
+        }
         shared.metrics.wal_sync_seconds.observe(started.elapsed().as_secs_f64());
         shared.mailbox.post_synced(end);
         turns.take_or_wake();

@@ -27,17 +27,21 @@ impl Process {
         let group = mem::take(&mut self.syncing);
         let &Write { end, keep_from, .. } = group.last().expect("a sync was started");
         let (first_number, records) = (self.wal.end(), records(&group));
-        if !self.wal.try_append(&records)? {
+        if (first_number < end || records.is_empty()) && self.wal.try_append(&records)? {
+            assert_eq!(self.wal.end(), end, "the WAL and the consensus number records differently");
+            self.wal_contents.add(first_number, &records);
+        }
+        if self.wal.end() == end {
+            self.anchor.handle_synced(end)?;
+        }
+        if self.wal.end() < end || !self.anchor.allows_votes() {
             env.note(self.id.host, "waits for room in its WAL", format_args!(""));
             self.syncing = group;
             env.schedule(env.plan.pace(), Event::Input(self.id, Input::Synced));
             return Ok(());
         }
-        assert_eq!(self.wal.end(), end, "the WAL and the consensus number records differently");
         env.trace(Detail::Messages, self.id.host, format_args!("syncs its WAL: {keep_from}..{end}"));
-        self.anchor.handle_synced(end)?;
         self.replica.handle_synced(self.clock(env), end);
-        self.wal_contents.add(first_number, &records);
         self.wal_contents.trim(keep_from);
         self.wal.trim(keep_from)?;
         env.reach(self.id.host, Moment::Syncs);
@@ -89,7 +93,9 @@ impl Process {
     /// Gets part of the way through the disk work in hand.
     pub fn die_at_work(&mut self, env: &mut Env, disks: &Disks) {
         disks.wal.fail_after(env.rng.random_range(0..8), Fault::Dead);
-        _ = self.wal.try_append(&records(&self.syncing));
+        if self.syncing.last().is_none_or(|last| self.wal.end() < last.end) {
+            _ = self.wal.try_append(&records(&self.syncing));
+        }
         disks.store.fail_after(env.rng.random_range(0..30), Fault::Dead);
         if env.rng.random() {
             _ = self.store.checkpoint().and_then(|_| self.store.maintain());
