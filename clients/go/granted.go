@@ -23,7 +23,7 @@ type LeaseInfo struct {
 	Keys      []string // From [Client.LeaseInfo]: the keys that are tied to it, and that this service may read.
 }
 
-// Grant starts a lease of one second to 366 days.
+// Grant starts a lease of one second to 285 years.
 func (c *Client) Grant(ctx context.Context, ttl time.Duration) (LeaseID, error) {
 	return c.GrantAs(ctx, 0, ttl)
 }

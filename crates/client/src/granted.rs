@@ -17,7 +17,7 @@ use crate::{Append, Client, Consistency, Error, lock::is_transient, read::mismat
 pub struct LeaseId(pub i64);
 
 impl Client {
-    /// Starts a lease of one second to 366 days. The keys that are tied to it are deleted when it ends.
+    /// Starts a lease of one second to 285 years. The keys that are tied to it are deleted when it ends.
     pub async fn grant(&self, ttl: Duration) -> Result<LeaseId, Error> {
         self.grant_as(LeaseId(0), ttl).await
     }

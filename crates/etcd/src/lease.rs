@@ -5,7 +5,7 @@ use std::sync::Arc;
 use futures::{StreamExt, TryStreamExt, stream};
 use quorumline_api::append_request::Operation;
 use quorumline_api::{Grant, KeepAlive, LeaseInfo, LeasesRequest, leases_request};
-use quorumline_state::limits::{KEEP_ALIVE_LEASES_MAX, LONG_TTL_MS_MAX};
+use quorumline_state::limits::{GRANTED_TTL_MS_MAX, KEEP_ALIVE_LEASES_MAX};
 
 use crate::errors::{self, Result};
 use crate::limits::{KEEP_ALIVE_GROUPS_MAX, KEEP_ALIVE_OVERHEAD_BYTES, LEASE_SECONDS_MIN};
@@ -19,7 +19,7 @@ fn seconds(milliseconds: u64) -> i64 {
 
 pub async fn grant(node: Arc<dyn Node>, request: LeaseGrantRequest) -> Result<LeaseGrantResponse> {
     let ttl = request.ttl.max(LEASE_SECONDS_MIN);
-    if ttl > seconds(LONG_TTL_MS_MAX) {
+    if ttl > seconds(GRANTED_TTL_MS_MAX) {
         return Err(errors::TTL_TOO_LARGE);
     }
     let granted =

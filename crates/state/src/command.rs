@@ -235,7 +235,10 @@ impl Request {
             }
             Operation::Grant { id, ttl_ms } => {
                 require(*id != Some(0), "a lease's ID cannot be 0")?;
-                validate_long_ttl(*ttl_ms)
+                require(
+                    (LEASE_TTL_MS_MIN..=GRANTED_TTL_MS_MAX).contains(ttl_ms),
+                    "a lease's time to live must be between one second and 9,000,000,000 seconds",
+                )
             }
             Operation::KeepAlive { ids } => {
                 require(!ids.is_empty(), "a keep-alive needs at least one lease")?;

@@ -34,7 +34,9 @@ pub const QUOTA_BYTES_MAX: usize = 256;
 pub const LEASE_TTL_MS_MIN: u64 = 1000;
 /// Of a lock. A restore holds new locks back for up to this long.
 pub const LEASE_TTL_MS_MAX: u64 = 24 * 60 * 60 * 1000;
-/// Of a granted lease, and of a key's own time to live.
+/// Of a granted lease: 285 years, as in etcd, whose users ask for such times when they mean for ever.
+pub const GRANTED_TTL_MS_MAX: u64 = 9_000_000_000_000;
+/// Of a key's own time to live.
 pub const LONG_TTL_MS_MAX: u64 = 366 * LEASE_TTL_MS_MAX;
 /// The memory of the table of leases: its keys' lengths, and [`LEASE_OVERHEAD_BYTES`] for each leased key and each granted lease.
 pub const LEASE_TABLE_BYTES_MAX: usize =

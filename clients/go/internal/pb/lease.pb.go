@@ -27,7 +27,7 @@ const (
 // Only the caller's service, or one that may write every key, can use it.
 type Grant struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// From one second to 366 days.
+	// From one second to 285 years.
 	TtlMs uint64 `protobuf:"varint,1,opt,name=ttl_ms,json=ttlMs,proto3" json:"ttl_ms,omitempty"`
 	// 0 leaves it to the cluster, which chooses a number below 2^53. If a lease has this ID the error is `LEASE_EXISTS`.
 	Id            int64 `protobuf:"varint,2,opt,name=id,proto3" json:"id,omitempty"`

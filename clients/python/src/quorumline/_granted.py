@@ -32,7 +32,7 @@ class GrantedLeases(Transactions):
     """A part of `Client`."""
 
     async def grant(self, ttl: float, *, lease_id: LeaseId | None = None) -> LeaseId:
-        """Starts a lease of one second to 366 days. A `lease_id` that is taken raises `LeaseExists`."""
+        """Starts a lease of one second to 285 years. A `lease_id` that is taken raises `LeaseExists`."""
         fields = lease_fields(None, lease_id, ttl)
         grant = Grant(id=fields["lease_id"], ttl_ms=fields["ttl_ms"])
         return LeaseId((await self._calls.submit(AppendRequest(grant=grant))).lease_id)

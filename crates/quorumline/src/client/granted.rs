@@ -22,7 +22,7 @@ use crate::text;
 pub enum GrantedCommand {
     /// Start a lease that has no key of its own, and print its ID, for `put --lease-id`
     Grant {
-        /// How long it lasts without a renewal, from 1s to 366days
+        /// How long it lasts without a renewal, from 1s to 285years
         #[arg(value_parser = humantime::parse_duration)]
         ttl: Duration,
         /// The ID that it is to have [default: the cluster's choice]
