@@ -112,49 +112,89 @@ async fn wait_in_queue(
     }
     let suffix = format!("/{}{:x}", if lease < 0 { "-" } else { "" }, lease.unsigned_abs());
     let key = Bytes::from([name, suffix.as_bytes()].concat());
-    let read_own = Request::RequestRange(RangeRequest { key: key.clone(), ..Default::default() });
-    // Unlike etcd, this writes even if the key exists. See `Place`.
-    let put = Request::RequestPut(PutRequest { key, value, lease, ..Default::default() });
-    let read_first = Request::RequestRange(end_of_queue(name, SortOrder::Ascend));
-    let (header, [_, own, first]) = carry_out(node, [put, read_own.clone(), read_first]).await?;
-    let own = own.ok_or(errors::SESSION_EXPIRED)?;
-    if first.is_none_or(|first| first.create_revision == own.create_revision) {
-        return Ok((header, own));
+    let put = PutRequest { key, value, lease, ..Default::default() };
+    loop {
+        // In a task, so that the place is given up even if the caller leaves before the put is answered.
+        let joining =
+            tokio::spawn(Place::take(node.clone(), end_of_queue(name, SortOrder::Ascend), put.clone()));
+        let (mut place, mut header, is_first) = joining.await.map_err(|_| errors::STOPPED)??;
+        if !is_first {
+            let now;
+            (header, now) = until_first(node, name, &place.own).await?;
+            if now.mod_revision != place.own.mod_revision {
+                place.is_kept = true;
+                continue;
+            }
+        }
+        place.is_kept = true;
+        return Ok((header, place.own.clone()));
     }
+}
 
-    let mut place = Place(Some((node.clone(), own.clone())));
+/// Returns the key as it is then.
+async fn until_first(
+    node: &Arc<dyn Node>,
+    name: &[u8],
+    own: &KeyValue,
+) -> Result<(Option<ResponseHeader>, KeyValue)> {
     let ahead = RangeRequest {
         max_create_revision: own.create_revision - 1,
         ..end_of_queue(name, SortOrder::Descend)
     };
     loop {
         let (header, [now, ahead]) =
-            carry_out(node, [read_own.clone(), Request::RequestRange(ahead.clone())]).await?;
-        if now.is_none_or(|now| now.create_revision != own.create_revision) {
-            return Err(errors::SESSION_EXPIRED);
-        }
-        let Some(ahead) = ahead else {
-            place.0 = None;
-            return Ok((header, own));
-        };
+            carry_out(node, [get(&own.key), Request::RequestRange(ahead.clone())]).await?;
+        let now =
+            now.filter(|now| now.create_revision == own.create_revision).ok_or(errors::SESSION_EXPIRED)?;
+        let Some(ahead) = ahead else { return Ok((header, now)) };
         puts_after(node, ahead.key, header.unwrap_or_default().revision)
             .try_for_each(async |_| Ok(()))
             .await?;
     }
 }
 
-/// Takes a caller that gives up out of the queue, unless its key has been written since.
+/// A caller's key in a queue. If the caller gives up, the key is deleted unless it has been written since.
 ///
 /// The delete can commit minutes late, if this replica is cut off. By then the caller may have asked again elsewhere with the
-/// same lease, and hold the lock by this very key.
-struct Place(Option<(Arc<dyn Node>, KeyValue)>);
+/// same lease, and hold the lock by this very key. So, unlike in etcd, every call writes the key, and succeeds only while its
+/// own write is the latest.
+struct Place {
+    node: Arc<dyn Node>,
+    own: KeyValue,
+    is_kept: bool,
+}
+
+impl Place {
+    /// Also says whether it is the first.
+    async fn take(
+        node: Arc<dyn Node>,
+        first: RangeRequest,
+        put: PutRequest,
+    ) -> Result<(Self, Option<ResponseHeader>, bool)> {
+        let read_own = get(&put.key);
+        let (header, [_, own, first]) =
+            carry_out(&node, [Request::RequestPut(put), read_own, Request::RequestRange(first)]).await?;
+        let own = own.ok_or(errors::SESSION_EXPIRED)?;
+        let is_first = first.is_none_or(|first| first.create_revision == own.create_revision);
+        // An earlier call may have told the caller that it holds the lock.
+        Ok((Self { node, is_kept: is_first && own.version > 1, own }, header, is_first))
+    }
+}
 
 impl Drop for Place {
     fn drop(&mut self) {
-        if let (Some((node, own)), Ok(runtime)) = (self.0.take(), tokio::runtime::Handle::try_current()) {
-            runtime.spawn(delete_if(node, own.key, TargetUnion::ModRevision(own.mod_revision)));
+        if let (false, Ok(runtime)) = (self.is_kept, tokio::runtime::Handle::try_current()) {
+            runtime.spawn(delete_if(
+                self.node.clone(),
+                self.own.key.clone(),
+                TargetUnion::ModRevision(self.own.mod_revision),
+            ));
         }
     }
+}
+
+fn get(key: &Bytes) -> Request {
+    Request::RequestRange(RangeRequest { key: key.clone(), ..Default::default() })
 }
 
 /// Reads the oldest key of a queue, or the newest.

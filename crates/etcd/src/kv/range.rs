@@ -122,6 +122,8 @@ impl Pages {
             return Ok(None);
         }
         if std::mem::replace(&mut self.is_taken, true) {
+            // A follower's source made the first page of a write's results.
+            node.reach(self.page.position).await;
             let page = sole_result(node.query(self.next_query()).await?.txn)?;
             (self.page.entries, self.page.next_key) = (page.entries, page.next_key);
         }
