@@ -9,6 +9,7 @@
 
 mod consensus;
 mod dice;
+mod etcd;
 mod follower;
 mod port;
 mod setup;
@@ -36,6 +37,8 @@ targets! {
     consensus::messages: 600,
     consensus::records_and_checkpoints: 60,
     consensus::replayed_messages: 1_000,
+    etcd::etcd_gateway: 1_000,
+    etcd::etcd_grpc: 1_000,
     follower::feeds: 200,
     follower::notes: 5_000,
     port::grpc: 300,

@@ -68,11 +68,15 @@ pub fn http(dice: &mut Dice) {
 pub fn grpc(dice: &mut Dice) {
     static CALLS: LazyLock<Vec<(&str, Vec<u8>)>> = LazyLock::new(grpc_calls);
     let (method, message) = dice.pick(&CALLS);
+    call_grpc(dice, &format!("quorumline.v1.{method}"), message);
+}
+
+pub fn call_grpc(dice: &mut Dice, method: &str, message: &[u8]) {
     // Repeats merge into one message, which can be large enough to have its parts counted first.
     let message = dice.mangle(message).repeat(if dice.chance(0.01) { 2_000 } else { 1 });
     let frame = [&[0][..], &(message.len() as u32).to_be_bytes(), &message].concat();
     let body = if dice.chance(0.1) { dice.mangle(&frame).into() } else { frame };
-    call(format!("POST /quorumline.v1.{method}").as_bytes(), b"content-type: application/grpc", &body);
+    call(format!("POST /{method}").as_bytes(), b"content-type: application/grpc", &body);
 }
 
 /// What a client, and so a follower, decodes of a refusal.
@@ -223,7 +227,7 @@ fn history_calls(consistency: Option<Consistency>) -> Vec<(&'static str, Vec<u8>
 /// The replica's threads are not the test's, so their panics would go unnoticed.
 static HAS_PANICKED: AtomicBool = AtomicBool::new(false);
 
-fn call(line: &[u8], header: &[u8], body: &[u8]) {
+pub fn call(line: &[u8], header: &[u8], body: &[u8]) {
     static ADDRESS: LazyLock<String> = LazyLock::new(start_replica);
     let length = format!("\r\ncontent-length: {}\r\n\r\n", body.len());
     let request = [line, b" HTTP/1.0\r\n", header, length.as_bytes(), body].concat();

@@ -1,0 +1,73 @@
+use quorumline_client::{Append, Config, Credentials};
+
+use super::harness::{quorumline, succeed};
+use super::*;
+
+const DENIED: &str = "PermissionDenied etcdserver: permission denied";
+const WATCH_DENIED: &str = "rpc error: code = PermissionDenied desc = etcdserver: permission denied";
+
+async fn enrol(cluster: &Cluster, service: &str) -> Etcd {
+    let out = cluster.dir().join(service);
+    succeed(quorumline(["certify", service, "--cluster"]).arg(cluster.dir()).arg("--out").arg(&out));
+    let config = Config { credentials: Some(Credentials::load(out).unwrap()), ..cluster.client_config() };
+    Etcd::of(&Client::new(config).unwrap()).await
+}
+
+#[tokio::test]
+async fn a_service_has_its_own_rights_at_a_replica_and_through_a_follower() {
+    let cluster = Cluster::start_secure(1).await;
+    let (root, direct) = (cluster.client(), enrol(&cluster, "flags").await);
+    root.append(Append::new().put(".rights/near", "forward")).await.unwrap();
+    let follower = Follower::start(&cluster, "near", &cluster.addresses(), &[]);
+    let others_lease = Etcd::through(&follower).await.grant(600).await;
+    for etcd in [direct, Etcd::of(&follower.client_as("flags")).await] {
+        root.append(Append::new().put(".rights/flags", "write flags/")).await.unwrap();
+        let written = etcd.put("flags/a", "on").await;
+        assert_eq!(refusal(etcd.try_range(range("certs/")).await), DENIED);
+        assert_eq!(refusal(etcd.kv().put(put("certs/a", "")).await), DENIED);
+        assert_eq!(
+            refusal(etcd.leases().lease_revoke(LeaseRevokeRequest { id: others_lease }).await),
+            DENIED
+        );
+
+        let mut watches = etcd.watches().await;
+        assert_eq!(watches.create(watch("certs/", 0)).await.cancel_reason, WATCH_DENIED);
+        assert!(!watches.create(watch("flags/", written + 1)).await.canceled);
+        root.append(Append::new().delete(".rights/flags").put("flags/a", "secret")).await.unwrap();
+        let last = watches.next().await;
+        assert_eq!((last.cancel_reason.as_str(), last.events.len()), (WATCH_DENIED, 0));
+    }
+}
+
+#[tokio::test]
+async fn a_quota_is_a_full_database_and_the_reason_travels_beside_it() {
+    let cluster = Cluster::start_secure(1).await;
+    let terms =
+        Append::new().put(".rights/flags", "write flags/").put(".quotas/services/flags", "live_bytes 10000");
+    cluster.client().append(terms).await.unwrap();
+    let status = enrol(&cluster, "flags").await.kv().put(put("flags/a", vec![0; 20_000])).await.unwrap_err();
+    assert!(status.metadata().get("quorumline-reason").unwrap().to_str().unwrap().contains("quota of 10000"));
+    assert_eq!(refusal::<()>(Err(status)), "ResourceExhausted etcdserver: mvcc: database space exceeded");
+}
+
+#[tokio::test]
+async fn rights_are_no_keys_even_to_root() {
+    let cluster = Cluster::start_secure(1).await;
+    let (native, etcd) = (cluster.client(), Etcd::at(&cluster, 0).await);
+    let (mut watches, all) = (etcd.watches().await, || Bytes::from("\0"));
+    etcd.put("a", "").await;
+    native.append(Append::new().put(".rights/flags", "read a").put("b", "")).await.unwrap();
+    for request in [range(".rights/"), range(".rights/flags")] {
+        assert_eq!(etcd.range(request).await.count, 0);
+    }
+    assert_eq!(refusal(etcd.kv().put(put(".rights/flags", "admin")).await), DENIED);
+    assert_eq!(refusal(etcd.kv().delete_range(delete(".rights/flags")).await), DENIED);
+    watches.create(watch(".rights/", 1)).await;
+    watches.ask_for_progress();
+    assert_eq!(watches.next().await.watch_id, -1);
+
+    let deleted =
+        etcd.kv().delete_range(DeleteRangeRequest { key: all(), range_end: all(), prev_kv: true }).await;
+    assert_eq!(keys(&deleted.unwrap().get_ref().prev_kvs), ["a", "b"]);
+    assert_eq!(native.list(".rights/flags", Linearizable).await.unwrap().entries.len(), 1);
+}

@@ -1,0 +1,74 @@
+use std::cell::Cell;
+
+use super::*;
+
+/// Nobody here sends a write twice, and each key's version tells how often it was applied.
+#[tokio::test]
+async fn through_a_follower_every_write_is_applied_once_while_replicas_pause_and_die() {
+    let mut cluster = Cluster::start(3).await;
+    let follower = Follower::start(&cluster, "near", &cluster.addresses(), &[]);
+    let etcd = Etcd::through(&follower).await;
+    let (written, is_over) = (Cell::new(0), Cell::new(false));
+    let write = async |writer: usize| {
+        let (key, mut count) = (format!("k/{writer}"), 0);
+        while !is_over.get() {
+            let response = etcd.kv().put(PutRequest { prev_kv: true, ..put(&key, "") }).await.unwrap();
+            assert_eq!(response.into_inner().prev_kv.map_or(0, |kv| kv.version), count);
+            written.update(|written| written + 1);
+            count += 1;
+        }
+    };
+    let more_writes = async || {
+        let goal = written.get() + 100;
+        eventually("writes go on", async || (written.get() >= goal).then_some(())).await;
+    };
+    let faults = async {
+        for index in 0..3 {
+            more_writes().await;
+            cluster.pause(index);
+            more_writes().await;
+            cluster.resume(index);
+            cluster.until_ready(index).await;
+        }
+        cluster.kill(&[0]);
+        more_writes().await;
+        is_over.set(true);
+    };
+    tokio::join!(faults, futures::future::join_all((0..8).map(write)));
+    assert_eq!(revision(etcd.range(range("k/")).await.header), written.get() + 1);
+}
+
+#[tokio::test]
+async fn a_follower_of_a_prefix_refuses_other_keys_and_reports_progress_past_them() {
+    let cluster = Cluster::start(1).await;
+    let follower = Follower::start(&cluster, "near", &cluster.addresses(), &["flags/"]);
+    let etcd = Etcd::through(&follower).await;
+    let (mut watches, written) = (etcd.watches().await, etcd.put("certs/a", "").await);
+    assert!(refusal(etcd.try_range(range("certs/a")).await).contains("keeps only"));
+    assert!(watches.create(watch("certs/", 0)).await.cancel_reason.contains("keeps only"));
+    assert_eq!(revision(etcd.range(range("flags/")).await.header), written);
+    watches.create(watch("flags/", 1)).await;
+    watches.ask_for_progress();
+    assert_eq!(revision(watches.next().await.header), written);
+}
+
+#[tokio::test]
+async fn without_a_majority_only_streams_that_require_a_leader_end() {
+    let mut cluster = Cluster::start(3).await;
+    let etcd = Etcd::at(&cluster, 0).await;
+    etcd.put("a", "").await;
+    assert_eq!(etcd.range(range("a")).await.count, 1);
+    let mut patient = etcd.watches().await;
+    let mut demanding = eventually("it hears a majority", async || {
+        let mut request = tonic::Request::new(futures::stream::pending());
+        request.metadata_mut().insert("hasleader", "true".parse().unwrap());
+        Some(WatchClient::new(etcd.0.clone()).watch(request).await.ok()?.into_inner())
+    })
+    .await;
+
+    cluster.kill(&[1, 2]);
+    assert_eq!(refusal(next(&mut demanding).await), "Unavailable etcdserver: no leader");
+    assert_eq!(etcd.range(RangeRequest { serializable: true, ..range("a") }).await.count, 1);
+    let (ended, ()) = tokio::join!(next(&mut patient.responses), cluster.stop(0));
+    assert_eq!(refusal(ended), "Unavailable etcdserver: server stopped");
+}
