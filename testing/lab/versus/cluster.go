@@ -21,6 +21,9 @@ type api string
 const (
 	grpcAPI api = "gRPC"
 	httpAPI api = "HTTP"
+	// With these two, both systems are called through etcd's API.
+	v3Client  api = "v3 client"
+	v3Gateway api = "v3 gateway"
 )
 
 // A system is one of the two that are compared. Both encrypt between replicas, and neither for clients.
@@ -139,9 +142,13 @@ func (c *cluster) stop() {
 // stores connects to the replicas in turn. The first is `offset` replicas after the leader.
 func (c *cluster) stores(ctx context.Context, via api, offset, count int) (stores []store, err error) {
 	leader, err := c.leader(ctx, c.addresses)
+	connect := c.connect
+	if via == v3Client || via == v3Gateway {
+		connect = etcd{}.connect
+	}
 	for i := 0; i < count && err == nil; i++ {
 		var s store
-		s, err = c.connect(ctx, via, c.addresses[(leader+offset+i)%len(c.addresses)])
+		s, err = connect(ctx, via, c.addresses[(leader+offset+i)%len(c.addresses)])
 		stores = append(stores, s)
 	}
 	return stores, err

@@ -54,7 +54,7 @@ func (etcd) leader(ctx context.Context, addresses []string) (int, error) {
 }
 
 func (etcd) connect(ctx context.Context, via api, address string) (store, error) {
-	if via == httpAPI {
+	if via == httpAPI || via == v3Gateway {
 		return gatewayAt(address), nil
 	}
 	client, err := clientv3.New(clientv3.Config{Endpoints: []string{address}, Logger: zap.NewNop()})

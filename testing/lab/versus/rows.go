@@ -34,14 +34,16 @@ func rows(o options) (all []row) {
 			all = append(all, row{name: fmt.Sprintf("%s %s x%d", via, name, count), play: l.play})
 		}
 	}
+	apis := []api{grpcAPI, httpAPI, v3Client, v3Gateway}
 	some := min(64, max(2, o.crowd/4))
-	for _, via := range []api{grpcAPI, httpAPI} {
+	for _, via := range apis {
 		addLoops(via, "stale get", getter(o.keys, true), 1, some, o.crowd)
 		addLoops(via, "linearizable get", getter(o.keys, false), 1, some, o.crowd)
 		addLoops(via, "list of all keys", lister(o.keys), 1)
 		addLoops(via, "replay of all keys by watch", replayer(o.keys), 1)
 	}
-	for _, via := range []api{grpcAPI, httpAPI} {
+	addLoops(v3Client, "page of 500 keys with their count", pager(o.keys), 1)
+	for _, via := range apis {
 		for _, count := range []int{1, o.crowd} {
 			paced := fanOut{via: via, watchers: count, writers: 1, puts: 1 + int(o.duration/watchGap), gap: watchGap}
 			all = append(all, row{fmt.Sprintf("%s watch of 20 puts a second x%d", via, count), paced.play, true})
@@ -51,10 +53,14 @@ func rows(o options) (all []row) {
 	}
 	far := loop{via: grpcAPI, callers: 1, offset: 1, makeCall: putter, duration: o.duration}
 	all = append(all, row{name: "gRPC put away from the leader x1", play: far.play})
-	for _, via := range []api{grpcAPI, httpAPI} {
+	for _, via := range apis {
 		addLoops(via, "put", putter, 1, some, o.crowd)
 		addLoops(via, "compare-and-set", swapper, 1, some)
 	}
+	addLoops(v3Client, "put and delete", deleter, 1, some)
+	addLoops(v3Client, "grant and revoke", granter, 1, some)
+	addLoops(v3Client, "keep-alive", renewer(), 1, o.crowd)
+	addLoops(v3Client, "lock and unlock", locker, 1, 8)
 	watched := loop{via: grpcAPI, callers: o.crowd, idleWatchers: o.crowd, makeCall: putter, duration: o.duration}
 	all = append(all, row{name: fmt.Sprintf("gRPC put beside as many idle watchers x%d", o.crowd), play: watched.play})
 	if o.python != "" {
