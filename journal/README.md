@@ -30,6 +30,8 @@ An entry is true as of its writing; [docs](../docs) describes the present.
 - [Revisions and transactions](transactions.md): two counters, reads that are made afterwards, and pricing a range delete.
 - [The time of an entry](log-time.md): checking a clock before it reaches the log.
 - [Leases without a key](granted-leases.md): 130,000 of them, with shared renewals and no scan.
+- [Serving etcd's API](etcd-api.md): doing for a stock client what ours do for themselves.
+- [etcd's watches](etcd-watches.md): two cursors for thousands of watches.
 - [Certificates](certificates.md): lifetimes that cannot cost the majority, and revocation through the log.
 - [Encrypted backups](encrypted-backups.md): finding out that the key is lost while the cluster is still there.
 - [An anchor outside the volume](anchor.md): telling a data folder from a snapshot or a copy of it.
