@@ -79,7 +79,9 @@ pub async fn time_to_live(
         LeasesRequest { lease, with_keys: request.keys, ..Default::default() },
         |mut page| match page.pop() {
             Some(lease) => {
-                (response.ttl, response.granted_ttl) = (seconds(lease.left_ms), seconds(lease.ttl_ms));
+                // Timers move in steps, and etcd never reports all of a lease's time as left.
+                (response.ttl, response.granted_ttl) =
+                    (seconds(lease.left_ms.saturating_sub(1)), seconds(lease.ttl_ms));
                 response.keys.extend(lease.keys);
             }
             None => response = gone.clone(),

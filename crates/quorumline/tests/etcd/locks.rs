@@ -80,14 +80,14 @@ async fn an_observer_sees_each_leader_and_what_it_proclaims() {
     assert_eq!(refusal(election.leader(name.clone()).await), "Unknown election: no leader");
     let mut observer = election.observe(name.clone()).await.unwrap().into_inner();
     let mut observed = async || next(&mut observer).await.unwrap().kv.unwrap().value;
-    let campaign = async |value: &'static str| {
-        let request = CampaignRequest { name: "l".into(), lease: etcd.grant(600).await, value: value.into() };
+    let campaign = |value: &'static str, lease| {
+        let request = CampaignRequest { name: "l".into(), lease, value: value.into() };
         let mut election = ElectionClient::new(etcd.0.clone());
         tokio::spawn(async move { election.campaign(request).await.unwrap().into_inner().leader })
     };
-    let leader = campaign("first").await.await.unwrap();
+    let leader = campaign("first", etcd.grant(600).await).await.unwrap();
     assert_eq!(observed().await, "first");
-    let successor = campaign("second").await;
+    let successor = campaign("second", etcd.grant(600).await);
     until_versions(&etcd, 2).await;
 
     let proclaim = ProclaimRequest { leader: leader.clone(), value: "still first".into() };
