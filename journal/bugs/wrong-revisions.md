@@ -24,5 +24,6 @@ Each use of the guess was then read.
 - After a snapshot, a follower had the highest revision among its keys, until the next response came.
 - A follower that fetched a stream from its source gave the page's last entry's revision, although the page might end later.
 - The position at the end of a restore's gap got the revision from before the jump.
+- A follower of prefixes turned a time into the position before its own next entry, which can be later than that time. The new test found this one, in one run of three. Such a follower now asks its source.
 
 The store's random test had allowed any answer for a trimmed position. It now allows only the true revision, or none.

@@ -39,17 +39,22 @@ impl Reads {
         let staleness_ms = staleness_ms(&*self.role);
         self.authorize_early(caller, prefixes.as_slice())?;
 
-        let position = match at_time_ms {
-            0 => at_position,
+        let (position, is_exact) = match at_time_ms {
+            0 => (at_position, true),
             _ => {
                 let prefixes = prefixes.clone();
                 let find =
                     move |store: &Store| store.position_of_prefixes_at(prefixes.as_slice(), at_time_ms);
-                Some(self.reader.read_for(caller, find).await?)
+                // A follower of prefixes does not know the times of the entries that it leaves out.
+                (Some(self.reader.read_for(caller, find).await?), self.role.check_keeps("").is_ok())
             }
         };
         let mut response = self.run_query(caller, &outline, txn, position).await;
-        if response.as_ref().map_or_else(|error| error.code() == Code::Trimmed, |found| found.revision == 0) {
+        let source_may_know_more = match &response {
+            Ok(found) => found.revision == 0 || !is_exact,
+            Err(error) => error.code() == Code::Trimmed,
+        };
+        if source_may_know_more {
             let head = self.role.store().head().position;
             let at_position = at_position.or((at_time_ms == 0).then_some(head));
             let ask = |forwards, consistency| {
