@@ -116,6 +116,7 @@ An entry is true as of its writing; [docs](../docs) describes the present.
 - [The memory limit](memory-limit.md): measuring memory, where we had added up caps; and a flood at a follower.
 - [Shares of quotas](shares-of-quotas.md): default quotas that add up to more than the cluster has.
 - [Locks](locks.md): telling a holder to stop before its lease can have ended.
+- [A queue for each lock](lock-queue.md): order of arrival at one commit each, without waiting a whole TTL for a dead waiter.
 - [Revoked leases](revoked-leases.md): one holder, whoever writes or deletes the key.
 - [Leases across a restore](leases-across-restores.md): a hold-back, and a fence that sorts.
 - [The lease clock](lease-clock.md): ticks in the log, for replicas that restart.

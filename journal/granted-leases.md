@@ -36,7 +36,7 @@ A share is a promise, so only the 50,000 that fit at any length are shared out a
 ## Measured
 
 Seven replicas, the client and every other job on one busy machine, in the tests' build. Each lease has one key and is renewed by a call of its own, and three replicas are killed in the fourth round.
-None ended early. The command is at the top of `tests/cluster/many_leases.rs`.
+None ended early. The command is `cargo xtask scale leases`.
 
 | leases | cores at a replica | its peak memory | the last one ended late by | another writer's p99: before, while renewing, with three killed, while they end |
 |---|---|---|---|---|

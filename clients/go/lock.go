@@ -1,6 +1,7 @@
 package quorumline
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"sync"
@@ -28,26 +29,29 @@ type Lock struct {
 	validUntil moment
 }
 
-// Lock waits until the key is absent, through any outage, and takes it as a lock. Waiters are not served in
-// order. The context limits only the wait; after any error the key may stay taken for ttl.
-func (c *Client) Lock(ctx context.Context, key string, value []byte, ttl time.Duration) (*Lock, error) {
-	claim := claim{client: c, key: key, value: value, ttl: ttl}
+// Lock waits for the key, through any outage, and takes it as a lock. Waiters are served in order of arrival.
+// The context limits only the wait. After an error the place is given up; if the cluster cannot be reached
+// then, the key may stay taken for ttl.
+func (c *Client) Lock(ctx context.Context, key string, value []byte, ttl time.Duration) (lock *Lock, err error) {
+	w := newWaiter(c, key, value, ttl)
+	defer func() {
+		if lock == nil {
+			w.withdraw()
+		}
+	}()
 	var doubt *Error // Of an attempt that may have written the key.
 	for {
-		lock, err := claim.attempt(ctx)
-		if errors.Is(err, ErrOutcomeUnknown) || errors.Is(err, ErrLeaseInDoubt) {
+		lock, err := w.attempt(ctx)
+		switch {
+		case errors.Is(err, ErrOutcomeUnknown) || errors.Is(err, ErrLeaseInDoubt):
 			doubt, _ = errors.AsType[*Error](err)
-		}
-		if taken, _ := errors.AsType[*Error](err); errors.Is(err, ErrConditionFailed) {
+		case lock == nil && err == nil || errors.Is(err, ErrConditionFailed):
 			doubt = nil
-			// The error has advanced the session, so no replica will show the key as it was before.
-			if err := c.awaitVacancy(ctx, taken); err != nil {
-				return nil, err
-			}
-		} else if !isTransient(err) && !errors.Is(err, ErrLeaseInDoubt) {
+		case !isTransient(err):
 			return lock, err
-		} else if !c.pause(ctx, limits.BackoffMax) {
-			failure := c.gaveUp(ctx, "the lock is not held: "+err.Error())
+		}
+		if ctx.Err() != nil || err != nil && !c.pause(ctx, limits.BackoffMax) {
+			failure := c.gaveUp(ctx, "the lock is not held: "+cmp.Or(err, errNotOurTurn).Error())
 			if doubt != nil {
 				failure.Kind, failure.ID = doubt.Kind, doubt.ID
 			}
@@ -56,74 +60,32 @@ func (c *Client) Lock(ctx context.Context, key string, value []byte, ttl time.Du
 	}
 }
 
-// TryLock is like [Client.Lock], but tries once. If the key is taken the error is [ErrConditionFailed].
-// If the key was ours, but the answer came too late to rely on that, it is [ErrLeaseInDoubt].
+// TryLock is like [Client.Lock], but tries once. If the key is taken, or others wait for it, the error is
+// [ErrConditionFailed]. If the key was ours, but the answer came too late to rely on that, it is [ErrLeaseInDoubt].
 func (c *Client) TryLock(ctx context.Context, key string, value []byte, ttl time.Duration) (*Lock, error) {
-	return (&claim{client: c, key: key, value: value, ttl: ttl}).attempt(ctx)
-}
-
-// awaitVacancy is given the ErrConditionFailed of an attempt, and waits until another is worth making.
-func (c *Client) awaitVacancy(ctx context.Context, taken *Error) error {
-	if len(taken.Current) > 0 && taken.Current[0].Position != 0 {
-		// A follower forwards appends to any key, but cannot show one that it does not keep.
-		if err := c.awaitAbsence(ctx, taken.Current[0].Key); !errors.Is(err, ErrInvalid) {
-			return err
-		}
-	}
-	// No entry marks the end of a revoked lease or of a hold-back.
-	if !c.pause(ctx, limits.BackoffMax) {
-		return c.gaveUp(ctx, "the lock is not held: "+taken.Error())
-	}
-	return nil
-}
-
-func (c *Client) awaitAbsence(ctx context.Context, key string) error {
-	holders := c.Election(key).Observe()
-	defer holders.Close()
-	for {
-		if holder, err := holders.Next(ctx); holder == nil {
-			return err
-		}
-	}
-}
-
-// claim is one caller's attempts to take a lock.
-type claim struct {
-	client *Client
-	key    string
-	value  []byte
-	ttl    time.Duration
-	// The request whose outcome we do not know yet, and when it was first sent. Under a new ID we could find
-	// the key taken by our own lease, and wait for that to run out.
-	unsettled RequestID
-	sentAt    moment
-}
-
-func (c *claim) attempt(ctx context.Context) (_ *Lock, err error) {
-	if c.unsettled == (RequestID{}) {
-		if c.unsettled, err = c.client.RequestID(ctx); err != nil {
-			return nil, err
-		}
-		c.sentAt = thisMoment()
-	}
-	acquired, err := c.client.submit(ctx, acquisition(c.key, c.value, c.ttl, true), c.unsettled)
-	if !errors.Is(err, ErrOutcomeUnknown) && !errors.Is(err, ErrUnavailable) {
-		c.unsettled = RequestID{}
-	}
+	id, err := c.RequestID(ctx)
 	if err != nil {
 		return nil, err
 	}
-	l, sentAt := &Lock{client: c.client, lease: Lease(acquired.Position), fence: acquired.Fence, ttl: c.ttl}, c.sentAt
+	sentAt := thisMoment()
+	acquired, err := c.submit(ctx, acquisition(key, value, ttl, true), id)
+	if err != nil {
+		return nil, err
+	}
+	return (&Lock{client: c, lease: Lease(acquired.Position), fence: acquired.Fence, ttl: ttl}).begin(ctx, sentAt)
+}
 
+// begin starts the renewals of a lease that began, or was last renewed, after sentAt.
+func (l *Lock) begin(ctx context.Context, sentAt moment) (_ *Lock, err error) {
 	// After a slow answer there is little time left, or none, so start the lease's time again first.
-	if sentAt.add(c.ttl / limits.LockRenewalsPerTTL).hasCome() {
+	if sentAt.add(l.ttl / limits.LockRenewalsPerTTL).hasCome() {
 		if sentAt, err = l.renewBy(ctx, l.trustedUntil(thisMoment())); err != nil {
 			// The key was written, so no error that says "not written" will do.
 			return nil, errInDoubt()
 		}
 	}
 	l.validUntil = l.trustedUntil(sentAt)
-	l.ctx, l.end = context.WithCancelCause(c.client.driver.ctx)
+	l.ctx, l.end = context.WithCancelCause(l.client.driver.ctx)
 	go l.keep(sentAt)
 	return l, nil
 }

@@ -19,7 +19,7 @@ pub struct Lease {
 
 impl Client {
     /// Writes an absent key and holds it until it is released or goes `ttl` without a renewal.
-    /// If the key is taken, or reserved by a lease that was revoked, the error is [`Error::ConditionFailed`].
+    /// If the key is taken, or reserved for a waiter or by a lease that was revoked, the error is [`Error::ConditionFailed`].
     /// While a restored cluster holds back new leases this waits, for as long as the client's patience lasts.
     pub async fn acquire(
         &self,
@@ -76,11 +76,14 @@ impl Client {
 }
 
 pub(crate) fn acquisition(key: String, value: Bytes, ttl: Duration, guarded: bool) -> Append {
-    let ttl_ms = ttl.as_millis().try_into().unwrap_or(u64::MAX);
-    operation(append_request::Lease::Acquire(Acquire { key, value, ttl_ms, guarded }))
+    operation(append_request::Lease::Acquire(Acquire { key, value, ttl_ms: millis(ttl), guarded }))
 }
 
-fn operation(operation: append_request::Lease) -> Append {
+pub(crate) fn millis(time: Duration) -> u64 {
+    time.as_millis().try_into().unwrap_or(u64::MAX)
+}
+
+pub(crate) fn operation(operation: append_request::Lease) -> Append {
     let mut append = Append::new();
     append.request.lease = Some(operation);
     append

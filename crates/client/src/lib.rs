@@ -36,6 +36,7 @@ mod object;
 mod read;
 mod renewal;
 mod subscription;
+mod turn;
 mod txn;
 mod upstream;
 

@@ -113,6 +113,10 @@ pub const LOCK_RENEWALS_PER_TTL: u32 = 3;
 /// The share of a lease's time to live for which a lock's holder relies on it. The rest allows for clocks that
 /// run at different rates, and gives the holder time to stop. Unlike the delays above, a promise rests on it.
 pub const LOCK_TRUSTED_SHARE: f64 = 0.9;
+/// How long a waiter keeps its place in a lock's queue without claiming it again, and so how long a dead one can hold the queue up.
+/// On a slow network it is `PLACE_TTL_COMMITS` times what the last claim took. It is never longer than the lock's time to live.
+pub const PLACE_TTL: Duration = ms(5_000);
+pub const PLACE_TTL_COMMITS: u32 = 4;
 /// How often a lock reads the clock, so that it soon notices that the machine has been suspended.
 pub const LOCK_CHECK_INTERVAL: Duration = Duration::from_millis(50);
 

@@ -13,15 +13,16 @@
 use std::{convert::Infallible, time::Duration};
 
 use bytes::Bytes;
+use quorumline_api::{AppendResponse, Claim, Condition, TurnRequest, Withdraw, append_request};
 use tokio::{
     sync::{oneshot, watch},
-    time::{Instant, sleep},
+    time::{Instant, sleep, timeout},
 };
 
 use crate::{
-    Client, Error, Lease, RequestId,
-    lease::acquisition,
-    limits::{BACKOFF_MAX, LOCK_RENEWALS_PER_TTL, LOCK_TRUSTED_SHARE, backoff},
+    Append, Client, Error, Lease, RequestId,
+    lease::{acquisition, millis, operation},
+    limits::{BACKOFF_MAX, LOCK_RENEWALS_PER_TTL, LOCK_TRUSTED_SHARE, PLACE_TTL, PLACE_TTL_COMMITS, backoff},
     moment::Moment,
 };
 
@@ -46,27 +47,50 @@ pub struct Lock {
 }
 
 impl Client {
-    /// Waits until the key is absent, through any outage, and takes it as a lock. Waiters are not served
-    /// in order. If it fails, or the future is dropped, the key may stay taken for `ttl`.
+    /// Waits for the key, through any outage, and takes it as a lock. Waiters are served in order of arrival.
+    /// Dropping the future gives the place up. If the cluster cannot be reached then, the key may stay taken for `ttl`.
     pub async fn lock(
         &self,
         key: impl Into<String>,
         value: impl Into<Bytes>,
         ttl: Duration,
     ) -> Result<Lock, Error> {
-        let mut claim = Claim { client: self, key: key.into(), value: value.into(), ttl, unsettled: None };
+        self.lock_within(key, value, ttl, Duration::MAX).await
+    }
+
+    /// Like [`Self::lock`], but if it is not our turn within `wait` the error is [`Error::ConditionFailed`].
+    /// A request that is under way is not cut short, since it might still take the key.
+    pub async fn lock_within(
+        &self,
+        key: impl Into<String>,
+        value: impl Into<Bytes>,
+        ttl: Duration,
+        wait: Duration,
+    ) -> Result<Lock, Error> {
+        let deadline = Instant::now().checked_add(wait);
+        let left = || deadline.map_or(Duration::MAX, |end| end.saturating_duration_since(Instant::now()));
+        let mut waiter = Waiter::new(self, key.into(), value.into(), ttl);
         loop {
-            match claim.attempt().await {
-                Err(taken @ Error::ConditionFailed { .. }) => self.until_vacant(&taken).await?,
-                Err(error) if error == Error::LeaseInDoubt || is_transient(&error) => {
-                    sleep(BACKOFF_MAX).await
+            let (error, pause) = match waiter.attempt(&left).await {
+                Ok(Some(lock)) => return Ok(lock),
+                Ok(None) => (waiter.not_our_turn(), Duration::ZERO),
+                Err(error @ (Error::ConditionFailed { .. } | Error::LeaseInDoubt)) => (error, BACKOFF_MAX),
+                Err(error) if is_transient(&error) => (error, BACKOFF_MAX),
+                Err(error) => return Err(error),
+            };
+            if !pause.is_zero() {
+                sleep(pause.min(left())).await;
+            }
+            if left().is_zero() {
+                if let Some(withdrawal) = waiter.withdrawal() {
+                    self.append(withdrawal).await?;
                 }
-                result => return result,
+                return Err(error);
             }
         }
     }
 
-    /// Like [`Self::lock`], but tries once. If the key is taken the error is [`Error::ConditionFailed`].
+    /// Like [`Self::lock`], but tries once. If the key is taken, or others wait for it, the error is [`Error::ConditionFailed`].
     /// If the key was ours, but the answer came too late to rely on that, it is [`Error::LeaseInDoubt`].
     pub async fn try_lock(
         &self,
@@ -74,59 +98,97 @@ impl Client {
         value: impl Into<Bytes>,
         ttl: Duration,
     ) -> Result<Lock, Error> {
-        Claim { client: self, key: key.into(), value: value.into(), ttl, unsettled: None }.attempt().await
-    }
-
-    /// Given the [`Error::ConditionFailed`] of [`Self::try_lock`], waits until another try is worth making.
-    pub async fn until_vacant(&self, taken: &Error) -> Result<(), Error> {
-        if let Error::ConditionFailed { current } = taken
-            && let Some(existing) = current.iter().find(|key| key.position != 0)
-        {
-            // The error has advanced the session, so no replica will show the key as it was before.
-            let mut holders = self.election(&existing.key).observe();
-            loop {
-                match holders.next().await {
-                    Ok(Some(_)) => {}
-                    Ok(None) => return Ok(()),
-                    // A follower forwards appends to any key, but cannot show one that it does not keep.
-                    Err(Error::Invalid(_)) => break,
-                    Err(error) => return Err(error),
-                }
-            }
-        }
-        // No entry marks the end of a revoked lease or of a hold-back.
-        sleep(BACKOFF_MAX).await;
-        Ok(())
+        let (id, sent_at) = (self.request_id().await?, Moment::now());
+        let acquired =
+            self.submit(acquisition(key.into(), value.into(), ttl, true).with_unsent_id(id)).await?;
+        Lock::begin(self, acquired.position, acquired.fence, ttl, sent_at).await
     }
 }
 
-/// One caller's attempts to take a lock.
-struct Claim<'a> {
+/// One caller in a lock's queue.
+struct Waiter<'a> {
     client: &'a Client,
-    key: String,
-    value: Bytes,
+    claim: Claim,
     ttl: Duration,
-    /// The request whose outcome we do not know yet, and when it was first sent. Under a new ID we could
-    /// find the key taken by our own lease, and wait for that to run out.
+    /// The claim whose outcome we do not know yet, and when it was first sent. If we went on under a new ID,
+    /// this one might be applied after we have unlocked, and take the key again.
     unsettled: Option<(RequestId, Moment)>,
+    /// We may have a place or the lock, and no [`Lock`] looks after that.
+    must_withdraw: bool,
 }
 
-impl Claim<'_> {
-    async fn attempt(&mut self) -> Result<Lock, Error> {
-        let (client, ttl) = (self.client, self.ttl);
-        let (id, mut sent_at) = match self.unsettled {
-            Some(request) => request,
-            None => (client.request_id().await?, Moment::now()),
-        };
-        // Not `with_id`: after an outage, a denial would look like an unknown outcome, and be retried for ever.
-        let acquired = client
-            .submit(acquisition(self.key.clone(), self.value.clone(), ttl, true).with_unsent_id(id))
-            .await;
-        let is_unsettled = matches!(acquired, Err(Error::OutcomeUnknown { .. } | Error::Unavailable(_)));
-        self.unsettled = is_unsettled.then_some((id, sent_at));
-        let acquired = acquired?;
-        let (lease, fence) = (Lease { token: acquired.position }, acquired.fence);
+impl<'a> Waiter<'a> {
+    fn new(client: &'a Client, key: String, value: Bytes, ttl: Duration) -> Self {
+        let (waiter, place_ttl_ms) = (rand::random_range(1..=u64::MAX), millis(PLACE_TTL.min(ttl)));
+        let claim = Claim { key, value, ttl_ms: millis(ttl), waiter, place_ttl_ms };
+        Self { client, claim, ttl, unsettled: None, must_withdraw: false }
+    }
 
+    /// Claims the lock once, and then sleeps until it is handed to us or the next claim is due.
+    async fn attempt(&mut self, left: impl Fn() -> Duration) -> Result<Option<Lock>, Error> {
+        let (AppendResponse { position: mut token, mut fence, ticket, .. }, sent_at) = self.claim().await?;
+        if ticket != 0 {
+            let turn = self.client.await_turn(TurnRequest { waiter: self.claim.waiter, ticket });
+            match timeout(left().min(PLACE_TTL.min(self.ttl) / LOCK_RENEWALS_PER_TTL), turn).await {
+                Ok((turn, _)) if turn.token != 0 => (token, fence) = (turn.token, turn.fence),
+                _ => return Ok(None),
+            }
+            self.client.shared.seen.raise(token);
+        }
+        let lock = Lock::begin(self.client, token, fence, self.ttl, sent_at).await?;
+        self.must_withdraw = false;
+        Ok(Some(lock))
+    }
+
+    async fn claim(&mut self) -> Result<(AppendResponse, Moment), Error> {
+        let (id, sent_at) = match self.unsettled {
+            Some(request) => request,
+            None => (self.client.request_id().await?, Moment::now()),
+        };
+        let (began, had_place) = (Instant::now(), std::mem::replace(&mut self.must_withdraw, true));
+        // Not `with_id`: after an outage, a denial would look like an unknown outcome, and be retried for ever.
+        let claim = operation(append_request::Lease::Claim(self.claim.clone())).with_unsent_id(id);
+        let answer = self.client.submit(claim).await;
+        self.must_withdraw =
+            had_place || matches!(answer, Ok(_) | Err(Error::OutcomeUnknown { .. } | Error::IdTooOld));
+        let is_unsettled = matches!(answer, Err(Error::OutcomeUnknown { .. } | Error::Unavailable(_)));
+        self.unsettled = is_unsettled.then_some((id, sent_at));
+        if !is_unsettled {
+            self.claim.place_ttl_ms =
+                millis((began.elapsed() * PLACE_TTL_COMMITS).max(PLACE_TTL).min(self.ttl));
+        }
+        Ok((answer?, sent_at))
+    }
+
+    fn not_our_turn(&self) -> Error {
+        Error::ConditionFailed { current: vec![Condition { key: self.claim.key.clone(), position: 0 }] }
+    }
+
+    fn withdrawal(&mut self) -> Option<Append> {
+        let withdraw = Withdraw { key: self.claim.key.clone(), waiter: self.claim.waiter };
+        std::mem::take(&mut self.must_withdraw).then(|| operation(append_request::Lease::Withdraw(withdraw)))
+    }
+}
+
+impl Drop for Waiter<'_> {
+    fn drop(&mut self) {
+        if let (Some(withdrawal), Ok(runtime)) = (self.withdrawal(), tokio::runtime::Handle::try_current()) {
+            let client = self.client.clone();
+            runtime.spawn(async move { timeout(PLACE_TTL, client.append(withdrawal)).await });
+        }
+    }
+}
+
+impl Lock {
+    /// The lease with this token began, or was last renewed, after `sent_at`.
+    async fn begin(
+        client: &Client,
+        token: u64,
+        fence: String,
+        ttl: Duration,
+        mut sent_at: Moment,
+    ) -> Result<Self, Error> {
+        let lease = Lease { token };
         // After a slow answer there is little time left, or none, so start the lease's time again first.
         if (sent_at + ttl / LOCK_RENEWALS_PER_TTL).ahead().is_none() {
             let renewed = trusted_until(Moment::now(), ttl).limit(renew(client, lease)).await;
@@ -136,11 +198,9 @@ impl Claim<'_> {
         let (report, validity) = watch::channel(Ok(trusted_until(sent_at, ttl)));
         let (stop, stopped) = oneshot::channel();
         tokio::spawn(Keeper { client: client.clone(), lease, ttl, report }.run(sent_at, stopped));
-        Ok(Lock { client: client.clone(), lease, fence, validity, stop })
+        Ok(Self { client: client.clone(), lease, fence, validity, stop })
     }
-}
 
-impl Lock {
     /// For [`crate::Append::holding`]. Its token is the fencing token.
     pub fn lease(&self) -> Lease {
         self.lease

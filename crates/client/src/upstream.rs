@@ -172,6 +172,11 @@ impl Upstream {
         self.pass_on(request, false, Some)
     }
 
+    /// Waits for news for a waiter in a lock's queue. With it comes the connection that brought it.
+    pub async fn await_turn(&self, request: api::TurnRequest) -> (api::TurnResponse, ConnectionId) {
+        self.0.await_turn(request).await
+    }
+
     fn pass_on<T>(
         &self,
         request: Request,

@@ -80,6 +80,10 @@ impl Log for Scripted {
         Err(Status::unimplemented("the client uses the pipeline"))
     }
 
+    async fn await_turn(&self, _: Request<api::TurnRequest>) -> Result<Response<api::TurnResponse>, Status> {
+        Err(Status::unimplemented("the client uses the pipeline"))
+    }
+
     async fn subscribe(
         &self,
         _: Request<SubscribeRequest>,

@@ -101,6 +101,7 @@ impl Append {
         let stores_value = matches!(
             request.operation,
             Operation::Acquire { .. }
+                | Operation::Claim(_)
                 | Operation::Grant { .. }
                 | Operation::Retain { retention: Some(_), .. }
         ) || request.operation.writes().any(|write| write.value.is_some());

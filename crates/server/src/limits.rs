@@ -212,6 +212,11 @@ pub const KEEP_ALIVE_GATHERING: Duration = Duration::from_millis(20);
 /// How many leases, or keys of one, a page has. Applying waits while it is filled.
 pub const LEASES_PER_PAGE: usize = 1000;
 pub const EXPIRIES_PER_STEP_MAX: usize = 2048;
+/// Open `AwaitTurn` calls. One caller can have half. A waiter whose call is refused hears of its turn at its next claim.
+pub const LOCK_WAITERS_MAX: usize = 16 << 10;
+pub const LOCK_WAIT_MAX: Duration = Duration::from_secs(30);
+/// How often a replica looks for waiters to wake while no entry is written.
+pub const LOCK_WAKE_INTERVAL: Duration = Duration::from_millis(20);
 
 // The client port.
 

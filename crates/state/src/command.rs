@@ -110,6 +110,24 @@ pub enum Operation {
     Purge {
         key: Bytes,
     },
+    Claim(Claim),
+    /// Gives up a waiter's place, or frees the lock if the waiter has got that meanwhile.
+    Withdraw {
+        key: Bytes,
+        waiter: u64,
+    },
+}
+
+/// Acquires a guarded lock if it is this waiter's turn. Otherwise it takes a place in the key's queue, or renews that.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Claim {
+    pub key: Bytes,
+    pub value: Bytes,
+    pub ttl_ms: u64,
+    /// Random. It is also the ID of the place's lease.
+    pub waiter: u64,
+    /// How long the place lasts without another claim.
+    pub place_ttl_ms: u64,
 }
 
 /// Writes that take consecutive positions if every condition holds, and otherwise none.
@@ -220,15 +238,16 @@ impl Request {
         )?;
         match &self.operation {
             Operation::Append(batch) => batch.validate(),
-            Operation::Acquire { key, value, ttl_ms, .. } => {
+            Operation::Acquire { key, value, ttl_ms, .. } => validate_lock(key, value, *ttl_ms),
+            Operation::Claim(Claim { key, value, ttl_ms, waiter, place_ttl_ms }) => {
+                validate_lock(key, value, *ttl_ms)?;
+                require(*waiter != 0, "a waiter's ID cannot be 0")?;
                 require(
-                    (LEASE_TTL_MS_MIN..=LEASE_TTL_MS_MAX).contains(ttl_ms),
-                    "a lease's time to live must be between one second and one day",
-                )?;
-                require(!is_control_key(key), "rights and quotas cannot be leased")?;
-                validate_leased_key(key)?;
-                at_most("a value's size in bytes", value.len(), VALUE_BYTES_MAX)
+                    (LEASE_TTL_MS_MIN..=*ttl_ms).contains(place_ttl_ms),
+                    "a place's time to live must be between one second and the lock's",
+                )
             }
+            Operation::Withdraw { key, .. } => validate_leased_key(key),
             Operation::Txn { txn, allowance, .. } => {
                 require(*allowance <= ALLOWANCE_MAX, "a transaction's allowance is too large")?;
                 txn.validate()
@@ -275,8 +294,13 @@ impl Operation {
     pub(crate) fn is_growth(&self) -> bool {
         let grows =
             |write: &Write| write.value.is_some() && !write.key.as_deref().is_some_and(is_control_key);
-        matches!(self, Self::Acquire { .. } | Self::Grant { .. } | Self::Retain { retention: Some(_), .. })
-            || self.writes().any(grows)
+        matches!(
+            self,
+            Self::Acquire { .. }
+                | Self::Claim(_)
+                | Self::Grant { .. }
+                | Self::Retain { retention: Some(_), .. }
+        ) || self.writes().any(grows)
     }
 }
 
@@ -337,6 +361,16 @@ impl Write {
         }
         Ok(())
     }
+}
+
+fn validate_lock(key: &[u8], value: &[u8], ttl_ms: u64) -> Result<(), Invalid> {
+    require(
+        (LEASE_TTL_MS_MIN..=LEASE_TTL_MS_MAX).contains(&ttl_ms),
+        "a lease's time to live must be between one second and one day",
+    )?;
+    require(!is_control_key(key), "rights and quotas cannot be leased")?;
+    validate_leased_key(key)?;
+    at_most("a value's size in bytes", value.len(), VALUE_BYTES_MAX)
 }
 
 fn validate_long_ttl(ttl_ms: u64) -> Result<(), Invalid> {

@@ -5,6 +5,7 @@
 //! | A lock | By acquiring an absent key, which nobody else can then acquire | Its token: that entry's position, so a later holder's is higher |
 //! | A key's time to live | With a put | Likewise |
 //! | A granted lease | Without a key | An ID |
+//! | A place in a lock's queue | With a claim | The waiter's ID, which no granted lease has |
 //!
 //! A lock can be *revoked*: it was ended behind its holder's back, so the holder may still be acting. It can no longer be
 //! renewed or named, but its key stays reserved until it runs out, or until the holder is known to have stopped.
@@ -19,6 +20,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::LeaseId::{self, Granted, Token};
 use crate::limits::{LEASE_OVERHEAD_BYTES, LEASE_TABLE_BYTES_MAX, LEASE_TTL_MS_MAX};
+use crate::queues::{Place, Queues};
 use crate::rows::{self, Dirty, Row};
 use crate::{Limits, Malformed, Payer, ServiceName};
 
@@ -55,7 +57,7 @@ pub(crate) struct Renewal {
     pub time_ms: u64,
 }
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum State {
     /// A lock that is held.
     #[default]
@@ -66,16 +68,28 @@ pub(crate) enum State {
     Expiring,
     /// `payer` is charged for one leased key, beyond those that are tied to it.
     Granted { payer: Payer },
+    /// A place in the queue for the lease's key.
+    Waiting(Box<Place>),
+    /// A lock that a waiter holds. If a release handed it over, it has the `ticket` of the waiter's last claim until its first renewal.
+    Claimed { waiter: u64, ticket: Option<u64> },
 }
 
 impl Lease {
-    /// False if it has been revoked, and only reserves its key.
+    /// False for a waiter's place, and for a lock that has been revoked and only reserves its key.
     pub fn is_held(&self) -> bool {
-        !matches!(self.state, State::Revoked { .. })
+        !self.is_revoked() && !self.is_waiter()
+    }
+
+    fn is_revoked(&self) -> bool {
+        matches!(self.state, State::Revoked { .. })
+    }
+
+    pub fn is_waiter(&self) -> bool {
+        matches!(self.state, State::Waiting(_))
     }
 
     pub fn is_lock(&self) -> bool {
-        matches!(self.state, State::Held | State::Revoked { .. })
+        matches!(self.state, State::Held | State::Claimed { .. } | State::Revoked { .. })
     }
 
     /// The service that began it, unless release 0.1.0 did not record that.
@@ -118,6 +132,9 @@ pub(crate) struct Leases {
     /// The same pairs, by lease.
     keys: BTreeSet<(LeaseId, Bytes)>,
     key_bytes: usize,
+    queues: Queues,
+    /// The places that are called, and the locks that still have a ticket, by their waiters' IDs.
+    news: BTreeSet<(u64, LeaseId)>,
 }
 
 const HOLD_BACK: LeaseId = Token(HOLD_BACK_TOKEN);
@@ -173,7 +190,11 @@ impl Leases {
     /// Whether so many more items fit, whose keys have so many bytes in all.
     pub fn has_room(&self, count: usize, key_bytes: usize, limits: &Limits) -> bool {
         let count = self.ties.len() + self.reserved.len() + self.granted_count + count;
-        let bytes = self.key_bytes + self.reserved_bytes + key_bytes + count * LEASE_OVERHEAD_BYTES;
+        let bytes = self.key_bytes
+            + self.reserved_bytes
+            + self.queues.size().1
+            + key_bytes
+            + count * LEASE_OVERHEAD_BYTES;
         count <= limits.leased_keys_max && bytes <= LEASE_TABLE_BYTES_MAX
     }
 
@@ -193,6 +214,31 @@ impl Leases {
 
     pub fn is_reserved(&self, key: &[u8]) -> bool {
         self.reserved.contains(key)
+    }
+
+    pub fn queues(&self) -> &Queues {
+        &self.queues
+    }
+
+    pub fn place(&self, waiter: u64) -> Option<(&Lease, &Place)> {
+        let lease = self.get(Granted(waiter))?;
+        if let State::Waiting(place) = &lease.state { Some((lease, place)) } else { None }
+    }
+
+    /// The leases whose waiters should be woken, in order of the waiters' IDs from this one on.
+    pub fn with_news(&self, first: u64) -> impl Iterator<Item = (LeaseId, &Lease)> {
+        self.news.range((first, HOLD_BACK)..).map(|(_, id)| (*id, &self.by_id[id]))
+    }
+
+    /// Has the first waiter for this key woken, if there is one.
+    pub fn call_first(&mut self, key: &Bytes, dirty: &mut Dirty) {
+        if let Some(id @ Granted(waiter)) = self.queues.first(key).map(Granted)
+            && let Some(Lease { state: State::Waiting(place), .. }) = self.by_id.get_mut(&id)
+        {
+            place.is_called = true;
+            self.news.insert((waiter, id));
+            dirty.insert(row_of(id));
+        }
     }
 
     /// Leases of release 0.1.0 have left no mark on the clock's row, so those that remain are looked at too.
@@ -271,6 +317,10 @@ impl Leases {
             self.by_renewal.insert((renewal.serial, id));
             lease.renewals = if let Granted(_) = id { renewal.serial } else { lease.renewals + 1 };
             (lease.renewed_at_tick, lease.renewal) = (self.clock.ticks, renewal);
+            if let State::Claimed { waiter, ticket } = &mut lease.state {
+                *ticket = None;
+                self.news.remove(&(*waiter, id));
+            }
             dirty.insert(row_of(id));
         }
     }
@@ -278,7 +328,11 @@ impl Leases {
     /// Its count of renewals stays, so the replicas' timers for it run on.
     pub fn revoke(&mut self, id: LeaseId, payer: Option<Payer>, dirty: &mut Dirty) {
         if let Some(lease) = self.by_id.get_mut(&id) {
-            lease.state = State::Revoked { payer };
+            if let State::Claimed { waiter, .. } =
+                std::mem::replace(&mut lease.state, State::Revoked { payer })
+            {
+                self.news.remove(&(waiter, id));
+            }
             self.reserved_bytes += lease.key.len();
             self.reserved.insert(lease.key.clone());
             dirty.insert(row_of(id));
@@ -289,7 +343,13 @@ impl Leases {
         if let Some(lease) = self.by_id.remove(&id) {
             self.by_renewal.remove(&(lease.renewal.serial, id));
             self.granted_count -= usize::from(matches!(id, Granted(_)));
-            if !lease.is_held() {
+            if let (Granted(waiter), _) | (_, &State::Claimed { waiter, .. }) = (id, &lease.state) {
+                self.news.remove(&(waiter, id));
+            }
+            if let (Granted(waiter), State::Waiting(place)) = (id, &lease.state) {
+                self.queues.remove(&lease.key, waiter, place);
+            }
+            if lease.is_revoked() {
                 self.reserved_bytes -= lease.key.len();
                 self.reserved.remove(&lease.key);
             }
@@ -344,7 +404,15 @@ impl Leases {
         if let Some((key, _)) = self.ties.get_key_value(&lease.key) {
             lease.key = key.clone();
         }
-        if !lease.is_held() && id != HOLD_BACK {
+        match (id, &lease.state) {
+            (Granted(waiter), State::Waiting(place)) => {
+                self.queues.insert(&lease.key, waiter, place);
+                self.news.extend(place.is_called.then_some((waiter, id)));
+            }
+            (_, State::Claimed { waiter, ticket: Some(_) }) => _ = self.news.insert((*waiter, id)),
+            _ => {}
+        }
+        if lease.is_revoked() && id != HOLD_BACK {
             self.reserved_bytes += lease.key.len();
             self.reserved.insert(lease.key.clone());
         }

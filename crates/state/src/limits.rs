@@ -47,6 +47,9 @@ pub const LEASE_OVERHEAD_BYTES: usize =
 pub(crate) const LONGEST_LEASED_KEYS_MAX: usize = 50_000;
 const _: () =
     assert!(LONGEST_LEASED_KEYS_MAX * (LEASED_KEY_BYTES_MAX + LEASE_OVERHEAD_BYTES) <= LEASE_TABLE_BYTES_MAX);
+/// A release hands the lock to the first waiter only if that has claimed it so recently, by the log's time.
+pub const HANDOVER_AGE_MS_MAX: u64 =
+    quorumline_version::same_at_every_version!(constants.handover_age_ms_max);
 /// The least time that a [`crate::Command::Tick`] stands for.
 pub const LEASE_TICK_MS: u64 = 1000;
 /// The least time for which a new history grants no lease, unless an operator chooses one. It is the command line's

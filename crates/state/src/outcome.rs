@@ -61,6 +61,8 @@ pub enum Outcome {
     TooManyStreams,
     /// Not purged: too many keys have been purged lately.
     TooManyPurges,
+    /// The claim has a place in its key's queue, and the place's time starts now. No other claim has the same `ticket`.
+    Waiting { ticket: u64 },
 }
 
 impl Outcome {

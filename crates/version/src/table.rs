@@ -51,6 +51,8 @@ pub struct Constants {
     pub compared_bytes_free: usize,
     /// The memory of the table of leases, and what each of its items counts for beyond its key.
     pub lease_table_bytes: [usize; 2],
+    /// How recently a waiter must have claimed a lock, for a release to hand the lock to it.
+    pub handover_age_ms_max: u64,
 }
 
 const V2: Formats = Formats {
@@ -75,6 +77,7 @@ const V2: Formats = Formats {
         allowance_max: 4 << 20,
         compared_bytes_free: 4 << 10,
         lease_table_bytes: [64_000_000, 180],
+        handover_age_ms_max: 1000,
     },
 };
 

@@ -102,6 +102,9 @@ impl Clients {
         if env.rng.random_ratio(1, 4) {
             return self.operation_with_revisions(env, reference, lease);
         }
+        if env.rng.random_ratio(1, 8) {
+            return self.operation_on_queue(env, lease);
+        }
         match (env.rng.random_range(0..16), lease) {
             (0, _) => Operation::Acquire {
                 key: key(env),
@@ -121,6 +124,26 @@ impl Clients {
                     writes,
                     conditions: Vec::from_iter(conditions),
                     holding: lease.filter(|_| kind < 6),
+                })
+            }
+        }
+    }
+
+    /// Most use a key that no other write takes, so that locks are often handed over.
+    fn operation_on_queue(&mut self, env: &mut Env, lock: Option<u64>) -> Operation {
+        let key = if env.rng.random_ratio(1, 4) { key(env) } else { "key-lock".into() };
+        let waiter = 1000 + env.rng.random_range(0..5);
+        match (env.rng.random_range(0..8), lock) {
+            (0, _) => Operation::Withdraw { key, waiter },
+            (1..4, Some(token)) => Operation::Release { token, force: true },
+            _ => {
+                let value = self.value(env);
+                Operation::Claim(quorumline_state::Claim {
+                    key,
+                    value,
+                    ttl_ms: 1000,
+                    waiter,
+                    place_ttl_ms: 1000,
                 })
             }
         }

@@ -205,7 +205,14 @@ impl Reference {
             own.or_else(|| self.submitted.get(bytes).cloned()).expect("nobody submitted this command");
         let before = self.ledger.log.len();
         let answer = self.apply_and_check(bytes, &command);
-        self.keyspace.handle_entries(&command, &self.ledger.log[before..]);
+        // A lock that is handed over begins as a request of the heir's own.
+        let heir = self.holders.heir.take();
+        let end = self.ledger.log.len() - usize::from(heir.is_some());
+        self.keyspace.handle_entries(&command, &self.ledger.log[before..end]);
+        if let (Some(service), Command::Request(request)) = (heir, &command) {
+            let claim = Command::Request(Request { service, ..request.clone() });
+            self.keyspace.handle_entries(&claim, &self.ledger.log[end..]);
+        }
         self.keyspace.streams.handle_applied(&self.machine, &self.ledger.log[before..]);
         answer
     }
@@ -246,6 +253,9 @@ impl Reference {
             }
             (Command::Expire { token, renewals }, _) => {
                 self.holders.handle_expiry(*token, *renewals, written)
+            }
+            (Command::ExpireGranted { id, renewals }, Some(lease)) if lease.is_waiter() => {
+                self.holders.handle_lapse(*id, *renewals, written)
             }
             (Command::ExpireGranted { id, renewals }, Some(lease)) if lease.renewals == *renewals => {
                 self.keyspace.end_granted(*id, written)

@@ -6,6 +6,7 @@ mod cycles;
 mod fuzz;
 mod lint;
 mod ports;
+mod scale;
 mod setup;
 mod test;
 mod tidy;
@@ -49,6 +50,8 @@ enum Task {
         #[arg(long)]
         rate: Option<u64>,
     },
+    /// Put many clients of one kind on real processes, kill a replica, check every answer, and print the figures.
+    Scale(scale::Arguments),
     /// Compare with etcd in one room: three replicas of each, some forty workloads, and one table. It takes about a quarter of an hour.
     #[command(disable_help_flag = true)]
     Versus {
@@ -92,6 +95,7 @@ fn main() -> Result<()> {
         )
         .env("QUORUMLINE_KEYS", count.to_string())
         .envs(rate.map(|rate| ("QUORUMLINE_KEYS_PER_SECOND", rate.to_string())))),
+        Task::Scale(arguments) => scale::measure(arguments),
         Task::Versus { arguments } => versus::compare(&arguments),
         Task::Fuzz(arguments) => fuzz::fuzz(arguments),
         Task::Mutants { arguments } => {

@@ -125,6 +125,10 @@ const (
 	// The share of a lease's time to live for which a lock's holder relies on it. The rest allows for clocks that
 	// run at different rates, and gives the holder time to stop. Unlike the delays above, a promise rests on it.
 	LockTrustedShare = 0.9
+	// How long a waiter keeps its place in a lock's queue without claiming it again, and so how long a dead one can
+	// hold the queue up. On a slow network it is PlaceTTLCommits times what the last claim took.
+	PlaceTTL        = 5 * time.Second
+	PlaceTTLCommits = 4
 	// How often a lock reads the clock, so that it soon notices that the machine has been suspended.
 	LockCheckInterval = 50 * time.Millisecond
 )

@@ -108,6 +108,8 @@ type AppendRequest struct {
 	//	*AppendRequest_Acquire
 	//	*AppendRequest_Renew
 	//	*AppendRequest_Release
+	//	*AppendRequest_Claim
+	//	*AppendRequest_Withdraw
 	Lease isAppendRequest_Lease `protobuf_oneof:"lease"`
 	// Set by followers: the service whose append this is, then any followers that it came through before
 	// the caller, with spaces between. Each of those, and the caller, needs the right to `forward` its keys.
@@ -232,6 +234,24 @@ func (x *AppendRequest) GetRelease() uint64 {
 	return 0
 }
 
+func (x *AppendRequest) GetClaim() *Claim {
+	if x != nil {
+		if x, ok := x.Lease.(*AppendRequest_Claim); ok {
+			return x.Claim
+		}
+	}
+	return nil
+}
+
+func (x *AppendRequest) GetWithdraw() *Withdraw {
+	if x != nil {
+		if x, ok := x.Lease.(*AppendRequest_Withdraw); ok {
+			return x.Withdraw
+		}
+	}
+	return nil
+}
+
 func (x *AppendRequest) GetForwardedFor() string {
 	if x != nil {
 		return x.ForwardedFor
@@ -341,7 +361,7 @@ type isAppendRequest_Lease interface {
 type AppendRequest_Acquire struct {
 	// The response's position is the new lease's token. Otherwise the error is `CONDITION_FAILED`, and its `current` has:
 	// - the key and its position, if the key exists. Wait until it is deleted.
-	// - the key at position 0, if a revoked lease reserves it. No entry marks the end of that, so try again later.
+	// - the key at position 0, if a revoked lease or a waiter reserves it. No entry marks the end of that, so try again later.
 	// - nothing, if the cluster holds back all new leases after a restore. Try again later.
 	Acquire *Acquire `protobuf:"bytes,6,opt,name=acquire,proto3,oneof"`
 }
@@ -357,11 +377,26 @@ type AppendRequest_Release struct {
 	Release uint64 `protobuf:"varint,8,opt,name=release,proto3,oneof"`
 }
 
+type AppendRequest_Claim struct {
+	// Like a guarded `acquire`, but if the key is taken or others have waited longer, the response has only a `ticket`.
+	// `CONDITION_FAILED` then says that there is no room for another waiter, or that new leases are held back.
+	Claim *Claim `protobuf:"bytes,17,opt,name=claim,proto3,oneof"`
+}
+
+type AppendRequest_Withdraw struct {
+	// Gives up a waiter's place. If the waiter has got the lock meanwhile, that is free at once.
+	Withdraw *Withdraw `protobuf:"bytes,18,opt,name=withdraw,proto3,oneof"`
+}
+
 func (*AppendRequest_Acquire) isAppendRequest_Lease() {}
 
 func (*AppendRequest_Renew) isAppendRequest_Lease() {}
 
 func (*AppendRequest_Release) isAppendRequest_Lease() {}
+
+func (*AppendRequest_Claim) isAppendRequest_Lease() {}
+
+func (*AppendRequest_Withdraw) isAppendRequest_Lease() {}
 
 type isAppendRequest_Operation interface {
 	isAppendRequest_Operation()
@@ -501,6 +536,246 @@ func (x *Acquire) GetGuarded() bool {
 	return false
 }
 
+// Asks for a lock in order of arrival. Repeat it, each time under a new request ID, until the response has no `ticket`: after a
+// third of `place_ttl_ms`, or sooner if `AwaitTurn` returns.
+type Claim struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Key   string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	Value []byte                 `protobuf:"bytes,2,opt,name=value,proto3" json:"value,omitempty"`
+	// Of the lock.
+	TtlMs uint64 `protobuf:"varint,3,opt,name=ttl_ms,json=ttlMs,proto3" json:"ttl_ms,omitempty"`
+	// Random, and not 0.
+	Waiter uint64 `protobuf:"fixed64,4,opt,name=waiter,proto3" json:"waiter,omitempty"`
+	// How long the waiter keeps its place without another claim: from one second to `ttl_ms`.
+	PlaceTtlMs    uint64 `protobuf:"varint,5,opt,name=place_ttl_ms,json=placeTtlMs,proto3" json:"place_ttl_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Claim) Reset() {
+	*x = Claim{}
+	mi := &file_quorumline_v1_append_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Claim) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Claim) ProtoMessage() {}
+
+func (x *Claim) ProtoReflect() protoreflect.Message {
+	mi := &file_quorumline_v1_append_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Claim.ProtoReflect.Descriptor instead.
+func (*Claim) Descriptor() ([]byte, []int) {
+	return file_quorumline_v1_append_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Claim) GetKey() string {
+	if x != nil {
+		return x.Key
+	}
+	return ""
+}
+
+func (x *Claim) GetValue() []byte {
+	if x != nil {
+		return x.Value
+	}
+	return nil
+}
+
+func (x *Claim) GetTtlMs() uint64 {
+	if x != nil {
+		return x.TtlMs
+	}
+	return 0
+}
+
+func (x *Claim) GetWaiter() uint64 {
+	if x != nil {
+		return x.Waiter
+	}
+	return 0
+}
+
+func (x *Claim) GetPlaceTtlMs() uint64 {
+	if x != nil {
+		return x.PlaceTtlMs
+	}
+	return 0
+}
+
+type Withdraw struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Key           string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	Waiter        uint64                 `protobuf:"fixed64,2,opt,name=waiter,proto3" json:"waiter,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Withdraw) Reset() {
+	*x = Withdraw{}
+	mi := &file_quorumline_v1_append_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Withdraw) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Withdraw) ProtoMessage() {}
+
+func (x *Withdraw) ProtoReflect() protoreflect.Message {
+	mi := &file_quorumline_v1_append_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Withdraw.ProtoReflect.Descriptor instead.
+func (*Withdraw) Descriptor() ([]byte, []int) {
+	return file_quorumline_v1_append_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Withdraw) GetKey() string {
+	if x != nil {
+		return x.Key
+	}
+	return ""
+}
+
+func (x *Withdraw) GetWaiter() uint64 {
+	if x != nil {
+		return x.Waiter
+	}
+	return 0
+}
+
+type TurnRequest struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Waiter uint64                 `protobuf:"fixed64,1,opt,name=waiter,proto3" json:"waiter,omitempty"`
+	// From the response to the waiter's last claim.
+	Ticket        uint64 `protobuf:"varint,2,opt,name=ticket,proto3" json:"ticket,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TurnRequest) Reset() {
+	*x = TurnRequest{}
+	mi := &file_quorumline_v1_append_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TurnRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TurnRequest) ProtoMessage() {}
+
+func (x *TurnRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_quorumline_v1_append_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TurnRequest.ProtoReflect.Descriptor instead.
+func (*TurnRequest) Descriptor() ([]byte, []int) {
+	return file_quorumline_v1_append_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *TurnRequest) GetWaiter() uint64 {
+	if x != nil {
+		return x.Waiter
+	}
+	return 0
+}
+
+func (x *TurnRequest) GetTicket() uint64 {
+	if x != nil {
+		return x.Ticket
+	}
+	return 0
+}
+
+// Without a token it says: claim again now.
+type TurnResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A release has handed the lock to the waiter. Count its time to live from when the claim with that ticket was first sent.
+	Token         uint64 `protobuf:"varint,1,opt,name=token,proto3" json:"token,omitempty"`
+	Fence         string `protobuf:"bytes,2,opt,name=fence,proto3" json:"fence,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TurnResponse) Reset() {
+	*x = TurnResponse{}
+	mi := &file_quorumline_v1_append_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TurnResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TurnResponse) ProtoMessage() {}
+
+func (x *TurnResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_quorumline_v1_append_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TurnResponse.ProtoReflect.Descriptor instead.
+func (*TurnResponse) Descriptor() ([]byte, []int) {
+	return file_quorumline_v1_append_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *TurnResponse) GetToken() uint64 {
+	if x != nil {
+		return x.Token
+	}
+	return 0
+}
+
+func (x *TurnResponse) GetFence() string {
+	if x != nil {
+		return x.Fence
+	}
+	return ""
+}
+
 type Write struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Empty for an entry without a key.
@@ -521,7 +796,7 @@ type Write struct {
 
 func (x *Write) Reset() {
 	*x = Write{}
-	mi := &file_quorumline_v1_append_proto_msgTypes[3]
+	mi := &file_quorumline_v1_append_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -533,7 +808,7 @@ func (x *Write) String() string {
 func (*Write) ProtoMessage() {}
 
 func (x *Write) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumline_v1_append_proto_msgTypes[3]
+	mi := &file_quorumline_v1_append_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -546,7 +821,7 @@ func (x *Write) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Write.ProtoReflect.Descriptor instead.
 func (*Write) Descriptor() ([]byte, []int) {
-	return file_quorumline_v1_append_proto_rawDescGZIP(), []int{3}
+	return file_quorumline_v1_append_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Write) GetKey() string {
@@ -603,7 +878,7 @@ type Condition struct {
 
 func (x *Condition) Reset() {
 	*x = Condition{}
-	mi := &file_quorumline_v1_append_proto_msgTypes[4]
+	mi := &file_quorumline_v1_append_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -615,7 +890,7 @@ func (x *Condition) String() string {
 func (*Condition) ProtoMessage() {}
 
 func (x *Condition) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumline_v1_append_proto_msgTypes[4]
+	mi := &file_quorumline_v1_append_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -628,7 +903,7 @@ func (x *Condition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Condition.ProtoReflect.Descriptor instead.
 func (*Condition) Descriptor() ([]byte, []int) {
-	return file_quorumline_v1_append_proto_rawDescGZIP(), []int{4}
+	return file_quorumline_v1_append_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Condition) GetKey() string {
@@ -651,7 +926,7 @@ type AppendResponse struct {
 	Position uint64 `protobuf:"varint,1,opt,name=position,proto3" json:"position,omitempty"`
 	// A position of the log that includes all that the append did, such as the deletes that end a lease.
 	AsOf uint64 `protobuf:"varint,2,opt,name=as_of,json=asOf,proto3" json:"as_of,omitempty"`
-	// For `acquire` and `renew`: the lease's fence. A later holder's is greater as a string, across restores too.
+	// For `acquire`, `claim` and `renew`: the lease's fence. A later holder's is greater as a string, across restores too.
 	Fence string `protobuf:"bytes,3,opt,name=fence,proto3" json:"fence,omitempty"`
 	// For an `operation` other than `grant`, `keep_alive` and `purge`: the log's revision afterwards.
 	Revision uint64     `protobuf:"varint,4,opt,name=revision,proto3" json:"revision,omitempty"`
@@ -660,6 +935,8 @@ type AppendResponse struct {
 	LeaseId int64 `protobuf:"varint,6,opt,name=lease_id,json=leaseId,proto3" json:"lease_id,omitempty"`
 	// For `keep_alive`: each lease's time to live, or 0 if it has ended or is not the caller's.
 	TtlsMs []uint64 `protobuf:"varint,7,rep,packed,name=ttls_ms,json=ttlsMs,proto3" json:"ttls_ms,omitempty"`
+	// For `claim`: not 0 while the waiter does not hold the lock.
+	Ticket uint64 `protobuf:"varint,12,opt,name=ticket,proto3" json:"ticket,omitempty"`
 	// For `roll_back`: how many keys it has put or deleted.
 	ChangedKeys   uint64 `protobuf:"varint,20,opt,name=changed_keys,json=changedKeys,proto3" json:"changed_keys,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -668,7 +945,7 @@ type AppendResponse struct {
 
 func (x *AppendResponse) Reset() {
 	*x = AppendResponse{}
-	mi := &file_quorumline_v1_append_proto_msgTypes[5]
+	mi := &file_quorumline_v1_append_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -680,7 +957,7 @@ func (x *AppendResponse) String() string {
 func (*AppendResponse) ProtoMessage() {}
 
 func (x *AppendResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumline_v1_append_proto_msgTypes[5]
+	mi := &file_quorumline_v1_append_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -693,7 +970,7 @@ func (x *AppendResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AppendResponse.ProtoReflect.Descriptor instead.
 func (*AppendResponse) Descriptor() ([]byte, []int) {
-	return file_quorumline_v1_append_proto_rawDescGZIP(), []int{5}
+	return file_quorumline_v1_append_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *AppendResponse) GetPosition() uint64 {
@@ -745,6 +1022,13 @@ func (x *AppendResponse) GetTtlsMs() []uint64 {
 	return nil
 }
 
+func (x *AppendResponse) GetTicket() uint64 {
+	if x != nil {
+		return x.Ticket
+	}
+	return 0
+}
+
 func (x *AppendResponse) GetChangedKeys() uint64 {
 	if x != nil {
 		return x.ChangedKeys
@@ -760,7 +1044,7 @@ const file_quorumline_v1_append_proto_rawDesc = "" +
 	"\tRequestId\x12\x16\n" +
 	"\x06client\x18\x01 \x01(\x06R\x06client\x12\x12\n" +
 	"\x04born\x18\x02 \x01(\x04R\x04born\x12\x1a\n" +
-	"\bsequence\x18\x03 \x01(\x04R\bsequence\"\xfe\x05\n" +
+	"\bsequence\x18\x03 \x01(\x04R\bsequence\"\xe3\x06\n" +
 	"\rAppendRequest\x12(\n" +
 	"\x02id\x18\x01 \x01(\v2\x18.quorumline.v1.RequestIdR\x02id\x12,\n" +
 	"\x06writes\x18\x02 \x03(\v2\x14.quorumline.v1.WriteR\x06writes\x128\n" +
@@ -771,7 +1055,9 @@ const file_quorumline_v1_append_proto_rawDesc = "" +
 	"\aholding\x18\x05 \x01(\x04R\aholding\x122\n" +
 	"\aacquire\x18\x06 \x01(\v2\x16.quorumline.v1.AcquireH\x00R\aacquire\x12\x16\n" +
 	"\x05renew\x18\a \x01(\x04H\x00R\x05renew\x12\x1a\n" +
-	"\arelease\x18\b \x01(\x04H\x00R\arelease\x12#\n" +
+	"\arelease\x18\b \x01(\x04H\x00R\arelease\x12,\n" +
+	"\x05claim\x18\x11 \x01(\v2\x14.quorumline.v1.ClaimH\x00R\x05claim\x125\n" +
+	"\bwithdraw\x18\x12 \x01(\v2\x17.quorumline.v1.WithdrawH\x00R\bwithdraw\x12#\n" +
 	"\rforwarded_for\x18\t \x01(\tR\fforwardedFor\x12\x14\n" +
 	"\x05force\x18\n" +
 	" \x01(\bR\x05force\x12&\n" +
@@ -791,7 +1077,23 @@ const file_quorumline_v1_append_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x15\n" +
 	"\x06ttl_ms\x18\x03 \x01(\x04R\x05ttlMs\x12\x18\n" +
-	"\aguarded\x18\x04 \x01(\bR\aguarded\"\x8f\x01\n" +
+	"\aguarded\x18\x04 \x01(\bR\aguarded\"\x80\x01\n" +
+	"\x05Claim\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value\x12\x15\n" +
+	"\x06ttl_ms\x18\x03 \x01(\x04R\x05ttlMs\x12\x16\n" +
+	"\x06waiter\x18\x04 \x01(\x06R\x06waiter\x12 \n" +
+	"\fplace_ttl_ms\x18\x05 \x01(\x04R\n" +
+	"placeTtlMs\"4\n" +
+	"\bWithdraw\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x16\n" +
+	"\x06waiter\x18\x02 \x01(\x06R\x06waiter\"=\n" +
+	"\vTurnRequest\x12\x16\n" +
+	"\x06waiter\x18\x01 \x01(\x06R\x06waiter\x12\x16\n" +
+	"\x06ticket\x18\x02 \x01(\x04R\x06ticket\":\n" +
+	"\fTurnResponse\x12\x14\n" +
+	"\x05token\x18\x01 \x01(\x04R\x05token\x12\x14\n" +
+	"\x05fence\x18\x02 \x01(\tR\x05fence\"\x8f\x01\n" +
 	"\x05Write\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x16\n" +
@@ -801,7 +1103,7 @@ const file_quorumline_v1_append_proto_rawDesc = "" +
 	"\x06ttl_ms\x18\x06 \x01(\x04R\x05ttlMs\"9\n" +
 	"\tCondition\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x1a\n" +
-	"\bposition\x18\x02 \x01(\x04R\bposition\"\xf6\x01\n" +
+	"\bposition\x18\x02 \x01(\x04R\bposition\"\x8e\x02\n" +
 	"\x0eAppendResponse\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x13\n" +
 	"\x05as_of\x18\x02 \x01(\x04R\x04asOf\x12\x14\n" +
@@ -809,7 +1111,8 @@ const file_quorumline_v1_append_proto_rawDesc = "" +
 	"\brevision\x18\x04 \x01(\x04R\brevision\x12*\n" +
 	"\x03txn\x18\x05 \x01(\v2\x18.quorumline.v1.TxnResultR\x03txn\x12\x19\n" +
 	"\blease_id\x18\x06 \x01(\x03R\aleaseId\x12\x17\n" +
-	"\attls_ms\x18\a \x03(\x04R\x06ttlsMs\x12!\n" +
+	"\attls_ms\x18\a \x03(\x04R\x06ttlsMs\x12\x16\n" +
+	"\x06ticket\x18\f \x01(\x04R\x06ticket\x12!\n" +
 	"\fchanged_keys\x18\x14 \x01(\x04R\vchangedKeysb\x06proto3"
 
 var (
@@ -824,37 +1127,43 @@ func file_quorumline_v1_append_proto_rawDescGZIP() []byte {
 	return file_quorumline_v1_append_proto_rawDescData
 }
 
-var file_quorumline_v1_append_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_quorumline_v1_append_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_quorumline_v1_append_proto_goTypes = []any{
 	(*RequestId)(nil),      // 0: quorumline.v1.RequestId
 	(*AppendRequest)(nil),  // 1: quorumline.v1.AppendRequest
 	(*Acquire)(nil),        // 2: quorumline.v1.Acquire
-	(*Write)(nil),          // 3: quorumline.v1.Write
-	(*Condition)(nil),      // 4: quorumline.v1.Condition
-	(*AppendResponse)(nil), // 5: quorumline.v1.AppendResponse
-	(*Txn)(nil),            // 6: quorumline.v1.Txn
-	(*Grant)(nil),          // 7: quorumline.v1.Grant
-	(*KeepAlive)(nil),      // 8: quorumline.v1.KeepAlive
-	(*RollBack)(nil),       // 9: quorumline.v1.RollBack
-	(*Retain)(nil),         // 10: quorumline.v1.Retain
-	(*TxnResult)(nil),      // 11: quorumline.v1.TxnResult
+	(*Claim)(nil),          // 3: quorumline.v1.Claim
+	(*Withdraw)(nil),       // 4: quorumline.v1.Withdraw
+	(*TurnRequest)(nil),    // 5: quorumline.v1.TurnRequest
+	(*TurnResponse)(nil),   // 6: quorumline.v1.TurnResponse
+	(*Write)(nil),          // 7: quorumline.v1.Write
+	(*Condition)(nil),      // 8: quorumline.v1.Condition
+	(*AppendResponse)(nil), // 9: quorumline.v1.AppendResponse
+	(*Txn)(nil),            // 10: quorumline.v1.Txn
+	(*Grant)(nil),          // 11: quorumline.v1.Grant
+	(*KeepAlive)(nil),      // 12: quorumline.v1.KeepAlive
+	(*RollBack)(nil),       // 13: quorumline.v1.RollBack
+	(*Retain)(nil),         // 14: quorumline.v1.Retain
+	(*TxnResult)(nil),      // 15: quorumline.v1.TxnResult
 }
 var file_quorumline_v1_append_proto_depIdxs = []int32{
 	0,  // 0: quorumline.v1.AppendRequest.id:type_name -> quorumline.v1.RequestId
-	3,  // 1: quorumline.v1.AppendRequest.writes:type_name -> quorumline.v1.Write
-	4,  // 2: quorumline.v1.AppendRequest.conditions:type_name -> quorumline.v1.Condition
+	7,  // 1: quorumline.v1.AppendRequest.writes:type_name -> quorumline.v1.Write
+	8,  // 2: quorumline.v1.AppendRequest.conditions:type_name -> quorumline.v1.Condition
 	2,  // 3: quorumline.v1.AppendRequest.acquire:type_name -> quorumline.v1.Acquire
-	6,  // 4: quorumline.v1.AppendRequest.txn:type_name -> quorumline.v1.Txn
-	7,  // 5: quorumline.v1.AppendRequest.grant:type_name -> quorumline.v1.Grant
-	8,  // 6: quorumline.v1.AppendRequest.keep_alive:type_name -> quorumline.v1.KeepAlive
-	9,  // 7: quorumline.v1.AppendRequest.roll_back:type_name -> quorumline.v1.RollBack
-	10, // 8: quorumline.v1.AppendRequest.retain:type_name -> quorumline.v1.Retain
-	11, // 9: quorumline.v1.AppendResponse.txn:type_name -> quorumline.v1.TxnResult
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	3,  // 4: quorumline.v1.AppendRequest.claim:type_name -> quorumline.v1.Claim
+	4,  // 5: quorumline.v1.AppendRequest.withdraw:type_name -> quorumline.v1.Withdraw
+	10, // 6: quorumline.v1.AppendRequest.txn:type_name -> quorumline.v1.Txn
+	11, // 7: quorumline.v1.AppendRequest.grant:type_name -> quorumline.v1.Grant
+	12, // 8: quorumline.v1.AppendRequest.keep_alive:type_name -> quorumline.v1.KeepAlive
+	13, // 9: quorumline.v1.AppendRequest.roll_back:type_name -> quorumline.v1.RollBack
+	14, // 10: quorumline.v1.AppendRequest.retain:type_name -> quorumline.v1.Retain
+	15, // 11: quorumline.v1.AppendResponse.txn:type_name -> quorumline.v1.TxnResult
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_quorumline_v1_append_proto_init() }
@@ -869,6 +1178,8 @@ func file_quorumline_v1_append_proto_init() {
 		(*AppendRequest_Acquire)(nil),
 		(*AppendRequest_Renew)(nil),
 		(*AppendRequest_Release)(nil),
+		(*AppendRequest_Claim)(nil),
+		(*AppendRequest_Withdraw)(nil),
 		(*AppendRequest_Txn)(nil),
 		(*AppendRequest_Grant)(nil),
 		(*AppendRequest_KeepAlive)(nil),
@@ -885,7 +1196,7 @@ func file_quorumline_v1_append_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_quorumline_v1_append_proto_rawDesc), len(file_quorumline_v1_append_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   6,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -787,9 +787,10 @@ const file_quorumline_v1_log_proto_rawDesc = "" +
 	"\ronly_forwards\x18\a \x01(\bR\fonlyForwards\x12 \n" +
 	"\tbehind_at\x18\x14 \x01(\x04H\x00R\bbehindAt\x88\x01\x01B\f\n" +
 	"\n" +
-	"_behind_at2\xac\x06\n" +
+	"_behind_at2\xf2\x06\n" +
 	"\x03Log\x12E\n" +
-	"\x06Append\x12\x1c.quorumline.v1.AppendRequest\x1a\x1d.quorumline.v1.AppendResponse\x12<\n" +
+	"\x06Append\x12\x1c.quorumline.v1.AppendRequest\x1a\x1d.quorumline.v1.AppendResponse\x12D\n" +
+	"\tAwaitTurn\x12\x1a.quorumline.v1.TurnRequest\x1a\x1b.quorumline.v1.TurnResponse\x12<\n" +
 	"\x03Get\x12\x19.quorumline.v1.GetRequest\x1a\x1a.quorumline.v1.GetResponse\x12?\n" +
 	"\x04Read\x12\x1a.quorumline.v1.ReadRequest\x1a\x1b.quorumline.v1.ReadResponse\x12?\n" +
 	"\x04List\x12\x1a.quorumline.v1.ListRequest\x1a\x1b.quorumline.v1.ListResponse\x12B\n" +
@@ -839,9 +840,11 @@ var file_quorumline_v1_log_proto_goTypes = []any{
 	(*HistoryResponse)(nil),       // 21: quorumline.v1.HistoryResponse
 	(*StreamsResponse)(nil),       // 22: quorumline.v1.StreamsResponse
 	(*Error)(nil),                 // 23: quorumline.v1.Error
-	(*SubscribeRequest)(nil),      // 24: quorumline.v1.SubscribeRequest
-	(*SubscribePacedRequest)(nil), // 25: quorumline.v1.SubscribePacedRequest
-	(*SubscribeResponse)(nil),     // 26: quorumline.v1.SubscribeResponse
+	(*TurnRequest)(nil),           // 24: quorumline.v1.TurnRequest
+	(*SubscribeRequest)(nil),      // 25: quorumline.v1.SubscribeRequest
+	(*SubscribePacedRequest)(nil), // 26: quorumline.v1.SubscribePacedRequest
+	(*TurnResponse)(nil),          // 27: quorumline.v1.TurnResponse
+	(*SubscribeResponse)(nil),     // 28: quorumline.v1.SubscribeResponse
 }
 var file_quorumline_v1_log_proto_depIdxs = []int32{
 	1,  // 0: quorumline.v1.PipelineRequest.calls:type_name -> quorumline.v1.Call
@@ -868,29 +871,31 @@ var file_quorumline_v1_log_proto_depIdxs = []int32{
 	22, // 21: quorumline.v1.Answer.streams:type_name -> quorumline.v1.StreamsResponse
 	23, // 22: quorumline.v1.Answer.error:type_name -> quorumline.v1.Error
 	7,  // 23: quorumline.v1.Log.Append:input_type -> quorumline.v1.AppendRequest
-	8,  // 24: quorumline.v1.Log.Get:input_type -> quorumline.v1.GetRequest
-	9,  // 25: quorumline.v1.Log.Read:input_type -> quorumline.v1.ReadRequest
-	10, // 26: quorumline.v1.Log.List:input_type -> quorumline.v1.ListRequest
-	11, // 27: quorumline.v1.Log.Query:input_type -> quorumline.v1.QueryRequest
-	12, // 28: quorumline.v1.Log.Leases:input_type -> quorumline.v1.LeasesRequest
-	13, // 29: quorumline.v1.Log.History:input_type -> quorumline.v1.HistoryRequest
-	14, // 30: quorumline.v1.Log.Streams:input_type -> quorumline.v1.StreamsRequest
-	24, // 31: quorumline.v1.Log.Subscribe:input_type -> quorumline.v1.SubscribeRequest
-	25, // 32: quorumline.v1.Log.SubscribePaced:input_type -> quorumline.v1.SubscribePacedRequest
-	0,  // 33: quorumline.v1.Log.Pipeline:input_type -> quorumline.v1.PipelineRequest
-	15, // 34: quorumline.v1.Log.Append:output_type -> quorumline.v1.AppendResponse
-	16, // 35: quorumline.v1.Log.Get:output_type -> quorumline.v1.GetResponse
-	17, // 36: quorumline.v1.Log.Read:output_type -> quorumline.v1.ReadResponse
-	18, // 37: quorumline.v1.Log.List:output_type -> quorumline.v1.ListResponse
-	19, // 38: quorumline.v1.Log.Query:output_type -> quorumline.v1.QueryResponse
-	20, // 39: quorumline.v1.Log.Leases:output_type -> quorumline.v1.LeasesResponse
-	21, // 40: quorumline.v1.Log.History:output_type -> quorumline.v1.HistoryResponse
-	22, // 41: quorumline.v1.Log.Streams:output_type -> quorumline.v1.StreamsResponse
-	26, // 42: quorumline.v1.Log.Subscribe:output_type -> quorumline.v1.SubscribeResponse
-	26, // 43: quorumline.v1.Log.SubscribePaced:output_type -> quorumline.v1.SubscribeResponse
-	2,  // 44: quorumline.v1.Log.Pipeline:output_type -> quorumline.v1.PipelineResponse
-	34, // [34:45] is the sub-list for method output_type
-	23, // [23:34] is the sub-list for method input_type
+	24, // 24: quorumline.v1.Log.AwaitTurn:input_type -> quorumline.v1.TurnRequest
+	8,  // 25: quorumline.v1.Log.Get:input_type -> quorumline.v1.GetRequest
+	9,  // 26: quorumline.v1.Log.Read:input_type -> quorumline.v1.ReadRequest
+	10, // 27: quorumline.v1.Log.List:input_type -> quorumline.v1.ListRequest
+	11, // 28: quorumline.v1.Log.Query:input_type -> quorumline.v1.QueryRequest
+	12, // 29: quorumline.v1.Log.Leases:input_type -> quorumline.v1.LeasesRequest
+	13, // 30: quorumline.v1.Log.History:input_type -> quorumline.v1.HistoryRequest
+	14, // 31: quorumline.v1.Log.Streams:input_type -> quorumline.v1.StreamsRequest
+	25, // 32: quorumline.v1.Log.Subscribe:input_type -> quorumline.v1.SubscribeRequest
+	26, // 33: quorumline.v1.Log.SubscribePaced:input_type -> quorumline.v1.SubscribePacedRequest
+	0,  // 34: quorumline.v1.Log.Pipeline:input_type -> quorumline.v1.PipelineRequest
+	15, // 35: quorumline.v1.Log.Append:output_type -> quorumline.v1.AppendResponse
+	27, // 36: quorumline.v1.Log.AwaitTurn:output_type -> quorumline.v1.TurnResponse
+	16, // 37: quorumline.v1.Log.Get:output_type -> quorumline.v1.GetResponse
+	17, // 38: quorumline.v1.Log.Read:output_type -> quorumline.v1.ReadResponse
+	18, // 39: quorumline.v1.Log.List:output_type -> quorumline.v1.ListResponse
+	19, // 40: quorumline.v1.Log.Query:output_type -> quorumline.v1.QueryResponse
+	20, // 41: quorumline.v1.Log.Leases:output_type -> quorumline.v1.LeasesResponse
+	21, // 42: quorumline.v1.Log.History:output_type -> quorumline.v1.HistoryResponse
+	22, // 43: quorumline.v1.Log.Streams:output_type -> quorumline.v1.StreamsResponse
+	28, // 44: quorumline.v1.Log.Subscribe:output_type -> quorumline.v1.SubscribeResponse
+	28, // 45: quorumline.v1.Log.SubscribePaced:output_type -> quorumline.v1.SubscribeResponse
+	2,  // 46: quorumline.v1.Log.Pipeline:output_type -> quorumline.v1.PipelineResponse
+	35, // [35:47] is the sub-list for method output_type
+	23, // [23:35] is the sub-list for method input_type
 	23, // [23:23] is the sub-list for extension type_name
 	23, // [23:23] is the sub-list for extension extendee
 	0,  // [0:23] is the sub-list for field type_name

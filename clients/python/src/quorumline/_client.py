@@ -16,7 +16,7 @@ from ._calls import Calls
 from ._consumer import Consumer
 from ._credentials import Credentials
 from ._driver import Driver
-from ._lock import Claim, Lock, acquisition, force_release
+from ._lock import Lock, acquisition, force_release, try_lock
 from ._members import is_host_and_port
 from ._objects import Objects
 from ._observer import Leader, Observer, leader_in
@@ -35,6 +35,7 @@ from ._values import (
     next_id,
     unix_ms,
 )
+from ._waiter import Waiter
 from .v1 import read_pb2
 from .v1.append_pb2 import AppendRequest
 from .v1.log_pb2 import Call
@@ -305,17 +306,17 @@ class Client(Objects):
     async def lock(self, key: str, value: bytes = b"", *, ttl: float) -> Lock:
         """Waits until the key is absent, through any outage, and takes it as a lock.
 
-        Waiters are not served in order. If this fails or is cancelled, the key may
-        stay taken for `ttl` seconds.
+        Waiters are served in order of arrival. If this fails or is cancelled, the place is given up. If the
+        cluster cannot be reached then, the key may stay taken for `ttl` seconds.
         """
-        return await Claim(self._calls, key, value, ttl).wait()
+        return await Waiter(self._calls, key, value, ttl).wait()
 
     async def try_lock(self, key: str, value: bytes = b"", *, ttl: float) -> Lock:
         """Like `lock`, but tries once. If the key is taken the error is `ConditionFailed`.
 
         If the key was ours, but the answer came too late to rely on that, it is `LeaseInDoubt`.
         """
-        return await Claim(self._calls, key, value, ttl).attempt()
+        return await try_lock(self._calls, key, value, ttl)
 
     def election(self, key: str) -> "Election":
         """The election that is held under one key."""

@@ -78,6 +78,10 @@ LOCK_RENEWALS_PER_TTL = 3
 # The share of a lease's time to live for which a lock's holder relies on it. The rest allows for clocks that
 # run at different rates, and gives the holder time to stop. Unlike the delays above, a promise rests on it.
 LOCK_TRUSTED_SHARE = 0.9
+# How long a waiter keeps its place in a lock's queue without claiming it again, and so how long a dead one
+# can hold the queue up. On a slow network it is `PLACE_TTL_COMMITS` times what the last claim took.
+PLACE_TTL = 5.0
+PLACE_TTL_COMMITS = 4
 # How often a lock reads the clock, so that it soon notices that the machine has been suspended.
 LOCK_CHECK_INTERVAL = 0.05
 # Until it ends, the block of a lost lock is cancelled this often in a time to live, or once a second.

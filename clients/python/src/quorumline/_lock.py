@@ -14,8 +14,7 @@ from . import _limits as limits
 from . import errors
 from ._calls import Calls
 from ._moment import Moment
-from ._observer import Observer
-from ._values import Lease, RequestId
+from ._values import Lease
 from .v1.append_pb2 import Acquire, AppendRequest
 
 TRANSIENT = (errors.OutcomeUnknown, errors.Unavailable, errors.IdTooOld)
@@ -165,52 +164,22 @@ def tasks_in_groups_of(owner: asyncio.Task[Any]) -> Iterator[asyncio.Task[Any]]:
         step = step.cr_await
 
 
-class Claim:
-    """One caller's attempts to take a lock."""
+async def try_lock(calls: Calls, key: str, value: bytes, ttl: float) -> Lock:
+    id, sent_at = await calls.request_id(calls.deadline()), Moment.now()
+    acquired = await calls.submit(acquisition(key, value, ttl, guarded=True), id)
+    return await begin_lock(calls, Lease(acquired.position), acquired.fence, ttl, sent_at)
 
-    def __init__(self, calls: Calls, key: str, value: bytes, ttl: float) -> None:
-        self._calls, self._key, self._ttl = calls, key, ttl
-        self._request = acquisition(key, value, ttl, guarded=True)
-        # The request whose outcome we do not know yet, and when it was first sent. Under a new ID we could
-        # find the key taken by our own lease, and wait for that to run out.
-        self._unsettled: tuple[RequestId, Moment] | None = None
 
-    async def wait(self) -> Lock:
-        while True:
-            try:
-                return await self.attempt()
-            except errors.ConditionFailed as taken:
-                exists = bool(taken.current.get(self._key))
-            except (*TRANSIENT, errors.LeaseInDoubt):
-                exists = False
-            if exists:
-                # The error has advanced the session, so no replica will show the key as it was before.
-                # A follower forwards appends to any key, but refuses to show one that it does not keep.
-                with suppress(errors.Invalid), Observer(self._calls, self._key) as holders:
-                    while await anext(holders):
-                        pass
-                    continue
-            # No entry marks the end of a revoked lease or of a hold-back.
-            await asyncio.sleep(limits.BACKOFF_MAX)
-
-    async def attempt(self) -> Lock:
-        calls, now = self._calls, self._calls.driver.now
-        id, sent_at = self._unsettled or (await calls.request_id(calls.deadline()), Moment.now())
-        self._unsettled = None
+async def begin_lock(calls: Calls, lease: Lease, fence: str, ttl: float, sent_at: Moment) -> Lock:
+    """The lease began, or was last renewed, after `sent_at`."""
+    # After a slow answer there is little time left, or none, so start the lease's time again first.
+    if (sent_at + ttl / limits.LOCK_RENEWALS_PER_TTL).has_come():
         try:
-            acquired = await calls.submit(self._request, id)
-        except (errors.OutcomeUnknown, errors.Unavailable):
-            self._unsettled = id, sent_at
-            raise
-        lease = Lease(acquired.position)
-        # After a slow answer there is little time left, or none, so start the lease's time again first.
-        if (sent_at + self._ttl / limits.LOCK_RENEWALS_PER_TTL).has_come():
-            try:
-                sent_at = await renew_by(calls, lease, now() + self._ttl * limits.LOCK_TRUSTED_SHARE)
-            except errors.Error as error:
-                # The key was written, so no error that says "not written" will do.
-                raise in_doubt() from error
-        return Lock(calls, lease, acquired.fence, self._ttl, sent_at)
+            sent_at = await renew_by(calls, lease, calls.driver.now() + ttl * limits.LOCK_TRUSTED_SHARE)
+        except errors.Error as error:
+            # The key was written, so no error that says "not written" will do.
+            raise in_doubt() from error
+    return Lock(calls, lease, fence, ttl, sent_at)
 
 
 async def renew_by(calls: Calls, lease: Lease, deadline: float) -> Moment:

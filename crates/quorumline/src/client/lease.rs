@@ -6,7 +6,7 @@ use std::{
 };
 
 use clap::Subcommand;
-use quorumline_client::{Client, Error, Lease};
+use quorumline_client::{Error, Lease};
 use quorumline_state::{HOLD_BACK_TOKEN, limits::LEASE_HOLD_BACK_MS_MIN};
 use serde_json::json;
 use tokio::signal::unix::{SignalKind, signal};
@@ -80,13 +80,13 @@ impl LeaseCommand {
             Self::Acquire { key, value, ttl, keep: false, format, target } => {
                 let client = target.connect().await?;
                 let attempt = async || client.try_acquire(&key, value.clone(), ttl).await;
-                let (lease, fence) = outwait_hold_back(&client, target.timeout, attempt).await?;
+                let (lease, fence) = outwait_hold_back(target.timeout, attempt).await?;
                 print_lease(format, lease, &fence)?;
             }
             Self::Acquire { key, value, ttl, keep: true, format, target } => {
                 let client = target.connect().await?;
                 let attempt = async || client.try_lock(&key, value.clone(), ttl).await;
-                let lock = outwait_hold_back(&client, target.timeout, attempt).await?;
+                let lock = outwait_hold_back(target.timeout, attempt).await?;
                 // Whoever reads the token may signal at once.
                 let mut interrupted = signal(SignalKind::interrupt())?;
                 let mut terminated = signal(SignalKind::terminate())?;
@@ -121,7 +121,6 @@ impl LeaseCommand {
 
 /// Every restore holds leases back for a while, which should not fail a script. So that time comes on top of `timeout`.
 async fn outwait_hold_back<T>(
-    client: &Client,
     timeout: Duration,
     attempt: impl AsyncFn() -> Result<T, Error>,
 ) -> anyhow::Result<T> {
@@ -134,7 +133,7 @@ async fn outwait_hold_back<T>(
                 if !std::mem::replace(&mut has_said_so, true) {
                     let _ = writeln!(io::stderr(), "waiting: {HELD_BACK}");
                 }
-                client.until_vacant(&error).await?;
+                tokio::time::sleep(quorumline_client::limits::BACKOFF_MAX).await;
             }
             result => return result.map_err(explain_refusal),
         }
@@ -146,8 +145,8 @@ pub fn explain_refusal(error: Error) -> anyhow::Error {
     let cause = match &error {
         _ if error.is_lease_held_back() => HELD_BACK,
         Error::ConditionFailed { current } if current.iter().all(|key| key.position == 0) => {
-            "the key's last lease was revoked, and reserves it until it would have run out; if its holder has stopped, \
-             `quorumline lease release --force TOKEN` frees it"
+            "it is a waiter's turn, or the key's last lease was revoked, and reserves it until it would have run out; if that \
+             lease's holder has stopped, `quorumline lease release --force TOKEN` frees it"
         }
         _ => return error.into(),
     };

@@ -20,7 +20,6 @@ mod forks;
 mod formats;
 mod lagging;
 mod many_keys;
-mod many_leases;
 mod members;
 mod moves;
 mod observing;

@@ -8,7 +8,7 @@ use tokio::time::sleep;
 
 use crate::adapter::{Adapter, Language, number, result};
 use crate::follower::Follower;
-use crate::harness::{Cluster, Flow, Proxy, eventually, succeed};
+use crate::harness::{Cluster, Flow, Proxy, eventually, leased_keys, succeed};
 
 const KEY: &str = "leaders/dns";
 
@@ -243,4 +243,43 @@ pub async fn acquire_waits_while_a_restored_cluster_holds_leases_back(language: 
     };
     let plain = json!({ "key": "plain", "value": "", "ttl_ms": 600_000 });
     tokio::join!(first.ok("acquire", plain), second.ok("campaign", candidate("me", 600_000)), resume);
+}
+
+/// The locks outlast the test's patience, so it fails if the dead waiter gets one.
+pub async fn waiters_are_served_in_order_of_arrival_and_a_dead_one_is_passed_over(language: Language) {
+    let cluster = Cluster::start(1).await;
+    let follower = Follower::start(&cluster, "edge", &cluster.addresses(), &["--prefix", "flags/"]);
+    let (witness, (mut dead, proxy)) = (cluster.client(), behind_proxy(language, &cluster, None).await);
+    let until_waiting = async |count: u64| {
+        eventually("so many wait", async || leased_keys(&witness).await.filter(|keys| *keys == 1 + count))
+            .await
+    };
+    let held = witness.lock(KEY, "", Duration::from_secs(600)).await.unwrap();
+    let dead = tokio::spawn(async move { dead.ask("campaign", candidate("dead", 600_000)).await });
+    until_waiting(1).await;
+    proxy.set(Flow::Frozen);
+    let mut waiters = Vec::new();
+    for address in [cluster.address(0), &follower.address].repeat(2) {
+        let mut waiter = language.connect(json!({ "addresses": [address] })).await;
+        waiters.push(tokio::spawn(async move {
+            let token = number(&waiter.ok("campaign", candidate("me", 600_000)).await);
+            let fenced = waiter
+                .ok(
+                    "append",
+                    json!({ "batches": [{ "writes": [{ "key": "work", "value": "" }], "holding": token }] }),
+                )
+                .await;
+            result(&fenced[0]);
+            waiter.ok("unlock", json!({})).await;
+            token
+        }));
+        until_waiting(1 + waiters.len() as u64).await;
+    }
+    // An ordinary value takes the key while the lock is released, so nobody is handed it.
+    witness.append(quorumline_client::Append::new().put(KEY, "")).await.unwrap();
+    held.unlock().await.unwrap();
+    witness.append(quorumline_client::Append::new().delete(KEY)).await.unwrap();
+    let tokens = futures::future::try_join_all(waiters).await.unwrap();
+    assert!(tokens.is_sorted(), "{tokens:?}");
+    dead.abort();
 }

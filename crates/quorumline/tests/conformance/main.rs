@@ -104,5 +104,6 @@ mod client {
         locks::a_lock_that_is_taken_away_passes_on_only_after_its_holder_has_stopped,
         locks::acquire_waits_while_a_restored_cluster_holds_leases_back,
         locks::candidates_take_turns_and_observers_follow,
+        locks::waiters_are_served_in_order_of_arrival_and_a_dead_one_is_passed_over,
     }
 }

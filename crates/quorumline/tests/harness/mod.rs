@@ -97,6 +97,13 @@ pub fn refuse(command: &mut Command, expected: &str) {
     );
 }
 
+/// The leases of all services, with their keys and the places in locks' queues, as the client's replica counts them.
+pub async fn leased_keys(client: &Client) -> Option<u64> {
+    let quotas =
+        ClusterClient::new(client.channel().await.ok()?).quotas(quorumline_api::QuotasRequest {}).await;
+    quotas.ok()?.into_inner().cluster?.used?.leased_keys
+}
+
 pub struct Cluster {
     dir: TempDir,
     is_open: bool,

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use prost::Message;
-use quorumline_api::{AppendRequest, Code, Error, Mark, answer, call};
+use quorumline_api::{AppendRequest, Code, Error, Mark, TurnRequest, TurnResponse, answer, call};
 use quorumline_client::limits::{CALL_OVERHEAD_BYTES, OPEN_BYTES_MAX};
 use quorumline_follower::Barrier;
 use quorumline_replica::{Pulse, Urgency};
@@ -172,6 +172,14 @@ impl Role for FollowerRole {
                 _ => error,
             })
         })
+    }
+
+    fn forward_wait(&self, request: TurnRequest) -> Option<BoxFuture<'_, Result<TurnResponse, Error>>> {
+        Some(Box::pin(async move {
+            let (turn, connection) = self.follower.upstream.await_turn(request).await;
+            let is_ours = turn.token == 0 || history::confirm(&self.follower, connection).await;
+            if is_ours { Ok(turn) } else { Err(errors::unavailable(UNCONFIRMED)) }
+        }))
     }
 
     fn append(&self, caller: &Caller, append: AppendRequest, urgency: Urgency, reply: Reply) {

@@ -106,6 +106,11 @@ impl Log for Service {
         Ok(self.appends.append(&caller, append).await?.into())
     }
 
+    async fn await_turn(&self, request: Request<TurnRequest>) -> Reply<TurnResponse> {
+        let (caller, turn) = split(request)?;
+        Ok(self.waiters.await_turn(&caller, turn).await?.into())
+    }
+
     async fn get(&self, request: Request<GetRequest>) -> Reply<GetResponse> {
         let (caller, get) = split(request)?;
         Ok(self.reads.get(&caller, get).await?.into())

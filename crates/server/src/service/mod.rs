@@ -34,6 +34,7 @@ mod store_reader;
 mod streams;
 mod subscriptions;
 mod txn;
+mod waiters;
 
 /// The JSON of the HTTP API, which the command line reads and prints too.
 pub mod json {

@@ -13,6 +13,7 @@ use super::reads::Reads;
 use super::role::Role;
 use super::store_reader::StoreReader;
 use super::subscriptions::Subscriptions;
+use super::waiters::Waiters;
 
 /// It has no state or behaviour of its own: each part keeps its state private, and knows only the parts below it.
 pub struct Service {
@@ -24,6 +25,7 @@ pub struct Service {
     pub(super) reads: Arc<Reads>,
     pub(super) subscriptions: Arc<Subscriptions>,
     pub(super) pipelines: Arc<Pipelines>,
+    pub(super) waiters: Arc<Waiters>,
     /// Cancelled when the port stops accepting connections. Streams then end.
     pub(super) shutdown: CancellationToken,
 }
@@ -61,6 +63,7 @@ impl Service {
             shutdown.clone(),
         ));
         Arc::new(Self {
+            waiters: Arc::new(Waiters::new(role.clone(), position.clone(), shutdown.clone())),
             barriers,
             access,
             role,

@@ -7,7 +7,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::BoxFuture;
-use quorumline_api::{AppendRequest, AppendResponse, Epoch, Error, Gap, Mark, answer, call};
+use quorumline_api::{
+    AppendRequest, AppendResponse, Epoch, Error, Gap, Mark, TurnRequest, TurnResponse, answer, call,
+};
 use quorumline_follower::Barrier;
 use quorumline_replica::{Lag, Pulse, ReplicaStatus, Urgency};
 use quorumline_state::{Jump, Lease, LeaseId, Machine};
@@ -131,6 +133,11 @@ pub trait Role: Send + Sync {
     /// Only for a role that [forwards](Self::forwards).
     fn forward_read(&self, _: call::Request) -> BoxFuture<'_, Result<answer::Response, Error>> {
         Box::pin(std::future::ready(Err(errors::unavailable("unable to pass a call on"))))
+    }
+
+    /// Waits at a source for news of a lock, if the role [forwards](Self::forwards).
+    fn forward_wait(&self, _: TurnRequest) -> Option<BoxFuture<'_, Result<TurnResponse, Error>>> {
+        None
     }
 
     /// How long a lease of this machine has left.

@@ -189,6 +189,7 @@ pub(crate) fn after_outcome(hash: u64, outcome: &Outcome) -> u64 {
         Outcome::StreamsOverlap => of(30, [0; 3]),
         Outcome::TooManyStreams => of(31, [0; 3]),
         Outcome::TooManyPurges => of(32, [0; 3]),
+        Outcome::Waiting { ticket } => of(40, [*ticket, 0, 0]),
         Outcome::KeptAlive { ttls_ms } => {
             ttls_ms.iter().fold(of(22, [0; 3]), |hash, ttl_ms| link(hash, [tag::STEP, *ttl_ms]))
         }

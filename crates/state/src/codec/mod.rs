@@ -27,8 +27,8 @@ use xxhash_rust::xxh3::xxh3_64;
 use crate::limits::FIRST_POSITION_MAX;
 use crate::versions::{Release, VersionCommand};
 use crate::{
-    Batch, ClientId, Command, Condition, Operation, Request, RequestId, RequestKey, Retention, ServiceName,
-    Tie, Write,
+    Batch, Claim, ClientId, Command, Condition, Operation, Request, RequestId, RequestKey, Retention,
+    ServiceName, Tie, Write,
 };
 
 const REQUEST: u64 = 0;
@@ -58,6 +58,8 @@ const COMPACT: u64 = 10;
 const SKIP_TO_REVISION: u64 = 11;
 const RETAIN: u64 = 12;
 const PURGE: u64 = 13;
+const CLAIM: u64 = 14;
+const WITHDRAW: u64 = 15;
 
 const TIE_TOKEN: u64 = 1;
 const TIE_GRANTED: u64 = 2;
@@ -281,6 +283,14 @@ impl Writer {
             Operation::Revoke { id } => self.number(REVOKE).number(*id),
             Operation::Compact { revision } => self.number(COMPACT).number(*revision),
             Operation::SkipToRevision { revision } => self.number(SKIP_TO_REVISION).number(*revision),
+            Operation::Claim(Claim { key, value, ttl_ms, waiter, place_ttl_ms }) => self
+                .number(CLAIM)
+                .string(key)
+                .string(value)
+                .number(*ttl_ms)
+                .number(*waiter)
+                .number(*place_ttl_ms),
+            Operation::Withdraw { key, waiter } => self.number(WITHDRAW).string(key).number(*waiter),
             Operation::Purge { key } => self.number(PURGE).string(key),
             Operation::Retain { prefix, retention } => {
                 self.number(RETAIN).string(prefix).optional_number(retention.map(|it| it.bytes));
@@ -427,6 +437,14 @@ impl Reader {
                 revision @ ..=FIRST_POSITION_MAX => Operation::SkipToRevision { revision },
                 _ => return Err(Malformed::Garbled),
             },
+            CLAIM => Operation::Claim(Claim {
+                key: self.string()?,
+                value: self.string()?,
+                ttl_ms: self.number()?,
+                waiter: self.number()?,
+                place_ttl_ms: self.number()?,
+            }),
+            WITHDRAW => Operation::Withdraw { key: self.string()?, waiter: self.number()? },
             PURGE => Operation::Purge { key: self.string()? },
             RETAIN => {
                 let (prefix, bytes) = (self.string()?, self.optional_number()?);

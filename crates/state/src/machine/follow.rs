@@ -5,8 +5,8 @@ use bytes::Bytes;
 use super::Machine;
 use crate::rows::Row;
 use crate::{
-    Entry, Epoch, Jump, Keys, LeaseId, Level, Operation, Revisions, ServiceName, Write, is_control_key,
-    rights,
+    Claim, Entry, Epoch, Jump, Keys, LeaseId, Level, Operation, Revisions, ServiceName, Write,
+    is_control_key, rights,
 };
 
 impl Machine {
@@ -52,8 +52,13 @@ impl Machine {
     /// [may forward]: Self::may_forward
     pub fn may_speak_for(&self, follower: &ServiceName, author: &ServiceName, operation: &Operation) -> bool {
         let rights = self.rights(follower);
-        matches!(operation, Operation::Append(_) | Operation::Acquire { .. })
-            || rights.allow(Level::Forward, b"")
+        matches!(
+            operation,
+            Operation::Append(_)
+                | Operation::Acquire { .. }
+                | Operation::Claim(_)
+                | Operation::Withdraw { .. }
+        ) || rights.allow(Level::Forward, b"")
             || rights.forward_any_write_of(&self.rights(author))
     }
 
@@ -76,6 +81,8 @@ impl Machine {
         };
         let (may_read, holding) = match operation {
             Operation::Acquire { key, .. }
+            | Operation::Claim(Claim { key, .. })
+            | Operation::Withdraw { key, .. }
             | Operation::Purge { key }
             | Operation::Retain { prefix: key, .. } => {
                 return Some(on_key(key));

@@ -46,7 +46,7 @@ impl Machine {
     pub(super) fn keep_alive(&mut self, service: &ServiceName, ids: &[u64]) -> Outcome {
         let (rights, renewal) = (self.rights(service), self.renewal());
         let ttls_ms = ids.iter().map(|id| {
-            let lease = self.leases.get(Granted(*id)).filter(|lease| self.owns(service, &rights, lease));
+            let lease = self.leases.held(Granted(*id)).filter(|lease| self.owns(service, &rights, lease));
             let Some(ttl_ms) = lease.map(|lease| lease.ttl_ms) else { return 0 };
             self.leases.renew(Granted(*id), renewal, &mut self.dirty);
             ttl_ms

@@ -5,8 +5,8 @@ use std::collections::BTreeMap;
 use super::Machine;
 use crate::codec::Rules;
 use crate::{
-    Batch, LeaseId, Ledger, Level, Operation, Outcome, Request, Rights, ServiceName, Tie, Write, quotas,
-    rights,
+    Batch, Claim, LeaseId, Ledger, Level, Operation, Outcome, Request, Rights, ServiceName, Tie, Write,
+    quotas, rights,
 };
 
 /// A service that has lost its rights is still charged for its keys, so more services can hold keys than
@@ -35,6 +35,7 @@ impl Machine {
             (None, Operation::Acquire { key, ttl_ms, guarded, .. }) => {
                 self.judge_acquire(key, guarded.then_some(*ttl_ms), ledger)?
             }
+            (None, Operation::Claim(claim)) => self.judge_claim(request, claim, rules, ledger)?,
             (refusal, _) => refusal,
         };
         match refusal {
@@ -56,7 +57,9 @@ impl Machine {
             (&request.service, |is_allowed: bool| (!is_allowed).then_some(Outcome::Denied));
         match &request.operation {
             Operation::Append(batch) => self.judge_batch(service, rights, batch, rules),
-            Operation::Acquire { key, .. } => unless(rights.allow(Level::Write, key)),
+            Operation::Acquire { key, .. }
+            | Operation::Claim(Claim { key, .. })
+            | Operation::Withdraw { key, .. } => unless(rights.allow(Level::Write, key)),
             Operation::Renew { token } => self.judge_lease(service, rights, LeaseId::Token(*token)),
             Operation::Release { token, .. } => self.judge_release(rights, request, *token),
             Operation::Txn { txn, holding, .. } => unless(self.allows_txn(service, rights, txn, *holding)),
@@ -98,7 +101,7 @@ impl Machine {
             Operation::Acquire { key, value, .. } => {
                 self.judge_quotas(service, &[self.lease_write(key.clone(), value.clone())], rules, ledger)
             }
-            Operation::Grant { .. } => Ok(self.judge_one_more_lease(service, rules)),
+            Operation::Grant { .. } => Ok(self.judge_more_leases(service, 1, rules)),
             Operation::Retain { prefix, retention } => {
                 Ok(self.judge_retention(service, prefix, *retention, rules))
             }

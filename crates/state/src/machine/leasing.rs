@@ -111,12 +111,12 @@ impl Machine {
 
     pub(super) fn judge_acquire<L: Ledger>(
         &self,
-        key: &[u8],
+        key: &Bytes,
         lock_ttl_ms: Option<u64>,
         ledger: &mut L,
     ) -> Result<Option<Outcome>, L::Error> {
         let position = ledger.latest(key)?.map_or(0, |latest| latest.position);
-        Ok(if position != 0 || self.leases.is_reserved(key) {
+        Ok(if position != 0 || self.leases.is_reserved(key) || self.leases.queues().first(key).is_some() {
             Some(Outcome::ConditionFailed { current: [position].into() })
         } else if let Some(total_ms) =
             self.leases.held_back_ms(lock_ttl_ms.unwrap_or(crate::limits::LEASE_TTL_MS_MIN))
@@ -259,7 +259,14 @@ impl Machine {
         let deletes = match lease.state {
             State::Revoked { payer } => {
                 payer.inspect(|payer| self.usage.refund(*payer, usage::RESERVATION, &mut self.dirty));
+                let key = lease.key.clone();
                 self.leases.remove(id, &mut self.dirty);
+                self.leases.call_first(&key, &mut self.dirty);
+                return Ok(Outcome::LeaseGone);
+            }
+            State::Waiting(_) => {
+                let (Granted(waiter) | Token(waiter)) = id;
+                self.leave(waiter);
                 return Ok(Outcome::LeaseGone);
             }
             State::Granted { payer } => {
@@ -268,7 +275,7 @@ impl Machine {
                 self.deletes_of(id)
             }
             // The delete of its own key ends it.
-            State::Held | State::Expiring => vec![Write::delete(lease.key.clone())],
+            State::Held | State::Claimed { .. } | State::Expiring => vec![Write::delete(lease.key.clone())],
         };
         self.write(deletes, Terms { writer: None, ..terms }, ledger)?;
         Ok(Outcome::Written { first })
@@ -315,7 +322,7 @@ impl Machine {
         (rules >= Rules::V0_2 && self.leases.is_lock_on(Token(token), key)).then(|| self.fence(token))
     }
 
-    fn fence(&self, token: u64) -> Fence {
+    pub(super) fn fence(&self, token: u64) -> Fence {
         Fence { began_at_micros: self.history_at(token).began_at_micros, token }
     }
 }

@@ -99,8 +99,13 @@ impl Machine {
         Ok(self.excess(writer, added, &refunds, rules))
     }
 
-    pub(super) fn judge_one_more_lease(&self, writer: &ServiceName, rules: Rules) -> Option<Outcome> {
-        self.excess(writer, RESERVATION, &Refunds::default(), rules)
+    pub(super) fn judge_more_leases(
+        &self,
+        writer: &ServiceName,
+        count: u64,
+        rules: Rules,
+    ) -> Option<Outcome> {
+        self.excess(writer, Amounts([0, count, 0]), &Refunds::default(), rules)
     }
 
     pub(super) fn judge_more_bytes(&self, payer: &ServiceName, bytes: u64, rules: Rules) -> Option<Outcome> {

@@ -14,6 +14,7 @@ mod retain;
 mod revisions;
 mod transact;
 mod version;
+mod waiting;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -21,6 +22,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 
 pub use self::revisions::Revisions;
+pub use self::waiting::Turn;
 use crate::chain::Chain;
 use crate::codec::Rules;
 use crate::leases::Leases;
@@ -231,6 +233,9 @@ impl Machine {
             && match &request.operation {
                 Operation::Append(batch) => steps.is_none() || !batch.writes.is_empty(),
                 Operation::Acquire { .. } | Operation::Purge { .. } => true,
+                Operation::Claim(claim) => {
+                    self.step_of(&request.service, claim, ledger)? == waiting::Step::Acquire
+                }
                 Operation::Release { token, .. } => self.leases.held(LeaseId::Token(*token)).is_some(),
                 _ => false,
             };
@@ -288,8 +293,10 @@ impl Machine {
                     Lease { key, ttl_ms, guarded, service: Some(request.service), ..Lease::default() };
                 return self.acquire(lease, value, terms, ledger);
             }
-            Operation::Release { token, .. } => {
-                return self.end_lease(LeaseId::Token(token), releasing, ledger);
+            Operation::Release { token, .. } => return self.release(token, request.id, releasing, ledger),
+            Operation::Claim(ref claim) => return self.claim(&request, claim, None, terms, ledger),
+            Operation::Withdraw { ref key, waiter } => {
+                self.withdraw(&request, key, waiter, releasing, ledger)?
             }
             Operation::Renew { token } => return Ok(self.renew(token, terms.rules)),
             Operation::Grant { id, ttl_ms } => return Ok(self.grant(&request, id, ttl_ms)),
@@ -348,6 +355,9 @@ impl Machine {
                 replaced = ledger.latest(key)?;
                 let charge = replaced.and_then(|latest| latest.charge);
                 ended.extend(self.replace_key(key, write.value.is_none(), lease, charge, terms));
+                if write.value.is_none() {
+                    self.leases.call_first(key, &mut self.dirty);
+                }
                 if let Some(service) = rights::subject(key) {
                     self.set_rights(service, write.value.as_deref());
                 }

@@ -236,7 +236,7 @@ fn golden_commands() {
         },
         Operation::Retain { prefix: bytes("a/"), retention: None },
     ];
-    commands.extend(operations.map(request).map(Command::Request));
+    commands.extend(operations.into_iter().chain(operations_on_queues()).map(request).map(Command::Request));
     commands.extend([Command::Time { ms: 300 }, Command::ExpireGranted { id: 7, renewals: 300 }]);
     for flag in [false, true] {
         let acquire =
@@ -251,4 +251,17 @@ fn golden_commands() {
             assert_eq!(Command::decode(&command.encode_at(version)).as_ref(), Ok(command));
         }
     });
+}
+
+fn operations_on_queues() -> [Operation; 2] {
+    [
+        Operation::Claim(Claim {
+            key: bytes("key"),
+            value: bytes("v"),
+            ttl_ms: 3000,
+            waiter: 300,
+            place_ttl_ms: 1000,
+        }),
+        Operation::Withdraw { key: bytes("key"), waiter: 300 },
+    ]
 }

@@ -13,6 +13,7 @@ mod streams;
 mod tenants;
 mod transactions;
 mod versions;
+mod waiters;
 
 use bytes::Bytes;
 use quorumline_state::*;

@@ -19,6 +19,10 @@ fn operation() -> impl Strategy<Value = Operation> {
         1 => (key(), 0..9u64).prop_map(|(key, position)| put_if(key, position)),
         2 => (key(), token()).prop_map(|(key, token)| append(Write { lease: Some(Tie::Token(token)), ..put(key, "") })),
         2 => key().prop_map(|key| Operation::Acquire { key: bytes(key), value: bytes(""), ttl_ms: 1000, guarded: false }),
+        3 => (key(), 2..5u64).prop_map(|(key, waiter)| {
+            Operation::Claim(Claim { key: bytes(key), value: bytes(""), ttl_ms: 1000, waiter, place_ttl_ms: 1000 })
+        }),
+        1 => (key(), 2..5u64).prop_map(|(key, waiter)| Operation::Withdraw { key: bytes(key), waiter }),
         1 => token().prop_map(|token| Operation::Renew { token }),
         1 => token().prop_map(|token| Operation::Release { token, force: false }),
         1 => (1..3u64).prop_map(|id| Operation::Grant { id: Some(id), ttl_ms: 1000 }),

@@ -87,11 +87,13 @@ pub fn cost_of(operation: &Operation) -> u64 {
                 TRACE_ROW_BYTES + ops.sum::<u64>() + cost_of_allowance(*allowance)
             }
             Operation::Acquire { key, value, .. } => write(Some(key), Some(value), true) + LEASE_ROW_BYTES,
+            Operation::Claim(claim) => handovers_cost(1, claim.key.len()) + claim.value.len() as u64,
             Operation::Grant { .. } => LEASE_ROW_BYTES,
             Operation::KeepAlive { ids } => CONDITION_ROW_BYTES * ids.len() as u64,
-            Operation::Revoke { .. } | Operation::Compact { .. } | Operation::SkipToRevision { .. } => {
-                TRACE_ROW_BYTES
-            }
+            Operation::Revoke { .. }
+            | Operation::Withdraw { .. }
+            | Operation::Compact { .. }
+            | Operation::SkipToRevision { .. } => TRACE_ROW_BYTES,
             Operation::Purge { key } => 2 * write(Some(key), None, false),
             Operation::Retain { prefix, .. } => TRACE_ROW_BYTES + LEASE_ROW_BYTES + 5 * prefix.len() as u64,
             Operation::Renew { .. } | Operation::Release { .. } => 0,
@@ -107,6 +109,12 @@ pub fn cost_of_allowance(allowance: u64) -> u64 {
 fn deletes_cost(keys: usize, key_bytes: usize) -> u64 {
     let overhead = keys as u64 * (FRAME_OVERHEAD_BYTES + META_BYTES_MAX + 2 * ITEM_OVERHEAD_BYTES);
     key_bytes as u64 + 2 * index_cost(key_bytes) + overhead
+}
+
+/// What acquiring locks for so many waiters will take, whose keys and values have so many bytes in all. A waiter pays for that in
+/// advance, so a release that hands a lock over costs nothing more.
+fn handovers_cost(waiters: usize, bytes: usize) -> u64 {
+    3 * deletes_cost(waiters, bytes) + waiters as u64 * (FENCE_BYTES + LEASE_ROW_BYTES)
 }
 
 /// The sizes of a set of files that the budget depends on. They change only with the manifest.
@@ -152,7 +160,8 @@ impl Memory {
         let (sizes, unwritten_index) = (&self.file_sizes, self.recent.index_cost());
         let index = sizes.index - sizes.merging + unwritten_index;
         let (leased_keys, leased_bytes) = self.machine.leased_keys();
-        let leases = deletes_cost(leased_keys, leased_bytes);
+        let (waiters, waiter_bytes) = self.machine.waiters();
+        let leases = deletes_cost(leased_keys, leased_bytes) + handovers_cost(waiters, waiter_bytes);
         let live_bytes = self.machine.usage(&Scope::Cluster)[Resource::LiveBytes];
         StoreNeeds {
             file_bytes: sizes.all,

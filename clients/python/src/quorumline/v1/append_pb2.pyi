@@ -20,7 +20,7 @@ class RequestId(_message.Message):
     def __init__(self, client: _Optional[int] = ..., born: _Optional[int] = ..., sequence: _Optional[int] = ...) -> None: ...
 
 class AppendRequest(_message.Message):
-    __slots__ = ("id", "writes", "conditions", "after", "holding", "acquire", "renew", "release", "forwarded_for", "force", "txn", "grant", "keep_alive", "revoke", "compact", "skip_to_revision", "roll_back", "retain", "purge")
+    __slots__ = ("id", "writes", "conditions", "after", "holding", "acquire", "renew", "release", "claim", "withdraw", "forwarded_for", "force", "txn", "grant", "keep_alive", "revoke", "compact", "skip_to_revision", "roll_back", "retain", "purge")
     ID_FIELD_NUMBER: _ClassVar[int]
     WRITES_FIELD_NUMBER: _ClassVar[int]
     CONDITIONS_FIELD_NUMBER: _ClassVar[int]
@@ -29,6 +29,8 @@ class AppendRequest(_message.Message):
     ACQUIRE_FIELD_NUMBER: _ClassVar[int]
     RENEW_FIELD_NUMBER: _ClassVar[int]
     RELEASE_FIELD_NUMBER: _ClassVar[int]
+    CLAIM_FIELD_NUMBER: _ClassVar[int]
+    WITHDRAW_FIELD_NUMBER: _ClassVar[int]
     FORWARDED_FOR_FIELD_NUMBER: _ClassVar[int]
     FORCE_FIELD_NUMBER: _ClassVar[int]
     TXN_FIELD_NUMBER: _ClassVar[int]
@@ -48,6 +50,8 @@ class AppendRequest(_message.Message):
     acquire: Acquire
     renew: int
     release: int
+    claim: Claim
+    withdraw: Withdraw
     forwarded_for: str
     force: bool
     txn: _txn_pb2.Txn
@@ -59,7 +63,7 @@ class AppendRequest(_message.Message):
     roll_back: _history_pb2.RollBack
     retain: _history_pb2.Retain
     purge: bytes
-    def __init__(self, id: _Optional[_Union[RequestId, _Mapping]] = ..., writes: _Optional[_Iterable[_Union[Write, _Mapping]]] = ..., conditions: _Optional[_Iterable[_Union[Condition, _Mapping]]] = ..., after: _Optional[int] = ..., holding: _Optional[int] = ..., acquire: _Optional[_Union[Acquire, _Mapping]] = ..., renew: _Optional[int] = ..., release: _Optional[int] = ..., forwarded_for: _Optional[str] = ..., force: _Optional[bool] = ..., txn: _Optional[_Union[_txn_pb2.Txn, _Mapping]] = ..., grant: _Optional[_Union[_lease_pb2.Grant, _Mapping]] = ..., keep_alive: _Optional[_Union[_lease_pb2.KeepAlive, _Mapping]] = ..., revoke: _Optional[int] = ..., compact: _Optional[int] = ..., skip_to_revision: _Optional[int] = ..., roll_back: _Optional[_Union[_history_pb2.RollBack, _Mapping]] = ..., retain: _Optional[_Union[_history_pb2.Retain, _Mapping]] = ..., purge: _Optional[bytes] = ...) -> None: ...
+    def __init__(self, id: _Optional[_Union[RequestId, _Mapping]] = ..., writes: _Optional[_Iterable[_Union[Write, _Mapping]]] = ..., conditions: _Optional[_Iterable[_Union[Condition, _Mapping]]] = ..., after: _Optional[int] = ..., holding: _Optional[int] = ..., acquire: _Optional[_Union[Acquire, _Mapping]] = ..., renew: _Optional[int] = ..., release: _Optional[int] = ..., claim: _Optional[_Union[Claim, _Mapping]] = ..., withdraw: _Optional[_Union[Withdraw, _Mapping]] = ..., forwarded_for: _Optional[str] = ..., force: _Optional[bool] = ..., txn: _Optional[_Union[_txn_pb2.Txn, _Mapping]] = ..., grant: _Optional[_Union[_lease_pb2.Grant, _Mapping]] = ..., keep_alive: _Optional[_Union[_lease_pb2.KeepAlive, _Mapping]] = ..., revoke: _Optional[int] = ..., compact: _Optional[int] = ..., skip_to_revision: _Optional[int] = ..., roll_back: _Optional[_Union[_history_pb2.RollBack, _Mapping]] = ..., retain: _Optional[_Union[_history_pb2.Retain, _Mapping]] = ..., purge: _Optional[bytes] = ...) -> None: ...
 
 class Acquire(_message.Message):
     __slots__ = ("key", "value", "ttl_ms", "guarded")
@@ -72,6 +76,44 @@ class Acquire(_message.Message):
     ttl_ms: int
     guarded: bool
     def __init__(self, key: _Optional[str] = ..., value: _Optional[bytes] = ..., ttl_ms: _Optional[int] = ..., guarded: _Optional[bool] = ...) -> None: ...
+
+class Claim(_message.Message):
+    __slots__ = ("key", "value", "ttl_ms", "waiter", "place_ttl_ms")
+    KEY_FIELD_NUMBER: _ClassVar[int]
+    VALUE_FIELD_NUMBER: _ClassVar[int]
+    TTL_MS_FIELD_NUMBER: _ClassVar[int]
+    WAITER_FIELD_NUMBER: _ClassVar[int]
+    PLACE_TTL_MS_FIELD_NUMBER: _ClassVar[int]
+    key: str
+    value: bytes
+    ttl_ms: int
+    waiter: int
+    place_ttl_ms: int
+    def __init__(self, key: _Optional[str] = ..., value: _Optional[bytes] = ..., ttl_ms: _Optional[int] = ..., waiter: _Optional[int] = ..., place_ttl_ms: _Optional[int] = ...) -> None: ...
+
+class Withdraw(_message.Message):
+    __slots__ = ("key", "waiter")
+    KEY_FIELD_NUMBER: _ClassVar[int]
+    WAITER_FIELD_NUMBER: _ClassVar[int]
+    key: str
+    waiter: int
+    def __init__(self, key: _Optional[str] = ..., waiter: _Optional[int] = ...) -> None: ...
+
+class TurnRequest(_message.Message):
+    __slots__ = ("waiter", "ticket")
+    WAITER_FIELD_NUMBER: _ClassVar[int]
+    TICKET_FIELD_NUMBER: _ClassVar[int]
+    waiter: int
+    ticket: int
+    def __init__(self, waiter: _Optional[int] = ..., ticket: _Optional[int] = ...) -> None: ...
+
+class TurnResponse(_message.Message):
+    __slots__ = ("token", "fence")
+    TOKEN_FIELD_NUMBER: _ClassVar[int]
+    FENCE_FIELD_NUMBER: _ClassVar[int]
+    token: int
+    fence: str
+    def __init__(self, token: _Optional[int] = ..., fence: _Optional[str] = ...) -> None: ...
 
 class Write(_message.Message):
     __slots__ = ("key", "value", "delete", "lease", "lease_id", "ttl_ms")
@@ -98,7 +140,7 @@ class Condition(_message.Message):
     def __init__(self, key: _Optional[str] = ..., position: _Optional[int] = ...) -> None: ...
 
 class AppendResponse(_message.Message):
-    __slots__ = ("position", "as_of", "fence", "revision", "txn", "lease_id", "ttls_ms", "changed_keys")
+    __slots__ = ("position", "as_of", "fence", "revision", "txn", "lease_id", "ttls_ms", "ticket", "changed_keys")
     POSITION_FIELD_NUMBER: _ClassVar[int]
     AS_OF_FIELD_NUMBER: _ClassVar[int]
     FENCE_FIELD_NUMBER: _ClassVar[int]
@@ -106,6 +148,7 @@ class AppendResponse(_message.Message):
     TXN_FIELD_NUMBER: _ClassVar[int]
     LEASE_ID_FIELD_NUMBER: _ClassVar[int]
     TTLS_MS_FIELD_NUMBER: _ClassVar[int]
+    TICKET_FIELD_NUMBER: _ClassVar[int]
     CHANGED_KEYS_FIELD_NUMBER: _ClassVar[int]
     position: int
     as_of: int
@@ -114,5 +157,6 @@ class AppendResponse(_message.Message):
     txn: _txn_pb2.TxnResult
     lease_id: int
     ttls_ms: _containers.RepeatedScalarFieldContainer[int]
+    ticket: int
     changed_keys: int
-    def __init__(self, position: _Optional[int] = ..., as_of: _Optional[int] = ..., fence: _Optional[str] = ..., revision: _Optional[int] = ..., txn: _Optional[_Union[_txn_pb2.TxnResult, _Mapping]] = ..., lease_id: _Optional[int] = ..., ttls_ms: _Optional[_Iterable[int]] = ..., changed_keys: _Optional[int] = ...) -> None: ...
+    def __init__(self, position: _Optional[int] = ..., as_of: _Optional[int] = ..., fence: _Optional[str] = ..., revision: _Optional[int] = ..., txn: _Optional[_Union[_txn_pb2.TxnResult, _Mapping]] = ..., lease_id: _Optional[int] = ..., ttls_ms: _Optional[_Iterable[int]] = ..., ticket: _Optional[int] = ..., changed_keys: _Optional[int] = ...) -> None: ...

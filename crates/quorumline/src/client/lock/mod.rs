@@ -88,8 +88,7 @@ impl LockCommand {
     }
 
     async fn take(&self, client: &Client) -> Result<Lock, Error> {
-        let try_lock = || client.try_lock(&self.key, self.value.clone(), self.ttl);
-        let mut taken = match try_lock().await {
+        let taken = match client.try_lock(&self.key, self.value.clone(), self.ttl).await {
             Err(taken @ Error::ConditionFailed { .. }) if self.wait != Some(Duration::ZERO) => taken,
             result => return result,
         };
@@ -97,17 +96,13 @@ impl LockCommand {
             true => eprintln!("waiting for the lock {:?}: {HELD_BACK}", self.key),
             false => eprintln!("waiting for the lock {:?}, which is taken", self.key),
         }
-        let Some(deadline) = self.wait.and_then(|wait| Instant::now().checked_add(wait)) else {
-            return client.lock(&self.key, self.value.clone(), self.ttl).await;
-        };
-        // Only the waiting is cut short. An attempt that was would leave the key taken, while we said that it was not.
-        loop {
-            timeout_at(deadline, client.until_vacant(&taken)).await.map_err(|_| taken.clone())??;
-            match try_lock().await {
-                Err(again @ Error::ConditionFailed { .. }) if Instant::now() < deadline => taken = again,
-                Err(Error::Unavailable(_)) if Instant::now() < deadline => {}
-                result => return result,
-            }
+        match client
+            .lock_within(&self.key, self.value.clone(), self.ttl, self.wait.unwrap_or(Duration::MAX))
+            .await
+        {
+            // Only the first refusal says what holds the key.
+            Err(Error::ConditionFailed { .. }) if !taken.is_lease_held_back() => Err(taken),
+            result => result,
         }
     }
 

@@ -4,7 +4,9 @@
 //! have no right to know.
 
 use quorumline_api::Error;
-use quorumline_state::{Keys, Level, Machine, Operation, Request, Rights, Tie, Txn, Write, is_control_key};
+use quorumline_state::{
+    Claim, Keys, Level, Machine, Operation, Request, Rights, Tie, Txn, Write, is_control_key,
+};
 
 use crate::errors;
 
@@ -18,7 +20,9 @@ pub fn explain(machine: &Machine, request: &Request) -> Error {
 fn lacking_right(rights: &Rights, operation: &Operation) -> String {
     let batch = match operation {
         Operation::Append(batch) => batch,
-        Operation::Acquire { key, .. } => return format!("the right to write {}", quoted(key)),
+        Operation::Acquire { key, .. }
+        | Operation::Claim(Claim { key, .. })
+        | Operation::Withdraw { key, .. } => return format!("the right to write {}", quoted(key)),
         Operation::Txn { txn, .. } => return lacking_in_txn(rights, txn),
         Operation::Renew { .. } | Operation::Release { .. } => {
             return "the right to write the key of this lease".into();

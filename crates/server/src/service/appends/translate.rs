@@ -4,7 +4,7 @@ use bytes::Bytes;
 use quorumline_api::append_request::{Lease, Operation as Other};
 use quorumline_api::{self as api, AppendRequest, AppendResponse, Code, Error};
 use quorumline_state::{
-    Batch, ClientId, Condition, Operation, Outcome, Request, RequestId, Retention, ServiceName, Write,
+    Batch, Claim, ClientId, Condition, Operation, Outcome, Request, RequestId, Retention, ServiceName, Write,
 };
 
 use crate::errors::{self, invalid};
@@ -58,7 +58,7 @@ pub fn request(service: ServiceName, append: AppendRequest) -> Result<(Request, 
     let mut question = Question {
         condition_keys: Keys::of(append.conditions.iter().map(|condition| condition.key.as_str())),
         renewed_token: 0,
-        is_acquire: matches!(append.lease, Some(Lease::Acquire(_))),
+        is_acquire: matches!(append.lease, Some(Lease::Acquire(_) | Lease::Claim(_))),
         is_ordered: append.after != 0,
         born: id.client.issued_at,
         outline: None,
@@ -86,6 +86,13 @@ pub fn request(service: ServiceName, append: AppendRequest) -> Result<(Request, 
         Some(Lease::Acquire(api::Acquire { key, value, ttl_ms, guarded })) => {
             question.condition_keys = Keys::of([key.as_str()].into_iter());
             Operation::Acquire { key: key.into(), value, ttl_ms, guarded }
+        }
+        Some(Lease::Claim(api::Claim { key, value, ttl_ms, waiter, place_ttl_ms })) => {
+            question.condition_keys = Keys::of([key.as_str()].into_iter());
+            Operation::Claim(Claim { key: key.into(), value, ttl_ms, waiter, place_ttl_ms })
+        }
+        Some(Lease::Withdraw(api::Withdraw { key, waiter })) => {
+            Operation::Withdraw { key: key.into(), waiter }
         }
         Some(Lease::Renew(token)) => {
             question.renewed_token = token;
@@ -190,6 +197,7 @@ impl Question {
                     self.outline.map(|outline| Box::new(outline.results(trace.first - 1, &trace.steps)));
                 return Ok(AppendResponse { revision: trace.revision, txn, ..at(0) });
             }
+            Outcome::Waiting { ticket } => return Ok(AppendResponse { ticket, ..at(0) }),
             Outcome::Granted { id } => return Ok(AppendResponse { lease_id: id.cast_signed(), ..at(0) }),
             Outcome::KeptAlive { ttls_ms } => return Ok(AppendResponse { ttls_ms: ttls_ms.into(), ..at(0) }),
             Outcome::OverAllowance => return Err(errors::busy(RETRY_AFTER_MIN)),
@@ -207,7 +215,7 @@ impl Question {
             Outcome::HeldBack { total_ms } => return Err(held_back(total_ms)),
             Outcome::ConditionFailed { current } => {
                 let message = if self.is_acquire && *current == [0] {
-                    "not written: the key's last lease was revoked, and reserves it until it would have run out"
+                    "not written: the key is reserved, for a waiter whose turn it is, or by a lease that was revoked until that would have run out"
                 } else {
                     "not written: a key is not where it was required to be"
                 };
@@ -273,6 +281,12 @@ mod tests {
             (key(), value(), 0..3000u64, any::<bool>()).prop_map(|(key, value, ttl_ms, guarded)| {
                 Lease::Acquire(api::Acquire { key, value, ttl_ms, guarded })
             }),
+            (key(), value(), 0..3000u64, number(), 0..3000u64).prop_map(
+                |(key, value, ttl_ms, waiter, place_ttl_ms)| {
+                    Lease::Claim(api::Claim { key, value, ttl_ms, waiter, place_ttl_ms })
+                }
+            ),
+            (key(), number()).prop_map(|(key, waiter)| Lease::Withdraw(api::Withdraw { key, waiter })),
             number().prop_map(Lease::Renew),
             number().prop_map(Lease::Release),
         ];

@@ -1,0 +1,11 @@
+//! Many clients of one kind on real processes with TLS. Each test checks every answer, kills a replica, and times another service's appends.
+//!
+//! The tests are small, and only the answers decide whether they pass. `cargo xtask scale NAME [SIZE]` runs one at any size,
+//! and prints its figures last.
+
+#[path = "../harness/mod.rs"]
+mod harness;
+
+mod leases;
+mod locks;
+mod site;

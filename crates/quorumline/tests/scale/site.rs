@@ -1,0 +1,153 @@
+//! A cluster with two services: `crowd` makes the load, and `other` appends beside it and times that.
+
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::{Arc, Mutex};
+use std::time::{Duration, Instant};
+
+use nix::sys::resource::{Resource, getrlimit, setrlimit};
+use quorumline_client::{Append, Client, Config, Credentials};
+use tokio::time::sleep;
+
+use crate::harness::{Cluster, eventually, quorumline, succeed};
+
+const SIZE: &str = "QUORUMLINE_SIZE";
+/// Between the other service's appends. It does not wait for their answers, so a stall counts for as long as it lasts.
+const APPEND_INTERVAL: Duration = Duration::from_millis(5);
+
+/// The size that `cargo xtask scale` was given, or the one for a test.
+pub fn size(in_tests: usize) -> usize {
+    std::env::var(SIZE).map_or(in_tests, |size| size.parse().expect("a number"))
+}
+
+/// For how long to measure each phase.
+pub fn phase_time() -> Duration {
+    Duration::from_secs(if std::env::var(SIZE).is_ok() { 10 } else { 1 })
+}
+
+pub struct Site {
+    /// It goes first, so that its appends are answered.
+    other: Other,
+    pub cluster: Cluster,
+}
+
+struct Other {
+    waits: Arc<Mutex<Vec<Duration>>>,
+    is_over: Arc<AtomicBool>,
+    /// The p99 of each phase so far, in words.
+    phases: Mutex<Vec<String>>,
+}
+
+impl Site {
+    pub async fn start(replicas: usize) -> Self {
+        Self::of(Cluster::found(replicas, &["init"])).await
+    }
+
+    pub async fn of(cluster: Cluster) -> Self {
+        let (_, files_max) = getrlimit(Resource::RLIMIT_NOFILE).unwrap();
+        setrlimit(Resource::RLIMIT_NOFILE, files_max, files_max).unwrap();
+        let cluster = cluster.with_peer_ports().started().await;
+        let mut rights = Append::new().put(".quotas/services/crowd", "leased_keys 1000000");
+        for service in ["crowd", "other"] {
+            let mut certify = quorumline(["certify", service, "--cluster"]);
+            succeed(certify.arg(cluster.dir()).arg("--out").arg(cluster.dir().join(service)));
+            rights = rights.put(format!(".rights/{service}"), format!("write {service}/"));
+        }
+        cluster.client().append(rights).await.unwrap();
+        let site = Self { other: Other::start(config(&cluster, "other")), cluster };
+        eventually("the other service appends", async || site.other.waits.lock().unwrap().pop()).await;
+        site.phase("alone", sleep(phase_time())).await;
+        site
+    }
+
+    pub fn config(&self) -> Config {
+        config(&self.cluster, "crowd")
+    }
+
+    pub fn client(&self) -> Client {
+        Client::new(self.config()).unwrap()
+    }
+
+    /// Notes the other service's p99 while `work` runs.
+    pub async fn phase<T>(&self, name: &str, work: impl Future<Output = T>) -> T {
+        let take = || std::mem::take(&mut *self.other.waits.lock().unwrap());
+        take();
+        let result = work.await;
+        let waits =
+            eventually("the other service is answered", async || Some(take()).filter(|it| !it.is_empty()))
+                .await;
+        let [p99, longest] = quantiles(waits, [0.99, 1.0]);
+        self.other.phases.lock().unwrap().push(format!("{p99:.1?} ({longest:.0?}) {name}"));
+        result
+    }
+
+    pub fn report(&self, figures: &str) {
+        println!(
+            "{figures}. Another service's p99 (and longest): {}",
+            self.other.phases.lock().unwrap().join(", ")
+        );
+    }
+}
+
+fn config(cluster: &Cluster, service: &str) -> Config {
+    Config {
+        credentials: Some(Credentials::load(cluster.dir().join(service)).unwrap()),
+        ..cluster.client_config()
+    }
+}
+
+impl Other {
+    /// It has a thread of its own, so that it does not wait behind the crowd's tasks.
+    fn start(config: Config) -> Self {
+        let other = Self { waits: Arc::default(), is_over: Arc::default(), phases: Mutex::default() };
+        let (waits, is_over) = (other.waits.clone(), other.is_over.clone());
+        let append = async move {
+            let (client, mut open) = (Client::new(config).unwrap(), tokio::task::JoinSet::new());
+            while !is_over.load(Relaxed) {
+                let (client, waits, began) = (client.clone(), waits.clone(), Instant::now());
+                open.spawn(async move {
+                    client.append(Append::new().put("other/key", "")).await.unwrap();
+                    waits.lock().unwrap().push(began.elapsed());
+                });
+                // A failure ends this thread, and the next phase then fails for lack of answers.
+                std::iter::from_fn(|| open.try_join_next()).for_each(Result::unwrap);
+                sleep(APPEND_INTERVAL).await;
+            }
+        };
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+        std::thread::spawn(move || runtime.block_on(append));
+        other
+    }
+}
+
+impl Drop for Other {
+    fn drop(&mut self) {
+        self.is_over.store(true, Relaxed);
+    }
+}
+
+pub fn quantiles<const N: usize>(mut times: Vec<Duration>, shares: [f64; N]) -> [Duration; N] {
+    times.sort_unstable();
+    shares.map(|share| times[((times.len() - 1) as f64 * share) as usize])
+}
+
+/// What a process has used so far.
+#[derive(Clone, Copy)]
+pub struct Usage {
+    pub processor: Duration,
+    pub peak_mib: u64,
+}
+
+impl Usage {
+    pub fn of(process: u32) -> Self {
+        let read = |file| std::fs::read_to_string(format!("/proc/{process}/{file}")).unwrap();
+        let ticks: u64 = read("stat").split(' ').skip(13).take(2).map(|it| it.parse::<u64>().unwrap()).sum();
+        Self {
+            processor: Duration::from_millis(10 * ticks),
+            peak_mib: field(&read("status"), "VmHWM:") >> 10,
+        }
+    }
+}
+
+fn field(status: &str, name: &str) -> u64 {
+    status.split_whitespace().skip_while(|word| *word != name).nth(1).map_or(0, |it| it.parse().unwrap())
+}

@@ -1,0 +1,38 @@
+//! Runs one test of `crates/quorumline/tests/scale` at a chosen size.
+
+use std::process::Stdio;
+
+use anyhow::{Result, ensure};
+use clap::{Args, ValueEnum};
+
+use crate::commands::cargo;
+
+#[derive(Args)]
+pub struct Arguments {
+    kind: Kind,
+    /// How many [default: the size that Quorumline is built for]
+    #[arg(value_parser = clap::value_parser!(u32).range(2..))]
+    size: Option<u32>,
+}
+
+#[derive(Clone, Copy, ValueEnum)]
+enum Kind {
+    /// 400 waiters for one lock
+    Locks = 400,
+    /// 130,000 leases, each renewed every 10 s
+    Leases = 130_000,
+}
+
+pub fn measure(Arguments { kind, size }: Arguments) -> Result<()> {
+    let name = kind.to_possible_value().expect("no kind is hidden");
+    let output = cargo("test --profile sim --package quorumline --test scale -- --nocapture --quiet")
+        .arg(format!("{}::", name.get_name()))
+        .env("QUORUMLINE_SIZE", size.unwrap_or(kind as u32).to_string())
+        .stderr(Stdio::inherit())
+        .output()?;
+    // Without the test runner's own lines, so that the figures come last.
+    let is_figures = |line: &&str| line.starts_with(|first: char| first.is_ascii_digit());
+    String::from_utf8_lossy(&output.stdout).lines().filter(is_figures).for_each(|line| println!("{line}"));
+    ensure!(output.status.success(), "the test failed");
+    Ok(())
+}
