@@ -28,6 +28,7 @@ An entry is true as of its writing; [docs](../docs) describes the present.
 - [Copies of a cluster](copies-of-a-cluster.md): a handshake before any process is believed.
 - [Two lives of a disk](two-lives.md): a replica that fits both histories is a witness for neither.
 - [Revisions and transactions](transactions.md): two counters, reads that are made afterwards, and pricing a range delete.
+- [History until compaction](uncompacted-history.md): etcd's guarantee, on a log whose other writers never compact.
 - [The time of an entry](log-time.md): checking a clock before it reaches the log.
 - [Leases without a key](granted-leases.md): 130,000 of them, with shared renewals and no scan.
 - [Serving etcd's API](etcd-api.md): doing for a stock client what ours do for themselves.

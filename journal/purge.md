@@ -43,4 +43,4 @@ If all else fails, applying stops at an erased value and the store counts as dam
 
 ## How it is checked
 
-`crates/quorumline/tests/history/purges.rs` searches every data folder for the bytes, and the store's transfer tests let a purge overtake a catch-up at each step. The simulator's model covers purges, but its clients do not yet send any.
+`crates/quorumline/tests/history/purges.rs` searches every data folder for the bytes, and the store's transfer tests let a purge overtake a catch-up at each step. The simulator's model covers purges, and its clients send them.

@@ -92,6 +92,3 @@ Metadata would add about 30 bytes to each entry of a subscription, which is a th
 
 An allowance counts the keys that exist, since replicas differ in which deleted ones their indexes still hold. So a comparison or a delete over a range of a million freshly deleted keys is cheap to ask for,
 and every replica scans them under its lock. That lasts until the store's horizon has passed the deletes.
-
-The compaction point only refuses reads. It does not hold history: an old revision can be read for as long as the store's horizon or a stream keeps it, and then the answer is `TRIMMED`.
-etcd keeps everything until it is compacted. That needs a floor for all keys, with a quota of its own.

@@ -88,7 +88,7 @@ impl Prefixes {
         count_max: usize,
         bytes_max: usize,
     ) -> Result<(Page, u64), ReadError> {
-        let mut page = store.read_prefix(self.sole(), from, count_max, bytes_max)?;
+        let mut page = self.read_page(store, from, count_max, bytes_max)?;
         let next = match page.more {
             true => page.entries.last().map_or(from, |last| last.position + 1),
             false => page.position + 1,
@@ -108,10 +108,28 @@ impl Prefixes {
         Ok((page, next))
     }
 
+    /// A watch wants only entries with keys, so their history will do where the log is gone.
+    fn read_page(
+        &self,
+        store: &Store,
+        from: u64,
+        count_max: usize,
+        bytes_max: usize,
+    ) -> Result<Page, ReadError> {
+        match store.read_prefix(self.sole(), from, count_max, bytes_max) {
+            Err(
+                gone @ (ReadError::Trimmed { .. }
+                | ReadError::TrimmedWhereUnmarked { .. }
+                | ReadError::NotBackfilled),
+            ) if self.1.is_some() => store.read_uncompacted(from, count_max, bytes_max)?.ok_or(gone),
+            page => page,
+        }
+    }
+
     /// Whether any entry is included from `from` to the end of the command that is under way there.
     fn include_rest_of_command(&self, store: &Store, mut from: u64) -> Result<bool, ReadError> {
         loop {
-            let entries = store.read_prefix(self.sole(), from, LOOK_AHEAD_ENTRIES, LOOK_AHEAD_BYTES)?.entries;
+            let entries = self.read_page(store, from, LOOK_AHEAD_ENTRIES, LOOK_AHEAD_BYTES)?.entries;
             match (entries.iter().find(|entry| self.include(entry) || !entry.continued), entries.last()) {
                 (None, Some(last)) => from = last.position + 1,
                 (found, _) => return Ok(found.is_some_and(|entry| self.include(entry))),

@@ -69,6 +69,7 @@ pub fn over_quota(of_cluster: bool, resource: Resource, limit: u64) -> Error {
         Resource::LiveBytes => "Delete keys",
         Resource::LeasedKeys => "Release leases",
         Resource::Services => "Revoke services' rights",
+        Resource::UncompactedBytes => "Compact old revisions",
     };
     let message = format!(
         "not written: it would take {whose} over its quota of {limit} {name}. {remedy}, or ask an admin to raise \

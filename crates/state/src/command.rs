@@ -79,6 +79,8 @@ pub enum Operation {
         holding: Option<u64>,
         /// See [`crate::Allowance`]. Copies of one request may differ in this.
         allowance: u64,
+        /// If it writes, the history of all keys is [kept until it is compacted](crate::Uncompacted).
+        keeps_history: bool,
     },
     /// Starts a lease that has no key of its own. Without an `id`, the machine chooses one.
     Grant {

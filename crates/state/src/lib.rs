@@ -48,7 +48,7 @@ pub use purges::Purges;
 pub use quorumline_version::ClusterVersion;
 pub use quotas::{Amounts, QUOTAS_PREFIX, Quota, Resource, Scope};
 pub use requests::{ClientId, RequestId, RequestKey};
-pub use retention::{Floors, Retention, Stream, Streams};
+pub use retention::{Floors, Retention, Stream, Streams, Uncompacted};
 pub use revocations::{REVOKED_KEY, revoked_in};
 pub use rights::{Level, RIGHTS_PREFIX, Rights, ServiceName};
 pub use rows::Change;

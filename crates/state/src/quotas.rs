@@ -17,7 +17,7 @@ use std::ops::{Index, IndexMut};
 
 use serde::{Deserialize, Serialize};
 
-use crate::command::at_most;
+use crate::command::{at_most, require};
 use crate::rows::{Dirty, Row};
 use crate::{Invalid, Limits, ServiceName};
 
@@ -26,10 +26,14 @@ pub const QUOTAS_PREFIX: &str = ".quotas/";
 /// Twice the 8 GB of live state that a cluster is designed for.
 const CLUSTER_LIVE_BYTES_DEFAULT: u64 =
     quorumline_version::same_at_every_version!(constants.cluster_live_bytes);
+/// About etcd's default quota.
+const UNCOMPACTED_BYTES_DEFAULT: u64 =
+    quorumline_version::same_at_every_version!(constants.cluster_uncompacted_bytes);
 const SERVICE_DEFAULT: Amounts = Amounts([
     quorumline_version::same_at_every_version!(constants.service_quota[0]),
     quorumline_version::same_at_every_version!(constants.service_quota[1]),
     quorumline_version::same_at_every_version!(constants.service_quota[2]),
+    u64::MAX,
 ]);
 
 /// Something that a service can use up.
@@ -41,23 +45,40 @@ pub enum Resource {
     LeasedKeys,
     /// The keys under `.rights/`: the services that an admin has let in.
     Services,
+    /// The old values that are [kept until they are compacted](crate::Uncompacted). Only the cluster has this quota.
+    UncompactedBytes,
 }
 
 impl Resource {
-    pub const ALL: [Self; 3] = [Self::LiveBytes, Self::LeasedKeys, Self::Services];
+    pub const ALL: [Self; 4] = [Self::LiveBytes, Self::LeasedKeys, Self::Services, Self::UncompactedBytes];
 
     pub fn name(self) -> &'static str {
         match self {
             Self::LiveBytes => "live_bytes",
             Self::LeasedKeys => "leased_keys",
             Self::Services => "services",
+            Self::UncompactedBytes => "uncompacted_bytes",
         }
     }
 }
 
 /// An amount of each resource: what is in use, or what a quota allows. `u64::MAX` is no limit.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Amounts(pub(crate) [u64; 3]);
+#[serde(from = "[u64; 3]", into = "[u64; 3]")]
+pub struct Amounts(pub(crate) [u64; 4]);
+
+/// A row holds what a service uses, and none is charged for history.
+impl From<[u64; 3]> for Amounts {
+    fn from([live_bytes, leased_keys, services]: [u64; 3]) -> Self {
+        Self([live_bytes, leased_keys, services, 0])
+    }
+}
+
+impl From<Amounts> for [u64; 3] {
+    fn from(Amounts([stored @ .., _]): Amounts) -> Self {
+        stored
+    }
+}
 
 impl Amounts {
     pub(crate) fn add(&mut self, other: Self) {
@@ -127,7 +148,7 @@ pub struct Quota(pub BTreeMap<Resource, u64>);
 impl Quota {
     pub fn parse(text: &[u8]) -> Result<Self, Invalid> {
         const SYNTAX: Invalid = Invalid::Malformed(
-            "each line of a quota is `live_bytes`, `leased_keys` or `services`, then a whole number",
+            "each line of a quota is `live_bytes`, `leased_keys`, `services` or `uncompacted_bytes`, then a whole number",
         );
         let parse_line = |line: &str| {
             let (name, limit) = line.split_once(' ')?;
@@ -143,6 +164,8 @@ impl Quota {
     pub(crate) fn validate(&self, scope: &Scope) -> Result<(), Invalid> {
         let asked =
             |resource| self.0.get(&resource).filter(|_| *scope == Scope::Cluster).map_or(0, |n| *n as usize);
+        let is_allowed = *scope == Scope::Cluster || !self.0.contains_key(&Resource::UncompactedBytes);
+        require(is_allowed, "only the cluster has a quota of uncompacted_bytes")?;
         let tables = Limits::default();
         at_most("the cluster's quota of leased_keys", asked(Resource::LeasedKeys), tables.leased_keys_max)?;
         at_most("the cluster's quota of services", asked(Resource::Services), tables.services_max)
@@ -177,9 +200,10 @@ impl Quotas {
                 CLUSTER_LIVE_BYTES_DEFAULT,
                 tables.leased_keys_max as u64,
                 tables.services_max as u64 / 2,
+                UNCOMPACTED_BYTES_DEFAULT,
             ]),
             Scope::Default => SERVICE_DEFAULT,
-            Scope::Service(service) if service.is_root() => Amounts([u64::MAX; 3]),
+            Scope::Service(service) if service.is_root() => Amounts([u64::MAX; 4]),
             Scope::Service(_) => self.limits(&Scope::Default, tables),
         };
         for (&resource, &limit) in self.0.get(scope).into_iter().flat_map(|quota| &quota.0) {

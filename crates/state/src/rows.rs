@@ -53,6 +53,8 @@ pub(crate) enum Row {
     StreamPage(Bytes, u64),
     /// A key whose earlier values are to be erased.
     Purge(Bytes),
+    /// The history that is kept until it is compacted.
+    Uncompacted,
 }
 
 /// The rows that have changed since the last checkpoint.

@@ -39,11 +39,11 @@ impl Charge {
 }
 
 /// What a granted lease takes, and a revoked one while it reserves its key.
-pub(crate) const RESERVATION: Amounts = Amounts([0, 1, 0]);
+pub(crate) const RESERVATION: Amounts = Amounts([0, 1, 0, 0]);
 
 /// What one key takes of each resource.
 pub(crate) fn cost(key: &[u8], bytes: u32, is_leased: bool) -> Amounts {
-    Amounts([bytes.into(), is_leased.into(), rights::is_rights_key(key).into()])
+    Amounts([bytes.into(), is_leased.into(), rights::is_rights_key(key).into(), 0])
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]

@@ -64,14 +64,15 @@ fn main() -> Result {
         let compares = vec![Compare { keys: keys.clone(), relation: Relation::Equal, operand }];
         let txn =
             Txn { compares, then: vec![Op::put(write)], otherwise: vec![Op::Read { keys, revision: None }] };
-        command(COUNT + number, Operation::Txn { txn, holding: None, allowance: 0 })
+        command(COUNT + number, Operation::Txn { txn, holding: None, allowance: 0, keeps_history: false })
     };
     println!(
         "compare and put: {:.2?} each",
         time(&puts, &Vec::from_iter((0..COUNT).map(swap)))? / COUNT as u32
     );
     let txn = Txn::of(vec![Op::Delete { keys: Keys::prefix(Bytes::new()), limit: None }]);
-    let delete = command(COUNT, Operation::Txn { txn, holding: None, allowance: ALLOWANCE_MAX });
+    let delete =
+        command(COUNT, Operation::Txn { txn, holding: None, allowance: ALLOWANCE_MAX, keeps_history: false });
     println!("a range delete of {COUNT} keys: {:.0?}", time(&puts, &[delete])?);
 
     let grants =

@@ -44,6 +44,7 @@ pub struct Constants {
     pub key_overhead_bytes: usize,
     /// The cluster's quota, unless an operator has set one.
     pub cluster_live_bytes: u64,
+    pub cluster_uncompacted_bytes: u64,
     /// Likewise each service's: its live bytes, its leased keys, and the services that it may grant rights to.
     pub service_quota: [u64; 3],
     /// The most that a transaction may scan and delete, and what one comparison may read of values for free.
@@ -73,6 +74,7 @@ const V2: Formats = Formats {
         payers_per_service_max: 4,
         key_overhead_bytes: 64,
         cluster_live_bytes: 16_000_000_000,
+        cluster_uncompacted_bytes: 2_000_000_000,
         service_quota: [1_000_000_000, 2500, 64],
         allowance_max: 4 << 20,
         compared_bytes_free: 4 << 10,

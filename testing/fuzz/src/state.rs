@@ -29,7 +29,12 @@ pub fn command(sequence: u64) -> Bytes {
         6 => return Command::Time { ms: sequence }.encode(),
         7 => Operation::Grant { id: Some(1 + sequence / 32), ttl_ms: 1000 },
         8 => Operation::KeepAlive { ids: vec![1, 2] },
-        9 => Operation::Txn { txn: txn(key, value), holding: None, allowance: 1000 },
+        9 => Operation::Txn {
+            txn: txn(key, value),
+            holding: None,
+            allowance: 1000,
+            keeps_history: sequence.is_multiple_of(2),
+        },
         10 if sequence % 32 == 10 => Operation::Revoke { id: 1 },
         10 => return Command::ExpireGranted { id: 2, renewals: token }.encode(),
         11 if sequence % 32 == 11 => Operation::Compact { revision: token },

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use quorumline_state::{
     Batch, ClientId, Command, Compare, Condition, Field, KeyRange, Keys, LeaseId, Op, Operand, Operation,
-    RIGHTS_PREFIX, Relation, Request, RequestId, Retention, ServiceName, Tie, Txn, Write,
+    RIGHTS_PREFIX, Relation, Request, RequestId, Retention, Scope, ServiceName, Tie, Txn, Write,
 };
 use quorumline_storage::store;
 use rand::RngExt;
@@ -40,6 +40,7 @@ impl Clients {
         let command = match env.rng.random_range(0..20) {
             0 => return reference.check_key(&process.store, &key(env)),
             1 => {
+                crate::past::check_store(env, reference, &process.store)?;
                 STREAMS
                     .iter()
                     .try_for_each(|prefix| crate::streams::check_store(reference, &process.store, prefix))?;
@@ -170,6 +171,14 @@ impl Clients {
                     age_ms: env.rng.pick(&[None, Some(1000), Some(20_000)]),
                 }),
             },
+            7 if env.rng.random_ratio(1, 3) => Operation::Purge { key: key(env) },
+            8 if env.plan.seed.is_multiple_of(3) && env.rng.random_ratio(1, 3) => {
+                self.values += 1;
+                let bytes = env.rng.pick(&[0, 2000, 100_000]);
+                let quota = format!("uncompacted_bytes {bytes}\nlive_bytes {}", 16_000_000_000 + self.values);
+                let writes = vec![Write::put(Some(Scope::Cluster.key().into()), quota.into())];
+                Operation::Append(Batch { writes, ..Batch::default() })
+            }
             _ => {
                 let (txn, holding) =
                     (self.txn(env, revision, lock, 2), lock.filter(|_| env.rng.random_ratio(1, 5)));
@@ -177,6 +186,7 @@ impl Clients {
                     allowance: txn.first_allowance().min(env.rng.pick(&[300, 1500, 1500])),
                     txn,
                     holding,
+                    keeps_history: env.plan.seed.is_multiple_of(3) && env.rng.random(),
                 }
             }
         }

@@ -32,6 +32,7 @@ mod host;
 mod keyspace;
 mod nemesis;
 mod network;
+mod past;
 mod plan;
 pub mod player;
 mod process;

@@ -3,7 +3,7 @@
 //! A tenant keeps to one kind and size of operation for a while, since it takes a flood of one kind to fill a disk.
 
 use bytes::Bytes;
-use quorumline_state::limits::{BATCH_WRITES_MAX, LEASED_KEY_BYTES_MAX};
+use quorumline_state::limits::{BATCH_WRITES_MAX, KEY_BYTES_MAX, LEASED_KEY_BYTES_MAX};
 use quorumline_state::{
     Batch, ClientId, Condition, Operation, RIGHTS_PREFIX, Request, RequestId, ServiceName, Tie, Write,
 };
@@ -161,9 +161,11 @@ fn draw(env: &mut Env) -> Flood {
     let kinds = [&kinds[..], &[FailedConditions, Rights, LeasedKeys, Renewals, Denied]].concat();
     let disk_bytes = env.plan.smallest_disk_bytes() as usize;
     let batch_bytes = disk_bytes / env.rng.pick(&[16, 100, 100, 300, 300, 1000]);
+    let kind = env.rng.pick(&kinds);
+    let longest = if matches!(kind, LeasedKeys | Renewals) { LEASED_KEY_BYTES_MAX } else { KEY_BYTES_MAX };
     Flood {
-        kind: env.rng.pick(&kinds),
-        key_bytes: env.rng.pick(&[0, 30, 300, LEASED_KEY_BYTES_MAX]),
+        kind,
+        key_bytes: env.rng.pick(&[0, 30, 300, LEASED_KEY_BYTES_MAX, longest]),
         value_bytes: env.rng.pick(&[0, 200, batch_bytes]),
         batch_bytes,
     }

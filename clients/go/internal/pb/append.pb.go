@@ -130,7 +130,10 @@ type AppendRequest struct {
 	//	*AppendRequest_RollBack
 	//	*AppendRequest_Retain
 	//	*AppendRequest_Purge
-	Operation     isAppendRequest_Operation `protobuf_oneof:"operation"`
+	Operation isAppendRequest_Operation `protobuf_oneof:"operation"`
+	// With `txn`, as etcd's API sets it: from its first write on, the history of all keys is kept until it is compacted. If the
+	// cluster's quota of `uncompacted_bytes` is used up, a transaction with this that would put a key fails with `QUOTA_EXCEEDED`.
+	KeepsHistory  bool `protobuf:"varint,23,opt,name=keeps_history,json=keepsHistory,proto3" json:"keeps_history,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -352,6 +355,13 @@ func (x *AppendRequest) GetPurge() []byte {
 		}
 	}
 	return nil
+}
+
+func (x *AppendRequest) GetKeepsHistory() bool {
+	if x != nil {
+		return x.KeepsHistory
+	}
+	return false
 }
 
 type isAppendRequest_Lease interface {
@@ -1044,7 +1054,7 @@ const file_quorumline_v1_append_proto_rawDesc = "" +
 	"\tRequestId\x12\x16\n" +
 	"\x06client\x18\x01 \x01(\x06R\x06client\x12\x12\n" +
 	"\x04born\x18\x02 \x01(\x04R\x04born\x12\x1a\n" +
-	"\bsequence\x18\x03 \x01(\x04R\bsequence\"\xe3\x06\n" +
+	"\bsequence\x18\x03 \x01(\x04R\bsequence\"\x88\a\n" +
 	"\rAppendRequest\x12(\n" +
 	"\x02id\x18\x01 \x01(\v2\x18.quorumline.v1.RequestIdR\x02id\x12,\n" +
 	"\x06writes\x18\x02 \x03(\v2\x14.quorumline.v1.WriteR\x06writes\x128\n" +
@@ -1070,7 +1080,8 @@ const file_quorumline_v1_append_proto_rawDesc = "" +
 	"\x10skip_to_revision\x18\x10 \x01(\x04H\x01R\x0eskipToRevision\x126\n" +
 	"\troll_back\x18\x14 \x01(\v2\x17.quorumline.v1.RollBackH\x01R\brollBack\x12/\n" +
 	"\x06retain\x18\x15 \x01(\v2\x15.quorumline.v1.RetainH\x01R\x06retain\x12\x16\n" +
-	"\x05purge\x18\x16 \x01(\fH\x01R\x05purgeB\a\n" +
+	"\x05purge\x18\x16 \x01(\fH\x01R\x05purge\x12#\n" +
+	"\rkeeps_history\x18\x17 \x01(\bR\fkeepsHistoryB\a\n" +
 	"\x05leaseB\v\n" +
 	"\toperation\"b\n" +
 	"\aAcquire\x12\x10\n" +

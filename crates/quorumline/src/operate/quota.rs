@@ -68,6 +68,9 @@ struct Limits {
     /// How many services an admin of a prefix may give rights to
     #[arg(long, value_name = "COUNT")]
     services: Option<u64>,
+    /// The old values that etcd's API keeps until they are compacted. With 0, none are kept for it
+    #[arg(long, value_name = "SIZE", conflicts_with_all = ["service", "default"])]
+    uncompacted_bytes: Option<ByteSize>,
 }
 
 impl Whose {
@@ -96,7 +99,9 @@ pub async fn run(Arguments { action, target }: Arguments) -> Result<()> {
 /// Keeps the limits that are not named, even if someone else sets them at the same time.
 async fn set(key: &str, limits: &Limits, target: &Target) -> Result<u64> {
     let client = target.connect().await?;
-    let changes = [limits.live_bytes.map(|size| size.as_u64()), limits.leased_keys, limits.services];
+    let bytes = |size: Option<ByteSize>| size.map(|size| size.as_u64());
+    let changes =
+        [bytes(limits.live_bytes), limits.leased_keys, limits.services, bytes(limits.uncompacted_bytes)];
     loop {
         let old = client.get(key, Consistency::Linearizable).await?.entry.unwrap_or_default();
         let mut quota =
@@ -114,7 +119,7 @@ async fn set(key: &str, limits: &Limits, target: &Target) -> Result<u64> {
 fn show(quotas: &QuotasResponse) -> Result<()> {
     let cluster = quotas.cluster.unwrap_or_default();
     let mut rows = vec![
-        ["", "LIVE BYTES", "LEASED KEYS", "SERVICES"].map(String::from).into(),
+        ["", "LIVE BYTES", "LEASED KEYS", "SERVICES", "UNCOMPACTED"].map(String::from).into(),
         row("(cluster)", cluster.used, cluster.limits),
         row("(default)", None, quotas.default_limits),
     ];
@@ -130,9 +135,10 @@ fn show(quotas: &QuotasResponse) -> Result<()> {
 
 fn row(name: &str, used: Option<Amounts>, limits: Option<Amounts>) -> Vec<String> {
     let [used, limits] = [used, limits].map(|amounts| {
-        let Amounts { live_bytes, leased_keys, services } = amounts.unwrap_or_default();
-        let size = live_bytes.map(|bytes| ByteSize(bytes).display().si().to_string());
-        [size, leased_keys.map(|count| count.to_string()), services.map(|count| count.to_string())]
+        let Amounts { live_bytes, leased_keys, services, uncompacted_bytes } = amounts.unwrap_or_default();
+        let (size, count) =
+            (|bytes| ByteSize(bytes).display().si().to_string(), |count: u64| count.to_string());
+        [live_bytes.map(size), leased_keys.map(count), services.map(count), uncompacted_bytes.map(size)]
     });
     let cells = used.into_iter().zip(limits).map(|pair| match pair {
         (Some(used), Some(limit)) => format!("{used} of {limit}"),

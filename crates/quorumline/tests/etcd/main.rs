@@ -9,6 +9,7 @@ mod process;
 mod access;
 mod faults;
 mod gateway;
+mod history;
 mod kv;
 mod leases;
 mod locks;

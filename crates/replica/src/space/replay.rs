@@ -112,7 +112,12 @@ mod tests {
             assert!((store.spent_bytes() - before..=bound).contains(&price), "slot {slot}: {price}, {bound}");
         };
         let append = |writes| Operation::Append(Batch { writes, ..Batch::default() });
-        let txn = |ops, allowance| Operation::Txn { txn: Txn::of(ops), holding: None, allowance };
+        let txn = |ops, allowance| Operation::Txn {
+            txn: Txn::of(ops),
+            holding: None,
+            allowance,
+            keeps_history: false,
+        };
         apply(
             &ServiceName::root(),
             append(vec![Write::put(Some(format!(".rights/{author}").into()), "write".into())]),

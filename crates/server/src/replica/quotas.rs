@@ -41,15 +41,16 @@ pub async fn show(engine: &Handle, barriers: &Barriers, caller: &Caller) -> Resu
 
 fn describe(machine: &Machine, scope: &Scope) -> api::Quota {
     let used = machine.usage(scope);
-    let [live_bytes, leased_keys, services] = Resource::ALL.map(|resource| Some(used[resource]));
-    api::Quota {
-        used: Some(api::Amounts { live_bytes, leased_keys, services }),
-        limits: Some(limits(machine.quota(scope))),
-    }
+    let used =
+        amounts(|it| Some(used[it]).filter(|_| it != Resource::UncompactedBytes || *scope == Scope::Cluster));
+    api::Quota { used: Some(used), limits: Some(limits(machine.quota(scope))) }
 }
 
 fn limits(limits: Amounts) -> api::Amounts {
-    let [live_bytes, leased_keys, services] =
-        Resource::ALL.map(|resource| Some(limits[resource]).filter(|&limit| limit != u64::MAX));
-    api::Amounts { live_bytes, leased_keys, services }
+    amounts(|resource| Some(limits[resource]).filter(|&limit| limit != u64::MAX))
+}
+
+fn amounts(of: impl Fn(Resource) -> Option<u64>) -> api::Amounts {
+    let [live_bytes, leased_keys, services, uncompacted_bytes] = Resource::ALL.map(of);
+    api::Amounts { live_bytes, leased_keys, services, uncompacted_bytes }
 }

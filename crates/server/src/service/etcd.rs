@@ -87,6 +87,7 @@ impl Node for Agent {
             let append = AppendRequest {
                 id: Some(id),
                 operation: Some(operation.clone()),
+                keeps_history: matches!(operation, Operation::Txn(_)),
                 ..AppendRequest::default()
             };
             appends.start(&self.caller, append, urgency, Box::new(|result| drop(sender.send(result))));

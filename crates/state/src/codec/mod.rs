@@ -60,6 +60,7 @@ const RETAIN: u64 = 12;
 const PURGE: u64 = 13;
 const CLAIM: u64 = 14;
 const WITHDRAW: u64 = 15;
+const TXN_KEEPING_HISTORY: u64 = 16;
 
 const TIE_TOKEN: u64 = 1;
 const TIE_GRANTED: u64 = 2;
@@ -275,7 +276,10 @@ impl Writer {
             Operation::Release { token, force } => {
                 self.number(if *force { RELEASE_FORCED } else { RELEASE }).number(*token)
             }
-            Operation::Txn { txn, holding, .. } => self.number(TXN).txn(txn).optional_number(*holding),
+            Operation::Txn { txn, holding, keeps_history, .. } => self
+                .number(if *keeps_history { TXN_KEEPING_HISTORY } else { TXN })
+                .txn(txn)
+                .optional_number(*holding),
             Operation::Grant { id, ttl_ms } => self.number(GRANT).optional_number(*id).number(*ttl_ms),
             Operation::KeepAlive { ids } => {
                 ids.iter().fold(self.number(KEEP_ALIVE).number(ids.len() as u64), |out, id| out.number(*id))
@@ -426,9 +430,12 @@ impl Reader {
             kind @ (RELEASE | RELEASE_FORCED) => {
                 Operation::Release { token: self.number()?, force: kind == RELEASE_FORCED }
             }
-            TXN => {
-                Operation::Txn { txn: self.txn(1, rules)?, holding: self.optional_number()?, allowance: 0 }
-            }
+            kind @ (TXN | TXN_KEEPING_HISTORY) => Operation::Txn {
+                txn: self.txn(1, rules)?,
+                holding: self.optional_number()?,
+                allowance: 0,
+                keeps_history: kind == TXN_KEEPING_HISTORY,
+            },
             GRANT => Operation::Grant { id: self.optional_number()?, ttl_ms: self.number()? },
             KEEP_ALIVE => Operation::KeepAlive { ids: self.list(Self::number)? },
             REVOKE => Operation::Revoke { id: self.number()? },

@@ -30,6 +30,7 @@ impl Machine {
         let all = all.chain(self.histories.rows()).chain(self.streams.rows()).chain(self.purges.rows());
         let all = all.chain((!self.is_unversioned).then_some(Row::Versions));
         let all = all.chain(self.revisions.map(|_| Row::Revisions));
+        let all = all.chain(self.uncompacted.floor().map(|_| Row::Uncompacted));
         all.map(|row| (rows::encode(&row), self.row(&row).expect("a listed row exists")))
     }
 
@@ -65,6 +66,7 @@ impl Machine {
             Row::Quota(scope) => self.quotas.0.get(scope).map(rows::encode),
             Row::Usage(payer) => self.usage.row(*payer),
             Row::Versions => Some(rows::encode(&self.versions)),
+            Row::Uncompacted => self.uncompacted.floor().map(|_| rows::encode(&self.uncompacted)),
             Row::LowDisk(_) => None,
             Row::Purge(key) => self.purges.row(key),
             Row::Stream(prefix) => self.streams.row(prefix, None),
@@ -99,6 +101,7 @@ impl Machine {
             Row::Quota(scope) => _ = self.quotas.0.insert(scope, rows::decode(value)?),
             Row::Usage(payer) => self.usage.load(payer, rows::decode(value)?),
             Row::Versions => (self.versions, self.is_unversioned) = (rows::decode(value)?, false),
+            Row::Uncompacted => self.uncompacted = rows::decode(value)?,
             Row::LowDisk(_) => {}
             Row::Purge(key) => self.purges.load(key, value)?,
             Row::Stream(prefix) => self.streams.load(prefix, None, value)?,

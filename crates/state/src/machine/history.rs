@@ -42,10 +42,8 @@ impl Machine {
         let gap = self.position + 1..first.max(self.position + 2);
         self.chain.begin_history(history, self.position, self.limits.recent_epochs_max(), &mut self.dirty);
         self.position = gap.end - 1;
-        self.change_revisions(|revisions| {
-            revisions.current += gap.end - gap.start;
-            revisions.compacted = revisions.current;
-        });
+        self.change_revisions(|revisions| revisions.current += gap.end - gap.start);
+        self.compact(self.revisions().current);
         self.dirty.extend([Row::Header, self.histories.insert(Jump { history, gap })]);
         self.hold_back_leases(None);
         history

@@ -240,7 +240,15 @@ impl Machine {
             let (author, lease_end) = (&Bytes::new(), Some(LeaseEnd::Expired));
             self.end_lease(
                 id,
-                Terms { rules, writer: None, frees: Some(id), author, lease_end, purges: false },
+                Terms {
+                    rules,
+                    writer: None,
+                    frees: Some(id),
+                    author,
+                    lease_end,
+                    purges: false,
+                    keeps_history: false,
+                },
                 ledger,
             )?;
         }

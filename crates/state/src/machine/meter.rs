@@ -36,7 +36,11 @@ impl Machine {
 
     pub fn usage(&self, scope: &Scope) -> Amounts {
         match scope {
-            Scope::Cluster => self.usage.total(),
+            Scope::Cluster => {
+                let mut total = self.usage.total();
+                total[Resource::UncompactedBytes] = self.uncompacted.charged_bytes();
+                total
+            }
             Scope::Default => Amounts::default(),
             Scope::Service(service) => self.usage.of(service),
         }
@@ -105,11 +109,11 @@ impl Machine {
         count: u64,
         rules: Rules,
     ) -> Option<Outcome> {
-        self.excess(writer, Amounts([0, count, 0]), &Refunds::default(), rules)
+        self.excess(writer, Amounts([0, count, 0, 0]), &Refunds::default(), rules)
     }
 
     pub(super) fn judge_more_bytes(&self, payer: &ServiceName, bytes: u64, rules: Rules) -> Option<Outcome> {
-        self.excess(payer, Amounts([bytes, 0, 0]), &Refunds::default(), rules)
+        self.excess(payer, Amounts([bytes, 0, 0, 0]), &Refunds::default(), rules)
     }
 
     /// The first limit that this growth would pass: the writer's own quota, the cluster's, or the writer's share.

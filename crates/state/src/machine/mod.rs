@@ -32,8 +32,9 @@ use crate::rows::{Dirty, Row};
 use crate::usage::Usage;
 use crate::versions::Versions;
 use crate::{
-    Answer, Command, Entry, Histories, Lease, LeaseEnd, LeaseId, Ledger, Limits, Malformed, Operation,
-    Outcome, Payer, Request, RequestKey, Rights, Scope, ServiceName, Write, is_control_key, rights,
+    Answer, Charge, Command, Entry, Histories, Lease, LeaseEnd, LeaseId, Ledger, Limits, Malformed,
+    Operation, Outcome, Payer, Request, RequestKey, Rights, Scope, ServiceName, Write, is_control_key,
+    rights,
 };
 
 /// Either error stops the replica: skipping a command that others apply would fork the log.
@@ -56,6 +57,7 @@ pub struct Machine {
     chain: Chain,
     histories: Histories,
     streams: crate::Streams,
+    uncompacted: crate::Uncompacted,
     purges: crate::Purges,
     requests: Requests,
     leases: Leases,
@@ -83,6 +85,16 @@ struct Terms<'a> {
     lease_end: Option<LeaseEnd>,
     /// The writes are deletes that purge their keys.
     purges: bool,
+    keeps_history: bool,
+}
+
+/// What a command's writes have come to so far.
+#[derive(Default)]
+struct Written {
+    /// Each entry waits here until we know whether another follows it.
+    latest: Option<(Entry, Option<Payer>)>,
+    /// The values that they have replaced, and the deletes themselves.
+    history_bytes: u64,
 }
 
 impl Default for Machine {
@@ -101,6 +113,7 @@ impl Machine {
             chain: Chain::default(),
             histories: Histories::default(),
             streams: crate::Streams::default(),
+            uncompacted: crate::Uncompacted::default(),
             purges: crate::Purges::default(),
             requests: Requests::default(),
             leases: Leases::default(),
@@ -216,6 +229,7 @@ impl Machine {
         {
             self.tie_own_key(batch);
         }
+        let keeps_history = matches!(request.operation, Operation::Txn { keeps_history: true, .. });
         let (mut refusal, mut steps) = (self.judge(&request, rules, ledger)?, None);
         if let (None, Operation::Txn { .. }) = (&refusal, &request.operation) {
             match self.resolve(&mut request, rules, ledger)? {
@@ -249,8 +263,15 @@ impl Machine {
             None => {
                 let (author, first) = (&self.author_named(&request.service), self.position + 1);
                 let frees = self.lease_freed_by(&request);
-                let terms =
-                    Terms { rules, writer: payer.as_ref(), frees, author, lease_end: None, purges: false };
+                let terms = Terms {
+                    rules,
+                    writer: payer.as_ref(),
+                    frees,
+                    author,
+                    lease_end: None,
+                    purges: false,
+                    keeps_history,
+                };
                 let outcome = self.carry_out(request, terms, ledger)?;
                 steps.map_or(outcome, |steps| self.transacted(first, steps))
             }
@@ -302,7 +323,7 @@ impl Machine {
             Operation::Grant { id, ttl_ms } => return Ok(self.grant(&request, id, ttl_ms)),
             Operation::KeepAlive { ids } => return Ok(self.keep_alive(&request.service, &ids)),
             Operation::Revoke { id } => _ = self.end_lease(LeaseId::Granted(id), releasing, ledger)?,
-            Operation::Compact { revision } => self.change_revisions(|it| it.compacted = revision),
+            Operation::Compact { revision } => self.compact(revision),
             Operation::SkipToRevision { revision } => {
                 self.change_revisions(|it| it.current = it.current.max(revision))
             }
@@ -314,13 +335,19 @@ impl Machine {
 
     /// Appends all of a command's entries: the writes, and after them a delete for each key of any lease that they end.
     fn write<L: Ledger>(&mut self, writes: Vec<Write>, terms: Terms, ledger: &mut L) -> Result<(), L::Error> {
+        let before = (self.position, self.revisions().current);
         if let Some(revisions) = &mut self.revisions {
             let is_users = |write: &Write| write.key.as_deref().is_some_and(|key| !is_control_key(key));
             revisions.current += u64::from(writes.iter().any(is_users));
         }
-        let mut latest = None;
-        self.write_each(writes, terms, ledger, &mut latest)?;
-        latest.map_or(Ok(()), |(entry, payer)| self.append(entry, payer, ledger))
+        let mut written = Written::default();
+        self.write_each(writes, terms, ledger, &mut written)?;
+        if (terms.keeps_history || self.uncompacted.floor().is_some()) && self.revisions().current > before.1
+        {
+            self.uncompacted.note(before, written.history_bytes, terms.keeps_history, self.history_quota());
+            self.dirty.insert(Row::Uncompacted);
+        }
+        written.latest.map_or(Ok(()), |(entry, payer)| self.append(entry, payer, ledger))
     }
 
     fn append<L: Ledger>(
@@ -334,17 +361,16 @@ impl Machine {
         ledger.append(entry, payer)
     }
 
-    /// Each entry waits in `latest` until we know whether another follows it.
     fn write_each<L: Ledger>(
         &mut self,
         writes: Vec<Write>,
         terms: Terms,
         ledger: &mut L,
-        latest: &mut Option<(Entry, Option<Payer>)>,
+        written: &mut Written,
     ) -> Result<(), L::Error> {
         let (writer, mut ended) = (terms.writer, Vec::new());
         for write in writes {
-            if let Some((entry, payer)) = latest.take() {
+            if let Some((entry, payer)) = written.latest.take() {
                 self.append(Entry { continued: true, ..entry }, payer, ledger)?;
             }
             let charged = writer.filter(|_| write.key.is_some() && write.value.is_some());
@@ -354,6 +380,10 @@ impl Machine {
             if let Some(key) = &write.key {
                 replaced = ledger.latest(key)?;
                 let charge = replaced.and_then(|latest| latest.charge);
+                let key_bytes = Charge::bytes_of(key, b"");
+                let replaced_bytes = replaced.map_or(0, |_| charge.map_or(key_bytes, |charge| charge.bytes));
+                written.history_bytes +=
+                    u64::from(replaced_bytes + if write.value.is_none() { key_bytes } else { 0 });
                 ended.extend(self.replace_key(key, write.value.is_none(), lease, charge, terms));
                 if write.value.is_none() {
                     self.leases.call_first(key, &mut self.dirty);
@@ -370,7 +400,7 @@ impl Machine {
             let meta = self.meta_of(&write, lease, replaced.as_ref(), terms);
             let Write { key, value, .. } = write;
             self.position += 1;
-            *latest =
+            written.latest =
                 Some((Entry { position: self.position, key, value, continued: false, fence, meta }, payer));
         }
         for lease in ended {
@@ -379,7 +409,7 @@ impl Machine {
                 self.deletes_of(lease),
                 Terms { writer: None, lease_end, purges: false, ..terms },
                 ledger,
-                latest,
+                written,
             )?;
         }
         Ok(())

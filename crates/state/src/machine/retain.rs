@@ -64,5 +64,5 @@ impl Machine {
 }
 
 fn cost_of(retention: Retention) -> Amounts {
-    Amounts([retention.bytes, 0, 0])
+    Amounts([retention.bytes, 0, 0, 0])
 }

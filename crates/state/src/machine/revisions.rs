@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 use super::{Machine, Terms};
 use crate::limits::LONGEST_LEASED_KEYS_MAX;
 use crate::rows::Row;
-use crate::{Latest, LeaseId, Limits, Meta, Outcome, Trace, Write};
+use crate::{Latest, LeaseId, Limits, Meta, Outcome, Resource, Scope, Trace, Uncompacted, Write};
 
 /// It is one row, which is saved whenever the header is.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -72,6 +72,20 @@ impl Machine {
             change(revisions);
             self.dirty.insert(Row::Header);
         }
+    }
+
+    pub fn uncompacted(&self) -> &Uncompacted {
+        &self.uncompacted
+    }
+
+    pub(super) fn history_quota(&self) -> u64 {
+        self.quota(&Scope::Cluster)[Resource::UncompactedBytes]
+    }
+
+    pub(super) fn compact(&mut self, revision: u64) {
+        self.change_revisions(|revisions| revisions.compacted = revision);
+        self.uncompacted.compact(revision);
+        self.dirty.extend(self.uncompacted.floor().map(|_| Row::Uncompacted));
     }
 
     pub(super) fn judge_compaction(&self, revision: u64) -> Option<Outcome> {

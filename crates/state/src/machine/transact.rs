@@ -7,7 +7,7 @@ use crate::codec::Rules;
 use crate::limits::ALLOWANCE_MAX;
 use crate::txn::plan;
 use crate::{
-    Allowance, Batch, Halt, Keys, LeaseId, Ledger, Level, Op, Operation, Outcome, Request, Rights,
+    Allowance, Batch, Halt, Keys, LeaseId, Ledger, Level, Op, Operation, Outcome, Request, Resource, Rights,
     ServiceName, Step, Txn, Write,
 };
 
@@ -19,7 +19,7 @@ impl Machine {
         rules: Rules,
         ledger: &mut L,
     ) -> Result<Result<Vec<Step>, Outcome>, L::Error> {
-        let Operation::Txn { ref txn, holding, allowance } = request.operation else {
+        let Operation::Txn { ref txn, holding, allowance, keeps_history } = request.operation else {
             unreachable!("only a transaction is resolved")
         };
         let is_gone = |lease: Option<LeaseId>| lease.is_some_and(|lease| self.leases.held(lease).is_none());
@@ -38,6 +38,17 @@ impl Machine {
             Err(Halt::Refused(refusal)) => return Ok(Err(refusal)),
             Err(Halt::View(error)) => return Err(error),
         };
+        if keeps_history
+            && let limit = self.history_quota()
+            && self.uncompacted.charged_bytes() >= limit.max(1)
+            && plan.writes.iter().any(|write| write.value.is_some())
+        {
+            return Ok(Err(Outcome::OverQuota {
+                of_cluster: true,
+                resource: Resource::UncompactedBytes,
+                limit,
+            }));
+        }
         let mut batch = Batch { writes: plan.writes, conditions: Vec::new(), holding };
         self.tie_own_key(&mut batch);
         if let Some(refusal) = self.judge_tables(&batch.writes, rules) {

@@ -7,6 +7,7 @@ mod floors;
 mod stream;
 #[cfg(test)]
 mod tests;
+mod uncompacted;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound;
@@ -15,6 +16,7 @@ use bytes::Bytes;
 
 pub use self::floors::Floors;
 pub use self::stream::{Retention, Stream};
+pub use self::uncompacted::Uncompacted;
 use crate::rows::{self, Dirty, Row};
 use crate::{Entry, Malformed, ServiceName};
 

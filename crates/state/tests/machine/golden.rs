@@ -74,7 +74,12 @@ impl Workload {
                     then: vec![Op::Put { write, keeps_value: false, keeps_lease: flag }],
                     otherwise: vec![Op::Delete { keys, limit: flag.then_some(1) }],
                 };
-                Operation::Txn { txn, holding: None, allowance: self.pick(&[100, 1000]) }
+                Operation::Txn {
+                    txn,
+                    holding: None,
+                    allowance: self.pick(&[100, 1000]),
+                    keeps_history: false,
+                }
             }
         }
     }
@@ -223,7 +228,7 @@ fn golden_commands() {
         otherwise: vec![Op::Txn(Txn::of(vec![Op::Read { keys: range, revision: Some(3) }]))],
     };
     let operations = [
-        Operation::Txn { txn, holding: Some(9), allowance: 300 },
+        Operation::Txn { txn, holding: Some(9), allowance: 300, keeps_history: false },
         Operation::Grant { id: Some(7), ttl_ms: 1000 },
         Operation::KeepAlive { ids: vec![7, 300] },
         Operation::Revoke { id: 7 },

@@ -83,7 +83,7 @@ fn put_if(key: &str, position: u64) -> Operation {
 }
 
 fn transact(txn: Txn) -> Operation {
-    Operation::Txn { allowance: txn.first_allowance(), txn, holding: None }
+    Operation::Txn { allowance: txn.first_allowance(), txn, holding: None, keeps_history: false }
 }
 
 fn held(token: u64) -> Outcome {

@@ -90,3 +90,40 @@ fn a_purge_takes_an_admin_and_is_remembered_for_an_hour_at_least() {
     );
     assert_eq!(loaded.purges().iter().next().unwrap().0, "a/1");
 }
+
+#[test]
+fn history_lasts_until_it_is_compacted_and_only_those_who_want_it_are_refused_for_it() {
+    let mut log = Log::default();
+    let keeping =
+        |op| Operation::Txn { txn: Txn::of(vec![op]), holding: None, allowance: 0, keeps_history: true };
+    let (write, delete) =
+        (put("k", &"v".repeat(35)), Op::Delete { keys: Keys::One(bytes("k")), limit: None });
+    let is_put = |log: &mut Log| match log.ask("root", keeping(Op::put(write.clone()))) {
+        Outcome::Transacted(_) => true,
+        Outcome::OverQuota { of_cluster: true, resource: Resource::UncompactedBytes, limit: 1000 } => false,
+        outcome => panic!("{outcome:?}"),
+    };
+    let floor = |log: &Log| Machine::load(log.machine.rows()).unwrap().uncompacted().floor();
+    log.ask("root", append(put(".quotas/cluster", "uncompacted_bytes 1000")));
+    log.ask("root", append(write.clone()));
+    assert_eq!(floor(&log), None);
+
+    assert_eq!((0..20).filter(|_| is_put(&mut log)).count(), 10);
+    assert!(matches!(log.ask("root", keeping(delete)), Outcome::Transacted(_)));
+    assert_eq!((is_put(&mut log), floor(&log)), (false, Some((2, 2))));
+    log.ask("root", Operation::Compact { revision: 5 });
+    assert_eq!(
+        (log.machine.usage(&Scope::Cluster)[Resource::UncompactedBytes], floor(&log)),
+        (700, Some((4, 4)))
+    );
+    log.ask("root", Operation::Compact { revision: 13 });
+    assert_eq!(log.machine.usage(&Scope::Cluster)[Resource::UncompactedBytes], 0);
+    assert!(is_put(&mut log));
+
+    for count in 1..=30 {
+        assert!(matches!(log.ask("root", append(write.clone())), Outcome::Written { .. }));
+        assert_eq!(floor(&log), (count <= 10).then_some((12, 12)));
+    }
+    log.ask("root", append(put(".quotas/cluster", "uncompacted_bytes 0")));
+    assert_eq!((is_put(&mut log), is_put(&mut log), floor(&log)), (true, true, None));
+}

@@ -157,7 +157,12 @@ fn a_transaction_needs_the_rights_of_both_branches_over_whole_ranges() {
 fn a_copy_with_too_small_an_allowance_leaves_no_trace_and_a_retry_gets_the_first_outcome() {
     let mut log = Log::with_keys(&["a", "b", "c"]);
     let request = |allowance| Request {
-        operation: Operation::Txn { txn: Txn::of(vec![delete(prefix(""))]), holding: None, allowance },
+        operation: Operation::Txn {
+            txn: Txn::of(vec![delete(prefix(""))]),
+            holding: None,
+            allowance,
+            keeps_history: false,
+        },
         ..Request::append(id(0, 1, 1), vec![])
     };
     assert_eq!(log.apply(&request(3 * 65 - 1)), Outcome::OverAllowance);
@@ -175,7 +180,10 @@ fn a_delete_of_too_many_keys_is_refused_whole() {
         log.ask("root", Operation::Append(batch(Vec::from_iter(writes))));
     }
     let txn = Txn::of(vec![Op::put(put("first", "")), delete(prefix(""))]);
-    let outcome = log.ask("root", Operation::Txn { txn, holding: None, allowance: limits::ALLOWANCE_MAX });
+    let outcome = log.ask(
+        "root",
+        Operation::Txn { txn, holding: None, allowance: limits::ALLOWANCE_MAX, keeps_history: false },
+    );
     assert_eq!((outcome, log.machine.position()), (Outcome::TooManyKeys, 5000));
 }
 

@@ -76,7 +76,7 @@ pub fn cost_of(operation: &Operation) -> u64 {
                 batch.writes.iter().map(|write| cost(write, &batch.holding, false)).sum::<u64>()
                     + CONDITION_ROW_BYTES * batch.conditions.len() as u64
             }
-            Operation::Txn { txn, holding, allowance } => {
+            Operation::Txn { txn, holding, allowance, .. } => {
                 let ops = txn.all_ops().map(|op| match op {
                     Op::Put { write, keeps_lease, .. } => cost(write, holding, *keeps_lease),
                     Op::Delete { keys: Keys::One(key), .. } => {

@@ -31,7 +31,9 @@ impl Store {
                 let is_users = frame.key().is_some_and(|key| !quorumline_state::is_control_key(key));
                 is_users && !frame.continues() && frame.entry().revision() - 1 == revision
             });
-            if begins_next { Ok(border.before_late) } else { self.last_known(&border) }
+            let found = if begins_next { border.before_late } else { self.last_known(&border)? };
+            let floor = self.with_machine(|machine| machine.uncompacted().floor())?;
+            Ok(floor.filter(|(_, there)| *there <= revision).map_or(found, |(floor, _)| found.max(floor)))
         })
     }
 
@@ -113,6 +115,32 @@ impl Store {
                 _ => Ok((filling.page, next)),
             }
         })
+    }
+
+    /// Like [`Self::read`], but it leaves out entries without a key, and reaches back beyond the log as far as the
+    /// [uncompacted history](quorumline_state::Uncompacted). `None` if that does not include `from`.
+    pub fn read_uncompacted(
+        &self,
+        from: u64,
+        count_max: usize,
+        bytes_max: usize,
+    ) -> Result<Option<Page>, ReadError> {
+        if self.with_machine(|machine| machine.uncompacted().floor())?.is_none_or(|(floor, _)| from <= floor)
+        {
+            return Ok(None);
+        }
+        let (mut page, mut next) = self.changes(Keys::default(), from, count_max, bytes_max)?;
+        while page.more && page.entries.len() < 2 {
+            let earlier = page.entries;
+            (page, next) = self.changes(Keys::default(), next, 1, bytes_max)?;
+            page.entries.splice(..0, earlier);
+        }
+        // The rest of a request may have had no keys. So the next entry tells whether one is continued, and the last waits.
+        let mut next_revision = page.entries.pop_if(|_| page.more).map(|entry| entry.revision());
+        for entry in page.entries.iter_mut().rev() {
+            entry.continued &= next_revision.replace(entry.revision()) == Some(entry.revision());
+        }
+        Ok(Some(page))
     }
 
     /// The last position that is known to be early enough.

@@ -20,7 +20,7 @@ class RequestId(_message.Message):
     def __init__(self, client: _Optional[int] = ..., born: _Optional[int] = ..., sequence: _Optional[int] = ...) -> None: ...
 
 class AppendRequest(_message.Message):
-    __slots__ = ("id", "writes", "conditions", "after", "holding", "acquire", "renew", "release", "claim", "withdraw", "forwarded_for", "force", "txn", "grant", "keep_alive", "revoke", "compact", "skip_to_revision", "roll_back", "retain", "purge")
+    __slots__ = ("id", "writes", "conditions", "after", "holding", "acquire", "renew", "release", "claim", "withdraw", "forwarded_for", "force", "txn", "grant", "keep_alive", "revoke", "compact", "skip_to_revision", "roll_back", "retain", "purge", "keeps_history")
     ID_FIELD_NUMBER: _ClassVar[int]
     WRITES_FIELD_NUMBER: _ClassVar[int]
     CONDITIONS_FIELD_NUMBER: _ClassVar[int]
@@ -42,6 +42,7 @@ class AppendRequest(_message.Message):
     ROLL_BACK_FIELD_NUMBER: _ClassVar[int]
     RETAIN_FIELD_NUMBER: _ClassVar[int]
     PURGE_FIELD_NUMBER: _ClassVar[int]
+    KEEPS_HISTORY_FIELD_NUMBER: _ClassVar[int]
     id: RequestId
     writes: _containers.RepeatedCompositeFieldContainer[Write]
     conditions: _containers.RepeatedCompositeFieldContainer[Condition]
@@ -63,7 +64,8 @@ class AppendRequest(_message.Message):
     roll_back: _history_pb2.RollBack
     retain: _history_pb2.Retain
     purge: bytes
-    def __init__(self, id: _Optional[_Union[RequestId, _Mapping]] = ..., writes: _Optional[_Iterable[_Union[Write, _Mapping]]] = ..., conditions: _Optional[_Iterable[_Union[Condition, _Mapping]]] = ..., after: _Optional[int] = ..., holding: _Optional[int] = ..., acquire: _Optional[_Union[Acquire, _Mapping]] = ..., renew: _Optional[int] = ..., release: _Optional[int] = ..., claim: _Optional[_Union[Claim, _Mapping]] = ..., withdraw: _Optional[_Union[Withdraw, _Mapping]] = ..., forwarded_for: _Optional[str] = ..., force: _Optional[bool] = ..., txn: _Optional[_Union[_txn_pb2.Txn, _Mapping]] = ..., grant: _Optional[_Union[_lease_pb2.Grant, _Mapping]] = ..., keep_alive: _Optional[_Union[_lease_pb2.KeepAlive, _Mapping]] = ..., revoke: _Optional[int] = ..., compact: _Optional[int] = ..., skip_to_revision: _Optional[int] = ..., roll_back: _Optional[_Union[_history_pb2.RollBack, _Mapping]] = ..., retain: _Optional[_Union[_history_pb2.Retain, _Mapping]] = ..., purge: _Optional[bytes] = ...) -> None: ...
+    keeps_history: bool
+    def __init__(self, id: _Optional[_Union[RequestId, _Mapping]] = ..., writes: _Optional[_Iterable[_Union[Write, _Mapping]]] = ..., conditions: _Optional[_Iterable[_Union[Condition, _Mapping]]] = ..., after: _Optional[int] = ..., holding: _Optional[int] = ..., acquire: _Optional[_Union[Acquire, _Mapping]] = ..., renew: _Optional[int] = ..., release: _Optional[int] = ..., claim: _Optional[_Union[Claim, _Mapping]] = ..., withdraw: _Optional[_Union[Withdraw, _Mapping]] = ..., forwarded_for: _Optional[str] = ..., force: _Optional[bool] = ..., txn: _Optional[_Union[_txn_pb2.Txn, _Mapping]] = ..., grant: _Optional[_Union[_lease_pb2.Grant, _Mapping]] = ..., keep_alive: _Optional[_Union[_lease_pb2.KeepAlive, _Mapping]] = ..., revoke: _Optional[int] = ..., compact: _Optional[int] = ..., skip_to_revision: _Optional[int] = ..., roll_back: _Optional[_Union[_history_pb2.RollBack, _Mapping]] = ..., retain: _Optional[_Union[_history_pb2.Retain, _Mapping]] = ..., purge: _Optional[bytes] = ..., keeps_history: _Optional[bool] = ...) -> None: ...
 
 class Acquire(_message.Message):
     __slots__ = ("key", "value", "ttl_ms", "guarded")

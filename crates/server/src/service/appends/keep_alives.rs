@@ -38,7 +38,15 @@ struct Gathered {
 /// Takes the IDs out of a valid keep-alive. Anything else goes the usual way, which says what is wrong with it.
 pub fn take_ids(append: &mut AppendRequest) -> Option<Vec<i64>> {
     let AppendRequest {
-        writes, conditions, after: 0, holding: 0, force: false, lease: None, operation, ..
+        writes,
+        conditions,
+        after: 0,
+        holding: 0,
+        force: false,
+        keeps_history: false,
+        lease: None,
+        operation,
+        ..
     } = append
     else {
         return None;

@@ -72,10 +72,13 @@ pub fn request(service: ServiceName, append: AppendRequest) -> Result<(Request, 
     if append.force && !matches!(append.lease, Some(Lease::Release(_))) {
         return Err(invalid("`force` goes only with the release of a lease"));
     }
+    if append.keeps_history && !matches!(append.operation, Some(Other::Txn(_))) {
+        return Err(invalid("`keeps_history` goes only with a transaction"));
+    }
     let operation = match append.lease {
         None => match append.operation {
             None => Operation::Append(batch),
-            Some(other) => other_operation(other, batch, &mut question)?,
+            Some(other) => other_operation(other, batch, append.keeps_history, &mut question)?,
         },
         Some(_) if append.operation.is_some() => {
             return Err(invalid("an append can have only one operation"));
@@ -106,12 +109,22 @@ pub fn request(service: ServiceName, append: AppendRequest) -> Result<(Request, 
     Ok((request, question))
 }
 
-fn other_operation(other: Other, mut batch: Batch, question: &mut Question) -> Result<Operation, Error> {
+fn other_operation(
+    other: Other,
+    mut batch: Batch,
+    keeps_history: bool,
+    question: &mut Question,
+) -> Result<Operation, Error> {
     let operation = match other {
         Other::Txn(txn) => {
             question.outline = Some(Box::new(Outline::of(&txn)?));
             let txn = txn::translate::txn(*txn)?;
-            Operation::Txn { allowance: txn.first_allowance(), txn, holding: batch.holding.take() }
+            Operation::Txn {
+                allowance: txn.first_allowance(),
+                txn,
+                holding: batch.holding.take(),
+                keeps_history,
+            }
         }
         Other::Grant(api::Grant { ttl_ms, id }) => {
             Operation::Grant { id: unless_zero(id.cast_unsigned()), ttl_ms }

@@ -60,8 +60,10 @@ impl Cursor {
 
     /// A page of only some keys could end within a request, and the reader may come to want the others.
     async fn read_store(&self) -> Result<Arc<Page>, Error> {
-        let (all, wanted) =
-            (Prefixes::new([""]), Wanted::Log { from: self.position + 1, request_bytes_max: usize::MAX });
+        let (all, wanted) = (
+            Prefixes::of_watch(quorumline_state::Keys::Range(Default::default())),
+            Wanted::Log { from: self.position + 1, request_bytes_max: usize::MAX },
+        );
         let loan = self.all.shelf.borrow(&self.caller, &all, Watch::of_tail(true), wanted, 0).await;
         Ok(gone_as_compacted(&self.all.reader, &self.caller, loan).await?.page)
     }

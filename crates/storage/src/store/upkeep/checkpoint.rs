@@ -91,7 +91,11 @@ impl Store {
     pub(in crate::store) fn pins(&self) -> Result<Floors> {
         let streams = self.with_machine(Machine::floors)?;
         let streams = Floors::of_prefixes(streams.iter().map(|(prefix, floor)| (&prefix[..], *floor)));
-        Ok(streams.lower(&self.0.pins.lock()))
+        // Its quota is not sized to the disk, and a full disk could not even take the compaction that would free it.
+        let uncompacted =
+            self.with_machine(|it| it.uncompacted().floor())?.filter(|_| !self.is_short_of_space());
+        let all = Floors::flat(uncompacted.map_or(u64::MAX, |(position, _)| position));
+        Ok(streams.lower(&all).lower(&self.0.pins.lock()))
     }
 
     /// `None` if all that can be read now stays readable.

@@ -1,0 +1,69 @@
+//! History lasts until it is compacted, within a quota.
+
+use quorumline_client::{Append, Error, Range};
+
+use super::*;
+
+/// Overwrites a key until this replica has trimmed its log beyond all so far.
+async fn flood(replica: &Client) {
+    let noise = || replica.append(Append::new().put("noise", vec![0; 200_000]));
+    let last = noise().await.unwrap();
+    eventually("the log is trimmed", async || {
+        noise().await.unwrap();
+        matches!(replica.read(Range::from(last), Linearizable).await, Err(Error::Trimmed { .. }))
+            .then_some(())
+    })
+    .await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn history_outlasts_the_log_a_catch_up_and_a_restart() {
+    let mut cluster = Cluster::found(3, &["init", "--open"]).forgetful().started().await;
+    let etcd = Etcd::at(&cluster, 0).await;
+    let first = etcd.put("k/a", "1").await;
+    etcd.put("k/a", "2").await;
+    etcd.kv().delete_range(delete("k/a")).await.unwrap();
+    cluster.kill(&[2]);
+    std::fs::remove_dir_all(cluster.data(2).join("store")).unwrap();
+    for index in 0..2 {
+        flood(&cluster.client_of(index)).await;
+    }
+    cluster.spawn(2);
+    cluster.until_ready(2).await;
+    flood(&cluster.client_of(2)).await;
+    cluster.kill(&[0]);
+    cluster.spawn(0);
+    cluster.until_ready(0).await;
+
+    for index in 0..3 {
+        let etcd = Etcd::at(&cluster, index).await;
+        assert_eq!(etcd.range(RangeRequest { revision: first, ..range("k/") }).await.kvs[0].value, "1");
+        let (mut watches, mut events) = (etcd.watches().await, Vec::new());
+        watches.create(WatchCreateRequest { prev_kv: true, ..watch("k/", first) }).await;
+        while events.len() < 3 {
+            let response = watches.next().await;
+            assert!(!response.canceled, "{response:?}");
+            events.extend(response.events);
+        }
+        let values = events.into_iter().map(|it| [it.kv, it.prev_kv].map(|kv| kv.unwrap_or_default().value));
+        assert_eq!(Vec::from_iter(values), [["1", ""], ["2", "1"], ["", "2"]]);
+    }
+}
+
+#[tokio::test]
+async fn a_full_quota_of_history_refuses_only_puts_and_only_until_a_compaction() {
+    let cluster = Cluster::start(1).await;
+    let etcd = Etcd::at(&cluster, 0).await;
+    cluster.shell("quorumline quota set --cluster --uncompacted-bytes 100kB");
+    for _ in 0..11 {
+        etcd.put("k", vec![0; 10_000]).await;
+    }
+    let refused = refusal(etcd.kv().put(put("new", "")).await);
+    assert_eq!(refused, "ResourceExhausted etcdserver: mvcc: database space exceeded");
+    assert!(cluster.shell("quorumline quota show").contains(" kB of 100.0 kB"));
+
+    cluster.client().append(Append::new().put("k", "native")).await.unwrap();
+    let revision = revision(etcd.kv().delete_range(delete("k")).await.unwrap().get_ref().header);
+    etcd.kv().compact(CompactionRequest { revision, ..Default::default() }).await.unwrap();
+    etcd.put("new", "").await;
+}

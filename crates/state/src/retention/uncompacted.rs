@@ -1,0 +1,89 @@
+//! The history of all keys since the compaction point, which etcd's clients rely on.
+//!
+//! It is kept from the first transaction that asks for it. Its size is that of the values that have been replaced or deleted,
+//! and is counted in two parts, each of which the quota bounds:
+//!
+//! - What such transactions replace is *charged*. Once that fills the quota, their puts are refused until a compaction.
+//! - Other writers never agreed to compact, so they are never refused. Once their part exceeds the quota, the oldest history goes.
+//!
+//! When that has removed the last write that asked for history, none is kept any longer.
+
+use std::collections::VecDeque;
+
+use serde::{Deserialize, Serialize};
+
+/// History is freed in steps of this part of the quota. So there are at most about twice as many stretches.
+const STEPS: u64 = 64;
+
+/// It is one row. The order of the fields is part of the format, here and in [`Stretch`].
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Uncompacted {
+    /// Oldest first, and empty while no history is kept.
+    stretches: VecDeque<Stretch>,
+    charged_bytes: u64,
+    other_bytes: u64,
+}
+
+/// Some whole requests.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+struct Stretch {
+    /// The position and the revision before the first.
+    after: (u64, u64),
+    last_revision: u64,
+    charged_bytes: u64,
+    other_bytes: u64,
+    /// One of them has asked for history.
+    is_wanted: bool,
+    /// It no longer counts, so nothing may be added to it.
+    is_compacted: bool,
+}
+
+impl Uncompacted {
+    /// The position from which all keys stay readable, and the revision there.
+    pub fn floor(&self) -> Option<(u64, u64)> {
+        self.stretches.front().map(|oldest| oldest.after)
+    }
+
+    pub(crate) fn charged_bytes(&self) -> u64 {
+        self.charged_bytes
+    }
+
+    /// A request has raised the revision, and has replaced so many bytes. `before` is the position and revision that it found.
+    pub(crate) fn note(&mut self, before: (u64, u64), bytes: u64, is_wanted: bool, quota: u64) {
+        let is_full =
+            |last: &Stretch| last.is_compacted || last.charged_bytes + last.other_bytes > quota / STEPS;
+        if self.stretches.back().map_or(is_wanted, is_full) {
+            self.stretches.push_back(Stretch { after: before, ..Stretch::default() });
+        }
+        let Some(last) = self.stretches.back_mut() else { return };
+        // Deletes pass a full quota, and must not grow the history without bound.
+        let (charged, other) = if is_wanted && self.charged_bytes < quota { (bytes, 0) } else { (0, bytes) };
+        (last.charged_bytes, last.other_bytes) = (last.charged_bytes + charged, last.other_bytes + other);
+        (self.charged_bytes, self.other_bytes) = (self.charged_bytes + charged, self.other_bytes + other);
+        (last.last_revision, last.is_wanted) = (before.1 + 1, last.is_wanted || is_wanted);
+        while self.other_bytes > quota {
+            self.drop_oldest();
+            if !self.stretches.iter().any(|stretch| stretch.is_wanted) {
+                *self = Self::default();
+            }
+        }
+    }
+
+    pub(crate) fn compact(&mut self, revision: u64) {
+        while self.stretches.len() > 1 && self.stretches[0].last_revision < revision {
+            self.drop_oldest();
+        }
+        // A watch can begin at the compaction point, so its entries stay. But a compaction there must free the whole quota.
+        if let Some(oldest) = self.stretches.front_mut().filter(|oldest| oldest.last_revision <= revision) {
+            self.charged_bytes -= std::mem::take(&mut oldest.charged_bytes);
+            self.other_bytes -= std::mem::take(&mut oldest.other_bytes);
+            oldest.is_compacted = true;
+        }
+    }
+
+    fn drop_oldest(&mut self) {
+        let oldest = self.stretches.pop_front().expect("bytes belong to a stretch");
+        self.charged_bytes -= oldest.charged_bytes;
+        self.other_bytes -= oldest.other_bytes;
+    }
+}
