@@ -179,6 +179,31 @@ impl OrderedStream {
         &mut self,
         append: Append,
     ) -> Result<impl Future<Output = Result<u64, Error>> + use<>, Error> {
+        self.submit(append, |response| response.position).await
+    }
+
+    /// Like [`Self::send`], for a transaction. The future gives the log's revision after it.
+    pub async fn txn(
+        &mut self,
+        txn: quorumline_api::Txn,
+    ) -> Result<impl Future<Output = Result<u64, Error>> + use<>, Error> {
+        self.submit(txn.into(), |response| response.revision).await
+    }
+
+    /// Like [`Self::send`], for [`Client::skip_to_revision`].
+    pub async fn skip_to_revision(
+        &mut self,
+        revision: u64,
+    ) -> Result<impl Future<Output = Result<u64, Error>> + use<>, Error> {
+        let skip = Append::of(append_request::Operation::SkipToRevision(revision));
+        self.submit(skip, |response| response.revision).await
+    }
+
+    async fn submit(
+        &mut self,
+        append: Append,
+        result: fn(AppendResponse) -> u64,
+    ) -> Result<impl Future<Output = Result<u64, Error>> + use<>, Error> {
         if append.id.is_some() {
             return Err(Error::Invalid("an ordered stream makes its own request IDs".into()));
         }
@@ -192,6 +217,6 @@ impl OrderedStream {
         let pending = self.client.start(request, self.last.map(|(_, call)| call), deadline).await?;
         self.last = Some((id, pending.call));
         let client = self.client.clone();
-        Ok(async move { Ok(client.response_of(pending, id).await?.position) })
+        Ok(async move { client.response_of(pending, id).await.map(result) })
     }
 }

@@ -3,6 +3,7 @@
 mod exit;
 mod granted;
 mod history;
+mod import;
 mod input;
 mod keys;
 mod lag;
@@ -89,6 +90,11 @@ pub enum Command {
     /// Show and change what services may do
     #[command(subcommand)]
     Rights(rights::RightsCommand),
+    /// Copy a running etcd's keys and leases into a new cluster, with their revisions
+    ///
+    /// It only reads etcd, and ends by comparing every key. If etcd has changed meanwhile, the exit code is 11, and
+    /// another run goes on from where this one ended. docs/from-etcd.md has the steps.
+    ImportEtcd(import::ImportCommand),
     /// Print a fresh ID for `append --id`, so that a script can retry safely even after a crash
     RequestId(Target),
     /// Print a script that completes these commands in a shell
@@ -123,6 +129,7 @@ impl Command {
             Self::LockExec(command) => command.run(),
             Self::Lease(command) => command.run().await,
             Self::Rights(command) => command.run().await,
+            Self::ImportEtcd(command) => command.run().await,
             Self::RequestId(target) => {
                 let id = target.connect().await?.request_id().await?;
                 of_read(writeln!(std::io::stdout(), "{id}").map_err(Into::into))
