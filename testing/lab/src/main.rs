@@ -92,12 +92,12 @@ fn main() -> ExitCode {
 fn execute(command: Command) -> Result<ExitCode> {
     match command {
         Command::Run { out, bench, changes } => {
-            let scenario = changes.apply(Scenario::read(&bench.scenario)?)?;
+            let scenario = changes.apply(bench.read_scenario()?)?;
             Ok(verdict(&bench.run(&scenario, &out)?))
         }
         Command::Upgrade { out, to, upgrade, mut bench, changes } => {
             ensure!(bench.system == System::Quorumline, "the lab cannot upgrade {}", bench.system);
-            let scenario = upgrade.prepare(changes.apply(Scenario::read(&bench.scenario)?)?)?;
+            let scenario = upgrade.prepare(changes.apply(bench.read_scenario()?)?)?;
             let options = &mut bench.quorumline;
             let binary = options.binary.take().map_or_else(quorumline::build, Ok)?;
             options.next_binary = Some(to.map_or_else(|| quorumline::build_next_release(&binary), Ok)?);
@@ -121,9 +121,21 @@ fn verdict(report: &Report) -> ExitCode {
 }
 
 impl Bench {
+    fn read_scenario(&self) -> Result<Scenario> {
+        let scenario = Scenario::read(&self.scenario)?;
+        if self.etcd.stock_client {
+            scenario.for_stock_clients(self.system == System::Quorumline)
+        } else {
+            Ok(scenario)
+        }
+    }
+
     fn run(&self, scenario: &Scenario, out: &Path) -> Result<Report> {
         let disks = self.disks.as_deref();
         match (self.system, self.etcd.etcd_timeouts) {
+            (System::Quorumline, _) if self.etcd.stock_client => {
+                interruptibly(run::run::<Quorumline<etcd::Session>>(scenario, &self.quorumline, disks, out))?
+            }
             (System::Quorumline, _) => {
                 interruptibly(run::run::<Quorumline>(scenario, &self.quorumline, disks, out))?
             }
@@ -153,7 +165,7 @@ impl Bench {
     }
 
     fn play(&self, out: &Path) -> Result<()> {
-        let (scenario, disks) = (Scenario::read(&self.scenario)?, self.disks.as_deref());
+        let (scenario, disks) = (self.read_scenario()?, self.disks.as_deref());
         match self.system {
             System::Quorumline => {
                 interruptibly(play::play::<Quorumline>(scenario, &self.quorumline, disks, out))

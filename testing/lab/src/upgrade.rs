@@ -36,6 +36,7 @@ impl Upgrade {
                 source,
                 subscribers,
                 serves_load: false,
+                all_sources: false,
                 kill_every_s: None,
             };
             scenario.tiers =

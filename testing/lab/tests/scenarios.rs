@@ -87,6 +87,11 @@ fn pauses_kills_and_isolation() {
 }
 
 #[test]
+fn stock_etcd_clients_behind_followers_through_pauses_kills_and_isolation() {
+    keeps_every_promise_with("processes.toml", &["--stock-client"]);
+}
+
+#[test]
 fn cut_slow_lossy_and_thin_links() {
     keeps_every_promise("links.toml");
 }

@@ -28,6 +28,7 @@ pub fn check(history: &History, log: &Log, linearized: &Frontier, findings: &mut
         let Some(answer) = &read.answer else { continue };
         let (promise, owed) = match read.session {
             None => (Promise::LinearizableReads, linearized.before(read.call.sent)),
+            Some(_) if history.run.scenario.load.without_sessions => (Promise::Sessions, 0),
             Some(session) => (Promise::Sessions, sessions[&session].before(read.call.sent)),
         };
         let lie = match &answer.seen {

@@ -22,6 +22,9 @@ pub struct Tier {
     /// The load's writers, readers and subscribers use this tier, and know of no replica.
     #[serde(default)]
     pub serves_load: bool,
+    /// Each follower is given every source, as an application's client would be. Left out, it is given a few at other sites.
+    #[serde(default)]
+    pub all_sources: bool,
     /// How often one of the tier is killed, to be started again a moment later.
     pub kill_every_s: Option<f64>,
 }
@@ -47,6 +50,27 @@ impl Scenario {
         let places =
             self.tiers.iter().flat_map(move |tier| (0..tier.count).map(move |place| (place % sites, tier)));
         places.enumerate().map(|(index, (site, tier))| Follower { index, site, tier })
+    }
+
+    /// Changes the scenario for clients that call as etcd's own library does, at a follower in their site or at the replicas.
+    pub fn for_stock_clients(mut self, has_followers: bool) -> Result<Scenario> {
+        self.name += " with stock etcd clients";
+        // They have no request IDs, so a request that is sent twice is two requests.
+        self.load.retry_percent = 0.0;
+        self.load.without_sessions = true;
+        if has_followers {
+            self.tiers.push(Tier {
+                name: "beside".into(),
+                count: self.network.sites.len(),
+                prefix: String::new(),
+                source: None,
+                subscribers: 0,
+                serves_load: true,
+                all_sources: true,
+                kill_every_s: None,
+            });
+        }
+        self.validate_tiers().map(|()| self)
     }
 
     pub(super) fn validate_tiers(&self) -> Result<()> {

@@ -97,6 +97,9 @@ pub struct Load {
     /// Each writer follows each failed condition with a stale read of its key, in its own session.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub rereads: bool,
+    /// The clients do not say what they have seen, so a stale read must be true at its position, but may be older than the last.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub without_sessions: bool,
     #[serde(default)]
     pub subscribers: usize,
     /// How many leases are fought over.

@@ -192,6 +192,9 @@ impl Setting {
             None => self.endpoints(follower.site),
             Some(tier) => self.tier_endpoints(follower.site, tier, follower.index / self.sites().len())?,
         };
+        if follower.tier.all_sources {
+            return Ok(sources);
+        }
         if sources.len() > 1 && tier.is_none_or(|tier| follower.site < tier.count) {
             sources.remove(0);
         }

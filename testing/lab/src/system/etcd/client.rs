@@ -11,6 +11,7 @@ use super::endpoints::Endpoints;
 use super::proto::{
     COMPARE_MOD_REVISION, Compare, Connection, CreateWatch, KeyValue, Operation, Put, Range, Rpc, Txn, Watch,
 };
+use super::stock::RoundRobin;
 use crate::history::{Answer, Condition, Digest, Excerpt, Key, Outcome, Position, ReadBack, Seen};
 use crate::scenario::Site;
 use crate::system::{Client, Consistency, Query, Write, key_name, key_number};
@@ -26,19 +27,44 @@ pub const READ_BACK_ENTRIES: u64 = 10_000;
 
 #[derive(Clone)]
 pub struct Session {
-    endpoints: Arc<Endpoints>,
+    route: Route,
     pinned: Option<usize>,
+    read_back_entries: u64,
+}
+
+#[derive(Clone)]
+enum Route {
+    Failover(Arc<Endpoints>),
+    Stock(Arc<RoundRobin>),
 }
 
 impl Session {
     pub fn new(endpoints: Arc<Endpoints>) -> Session {
-        Session { endpoints, pinned: None }
+        Session { route: Route::Failover(endpoints), pinned: None, read_back_entries: READ_BACK_ENTRIES }
+    }
+
+    pub fn stock(addresses: &[String]) -> Session {
+        Session {
+            route: Route::Stock(RoundRobin::new(addresses).into()),
+            pinned: None,
+            read_back_entries: u64::MAX,
+        }
+    }
+
+    fn connection(&self) -> &Connection {
+        match (&self.route, self.pinned) {
+            (Route::Failover(endpoints), Some(index)) => endpoints.connection(index),
+            (Route::Failover(endpoints), None) => endpoints.favourite(),
+            (Route::Stock(all), Some(index)) => &all.connections[index],
+            (Route::Stock(all), None) => all.next(),
+        }
     }
 
     async fn call<R: Rpc>(&self, request: R) -> Result<R::Response> {
-        Ok(match self.pinned {
-            Some(index) => self.endpoints.connection(index).call::<R>(request).await?,
-            None => self.endpoints.call(request).await,
+        Ok(match &self.route {
+            _ if self.pinned.is_some() => self.connection().call::<R>(request).await?,
+            Route::Failover(endpoints) => endpoints.call(request).await,
+            Route::Stock(all) => all.call(request).await?,
         })
     }
 
@@ -67,7 +93,7 @@ impl Client for Session {
     const IS_LOG: bool = false;
 
     fn via(&self, index: usize) -> Session {
-        Session { endpoints: self.endpoints.clone(), pinned: Some(index) }
+        Session { pinned: Some(index), ..self.clone() }
     }
 
     async fn request_id(&self) -> Result<()> {
@@ -96,7 +122,7 @@ impl Client for Session {
     /// A watch stays with its member until it breaks, as in etcd's own library: see [`READ_BACK_ENTRIES`].
     async fn follow(&self, mut from: Position, mut deliver: impl FnMut(Excerpt) + Send) -> Position {
         loop {
-            let _ = watch(self.endpoints.favourite(), from, |entries| {
+            let _ = watch(self.connection(), from, |entries| {
                 from = entries.last().map_or(from, |last| last + 1);
                 deliver(entries);
                 true
@@ -137,7 +163,7 @@ impl Client for Session {
                     .for_each(|(at, digest)| log.push(at, digest));
                 log.last() < Some(position)
             };
-            watch(self.endpoints.connection(0), position.saturating_sub(READ_BACK_ENTRIES) + 1, collect)
+            watch(self.via(0).connection(), position.saturating_sub(self.read_back_entries) + 1, collect)
                 .await?;
         }
         Ok(ReadBack { site, log, position, keys })

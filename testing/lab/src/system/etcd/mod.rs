@@ -4,6 +4,7 @@ mod client;
 mod endpoints;
 mod proto;
 mod proxy;
+mod stock;
 
 use std::path::{Path, PathBuf};
 use std::process::Command;
@@ -16,7 +17,8 @@ use futures::future::join_all;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
-use self::client::{READ_BACK_ENTRIES, Session};
+use self::client::READ_BACK_ENTRIES;
+pub use self::client::Session;
 use self::endpoints::Endpoints;
 use self::proto::{AddMember, Connection, GetStatus, ListMembers, MemberStatus, MoveLeader, RemoveMember};
 use super::{Client, Setting, System};
@@ -40,6 +42,10 @@ pub struct Options {
     /// [default: play both, and report the better]
     #[arg(long)]
     pub etcd_timeouts: Option<Timeouts>,
+    /// Call as etcd's own library does, with no failover and no resent write. Quorumline is then called by etcd's API,
+    /// at a follower in each site
+    #[arg(long)]
+    pub stock_client: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
@@ -55,8 +61,8 @@ pub struct Etcd {
     binary: PathBuf,
     version: String,
     heartbeat_ms: u64,
-    /// What the clients of each site share.
-    endpoints: Vec<Arc<Endpoints>>,
+    /// What the clients of each site share. Stock clients share nothing.
+    endpoints: Option<Vec<Arc<Endpoints>>>,
     /// The operator's own connection to each member.
     consoles: Vec<Connection>,
     /// Whether the member now joins a cluster that exists.
@@ -85,7 +91,8 @@ impl System for Etcd {
             binary,
             version,
             heartbeat_ms,
-            endpoints: setting.sites().map(|home| Endpoints::new(&setting.endpoints(home))).collect(),
+            endpoints: (!options.stock_client)
+                .then(|| setting.sites().map(|home| Endpoints::new(&setting.endpoints(home))).collect()),
             consoles: setting.sites().map(console).collect(),
             replaced: setting.sites().map(|_| AtomicBool::new(false)).collect(),
             _proxies: proxy::start(&setting)?,
@@ -194,7 +201,10 @@ format!("Its read-back covers every key, but only the last {READ_BACK_ENTRIES} e
     }
 
     fn client(&self, home: Site) -> Session {
-        Session::new(self.endpoints[home].clone())
+        match &self.endpoints {
+            Some(endpoints) => Session::new(endpoints[home].clone()),
+            None => Session::stock(&self.setting.endpoints(home)),
+        }
     }
 
     fn probe(&self, site: Site) -> Session {

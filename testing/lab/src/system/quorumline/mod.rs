@@ -6,6 +6,7 @@ mod client;
 
 use std::collections::BTreeMap;
 use std::fs;
+use std::marker::PhantomData;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::process::Command;
@@ -21,7 +22,7 @@ use toml::{Table, Value};
 
 pub use self::build::{build, build_next_release};
 pub use self::client::{connect, digested};
-use super::{Release, Setting, System};
+use super::{Client, Release, Setting, System, etcd};
 use crate::limits::SETTLE_TIME_MAX;
 use crate::network::Port;
 use crate::scenario::{Follower, Site};
@@ -49,7 +50,25 @@ pub struct Options {
     pub follower_cpus: Option<String>,
 }
 
-pub struct Quorumline {
+/// A client of one of its two APIs.
+pub trait Connect: Client {
+    fn connect(endpoints: Vec<String>) -> Self;
+}
+
+impl Connect for quorumline_client::Client {
+    fn connect(endpoints: Vec<String>) -> Self {
+        connect(endpoints)
+    }
+}
+
+impl Connect for etcd::Session {
+    fn connect(endpoints: Vec<String>) -> Self {
+        Self::stock(&endpoints)
+    }
+}
+
+pub struct Quorumline<C = quorumline_client::Client> {
+    client: PhantomData<C>,
     setting: Arc<Setting>,
     binary: PathBuf,
     next_binary: Option<PathBuf>,
@@ -64,16 +83,17 @@ pub struct Quorumline {
     boots: Vec<AtomicU64>,
 }
 
-impl System for Quorumline {
+impl<C: Connect> System for Quorumline<C> {
     type Options = Options;
-    type Client = quorumline_client::Client;
+    type Client = C;
     const NAME: history::System = history::System::Quorumline;
 
-    async fn found(options: &Options, setting: Arc<Setting>) -> Result<Quorumline> {
+    async fn found(options: &Options, setting: Arc<Setting>) -> Result<Self> {
         let binary = options.binary.clone().map_or_else(build, Ok)?;
         let version = host::output(Command::new(&binary).arg("--version")).await?.trim().to_owned();
         let Options { settings, follower_cpus, next_binary, .. } = options.clone();
-        let mut system = Quorumline {
+        let mut system = Self {
+            client: PhantomData,
             setting: setting.clone(),
             binary,
             next_binary,
@@ -220,14 +240,14 @@ impl System for Quorumline {
     }
 
     fn client(&self, home: Site) -> Self::Client {
-        client::connect(match self.setting.scenario.tiers.iter().find(|tier| tier.serves_load) {
+        C::connect(match self.setting.scenario.tiers.iter().find(|tier| tier.serves_load) {
             Some(tier) => self.setting.tier_endpoints(home, tier, 0).expect("a relay can be opened"),
             None => self.setting.endpoints(home),
         })
     }
 
     fn probe(&self, site: Site) -> Self::Client {
-        client::connect(vec![self.setting.network.address(site, Port::Client).to_string()])
+        C::connect(vec![self.setting.network.address(site, Port::Client).to_string()])
     }
 }
 
@@ -253,7 +273,7 @@ struct Member {
     name: String,
 }
 
-impl Quorumline {
+impl<C> Quorumline<C> {
     /// As `init` and `member replace` take it.
     fn member(&self, site: Site) -> String {
         let [peer, client] = [Port::Peer, Port::Client].map(|port| self.setting.network.address(site, port));
