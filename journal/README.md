@@ -105,6 +105,7 @@ An entry is true as of its writing; [docs](../docs) describes the present.
 
 - [Sessions](sessions.md): errors show the log too.
 - [Reads](quorum-reads.md): a linearizable read asks a majority, and falls back on an empty append.
+- [Importing etcd](etcd-import.md): each key keeps its revisions, with no new command in the log.
 - [Reads in one room](reads-in-one-room.md): gets from the cache stay on their thread, and what else the comparison with etcd showed.
 - [Request IDs](request-ids.md): at most once, in bounded memory.
 - [Leases and rights](leases-and-rights.md): both are entries.
@@ -157,6 +158,7 @@ An entry is true as of its writing; [docs](../docs) describes the present.
 - [The cost of 0.2.0's guards](cost-of-the-guards.md): `weather` before and after, run by run.
 - [Quick tests](quick-tests.md): running the tests side by side, and what that costs.
 - [Runs up to 0.1.0](runs-up-to-0.1.0.md): every long check of the first release.
+- [Suites written for etcd](etcd-suites.md): how they run against us unchanged, what they found, and what keeps their verdict steady.
 - [The baseline](baseline.md): the first version and etcd, measured.
 
 ## Bugs that are open

@@ -3,6 +3,7 @@
 mod audit;
 mod commands;
 mod cycles;
+mod etcd;
 mod fuzz;
 mod lint;
 mod ports;
@@ -59,6 +60,8 @@ enum Task {
         #[arg(trailing_var_arg = true, allow_hyphen_values = true)]
         arguments: Vec<String>,
     },
+    /// Check the etcd API with software that was written for etcd: its client and validator, Kubernetes and Patroni.
+    Etcd(etcd::Arguments),
     /// Fuzz the decoders, guided by coverage.
     Fuzz(fuzz::Arguments),
     /// Run the deterministic simulator: many seeds, or a replay of one.
@@ -97,6 +100,7 @@ fn main() -> Result<()> {
         .envs(rate.map(|rate| ("QUORUMLINE_KEYS_PER_SECOND", rate.to_string())))),
         Task::Scale(arguments) => scale::measure(arguments),
         Task::Versus { arguments } => versus::compare(&arguments),
+        Task::Etcd(arguments) => etcd::check(arguments),
         Task::Fuzz(arguments) => fuzz::fuzz(arguments),
         Task::Mutants { arguments } => {
             run(cargo("run --release --package quorumline-mutants --").args(arguments))

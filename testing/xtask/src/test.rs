@@ -6,7 +6,7 @@ use std::process::Command;
 use anyhow::Result;
 
 use crate::commands::{cargo, run, side_by_side};
-use crate::{audit, lint, ports, versus};
+use crate::{audit, etcd, lint, ports, versus};
 
 pub fn quick() -> Result<()> {
     side_by_side(&[&lint::rust, &build])?;
@@ -14,7 +14,7 @@ pub fn quick() -> Result<()> {
 }
 
 pub fn everything() -> Result<()> {
-    side_by_side(&[&lint::everything, &build])?;
+    side_by_side(&[&lint::everything, &build, &etcd::install_all])?;
     let binary = built_binary()?;
     side_by_side(&[
         &|| run(&mut nextest("default")),
@@ -25,6 +25,8 @@ pub fn everything() -> Result<()> {
         },
         &|| audit::play_short(&binary).and(audit::check_promises_short(&binary)),
     ])
+    // By themselves, since they start some forty servers at once, and other people's programs have deadlines of their own.
+    .and(etcd::check_short(&binary))
 }
 
 /// Tests in other packages start the `quorumline` binary, which nextest does not promise to build first.

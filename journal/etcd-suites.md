@@ -1,0 +1,38 @@
+# Suites written for etcd
+
+## The problem
+
+Our own tests of the etcd API share our reading of it. Software that was written for etcd does not. But it expects etcd's processes, its WAL and an idle machine, and none of it may be copied here.
+[`testing/etcd`](../testing/etcd/README.md) lists the suites. Each but the import's passed against etcd 3.7.4 before it was run against Quorumline.
+
+## Putting our server under their tests
+
+| Kubernetes' store tests | |
+|---|---|
+| Overlay their `test_server.go` | Not tried. It would mean rewriting one of their files, and keeping it in step. |
+| Replace the module `go.etcd.io/etcd/server/v3` with 75 lines that start a cluster | **Chosen.** Every file of theirs is compiled as it is. All 509 tests and subtests pass, as with etcd. |
+
+etcd's validator checks watches and old revisions against the requests in etcd's WAL, and skips both checks in silence if it is given none.
+
+| the persisted requests come from | |
+|---|---|
+| A watch | Rejected. The watch would be checked against itself, and it cannot tell a delete from a revoke. |
+| Our log, by our own API, at every replica | **Chosen.** It marks the end of a lease, and a compaction does not trim it. |
+
+## A verdict that does not depend on the machine's speed
+
+- **The validator's search** doubles with each write whose outcome is unknown, and etcd's own patching settles only those with a unique value. We replay the log through etcd's model, and give each revision
+  to the one call that explains it. A revision without a call fails the test, which is how a write that took effect twice would show. Failed writes without a revision are dropped.
+  3,500 operations and 16,000 events then validate in 3 s on a busy machine.
+- **Faults last for a number of revisions**, not for a time. etcd's demand for 100 requests a second is left out, and its 200 ms for a request became 1 s.
+- **etcd's compactor panics** if the member that it asks is behind its last compaction. A wiped replica that reported revision 1 showed that in the second run. The test restarts it.
+- **Seven of Kubernetes' tests** allow between 100 ms and 3 s. They pass, and `cargo xtask test` leaves them out: 418 of 509 remain.
+- **Patroni** divides `retry_timeout` among its hosts, and tries each paused one in turn. With 22 s and three of seven paused, it wrote again after 3.6 to 13.3 s on etcd, and after 9.9 to 10.5 s on Quorumline (three times each, busy machine).
+  That wait is the client's, so only a follower beside it removes it.
+- **A watch is compared up to a write** that the test makes to its key, so no wait for silence is needed.
+
+## What they found
+
+In the API, no lost write and no wrong answer. The random sequences found the differences that the README lists, each in a request that is malformed twice or that etcd answers against its own documentation.
+The first of them made the two stores diverge after 58 revisions, since etcd refused a transaction that we carried out. Matching them would have changed the outcomes of logged commands, or copied a bug, so they stay.
+In the import they found [a lease ID that is used again](etcd-import.md).
