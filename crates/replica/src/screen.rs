@@ -51,7 +51,13 @@ pub enum Screened {
 pub fn screen(machine: &Machine, request: &Request, append: Append) -> Screened {
     match machine.recall(&append.key) {
         Some(outcome) => Screened::Settled(outcome),
-        None if machine.denies(request) => Screened::Denied,
+        None if machine.denies(request) => {
+            debug_assert!(
+                !machine.summary().plainly_allows(request),
+                "a busy replica would have submitted it"
+            );
+            Screened::Denied
+        }
         // An operator must be able to revoke rights and lower quotas when tenants have filled the disks.
         None if append.price.purpose == Purpose::Grow && is_administration(machine, request) => {
             Screened::Submit(Append {

@@ -42,7 +42,7 @@ pub use keys::{KeyRange, Keys, is_control_key, key_after};
 pub use leases::{HOLD_BACK_TOKEN, Lease};
 pub use ledger::{Latest, Ledger, MemoryLedger, View};
 pub use limits::Limits;
-pub use machine::{ApplyError, Machine, Revisions, Turn};
+pub use machine::{ApplyError, Machine, Revisions, Summary, Turn};
 pub use outcome::{Answer, Outcome};
 pub use purges::Purges;
 pub use quorumline_version::ClusterVersion;

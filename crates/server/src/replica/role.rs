@@ -22,7 +22,7 @@ use crate::errors;
 use crate::limits::{CUT_OFF_FEED_MAX, DENIED_BYTES_MAX, READ_OVERHEAD_BYTES, RETRY_AFTER_MIN};
 use crate::port::{Caller, Pool};
 use crate::service::translate::{self, Question};
-use crate::service::{Path, Position, Reply, Role, denial, with_machine};
+use crate::service::{Path, Position, Reply, Role, denial, with_machine, with_summary};
 
 #[derive(Clone)]
 pub struct ReplicaRole {
@@ -58,24 +58,33 @@ impl ReplicaRole {
         if path.has_followers() && self.pulse().lag.refuses_to_judge() {
             return Err(errors::unavailable(Lag::REASON));
         }
-        let (verdict, version) = with_machine(self.store(), |machine| {
-            (path.authorize(machine, &request.operation), machine.cluster_version())
-        })?;
-        // A replica that has just started may have an empty store, and have heard no peer yet.
-        verdict.map_err(|denial| self.engine.status().obstacle().map_or(denial, errors::unavailable))?;
+        if path.has_followers() {
+            let verdict = with_machine(self.store(), |machine| path.authorize(machine, &request.operation))?;
+            // A replica that has just started may have an empty store, and have heard no peer yet.
+            verdict.map_err(|denial| self.engine.status().obstacle().map_or(denial, errors::unavailable))?;
+        }
+        let version = with_summary(self.store(), |summary| summary.versions.cluster)?;
         let request = Request { forwarders: path.followers(), ..request };
         Ok((path, request, question, version))
+    }
+
+    /// A retry gets the first attempt's outcome. If that is applied just after this look, or if we do not wait for the
+    /// machine, we submit a duplicate, which gets the same outcome and writes nothing. Also returns the store's position.
+    fn screen(&self, request: &Request, append: Append) -> Result<(Screened, u64), Error> {
+        if self.store().is_applying_long_slot()
+            && let (true, position) =
+                with_summary(self.store(), |it| (it.plainly_allows(request), it.position))?
+        {
+            return Ok((Screened::Submit(append), position));
+        }
+        with_machine(self.store(), |machine| (screen(machine, request, append), machine.position()))
     }
 
     /// Submits an append, unless the store can answer it. One that the store would deny waits for a barrier, since the
     /// grant may be on its way, and is then judged again. So a denied append reaches no disk. `may_wait` is its caller, until then.
     fn submit(&self, call: Checked, may_wait: Option<&Caller>) {
         let append = Append::at(call.version, &call.request);
-        // A retry gets the first attempt's outcome. If that is applied just after this look, we submit a
-        // duplicate, which the state machine drops.
-        let screened = with_machine(self.store(), |machine| {
-            (screen(machine, &call.request, append), machine.position())
-        });
+        let screened = self.screen(&call.request, append);
         let answer = match (screened, may_wait) {
             (Ok((Screened::Submit(append), _)), _)
                 if matches!(call.request.operation, Operation::Txn { .. }) =>

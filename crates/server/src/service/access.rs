@@ -11,7 +11,7 @@ use quorumline_api::Error;
 use quorumline_state::Level;
 
 use super::barrier::Barriers;
-use super::role::{Role, with_machine};
+use super::role::{Role, with_summary};
 use crate::errors;
 use crate::port::Caller;
 
@@ -31,7 +31,7 @@ impl Access {
         self.role.check_is_member()?;
         let service = &caller.service;
         if service.is_root()
-            || with_machine(self.role.store(), |machine| machine.rights(service))?
+            || with_summary(self.role.store(), |summary| summary.rights(service))?
                 .allow(level, prefix.as_bytes())
         {
             return Ok(());
@@ -77,7 +77,7 @@ impl Access {
         prefixes: &[impl AsRef<str>],
     ) -> Result<(), Error> {
         if prefixes.is_empty()
-            && with_machine(self.role.store(), |machine| machine.rights(&caller.service).is_empty())?
+            && with_summary(self.role.store(), |summary| summary.rights(&caller.service).is_empty())?
         {
             return Err(errors::denied(format!("{} has no rights", caller.service)));
         }

@@ -18,7 +18,7 @@ use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use super::pages::to_api_with_meta;
 use super::parts::Service;
-use super::role::with_machine;
+use super::role::{with_machine, with_summary};
 use super::subscriptions::gone_as_compacted;
 use crate::errors;
 use crate::limits::{CUT_OFF_FEED_MAX, ETCD_RETRY_TIME, RETRY_AFTER_MIN, STALE_WAIT_MAX};
@@ -146,7 +146,7 @@ impl Node for Agent {
     }
 
     fn revisions(&self) -> Result<Revisions, Error> {
-        with_machine(self.service().role.store(), |machine| machine.revisions())
+        with_summary(self.service().role.store(), |summary| summary.revisions)
     }
 
     async fn admit_watch(&self, prefix: &str) -> Result<(), Error> {

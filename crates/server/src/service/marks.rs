@@ -6,13 +6,13 @@
 
 use quorumline_api::answer::Response;
 use quorumline_api::{Answer, Error, Mark};
-use quorumline_state::{Machine, Verdict};
+use quorumline_state::{Epoch, Verdict};
 use quorumline_storage::store::Store;
 use tokio::time::{sleep, timeout};
 
 use super::barrier::Barriers;
 use super::position::Position;
-use super::role::{Role, with_machine};
+use super::role::{Role, with_machine, with_summary};
 use crate::errors;
 use crate::limits::UNHURRIED_BARRIER_DELAY;
 
@@ -21,11 +21,14 @@ pub fn mark_at(store: &Store, position: u64) -> Result<Option<Mark>, Error> {
     if position == 0 {
         return Ok(None);
     }
-    with_machine(store, |machine| {
-        let position = position.min(machine.position());
-        let epoch = machine.epoch_at(position)?;
-        Some(Mark { first: epoch.first, position, epoch: epoch.name })
-    })
+    let mark = |position, epoch: Epoch| Mark { first: epoch.first, position, epoch: epoch.name };
+    match with_summary(store, |summary| (summary.position, summary.epoch))? {
+        (last, Some(epoch)) if epoch.first <= position => Ok(Some(mark(position.min(last), epoch))),
+        _ => with_machine(store, |machine| {
+            let position = position.min(machine.position());
+            Some(mark(position, machine.epoch_at(position)?))
+        }),
+    }
 }
 
 /// Call it after a read as well as before, since the store may have come as far as a mark meanwhile.
@@ -118,7 +121,7 @@ pub async fn settle_marks(
 /// that of a short copy is. In the client's own history only a retry's can be, and another attempt settles that.
 pub fn confirm(store: &Store, answers: Vec<(Answer, Option<Mark>)>) -> Result<Vec<Answer>, Error> {
     let marks = || answers.iter().filter_map(|(_, mark)| mark.as_ref());
-    let reached = if marks().next().is_some() { with_machine(store, Machine::position)? } else { 0 };
+    let reached = if marks().next().is_some() { with_summary(store, |summary| summary.position)? } else { 0 };
     check_marks(store, marks().filter(|mark| mark.position <= reached).max_by_key(|mark| mark.position))?;
     let confirm = |(mut answer, mark): (Answer, Option<Mark>)| {
         let as_of = answer.response.as_ref().map_or(0, |response| response.position_shown(0));
@@ -135,7 +138,6 @@ pub fn confirm(store: &Store, answers: Vec<(Answer, Option<Mark>)>) -> Result<Ve
 mod tests {
     use std::sync::Arc;
 
-    use quorumline_state::Epoch;
     use quorumline_storage::disk::SimDisk;
     use quorumline_storage::store::{Limits, Rebuild};
 

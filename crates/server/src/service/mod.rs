@@ -49,5 +49,5 @@ pub use self::http::{NoInput, Refusal, monitoring};
 pub use self::pages::from_api;
 pub use self::parts::Service;
 pub use self::position::Position;
-pub use self::role::{Reply, Role, with_machine};
+pub use self::role::{Reply, Role, with_machine, with_summary};
 pub use self::serve::{Endpoint, serve};

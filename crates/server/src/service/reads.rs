@@ -13,7 +13,7 @@ use super::barrier::Barriers;
 use super::marks::check_marks;
 use super::pages::{NextPage, check_length, converter, count_max, list_keys};
 use super::position::Position;
-use super::role::{Role, epochs, staleness_ms, unless_lagging, with_machine};
+use super::role::{Role, epochs, staleness_ms, unless_lagging, with_machine, with_summary};
 use super::store_reader::StoreReader;
 use crate::errors;
 use crate::limits::{OPEN_READS_MAX, READ_OVERHEAD_BYTES, RESPONSE_BYTES_MAX, STALE_WAIT_MAX};
@@ -53,8 +53,10 @@ impl Reads {
             Some(response) = self.barrier_ahead(caller, &request) => return Ok(response),
         };
         // Before the key, so that they are from no later position.
-        let revisions =
-            request.with_epochs.then(|| with_machine(self.role.store(), Machine::revisions)).transpose()?;
+        let revisions = request
+            .with_epochs
+            .then(|| with_summary(self.role.store(), |summary| summary.revisions))
+            .transpose()?;
         let (key, to_api) = (request.key.clone(), converter(request.with_meta));
         let get = move |store: &Store| {
             let found = store.get(key.as_bytes())?;
@@ -165,7 +167,7 @@ impl Reads {
         }
         let Consistency { stale, min_position } = consistency.unwrap_or_default();
         if min_position > 0
-            && with_machine(self.role.store(), |machine| machine.histories().end_of_gap(min_position))?
+            && with_summary(self.role.store(), |summary| summary.histories.end_of_gap(min_position))?
                 .is_some()
         {
             return Err(errors::dropped_position(min_position));

@@ -12,7 +12,7 @@ use quorumline_api::{
 };
 use quorumline_follower::Barrier;
 use quorumline_replica::{Lag, Pulse, ReplicaStatus, Urgency};
-use quorumline_state::{Jump, Lease, LeaseId, Machine};
+use quorumline_state::{Jump, Lease, LeaseId, Machine, Summary};
 use quorumline_storage::store::{ReadError, Store};
 
 use crate::clock::since_boot;
@@ -154,9 +154,18 @@ pub trait Role: Send + Sync {
 
 /// Looks at the store's state machine: rights, leases and the outcomes of requests.
 pub fn with_machine<T>(store: &Store, look: impl FnOnce(&Machine) -> T) -> Result<T, Error> {
-    let looked =
-        store.with_machine_unless_hung(look).ok_or_else(|| errors::unavailable("waiting for its disk"))?;
-    looked.map_err(|error| errors::unreadable(error.into()))
+    unless_hung(store.with_machine_unless_hung(look))
+}
+
+/// The same for what every call needs. It does not wait for a slot that is being applied.
+pub fn with_summary<T>(store: &Store, look: impl FnOnce(&Summary) -> T) -> Result<T, Error> {
+    unless_hung(store.with_summary(look))
+}
+
+fn unless_hung<T>(looked: Option<Result<T, quorumline_storage::store::Error>>) -> Result<T, Error> {
+    looked
+        .ok_or_else(|| errors::unavailable("waiting for its disk"))?
+        .map_err(|error| errors::unreadable(error.into()))
 }
 
 /// The epochs that hold the positions from `from` to `to`, as far back as the store remembers them.

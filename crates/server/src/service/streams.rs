@@ -9,7 +9,7 @@ use quorumline_state::{Level, Machine, Stream};
 use super::lacking::mismatch;
 use super::pages::check_length;
 use super::reads::Reads;
-use super::role::with_machine;
+use super::role::{with_machine, with_summary};
 use crate::errors;
 use crate::limits::FORWARDS_MAX;
 use crate::port::Caller;
@@ -31,7 +31,7 @@ impl Reads {
                 response
             }
         };
-        let rights = with_machine(self.role.store(), |machine| machine.rights(&caller.service))?;
+        let rights = with_summary(self.role.store(), |summary| summary.rights(&caller.service))?;
         response.streams.retain(|stream| rights.allow(Level::Read, stream.prefix.as_bytes()));
         caller.meter.handle_outbound(prost::Message::encoded_len(&response));
         Ok(response)

@@ -1,5 +1,7 @@
 //! Saving a machine as rows, and loading it again.
 
+use std::sync::Arc;
+
 use bytes::Bytes;
 
 use super::Machine;
@@ -22,7 +24,7 @@ impl Machine {
 
     /// Every row.
     pub fn rows(&self) -> impl Iterator<Item = (Bytes, Bytes)> {
-        let rights = self.rights.keys().cloned().map(Row::Rights);
+        let rights = self.rights.granted.keys().cloned().map(Row::Rights);
         let quotas = self.quotas.0.keys().cloned().map(Row::Quota);
         let all = [Row::Header].into_iter().chain(self.requests.rows()).chain(self.leases.rows());
         let all = all.chain(rights).chain(quotas).chain(self.usage.rows());
@@ -62,7 +64,7 @@ impl Machine {
             Row::LeasedKey(key) => self.leases.key_row(key),
             Row::LeaseClock => self.leases.clock_row(),
             Row::HoldBackServed => self.leases.hold_back_served_ms.as_ref().map(rows::encode),
-            Row::Rights(service) => self.rights.get(service).map(rows::encode),
+            Row::Rights(service) => self.rights.granted.get(service).map(rows::encode),
             Row::Quota(scope) => self.quotas.0.get(scope).map(rows::encode),
             Row::Usage(payer) => self.usage.row(*payer),
             Row::Versions => Some(rows::encode(&self.versions)),
@@ -96,7 +98,7 @@ impl Machine {
             Row::HoldBackServed => self.leases.hold_back_served_ms = Some(rows::decode(value)?),
             Row::LeasedKey(key) => self.leases.load_key(key, value)?,
             Row::Rights(service) => {
-                self.rights.insert(service, rows::decode(value)?);
+                Arc::make_mut(&mut self.rights.granted).insert(service, rows::decode(value)?);
             }
             Row::Quota(scope) => _ = self.quotas.0.insert(scope, rows::decode(value)?),
             Row::Usage(payer) => self.usage.load(payer, rows::decode(value)?),

@@ -137,7 +137,7 @@ impl Machine {
     pub(super) fn judge_tables(&self, writes: &[Write], rules: Rules) -> Option<Outcome> {
         let grants = writes.iter().filter(|write| write.value.is_some());
         let subjects = grants.filter_map(|write| rights::subject(write.key.as_ref()?));
-        let new_services = subjects.filter(|service| !self.rights.contains_key(service)).count();
+        let new_services = subjects.filter(|service| !self.rights.granted.contains_key(service)).count();
         // A holder can update its keys even when the table is full.
         let is_new_tie = |write: &&Write| {
             let tied_to = || write.key.as_ref().and_then(|key| self.leases.lease_of(key));
@@ -150,7 +150,7 @@ impl Machine {
         let new_ties = writes.iter().filter(is_new_tie).filter_map(|write| write.key.as_ref());
         let (count, bytes) = new_ties.fold((0, 0), |(count, bytes), key| (count + 1, bytes + key.len()));
         let full = !self.leases.has_room(count, bytes, &self.limits)
-            || self.rights.len() + new_services > self.limits.services_max;
+            || self.rights.granted.len() + new_services > self.limits.services_max;
         full.then_some(Outcome::TableFull)
     }
 

@@ -137,7 +137,7 @@ impl Machine {
             Some(Outcome::OverQuota { of_cluster: *scope == cluster, resource, limit: limits[resource] })
         };
         let over_share = |resource: Resource| {
-            let (limit, services) = (self.quota(&cluster)[resource], self.rights.len().max(1) as u64);
+            let (limit, services) = (self.quota(&cluster)[resource], self.rights.granted.len().max(1) as u64);
             // Beyond this, what fits depends on the keys' lengths, so no more can be promised.
             let is_by_length = resource == Resource::LeasedKeys && !self.quotas.is_set(&cluster, resource);
             let limit = if is_by_length { limit.min(LONGEST_LEASED_KEYS_MAX as u64) } else { limit };

@@ -12,17 +12,19 @@ mod meter;
 mod results;
 mod retain;
 mod revisions;
+mod summary;
 mod transact;
 mod version;
 mod waiting;
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
 
 pub use self::revisions::Revisions;
 pub use self::waiting::Turn;
+use self::summary::AllRights;
+pub use self::summary::Summary;
 use crate::chain::Chain;
 use crate::codec::Rules;
 use crate::leases::Leases;
@@ -61,8 +63,7 @@ pub struct Machine {
     purges: crate::Purges,
     requests: Requests,
     leases: Leases,
-    rights: BTreeMap<ServiceName, Rights>,
-    root_rights: Rights,
+    rights: AllRights,
     quotas: Quotas,
     usage: Usage,
     versions: Arc<Versions>,
@@ -117,8 +118,7 @@ impl Machine {
             purges: crate::Purges::default(),
             requests: Requests::default(),
             leases: Leases::default(),
-            rights: BTreeMap::new(),
-            root_rights: Rights::all(),
+            rights: AllRights::default(),
             quotas: Quotas::default(),
             usage: Usage::default(),
             versions: Arc::default(),
@@ -159,10 +159,7 @@ impl Machine {
     }
 
     pub fn rights(&self, service: &ServiceName) -> Rights {
-        if service.is_root() {
-            return self.root_rights.clone();
-        }
-        self.rights.get(service).cloned().unwrap_or_default()
+        self.rights.of(service)
     }
 
     /// Applies the next decided command. Only a request has an answer.
@@ -278,7 +275,7 @@ impl Machine {
         };
         self.requests.record(key, &forwarder, outcome.clone(), &mut self.dirty);
         if has_quotas {
-            self.requests.close_accounts(&self.rights, &self.limits, self.position, &mut self.dirty);
+            self.requests.close_accounts(&self.rights.granted, &self.limits, self.position, &mut self.dirty);
         }
         self.requests.trim(&self.limits, self.position, &mut self.dirty);
         self.dirty.insert(Row::Header);
@@ -418,8 +415,8 @@ impl Machine {
     fn set_rights(&mut self, service: ServiceName, text: Option<&[u8]>) {
         self.dirty.insert(Row::Rights(service.clone()));
         match judge::rights_in(text) {
-            rights if rights.is_empty() => self.rights.remove(&service),
-            rights => self.rights.insert(service, rights),
+            rights if rights.is_empty() => Arc::make_mut(&mut self.rights.granted).remove(&service),
+            rights => Arc::make_mut(&mut self.rights.granted).insert(service, rights),
         };
     }
 }

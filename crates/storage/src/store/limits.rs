@@ -25,6 +25,8 @@ pub(super) const CHANGES_SCANNED_BYTES_MAX: u64 = 16 << 20;
 /// A slot whose applying has kept a reader out for this many tries of the lock counts as hung.
 pub(super) const LOCK_TRIES_MAX: u32 = 100;
 pub(super) const LOCK_TRY: Duration = Duration::from_millis(100);
+/// Threads that serve clients do not wait for a slot with more commands than this.
+pub(super) const SHORT_SLOT_COMMANDS_MAX: usize = 32;
 /// How long a read that must not wait for the disk waits for a slot that is being applied.
 pub(super) const CACHED_LOCK_WAIT_MAX: Duration = Duration::from_millis(1);
 

@@ -296,13 +296,13 @@ impl Store {
         checkpoint: Bytes,
         commands: impl IntoIterator<Item = &'a Bytes>,
     ) -> Result<Vec<Option<Answer>>> {
-        let memory = &mut *self.0.memory.write();
+        let commands = commands.into_iter();
+        let memory = &mut *self.0.memory.write_slot(commands.size_hint().0);
         memory.check()?;
         assert!(slot > memory.head.slot, "slot {slot} was applied after slot {}", memory.head.slot);
-        let _applying = self.begin_applying(memory);
         memory.machine.begin_slot(parting);
         let mut ledger = Appender::new(&mut memory.recent, &memory.files, self);
-        let answers = commands.into_iter().map(|command| memory.machine.apply(command, &mut ledger));
+        let answers = commands.map(|command| memory.machine.apply(command, &mut ledger));
         match answers.collect::<Result<Vec<_>, _>>() {
             Ok(answers) => {
                 memory.machine.end_slot(parting);

@@ -53,7 +53,7 @@ use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, OnceLock, Weak};
 
 use bytes::Bytes;
-use parking_lot::{Mutex, MutexGuard, RwLock, RwLockReadGuard};
+use parking_lot::{Mutex, MutexGuard, RwLockReadGuard};
 use quorumline_state::Machine;
 use quorumline_version::ClusterVersion;
 use serde::{Deserialize, Serialize};
@@ -64,7 +64,7 @@ use self::error::Result;
 pub use self::error::{Error, ReadError};
 pub use self::files::is_numbered_file;
 use self::files::{Files, Folder, Manifest};
-use self::glance::Before;
+use self::glance::MemoryLock;
 pub use self::index::Keys;
 use self::index::{Memtable, NodeCache};
 pub use self::keys::{Found, Query};
@@ -129,8 +129,7 @@ struct Shared {
     committer: Mutex<Committer>,
     rows: Mutex<RowTable>,
     snapshots: Mutex<Snapshots>,
-    memory: RwLock<Memory>,
-    applying: Mutex<Option<Before>>,
+    memory: MemoryLock,
     /// The files of the backups that are under way.
     exports: Mutex<Vec<Weak<Files>>>,
     /// The holes that the latest backfill has found on every peer.
@@ -218,8 +217,7 @@ impl Store {
             rows: Mutex::new(rows),
             snapshots: Mutex::default(),
             is_accepted: AtomicBool::new(false),
-            memory: RwLock::new(memory),
-            applying: Mutex::default(),
+            memory: MemoryLock::new(memory),
             exports: Mutex::default(),
             lost: Mutex::default(),
             cache: NodeCache::new(&limits),
@@ -272,6 +270,7 @@ impl Store {
 
     fn memory(&self) -> Result<RwLockReadGuard<'_, Memory>> {
         let memory = match cached::is_cached_only() {
+            true if self.is_applying_long_slot() => return Err(cached::miss()),
             true => self.0.memory.try_read_for(limits::CACHED_LOCK_WAIT_MAX).ok_or_else(cached::miss)?,
             false => self.0.memory.read(),
         };

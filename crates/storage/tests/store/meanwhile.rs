@@ -88,6 +88,20 @@ fn a_slot_whose_applying_has_hung_does_not_hang_those_who_look_at_the_store() {
 }
 
 #[test]
+fn during_a_long_slot_the_summary_is_that_of_the_slot_before() {
+    let (_spy, store) = written();
+    let command = |sequence| {
+        let id = RequestId { client: ClientId { issued_at: 0, nonce: 77 }, sequence };
+        Request::append(id, vec![Write::put(None, "v".into())]).encode().1
+    };
+    let look = || (store.is_applying_long_slot(), store.with_summary(|it| it.position).unwrap().unwrap());
+    let (before, commands) = (store.head(), Vec::from_iter((1..=100).map(command)));
+    let meanwhile = commands.iter().inspect(|_| assert_eq!(look(), (true, before.position)));
+    store.apply(before.slot + 1, None, "".into(), meanwhile).unwrap();
+    assert_eq!(look(), (false, before.position + 100));
+}
+
+#[test]
 fn a_listing_whose_position_expires_on_the_way_does_not_pass_for_complete() {
     let (spy, store) = written();
     put(&store, 20..20_000, 100);

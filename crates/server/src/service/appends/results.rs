@@ -12,7 +12,7 @@ use crate::errors;
 use crate::limits::RESULTS_WAIT_MAX;
 use crate::port::Caller;
 use crate::service::position::Position;
-use crate::service::role::{Reply, Role, with_machine};
+use crate::service::role::{Reply, Role, with_summary};
 use crate::service::store_reader::StoreReader;
 use crate::service::txn::{Outline, any_expired, fetch, withhold_unreadable};
 
@@ -83,7 +83,7 @@ impl Results {
             if any_expired(txn) && status().missing > status().lost {
                 return Err(errors::outcome_unknown(UNREAD));
             }
-            let rights = with_machine(self.role.store(), |machine| machine.rights(author));
+            let rights = with_summary(self.role.store(), |summary| summary.rights(author));
             withhold_unreadable(outline, txn, &rights.map_err(|_| errors::outcome_unknown(UNREAD))?);
         }
         Ok(response)

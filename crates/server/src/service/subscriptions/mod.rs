@@ -59,7 +59,7 @@ use super::log_reader::read_page;
 use super::marks::{check_marks, settle_marks};
 use super::pages::check_length;
 use super::position::Position;
-use super::role::{Role, with_machine};
+use super::role::{Role, with_summary};
 use super::store_reader::StoreReader;
 use crate::errors;
 use crate::limits::{SUBSCRIPTION_GREED, SUBSCRIPTION_OVERHEAD_BYTES, SUBSCRIPTIONS_MAX};
@@ -193,8 +193,7 @@ impl Subscriptions {
         }
         // The session may be further on than the subscription, and than the whole log of a copy.
         settle_marks(&*self.all.role, &self.all.position, &self.barriers, &marks).await?;
-        let gap_end =
-            with_machine(self.all.role.store(), |machine| machine.histories().end_of_gap(position))?;
+        let gap_end = with_summary(self.all.role.store(), |summary| summary.histories.end_of_gap(position))?;
         if let Some(first) = gap_end.filter(|_| !snapshot) {
             return Err(errors::unreadable(ReadError::Trimmed { first }));
         }

@@ -10,7 +10,7 @@ use crate::errors::{self, invalid};
 use crate::limits::RESPONSE_ENTRIES_MAX;
 use crate::port::Caller;
 use crate::service::pages::{read_log, to_api_with_meta};
-use crate::service::role::with_machine;
+use crate::service::role::with_summary;
 use crate::service::store_reader::StoreReader;
 use crate::service::txn::translate;
 
@@ -53,7 +53,7 @@ impl Watch {
         head: u64,
     ) -> Result<u64, Error> {
         let Some(before) = self.from_revision.checked_sub(1) else { return Ok(head) };
-        match with_machine(store, |machine| machine.revisions())? {
+        match with_summary(store, |summary| summary.revisions)? {
             revisions if self.from_revision < revisions.compacted => {
                 Err(errors::compacted(revisions.compacted))
             }

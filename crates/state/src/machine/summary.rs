@@ -1,0 +1,87 @@
+//! The few facts about a machine that every call needs. They are cheap to copy, so callers can have them while it applies.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use super::{Machine, Revisions};
+use crate::{
+    Epoch, Histories, Keys, Level, Operation, Request, Rights, ServiceName, Versions, Write, is_control_key,
+};
+
+/// How a machine stood between two commands.
+#[derive(Clone, Debug)]
+pub struct Summary {
+    pub position: u64,
+    pub revisions: Revisions,
+    /// The epoch that holds `position`, unless that is forgotten.
+    pub epoch: Option<Epoch>,
+    pub histories: Histories,
+    pub versions: Arc<Versions>,
+    rights: AllRights,
+}
+
+/// Every service's rights. Clones share the table until one of them changes it.
+#[derive(Clone, Debug)]
+pub(super) struct AllRights {
+    pub granted: Arc<BTreeMap<ServiceName, Rights>>,
+    root: Rights,
+}
+
+impl Default for AllRights {
+    fn default() -> Self {
+        Self { granted: Arc::default(), root: Rights::all() }
+    }
+}
+
+impl AllRights {
+    pub fn of(&self, service: &ServiceName) -> Rights {
+        if service.is_root() {
+            self.root.clone()
+        } else {
+            self.granted.get(service).cloned().unwrap_or_default()
+        }
+    }
+}
+
+impl Machine {
+    pub fn summary(&self) -> Summary {
+        Summary {
+            position: self.position,
+            revisions: self.revisions(),
+            epoch: self.epoch_at(self.position),
+            histories: self.histories.clone(),
+            versions: self.versions.clone(),
+            rights: self.rights.clone(),
+        }
+    }
+}
+
+impl Summary {
+    pub fn rights(&self, service: &ServiceName) -> Rights {
+        self.rights.of(service)
+    }
+
+    /// Whether the request touches only ordinary keys, and its author's own rights cover them. Then the machine
+    /// [would not deny it](Machine::denies). Of any other request only the machine can tell.
+    pub fn plainly_allows(&self, request: &Request) -> bool {
+        let rights = self.rights(&request.service);
+        let may_write = |key: &[u8]| !is_control_key(key) && rights.allow(Level::Write, key);
+        let is_plain = |write: &Write| {
+            write.named_lease().is_none() && may_write(write.key.as_deref().unwrap_or_default())
+        };
+        rights.write_any()
+            && match &request.operation {
+                Operation::Append(batch) => {
+                    batch.holding.is_none()
+                        && batch.writes.iter().all(is_plain)
+                        && batch.conditions.iter().all(|condition| rights.allow(Level::Read, &condition.key))
+                }
+                Operation::Txn { txn, holding: None, .. } => {
+                    txn.all_puts().all(is_plain)
+                        && txn.all_deleted().all(|keys| matches!(keys, Keys::One(key) if may_write(key)))
+                        && txn.all_read().all(|keys| rights.allow(Level::Read, keys.common_prefix()))
+                }
+                _ => false,
+            }
+    }
+}
