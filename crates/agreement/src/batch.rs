@@ -113,10 +113,9 @@ impl Batch {
         Arc::new(Self { header, pieces, encoded })
     }
 
-    /// Keeps `batch`, which was decoded from `buffer`. We copy it, or a small batch could keep a
-    /// large receive buffer alive.
-    pub fn decoded(batch: EncodedBatch<'_>, buffer: &[u8]) -> Arc<Self> {
-        let encoded = Bytes::copy_from_slice(buffer);
+    /// Keeps `batch`, which was decoded from `buffer`, in `encoded`. That has the same bytes, and must not keep a larger
+    /// buffer alive.
+    pub fn decoded(batch: EncodedBatch<'_>, buffer: &[u8], encoded: Bytes) -> Arc<Self> {
         let piece = |Piece(piece): &Piece| {
             let start = piece.as_ptr().addr() - buffer.as_ptr().addr();
             encoded.slice(start..start + piece.len())

@@ -43,7 +43,7 @@ pub enum Heard {
 }
 
 impl Agreement {
-    /// Takes a message from a peer whose ID the transport has verified.
+    /// Takes a message from a peer whose ID the transport has verified. We may keep it, so it must not be a slice of a large buffer.
     pub fn handle_message(
         &mut self,
         now: Duration,
@@ -108,14 +108,14 @@ impl Agreement {
         Err(Malformed::Conflict)
     }
 
-    fn file(&mut self, from: MemberId, decoded: Message, message: &[u8]) -> Heard {
+    fn file(&mut self, from: MemberId, decoded: Message, message: &Bytes) -> Heard {
         match decoded {
             Message::Batch(batch) => {
                 let Header { run, index, .. } = batch.header;
                 let is_new = self.needs(&batch.header);
                 let is_wanted = is_new && !self.is_left_to_copy(run, index);
                 if is_wanted && self.pays_for_batch(message.len()) && self.has_room_for_batches() {
-                    self.keep(&Batch::decoded(batch, message), None);
+                    self.keep(&Batch::decoded(batch, message, message.clone()), None);
                 }
                 return Heard::Batch { run, index, is_new };
             }

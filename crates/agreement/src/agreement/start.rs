@@ -142,7 +142,7 @@ impl Agreement {
         let retired = self.retirement.retired().slot;
         match record {
             Record::Batch(batch) if self.needs(&batch.header) => {
-                self.keep(&Batch::decoded(batch, bytes), Some(place))
+                self.keep(&Batch::decoded(batch, bytes, Bytes::copy_from_slice(bytes)), Some(place))
             }
             Record::Batch(_) => {}
             Record::Base(Base { votes, .. }) | Record::FreshBase(Base { votes, .. }) => {

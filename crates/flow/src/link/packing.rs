@@ -9,39 +9,50 @@ use std::collections::BTreeMap;
 
 use bytes::{Buf, BufMut, Bytes, BytesMut};
 
-use super::wire::Malformed;
+use super::wire::{HEADER_BYTES, Malformed};
 use crate::limits::{KEPT_OVERHEAD_BYTES, LATE_SYMBOLS_MAX, MESSAGE_BYTES_MAX, PIECES_MAX};
 
 const PIECE_HEADER_BYTES: usize = 3;
 /// What the table of one message's pieces takes, however few they are.
 const PARTIAL_BYTES: usize = 512;
+/// A shorter piece would pin a packet that is mostly headers.
+const UNCOPIED_BYTES_MIN: usize = 1000;
 const LAST: u16 = 1 << 15;
 
-/// Packs messages into symbols that must get consecutive numbers. All but the last are full.
-pub fn pack(messages: &[Bytes], symbol_bytes: usize) -> Vec<Bytes> {
+/// Packs messages into symbols that must get consecutive numbers, and writes each straight into its datagram, after the
+/// next `header`. All but the last are full.
+pub fn pack(
+    messages: &[Bytes],
+    datagram_bytes: usize,
+    mut header: impl FnMut() -> [u8; HEADER_BYTES],
+) -> Vec<Bytes> {
     let payload: usize = messages.iter().map(|message| message.len() + PIECE_HEADER_BYTES).sum();
-    let mut symbol = BytesMut::with_capacity(payload + payload / 128);
-    let mut symbols = Vec::new();
+    let count = payload.div_ceil(datagram_bytes - HEADER_BYTES - 2 * PIECE_HEADER_BYTES);
+    let mut datagram = BytesMut::with_capacity(payload + count * (HEADER_BYTES + 2 * PIECE_HEADER_BYTES));
+    let mut datagrams = Vec::with_capacity(count);
     for message in messages {
         let mut rest = &message[..];
         for index in 0.. {
-            if symbol.len() + PIECE_HEADER_BYTES >= symbol_bytes {
-                symbol.resize(symbol_bytes, 0);
-                symbols.push(symbol.split().freeze());
+            if datagram.len() + PIECE_HEADER_BYTES >= datagram_bytes {
+                datagram.resize(datagram_bytes, 0);
+                datagrams.push(datagram.split().freeze());
             }
-            let room = symbol_bytes - symbol.len() - PIECE_HEADER_BYTES;
+            if datagram.is_empty() {
+                datagram.put_slice(&header());
+            }
+            let room = datagram_bytes - datagram.len() - PIECE_HEADER_BYTES;
             let piece;
             (piece, rest) = rest.split_at(room.min(rest.len()));
-            symbol.put_u8(index);
-            symbol.put_u16(piece.len() as u16 | if rest.is_empty() { LAST } else { 0 });
-            symbol.put_slice(piece);
+            datagram.put_u8(index);
+            datagram.put_u16(piece.len() as u16 | if rest.is_empty() { LAST } else { 0 });
+            datagram.put_slice(piece);
             if rest.is_empty() {
                 break;
             }
         }
     }
-    symbols.extend((!symbol.is_empty()).then(|| symbol.freeze()));
-    symbols
+    datagrams.extend((!datagram.is_empty()).then(|| datagram.freeze()));
+    datagrams
 }
 
 /// Puts messages together from symbols that come in any order, each at most once.
@@ -61,7 +72,7 @@ struct Partial {
 }
 
 impl Unpacker {
-    /// Messages and kept pieces are copies, so that one that is kept for long does not pin a receive buffer.
+    /// Messages are copies, and so are pieces that share their symbol, so that none pins much more than its own bytes.
     pub fn unpack(
         &mut self,
         number: u64,
@@ -74,6 +85,7 @@ impl Unpacker {
         {
             self.forget_oldest();
         }
+        let symbol_bytes = symbol.len();
         while symbol.len() >= PIECE_HEADER_BYTES {
             let (index, word) = (symbol.get_u8(), symbol.get_u16());
             let (is_last, length) = (word & LAST != 0, usize::from(word & !LAST));
@@ -87,6 +99,8 @@ impl Unpacker {
             if index == 0 && is_last {
                 messages.push(Bytes::copy_from_slice(&piece));
             } else {
+                let is_alone = PIECE_HEADER_BYTES + length == symbol_bytes && length >= UNCOPIED_BYTES_MIN;
+                let piece = if is_alone { piece } else { Bytes::copy_from_slice(&piece) };
                 messages.extend(self.add(number - u64::from(index), index, is_last, piece)?);
             }
         }
@@ -112,10 +126,10 @@ impl Unpacker {
         is_last: bool,
         piece: Bytes,
     ) -> Result<Option<Bytes>, Malformed> {
-        let partial = self.partial.entry(first).or_default();
-        let replaced = partial.pieces.insert(index, Bytes::copy_from_slice(&piece));
+        let (partial, bytes) = (self.partial.entry(first).or_default(), piece.len());
+        let replaced = partial.pieces.insert(index, piece);
         self.pieces += usize::from(replaced.is_none());
-        self.piece_bytes = self.piece_bytes + piece.len() - replaced.map_or(0, |old| old.len());
+        self.piece_bytes = self.piece_bytes + bytes - replaced.map_or(0, |old| old.len());
         if is_last {
             partial.count = Some(usize::from(index) + 1);
         }

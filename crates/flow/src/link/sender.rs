@@ -13,7 +13,7 @@ use bytes::Bytes;
 use super::fec::Encoder;
 use super::packing::pack;
 use super::sent::Sent;
-use super::wire::{Datagram, HEADER_BYTES};
+use super::wire::{Datagram, HEADER_BYTES, source_header};
 use crate::limits::DATAGRAM_BYTES_MIN;
 
 /// The longest that a symbol goes without a repair: where loss has been seen, and where not.
@@ -53,10 +53,14 @@ impl Sender {
         assert!(datagram_bytes >= DATAGRAM_BYTES_MIN, "a message would need too many pieces");
         let (credit, loss) = (loss.map_or(0.0, repairs_per_symbol), loss.unwrap_or(0.0));
         let mut datagrams = Vec::new();
-        for symbol in pack(messages, datagram_bytes - HEADER_BYTES) {
+        let mut numbers = self.encoder.end()..;
+        for datagram in
+            pack(messages, datagram_bytes, || source_header(numbers.next().expect("it is endless")))
+        {
+            let symbol = datagram.slice(HEADER_BYTES..);
             let number = self.encoder.push(now, symbol.clone());
-            self.sent.push(now, symbol.clone(), has_pulled);
-            datagrams.push(Datagram::Source { number, symbol }.encode());
+            self.sent.push(now, symbol, has_pulled);
+            datagrams.push(datagram);
             self.tail_repairs = tail_repairs(loss);
             if number == self.repaired_end {
                 self.next_repair = Some(now + repair_delay(loss));

@@ -197,10 +197,19 @@ fn get_runs(mut bytes: Bytes, end: u64) -> Vec<Range<u64>> {
     std::iter::from_fn(next).collect()
 }
 
+/// What comes before the symbol in a [`Datagram::Source`].
+pub fn source_header(number: u64) -> [u8; HEADER_BYTES] {
+    header(SOURCE, 0, number)
+}
+
+fn header(kind: u8, row: u8, number: u64) -> [u8; HEADER_BYTES] {
+    let [_, _, a, b, c, d, e, f] = number.to_be_bytes();
+    [kind, row, a, b, c, d, e, f]
+}
+
 fn join(kind: u8, row: u8, number: u64, body: &[u8]) -> Bytes {
     let mut bytes = BytesMut::with_capacity(HEADER_BYTES + body.len());
-    bytes.put_slice(&[kind, row]);
-    bytes.put_uint(number, 6);
+    bytes.put_slice(&header(kind, row, number));
     bytes.put_slice(body);
     bytes.freeze()
 }

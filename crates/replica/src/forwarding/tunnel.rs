@@ -13,7 +13,6 @@ use quorumline_flow::{Control, Unpacker, pack};
 use super::bounds::Bucket;
 use crate::limits::{TUNNEL_KEPT_BYTES_MAX, TUNNEL_STATUS_SPACING_MAX};
 
-const HEADER_BYTES: usize = 2 * size_of::<u32>();
 /// About what encryption and forwarding add to a datagram.
 const OVERHEAD_BYTES: usize = 48;
 
@@ -40,12 +39,11 @@ impl Entrance {
             (self.status_at, self.status_spacing) = (now, spacing.min(TUNNEL_STATUS_SPACING_MAX));
             messages.extend_from_slice(&control.status);
         }
-        let seal = |symbol: Bytes| {
+        pack(&messages, DATAGRAM_BYTES_MIN, || {
             let number = self.next_number;
             self.next_number = number.wrapping_add(1);
-            [&process.to_be_bytes()[..], &number.to_be_bytes(), &symbol].concat().into()
-        };
-        pack(&messages, DATAGRAM_BYTES_MIN - HEADER_BYTES).into_iter().map(seal).collect()
+            (u64::from(process) << 32 | u64::from(number)).to_be_bytes()
+        })
     }
 
     pub fn status_spacing(&self) -> Duration {

@@ -22,9 +22,9 @@ use std::sync::Arc;
 use bytes::Bytes;
 
 pub use self::revisions::Revisions;
-pub use self::waiting::Turn;
 use self::summary::AllRights;
 pub use self::summary::Summary;
+pub use self::waiting::Turn;
 use crate::chain::Chain;
 use crate::codec::Rules;
 use crate::leases::Leases;
