@@ -3,6 +3,8 @@
 mod client;
 mod operate;
 mod runtime;
+#[cfg(all(target_os = "linux", target_env = "gnu"))]
+mod static_libc;
 mod text;
 
 use std::process::ExitCode;
@@ -43,6 +45,8 @@ fn abort_on_panic() {
 
 /// Runs the command that the process's arguments name. It is in a library so that a test's binary can call it too.
 pub fn main() -> ExitCode {
+    #[cfg(all(target_os = "linux", target_env = "gnu"))]
+    static_libc::use_only_built_in_lookups();
     abort_on_panic();
     match Arguments::parse().command {
         Command::Client(command) => runtime::block_on(command.run(Arguments::command())),

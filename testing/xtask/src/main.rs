@@ -6,6 +6,7 @@ mod cycles;
 mod etcd;
 mod fuzz;
 mod lint;
+mod package;
 mod ports;
 mod scale;
 mod setup;
@@ -35,6 +36,8 @@ enum Task {
     Tidy,
     /// Install the system packages and toolchain components that the tests need.
     Setup,
+    /// Build a static binary, a Debian package and the Python wheel, in `target/dist`.
+    Package,
     /// Generate the Go and Python clients' message types from `proto/`.
     Stubs,
     /// Record the Rust router's decisions again, and show where the Go and Python routers differ from them.
@@ -90,6 +93,7 @@ fn main() -> Result<()> {
         Task::Lint => lint::everything(),
         Task::Tidy => tidy::check(),
         Task::Setup => setup::install_missing(),
+        Task::Package => package::build(),
         Task::Stubs => ports::generate_stubs(),
         Task::Recordings => ports::record_and_replay(),
         Task::Golden => test::record_golden_bytes(),
