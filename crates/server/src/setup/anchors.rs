@@ -198,8 +198,27 @@ impl Root {
                 || env::var_os("KUBERNETES_SERVICE_HOST").is_some();
         let device = |path: &Path| path.metadata().ok().map(|metadata| metadata.dev());
         let is_in_image = is_in_container && device(&self.path) == device(Path::new("/"));
-        !(self.is_temporary || is_in_image || is_volatile(&self.path))
+        let mounts = fs::read("/proc/self/mountinfo").unwrap_or_default();
+        let is_in_scratch_volume = is_in_container
+            && self
+                .path
+                .canonicalize()
+                .is_ok_and(|path| is_in_scratch_volume(&path, &String::from_utf8_lossy(&mounts)));
+        !(self.is_temporary || is_in_image || is_in_scratch_volume || is_volatile(&self.path))
     }
+}
+
+/// Whether `path` lies in a volume that the next container will not have: an `emptyDir` of Kubernetes, or an unnamed volume of
+/// Docker or Podman. Both are folders on an ordinary disk, so only their paths there show what they are. `mounts` is `mountinfo`.
+fn is_in_scratch_volume(path: &Path, mounts: &str) -> bool {
+    let mounts = mounts.lines().filter_map(|line| line.split(' ').nth(3).zip(line.split(' ').nth(4)));
+    let innermost =
+        mounts.filter(|(_, target)| path.starts_with(target)).max_by_key(|(_, target)| target.len());
+    let source = Vec::from_iter(innermost.map_or("", |(source, _)| source).split('/'));
+    let is_random = |name: &str| name.len() == 64 && name.bytes().all(|byte| byte.is_ascii_hexdigit());
+    source
+        .windows(2)
+        .any(|pair| pair[0] == "kubernetes.io~empty-dir" || (is_random(pair[0]) && pair[1] == "_data"))
 }
 
 #[cfg(target_os = "linux")]
@@ -271,6 +290,22 @@ mod tests {
     use quorumline_replica::consensus::DiskState;
 
     use super::*;
+
+    #[test]
+    fn a_volume_that_goes_with_its_container_is_told_from_one_that_stays() {
+        for (source, is_scratch) in [
+            ("/var/lib/kubelet/pods/7/volumes/kubernetes.io~empty-dir/state", true),
+            (&format!("/var/lib/docker/volumes/{}/_data", "3f".repeat(32)), true),
+            ("/var/lib/docker/volumes/quorumline_anchors/_data", false),
+            ("/", false),
+        ] {
+            let mounts = format!(
+                "1 0 0:50 / / rw - overlay overlay rw\n2 1 8:1 {source} /state rw - ext4 /dev/sda1 rw\n"
+            );
+            assert_eq!(is_in_scratch_volume("/state/anchors".as_ref(), &mounts), is_scratch, "{source}");
+            assert!(!is_in_scratch_volume("/states".as_ref(), &mounts));
+        }
+    }
 
     /// Each container mounts a volume of its own at the same path.
     #[test]
