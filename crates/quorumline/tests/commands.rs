@@ -223,6 +223,7 @@ fn without_a_cluster() {
 async fn lines_keep_their_order_and_tail_follows_them() {
     let cluster = &Cluster::start(3).await;
     say(cluster, "append -k k first");
+    cluster.until_applied().await;
     let (_tail, mut tailed) = Running::start(cluster, "tail -f");
     let (_watch, mut watched) = Running::start(cluster, "tail -f --snapshot --prefix k --json");
     assert_eq!(tailed(), "1\tk\tfirst");

@@ -75,6 +75,9 @@ async fn a_replica_that_slept_while_the_disks_filled_does_not_overfill_its_own_b
 async fn fill_small_disks_and_delete(sleeper: Option<usize>) {
     let mut cluster = Cluster::found(3, &["init"]);
     (0..3).for_each(|index| spawn_on_small_disk(&mut cluster, index, "400000000"));
+    for index in 0..3 {
+        cluster.until_ready(index).await;
+    }
     let (root, tenant) = (cluster.client(), enrol(&cluster, "tenant", "write big/").await);
     root.append(Append::new().put("flags/a", "on")).await.unwrap();
 

@@ -62,13 +62,16 @@ pub async fn with_a_long_gap() -> Cluster {
             .fold(Append::new(), |batch, position| batch.put("key", position.to_string()));
         assert_eq!(client.append(batch).await.unwrap(), first);
     }
+    cluster.until_applied().await;
     cluster
 }
 
 pub async fn check_log_alone(cluster: &Cluster, index: usize) {
     let (alone, mut next) = (cluster.client_of(index), 1);
     while next <= ENTRIES {
-        for entry in alone.read(Range::from(next), Consistency::Stale).await.unwrap().entries {
+        let entries = alone.read(Range::from(next), Consistency::Stale).await.unwrap().entries;
+        assert!(!entries.is_empty(), "its log ends before position {next}");
+        for entry in entries {
             assert_eq!((entry.position, entry.value), (next, next.to_string().into()));
             next += 1;
         }

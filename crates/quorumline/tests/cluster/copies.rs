@@ -272,8 +272,10 @@ async fn a_cluster_that_is_rolled_back_whole_needs_an_operator_to_accept_the_los
 async fn a_restart_waits_for_nobody_and_a_reboot_for_all_voters_or_for_the_grace() {
     let mut cluster =
         Cluster::found(3, &["init", "--open"]).with("consensus", "wait_for_all_voters", true).started().await;
+    // The append then needs both of the others, so each has synced its proof.
+    cluster.kill(&[2]);
     put(&cluster, 0, "first").await;
-    cluster.kill(&[0, 1, 2]);
+    cluster.kill(&[0, 1]);
     [0, 1].into_iter().for_each(|index| cluster.spawn(index));
     put(&cluster, 0, "kept").await;
 

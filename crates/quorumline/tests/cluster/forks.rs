@@ -20,6 +20,7 @@ async fn a_forked_replica_stops_raises_the_alert_and_returns_only_with_empty_dat
     }
     cluster = cluster.started().await;
     assert_eq!(cluster.client_of(0).append(Append::new().put("key", "forked")).await.unwrap(), 1);
+    cluster.until_applied().await;
     cluster.stop(0).await;
     cluster.kill(&[1, 2]);
     let forked_store = cluster.folder(0).join("forked-store");
@@ -83,6 +84,7 @@ async fn write(cluster: &Cluster, value: &'static str, count: usize) {
     for _ in 0..count {
         client.append(Append::new().put("k", value)).await.unwrap();
     }
+    cluster.until_applied().await;
 }
 
 /// Three replicas whose folders were copied for staging. The copy has written `k = B`, and then the original `k = A`,

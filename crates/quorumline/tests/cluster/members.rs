@@ -114,10 +114,7 @@ async fn a_dead_member_whose_log_is_needed_goes_only_once_it_is_called_lost() {
         eventually("it votes", async || (voters(&cluster).len() == voters_after).then_some(())).await;
     }
     cluster.kill(&[0]);
-    let is_missed = |status: &quorumline_api::StatusResponse| status.replicas[0].silent;
-    for index in 1..4 {
-        eventually("it is missed", async || cluster.status(index).await.filter(is_missed)).await;
-    }
+    cluster.until_missed(0).await;
     refuse(&mut cluster.command(["member", "remove", "r0"]), "add `--lost`");
     succeed(&mut cluster.command(["member", "remove", "r0", "--lost"]));
     assert_eq!(voters(&cluster), ["r1", "a", "b"]);
@@ -209,10 +206,7 @@ async fn assert_answers_nothing(cluster: &Cluster, index: usize) {
 async fn unwise_changes_are_refused() {
     let mut cluster = Cluster::start_secure(3).await;
     cluster.kill(&[2]);
-    let is_missed = |status: &quorumline_api::StatusResponse| status.replicas[2].silent;
-    for index in 0..2 {
-        eventually("it is missed", async || cluster.status(index).await.filter(is_missed)).await;
-    }
+    cluster.until_missed(2).await;
     refuse(&mut cluster.command(["member", "remove", "r1"]), "bring others back first");
     refuse(&mut cluster.command(["member", "remove", "nobody"]), "no member is named nobody");
     let twin = format!("twin={0},{0}", cluster.address(0));
@@ -334,6 +328,7 @@ async fn a_refusal_after_a_lost_call_leaves_the_outcome_unknown() {
     let mut cluster = Cluster::start(3).await;
     let removal = removal_of(&cluster, "r1");
     cluster.kill(&[2]);
+    cluster.until_missed(2).await;
     let was_sent = Arc::new(AtomicBool::new(false));
     let passes = move || was_sent.swap(true, SeqCst);
     let first = tap(cluster.address(0).into(), removal, passes.clone()).await;

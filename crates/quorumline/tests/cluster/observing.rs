@@ -35,11 +35,12 @@ pub fn fetch_from(cluster: &Cluster, index: usize, path: &str) -> (u16, String) 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_replica_without_a_majority_is_alive_and_not_ready() {
     let mut cluster = Cluster::start(3).await;
-    assert_eq!(fetch(&cluster, "/readyz").0, 200);
+    eventually("it is ready", async || (fetch(&cluster, "/readyz").0 == 200).then_some(())).await;
     cluster.kill(&[1, 2]);
-    let (_, why) =
-        eventually("it is not ready", async || Some(fetch(&cluster, "/readyz")).filter(|r| r.0 == 503)).await;
-    assert_eq!(why, "not connected to a majority\n");
+    // For a moment it may give another reason.
+    let says_why =
+        async || (fetch(&cluster, "/readyz") == (503, "not connected to a majority\n".into())).then_some(());
+    eventually("it is not ready", says_why).await;
     assert_eq!(fetch(&cluster, "/livez").0, 200);
     assert!(succeed(&mut cluster.command(["status"])).contains("not connected to a majority"));
 }
@@ -62,6 +63,7 @@ async fn a_replica_whose_logs_nobody_reads_serves_and_stops() {
 async fn the_example_alerts_use_only_metrics_that_exist() {
     let cluster = Cluster::start(3).await;
     cluster.client_of(0).append(Append::new().value("x")).await.unwrap();
+    cluster.until_applied().await;
     let (_, metrics) = fetch(&cluster, "/metrics");
     assert!(metrics.contains("\nquorumline_position 1"), "{metrics}");
 

@@ -118,6 +118,7 @@ async fn a_replica_whose_disk_refuses_every_write_serves_stale_reads_also_after_
     let mut cluster = cluster.started().await;
     let (alone, others) = (cluster.client_of(0), cluster.client_of(1));
     alone.append(Append::new().put("key", "value")).await.unwrap();
+    cluster.until_applied().await;
     cluster.stop(0).await;
 
     disk.set_refusing(true);

@@ -39,6 +39,7 @@ async fn a_member_that_knows_of_its_removal_answers_nobody_even_after_a_restart(
     let mut cluster = Cluster::start(3).await;
     let client = cluster.client();
     cluster.client_of(0).append(Append::new().put("key", "secret")).await.unwrap();
+    cluster.until_applied().await;
     let url = format!("http://{}/v1/subscribe?from=1", cluster.address(0));
     let mut curl = Command::new("curl");
     curl.args(["--silent", "--no-buffer", "--noproxy", "*", "--max-time", "60", &url]);
@@ -88,6 +89,7 @@ async fn a_replica_that_missed_a_removal_takes_no_entry_from_that_member() {
     let mut cluster = Cluster::start(5).await;
     cluster.kill(&[0]);
     let position = cluster.client_of(1).append(Append::new().value("missed")).await.unwrap();
+    cluster.until_applied().await;
     cluster.pause(1);
     succeed(&mut cluster.command(["member", "remove", "r1", "--endpoints", cluster.address(2)]));
     (2..5).for_each(|index| cluster.pause(index));

@@ -32,6 +32,7 @@ async fn a_replica_that_computes_another_result_stops_and_the_others_go_on() {
 async fn a_store_that_is_far_behind_with_other_results_stops_its_replica_and_is_kept() {
     let mut cluster = Cluster::found(3, &["init", "--open"]).forgetful().started().await;
     cluster.client_of(2).append(Append::new().put("k", "shared")).await.unwrap();
+    cluster.until_applied().await;
     cluster.stop(2).await;
     let path = cluster.data(2).join("store");
     let store = Store::open(Arc::new(RealDisk::lock(&path).unwrap()), Limits::new(1 << 30)).unwrap();

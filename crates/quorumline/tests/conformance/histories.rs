@@ -167,11 +167,11 @@ async fn a_bare_position_is_refused_by_a_copy() {
     original.stop(0).await;
     let (copy, original) = (original.vouched_copy().started().await, original.started().await);
     for (writer, other) in [(&original, &copy), (&copy, &original)] {
-        let position: u64 = try_command(writer, "append -k k own").unwrap().trim().parse().unwrap();
+        let position: u64 = output_of(writer, "append -k k own").trim().parse().unwrap();
         for line in [format!("get k --stale --at-least {position}"), format!("read --from {}", position + 1)]
         {
-            assert!(try_command(writer, &line).is_some(), "{line}");
-            assert_eq!(try_command(other, &line), None, "{line}");
+            output_of(writer, &line);
+            assert_fails(other, &line);
         }
     }
 }
@@ -182,42 +182,41 @@ async fn a_clone_cannot_tell_a_bare_position_from_one_of_its_own() {
     let (original, clone) = twins().await;
     write(&original, "original", 1);
     write(&clone, "clone", 1);
-    assert!(try_command(&clone, "get k --stale --at-least 1").unwrap().starts_with("clone"));
+    assert!(output_of(&clone, "get k --stale --at-least 1").starts_with("clone"));
 }
 
-/// What the command prints, or `None` if it fails.
-fn try_command(cluster: &Cluster, line: &str) -> Option<String> {
+/// All that a command prints. It must succeed.
+fn output_of(cluster: &Cluster, line: &str) -> String {
+    let output = cluster.command(line.split(' ')).output().unwrap();
+    assert!(output.status.success(), "{line}: {output:?}");
+    String::from_utf8([output.stdout, output.stderr].concat()).unwrap()
+}
+
+fn assert_fails(cluster: &Cluster, line: &str) {
     let output = cluster.command(line.split(' ').chain(["--timeout", "2s"])).output().unwrap();
-    output.status.success().then(|| String::from_utf8([output.stdout, output.stderr].concat()).unwrap())
+    assert!(!output.status.success(), "{line}: {output:?}");
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_bookmark_of_the_command_line_is_refused_by_a_copy() {
     let (original, copy) = twins().await;
-    let written = try_command(&original, "append -k k original --bookmark").unwrap();
+    let written = output_of(&original, "append -k k original --bookmark");
     let bookmark = written.trim();
-    assert_eq!(
-        try_command(&original, "get k --bookmark").unwrap(),
-        format!("originalas of position {written}")
-    );
-    assert!(try_command(&original, "read --bookmark").unwrap().starts_with(&format!("{bookmark}\tk\t")));
-    assert!(
-        try_command(&original, "get k --json --bookmark")
-            .unwrap()
-            .contains(&format!(r#""bookmark":"{bookmark}""#))
-    );
+    assert_eq!(output_of(&original, "get k --bookmark"), format!("originalas of position {written}"));
+    assert!(output_of(&original, "read --bookmark").starts_with(&format!("{bookmark}\tk\t")));
+    assert!(output_of(&original, "get k --json --bookmark").contains(&format!(r#""bookmark":"{bookmark}""#)));
 
     // The copy is first too short to compare, then level, and then ahead.
     let uses = ["get k --stale --at-least", "list --at-least", "read --from", "append -k new v --at-least"];
     for _ in 0..3 {
         for line in uses.iter().chain(&["tail -f --from"]) {
-            assert_eq!(try_command(&copy, &format!("{line} {bookmark}")), None, "{line}");
+            assert_fails(&copy, &format!("{line} {bookmark}"));
         }
         write(&copy, "copy", 1);
     }
-    assert_eq!(try_command(&copy, "list").unwrap(), "3\tk\tcopy\n");
+    assert_eq!(output_of(&copy, "list"), "3\tk\tcopy\n");
     for line in uses {
-        assert!(try_command(&original, &format!("{line} {bookmark}")).is_some(), "{line}");
+        output_of(&original, &format!("{line} {bookmark}"));
     }
 }
 
@@ -263,7 +262,7 @@ async fn a_bookmark_over_http_is_refused_by_a_copy() {
             assert_eq!(ask(cluster, method, path, &bookmark).0, status, "{method} {path}");
         }
     }
-    assert_eq!(try_command(&copy, "list").unwrap(), "2\tk\tcopy\n");
+    assert_eq!(output_of(&copy, "list"), "2\tk\tcopy\n");
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -41,6 +41,8 @@ impl Follower {
     pub fn command(&self) -> Command {
         let mut command = quorumline(["follow", "--listen", &self.address, "--data"]);
         command.arg(self.folder.join("data")).args(&self.arguments);
+        // All followers count as one owner, so in a shared folder this one could adopt the anchor of another test's.
+        command.env(crate::harness::ANCHOR_DIR, self.folder.join("anchors"));
         command
     }
 
@@ -67,7 +69,7 @@ impl Follower {
     }
 
     pub fn stop(&mut self) {
-        self.signal(Signal::SIGTERM);
+        crate::harness::terminate(self.process_id());
         assert!(self.process.take().unwrap().wait().unwrap().success());
     }
 

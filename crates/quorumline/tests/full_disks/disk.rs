@@ -49,7 +49,7 @@ impl SmallDisk {
             "--target",
             &self.holder.id().to_string(),
         ]);
-        command.arg(inner.get_program()).args(inner.get_args());
+        command.arg(inner.get_program()).args(inner.get_args()).envs(crate::harness::variables(inner));
         command
     }
 

@@ -56,7 +56,11 @@ impl Cramped {
         let disks: Vec<_> = (0..3).map(mount).collect();
         disks.iter().for_each(|disk| disk.spawn(&mut cluster));
         let root = cluster.client();
+        for index in 0..3 {
+            cluster.until_ready(index).await;
+        }
         root.append(Append::new().put("flags/a", "on")).await.unwrap();
+        cluster.until_applied().await;
         Self { cluster, disks, root }
     }
 

@@ -9,6 +9,7 @@
 mod load;
 mod proxy;
 
+use std::ffi::OsStr;
 use std::fs::{self, File};
 use std::net::Ipv4Addr;
 use std::path::{Path, PathBuf};
@@ -22,7 +23,7 @@ use nix::sys::wait::{Id, WaitPidFlag, waitid};
 use nix::unistd::Pid;
 use quorumline_api::cluster_client::ClusterClient;
 use quorumline_api::{StatusRequest, StatusResponse};
-use quorumline_client::{Client, Config, Credentials};
+use quorumline_client::{Client, Config, Consistency, Credentials};
 use tempfile::TempDir;
 
 pub use load::{Acknowledged, Load};
@@ -102,6 +103,27 @@ pub async fn leased_keys(client: &Client) -> Option<u64> {
     let quotas =
         ClusterClient::new(client.channel().await.ok()?).quotas(quorumline_api::QuotasRequest {}).await;
     quotas.ok()?.into_inner().cluster?.used?.leased_keys
+}
+
+/// Sends SIGTERM as soon as the process handles it. One that has only just started would die of it.
+pub fn terminate(process_id: u32) {
+    let is_starting = || {
+        let status = fs::read_to_string(format!("/proc/{process_id}/status")).unwrap();
+        let caught = status.lines().find_map(|line| line.strip_prefix("SigCgt:")).unwrap();
+        let is_caught =
+            u64::from_str_radix(caught.trim(), 16).unwrap() & 1 << (Signal::SIGTERM as u32 - 1) != 0;
+        !is_caught && !status.contains("(zombie)")
+    };
+    let started = Instant::now();
+    while is_starting() && started.elapsed() < PATIENCE {
+        std::thread::sleep(Duration::from_millis(10));
+    }
+    kill(Pid::from_raw(process_id as i32), Signal::SIGTERM).unwrap();
+}
+
+/// The variables that `command` sets, for a wrapper around it.
+pub fn variables(command: &Command) -> impl Iterator<Item = (&OsStr, &OsStr)> {
+    command.get_envs().filter_map(|(name, value)| Some((name, value?)))
 }
 
 pub struct Cluster {
@@ -300,8 +322,7 @@ impl Cluster {
         let mut bash = Command::new("bash");
         let script = format!("quorumline() {{ '{BINARY}' \"$@\"; }}\n{script}");
         bash.args(["-euo", "pipefail", "-c", &script]).current_dir(self.dir());
-        let like = self.command([]);
-        succeed(bash.envs(like.get_envs().filter_map(|(name, value)| Some((name, value?)))))
+        succeed(bash.envs(variables(&self.command([]))))
     }
 
     /// `serve` or `rejoin`, for one replica.
@@ -358,6 +379,23 @@ impl Cluster {
             .await;
     }
 
+    /// Waits until every running replica's store has all that was acknowledged. An acknowledgement does not show that, not even for
+    /// the replica that gave it: one that learns of the decision 5 ms late answers with the outcome that a peer has sent.
+    pub async fn until_applied(&self) {
+        for index in self.running() {
+            self.client_of(index).get("any", Consistency::Linearizable).await.unwrap();
+        }
+    }
+
+    /// Waits until every running replica has noticed that this founder is down.
+    pub async fn until_missed(&self, founder: usize) {
+        for index in self.running() {
+            let is_missed =
+                async || self.status(index).await.filter(|status| status.replicas[founder].silent);
+            eventually(&format!("replica {index} misses replica {founder}"), is_missed).await;
+        }
+    }
+
     pub async fn until_logged(&self, index: usize, text: &str) {
         eventually(&format!("replica {index} logs {text:?}"), async || self.log(index).find(text)).await;
     }
@@ -408,7 +446,7 @@ impl Cluster {
 
     /// A graceful stop.
     pub async fn stop(&mut self, index: usize) {
-        self.signal(index, Signal::SIGTERM);
+        terminate(self.process_id(index));
         assert!(self.until_ended(index).await.success());
     }
 

@@ -23,6 +23,7 @@ async fn only_the_first_event_of_each_snapshot_says_that_it_begins() {
 async fn a_replica_that_is_cut_off_sends_what_it_has_and_never_says_that_there_is_no_more() {
     let mut cluster = Cluster::start(3).await;
     call(&cluster, "PUT", "/v1/keys/a", "1");
+    cluster.until_applied().await;
     let open = events(&cluster, "prefix=quiet/", "");
     cluster.kill(&[1, 2]);
     let (name, error) = open.take(30).last().unwrap();

@@ -111,6 +111,7 @@ async fn a_cut_off_replica_serves_stale_reads_however_many_others_wait_and_lets_
     let mut cluster = Cluster::start(3).await;
     let log = connect(&cluster, 0).await;
     append(&log, put("k", "v")).await.unwrap();
+    cluster.until_applied().await;
     cluster.kill(&[1, 2]);
 
     // More than a pipeline may have open, and in all more than the replica may. The last of each is stale.

@@ -54,10 +54,14 @@ async fn an_upload_that_breaks_off_writes_nothing() {
 
     for (index, (start, breach)) in uploads.iter().enumerate() {
         let mut socket = TcpStream::connect(cluster.address(0)).unwrap();
-        // Each read takes a commit, which gives the replica time to act on what was sent.
+        // A failed condition takes a commit and no position, which gives the replica time to act on what was sent.
         for part in [start, breach] {
             socket.write_all(part).unwrap();
-            get(&log, "k").await.unwrap();
+            let conditions = vec![quorumline_api::Condition { key: "absent".into(), position: 1 }];
+            assert_eq!(
+                append(&log, AppendRequest { conditions, ..put("other", "") }).await,
+                Err(Code::ConditionFailed)
+            );
         }
         let _ = socket.shutdown(Shutdown::Write).and_then(|()| socket.read_to_end(&mut Vec::new()));
         assert_eq!(get(&log, "k").await, Ok(None), "after upload {index}");

@@ -25,7 +25,7 @@ const TOO_OLD: &str = "the cluster version is 3, and this binary";
 fn next(command: Command) -> Command {
     static NEXT: LazyLock<PathBuf> = LazyLock::new(|| build_next_release(BINARY.as_ref()).unwrap());
     let mut next = Command::new(&*NEXT);
-    next.args(command.get_args());
+    next.args(command.get_args()).envs(harness::variables(&command));
     next
 }
 
@@ -91,6 +91,7 @@ async fn a_cluster_rolls_up_and_back_under_load_and_is_raised_only_once_every_me
     let advises = async || succeed(&mut cluster.command(["status"])).find("`quorumline raise-version 3`");
     eventually("`status` says that the version can be raised", advises).await;
     cluster.stop(1).await;
+    cluster.until_missed(1).await;
     refuse(&mut raise(&cluster), "r1 is silent");
     spawn_next(&mut cluster, 1);
     cluster.until_ready(1).await;
