@@ -13,7 +13,8 @@ pub fn build() -> Result<()> {
     // Static glibc, not musl: see journal/packages.md. Naming the target keeps the flag away from procedural macros.
     let target = format!("{}-unknown-linux-gnu", std::env::consts::ARCH);
     let mut build = cargo(&format!("build --release --locked --package quorumline --target {target}"));
-    run(build.env("RUSTFLAGS", "-C target-feature=+crt-static"))?;
+    // By default `getrandom` looks for its system call with `dlsym`, which fails here, and then needs `/dev/urandom`.
+    run(build.env("RUSTFLAGS", r#"-C target-feature=+crt-static --cfg getrandom_backend="linux_getrandom""#))?;
 
     let binary = format!("{OUT}/quorumline");
     _ = fs::remove_dir_all(OUT);
