@@ -59,9 +59,12 @@ async fn none_ends_early_when_three_replicas_fail_and_all_end_once_they_are_left
     assert_eq!(key_count(&client).await, u64::from(count));
 
     site.phase("while they end", async {
-        sleep_until(began + 4 * INTERVAL + TTL - Duration::from_secs(1)).await;
-        assert_eq!(key_count(&client).await, u64::from(count));
-        sleep(INTERVAL).await;
+        let first_end = began + 4 * INTERVAL + TTL;
+        sleep_until(first_end - Duration::from_secs(1)).await;
+        eventually("one has ended", async || (key_count(&client).await < u64::from(count)).then_some(()))
+            .await;
+        assert!(Instant::now() >= first_end, "a lease ended early");
+        sleep_until(first_end + INTERVAL - Duration::from_secs(1)).await;
         eventually("all have ended", async || (key_count(&client).await == 0).then_some(())).await;
     })
     .await;
