@@ -25,6 +25,7 @@ Our first guess was a slow store. It was wrong: a replica ignores peers' outcome
 | `/readyz` stays 200, and its first reason is the final one. It changes after a stall of 120 ms. | Wait for the exact answer. |
 | A command succeeds within 2 s, or a read is answered within 1 s. | Only expected failures have a short timeout. A lease's end is compared with the time at which it was seen. |
 | A read takes a commit, and so gives the replica time to act. Reads no longer do. | A failed condition takes one. |
+| Four clients start within the 5 s for which a frozen waiter keeps its place in a queue. | It is frozen after they have been counted. |
 | The first append shows that all founders are ready. | Wait for each. |
 | Followers of different tests can share a folder of anchors. With a reused inode, one could adopt another's. | Each has its own. |
 

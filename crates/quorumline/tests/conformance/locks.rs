@@ -257,7 +257,6 @@ pub async fn waiters_are_served_in_order_of_arrival_and_a_dead_one_is_passed_ove
     let held = witness.lock(KEY, "", Duration::from_secs(600)).await.unwrap();
     let dead = tokio::spawn(async move { dead.ask("campaign", candidate("dead", 600_000)).await });
     until_waiting(1).await;
-    proxy.set(Flow::Frozen);
     let mut waiters = Vec::new();
     for address in [cluster.address(0), &follower.address].repeat(2) {
         let mut waiter = language.connect(json!({ "addresses": [address] })).await;
@@ -275,6 +274,8 @@ pub async fn waiters_are_served_in_order_of_arrival_and_a_dead_one_is_passed_ove
         }));
         until_waiting(1 + waiters.len() as u64).await;
     }
+    // Only now, since its place would otherwise run out while the others are being counted.
+    proxy.set(Flow::Frozen);
     // An ordinary value takes the key while the lock is released, so nobody is handed it.
     witness.append(quorumline_client::Append::new().put(KEY, "")).await.unwrap();
     held.unlock().await.unwrap();
