@@ -10,7 +10,9 @@ pub enum Error {
     Store(#[from] store::Error),
     #[error("it holds data that is not a follower's, or is a newer release's; choose another folder")]
     Foreign,
-    #[error("it holds a copy of {0}; to keep other prefixes, empty it or choose another folder")]
+    #[error(
+        "it holds a copy of {0}, so give all of those; to drop a prefix, empty it or choose another folder"
+    )]
     OtherPrefixes(Prefixes),
     #[error(
         "its log differs from the source's at or before position {position}, so one of them is from a copy of the cluster; \

@@ -24,6 +24,10 @@ const REVISION_END: u64 = 1 << 56;
 pub struct Follower {
     store: Store,
     note: Note,
+    /// What it was told to keep. The copy holds the note's prefixes, which may be fewer.
+    wanted: Prefixes,
+    /// The present subscription is for all of `wanted`, although the copy holds less.
+    is_gaining: bool,
     position: u64,
     /// The note has the same moment by the wall clock, from which the next run's steady clock starts.
     current_at: Option<Duration>,
@@ -45,16 +49,21 @@ struct Snapshot {
 }
 
 impl Follower {
-    /// Opens the copy on this disk, or makes an empty one if there is none.
+    /// Opens the copy on this disk, or makes an empty one if there is none. The copy may [lack](Self::lacks_prefixes)
+    /// some of the prefixes.
     pub fn open(disk: Arc<dyn Disk>, limits: Limits, prefixes: &Prefixes) -> Result<Self, Error> {
-        let follower = match Store::open(disk.clone(), limits) {
+        let mut follower = match Store::open(disk.clone(), limits) {
             Err(store::Error::Missing) => return Self::create(disk, limits, prefixes),
             opened => Self::over(opened?)?,
         };
-        match follower.note.prefixes == with_rights(prefixes) {
-            true => Ok(follower),
-            false => Err(Error::OtherPrefixes(follower.note.prefixes)),
+        follower.wanted = with_rights(prefixes);
+        if !follower.note.prefixes.as_slice().iter().all(|held| follower.wanted.cover(held.as_bytes())) {
+            return Err(Error::OtherPrefixes(follower.note.prefixes));
         }
+        if follower.position == 0 {
+            follower.note.prefixes = follower.wanted.clone();
+        }
+        Ok(follower)
     }
 
     /// Makes an empty copy in place of any on this disk. It is the cure for a damaged one.
@@ -70,6 +79,8 @@ impl Follower {
         let (current_at, clocks) = (note.current_at, Default::default());
         Ok(Self {
             store,
+            wanted: note.prefixes.clone(),
+            is_gaining: false,
             note,
             current_at,
             clocks,
@@ -89,8 +100,29 @@ impl Follower {
         &self.store
     }
 
+    /// What the copy holds, and so what may be read from it.
     pub fn prefixes(&self) -> &Prefixes {
         &self.note.prefixes
+    }
+
+    /// Whether it was opened with more prefixes than the copy holds.
+    pub fn lacks_prefixes(&self) -> bool {
+        self.wanted != self.note.prefixes
+    }
+
+    /// Says whether the next subscription is to gain the prefixes that the copy lacks, if any. Such a one must begin with a
+    /// snapshot. Hand over nothing more of earlier subscriptions.
+    pub fn set_gaining(&mut self, is_gaining: bool) {
+        (self.is_gaining, self.snapshot) = (is_gaining && self.lacks_prefixes(), None);
+    }
+
+    pub fn is_gaining(&self) -> bool {
+        self.is_gaining
+    }
+
+    /// What to subscribe to.
+    pub fn subscribed(&self) -> &Prefixes {
+        if self.is_gaining { &self.wanted } else { &self.note.prefixes }
     }
 
     pub fn position(&self) -> u64 {
@@ -163,7 +195,7 @@ impl Follower {
         ensure(positions().last() <= Some(position) && position < u64::MAX, "a position out of order")?;
         ensure(entries.last().is_none_or(|last| !last.continued), "part of a request")?;
         self.check_wanted(entries)?;
-        if !self.check_epochs(epochs, position)? {
+        if !self.check_epochs(epochs, position)? || self.is_gaining {
             return Err(Error::Unchecked { position: self.position });
         }
         self.snapshot = None;
@@ -229,7 +261,7 @@ impl Follower {
         self.check_wanted(entries)?;
         let mut all_epochs = Vec::new();
         if self.check_epochs(epochs, position)? && self.snapshot.is_none() {
-            ensure(position > self.position, "a snapshot no newer than the copy")?;
+            ensure(position > self.position || self.is_gaining, "a snapshot no newer than the copy")?;
             all_epochs = self.store.with_machine(|machine| machine.epochs(0, self.position))?;
             all_epochs.retain(|own| own.first < epochs[0].first);
         }
@@ -244,12 +276,14 @@ impl Follower {
         Ok(snapshot.rebuild.push(entries).inspect_err(|_| self.snapshot = None)?)
     }
 
-    /// Puts the snapshot in the place of the copy, on the disk too.
+    /// Puts the snapshot in the place of the copy, on the disk too. Its keys and its prefixes are one commit.
     pub fn handle_snapshot_end(&mut self) -> Result<(), Error> {
         let Snapshot { mut rebuild, log } =
             self.snapshot.take().ok_or(Error::BadFeed("the end of no snapshot"))?;
         self.revisions.take().into_iter().for_each(|revisions| rebuild.set_revisions(revisions));
-        rebuild.install(self.note.encode())?;
+        let note = Note { prefixes: self.subscribed().clone(), ..self.note };
+        rebuild.install(note.encode())?;
+        (self.note, self.is_gaining) = (note, false);
         self.position = log.position;
         self.review_barrier()
     }
@@ -294,7 +328,7 @@ impl Follower {
                 && value.as_ref().is_none_or(|value| value.len() <= TXN_VALUE_BYTES_MAX)
         };
         ensure(entries.iter().all(fits), "an entry that no append can make")?;
-        ensure(entries.iter().all(|entry| self.note.prefixes.include(entry)), "a key that was not asked for")
+        ensure(entries.iter().all(|entry| self.subscribed().include(entry)), "a key that was not asked for")
     }
 }
 

@@ -1,7 +1,7 @@
 //! A follower keeps a copy of the log, or of some prefixes of it, and takes no part in deciding it.
 //!
 //! This is its logic, with no network, threads or clock; the server and the simulator both drive it. A
-//! driver subscribes to [`Follower::prefixes`] from the position after the store's, at any *source*: a
+//! driver subscribes to [`Follower::subscribed`] from the position after the store's, at any *source*: a
 //! replica or another follower. It takes a snapshot if that position has been trimmed, and now and then
 //! runs a barrier. Only decided entries are ever sent, so sources can be changed at any moment.
 //!

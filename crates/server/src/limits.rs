@@ -197,6 +197,8 @@ pub const SHUN_TIME: Duration = Duration::from_secs(60);
 pub const MOVED_SHUN_TIME: Duration = Duration::from_secs(5);
 /// After a source has refused a follower, or sent it nonsense.
 pub const REFUSED_PAUSE: Duration = Duration::from_secs(1);
+/// How long a follower waits after it has failed to gain prefixes, at least.
+pub const GAIN_RETRY_INTERVAL: Duration = Duration::from_secs(5);
 /// A follower that has twice had no room for the same fetch also waits for as long as that took, up to this.
 pub const ROOM_PAUSE_MAX: Duration = Duration::from_secs(60);
 /// How often a follower's upkeep looks for work. There may be hundreds on a host.

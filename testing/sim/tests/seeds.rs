@@ -49,6 +49,7 @@ fn two_thousand_seeds_keep_every_promise() {
         "has caught up",
         "hears a member whose removal it has missed",
         "installs a snapshot",
+        "gains prefixes",
         "is ambushed",
         "is fed by a follower",
         "is left behind by a move",

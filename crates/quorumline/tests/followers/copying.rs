@@ -95,7 +95,10 @@ async fn a_copy_stays_bounded_and_is_fetched_again_if_damaged() {
     assert_same(&direct, &follower.client(), "kept/", last).await;
 
     follower.stop();
-    refuse(follower.command().arg("--prefix=more/"), "to keep other prefixes");
+    let arguments = follower.arguments.clone();
+    follower.arguments.retain(|argument| !argument.starts_with("--prefix"));
+    refuse(follower.command().arg("--prefix=more/"), "to drop a prefix");
+    follower.arguments = arguments;
     fs::write(follower.folder.join("data/manifest"), "rot").unwrap();
     follower.spawn();
     assert_same(&direct, &follower.client(), "kept/", last).await;

@@ -9,6 +9,7 @@ mod commands;
 mod copying;
 mod firewall;
 mod folders;
+mod gains;
 mod histories;
 mod moves;
 mod outages;

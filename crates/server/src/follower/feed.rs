@@ -15,26 +15,34 @@ use tracing::{info, warn};
 use super::handle::Handle;
 use super::{ask, history, moves};
 use crate::clock::{self, Clock};
-use crate::limits::{CHORE_INTERVAL, PROOF_INTERVAL, REFUSED_PAUSE, ROOM_PAUSE_MAX};
+use crate::limits::{CHORE_INTERVAL, GAIN_RETRY_INTERVAL, PROOF_INTERVAL, REFUSED_PAUSE, ROOM_PAUSE_MAX};
 use crate::service::Position;
 
-/// Returns only if the store fails, or holds another history than every source.
-pub async fn run(follower: Follower, handle: Handle, copied: Position) -> Error {
+/// Returns once the copy has gained prefixes. Fails if the store does, or holds another history than every source.
+pub async fn run(follower: Follower, handle: Handle, copied: Position) -> Result<(), Error> {
     tokio::spawn(log_sources(handle.clone()));
     tokio::select! {
-        failure = keep_following(follower, &handle, &copied) => failure,
-        difference = history::check_sources(&handle, &copied) => difference,
+        outcome = keep_following(follower, &handle, &copied) => outcome,
+        difference = history::check_sources(&handle, &copied) => Err(difference),
         never = moves::keep_asking(&handle) => match never {},
     }
 }
 
-async fn keep_following(mut follower: Follower, handle: &Handle, copied: &Position) -> Error {
-    loop {
+async fn keep_following(mut follower: Follower, handle: &Handle, copied: &Position) -> Result<(), Error> {
+    let mut gain_at = Instant::now();
+    while *follower.prefixes() == handle.prefixes {
         let began = Instant::now();
-        if let Err(failure) = tell_time(&mut follower, handle.clock) {
-            return failure;
-        }
-        match follow(&mut follower, handle, copied).await {
+        tell_time(&mut follower, handle.clock)?;
+        follower.set_gaining(began >= gain_at);
+        match follow(&mut follower, handle, copied, gain_at).await {
+            Ok(Some(refusal)) if follower.is_gaining() => {
+                gain_at = postpone_gain(began, &refusal);
+                continue;
+            }
+            Err(Error::Store(full @ store::Error::OutOfRoom)) if follower.is_gaining() => {
+                gain_at = postpone_gain(began, &full);
+                continue;
+            }
             Err(Error::Store(store::Error::OutOfRoom)) => {
                 wait_for_room(handle, follower.position(), began).await
             }
@@ -47,11 +55,18 @@ async fn keep_following(mut follower: Follower, handle: &Handle, copied: &Positi
             }
             Ok(Some(refusal)) => warn!(%refusal, "the source will not feed this follower"),
             Ok(None) => continue,
-            Err(failure @ (Error::Store(_) | Error::OtherHistory { .. })) => return failure,
+            Err(failure @ (Error::Store(_) | Error::OtherHistory { .. })) => return Err(failure),
             Err(nonsense) => warn!(%nonsense, "cannot follow the source"),
         }
         sleep(REFUSED_PAUSE).await;
     }
+    Ok(())
+}
+
+/// Returns when to try again. The copy stands still during an attempt, so attempts get at most a tenth of the time.
+fn postpone_gain(began: Instant, reason: &dyn std::fmt::Display) -> Instant {
+    warn!(%reason, "cannot gain the new prefixes yet: following the old ones meanwhile");
+    Instant::now() + GAIN_RETRY_INTERVAL.max(9 * began.elapsed())
 }
 
 /// The disk has refused what was fetched since `began`. The source sends it again, or a snapshot once it has trimmed it.
@@ -64,12 +79,18 @@ async fn wait_for_room(handle: &Handle, position: u64, began: Instant) {
 }
 
 /// Goes on from the copy's position, through any outage or change of source, until it is refused or has shunned a source.
+/// It also returns once it has gained the prefixes that the copy lacked, or should try to.
 async fn follow(
     follower: &mut Follower,
     handle: &Handle,
     copied: &Position,
+    gain_at: Instant,
 ) -> Result<Option<quorumline_client::Error>, Error> {
-    let mut feed = handle.upstream.follow(handle.prefixes.as_slice().to_vec(), follower.position());
+    let mut feed = handle.upstream.follow(follower.subscribed().as_slice().to_vec(), follower.position());
+    if follower.is_gaining() {
+        info!(wanted = %follower.subscribed(), "asking for a snapshot, to gain prefixes");
+        feed.start_over();
+    }
     let mut barriers = std::pin::pin!(barriers(handle));
     loop {
         while !handle.store.has_room() {
@@ -115,6 +136,10 @@ async fn follow(
         handle.is_too_old.store(false, Relaxed);
         copied.advance(follower.position());
         *handle.current_at.lock() = follower.current_at();
+        let is_gain_due = follower.lacks_prefixes() && !follower.is_gaining() && Instant::now() >= gain_at;
+        if is_gain_due || *follower.prefixes() != handle.prefixes {
+            return Ok(None);
+        }
     }
 }
 

@@ -26,6 +26,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, anyhow, ensure};
+use futures::FutureExt;
 use quorumline_client::{Config, Session, Upstream};
 use quorumline_follower::limits::PREFIXES_MAX;
 use quorumline_follower::{Error, Follower, Prefixes};
@@ -104,20 +105,27 @@ pub fn run(options: &Options) -> Result<()> {
                 warn!(%damage, "the copy is damaged: fetching it again");
                 is_damaged = true;
             }
-            _ => return outcome,
+            // The service caches pages of the old copy, which lack the new prefixes. So a new service shows those.
+            Ok(End::GainedPrefixes) => is_damaged = false,
+            _ => return outcome.map(drop),
         }
     }
+}
+
+enum End {
+    Stopped,
+    GainedPrefixes,
 }
 
 async fn serve(
     options: &Options,
     open: impl FnMut() -> Result<(Follower, Folder, Option<Anchor>)>,
-) -> Result<()> {
+) -> Result<End> {
     let signalled = stop_signal()?;
     tokio::pin!(signalled);
     let Some((mut follower, found, doubted)) = space::once_there_is_room(signalled.as_mut(), open).await?
     else {
-        return Ok(());
+        return Ok(End::Stopped);
     };
     let folder = || options.credentials.clone().map(TlsFolder);
     let files = folder().map(|folder| folder.service()).transpose()?;
@@ -159,18 +167,24 @@ async fn serve(
     );
     tokio::pin!(serving);
     let failure = tokio::select! {
-        () = &mut serving => return Ok(()),
+        () = &mut serving => return Ok(End::Stopped),
         fed = feeding => match fed? {
-            Error::Store(failure) => failure,
-            other => return Err(anyhow!(other).context(format!("cannot use {}", options.data_dir.display()))),
+            Ok(()) => {
+                info!("the copy has gained prefixes: reopening the port once open calls are answered");
+                handle.draining.cancel();
+                let _ = timeout(DRAIN_TIME_MAX, serving).await;
+                return Ok(signalled.now_or_never().map_or(End::GainedPrefixes, |()| End::Stopped));
+            }
+            Err(Error::Store(failure)) => failure,
+            Err(other) => return Err(anyhow!(other).context(format!("cannot use {}", options.data_dir.display()))),
         },
         failure = checkpoint(&handle.store) => failure,
         failure = maintain(&handle.store) => failure,
-        () = signalled => {
+        () = &mut signalled => {
             info!("stopping once open calls are answered");
             handle.draining.cancel();
             let _ = timeout(DRAIN_TIME_MAX, serving).await;
-            return Ok(handle.store.checkpoint().map(|_| info!("stopped"))?);
+            return Ok(handle.store.checkpoint().inspect(|_| info!("stopped")).map(|_| End::Stopped)?);
         }
     };
     Err(anyhow!(Error::Store(failure)).context("the follower's disk failed; no append is lost with it"))

@@ -13,7 +13,7 @@ impl Site {
         let Some(follower) = &self.follower else { return Ok(()) };
         let (store, position, name) = (follower.store(), follower.position(), self.name);
         assert_eq!(store.head().position, position);
-        let prefixes = self.prefixes.as_slice().iter().map(String::as_str).chain([RIGHTS_PREFIX]);
+        let prefixes = follower.prefixes().as_slice().iter().map(String::as_str).chain([RIGHTS_PREFIX]);
         let is_kept = |entry: &&Entry| {
             prefixes
                 .clone()

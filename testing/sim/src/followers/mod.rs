@@ -171,7 +171,13 @@ impl Followers {
                 );
             }
             9 if around.chaotic && !env.plan.faults.is_empty() => site.strike(env),
-            10 if env.rng.random_ratio(1, 3) => site.disconnect(),
+            10 if env.rng.random_ratio(1, 3) => {
+                site.disconnect();
+                // A source may refuse it the new prefixes for a while.
+                if let Some(follower) = site.follower.as_mut().filter(|follower| follower.lacks_prefixes()) {
+                    follower.set_gaining(!around.chaotic || site.connection.is_multiple_of(2));
+                }
+            }
             _ if !site.is_asking && follower.store().has_room() => self.ask_source(env, around, index),
             _ => {}
         }
@@ -182,12 +188,10 @@ impl Followers {
         let site = &self.0[index];
         let follower = site.follower.as_ref().expect("it is taking a turn");
         let can_feed = |other: &usize| {
+            let theirs =
+                self.0[*other].follower.as_ref().map_or(&self.0[*other].prefixes, Follower::prefixes);
             *other != index
-                && site
-                    .prefixes
-                    .as_slice()
-                    .iter()
-                    .all(|prefix| self.0[*other].prefixes.cover(prefix.as_bytes()))
+                && follower.subscribed().as_slice().iter().all(|prefix| theirs.cover(prefix.as_bytes()))
         };
         let source = site.source.unwrap_or_else(|| {
             let others = (0..self.0.len()).filter(can_feed).map(Source::Follower);
@@ -206,9 +210,10 @@ impl Followers {
                         .map(|process| &process.store),
                 )
             }
-            Source::Follower(other) => {
-                (self.0[other].name, self.0[other].follower.as_ref().map(Follower::store))
-            }
+            Source::Follower(other) => (
+                self.0[other].name,
+                self.0[other].follower.as_ref().filter(|_| can_feed(&other)).map(Follower::store),
+            ),
         };
         let message = store.and_then(|store| Message::answer(env, store, follower, &site.cursor));
         let (transit, site) = (env.transit(name, site.name), &mut self.0[index]);
@@ -226,10 +231,15 @@ impl Followers {
 
 impl Site {
     fn start(&mut self, env: &mut Env, around: &Around) -> Result<(), Error> {
+        if around.chaotic && self.connection % 4 == 3 {
+            let more = format!("key-{}", self.connection % 10);
+            self.prefixes = Prefixes::new(self.prefixes.as_slice().iter().chain([&more]));
+        }
         let open = if self.damage_found { Follower::create } else { Follower::open };
         let mut follower = open(Arc::new(self.disk.clone()), env.plan.store, &self.prefixes)?;
         self.damage_found = false;
         follower.handle_source(CLUSTER)?;
+        follower.set_gaining(true);
         assert!(follower.position() >= self.durable, "follower {} lost a checkpoint", self.name);
         env.note(self.name, "follows", format_args!("{} from {}", self.prefixes, follower.position()));
         self.follower = Some(follower);

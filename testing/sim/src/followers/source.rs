@@ -28,7 +28,7 @@ enum Body {
 impl Message {
     /// `None` if this source cannot help.
     pub fn answer(env: &mut Env, source: &Store, follower: &Follower, cursor: &Cursor) -> Option<Self> {
-        let (prefixes, count_max) = (follower.prefixes(), env.rng.pick(&[1, 3, 1000, 1000]));
+        let (prefixes, count_max) = (follower.subscribed(), env.rng.pick(&[1, 3, 1000, 1000]));
         let from = follower.position();
         let epochs = |to| source.with_machine(|machine| machine.epochs(from, to)).ok();
         let list = |after, at| {
@@ -38,6 +38,9 @@ impl Message {
         };
         let body = match cursor {
             Cursor::Snapshot { position, after } => list(Some(after), Some(*position)),
+            Cursor::Tail if follower.is_gaining() => {
+                list(None, None).filter(|_| source.head().position >= from)
+            }
             Cursor::Tail => match read_whole(prefixes, source, from + 1, count_max) {
                 Ok((page, next)) => match epochs(next - 1)? {
                     epochs if Epoch::at(&epochs, from).is_none() => list(None, None),
@@ -75,6 +78,9 @@ impl Message {
         }
         *cursor = Cursor::Tail;
         env.note(name, "installs a snapshot", format_args!("at {position}"));
+        if to.is_gaining() {
+            env.note(name, "gains prefixes", format_args!("{}", to.subscribed()));
+        }
         to.handle_snapshot_end()
     }
 }
