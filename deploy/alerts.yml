@@ -69,6 +69,13 @@ groups:
         annotations:
           summary: "Appends through {{ $labels.instance }} are not committing. Check its disk and its outgoing links."
 
+      - alert: QuorumlineRequestsRefused
+        expr: sum by (service) (rate(quorumline_refusals_total[5m])) > 0.05 * sum by (service) (rate(quorumline_requests_total[5m]))
+        for: 10m
+        labels: { severity: ticket }
+        annotations:
+          summary: 'Over 5% of the requests of {{ or $labels.service "all services" }} are refused. The dashboard shows the codes, and who sends the most.'
+
       - alert: QuorumlineSlowDisk
         expr: histogram_quantile(0.9, rate(quorumline_wal_sync_seconds_bucket[5m])) > 0.1
         for: 10m

@@ -13,6 +13,8 @@ const PRINTED_AS_JSON: &[&str] = &[
     "Amounts",
     "StatusResponse",
     "CatchUp",
+    "FollowerView",
+    "FollowersResponse",
     "ReplicaView",
     "LinkView",
     "Member",

@@ -57,7 +57,7 @@ impl Client {
             key: key.into(),
             consistency: self.demand(consistency),
             with_epochs: false,
-            with_meta: false,
+            ..Default::default()
         };
         let Response::Get(response) = self.ask(Request::Get(request)).await? else { return Err(mismatch()) };
         Ok(response)

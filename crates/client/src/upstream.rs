@@ -106,6 +106,14 @@ impl Upstream {
         .await
     }
 
+    /// Sends a source an encoded `FollowersResponse`. `key` is any that we may read.
+    pub async fn report(&self, key: &str, report: bytes::Bytes, deadline: Instant) -> Result<(), Error> {
+        let consistency = Some(api::Consistency { stale: true, min_position: 0 });
+        let request = Request::Get(GetRequest { key: key.into(), consistency, report, ..Default::default() });
+        let pending = self.0.start(request, None, Some(deadline)).await?;
+        self.0.finish(pending, None).await.map(drop)
+    }
+
     async fn get_epochs(
         &self,
         key: &str,
@@ -117,7 +125,7 @@ impl Upstream {
             key: key.into(),
             consistency: Some(consistency),
             with_epochs: true,
-            with_meta: false,
+            ..Default::default()
         });
         let client = source.map_or_else(|| self.0.clone(), |source| self.0.via(source));
         let pending = client.start(request, None, deadline).await?;

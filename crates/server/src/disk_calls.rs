@@ -1,25 +1,40 @@
 //! Notices a disk that has hung. Such a disk gives no error, and the rest of the process runs on.
 
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 
 use crate::limits::DISK_CALL_AGE_MAX;
 
-/// When each call that is under way began, oldest first. Each has a thread, so they are few. Clones share them.
+/// Clones share the calls.
 #[derive(Clone, Default)]
-pub struct DiskCalls(Arc<Mutex<Vec<Instant>>>);
+pub struct DiskCalls(Arc<Mutex<Calls>>);
+
+#[derive(Default)]
+struct Calls {
+    /// When each call that is under way began, oldest first. Each has a thread, so they are few.
+    open: Vec<Instant>,
+    longest: Duration,
+}
 
 impl DiskCalls {
     /// Runs a call that a read or a vote waits for.
     pub fn watch<T>(&self, call: impl FnOnce() -> T) -> T {
         let began = Instant::now();
-        self.0.lock().push(began);
+        self.0.lock().open.push(began);
         let result = call();
-        let mut calls = self.0.lock();
-        calls.iter().position(|other| *other == began).map(|index| calls.remove(index));
+        let took = began.elapsed();
+        let Calls { open, longest } = &mut *self.0.lock();
+        open.iter().position(|other| *other == began).map(|index| open.remove(index));
+        *longest = took.max(*longest);
         result
+    }
+
+    /// The longest call since this was last asked, whether or not it has ended.
+    pub fn take_longest(&self) -> Duration {
+        let Calls { open, longest } = &mut *self.0.lock();
+        std::mem::take(longest).max(open.first().map(Instant::elapsed).unwrap_or_default())
     }
 
     pub fn obstacle(&self) -> Option<&'static str> {
@@ -27,7 +42,7 @@ impl DiskCalls {
     }
 
     pub fn obstacle_at(&self, now: Instant) -> Option<&'static str> {
-        let oldest = *self.0.lock().first()?;
+        let oldest = *self.0.lock().open.first()?;
         (now > oldest + DISK_CALL_AGE_MAX).then_some("its disk does not answer")
     }
 }

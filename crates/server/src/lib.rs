@@ -8,6 +8,7 @@
 //! | `engine` | the threads that drive a replica's protocol, its write-ahead log and its store |
 //! | `service` | the API that clients call, over either role |
 //! | `port` | connections, TLS, and each caller's fair share of them |
+//! | `traffic` | each service's counters, and the audit lines of the log |
 //! | [`setup`] | the folders and certificates that a process starts from, and how they are made |
 //! | `space`, `disk_calls`, `memory` | how full the disks are; whether one has hung; how much memory is free, and what must give way |
 //! | [`config`], `process` | the configuration file; threads, sockets and limits from the operating system |
@@ -28,6 +29,7 @@ mod replica;
 mod service;
 pub mod setup;
 mod space;
+mod traffic;
 
 pub use failure::Forked;
 pub use replica::run;

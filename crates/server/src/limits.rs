@@ -256,3 +256,20 @@ pub const HEADERS_BYTES_MAX: usize = 32 * KIB;
 /// round trips of a network a hundred times slower than a wide area.
 pub const SILENCE_MAX: Duration = Duration::from_secs(300);
 pub const TLS_RELOAD_INTERVAL: Duration = Duration::from_secs(1);
+
+/// The services that have counters of their own.
+pub const TALLIES_MAX: usize = 1024;
+/// How many audit lines one service may cause at once, and the time in which it earns one more.
+pub const AUDIT_DENIALS: (u32, Duration) = (10, Duration::from_secs(10));
+pub const AUDIT_ACTS: (u32, Duration) = (1000, Duration::from_millis(100));
+pub const AUDIT_TEXT_BYTES_MAX: usize = 1024;
+
+/// How often a follower tells its source of itself and of the followers below it.
+pub const FOLLOWER_REPORT_INTERVAL: Duration = Duration::from_secs(2);
+/// Without a report for this long a follower is listed as silent, and after the second time no longer at all.
+pub const FOLLOWER_SILENT_AFTER: Duration = Duration::from_secs(30);
+pub const FOLLOWER_FORGOTTEN_AFTER: Duration = Duration::from_secs(3600);
+pub const LISTED_FOLLOWERS_MAX: usize = 4096;
+/// The rows in one report, and the size of each of a row's texts.
+pub const REPORT_ROWS_MAX: usize = 256;
+pub const REPORT_TEXT_BYTES_MAX: usize = 128;

@@ -99,7 +99,7 @@ fn measure(limit: usize, mut resident: usize, allowance: &watch::Sender<Allowanc
     }
 }
 
-fn resident_bytes() -> Option<usize> {
+pub fn resident_bytes() -> Option<usize> {
     let status = std::fs::read_to_string("/proc/self/status").ok()?;
     let kib = status.lines().find_map(|line| line.strip_prefix("VmRSS:")?.strip_suffix("kB"))?;
     Some(kib.trim().parse::<usize>().ok()? << 10)

@@ -83,6 +83,8 @@ pub struct PeerStatus {
     pub applied_slot: u64,
     /// Its own round trips to the peers that it hears.
     pub round_trips: Vec<(MemberId, Duration)>,
+    /// How long it said that its syncs take.
+    pub sync: Duration,
 }
 
 impl PeerStatus {
@@ -100,6 +102,7 @@ impl PeerStatus {
             tunnelled: peer.is_tunnelled(),
             current: peer.is_current(),
             applied_slot: peer.applied(),
+            sync: Duration::from_micros(peer.measurements.sync_us.into()),
             round_trips: round_trips.map(|link| (link.to, link.round_trip)).collect(),
         }
     }

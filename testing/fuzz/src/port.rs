@@ -98,7 +98,7 @@ fn grpc_calls() -> Vec<(&'static str, Vec<u8>)> {
     let acquire =
         Lease::Acquire(Acquire { key: "l".into(), value: "me".into(), ttl_ms: 1000, guarded: true });
     let on_lease = |lease| AppendRequest { lease: Some(lease), ..AppendRequest::default() }.encode_to_vec();
-    let get = GetRequest { key: key(), consistency, with_epochs: false, with_meta: false };
+    let get = GetRequest { key: key(), consistency, with_epochs: false, ..Default::default() };
     let read =
         ReadRequest { from: 1, limit: 3, prefix: key(), consistency, with_meta: true, ..Default::default() };
     let list = ListRequest {

@@ -16,6 +16,7 @@ const PACKAGES: &[(&str, &[&str])] = &[
     ("git", &["git", "--version"]),
     ("iproute2", &["ip", "-Version"]),
     ("openssl", &["openssl", "version"]),
+    ("prometheus", &["sh", "-c", "prometheus --version && promtool --version"]),
     ("python3-venv", &["python3", "-c", "import ensurepip"]),
 ];
 

@@ -5,6 +5,7 @@ mod backup_key;
 mod certificate;
 mod dev;
 mod follow;
+mod followers;
 mod found;
 mod issue;
 mod logs;
@@ -32,6 +33,8 @@ pub enum Command {
     Dev(dev::Arguments),
     /// Show how a replica and its peers are doing.
     Status(status::Arguments),
+    /// List the followers, and how far each lags.
+    Followers(followers::Arguments),
     /// Write the configuration, certificates and data folders of a new cluster.
     Init(found::Arguments),
     /// Run one replica.
@@ -93,6 +96,7 @@ pub fn run(command: Command) -> Result<()> {
     match command {
         Command::Dev(arguments) => block_on(dev::run(arguments)),
         Command::Status(arguments) => of_read(block_on(status::run(arguments))),
+        Command::Followers(arguments) => of_read(block_on(followers::run(arguments))),
         Command::Init(arguments) => found::run(&arguments, None, None),
         Command::Serve(arguments) => serve::run(&arguments),
         Command::Follow(arguments) => follow::run(arguments),

@@ -61,6 +61,9 @@ fn print_summary(status: &StatusResponse) -> io::Result<()> {
     if status.expected_wait_ms > 0.0 {
         writeln!(io::stdout(), "wait      {expected} expected; a round trip to a majority takes {floor}")?;
     }
+    for reason in &status.slow_because {
+        writeln!(io::stdout(), "SLOW      {}", text::line(reason))?;
+    }
     print_certificates(status)?;
     if let Some(CatchUp { backfill, done, total, received_bytes, seconds_left }) = status.catch_up {
         let what = if backfill { "the older log" } else { "the keyed state" };

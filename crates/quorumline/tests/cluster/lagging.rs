@@ -72,7 +72,7 @@ async fn get(log: &mut LogClient<Channel>, stale: bool, min_position: u64) -> (O
         key: "0".into(),
         consistency: Some(api::Consistency { stale, min_position }),
         with_epochs: false,
-        with_meta: false,
+        ..Default::default()
     };
     let calls = vec![Call { tag: 1, request: Some(call::Request::Get(get)), backlog: false }];
     let requests = futures::stream::iter([PipelineRequest { calls, ..Default::default() }]);

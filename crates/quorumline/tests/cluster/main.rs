@@ -32,5 +32,6 @@ mod restores;
 mod results;
 mod stalls;
 mod starting;
+mod traffic;
 mod transactions;
 mod tunnels;

@@ -43,6 +43,10 @@ async fn a_replica_without_a_majority_is_alive_and_not_ready() {
     eventually("it is not ready", says_why).await;
     assert_eq!(fetch(&cluster, "/livez").0, 200);
     assert!(succeed(&mut cluster.command(["status"])).contains("not connected to a majority"));
+    eventually("the status names the silent voters", async || {
+        succeed(&mut cluster.command(["status"])).contains("SLOW      Silent voters: r1, r2.").then_some(())
+    })
+    .await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

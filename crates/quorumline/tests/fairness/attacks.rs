@@ -137,7 +137,7 @@ impl Attack {
                     key: "greedy/k".into(),
                     consistency,
                     with_epochs: false,
-                    with_meta: false,
+                    ..Default::default()
                 });
                 open(PIPELINE).await?.keep_open(4096, 1024, get, report).await
             }

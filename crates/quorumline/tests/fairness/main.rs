@@ -109,7 +109,7 @@ fn get(stale: bool) -> GetRequest {
         key: "honest/k".into(),
         consistency: Some(Consistency { stale, min_position: 0 }),
         with_epochs: false,
-        with_meta: false,
+        ..Default::default()
     }
 }
 

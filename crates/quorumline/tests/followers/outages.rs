@@ -82,7 +82,8 @@ async fn cut_off_it_serves_what_it_has_and_says_how_stale_even_after_a_restart()
 
     let mut log = LogClient::new(edge.channel().await.unwrap());
     let append = AppendRequest { writes: vec![Write::default()], ..AppendRequest::default() };
-    let get = GetRequest { key: "flags/a".into(), consistency: None, with_epochs: false, with_meta: false };
+    let get =
+        GetRequest { key: "flags/a".into(), consistency: None, with_epochs: false, ..Default::default() };
     for refusal in [log.append(append).await.unwrap_err(), log.get(get).await.unwrap_err()] {
         assert_eq!(quorumline_api::Error::from(refusal).code(), Code::Unavailable);
     }

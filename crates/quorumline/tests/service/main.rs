@@ -58,7 +58,7 @@ async fn append(log: &Log, append: AppendRequest) -> Result<u64, Code> {
 async fn get(log: &Log, key: &str) -> Result<Option<Entry>, Code> {
     answer(
         log.clone()
-            .get(GetRequest { key: key.into(), consistency: None, with_epochs: false, with_meta: false })
+            .get(GetRequest { key: key.into(), consistency: None, with_epochs: false, ..Default::default() })
             .await,
     )
     .map(|found| found.entry)

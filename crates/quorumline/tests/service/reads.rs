@@ -124,7 +124,7 @@ async fn a_cut_off_replica_serves_stale_reads_however_many_others_wait_and_lets_
                 key: "k".into(),
                 consistency,
                 with_epochs: false,
-                with_meta: false,
+                ..Default::default()
             })),
             backlog: false,
         }

@@ -18,6 +18,7 @@ mod handle;
 mod history;
 mod moves;
 mod observe;
+mod report;
 mod role;
 
 use std::io::{self, ErrorKind};
@@ -159,10 +160,11 @@ async fn serve(
     info!(address = %options.listen, keeps = %handle.prefixes, position = follower.position(), "started");
 
     let feeding = tokio::spawn(feed::run(follower, handle.clone(), position));
+    tokio::spawn(report::run(handle.clone(), service.roster.clone(), options.listen));
     let serving = service::serve(
-        service,
+        service.clone(),
         endpoint,
-        observe::routes(handle.clone(), certificates),
+        observe::routes(handle.clone(), service, certificates),
         handle.draining.clone(),
     );
     tokio::pin!(serving);

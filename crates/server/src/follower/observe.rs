@@ -1,6 +1,7 @@
 //! What monitoring reads of a follower. It is ready whenever it can answer stale reads, cut off or not:
 //! taking it out of service then would defeat its purpose. Alert on its staleness instead.
 
+use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 
 use axum::extract::State;
@@ -15,12 +16,12 @@ use serde_json::json;
 use super::handle::Handle;
 use crate::errors;
 use crate::port::Caller;
-use crate::service::{NoInput, Refusal, monitoring};
+use crate::service::{NoInput, Refusal, Service, may_see_services, monitoring};
 use crate::setup::InUse;
 
 const NO_QUOTAS: &str = "a follower does not know what services hold; ask a replica";
 
-pub fn routes(follower: Handle, certificates: InUse) -> Router {
+pub fn routes(follower: Handle, service: Arc<Service>, certificates: InUse) -> Router {
     Router::new()
         .route("/livez", get(async |_: NoInput| monitoring::probe(None)))
         .route("/readyz", get(readiness))
@@ -28,6 +29,7 @@ pub fn routes(follower: Handle, certificates: InUse) -> Router {
         .route("/status.json", get(status))
         .route("/v1/quotas", get(async || Refusal(errors::invalid(NO_QUOTAS))))
         .layer(Extension(certificates))
+        .layer(Extension(service))
         .with_state(follower)
 }
 
@@ -66,6 +68,8 @@ async fn status(
 async fn scrape(
     State(follower): State<Handle>,
     certificates: Extension<InUse>,
+    service: Extension<Arc<Service>>,
+    extensions: Extensions,
     _: NoInput,
 ) -> impl IntoResponse {
     let store = follower.store.status();
@@ -88,7 +92,9 @@ async fn scrape(
         gauge.set(value);
         registry.register(name, help, gauge);
     }
+    monitoring::register_process(&mut registry);
     monitoring::register_versions(&mut registry, store.cluster_version.0);
     certificates.register(&mut registry);
+    service.usage.register(&mut registry, may_see_services(&service.access, &extensions));
     monitoring::metrics(&registry)
 }

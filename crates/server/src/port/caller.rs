@@ -13,6 +13,7 @@ use super::connections::Charge;
 use super::meter::Meter;
 use super::turns::Turn;
 use crate::limits::CONNECTIONS_BYTES_MAX;
+use crate::traffic::{Kind, Tally};
 
 /// The port adds one to each request, unless the connection has no service's certificate.
 #[derive(Clone)]
@@ -20,6 +21,7 @@ pub struct Caller {
     pub service: ServiceName,
     pub account: Arc<Account>,
     pub meter: Arc<Meter>,
+    pub tally: Arc<Tally>,
 }
 
 /// Why a connection has no [`Caller`]. The port adds this to its requests instead.
@@ -35,6 +37,23 @@ impl Caller {
     pub fn of(extensions: &Extensions) -> Result<Self, Error> {
         let Unidentified(reason) = extensions.get().unwrap_or(&Unidentified::ANONYMOUS);
         extensions.get().cloned().ok_or_else(|| Error::new(Code::Denied, *reason))
+    }
+
+    /// Counts a read, and its error if it ends with one.
+    pub async fn counted<T, F>(&self, kind: Kind, read: impl FnOnce() -> F) -> Result<T, Error>
+    where
+        F: Future<Output = Result<T, Error>>,
+    {
+        self.tally.count_request(kind, 0);
+        read().await.inspect_err(|error| self.count_error(error))
+    }
+
+    /// A denial is logged too.
+    pub fn count_error(&self, error: &Error) {
+        self.tally.count_error(error);
+        if error.code() == Code::Denied {
+            self.tally.audit.log_denial(self.service.as_str(), "", &error.message);
+        }
     }
 
     /// Counts memory against the caller for as long as the result is kept.
@@ -82,6 +101,7 @@ impl Caller {
     pub fn alone() -> Self {
         let connection = super::Connections::new(1, usize::MAX, 1).open([127, 0, 0, 1].into());
         let meter = Meter::new(&connection, &axum::http::Request::new(()).into_parts().0);
-        Self { service: ServiceName::root(), account: connection.account(), meter }
+        let tally = crate::traffic::Traffic::default().tally(None);
+        Self { service: ServiceName::root(), account: connection.account(), meter, tally }
     }
 }

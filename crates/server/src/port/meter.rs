@@ -1,12 +1,12 @@
 //! The memory of one request.
 
-use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock};
 
 use axum::http::request::Parts;
 
 use super::connections::{Charge, Connection};
 use crate::limits::{ITEM_OVERHEAD_BYTES, REQUEST_OVERHEAD_BYTES};
+use crate::traffic::{Open, Tally};
 
 /// A stream's buffers grow to its largest message each way and stay that size, so that is what it is charged
 /// until it ends. Whatever else it holds for a while, such as a queue of answers, has a [`Charge`] of its own.
@@ -15,7 +15,7 @@ pub struct Meter {
     head: Charge,
     inbound: Charge,
     outbound: Charge,
-    is_subscription: AtomicBool,
+    subscription: OnceLock<Open>,
 }
 
 impl Meter {
@@ -29,13 +29,13 @@ impl Meter {
             head: connection.charge(REQUEST_OVERHEAD_BYTES + uri_bytes + header_bytes),
             inbound: connection.charge(0),
             outbound: connection.charge(0),
-            is_subscription: false.into(),
+            subscription: OnceLock::new(),
         })
     }
 
     /// The request is a subscription, which has none of the buffers that a call's overhead allows for.
-    pub fn handle_subscription(&self, overhead_bytes: usize) {
-        if !self.is_subscription.swap(true, Relaxed) {
+    pub fn handle_subscription(&self, overhead_bytes: usize, tally: &Arc<Tally>) {
+        if self.subscription.set(tally.count_subscription()).is_ok() {
             self.head.lower_by(REQUEST_OVERHEAD_BYTES - overhead_bytes);
             self.connection.count_subscriptions(1);
         }
@@ -54,7 +54,7 @@ impl Meter {
 
 impl Drop for Meter {
     fn drop(&mut self) {
-        if *self.is_subscription.get_mut() {
+        if self.subscription.get().is_some() {
             self.connection.count_subscriptions(-1);
         }
     }

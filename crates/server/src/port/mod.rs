@@ -37,8 +37,9 @@ use hyper::body::Incoming;
 use hyper::service::service_fn;
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::server::conn::auto::Builder;
+use quorumline_api::{Code, Error};
 use quorumline_state::ServiceName;
-use quorumline_transport::StreamListener;
+use quorumline_transport::{Description, StreamListener};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::TcpListener;
 use tokio::runtime::Handle;
@@ -51,7 +52,7 @@ use tracing::{debug, warn};
 pub use self::account::{Account, Owner, Pool, Portion};
 pub use self::caller::Caller;
 use self::caller::Unidentified;
-pub use self::connections::Charge;
+pub use self::connections::{Charge, Occupancy};
 use self::connections::{Connection, Connections};
 use self::cork::Cork;
 use self::descriptors::{Counted, Descriptors};
@@ -64,6 +65,7 @@ pub use self::tls::Tls;
 pub use self::turns::Turn;
 use crate::limits::*;
 use crate::memory::Memory;
+use crate::traffic::Traffic;
 
 #[derive(Clone)]
 pub struct Port {
@@ -71,6 +73,7 @@ pub struct Port {
     tls: Option<Arc<Tls>>,
     connections: Arc<Connections>,
     descriptors: Descriptors,
+    traffic: Arc<Traffic>,
     tasks: TaskTracker,
     shutdown: CancellationToken,
 }
@@ -79,13 +82,24 @@ type Failure = Box<dyn std::error::Error + Send + Sync>;
 
 impl Port {
     /// Needs a runtime.
-    pub fn new(router: Router, tls: Option<Arc<Tls>>, shutdown: CancellationToken) -> Self {
+    pub fn new(
+        router: Router,
+        tls: Option<Arc<Tls>>,
+        traffic: Arc<Traffic>,
+        shutdown: CancellationToken,
+    ) -> Self {
         let threads = Handle::current().metrics().num_workers();
         let connections = Connections::new(CONNECTIONS_MAX, CONNECTIONS_BYTES_MAX, threads);
         let descriptors = Descriptors::default();
         connections.set_count_max(descriptors.connections_max());
         descriptors.warn_if_few();
-        Self { router, tls, connections, descriptors, tasks: TaskTracker::new(), shutdown }
+        Self { router, tls, connections, descriptors, traffic, tasks: TaskTracker::new(), shutdown }
+    }
+
+    /// Says how full the port is, whenever it is called. It does not keep the port's routes alive.
+    pub fn gauge(&self) -> impl Fn() -> Occupancy + use<> {
+        let connections = self.connections.clone();
+        move || connections.occupancy()
     }
 
     /// Keeps the port within what the free memory and the free descriptors allow. Never returns.
@@ -188,6 +202,13 @@ impl Port {
             Some(tls) => {
                 let (stream, admission) = tls.accept(connection.id, socket).await?;
                 let service = admission.as_ref().map(|it| it.service.clone()).map_err(|reason| *reason);
+                let shown = stream.get_ref().1.peer_certificates().and_then(<[_]>::first);
+                if let (Err(Unidentified(reason)), Some(shown)) = (&service, shown) {
+                    let holder = Description::of(shown).map(|it| it.holder()).unwrap_or_default();
+                    let tally = self.traffic.tally(None);
+                    tally.count_error(&Error::new(Code::Denied, *reason));
+                    tally.audit.log_denial(&holder, "", reason);
+                }
                 let owner = service.clone().map_or(Owner::Anonymous, Owner::Service);
                 connection.identify(&owner);
                 let withdrawn = admission.as_ref().map(|it| it.withdrawn.clone()).unwrap_or_default();
@@ -208,6 +229,8 @@ impl Port {
         was_used: &AtomicBool,
     ) -> Result<(), Failure> {
         let inbound = Inbound::default();
+        let tally = self.traffic.tally(service.as_ref().ok());
+        let _open = tally.count_connection();
         let handler = service_fn(|request: Request<Incoming>| {
             if !was_used.swap(true, Relaxed) {
                 connection.identify(&owner);
@@ -221,6 +244,7 @@ impl Port {
                         service,
                         account: connection.account(),
                         meter: meter.clone(),
+                        tally: tally.clone(),
                     })
                 }
                 Err(reason) => _ = head.extensions.insert(reason),

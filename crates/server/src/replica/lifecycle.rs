@@ -119,7 +119,10 @@ async fn serve(config: &Config, folder: Arc<DataFolder>, mut last_failure: Optio
         tasks.spawn(expiry::run(handle.clone(), service.barriers.clone(), timers));
         tasks.spawn(super::purges::clear_wal(handle.clone()));
         tasks.spawn(versions::advertise(handle.clone()));
-        let routes = observe::routes(handle.clone()).merge(admin::routes(handle.clone(), service.clone()));
+        let observer = observe::Observer::new(handle.clone(), service.clone());
+        tasks.spawn(observer.clone().run());
+        let routes =
+            observe::routes(observer.clone()).merge(admin::routes(handle.clone(), service.clone(), observer));
         if config.access.open && !address.ip().is_loopback() {
             warn!(%address, "`access.open` is set: anyone who reaches this port has every right");
         }

@@ -150,11 +150,14 @@ impl Node for Agent {
     }
 
     async fn admit_watch(&self, prefix: &str) -> Result<(), Error> {
-        self.service().role.check_keeps(prefix)?;
-        match self.check_may_read(prefix) {
-            Ok(()) => Ok(()),
-            Err(_) => self.service().access.check_after_barrier(&self.caller, Level::Read, prefix).await,
-        }
+        let admit = || async {
+            self.service().role.check_keeps(prefix)?;
+            match self.check_may_read(prefix) {
+                Ok(()) => Ok(()),
+                Err(_) => self.service().access.check_after_barrier(&self.caller, Level::Read, prefix).await,
+            }
+        };
+        self.caller.counted(crate::traffic::Kind::Subscribe, admit).await
     }
 
     fn check_may_read(&self, prefix: &str) -> Result<(), Error> {

@@ -12,9 +12,18 @@ use super::role::staleness_ms;
 use crate::errors::invalid;
 use crate::limits::{HISTORY_ENTRIES_MAX, RESPONSE_BYTES_MAX};
 use crate::port::Caller;
+use crate::traffic;
 
 impl Reads {
     pub async fn history(&self, caller: &Caller, request: HistoryRequest) -> Result<HistoryResponse, Error> {
+        caller.counted(traffic::Kind::Read, || self.answer_history(caller, request)).await
+    }
+
+    async fn answer_history(
+        &self,
+        caller: &Caller,
+        request: HistoryRequest,
+    ) -> Result<HistoryResponse, Error> {
         let keys = quorumline_state::Keys::One(request.key.clone());
         keys.validate().map_err(invalid)?;
         let prefix = [keys.text_prefix()];

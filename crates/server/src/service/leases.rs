@@ -12,11 +12,16 @@ use super::role::with_machine;
 use crate::errors::invalid;
 use crate::limits::LEASES_PER_PAGE;
 use crate::port::Caller;
+use crate::traffic;
 
 const BAD_PAGE: &str = "`page` must be the `next_page` of the same call";
 
 impl Reads {
     pub async fn leases(&self, caller: &Caller, request: LeasesRequest) -> Result<LeasesResponse, Error> {
+        caller.counted(traffic::Kind::Read, || self.answer_leases(caller, request)).await
+    }
+
+    async fn answer_leases(&self, caller: &Caller, request: LeasesRequest) -> Result<LeasesResponse, Error> {
         let path = Path::of(caller, &request.forwarded_for)?;
         if request.page.len() > KEY_BYTES_MAX {
             return Err(invalid(BAD_PAGE));

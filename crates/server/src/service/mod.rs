@@ -29,11 +29,13 @@ mod position;
 mod queries;
 mod reads;
 mod role;
+mod roster;
 mod serve;
 mod store_reader;
 mod streams;
 mod subscriptions;
 mod txn;
+mod usage;
 mod waiters;
 
 /// The JSON of the HTTP API, which the command line reads and prints too.
@@ -50,4 +52,6 @@ pub use self::pages::from_api;
 pub use self::parts::Service;
 pub use self::position::Position;
 pub use self::role::{Reply, Role, with_machine, with_summary};
+pub use self::roster::Roster;
 pub use self::serve::{Endpoint, serve};
+pub use self::usage::may_see_services;

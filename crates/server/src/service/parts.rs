@@ -11,8 +11,10 @@ use super::pipeline::Pipelines;
 use super::position::Position;
 use super::reads::Reads;
 use super::role::Role;
+use super::roster::Roster;
 use super::store_reader::StoreReader;
 use super::subscriptions::Subscriptions;
+use super::usage::Usage;
 use super::waiters::Waiters;
 
 /// It has no state or behaviour of its own: each part keeps its state private, and knows only the parts below it.
@@ -20,6 +22,8 @@ pub struct Service {
     pub barriers: Arc<Barriers>,
     pub access: Access,
     pub role: Arc<dyn Role>,
+    pub usage: Usage,
+    pub roster: Arc<Roster>,
     pub(super) position: Position,
     pub(super) appends: Arc<Appends>,
     pub(super) reads: Arc<Reads>,
@@ -63,6 +67,8 @@ impl Service {
             shutdown.clone(),
         ));
         Arc::new(Self {
+            usage: Usage::default(),
+            roster: reads.roster.clone(),
             waiters: Arc::new(Waiters::new(role.clone(), position.clone(), shutdown.clone())),
             barriers,
             access,

@@ -14,9 +14,14 @@ use super::role::{staleness_ms, with_machine};
 use super::txn::{Outline, any_expired, evaluate, fetch, translate};
 use crate::errors::{self, invalid};
 use crate::port::Caller;
+use crate::traffic;
 
 impl Reads {
     pub async fn query(&self, caller: &Caller, request: QueryRequest) -> Result<QueryResponse, Error> {
+        caller.counted(traffic::Kind::Range, || self.answer_query(caller, request)).await
+    }
+
+    async fn answer_query(&self, caller: &Caller, request: QueryRequest) -> Result<QueryResponse, Error> {
         let QueryRequest { txn, consistency, at_position, at_time_ms, forwards } = request;
         if at_position.is_some() && at_time_ms != 0 {
             return Err(invalid("give `at_position` or `at_time_ms`, not both"));

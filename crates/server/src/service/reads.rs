@@ -14,10 +14,12 @@ use super::marks::check_marks;
 use super::pages::{NextPage, check_length, converter, count_max, list_keys};
 use super::position::Position;
 use super::role::{Role, epochs, staleness_ms, unless_lagging, with_machine, with_summary};
+use super::roster::Roster;
 use super::store_reader::StoreReader;
 use crate::errors;
 use crate::limits::{OPEN_READS_MAX, READ_OVERHEAD_BYTES, RESPONSE_BYTES_MAX, STALE_WAIT_MAX};
 use crate::port::{Caller, Charge, Pool, Portion};
+use crate::traffic;
 
 pub struct Reads {
     pub(super) role: Arc<dyn Role>,
@@ -25,6 +27,7 @@ pub struct Reads {
     barriers: Arc<Barriers>,
     access: Access,
     pub(super) reader: StoreReader,
+    pub(super) roster: Arc<Roster>,
     /// Places for open reads. Linearizable ones pile up while the replica is cut off, which is just when stale
     /// ones matter most, so each kind has its own.
     stale_places: Pool,
@@ -40,10 +43,29 @@ impl Reads {
         reader: StoreReader,
     ) -> Self {
         let (stale_places, linearizable_places) = (Pool::new(OPEN_READS_MAX), Pool::new(OPEN_READS_MAX));
-        Self { role, position, barriers, access, reader, stale_places, linearizable_places }
+        Self {
+            role,
+            position,
+            barriers,
+            access,
+            reader,
+            roster: Arc::default(),
+            stale_places,
+            linearizable_places,
+        }
     }
 
     pub async fn get(&self, caller: &Caller, request: GetRequest) -> Result<GetResponse, Error> {
+        let is_followers = request.with_epochs || !request.report.is_empty();
+        let kind = if is_followers { traffic::Kind::Follower } else { traffic::Kind::Get };
+        caller.counted(kind, || self.answer_get(caller, request)).await
+    }
+
+    async fn answer_get(&self, caller: &Caller, request: GetRequest) -> Result<GetResponse, Error> {
+        if !request.report.is_empty() {
+            self.authorize_early(caller, &[RIGHTS_PREFIX])?;
+            self.roster.handle_report(std::time::Instant::now(), &caller.service, &request.report)?;
+        }
         if request.key.is_empty() {
             return Err(errors::empty_key());
         }
@@ -110,6 +132,10 @@ impl Reads {
     }
 
     pub async fn read(&self, caller: &Caller, request: ReadRequest) -> Result<ReadResponse, Error> {
+        caller.counted(traffic::Kind::Read, || self.answer_read(caller, request)).await
+    }
+
+    async fn answer_read(&self, caller: &Caller, request: ReadRequest) -> Result<ReadResponse, Error> {
         let _place = self.prepare(caller, &request.prefix, request.consistency).await?;
         let reading = super::log_reader::read_page(&*self.role, &self.reader, caller, &request);
         let (response, staleness_ms) = self.fetch(caller, &request.prefix, reading).await?;
@@ -117,6 +143,10 @@ impl Reads {
     }
 
     pub async fn list(&self, caller: &Caller, request: ListRequest) -> Result<ListResponse, Error> {
+        caller.counted(traffic::Kind::Range, || self.answer_list(caller, request)).await
+    }
+
+    async fn answer_list(&self, caller: &Caller, request: ListRequest) -> Result<ListResponse, Error> {
         let page = NextPage::decode(request.page)?;
         // The first page fixed the position, so later ones need no barrier.
         let at_page = page.as_ref().map(|page| Consistency { stale: true, min_position: page.position });

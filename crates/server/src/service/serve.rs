@@ -33,7 +33,8 @@ pub async fn serve(service: Arc<Service>, endpoint: Endpoint, role_routes: Route
     let router =
         http::router(&service).merge(grpc).merge(etcd::router(&service, tls.is_some())).merge(role_routes);
     let router = router.layer(map_request_with_state(hosts, http::refuse_web_pages));
-    let port = Port::new(router, tls.clone(), service.shutdown.clone());
+    let port = Port::new(router, tls.clone(), service.usage.traffic.clone(), service.shutdown.clone());
+    service.usage.watch(&port);
 
     // Dropping the set ends its tasks.
     let mut tasks = JoinSet::new();

@@ -13,9 +13,18 @@ use super::role::{with_machine, with_summary};
 use crate::errors;
 use crate::limits::FORWARDS_MAX;
 use crate::port::Caller;
+use crate::traffic;
 
 impl Reads {
     pub async fn streams(&self, caller: &Caller, request: StreamsRequest) -> Result<StreamsResponse, Error> {
+        caller.counted(traffic::Kind::Read, || self.answer_streams(caller, request)).await
+    }
+
+    async fn answer_streams(
+        &self,
+        caller: &Caller,
+        request: StreamsRequest,
+    ) -> Result<StreamsResponse, Error> {
         check_length(&request.prefix)?;
         let _place = self.prepare_all(caller, &[""; 0], None).await?;
         let mut response = match self.role.forwards() {

@@ -182,7 +182,7 @@ impl Load {
                 key: key_name(Some(key)),
                 consistency,
                 with_epochs: false,
-                with_meta: false,
+                ..Default::default()
             }),
             Query::Range { from, limit } => {
                 Request::Read(ReadRequest { from, limit, consistency, ..Default::default() })

@@ -41,6 +41,17 @@ struct Table {
     departed: HashMap<Owner, Weak<Account>>,
     count: usize,
     last_id: u64,
+    evicted: u64,
+}
+
+/// How full a port is.
+#[derive(Default)]
+pub struct Occupancy {
+    pub connections_max: usize,
+    pub bytes: usize,
+    pub bytes_max: usize,
+    /// How many connections it has closed to make room.
+    pub evicted: u64,
 }
 
 /// The open connections of one owner, by network and then by ID.
@@ -109,6 +120,15 @@ impl Connections {
             Owner::Service(service) if holder.networks.contains_key(&network) => Some(service.clone()),
             _ => None,
         })
+    }
+
+    pub fn occupancy(&self) -> Occupancy {
+        Occupancy {
+            connections_max: self.count_max(),
+            bytes: self.bytes.load(Relaxed),
+            bytes_max: self.bytes_max.load(Relaxed),
+            evicted: self.table.lock().evicted,
+        }
     }
 
     pub fn count_max(&self) -> usize {
@@ -224,6 +244,7 @@ impl Table {
         let victim = group.and_then(pick).expect("the table keeps no empty group").clone();
         debug!(?owner, address = %victim.network, "closing a client's connection to make room");
         self.remove(&victim);
+        self.evicted += 1;
         victim.closed.cancel();
     }
 }

@@ -12,16 +12,21 @@ use quorumline_state::{Resource, Scope};
 use quorumline_transport::LinkStats;
 
 use crate::engine::{Handle, Metrics};
-use crate::service::{monitoring, with_machine};
+use crate::limits::TALLIES_MAX;
+use crate::service::{Service, monitoring, with_machine};
 
 type PerPeer<Metric> = Family<[(&'static str, String); 1], Metric>;
 
-pub fn scrape(engine: &Handle, is_hung: bool) -> Registry {
+pub fn scrape(engine: &Handle, service: &Service, by_service: bool, is_hung: bool) -> Registry {
     let mut registry = Registry::with_prefix("quorumline");
     let status = super::view::full_status(engine);
     register_events(&mut registry, engine.metrics());
     register_levels(&mut registry, engine, &status, is_hung);
     register_space(&mut registry, engine);
+    register_quotas(&mut registry, engine, by_service);
+    register_followers(&mut registry, service);
+    service.usage.register(&mut registry, by_service);
+    monitoring::register_process(&mut registry);
     monitoring::register_versions(&mut registry, status.cluster_version);
     engine.certificates().register(&mut registry);
     register_peers(&mut registry, &status, engine);
@@ -103,7 +108,22 @@ fn register_levels(registry: &mut Registry, engine: &Handle, view: &StatusRespon
     }
 }
 
-/// Anyone can read the metrics, so they do not name services: `quorumline quota show` does.
+fn register_followers(registry: &mut Registry, service: &Service) {
+    let mut followers = service.roster.list(std::time::Instant::now());
+    followers.retain(|follower| !follower.silent);
+    let stalest_ms = followers.iter().filter_map(|follower| follower.staleness_ms).max().unwrap_or(0);
+    for (name, help, value) in [
+        (
+            "followers",
+            "Followers that have reported to this replica in the last 30 s",
+            followers.len() as f64,
+        ),
+        ("followers_staleness_max_seconds", "The staleness of the stalest of them", stalest_ms as f64 / 1e3),
+    ] {
+        registry.register(name, help, ConstGauge::<f64>::new(value));
+    }
+}
+
 fn register_space(registry: &mut Registry, engine: &Handle) {
     let balance = engine.store().budget().balance();
     for (name, help, value) in [
@@ -122,12 +142,31 @@ fn register_space(registry: &mut Registry, engine: &Handle) {
     ] {
         registry.register(name, help, ConstGauge::<f64>::new(value));
     }
+}
+
+fn register_quotas(registry: &mut Registry, engine: &Handle, by_service: bool) {
     let read = with_machine(engine.store(), |machine| {
-        let services = machine.metered_services().into_iter().map(Scope::Service);
-        let scopes = [Scope::Cluster].into_iter().chain(services);
-        scopes.map(|scope| (machine.usage(&scope), machine.quota(&scope))).collect::<Vec<_>>()
+        let of = |scope| (machine.usage(&scope), machine.quota(&scope));
+        let services =
+            machine.metered_services().into_iter().map(|name| (name.clone(), of(Scope::Service(name))));
+        (of(Scope::Cluster), services.unzip::<_, _, Vec<_>, Vec<_>>(), machine.lease_count())
     });
-    let Ok([(used, limits), services @ ..]) = read.as_deref() else { return };
+    let Ok(((used, limits), (names, services), leases)) = read else { return };
+    registry.register("leases", "Leases and locks that are held", ConstGauge::new(leases as f64));
+    if by_service {
+        let [held, quota] = [(); 2].map(|()| Family::<[(&str, String); 2], Gauge<f64, AtomicU64>>::default());
+        let mut largest = Vec::from_iter(names.iter().zip(&services));
+        largest.sort_by_key(|(_, (used, _))| std::cmp::Reverse(used[Resource::LiveBytes]));
+        for (name, (used, limits)) in largest.into_iter().take(TALLIES_MAX) {
+            for resource in Resource::ALL.into_iter().filter(|resource| used[*resource] > 0) {
+                let labels = [("service", name.to_string()), ("resource", resource.name().into())];
+                held.get_or_create(&labels).set(used[resource] as f64);
+                quota.get_or_create(&labels).set(limits[resource] as f64);
+            }
+        }
+        registry.register("service_quota_used", "What one service holds", held);
+        registry.register("service_quota_limit", "That service's quota", quota);
+    }
     let mut gauge = |name: &str, help: &str, read: &dyn Fn(Resource) -> f64| {
         let family = Family::<[(&str, &str); 1], Gauge<f64, AtomicU64>>::default();
         for resource in Resource::ALL {

@@ -8,7 +8,11 @@
 //! | `/status.json`, `/` | the `Status` call, and a page that draws it |
 
 mod metrics;
+mod recent;
+mod slowness;
 mod view;
+
+use std::sync::Arc;
 
 use axum::extract::State;
 use axum::http::Extensions;
@@ -16,23 +20,61 @@ use axum::response::{Html, IntoResponse};
 use axum::routing::get;
 use axum::{Json, Router};
 
+use quorumline_api::StatusResponse;
+
+use self::recent::Recent;
 use crate::engine::Handle;
 use crate::limits::TURN_AGE_MAX;
-use crate::service::{NoInput, monitoring};
-pub use view::{describe_member, status};
+use crate::service::{NoInput, Service, may_see_services, monitoring};
+pub use view::describe_member;
 
-pub fn routes(engine: Handle) -> Router {
+#[derive(Clone)]
+pub struct Observer {
+    engine: Handle,
+    service: Arc<Service>,
+    recent: Arc<Recent>,
+}
+
+impl Observer {
+    pub fn new(engine: Handle, service: Arc<Service>) -> Self {
+        Self { engine, service, recent: Arc::default() }
+    }
+
+    /// Never returns.
+    pub async fn run(self) {
+        self.recent.run(self.engine, self.service.usage.traffic.clone()).await
+    }
+
+    /// The status, as far as the request that has these `extensions` may see it.
+    pub fn status(&self, extensions: &Extensions) -> StatusResponse {
+        let mut facts = self.recent.facts(&self.engine.status());
+        // Rights are in the store, which a disk that hangs can hold up. So they are looked up only if it matters.
+        if !facts.reasons().is_empty() && !may_see_services(&self.service.access, extensions) {
+            facts.top_writer = None;
+        }
+        StatusResponse { slow_because: facts.reasons(), ..view::status(&self.engine, extensions) }
+    }
+}
+
+pub fn routes(observer: Observer) -> Router {
     Router::new()
-        .route("/livez", get(liveness))
-        .route("/readyz", get(readiness))
         .route("/metrics", get(scrape))
         .route("/status.json", get(show_status))
         .route("/", get(async |_: NoInput| Html(include_str!("page.html"))))
-        .with_state(engine)
+        .merge(probes(observer.engine.clone()))
+        .with_state(observer)
 }
 
-async fn show_status(State(engine): State<Handle>, extensions: Extensions, _: NoInput) -> impl IntoResponse {
-    Json(status(&engine, &extensions))
+fn probes<S>(engine: Handle) -> Router<S> {
+    Router::new().route("/livez", get(liveness)).route("/readyz", get(readiness)).with_state(engine)
+}
+
+async fn show_status(
+    State(observer): State<Observer>,
+    extensions: Extensions,
+    _: NoInput,
+) -> impl IntoResponse {
+    Json(observer.status(&extensions))
 }
 
 async fn liveness(State(engine): State<Handle>, _: NoInput) -> impl IntoResponse {
@@ -58,8 +100,13 @@ async fn readiness(State(engine): State<Handle>, _: NoInput) -> impl IntoRespons
     )
 }
 
-async fn scrape(State(engine): State<Handle>, _: NoInput) -> impl IntoResponse {
-    monitoring::metrics(&metrics::scrape(&engine, hung(&engine).is_some()))
+async fn scrape(
+    State(Observer { engine, service, .. }): State<Observer>,
+    extensions: Extensions,
+    _: NoInput,
+) -> impl IntoResponse {
+    let by_service = may_see_services(&service.access, &extensions);
+    monitoring::metrics(&metrics::scrape(&engine, &service, by_service, hung(&engine).is_some()))
 }
 
 #[cfg(test)]
@@ -95,7 +142,7 @@ mod tests {
             (DataFolder::claim(&config, &path).unwrap(), Memory::watch(usize::MAX / 8).unwrap());
         let engine = Engine::start(&config, Arc::new(data), memory, Box::new(drop), None).unwrap();
 
-        let routes = routes(engine.handle());
+        let routes: Router = probes(engine.handle());
         let probe = async |path| {
             routes.clone().oneshot(Request::get(path).body(Body::empty()).unwrap()).await.unwrap().status()
         };

@@ -50,6 +50,7 @@ pub(super) fn full_status(engine: &Handle) -> StatusResponse {
         members_version: status.members.version,
         short_log: engine.store().is_log_short(),
         certificates: Vec::new(),
+        slow_because: Vec::new(),
         waits,
         waited_ms: milliseconds(waited),
     }

@@ -6,6 +6,7 @@
 //!
 //! Both roles check an append with [`Path`] and [`translate`]. Admission control is in `quorumline_replica`.
 
+mod counting;
 pub mod denial;
 mod ids;
 mod keep_alives;
@@ -55,6 +56,7 @@ impl Appends {
 
     /// Appends of one caller are submitted in the order of these calls, except that a rollback first reads the keys.
     pub fn start(&self, caller: &Caller, mut append: AppendRequest, urgency: Urgency, reply: Reply) {
+        let reply = counting::count(caller, &append, reply);
         if let Err(error) = self.role.check_can_submit() {
             return reply(Err(error));
         }

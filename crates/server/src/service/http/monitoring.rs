@@ -2,8 +2,9 @@
 
 use axum::http::{StatusCode, header};
 use axum::response::IntoResponse;
+use nix::time::{ClockId, clock_gettime};
 use prometheus_client::encoding::text::encode;
-use prometheus_client::metrics::{gauge::ConstGauge, info::Info};
+use prometheus_client::metrics::{counter::ConstCounter, gauge::ConstGauge, info::Info};
 use prometheus_client::registry::Registry;
 
 /// The answer to a liveness or readiness probe, given the reason to fail it, if any.
@@ -31,5 +32,16 @@ pub fn register_versions(registry: &mut Registry, cluster_version: u32) {
         ("newest_cluster_version", "The newest cluster version that this release supports", newest),
     ] {
         registry.register(name, help, ConstGauge::new(i64::from(version)));
+    }
+}
+
+/// What the process uses of its machine.
+pub fn register_process(registry: &mut Registry) {
+    if let Some(bytes) = crate::memory::resident_bytes() {
+        registry.register("resident_memory_bytes", "The resident set size", ConstGauge::new(bytes as f64));
+    }
+    if let Ok(time) = clock_gettime(ClockId::CLOCK_PROCESS_CPUTIME_ID) {
+        let seconds = std::time::Duration::from(time).as_secs_f64();
+        registry.register("cpu_seconds", "Processor time used", ConstCounter::new(seconds));
     }
 }

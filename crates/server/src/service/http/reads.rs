@@ -66,7 +66,10 @@ pub async fn get(
     _: NoBody,
 ) -> Result<Response, Refusal> {
     let get = |consistency| {
-        service.reads.get(&caller, GetRequest { key, consistency, with_epochs: false, with_meta })
+        service.reads.get(
+            &caller,
+            GetRequest { key, consistency, with_epochs: false, with_meta, ..Default::default() },
+        )
     };
     let response = seen.and(min_position).read(&service, stale, get).await?;
     let entry = response.entry.as_ref().map(json::entry);

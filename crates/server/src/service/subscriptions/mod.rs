@@ -64,6 +64,7 @@ use super::store_reader::StoreReader;
 use crate::errors;
 use crate::limits::{SUBSCRIPTION_GREED, SUBSCRIPTION_OVERHEAD_BYTES, SUBSCRIPTIONS_MAX};
 use crate::port::{Caller, Pool};
+use crate::traffic::Kind;
 
 pub struct Subscriptions {
     all: Arc<Common>,
@@ -106,7 +107,7 @@ impl Subscriptions {
         request: SubscribeRequest,
         format: Format,
     ) -> Result<impl Stream<Item = Result<Delivery, Error>> + use<>, Error> {
-        self.open(caller, request, format).await?.start().await
+        caller.counted(Kind::Subscribe, || self.open(caller.clone(), request, format)).await?.start().await
     }
 
     pub async fn subscribe_paced(
@@ -117,7 +118,8 @@ impl Subscriptions {
         let first = self.all.unless_shutting_down(async { Ok(requests.message().await?) }).await?;
         let request = first.and_then(|first| first.subscribe);
         let request = request.ok_or_else(|| errors::invalid("the first message must have `subscribe`"))?;
-        let mut subscription = self.open(caller.clone(), request, Format::Grpc).await?;
+        let mut subscription =
+            caller.counted(Kind::Subscribe, || self.open(caller.clone(), request, Format::Grpc)).await?;
         subscription.pacing = Some(Pacing::start(&caller, requests));
         subscription.start().await
     }
@@ -125,7 +127,7 @@ impl Subscriptions {
     /// The log after this revision, with metadata. The reader must check the caller's rights.
     pub async fn cursor(&self, caller: Caller, revision: u64) -> Result<Cursor, Error> {
         let place = self.places.take(&caller.account.owner, 1)?;
-        caller.meter.handle_subscription(crate::limits::REQUEST_OVERHEAD_BYTES);
+        caller.meter.handle_subscription(crate::limits::REQUEST_OVERHEAD_BYTES, &caller.tally);
         Cursor::open(self.all.clone(), caller, self.feeds[1].join(""), place, revision).await
     }
 
@@ -157,7 +159,7 @@ impl Subscriptions {
             return Err(Error::new(Code::WrongCluster, message));
         }
         let _place = self.places.take(&caller.account.owner, 1).map_err(|_| too_many())?;
-        caller.meter.handle_subscription(SUBSCRIPTION_OVERHEAD_BYTES);
+        caller.meter.handle_subscription(SUBSCRIPTION_OVERHEAD_BYTES, &caller.tally);
         check_marks(self.all.role.store(), &marks)?;
         self.all.check_can_feed()?;
         // A replica that is merely behind must not deny a new right, or a position that exists.

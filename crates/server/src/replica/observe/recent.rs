@@ -1,0 +1,130 @@
+//! What the last two seconds were like, and what is usual. The status has only the present and the totals.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+use quorumline_replica::consensus::MemberId;
+
+use super::slowness::{Facts, Link};
+use crate::engine::{Handle, ReplicaStatus};
+use crate::traffic::Traffic;
+
+const SAMPLE_INTERVAL: Duration = Duration::from_millis(500);
+const SAMPLES: usize = 5;
+/// A usual round trip is the least of this period and of the one before.
+const USUAL_PERIOD: Duration = Duration::from_secs(1800);
+
+/// By the two ends. The round trip to a majority is listed as the replica's to itself.
+type RoundTrips = BTreeMap<[MemberId; 2], Duration>;
+
+#[derive(Default)]
+pub struct Recent(Mutex<History>);
+
+#[derive(Default)]
+struct History {
+    samples: VecDeque<Sample>,
+    least: [RoundTrips; 2],
+}
+
+struct Sample {
+    waits: (u64, Duration),
+    append_bytes: BTreeMap<Arc<str>, u64>,
+    longest_disk_call: Duration,
+    timer_delay: Duration,
+    is_overloaded: bool,
+}
+
+impl Recent {
+    /// Never returns.
+    pub async fn run(self: Arc<Self>, engine: Handle, traffic: Arc<Traffic>) {
+        let mut period_began = Instant::now();
+        loop {
+            let due = Instant::now() + SAMPLE_INTERVAL;
+            tokio::time::sleep_until(due.into()).await;
+            let sample = Sample {
+                timer_delay: due.elapsed(),
+                waits: engine.metrics().waits(),
+                append_bytes: traffic
+                    .counts()
+                    .0
+                    .into_iter()
+                    .map(|(name, it)| (name, it.append_bytes))
+                    .collect(),
+                longest_disk_call: engine.disk_calls().take_longest(),
+                is_overloaded: engine.pulse().overloaded,
+            };
+            let History { samples, least } = &mut *self.0.lock();
+            if samples.len() == SAMPLES {
+                samples.pop_front();
+            }
+            samples.push_back(sample);
+            if period_began.elapsed() > USUAL_PERIOD {
+                (period_began, least[1]) = (due, std::mem::take(&mut least[0]));
+            }
+            for (ends, time) in round_trips(&engine.status()) {
+                least[0].entry(ends).and_modify(|least| *least = time.min(*least)).or_insert(time);
+            }
+        }
+    }
+
+    pub fn facts(&self, status: &ReplicaStatus) -> Facts {
+        let History { samples, least } = &*self.0.lock();
+        let (consensus, me) = (&status.consensus, status.me);
+        let usual = |ends| least.iter().filter_map(|least| least.get(&ends).copied()).min();
+        let first = consensus.order.first().copied().unwrap_or(me);
+        let is_voter = |id| status.members.voters().any(|(voter, _)| voter == id);
+        let (heard, silent): (Vec<_>, Vec<_>) =
+            consensus.peers.iter().filter(|peer| is_voter(peer.id)).partition(|peer| peer.is_heard());
+        let links = round_trips(status).filter(|&([from, to], _)| to != me && (from == me || from == first));
+        let links = links.map(|(ends, round_trip)| Link {
+            ends: ends.map(|id| status.name_of(id)),
+            round_trip,
+            usual: usual(ends).unwrap_or(round_trip),
+            loss: status.link(ends[1]).filter(|_| ends[0] == me).map_or(0.0, |link| link.loss),
+        });
+        let longest = |read: fn(&Sample) -> Duration| samples.iter().map(read).max().unwrap_or_default();
+        let disks =
+            heard.iter().map(|peer| (peer.id, peer.sync)).chain([(me, longest(|it| it.longest_disk_call))]);
+        let span = samples.front().zip(samples.back());
+        let mean_wait = span.and_then(|(old, new)| {
+            (new.waits.1 - old.waits.1).checked_div((new.waits.0 - old.waits.0).try_into().ok()?)
+        });
+        Facts {
+            wait: mean_wait.max(consensus.expected_wait).unwrap_or_default().max(status.commit_stall()),
+            floor: consensus.floor.unwrap_or_default(),
+            usual_floor: usual([me; 2]).or(consensus.floor).unwrap_or_default(),
+            has_majority: consensus.connected,
+            are_disks_full: status.space.are_disks_full,
+            is_overloaded: samples.iter().any(|sample| sample.is_overloaded),
+            commit_stall: status.commit_stall(),
+            silent: silent.iter().map(|peer| status.name_of(peer.id)).collect(),
+            links: links.collect(),
+            disks: disks.map(|(id, time)| (status.name_of(id), time)).collect(),
+            timer_delay: longest(|sample| sample.timer_delay),
+            first_proposer: usual([me, first])
+                .filter(|_| first != me)
+                .map(|time| (status.name_of(first), time)),
+            top_writer: span.and_then(|(old, new)| top_writer(old, new)),
+        }
+    }
+}
+
+fn round_trips(status: &ReplicaStatus) -> impl Iterator<Item = ([MemberId; 2], Duration)> {
+    let of_peers = status.consensus.peers.iter().filter(|peer| !peer.late).flat_map(|peer| {
+        let theirs = peer.round_trips.iter().map(|&(to, time)| ([peer.id, to], time));
+        peer.round_trip.map(|time| ([status.me, peer.id], time)).into_iter().chain(theirs)
+    });
+    let floor = status.consensus.floor.map(|floor| ([status.me; 2], floor));
+    of_peers.chain(floor).filter(|(_, time)| !time.is_zero())
+}
+
+fn top_writer(old: &Sample, new: &Sample) -> Option<(String, f64)> {
+    let sent = new
+        .append_bytes
+        .iter()
+        .map(|(name, bytes)| (bytes.saturating_sub(old.append_bytes.get(name).copied().unwrap_or(0)), name));
+    let total: u64 = sent.clone().map(|(bytes, _)| bytes).sum();
+    sent.max().filter(|_| total > 0).map(|(bytes, name)| (name.to_string(), bytes as f64 / total as f64))
+}

@@ -1,0 +1,186 @@
+//! Says in words why appends through this replica are slow.
+//!
+//! In a calm cluster an append takes up to twice the round trip to a majority, since it goes by way of the first proposer.
+//! So appends are slow if `wait > 2 × the usual round trip + 25 ms`. A delay is named as a cause if it is at least a
+//! quarter of what the wait exceeds that round trip by.
+
+use std::time::Duration;
+
+const SLACK: Duration = Duration::from_millis(25);
+const LOSS_NOTABLE: f64 = 0.02;
+const STALL_NOTABLE: Duration = Duration::from_secs(1);
+
+#[derive(Default)]
+pub struct Facts {
+    /// The recent mean, or more if the appends that are still open show that.
+    pub wait: Duration,
+    /// The round trip to a majority.
+    pub floor: Duration,
+    pub usual_floor: Duration,
+    pub has_majority: bool,
+    pub are_disks_full: bool,
+    pub is_overloaded: bool,
+    pub commit_stall: Duration,
+    pub silent: Vec<String>,
+    /// This replica's, and the first proposer's.
+    pub links: Vec<Link>,
+    /// How long each voter's disk takes.
+    pub disks: Vec<(String, Duration)>,
+    /// How late this process's timers have fired.
+    pub timer_delay: Duration,
+    /// With the usual round trip to it, unless it is this replica.
+    pub first_proposer: Option<(String, Duration)>,
+    /// The service that has sent this replica the most bytes, and its share.
+    pub top_writer: Option<(String, f64)>,
+}
+
+pub struct Link {
+    pub ends: [String; 2],
+    pub round_trip: Duration,
+    pub usual: Duration,
+    pub loss: f64,
+}
+
+impl Facts {
+    /// Empty while appends are neither slow nor refused.
+    pub fn reasons(&self) -> Vec<String> {
+        if !self.has_majority {
+            let silent = list("Silent voters", self.silent.iter().cloned());
+            return ["No majority is heard, so appends wait.".into()].into_iter().chain(silent).collect();
+        }
+        let mut reasons = Vec::new();
+        if self.are_disks_full {
+            reasons.push("The disks are nearly full, so appends that store a value are refused.".into());
+        }
+        if self.is_overloaded {
+            reasons.push(
+                "More is appended than the links carry, so appends queue, and the excess is refused.".into(),
+            );
+        }
+        let is_slow = self.wait > 2 * self.usual_floor + SLACK;
+        let causes = if is_slow { self.causes((self.wait - self.usual_floor) / 4) } else { Vec::new() };
+        let is_unexplained = is_slow && causes.is_empty() && reasons.is_empty();
+        if is_unexplained {
+            reasons.push(match self.commit_stall > STALL_NOTABLE {
+                true => format!(
+                    "Nothing has committed for {}, although a majority is heard. Look for disks that hang.",
+                    ms(self.commit_stall)
+                ),
+                false => format!(
+                    "Appends take {}, and no link or disk that this replica sees explains it.",
+                    ms(self.wait)
+                ),
+            });
+            reasons.extend(list("Silent voters", self.silent.iter().cloned()));
+        }
+        if let Some((service, share)) =
+            self.top_writer.as_ref().filter(|_| self.is_overloaded || is_unexplained)
+        {
+            reasons.push(format!(
+                "The service {service} sends {:.0}% of the bytes appended here.",
+                share * 100.0
+            ));
+        }
+        [reasons, causes].concat()
+    }
+
+    fn causes(&self, notable: Duration) -> Vec<String> {
+        let is_further = self.floor >= self.usual_floor + notable;
+        let slow_links = self.links.iter().filter(|link| link.round_trip >= link.usual + notable);
+        let lossy_links = self.links.iter().filter(|link| link.loss >= LOSS_NOTABLE);
+        let slow_disks = self.disks.iter().filter(|(_, time)| *time >= notable);
+        let far_proposer =
+            self.first_proposer.as_ref().filter(|(_, time)| *time >= self.usual_floor + notable);
+        let causes = [
+            is_further.then(|| {
+                format!(
+                    "A round trip to a majority takes {}, and usually {}.",
+                    ms(self.floor),
+                    ms(self.usual_floor)
+                )
+            }),
+            list("Silent voters", self.silent.iter().filter(|_| is_further).cloned()),
+            list(
+                "Slow links",
+                slow_links.map(|it| {
+                    format!("{} {} (usually {})", it.ends.join(" to "), ms(it.round_trip), ms(it.usual))
+                }),
+            ),
+            list(
+                "Packet loss",
+                lossy_links.map(|it| format!("{} {:.0}%", it.ends.join(" to "), it.loss * 100.0)),
+            ),
+            list("Slow disks", slow_disks.map(|(name, time)| format!("{name} {}", ms(*time)))),
+            (self.timer_delay >= notable).then(|| {
+                format!(
+                    "This replica is short of processor time, or was paused: its timers ran {} late.",
+                    ms(self.timer_delay)
+                )
+            }),
+            far_proposer.map(|(name, time)| format!("The first proposer, {name}, is {} away.", ms(*time))),
+        ];
+        causes.into_iter().flatten().collect()
+    }
+}
+
+fn list(title: &str, items: impl Iterator<Item = String>) -> Option<String> {
+    let items = Vec::from_iter(items);
+    (!items.is_empty()).then(|| format!("{title}: {}.", items.join(", ")))
+}
+
+fn ms(time: Duration) -> String {
+    format!("{} ms", time.as_micros().div_ceil(1000))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const MS: Duration = Duration::from_millis(1);
+
+    fn reasons(wait_ms: u32, change: impl FnOnce(&mut Facts)) -> String {
+        let link = Link { ends: ["a".into(), "b".into()], round_trip: 100 * MS, usual: 90 * MS, loss: 0.001 };
+        let mut facts = Facts {
+            wait: wait_ms * MS,
+            floor: 100 * MS,
+            usual_floor: 90 * MS,
+            has_majority: true,
+            links: vec![link],
+            disks: vec![("a".into(), 2 * MS), ("b".into(), 3 * MS)],
+            first_proposer: Some(("b".into(), 90 * MS)),
+            top_writer: Some(("billing".into(), 0.9)),
+            ..Facts::default()
+        };
+        change(&mut facts);
+        facts.reasons().join(" ")
+    }
+
+    #[test]
+    fn a_fault_that_costs_no_time_is_no_reason() {
+        assert_eq!(reasons(150, |it| (it.silent, it.disks[1].1) = (vec!["c".into()], 900 * MS)), "");
+    }
+
+    #[test]
+    fn only_the_delays_that_matter_are_named() {
+        assert_eq!(reasons(500, |it| it.disks[1].1 = 300 * MS), "Slow disks: b 300 ms.");
+        assert_eq!(
+            reasons(500, |it| it.links[0].round_trip = 400 * MS),
+            "Slow links: a to b 400 ms (usually 90 ms)."
+        );
+        assert_eq!(reasons(500, |it| it.links[0].loss = 0.2), "Packet loss: a to b 20%.");
+        assert_eq!(
+            reasons(350, |it| (it.floor, it.silent) = (300 * MS, vec!["c".into()])),
+            "A round trip to a majority takes 300 ms, and usually 90 ms. Silent voters: c."
+        );
+        assert!(reasons(500, |it| it.timer_delay = 200 * MS).contains("short of processor time"));
+        assert!(reasons(500, |_| ()).starts_with("Appends take 500 ms, and no link or disk"));
+        assert!(reasons(5000, |it| it.commit_stall = 5000 * MS).starts_with("Nothing has committed"));
+    }
+
+    #[test]
+    fn refusals_are_explained_however_short_the_wait() {
+        assert!(reasons(100, |it| it.is_overloaded = true).contains("billing sends 90%"));
+        assert!(reasons(100, |it| it.are_disks_full = true).contains("nearly full"));
+        assert!(reasons(0, |it| it.has_majority = false).starts_with("No majority"));
+    }
+}
