@@ -1,5 +1,6 @@
 //! `quorumline dev`: a real cluster on loopback, each replica its own process.
 
+use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::path::{Path, PathBuf};
 use std::process::Stdio;
@@ -15,6 +16,8 @@ use quorumline_server::setup::{ClusterFolder, Founding};
 use tokio::process::{Child, Command};
 use tokio::signal::unix::{SignalKind, signal};
 
+use super::wan;
+
 const REPLICAS_DEFAULT: u16 = 7;
 const PORT_DEFAULT: u16 = 7401;
 
@@ -29,11 +32,15 @@ pub struct Arguments {
     /// The first of a new cluster's consecutive ports: TCP for clients, and UDP for peers [default: 7401].
     #[arg(long)]
     port: Option<u16>,
+    /// Put the round trips of seven cities between the replicas, and append ten entries a second through each.
+    #[arg(long)]
+    wan: bool,
 }
 
 struct Replica {
     contact: Contact,
     folder: PathBuf,
+    config: PathBuf,
     process: Child,
 }
 
@@ -41,11 +48,12 @@ pub async fn run(arguments: Arguments) -> Result<()> {
     let members = find_or_found(&arguments)?;
     let (mut interrupt, mut terminate) = (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
     let mut hang_up = signal(SignalKind::hangup())?;
-    let start = |contact| Replica::start(&arguments.dir, contact);
+    let mut routes = if arguments.wan { wan::connect(&members).await? } else { Vec::new() }.into_iter();
+    let start = |contact| Replica::start(&arguments.dir, contact, routes.next());
     let mut replicas = members.into_iter().map(start).collect::<Result<Vec<_>>>()?;
 
     let outcome = tokio::select! {
-        outcome = supervise(&mut replicas) => outcome,
+        outcome = supervise(&mut replicas, arguments.wan) => outcome,
         _ = interrupt.recv() => Ok(()),
         _ = terminate.recv() => Ok(()),
         _ = hang_up.recv() => Ok(()),
@@ -92,7 +100,7 @@ fn find_or_found(arguments: &Arguments) -> Result<Vec<Contact>> {
 }
 
 /// Waits for every replica to serve, and then reports each that ends. It restarts none.
-async fn supervise(replicas: &mut Vec<Replica>) -> Result<()> {
+async fn supervise(replicas: &mut Vec<Replica>, is_wan: bool) -> Result<()> {
     let addresses: Vec<_> = replicas.iter().map(|replica| replica.contact.client_address.clone()).collect();
     let client = Client::new(quorumline_client::Config {
         patience: None,
@@ -109,14 +117,18 @@ async fn supervise(replicas: &mut Vec<Replica>) -> Result<()> {
         ended = next_to_end(replicas) => bail!("{} did not start: {}", ended.contact.name, ended.last_words()),
     }
     drop(client);
-    greet(replicas, &addresses);
+    if is_wan {
+        wan::start_load(&addresses)?;
+    }
+    greet(replicas, &addresses, is_wan);
 
     while !replicas.is_empty() {
-        let Replica { contact, folder, .. } = next_to_end(replicas).await;
+        let Replica { contact, folder, config, .. } = next_to_end(replicas).await;
         let (name, folder) = (contact.name, folder.display());
         eprintln!(
-            "{name} has ended (see {folder}/log). Bring it back: {} serve --config {folder}/config.toml",
-            program()
+            "{name} has ended (see {folder}/log). Bring it back: {} serve --config {}",
+            program(),
+            config.display()
         );
     }
     Ok(())
@@ -127,12 +139,16 @@ async fn next_to_end(replicas: &mut Vec<Replica>) -> Replica {
     replicas.remove(index)
 }
 
-fn greet(replicas: &[Replica], addresses: &[String]) {
+fn greet(replicas: &[Replica], addresses: &[String], is_wan: bool) {
     eprintln!("The cluster is serving. Ctrl-C stops it.\n");
-    for replica in replicas {
+    for (index, replica) in replicas.iter().enumerate() {
+        let site = if is_wan { format!("{:12}", wan::site(index)) } else { String::new() };
         let (Contact { name, client_address, .. }, pid) =
             (&replica.contact, replica.process.id().unwrap_or(0));
-        eprintln!("  {name:3} {client_address}  pid {pid:<7}  {}", replica.folder.join("log").display());
+        eprintln!(
+            "  {name:3} {site}{client_address}  pid {pid:<7}  {}",
+            replica.folder.join("log").display()
+        );
     }
     eprintln!("\nWatch it at http://{}/, and try in another terminal:\n", addresses[0]);
     if addresses[0] != format!("127.0.0.1:{PORT_DEFAULT}") {
@@ -141,7 +157,15 @@ fn greet(replicas: &[Replica], addresses: &[String]) {
     for example in ["append --key greeting hello", "get greeting", "tail -f", "status"] {
         eprintln!("  {} {example}", program());
     }
-    eprintln!("\nThen kill any {} of the replicas, and try again.", (replicas.len() - 1) / 2);
+    let spare = (replicas.len() - 1) / 2;
+    match is_wan {
+        true => eprintln!(
+            "\nA writer in each city appends under {}. Pause any {spare} of the replicas with `kill -STOP PID`, even the first\n\
+             in the order, and see on another's page that appends go on. `kill -CONT PID` brings one back.",
+            wan::LOAD_PREFIX
+        ),
+        false => eprintln!("\nThen kill any {spare} of the replicas, and try again."),
+    }
 }
 
 /// This binary, as the user would type it.
@@ -150,14 +174,22 @@ fn program() -> String {
 }
 
 impl Replica {
-    fn start(dir: &Path, contact: Contact) -> Result<Replica> {
+    fn start(dir: &Path, contact: Contact, routes: Option<BTreeMap<String, String>>) -> Result<Replica> {
         let folder = dir.join(&contact.name);
+        let mut config = folder.join("config.toml");
+        if let Some(routes) = routes {
+            // A copy, since the relays last only for this run.
+            let mut settings: toml::Table = fs::read_to_string(&config)?.parse()?;
+            settings.insert("routes".into(), routes.into());
+            config.set_file_name("wan.toml");
+            fs::write(&config, settings.to_string())?;
+        }
         let log = File::options().create(true).append(true).open(folder.join("log"))?;
         let mut command = Command::new(std::env::current_exe()?);
-        command.arg("serve").arg("--config").arg(folder.join("config.toml"));
+        command.arg("serve").arg("--config").arg(&config);
         // In a group of its own, so that Ctrl-C reaches only us and we can tell a stop from a failure.
         command.stdin(Stdio::null()).stderr(log).process_group(0).kill_on_drop(true);
-        Ok(Replica { contact, folder, process: command.spawn().context("cannot start a replica")? })
+        Ok(Replica { contact, folder, config, process: command.spawn().context("cannot start a replica")? })
     }
 
     fn pid(&self) -> Option<Pid> {

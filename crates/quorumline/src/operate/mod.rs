@@ -16,6 +16,7 @@ mod serve;
 mod status;
 mod table;
 mod version;
+mod wan;
 
 use std::path::PathBuf;
 

@@ -10,7 +10,7 @@ use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
 use quorumline_client::{Append, Client, Config, Consistency};
 
-use crate::harness::{Cluster, Load, quorumline, refuse, succeed};
+use crate::harness::{Cluster, Load, eventually, quorumline, refuse, succeed};
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_held_folder_or_port_is_named() {
@@ -143,4 +143,42 @@ async fn a_file_that_the_replica_may_not_write_is_named_and_not_called_a_failed_
         }
         refuse(&mut serve, &format!("error: cannot use {}: Permission denied", path.display()));
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn dev_with_a_wide_area_goes_on_appending_while_a_replica_is_paused() {
+    struct Dev(std::process::Child);
+
+    impl Drop for Dev {
+        fn drop(&mut self) {
+            let _ = kill(Pid::from_raw(self.0.id() as i32), Signal::SIGINT).map(|()| self.0.wait());
+        }
+    }
+
+    let dir = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
+    // Above the other test's ports, and below those that the system hands out.
+    let is_free = |port: &u16| (*port..port + 3).all(|port| TcpListener::bind(("127.0.0.1", port)).is_ok());
+    let port = (19_000 + (std::process::id() % 300 * 3) as u16..).step_by(3).find(is_free).unwrap();
+    let mut command = quorumline(["dev", "--wan", "--replicas", "3", "--port", &port.to_string(), "--dir"]);
+    let mut dev = Dev(command.arg(dir.path()).stderr(Stdio::piped()).spawn().unwrap());
+    let mut lines = BufReader::new(dev.0.stderr.as_mut().unwrap()).lines().map(Result::unwrap);
+    let line = lines.find(|line| line.contains("Virginia")).unwrap();
+    let virginia = line.split_whitespace().skip_while(|word| *word != "pid").nth(1).unwrap().parse().unwrap();
+
+    // London is 76 ms from Virginia, and 135 ms from California.
+    let position_once_floor_is = async |floor_ms: f64, position: u64| {
+        eventually("the log grows", async || {
+            let output =
+                quorumline(["status", "--json", "-e", &format!("127.0.0.1:{port}")]).output().unwrap();
+            let status: serde_json::Value = serde_json::from_slice(&output.stdout).ok()?;
+            status["position"]
+                .as_u64()
+                .filter(|it| *it >= position && status["floor_ms"].as_f64() > Some(floor_ms))
+        })
+        .await
+    };
+    position_once_floor_is(60.0, 5).await;
+    kill(Pid::from_raw(virginia), Signal::SIGSTOP).unwrap();
+    let position = position_once_floor_is(120.0, 0).await;
+    position_once_floor_is(120.0, position + 60).await;
 }
