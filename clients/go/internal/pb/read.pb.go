@@ -764,8 +764,10 @@ type GetRequest struct {
 	Key         string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
 	Consistency *Consistency           `protobuf:"bytes,2,opt,name=consistency,proto3" json:"consistency,omitempty"`
 	// For followers: answer with `epochs` too.
-	WithEpochs    bool `protobuf:"varint,3,opt,name=with_epochs,json=withEpochs,proto3" json:"with_epochs,omitempty"`
-	WithMeta      bool `protobuf:"varint,4,opt,name=with_meta,json=withMeta,proto3" json:"with_meta,omitempty"`
+	WithEpochs bool `protobuf:"varint,3,opt,name=with_epochs,json=withEpochs,proto3" json:"with_epochs,omitempty"`
+	WithMeta   bool `protobuf:"varint,4,opt,name=with_meta,json=withMeta,proto3" json:"with_meta,omitempty"`
+	// For followers: an encoded `FollowersResponse`, with the sender at depth 0, and those below it. Needs the right to read `.rights/`.
+	Report        []byte `protobuf:"bytes,10,opt,name=report,proto3" json:"report,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -826,6 +828,13 @@ func (x *GetRequest) GetWithMeta() bool {
 		return x.WithMeta
 	}
 	return false
+}
+
+func (x *GetRequest) GetReport() []byte {
+	if x != nil {
+		return x.Report
+	}
+	return nil
 }
 
 type GetResponse struct {
@@ -1665,14 +1674,16 @@ const file_quorumline_v1_read_proto_rawDesc = "" +
 	"\x05epoch\x18\x03 \x01(\x06R\x05epoch\"F\n" +
 	"\vConsistency\x12\x14\n" +
 	"\x05stale\x18\x01 \x01(\bR\x05stale\x12!\n" +
-	"\fmin_position\x18\x02 \x01(\x04R\vminPosition\"\x9a\x01\n" +
+	"\fmin_position\x18\x02 \x01(\x04R\vminPosition\"\xb2\x01\n" +
 	"\n" +
 	"GetRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12<\n" +
 	"\vconsistency\x18\x02 \x01(\v2\x1a.quorumline.v1.ConsistencyR\vconsistency\x12\x1f\n" +
 	"\vwith_epochs\x18\x03 \x01(\bR\n" +
 	"withEpochs\x12\x1b\n" +
-	"\twith_meta\x18\x04 \x01(\bR\bwithMeta\"\xc2\x02\n" +
+	"\twith_meta\x18\x04 \x01(\bR\bwithMeta\x12\x16\n" +
+	"\x06report\x18\n" +
+	" \x01(\fR\x06report\"\xc2\x02\n" +
 	"\vGetResponse\x12*\n" +
 	"\x05entry\x18\x01 \x01(\v2\x14.quorumline.v1.EntryR\x05entry\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12&\n" +

@@ -118,16 +118,18 @@ class Consistency(_message.Message):
     def __init__(self, stale: _Optional[bool] = ..., min_position: _Optional[int] = ...) -> None: ...
 
 class GetRequest(_message.Message):
-    __slots__ = ("key", "consistency", "with_epochs", "with_meta")
+    __slots__ = ("key", "consistency", "with_epochs", "with_meta", "report")
     KEY_FIELD_NUMBER: _ClassVar[int]
     CONSISTENCY_FIELD_NUMBER: _ClassVar[int]
     WITH_EPOCHS_FIELD_NUMBER: _ClassVar[int]
     WITH_META_FIELD_NUMBER: _ClassVar[int]
+    REPORT_FIELD_NUMBER: _ClassVar[int]
     key: str
     consistency: Consistency
     with_epochs: bool
     with_meta: bool
-    def __init__(self, key: _Optional[str] = ..., consistency: _Optional[_Union[Consistency, _Mapping]] = ..., with_epochs: _Optional[bool] = ..., with_meta: _Optional[bool] = ...) -> None: ...
+    report: bytes
+    def __init__(self, key: _Optional[str] = ..., consistency: _Optional[_Union[Consistency, _Mapping]] = ..., with_epochs: _Optional[bool] = ..., with_meta: _Optional[bool] = ..., report: _Optional[bytes] = ...) -> None: ...
 
 class GetResponse(_message.Message):
     __slots__ = ("entry", "position", "staleness_ms", "epochs", "moves", "awaited_moves", "revision", "compacted_revision")
