@@ -16,7 +16,7 @@ const SAMPLES: usize = 5;
 /// A usual round trip is the least of this period and of the one before.
 const USUAL_PERIOD: Duration = Duration::from_secs(1800);
 
-/// By the two ends. The round trip to a majority is listed as the replica's to itself.
+/// By the link's two ends.
 type RoundTrips = BTreeMap<[MemberId; 2], Duration>;
 
 #[derive(Default)]
@@ -87,6 +87,16 @@ impl Recent {
         let longest = |read: fn(&Sample) -> Duration| samples.iter().map(read).max().unwrap_or_default();
         let disks =
             heard.iter().map(|peer| (peer.id, peer.sync)).chain([(me, longest(|it| it.longest_disk_call))]);
+        // Not the least floor ever seen: just after a start, that counts peers whose round trips are not yet measured.
+        let voters = || {
+            status
+                .members
+                .voters()
+                .map(|(id, _)| if id == me { Some(Duration::ZERO) } else { usual([me, id]) })
+        };
+        let mut usual_times = Vec::from_iter(voters().flatten());
+        usual_times.sort();
+        let usual_floor = usual_times.get(voters().count() / 2).copied();
         let span = samples.front().zip(samples.back());
         let mean_wait = span.and_then(|(old, new)| {
             (new.waits.1 - old.waits.1).checked_div((new.waits.0 - old.waits.0).try_into().ok()?)
@@ -94,7 +104,7 @@ impl Recent {
         Facts {
             wait: mean_wait.max(consensus.expected_wait).unwrap_or_default().max(status.commit_stall()),
             floor: consensus.floor.unwrap_or_default(),
-            usual_floor: usual([me; 2]).or(consensus.floor).unwrap_or_default(),
+            usual_floor: usual_floor.or(consensus.floor).unwrap_or_default(),
             has_majority: consensus.connected,
             are_disks_full: status.space.are_disks_full,
             is_overloaded: samples.iter().any(|sample| sample.is_overloaded),
@@ -116,8 +126,7 @@ fn round_trips(status: &ReplicaStatus) -> impl Iterator<Item = ([MemberId; 2], D
         let theirs = peer.round_trips.iter().map(|&(to, time)| ([peer.id, to], time));
         peer.round_trip.map(|time| ([status.me, peer.id], time)).into_iter().chain(theirs)
     });
-    let floor = status.consensus.floor.map(|floor| ([status.me; 2], floor));
-    of_peers.chain(floor).filter(|(_, time)| !time.is_zero())
+    of_peers.filter(|(_, time)| !time.is_zero())
 }
 
 fn top_writer(old: &Sample, new: &Sample) -> Option<(String, f64)> {

@@ -1,13 +1,14 @@
 //! Says in words why appends through this replica are slow.
 //!
 //! In a calm cluster an append takes up to twice the round trip to a majority, since it goes by way of the first proposer.
-//! So appends are slow if `wait > 2 × the usual round trip + 25 ms`. A delay is named as a cause if it is at least a
-//! quarter of what the wait exceeds that round trip by.
+//! So appends are slow if `wait > 2 × the usual round trip + 25 ms`, or if the round trip itself is over `1.5 × the usual + 25 ms`.
+//! A delay is named as a cause if it is at least a quarter of what the wait exceeds the usual round trip by.
 
 use std::time::Duration;
 
 const SLACK: Duration = Duration::from_millis(25);
 const LOSS_NOTABLE: f64 = 0.02;
+const SLOW_LINKS_MAX: usize = 3;
 const STALL_NOTABLE: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
@@ -57,8 +58,13 @@ impl Facts {
                 "More is appended than the links carry, so appends queue, and the excess is refused.".into(),
             );
         }
-        let is_slow = self.wait > 2 * self.usual_floor + SLACK;
-        let causes = if is_slow { self.causes((self.wait - self.usual_floor) / 4) } else { Vec::new() };
+        let is_slow =
+            self.wait > 2 * self.usual_floor + SLACK || self.floor > self.usual_floor * 3 / 2 + SLACK;
+        let causes = if is_slow {
+            self.causes((self.wait.max(self.floor) - self.usual_floor) / 4)
+        } else {
+            Vec::new()
+        };
         let is_unexplained = is_slow && causes.is_empty() && reasons.is_empty();
         if is_unexplained {
             reasons.push(match self.commit_stall > STALL_NOTABLE {
@@ -86,7 +92,10 @@ impl Facts {
 
     fn causes(&self, notable: Duration) -> Vec<String> {
         let is_further = self.floor >= self.usual_floor + notable;
-        let slow_links = self.links.iter().filter(|link| link.round_trip >= link.usual + notable);
+        let mut slow_links =
+            Vec::from_iter(self.links.iter().filter(|link| link.round_trip >= link.usual + notable));
+        slow_links.sort_by_key(|link| std::cmp::Reverse(link.round_trip - link.usual));
+        let slow_links = slow_links.into_iter().take(SLOW_LINKS_MAX);
         let lossy_links = self.links.iter().filter(|link| link.loss >= LOSS_NOTABLE);
         let slow_disks = self.disks.iter().filter(|(_, time)| *time >= notable);
         let far_proposer =
@@ -169,8 +178,8 @@ mod tests {
         );
         assert_eq!(reasons(500, |it| it.links[0].loss = 0.2), "Packet loss: a to b 20%.");
         assert_eq!(
-            reasons(350, |it| (it.floor, it.silent) = (300 * MS, vec!["c".into()])),
-            "A round trip to a majority takes 300 ms, and usually 90 ms. Silent voters: c."
+            reasons(190, |it| (it.floor, it.silent) = (180 * MS, vec!["c".into()])),
+            "A round trip to a majority takes 180 ms, and usually 90 ms. Silent voters: c."
         );
         assert!(reasons(500, |it| it.timer_delay = 200 * MS).contains("short of processor time"));
         assert!(reasons(500, |_| ()).starts_with("Appends take 500 ms, and no link or disk"));
