@@ -75,6 +75,12 @@ fn client_tls(config: &Config, engine: &Handle) -> Result<Tls> {
     Tls::load(TlsFolder::of(config), cluster, engine.store().clone(), engine.certificates().clone())
 }
 
+fn operators_routes(engine: &Handle, service: &Arc<Service>, tasks: &mut JoinSet<()>) -> axum::Router {
+    let observer = observe::Observer::new(engine.clone(), service.clone());
+    tasks.spawn(observer.clone().run());
+    observe::routes(observer.clone()).merge(admin::routes(engine.clone(), service.clone(), observer))
+}
+
 async fn serve(config: &Config, folder: Arc<DataFolder>, mut last_failure: Option<&Failure>) -> Result<()> {
     let started = Instant::now();
     let signalled = stop_signal()?;
@@ -119,10 +125,7 @@ async fn serve(config: &Config, folder: Arc<DataFolder>, mut last_failure: Optio
         tasks.spawn(expiry::run(handle.clone(), service.barriers.clone(), timers));
         tasks.spawn(super::purges::clear_wal(handle.clone()));
         tasks.spawn(versions::advertise(handle.clone()));
-        let observer = observe::Observer::new(handle.clone(), service.clone());
-        tasks.spawn(observer.clone().run());
-        let routes =
-            observe::routes(observer.clone()).merge(admin::routes(handle.clone(), service.clone(), observer));
+        let routes = operators_routes(&handle, &service, &mut tasks);
         if config.access.open && !address.ip().is_loopback() {
             warn!(%address, "`access.open` is set: anyone who reaches this port has every right");
         }
