@@ -35,4 +35,5 @@ A second run needs no saved state. It compares the cluster with etcd as of the c
 
 ## Checked
 
-The suite `import` in `testing/etcd`, which moves a running kube-apiserver too. The commands of `docs/from-etcd.md` were run as written.
+The suite `import` in `testing/etcd`, which moves a running kube-apiserver too. The commands of `docs/from-etcd.md` were run as written, and once more to move Patroni, whose PostgreSQL kept running.
+That second time `rights set` came before the replicas listened, so the page now waits for `status`.

@@ -27,12 +27,24 @@ etcd's validator checks watches and old revisions against the requests in etcd's
 - **Faults last for a number of revisions**, not for a time. etcd's demand for 100 requests a second is left out, and its 200 ms for a request became 1 s.
 - **etcd's compactor panics** if the member that it asks is behind its last compaction. A wiped replica that reported revision 1 showed that in the second run. The test restarts it.
 - **Seven of Kubernetes' tests** allow between 100 ms and 3 s. They pass, and `cargo xtask test` leaves them out: 418 of 509 remain.
-- **Patroni** divides `retry_timeout` among its hosts, and tries each paused one in turn. With 22 s and three of seven paused, it wrote again after 3.6 to 13.3 s on etcd, and after 9.9 to 10.5 s on Quorumline (three times each, busy machine).
-  That wait is the client's, so only a follower beside it removes it.
+- **Patroni** divides `retry_timeout` among its hosts, and tries each paused one in turn. With 22 s and three of seven paused, it wrote again after 3.6 to 13.3 s on etcd (3 times), and after 3.5 to 19.5 s on Quorumline (27 times).
+  The worst order meets all three twice, once for the call and once for the list of members, which takes 6/7 of the timeout. That wait is the client's, with either server.
 - **A watch is compared up to a write** that the test makes to its key, so no wait for silence is needed.
+
+With all that, a run with every test passed at a load average of 250 on 32 cores, in 340 s in place of 105. Three runs passed on four shared cores.
+
+## Testing the test
+
+| planted in one call of fifty | both traffic mixes then fail with |
+|---|---|
+| A linearizable read is answered from the local store | "linearization: illegal" |
+| A write is appended twice | "no call accounts for revision …" |
 
 ## What they found
 
 In the API, no lost write and no wrong answer. The random sequences found the differences that the README lists, each in a request that is malformed twice or that etcd answers against its own documentation.
 The first of them made the two stores diverge after 58 revisions, since etcd refused a transaction that we carried out. Matching them would have changed the outcomes of logged commands, or copied a bug, so they stay.
-In the import they found [a lease ID that is used again](etcd-import.md).
+One difference was a plain bug: the gateway refused a request of over 2 MiB with the wrong error. In the import they found [a lease ID that is used again](etcd-import.md).
+
+Tried once, and not kept as suites: Python's `etcd3gw`, and Node's `etcd3` (watches, leases, locks, STM and an election) printed the same against both servers. Of the 80 tests of Python's `etcd3` 0.12.0,
+64 passed on each. Only `test_hash` failed on Quorumline alone, since `Hash` is not served. Patroni and kube-apiserver also ran with certificates.

@@ -66,7 +66,7 @@ func (a *apiserver) run(arguments, input string) string {
 	return text
 }
 
-// insist repeats a command that a fault may interrupt.
+// insist repeats a command that a fault or a compaction may interrupt.
 func (a *apiserver) insist(arguments, input string) (text string) {
 	a.t.Helper()
 	await(a.t, arguments+" succeeds", func() (err error) {
@@ -115,8 +115,8 @@ func TestKubernetes(t *testing.T) {
 
 	a.run("create namespace shop", "")
 	a.run("apply -f -", configMaps(20, "red"))
-	require.Equal(t, 20, strings.Count(a.run(listMaps, ""), "red"))
-	require.Equal(t, 10, strings.Count(a.run(listMaps+" -l half=h1", ""), "red"))
+	require.Equal(t, 20, strings.Count(a.insist(listMaps, ""), "red"))
+	require.Equal(t, 10, strings.Count(a.insist(listMaps+" -l half=h1", ""), "red"))
 	a.run("create -f -", event)
 
 	watched := filepath.Join(a.folder, "watch.log")
@@ -141,12 +141,12 @@ func TestKubernetes(t *testing.T) {
 	}
 	a.insist("delete configmaps -n shop -l half=h1", "")
 	awaitInLog(t, watched, "DELETED,map-19,red")
-	before := a.run(listMaps, "")
+	before := a.insist(listMaps, "")
 
 	// Without its cache, every page and every watch comes from the store.
 	a.process.Kill()
 	a.serve(c, "--watch-cache=false", "--etcd-compaction-interval=2s")
-	require.Equal(t, before, a.run(listMaps, ""))
+	require.Equal(t, before, a.insist(listMaps, ""))
 	require.Equal(t, "3", a.run("get deployment web -n shop -o jsonpath={.spec.replicas}", ""))
 	require.Equal(t, "widget.example.com/cog", a.insist("get widgets -n shop -o name", ""))
 	await(t, "old revisions are compacted", func() error {

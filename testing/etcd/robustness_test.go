@@ -50,7 +50,7 @@ func TestRobustness(t *testing.T) {
 			watches := traffic.CalculateWatchStats(reports, 0, time.Hour)
 			persisted, began := persistedRequests(t, logger, c, reports), time.Now()
 			config := validate.Config{ExpectRevisionUnique: mix.ExpectUniqueRevision()}
-			result := validate.ValidateAndReturnVisualize(logger, config, reports, persisted, cluster.Patience)
+			result := validate.ValidateAndReturnVisualize(logger, config, reports, persisted, 5*cluster.Patience)
 			t.Logf("%d operations succeeded and %d failed; %d watches saw %d events; validated in %v",
 				operations.Successes, operations.Failures, watches.Requests, watches.Events, time.Since(began))
 			if result.Linearization.Status == validate.Failure {
