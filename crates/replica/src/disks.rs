@@ -82,7 +82,7 @@ pub fn apply(store: &Store, slot: &Applied) -> Result<SlotAnswers, store::Error>
 /// A transfer that copies a peer's state. Only an empty store may take a state that is not ahead of its own.
 pub fn catch_up(store: &Store, Copying { sources, is_afresh }: &Copying) -> Result<CatchUp, Malformed> {
     let catch_up = CatchUp::new(store.clone(), sources.iter().map(|peer| peer.0).collect());
-    let catch_up = if *is_afresh { catch_up.afresh() } else { catch_up };
+    let catch_up = if *is_afresh { catch_up.afresh() } else { catch_up.copying_index() };
     let checkpoint = stored_checkpoint(store)?;
     let catch_up = catch_up.yielding_to(checkpoint.members().quorum());
     Ok(if checkpoint.is_known() { catch_up.only_forward() } else { catch_up })

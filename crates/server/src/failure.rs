@@ -10,7 +10,7 @@ use quorumline_storage::{disk, store};
 pub enum Failure {
     /// Peers can repair this, so the replica sets the Store aside and starts again.
     #[error("the Store is damaged: {0}")]
-    StoreDamaged(String),
+    StoreDamaged(store::Error),
     /// The replica deletes the Store and starts again. A majority of the others have all that it holds.
     #[error("the disk cannot hold both this replica's old state and the peers' present one")]
     StoreInTheWay {
@@ -75,9 +75,7 @@ impl From<store::Error> for Failure {
         match error {
             store::Error::Io(error) => io::Error::new(error.kind(), error).into(),
             store::Error::OutOfRoom => Self::DiskFull(io::ErrorKind::StorageFull.into()),
-            store::Error::Damaged { .. } | store::Error::TooOldToCheck { .. } => {
-                Self::StoreDamaged(error.to_string())
-            }
+            store::Error::Damaged { .. } | store::Error::TooOldToCheck { .. } => Self::StoreDamaged(error),
             store::Error::OtherHistory { .. } => Self::Forked(Forked(error.to_string())),
             other => Self::Other(other.to_string()),
         }

@@ -70,7 +70,7 @@ fn main() -> Result {
     read(&store, &load)?;
     if load.catch_up {
         let receiver = Store::create(disk(1)?, limits, 0, Bytes::new())?;
-        transfer("catch-up", CatchUp::new(receiver.clone(), vec![0]), &store)?;
+        transfer("catch-up", CatchUp::new(receiver.clone(), vec![0]).copying_index(), &store)?;
         read(&receiver, &load)?;
         transfer("backfill", Backfill::new(receiver, vec![0]), &store)?;
     }

@@ -155,7 +155,8 @@ fn with_final_checksum(backup: &[u8]) -> Bytes {
 pub fn transfers(dice: &mut Dice) {
     static SOURCE: LazyLock<Store> = LazyLock::new(|| store(&SimDisk::new(), 200));
     static BEHIND: LazyLock<SimDisk> = LazyLock::new(|| disk_with(20));
-    let receiver = Store::open(Arc::new(BEHIND.copy()), Limits::tiny()).unwrap();
+    let disk = if dice.chance(0.5) { BEHIND.copy() } else { disk_with(0) };
+    let receiver = Store::open(Arc::new(disk), Limits::tiny()).unwrap();
     let mut drive = |transfer: &mut dyn Transfer| {
         for _ in 0..100 {
             let Some(request) = transfer.poll_request() else { break };
@@ -168,7 +169,7 @@ pub fn transfers(dice: &mut Dice) {
             transfer.progress();
         }
     };
-    drive(&mut CatchUp::new(receiver.clone(), vec![0]));
+    drive(&mut CatchUp::new(receiver.clone(), vec![0]).copying_index());
     drive(&mut Backfill::new(receiver.clone(), vec![0]));
     read_everything(&receiver);
     SOURCE.checkpoint().expect("no request harms a source");

@@ -75,8 +75,8 @@ pub struct Host {
     pub held_down: bool,
     /// A bit was flipped on it, so it may report damage.
     pub corrupted: bool,
-    /// Its last process found the store damaged.
-    pub store_damaged: bool,
+    /// What its last process found wrong with the store.
+    pub store_damage: Option<store::Error>,
     /// One of its processes was ready to vote, so the log may name its disk as a voter's at any time.
     pub has_been_voting: bool,
     /// Where its log began when that was last checked.
@@ -101,7 +101,7 @@ impl Host {
             process: None,
             held_down: false,
             corrupted: false,
-            store_damaged: false,
+            store_damage: None,
             has_been_voting: false,
             checked_first: 1,
             last_log: Log::default(),
@@ -223,17 +223,20 @@ impl Host {
 
     fn open_store(&mut self, env: &mut Env) -> Result<Store, store::Error> {
         let disk = self.mount(&self.disks.store);
-        if !self.store_damaged {
+        if self.store_damage.is_none() {
             match Store::open(disk.clone(), env.plan.store) {
                 Err(store::Error::Missing) => {}
                 opened => return opened,
             }
         }
         env.note(self.id, "makes an empty store", format_args!(""));
-        let create =
-            || Store::create(disk, env.plan.store, 0, Checkpoint::unknown(self.contacts.clone()).encode());
+        let (limits, unknown) = (env.plan.store, Checkpoint::unknown(self.contacts.clone()).encode());
+        let create = || match &self.store_damage {
+            Some(damage) => Store::replace_damaged(disk, limits, damage, 0, unknown),
+            None => Store::create(disk, limits, 0, unknown),
+        };
         let store = self.without_budget(create)?;
-        self.store_damaged = false;
+        self.store_damage = None;
         Ok(store)
     }
 

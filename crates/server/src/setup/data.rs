@@ -354,22 +354,22 @@ impl DataFolder {
 
     fn open_store(&self, config: &Config) -> Result<(Arc<dyn Disk>, Store)> {
         let limits = super::store_limits(config.storage.retained_bytes);
-        let disk = self.part(STORE)?;
-        match Store::open(disk.clone(), limits)
-            .map(move |store| (disk, store))
-            .map_err(|error| (matches!(error, store::Error::Missing), error))
-        {
-            Ok(opened) => return Ok(opened),
-            Err((true, _)) => {}
-            Err((false, error)) => match Failure::from(error) {
-                Failure::StoreDamaged(damage) => self.set_store_aside(config, &damage)?,
-                other => return Err(other.into()),
-            },
+        let open = || {
+            let disk = self.part(STORE)?;
+            let store = match Store::open(disk.clone(), limits) {
+                Err(store::Error::Missing) => {
+                    let unknown = Checkpoint::unknown(config.contacts());
+                    Store::create(disk.clone(), limits, unknown.slot(), unknown.encode())
+                }
+                opened => opened,
+            };
+            Ok::<_, Failure>((disk, store?))
+        };
+        match open() {
+            Err(Failure::StoreDamaged(damage)) => self.set_store_aside(config, &damage)?,
+            opened => return Ok(opened?),
         }
-        let unknown = Checkpoint::unknown(config.contacts());
-        let disk = self.part(STORE)?;
-        let store = Store::create(disk.clone(), limits, unknown.slot(), unknown.encode());
-        Ok((disk, store.map_err(Failure::from)?))
+        Ok(open()?)
     }
 
     fn part(&self, name: &str) -> io::Result<Arc<dyn Disk>> {
@@ -426,8 +426,25 @@ impl DataFolder {
         }
     }
 
-    pub fn set_store_aside(&self, config: &Config, why: &str) -> Result<()> {
-        self.set_aside(config, STORE, why)
+    /// The Store that takes its place shares its sound files, so that the peers need send only the rest.
+    pub fn set_store_aside(&self, config: &Config, damage: &store::Error) -> Result<()> {
+        self.set_aside(config, STORE, &damage.to_string())?;
+        let salvage = || {
+            let (disk, unknown) = (self.part(STORE)?, Checkpoint::unknown(config.contacts()));
+            super::links::link_store(&self.path.join(damaged(STORE)), &self.path.join(STORE))?;
+            let limits = super::store_limits(config.storage.retained_bytes);
+            Store::replace_damaged(disk, limits, damage, unknown.slot(), unknown.encode())
+        };
+        match salvage() {
+            Ok(store) => {
+                tracing::info!(kept_bytes = store.status().disk_bytes, "kept the Store's sound files")
+            }
+            Err(error) => {
+                tracing::warn!(%error, "cannot keep the Store's sound files, so the peers must send all of it");
+                remove_folder(&self.path.join(STORE))?;
+            }
+        }
+        Ok(())
     }
 
     /// Keeps a damaged part until its replacement is synced, in case the peers turn out to have none.

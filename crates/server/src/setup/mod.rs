@@ -17,6 +17,7 @@ mod cluster;
 mod data;
 mod identity;
 mod in_use;
+mod links;
 mod restore;
 mod revocations;
 mod store_limits;

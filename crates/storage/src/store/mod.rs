@@ -17,7 +17,7 @@
 //! - `transfer` catches up from peers, and `backup` copies the store to a stream and back.
 //! - `copy` fills a follower's store, which is given entries rather than commands and may have gaps.
 //! - `migrate` converts the stores of earlier releases, and `unmarked` reads what that leaves of their batches.
-//! - `whole` notes that a repair has ended.
+//! - `salvage` keeps the sound files of a damaged store, and `whole` notes that a repair has ended.
 //!
 //! The store has no threads, clock or randomness. Every call blocks, and any may run beside any other,
 //! except that nothing may be applied while a [`CatchUp`] is under way. Applying
@@ -39,6 +39,7 @@ mod migrate;
 mod read;
 mod retention;
 mod rows;
+mod salvage;
 mod space;
 mod streams;
 mod timeline;
@@ -62,8 +63,8 @@ pub use self::backup::{BackupContents, Export, verify_backup};
 pub use self::copy::Rebuild;
 use self::error::Result;
 pub use self::error::{Error, ReadError};
-pub use self::files::is_numbered_file;
 use self::files::{Files, Folder, Manifest};
+pub use self::files::{MANIFEST_NAME, is_numbered_file};
 use self::glance::MemoryLock;
 pub use self::index::Keys;
 use self::index::{Memtable, NodeCache};
@@ -73,9 +74,10 @@ use self::memory::Memory;
 pub use self::read::Page;
 use self::retention::{Floors, Listings};
 use self::rows::RowTable;
+use self::salvage::Salvaged;
 pub use self::space::{cost_of, cost_of_allowance};
-use self::transfer::Snapshots;
 pub use self::transfer::{Backfill, CatchUp, Progress, Request, Transfer};
+use self::transfer::{Offers, Snapshots};
 use self::upkeep::{Committer, Maintainer, Scrubbed};
 use crate::disk::Disk;
 pub use cached::if_cached;
@@ -129,6 +131,7 @@ struct Shared {
     committer: Mutex<Committer>,
     rows: Mutex<RowTable>,
     snapshots: Mutex<Snapshots>,
+    offers: Mutex<Offers>,
     memory: MemoryLock,
     /// The files of the backups that are under way.
     exports: Mutex<Vec<Weak<Files>>>,
@@ -149,36 +152,40 @@ struct Shared {
 impl Store {
     /// Makes an empty store that stands at `slot`, in place of any that the disk holds. That one goes first if there is no room for both.
     pub fn create(disk: Arc<dyn Disk>, limits: Limits, slot: u64, checkpoint: Bytes) -> Result<Self> {
-        Self::create_with(Machine::new(limits.machine), disk, limits, slot, checkpoint)
+        Self::create_with(Machine::new(limits.machine), None, Folder::new(disk)?, limits, slot, checkpoint)
     }
 
     /// The same for a founder of a new cluster, which begins at the newest cluster version that this release supports.
     pub fn found(disk: Arc<dyn Disk>, limits: Limits, slot: u64, checkpoint: Bytes) -> Result<Self> {
         let mut machine = Machine::new(limits.machine);
         machine.adopt_cluster_version(quorumline_version::supported().newest)?;
-        Self::create_with(machine, disk, limits, slot, checkpoint)
+        Self::create_with(machine, None, Folder::new(disk)?, limits, slot, checkpoint)
     }
 
     fn create_with(
         machine: Machine,
-        disk: Arc<dyn Disk>,
+        salvaged: Option<Salvaged>,
+        folder: Folder,
         limits: Limits,
         slot: u64,
         checkpoint: Bytes,
     ) -> Result<Self> {
-        whole::forget(&*disk)?;
-        let folder = Folder::new(disk)?;
-        let publish = || {
+        whole::forget(&*folder.disk)?;
+        let publish = |salvaged: Option<Salvaged>| {
             let rows = RowTable::new(machine.rows(), slot).rewrite().write(&folder)?;
             let mut files = Files::empty(Head { slot, position: 0, checkpoint: checkpoint.clone() }, rows);
             files.cluster_version = machine.cluster_version();
+            if let Some(Salvaged { mut staged, unmarked_to }) = salvaged {
+                staged.stage.base_slot = slot;
+                (files.staged, files.unmarked_to) = (Some(staged), unmarked_to);
+            }
             files.publish(&folder).map(|()| files)
         };
-        let files = match publish() {
+        let files = match publish(salvaged) {
             Err(Error::OutOfRoom) => {
                 Manifest::remove(&folder)?;
                 folder.remove_all_but(|_| false)?;
-                publish()?
+                publish(None)?
             }
             published => published?,
         };
@@ -216,6 +223,7 @@ impl Store {
             committer: Mutex::default(),
             rows: Mutex::new(rows),
             snapshots: Mutex::default(),
+            offers: Mutex::default(),
             is_accepted: AtomicBool::new(false),
             memory: MemoryLock::new(memory),
             exports: Mutex::default(),

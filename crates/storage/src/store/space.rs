@@ -134,8 +134,11 @@ impl FileSizes {
     pub fn of(files: &Files) -> Self {
         let staged = files.staged.iter();
         let runs = files.runs.iter().chain(staged.clone().flat_map(|staged| &staged.runs));
-        let segments =
-            files.log.iter().chain(&files.thinned).chain(staged.flat_map(|staged| &staged.segments));
+        let segments = files
+            .log
+            .iter()
+            .chain(&files.thinned)
+            .chain(staged.flat_map(|it| it.log.iter().chain(&it.segments)));
         let manifest =
             MANIFEST_BYTES_PER_FILE * (files.all().count() as u64 + 4) + files.head.checkpoint.len() as u64;
         let floors = files.retention.floors.steps.iter().map(|(key, _)| key.len() as u64);

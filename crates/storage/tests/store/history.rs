@@ -198,16 +198,19 @@ fn the_past_reads_the_same_through_upkeep_restarts_and_backups() {
 #[test]
 fn a_catch_up_brings_the_pinned_history() {
     for seed in 0..20 {
-        let (mut past, [source, behind, empty]) =
-            (Past::new(seed), [(); 3].map(|()| create(&SimDisk::new(), seed)));
-        [&source, &behind, &empty].iter().for_each(|store| store.pin_history([(PINNED.start, 40)]));
+        let (mut past, [source, behind, empty, by_files]) =
+            (Past::new(seed), [(); 4].map(|()| create(&SimDisk::new(), seed)));
+        [&source, &behind, &empty, &by_files]
+            .iter()
+            .for_each(|store| store.pin_history([(PINNED.start, 40)]));
         for request in 0..300 {
             past.grow(&[&source, &behind][..if request < 250 { 2 } else { 1 }]);
             [&source, &behind].iter().for_each(|store| upkeep(store).unwrap());
         }
-        for receiver in [behind, empty] {
+        for (receiver, copies_index) in [(behind, false), (empty, false), (by_files, true)] {
             let mut network = Network::new([source.clone()], seed);
-            network.run(CatchUp::new(receiver.clone(), vec![0])).unwrap();
+            let catch_up = CatchUp::new(receiver.clone(), vec![0]);
+            network.run(if copies_index { catch_up.copying_index() } else { catch_up }).unwrap();
             assert_eq!(receiver.history_start(PINNED), 40);
             past.check(&receiver, PINNED);
             network.run(Backfill::new(receiver.clone(), vec![0])).unwrap();
@@ -235,10 +238,15 @@ fn history_from_one_source_revives_no_key_whose_delete_another_has_forgotten() {
         }
         (0..50).for_each(|_| (plain::put(store, [999], 100), upkeep(store).unwrap()).1);
     }
-    for seed in 0..20 {
+    for seed in 0..60 {
         let receiver = create(&SimDisk::new(), 0);
         let mut network = Network::new([keeper.clone(), forgetter.clone()], seed);
-        network.run(CatchUp::new(receiver.clone(), vec![0, 1])).unwrap();
+        let catch_up = match seed / 20 {
+            0 => CatchUp::new(receiver.clone(), vec![0, 1]),
+            1 => CatchUp::new(receiver.clone(), vec![0, 1]).copying_index(),
+            _ => CatchUp::new(receiver.clone(), vec![1, 0]).copying_index(),
+        };
+        network.run(catch_up).unwrap();
         for _ in 0..2 {
             assert_eq!(receiver.count(Keys::default(), receiver.head().position).unwrap(), 1);
             upkeep(&receiver).unwrap();

@@ -289,14 +289,14 @@ impl World {
             }
             Exit::StoreDamaged(error) => {
                 assert!(host.corrupted, "replica {id} finds damage that nobody did: {error}");
-                host.store_damaged = true;
                 self.env.note(id, "finds its store damaged", format_args!("{error}"));
+                host.store_damage = Some(error);
                 self.promise.handle_loss(&self.reference, id, None);
             }
         }
         let how = if self.env.rng.random() { Stop::PowerLoss } else { Stop::Kill };
         self.stop(id, how);
-        if self.hosts[&id].store_damaged {
+        if self.hosts[&id].store_damage.is_some() {
             self.lose_store(id);
         }
     }

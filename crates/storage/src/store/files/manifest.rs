@@ -7,12 +7,13 @@ use std::convert::Infallible;
 use std::io::ErrorKind;
 use std::sync::Arc;
 
+use bytes::Bytes;
 use quorumline_version::ClusterVersion;
 
 use super::block::{Block, Unreadable};
 use super::folder::Folder;
 use super::segment::{Extent, Rest, Segment};
-use super::{Bounds, Files, LogName, Stage, Staged, schema};
+use super::{Bounds, Files, LogName, Staged, schema};
 use crate::store::error::{Error, Result};
 use crate::store::index::{Layout, Run, Tree};
 use crate::store::migrate::decode_old_manifest;
@@ -20,7 +21,7 @@ use crate::store::retention::{Floors, Retention, Superseded};
 use crate::store::rows::RowsFile;
 use crate::store::{BackupContents, Head, Limits};
 
-const NAME: &str = "manifest";
+pub const NAME: &str = "manifest";
 const DRAFT_NAME: &str = "manifest.new";
 /// Covers the formats of all of the store's files. A new layout belongs to a new cluster version, and leaves this number alone.
 const FORMAT: u32 = quorumline_version::same_at_every_version!(store);
@@ -29,12 +30,14 @@ const PROTOBUF_FORMAT: u32 = 6;
 /// With a number after it, the [required feature](schema) that stands for every layout of that cluster version.
 const VERSION_FEATURE: &str = "cluster version ";
 
-pub(super) type Segments = Vec<(String, Extent, Rest)>;
+pub(in crate::store) type Segments = Vec<(String, Extent, Rest)>;
 pub(super) type Runs = Vec<Run<(String, Layout)>>;
+pub(in crate::store) type ListedStage = Staged<(String, Extent, Rest), (String, Layout)>;
 
 /// [`Files`], with names in place of open files.
 pub(in crate::store) struct Manifest {
     pub head: Head,
+    pub history: Option<LogName>,
     pub cluster_version: ClusterVersion,
     pub bounds: Bounds,
     pub floors: Floors,
@@ -43,12 +46,26 @@ pub(in crate::store) struct Manifest {
     pub thinned: Segments,
     pub runs: Runs,
     pub rows: (String, u64),
-    pub staged: Option<(Stage, Segments, Runs)>,
-    pub staged_history: Option<LogName>,
+    pub staged: Option<ListedStage>,
     pub unmarked_to: u64,
     /// What a manifest of format 5 says in place of `unmarked_to`. See [`Limits::trusts_format_5`].
     pub claimed_unmarked_to: Option<u64>,
     pub is_migrating: bool,
+}
+
+fn listed(runs: &[Run]) -> Runs {
+    let tree = |tree: &Arc<Tree>| Ok::<_, Infallible>((tree.file.name.clone(), tree.layout.clone()));
+    runs.iter().flat_map(|run| run.try_map(tree)).collect()
+}
+
+/// What a manifest says of these runs, for a peer that copies their files.
+pub(in crate::store) fn encode_runs(runs: &[Run]) -> Bytes {
+    schema::encode_runs(&listed(runs)).into()
+}
+
+/// `None` means that the bytes are garbled.
+pub(in crate::store) fn decode_runs(bytes: &[u8]) -> Option<Runs> {
+    schema::decode_runs(bytes)
 }
 
 impl Manifest {
@@ -56,24 +73,29 @@ impl Manifest {
         let segments = |segments: &[Arc<Segment>]| {
             segments.iter().map(|it| (it.file.name.clone(), it.extent.clone(), it.rest)).collect()
         };
-        let tree = |tree: &Arc<Tree>| Ok::<_, Infallible>((tree.file.name.clone(), tree.layout.clone()));
-        let runs = |runs: &[Run]| runs.iter().flat_map(|run| run.try_map(tree)).collect();
-        let staged = |staged: &Staged| (staged.stage.clone(), segments(&staged.segments), runs(&staged.runs));
+        let staged = |staged: &Staged| Staged {
+            stage: staged.stage.clone(),
+            history: staged.history,
+            segments: segments(&staged.segments),
+            log: segments(&staged.log),
+            runs: listed(&staged.runs),
+            lacks_index: staged.lacks_index,
+        };
         Self {
             head: files.head.clone(),
+            history: files.history,
             cluster_version: files.cluster_version,
             bounds: files.bounds,
             floors: files.retention.floors.clone(),
             superseded: files.superseded.clone(),
             log: segments(&files.log),
             thinned: segments(&files.thinned),
-            runs: runs(&files.runs),
+            runs: listed(&files.runs),
             rows: (files.rows.file.name.clone(), files.rows.bytes),
             staged: files.staged.as_ref().map(staged),
             claimed_unmarked_to: None,
             is_migrating: files.is_migrating,
             unmarked_to: files.unmarked_to,
-            staged_history: files.staged.as_ref().and_then(|staged| staged.history),
         }
     }
 
@@ -166,16 +188,19 @@ impl Manifest {
         };
         let segments = |list: Segments| list.into_iter().map(segment).collect::<Result<_>>();
         let runs = |list: Runs| list.iter().map(|run| run.try_map(tree)).collect::<Result<_>>();
-        let staged = self.staged.map(|(stage, staged_segments, staged_runs)| -> Result<_> {
+        let staged = self.staged.map(|staged| -> Result<_> {
             Ok(Staged {
-                stage,
-                history: self.staged_history,
-                segments: segments(staged_segments)?,
-                runs: runs(staged_runs)?,
+                stage: staged.stage,
+                history: staged.history,
+                segments: segments(staged.segments)?,
+                log: segments(staged.log)?,
+                runs: runs(staged.runs)?,
+                lacks_index: staged.lacks_index,
             })
         });
         Ok(Files {
             head: self.head,
+            history: self.history,
             cluster_version: self.cluster_version,
             bounds: self.bounds,
             retention: Retention::new(self.floors).into(),

@@ -20,6 +20,7 @@ pub(super) mod varint;
 use std::ops::Range;
 use std::sync::Arc;
 
+use quorumline_state::Machine;
 use quorumline_version::ClusterVersion;
 use serde::{Deserialize, Serialize};
 
@@ -27,11 +28,12 @@ pub(super) use self::block::{Block, HEADER_BYTES, Unreadable};
 pub use self::folder::is_numbered_file;
 pub(super) use self::folder::{BlockFile, Folder, Writer, kind};
 pub(super) use self::frame::Frame;
-pub(super) use self::manifest::Manifest;
+pub use self::manifest::NAME as MANIFEST_NAME;
+pub(super) use self::manifest::{ListedStage, Manifest, Segments, decode_runs, encode_runs};
 pub(super) use self::segment::{Chunk, Extent, Rest, Segment, SegmentWriter};
 use super::Head;
 use super::error::{Error, Result};
-use super::index::Run;
+use super::index::{Run, Tree};
 use super::retention::{Floors, Retention, Superseded};
 use super::rows::RowsFile;
 
@@ -79,19 +81,49 @@ pub(super) struct LogName {
     pub epoch: u64,
 }
 
+impl LogName {
+    /// `None` if the epoch at this position is forgotten.
+    pub fn of(machine: &Machine, position: u64) -> Option<Self> {
+        machine.epoch_at(position).map(|epoch| Self { position, epoch: epoch.name })
+    }
+}
+
 /// What a catch-up has received and synced. No reader sees it.
+///
+/// The runs index all of the stage's positions. If they came as whole files, or were salvaged, the segments may have yet to cover some.
 #[derive(Clone)]
-pub(super) struct Staged {
+pub(super) struct Staged<S = Arc<Segment>, T = Arc<Tree>> {
     pub stage: Stage,
     /// The entries are right for any log that has this history. An earlier release did not note it.
     pub history: Option<LogName>,
-    pub segments: Vec<Arc<Segment>>,
-    pub runs: Vec<Run>,
+    pub segments: Vec<S>,
+    /// What was [salvaged](super::salvage) of a damaged store's log.
+    pub log: Vec<S>,
+    pub runs: Vec<Run<T>>,
+    /// That store's index was damaged, so the segments are of use only with a peer's.
+    pub lacks_index: bool,
+}
+
+impl Staged {
+    /// Every file, with how many of its bytes count.
+    pub fn all(&self) -> impl Iterator<Item = (&BlockFile, u64)> {
+        files_of(self.log.iter().chain(&self.segments), &self.runs)
+    }
+}
+
+fn files_of<'a>(
+    segments: impl Iterator<Item = &'a Arc<Segment>>,
+    runs: &'a [Run],
+) -> impl Iterator<Item = (&'a BlockFile, u64)> {
+    (segments.map(|segment| (&*segment.file, segment.extent.file_bytes())))
+        .chain(runs.iter().flat_map(|run| &run.trees).map(|tree| (&*tree.file, tree.bytes())))
 }
 
 #[derive(Clone)]
 pub(super) struct Files {
     pub head: Head,
+    /// The history as far as the head. The rows have it too, but they may be what is damaged. An earlier release did not note it.
+    pub history: Option<LogName>,
     /// That of the rows. It decides which formats may be written.
     pub cluster_version: ClusterVersion,
     pub bounds: Bounds,
@@ -113,6 +145,7 @@ impl Files {
     pub fn empty(head: Head, rows: RowsFile) -> Self {
         Self {
             head,
+            history: None,
             cluster_version: ClusterVersion::OLDEST,
             bounds: Bounds::NONE,
             retention: Retention::everything().into(),
@@ -129,12 +162,8 @@ impl Files {
 
     /// Every file, with how many of its bytes count.
     pub fn all(&self) -> impl Iterator<Item = (&BlockFile, u64)> {
-        let staged = self.staged.iter();
-        let segments =
-            self.log.iter().chain(&self.thinned).chain(staged.clone().flat_map(|staged| &staged.segments));
-        let runs = self.runs.iter().chain(staged.flat_map(|staged| &staged.runs));
-        (segments.map(|segment| (&*segment.file, segment.extent.file_bytes())))
-            .chain(runs.flat_map(|run| &run.trees).map(|tree| (&*tree.file, tree.bytes())))
+        files_of(self.log.iter().chain(&self.thinned), &self.runs)
+            .chain(self.staged.iter().flat_map(Staged::all))
             .chain([(&*self.rows.file, self.rows.bytes)])
     }
 
@@ -219,7 +248,7 @@ impl Files {
 }
 
 /// The `retained` positions that no segment of the `log` holds.
-fn holes(
+pub(super) fn holes(
     retained: Range<u64>,
     log: impl Iterator<Item = Range<u64>> + Clone,
 ) -> impl Iterator<Item = Range<u64>> {

@@ -10,7 +10,7 @@ use prost::Message;
 
 use super::manifest::{Manifest, Runs, Segments};
 use super::segment::{Extent, Rest};
-use super::{Bounds, LogName, Stage};
+use super::{Bounds, LogName, Stage, Staged};
 use crate::store::Head;
 use crate::store::index::{Layout, Merge, Run};
 use crate::store::retention::{Floors, Superseded};
@@ -53,6 +53,9 @@ struct StoredManifest {
     floors: Vec<StoredFloor>,
     #[prost(message, repeated, tag = "15")]
     superseded: Vec<StoredSuperseded>,
+    /// The name of the epoch at `position`.
+    #[prost(fixed64, optional, tag = "16")]
+    epoch: Option<u64>,
 }
 
 #[derive(Message)]
@@ -145,6 +148,10 @@ struct StoredStage {
     history: Option<StoredHistory>,
     #[prost(message, repeated, tag = "9")]
     floors: Vec<StoredFloor>,
+    #[prost(message, repeated, tag = "10")]
+    log: Vec<StoredSegment>,
+    #[prost(bool, tag = "11")]
+    lacks_index: bool,
 }
 
 #[derive(Message)]
@@ -166,20 +173,26 @@ pub fn encode_required(features: impl IntoIterator<Item = String>) -> Vec<u8> {
 }
 
 pub fn encode(manifest: &Manifest) -> Vec<u8> {
-    let staged = manifest.staged.as_ref().map(|(stage, segments, runs)| StoredStage {
-        base_slot: stage.base_slot,
-        start: stage.positions.start,
-        end: stage.positions.end,
-        bounds: Some(store_bounds(stage.bounds)),
-        floors: store_floors(&stage.floors),
-        deletes_needed_from: stage.deletes_needed_from,
-        segments: store_segments(segments),
-        runs: store_runs(runs),
-        history: manifest.staged_history.map(|LogName { position, epoch }| StoredHistory { position, epoch }),
-    });
+    let staged =
+        manifest.staged.as_ref().map(|Staged { stage, history, segments, log, runs, lacks_index }| {
+            StoredStage {
+                base_slot: stage.base_slot,
+                start: stage.positions.start,
+                end: stage.positions.end,
+                bounds: Some(store_bounds(stage.bounds)),
+                floors: store_floors(&stage.floors),
+                deletes_needed_from: stage.deletes_needed_from,
+                segments: store_segments(segments),
+                runs: store_runs(runs),
+                log: store_segments(log),
+                lacks_index: *lacks_index,
+                history: history.map(|LogName { position, epoch }| StoredHistory { position, epoch }),
+            }
+        });
     let stored = StoredManifest {
         slot: manifest.head.slot,
         position: manifest.head.position,
+        epoch: manifest.history.filter(|it| it.position == manifest.head.position).map(|it| it.epoch),
         checkpoint: manifest.head.checkpoint.clone(),
         bounds: Some(store_bounds(manifest.bounds)),
         log: store_segments(&manifest.log),
@@ -204,14 +217,20 @@ pub fn encode(manifest: &Manifest) -> Vec<u8> {
 /// `None` means that the bytes are garbled.
 pub fn decode(bytes: &[u8]) -> Option<Manifest> {
     let stored = StoredManifest::decode(bytes).ok()?;
-    let (mut staged, mut staged_history) = (None, None);
+    let mut staged = None;
     if let Some(stored) = stored.staged {
         let StoredStage { base_slot, start, end, deletes_needed_from, .. } = stored;
         let bounds = load_bounds(stored.bounds?);
         let floors = load_floors(stored.floors, bounds)?;
         let stage = Stage { base_slot, positions: start..end, bounds, floors, deletes_needed_from };
-        staged = Some((stage, load_segments(stored.segments)?, load_runs(stored.runs)?));
-        staged_history = stored.history.map(|StoredHistory { position, epoch }| LogName { position, epoch });
+        staged = Some(Staged {
+            stage,
+            history: stored.history.map(|StoredHistory { position, epoch }| LogName { position, epoch }),
+            segments: load_segments(stored.segments)?,
+            log: load_segments(stored.log)?,
+            runs: load_runs(stored.runs)?,
+            lacks_index: stored.lacks_index,
+        });
     }
     let bounds = load_bounds(stored.bounds?);
     let superseded = match stored.floors.is_empty() {
@@ -231,11 +250,19 @@ pub fn decode(bytes: &[u8]) -> Option<Manifest> {
         runs: load_runs(stored.runs)?,
         rows: (stored.rows_name, stored.rows_bytes),
         staged,
-        staged_history,
+        history: stored.epoch.map(|epoch| LogName { position: stored.position, epoch }),
         unmarked_to: stored.unmarked_to,
         claimed_unmarked_to: None,
         is_migrating: stored.is_migrating,
     })
+}
+
+pub fn encode_runs(runs: &Runs) -> Vec<u8> {
+    StoredManifest { runs: store_runs(runs), ..StoredManifest::default() }.encode_to_vec()
+}
+
+pub fn decode_runs(bytes: &[u8]) -> Option<Runs> {
+    load_runs(StoredManifest::decode(bytes).ok()?.runs)
 }
 
 fn store_bounds(Bounds { first, horizon, deletes_from }: Bounds) -> StoredBounds {

@@ -55,8 +55,12 @@ pub(in crate::store) fn merge_in_bulk(runs: &mut Vec<Run>, folder: &Folder, limi
         from >= first_free(runs) && 4 * runs[from].bytes() <= runs[from..].iter().map(Run::bytes).sum()
     };
     let ripe = |runs: &[Run]| runs.len().checked_sub(BULK_RUNS).filter(|from| is_ripe(runs, *from));
-    while let Some(from) = unfinished(runs).or_else(|| ripe(runs)) {
+    // A merge that was under way in a copied index is left to upkeep.
+    while let Some(from) = ripe(runs) {
         *runs = merge_step(runs, from, &Retention::everything(), folder, limits)?;
+        while unfinished(runs) == Some(from) {
+            *runs = merge_step(runs, from, &Retention::everything(), folder, limits)?;
+        }
     }
     Ok(())
 }

@@ -74,7 +74,7 @@ pub(in crate::store) fn decode_old_manifest(format: u32, bytes: &[u8]) -> Result
         runs: common.runs.into_iter().map(run).collect(),
         rows: common.rows,
         staged: None,
-        staged_history: None,
+        history: None,
         // Formats 3 and 4 marked their own requests, but did not note which entries they had inherited from formats 1 and 2.
         // Format 5 took all that it inherited from 3 and 4 for marked.
         unmarked_to: position,

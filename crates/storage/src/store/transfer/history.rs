@@ -81,8 +81,7 @@ impl Store {
     /// If the epoch at this position is forgotten or yet to come, the head's history stands in.
     pub(super) fn history_to(&self, position: u64) -> Result<LogName> {
         self.with_machine(|machine| {
-            let at =
-                |position| machine.epoch_at(position).map(|epoch| LogName { position, epoch: epoch.name });
+            let at = |position| LogName::of(machine, position);
             at(position.min(machine.position())).or_else(|| at(machine.position())).unwrap_or_default()
         })
     }

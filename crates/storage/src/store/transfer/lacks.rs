@@ -48,7 +48,8 @@ impl Lacks {
                 peer.holes.insert(peer.holes.partition_point(|old| old.start < hole.start), hole.clone());
             }
             Reply::Entries(_) => peer.holes.clear(),
-            Reply::Rows(_) | Reply::RowsForgotten | Reply::Unavailable => {}
+            Reply::Index(_) | Reply::File(_) | Reply::Rows(_) | Reply::RowsForgotten | Reply::Unavailable => {
+            }
         }
     }
 

@@ -3,16 +3,20 @@
 //! A [`CatchUp`] jumps to a peer's present state by fetching only each key's latest entry. A
 //! [`Backfill`] then fetches the retained log that the jump skipped. Both ask for ranges of positions,
 //! which mean the same on every replica. So any peer can answer any request, and a source keeps
-//! nothing for a receiver but, for a while, a snapshot of rows that take several pages, and the name of its history.
+//! nothing for a receiver but, for a while, a snapshot of rows that take several pages, and the files of its index.
+//! A catch-up from nothing copies those whole, so that it need not build its own.
 //!
 //! Neither does network I/O or has a timer. Whoever drives one carries each request to
 //! [`Store::serve`](super::Store::serve) on the named peer, and decides when to give up on it.
 
 mod backfill;
 mod catch_up;
+mod download;
 mod fetch;
 mod history;
+mod index;
 mod lacks;
+mod offers;
 mod pages;
 mod peers;
 mod snapshots;
@@ -27,6 +31,7 @@ use bytes::Bytes;
 
 pub use self::backfill::Backfill;
 pub use self::catch_up::CatchUp;
+pub(super) use self::offers::Offers;
 pub(super) use self::snapshots::Snapshots;
 use super::Error;
 

@@ -33,9 +33,9 @@ impl Pages {
     pub fn poll_request(&mut self, peers: &mut Peers, page: &Ask, retry: bool) -> Option<Request> {
         let (peer, retry) = match self.asked.is_empty() {
             true => (peers.first()?, retry),
-            false => match self.overtaken.iter().find(|(_, count)| **count >= self.overtaken_max) {
-                Some((peer, _)) => (*peer, false),
-                None => return self.poll_probe(peers),
+            false => match self.overtaker() {
+                Some(peer) => (peer, false),
+                None => return self.poll_probe(peers, None),
             },
         };
         let request = peers.ask(peer, page, retry);
@@ -44,8 +44,23 @@ impl Pages {
         Some(request)
     }
 
-    fn poll_probe(&mut self, peers: &mut Peers) -> Option<Request> {
-        let is_free = |peer: &u32| !self.is_asked(*peer) && !self.probes.contains_key(peer);
+    /// A peer that has answered many empty requests while we waited.
+    pub fn overtaker(&self) -> Option<u32> {
+        self.overtaken.iter().find(|(_, count)| **count >= self.overtaken_max).map(|(peer, _)| *peer)
+    }
+
+    pub fn restart_race(&mut self) {
+        self.overtaken.clear();
+    }
+
+    pub fn double_patience(&mut self) {
+        self.overtaken_max = self.overtaken_max.saturating_mul(2);
+    }
+
+    /// An empty request for a peer that is neither asked for the page, nor `busy` with something else.
+    pub fn poll_probe(&mut self, peers: &mut Peers, busy: Option<u32>) -> Option<Request> {
+        let is_free =
+            |peer: &u32| Some(*peer) != busy && !self.is_asked(*peer) && !self.probes.contains_key(peer);
         let peer = peers.line().take(1 + RIVALS_MAX).find(is_free)?;
         let request = peers.probe(peer);
         self.probes.insert(peer, request.id);
@@ -75,7 +90,7 @@ impl Pages {
     pub fn handle_page(&mut self, id: u64, peer: u32, peers: &mut Peers) {
         // It may be our own link that is slow, and a second copy only makes that worse.
         if self.asked.len() > 1 && self.asked[0].0 == id {
-            self.overtaken_max = self.overtaken_max.saturating_mul(2);
+            self.double_patience();
         }
         self.asked.drain(..).filter(|(asked, _)| *asked < id).for_each(|(_, slow)| peers.demote(slow));
         peers.promote(peer);

@@ -56,6 +56,10 @@ impl Store {
                 Ask::Rows { since, after, slot_min } => {
                     self.serve_rows(since, after, slot_min, replicated_to, held.history)?
                 }
+                Ask::Index { position_min } => self.serve_index(position_min, held.history)?,
+                Ask::File { offer, file, bytes } => {
+                    self.serve_file(offer, file as usize, bytes)?.map_or(Reply::Unavailable, Reply::File)
+                }
                 Ask::Entries { positions, latest_at } => {
                     match self.serve_entries(positions.clone(), latest_at, replicated_to, held.history) {
                         Err(ReadError::Trimmed { .. } | ReadError::NotBackfilled) => {

@@ -3,17 +3,21 @@
 //! The store goes on answering from its old state, and would reopen at it, until one commit adds these
 //! files to it, or puts them in its place. Each full segment is noted in the manifest, so that a restart
 //! does not fetch it again.
+//!
+//! A *gap* is a range of positions that the staged runs index, and that no staged segment covers. Its entries are only written.
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 use std::sync::Arc;
 
 use super::fetch::{Fetch, Piece};
+use super::wire::Index;
 use crate::budget::{Purpose, Spender};
 use crate::store::error::{Error, Result};
 use crate::store::files::{
     self, Bounds, Files, Folder, Frame, LogName, Segment, SegmentWriter, Stage, Staged, kind,
 };
-use crate::store::index::{self, Memtable, Version};
+use crate::store::index::{self, Memtable, Run, Version};
 use crate::store::memory::Memory;
 use crate::store::retention::{Floors, Retention};
 use crate::store::rows::RowTable;
@@ -27,6 +31,8 @@ pub(super) struct Staging {
     staged: Staged,
     unsealed: Option<SegmentWriter>,
     memtable: Memtable,
+    /// What is left of the gap that is being fetched.
+    gap: Option<Range<u64>>,
 }
 
 impl Staging {
@@ -36,13 +42,13 @@ impl Staging {
         let staged = left.filter(|staged| staged.stage.base_slot == base.slot && staged.history.is_some());
         let staged = staged.unwrap_or_else(|| nothing(base.slot, base.position + 1));
         let folder = store.0.folder.paid_by(Spender::Transfer(Purpose::Copy));
-        Self { store, folder, base, staged, unsealed: None, memtable: Memtable::default() }
+        Self { store, folder, base, staged, unsealed: None, memtable: Memtable::default(), gap: None }
     }
 
     /// Gives up all that is staged, to fetch from `start` on.
     pub fn start_again(&mut self, start: u64) {
-        (self.staged, self.unsealed, self.memtable) =
-            (nothing(self.base.slot, start), None, Memtable::default());
+        (self.staged, self.unsealed, self.memtable, self.gap) =
+            (nothing(self.base.slot, start), None, Memtable::default(), None);
     }
 
     /// Gives back the space of all that is staged.
@@ -63,12 +69,54 @@ impl Staging {
         self.staged.history.unwrap_or_default()
     }
 
-    /// Says what to fetch in order to stand at `position`.
+    /// Whether a peer's index would do: nothing is indexed yet, here or in the store.
+    pub fn can_adopt_index(&self) -> bool {
+        self.stage().positions == (1..1) || self.lacks_index()
+    }
+
+    /// Whether there are segments that are of no use without one.
+    pub fn lacks_index(&self) -> bool {
+        self.staged.lacks_index
+    }
+
+    /// The index has no key that was deleted before its position, so only the later deletes matter.
+    pub fn adopt_index(&mut self, index: &Index, runs: Vec<Run>) -> Result<()> {
+        if index.position == 0 {
+            return Ok(());
+        }
+        let Staged { stage, history, .. } = &mut self.staged;
+        (stage.positions.end, stage.deletes_needed_from) = (index.position + 1, Some(index.position + 1));
+        stage.bounds.raise(Bounds { horizon: index.position, ..Bounds::NONE });
+        stage.floors = stage.floors.higher(&index.floors);
+        *history = Some(index.history).max(*history);
+        (self.staged.runs, self.staged.lacks_index) = (runs, false);
+        self.note()
+    }
+
+    /// A salvaged segment of the log must end up wholly inside thinned ones, or wholly outside.
+    fn is_outside_thinned(&self, segment: &Segment) -> bool {
+        let thinned = &self.staged.segments;
+        let next = thinned.get(thinned.partition_point(|other| other.end() <= segment.start()));
+        next.is_none_or(|next| segment.end() <= next.start())
+    }
+
+    fn first_gap(&self) -> Option<Range<u64>> {
+        let log = self.staged.log.iter().filter(|segment| self.is_outside_thinned(segment));
+        let mut covered =
+            Vec::from_iter(self.staged.segments.iter().chain(log).map(|it| it.start()..it.end()));
+        covered.sort_by_key(|positions| positions.start);
+        files::holes(self.stage().positions.clone(), covered.into_iter()).next()
+    }
+
+    /// Says what to fetch next in order to stand at `position`. Ask again once that has been pushed, until nothing is left.
     pub fn aim_for(&mut self, position: u64) -> Fetch {
+        // Gaps come first, and each ends with a sealed segment.
+        self.gap = if self.unsealed.is_none() { self.first_gap() } else { None };
         let stage = &mut self.staged.stage;
         stage.deletes_needed_from.get_or_insert(position + 1);
         stage.bounds.raise(Bounds { horizon: position, ..Bounds::NONE });
-        Fetch::new(stage.positions.end..position + 1, Some(position), &self.store.0.limits)
+        let positions = self.gap.clone().unwrap_or(stage.positions.end..position + 1);
+        Fetch::new(positions, Some(position), &self.store.0.limits)
     }
 
     /// Whether the piece's source may have forgotten the delete of a key that we hold.
@@ -110,18 +158,26 @@ impl Staging {
         let frames = self.wanted_frames(piece)?;
         let kept_from = if frames.len() < piece.frames.len() { piece.positions.end } else { 0 };
         let (stage, shared) = (&mut self.staged.stage, &self.store.0);
-        assert_eq!(piece.positions.start, stage.positions.end, "pieces come in order");
+        let next = self.gap.as_mut().map_or(&mut stage.positions.end, |gap| &mut gap.start);
+        assert_eq!(
+            piece.positions.start,
+            std::mem::replace(next, piece.positions.end),
+            "pieces come in order"
+        );
         let segment = match &mut self.unsealed {
             Some(segment) => segment,
             none => none.insert(SegmentWriter::create(
                 &self.folder,
                 kind::THINNED,
-                stage.positions.end,
+                piece.positions.start,
                 shared.limits.mark_bytes,
             )?),
         };
         for frame in frames {
             segment.push(frame)?;
+            if self.gap.is_some() {
+                continue;
+            }
             self.memtable.insert(frame);
             // This stands in for the entry that supersedes it, until that arrives. If it never does, it is below the floor.
             if let Ok(index) =
@@ -132,7 +188,6 @@ impl Staging {
             }
         }
         stage.floors = stage.floors.higher(&piece.floors);
-        stage.positions.end = piece.positions.end;
         let deletes_from = piece.bounds.deletes_from.max(kept_from).min(piece.positions.end);
         // What the source has trimmed is older than our own retention only if it keeps as much as we do.
         let first = if piece.log_bytes >= self.store.retained_bytes() { piece.bounds.first } else { 1 };
@@ -168,7 +223,8 @@ impl Staging {
         let whole = &tail[from..];
         let bytes: u64 = whole.iter().map(|segment| segment.extent.entry_bytes).sum();
         let is_unbroken = whole.windows(2).all(|pair| pair[0].end() == pair[1].start());
-        if !is_unbroken || staged[index].extent.entry_bytes < bytes / 4 * 3 {
+        // A salvaged segment of the log may rely on the staged one to cover it.
+        if !is_unbroken || !self.staged.log.is_empty() || staged[index].extent.entry_bytes < bytes / 4 * 3 {
             return Ok(());
         }
         self.staged.segments.splice(index..=index, whole.iter().cloned());
@@ -180,11 +236,15 @@ impl Staging {
         let limits = self.store.fitted_limits();
         self.unsealed.as_ref().is_some_and(|segment| segment.entry_bytes() >= limits.thinned_bytes)
             || self.memtable.bytes() >= limits.memtable_bytes
+            || self.gap.as_ref().is_some_and(Range::is_empty)
     }
 
     fn seal(&mut self) -> Result<()> {
-        let (end, shared) = (self.stage().positions.end, &self.store.0);
-        self.staged.segments.extend(self.unsealed.take().map(|segment| segment.seal(end)).transpose()?);
+        let (end, shared) =
+            (self.gap.as_ref().map_or(self.stage().positions.end, |gap| gap.start), &self.store.0);
+        if let Some(segment) = self.unsealed.take() {
+            files::insert(&mut self.staged.segments, segment.seal(end)?);
+        }
         self.staged.runs.extend(std::mem::take(&mut self.memtable).write(&self.folder, &shared.limits)?);
         Ok(())
     }
@@ -204,7 +264,7 @@ impl Staging {
         first_min: u64,
     ) -> Result<()> {
         self.seal()?;
-        let (store, Staged { stage, segments, runs, .. }) = (&self.store, self.staged.clone());
+        let (store, Staged { stage, segments, log, runs, .. }) = (&self.store, self.staged.clone());
         assert!(stage.positions.end == head.position + 1 && stage.bounds.horizon <= head.position);
         let (machine, rows_file) = (rows.machine()?, rows.rewrite().write(&self.folder)?);
         if machine.position() != head.position {
@@ -228,6 +288,14 @@ impl Staging {
         let is_in_log = |segment: &Arc<Segment>| tail.iter().any(|other| Arc::ptr_eq(other, segment));
         files.thinned.extend(segments.into_iter().filter(|segment| !is_in_log(segment)));
         files.cluster_version = machine.cluster_version();
+        files.history = LogName::of(&machine, machine.position());
+        for salvaged in log {
+            if tail.first().is_none_or(|tail| salvaged.end() <= tail.start()) {
+                files.log.push(salvaged);
+            } else if self.is_outside_thinned(&salvaged) {
+                files::insert(&mut files.thinned, salvaged);
+            }
+        }
         files.log.extend(tail);
         files.runs.extend(runs);
         // Our own log still leads up to the head, unless the gap after it is older than our retention.
@@ -250,5 +318,6 @@ fn nothing(base_slot: u64, start: u64) -> Staged {
     let deletes_needed_from = (start > 1).then_some(start);
     let (bounds, floors) = (Bounds::NONE, Floors::flat(0));
     let stage = Stage { base_slot, positions: start..start, bounds, floors, deletes_needed_from };
-    Staged { stage, history: Some(LogName::default()), segments: Vec::new(), runs: Vec::new() }
+    let (segments, log, runs) = Default::default();
+    Staged { stage, history: Some(LogName::default()), segments, log, runs, lacks_index: false }
 }

@@ -23,6 +23,10 @@ pub(super) enum Ask {
     Rows { since: Option<u64>, after: Option<Bytes>, slot_min: u64 },
     /// The entries at these positions: all, or only those that are their key's latest at `latest_at` or are pinned.
     Entries { positions: Range<u64>, latest_at: Option<u64> },
+    /// An offer of the files of an index that covers this position.
+    Index { position_min: u64 },
+    /// Some bytes of a file of that offer. The files are counted from 0, in the order of the runs.
+    File { offer: u64, file: u32, bytes: Range<u64> },
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -42,6 +46,23 @@ pub(super) enum Reply {
     },
     /// The source is behind, has failed, or did not understand.
     Unavailable,
+    Index(Index),
+    /// The bytes that were asked for, or the first of them.
+    File(Bytes),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) struct Index {
+    /// Names these files, for as long as the source keeps them.
+    pub offer: u64,
+    /// They index the log up to this position, and no further.
+    pub position: u64,
+    /// How far back they have each key's history.
+    pub floors: Floors,
+    /// What a manifest says of them.
+    pub runs: Bytes,
+    /// The source's history as far as that position, or the request's if that is longer.
+    pub history: LogName,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -84,7 +105,9 @@ pub(super) struct Entries {
 impl Reply {
     pub fn history(&self) -> Option<LogName> {
         match self {
-            Self::Rows(Rows { history, .. }) | Self::Entries(Entries { history, .. }) => Some(*history),
+            Self::Index(Index { history, .. })
+            | Self::Rows(Rows { history, .. })
+            | Self::Entries(Entries { history, .. }) => Some(*history),
             _ => None,
         }
     }
@@ -96,7 +119,11 @@ impl Reply {
             Self::Entries(Entries { bounds, .. }) => [bounds.first, bounds.horizon, bounds.deletes_from],
             Self::Trimmed { first, .. } => [*first, 0, 0],
             Self::NotBackfilled { hole } => [hole.start, hole.end, 0],
-            Self::RowsForgotten | Self::Unavailable => [0; 3],
+            Self::Index(Index { position, floors, .. }) if !floors.are_valid_up_to(*position) => {
+                return false;
+            }
+            Self::Index(Index { position, .. }) => [*position, 0, 0],
+            Self::File(_) | Self::RowsForgotten | Self::Unavailable => [0; 3],
         };
         let unmarked_to = if let Self::Entries(entries) = self { entries.unmarked_to } else { 0 };
         let is_history_in_range = |Entries { floors, superseded, bounds, .. }: &Entries| {

@@ -7,7 +7,7 @@ use quorumline_state::Machine;
 use quorumline_version::ClusterVersion;
 
 use crate::store::error::{Error, Result};
-use crate::store::files::{Files, Frame, SegmentWriter, kind};
+use crate::store::files::{Files, Frame, LogName, SegmentWriter, kind};
 use crate::store::index::Memtable;
 use crate::store::memory::Memory;
 use crate::store::retention::{Floors, Retention};
@@ -37,6 +37,7 @@ pub(in crate::store) struct Expiry {
 /// All that was applied, and not yet written, at one instant.
 struct Unwritten {
     head: Head,
+    history: Option<LogName>,
     cluster_version: ClusterVersion,
     frames: Vec<Frame>,
     /// What was promised for them.
@@ -67,6 +68,7 @@ impl Store {
     /// it changes nothing, and returns the slot that was durable before.
     pub fn checkpoint(&self) -> Result<u64> {
         self.0.snapshots.lock().handle_checkpoint();
+        self.expire_offers();
         self.watch(|| {
             let committer = &mut *self.0.committer.lock();
             let expiry = self.expiry(committer)?;
@@ -157,6 +159,7 @@ impl Store {
     ) -> Result<Arc<Files>> {
         let Unwritten {
             head,
+            history,
             cluster_version,
             frames,
             cost,
@@ -165,7 +168,8 @@ impl Store {
             memtable,
             rows,
         } = unwritten;
-        let mut files = Files { head, cluster_version, rows: rows.write(&self.0.folder)?, ..old.clone() };
+        let mut files =
+            Files { head, history, cluster_version, rows: rows.write(&self.0.folder)?, ..old.clone() };
         if let Some(Expiry { horizon, retention }) = expiry {
             (files.bounds.horizon, files.retention) = (horizon, retention.into());
         }
@@ -197,25 +201,39 @@ impl Store {
 
     fn take_unwritten(&self, files: &Files, seal: bool) -> Result<Unwritten> {
         let limits = &self.fitted_limits();
-        let (table, head, (cluster_version, frames, (cost, superseded_bytes, superseded), memtable)) =
-            self.sync_rows(|memory| {
-                let recent = &mut memory.recent;
-                let frames: Vec<_> = recent.frames_from(files.head.position + 1).collect();
-                let written = files.unsealed().map_or(0, |segment| segment.extent.entry_bytes);
-                let bytes = written + frames.iter().map(Frame::size).sum::<u64>();
-                if seal || bytes >= limits.segment_bytes || recent.memtable.bytes() >= limits.memtable_bytes {
-                    recent.frozen = Some(Arc::new(std::mem::take(&mut recent.memtable)));
-                }
-                let counts = (recent.unwritten_cost, recent.superseded_bytes, recent.superseded.clone());
-                (memory.machine.cluster_version(), frames, counts, recent.frozen.clone())
-            })?;
+        let (
+            table,
+            head,
+            ((history, cluster_version), frames, (cost, superseded_bytes, superseded), memtable),
+        ) = self.sync_rows(|memory| {
+            let recent = &mut memory.recent;
+            let frames: Vec<_> = recent.frames_from(files.head.position + 1).collect();
+            let written = files.unsealed().map_or(0, |segment| segment.extent.entry_bytes);
+            let bytes = written + frames.iter().map(Frame::size).sum::<u64>();
+            if seal || bytes >= limits.segment_bytes || recent.memtable.bytes() >= limits.memtable_bytes {
+                recent.frozen = Some(Arc::new(std::mem::take(&mut recent.memtable)));
+            }
+            let counts = (recent.unwritten_cost, recent.superseded_bytes, recent.superseded.clone());
+            let history = LogName::of(&memory.machine, memory.head.position);
+            ((history, memory.machine.cluster_version()), frames, counts, recent.frozen.clone())
+        })?;
         let rows = table.update_for(
             &files.rows,
             files.head.slot,
             limits.segment_bytes / 2,
             self.is_short_of_space(),
         );
-        Ok(Unwritten { head, cluster_version, frames, cost, superseded_bytes, superseded, memtable, rows })
+        Ok(Unwritten {
+            head,
+            history,
+            cluster_version,
+            frames,
+            cost,
+            superseded_bytes,
+            superseded,
+            memtable,
+            rows,
+        })
     }
 
     fn extend_log(&self, files: &mut Files, start: u64, frames: &[Frame], seal: bool) -> Result<()> {

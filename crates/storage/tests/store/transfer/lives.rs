@@ -12,6 +12,12 @@ struct Member {
     limits: Limits,
 }
 
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Files {
+    Built,
+    CopiedAndDamaged,
+}
+
 impl Member {
     fn new(limits: Limits) -> Self {
         let disk = SimDisk::new();
@@ -23,6 +29,15 @@ impl Member {
         self.store = Store::open(Arc::new(self.disk.clone()), self.limits).unwrap();
     }
 
+    fn damage(&mut self, rng: &mut ChaCha8Rng) {
+        self.lose_power(rng.random());
+        let names = self.disk.list().unwrap();
+        let name = &names[rng.random_range(0..names.len())];
+        if let Some(store) = files::damage(&self.disk, self.limits, name, rng.random()) {
+            self.store = store;
+        }
+    }
+
     fn restore(&mut self) {
         let (mut backup, disk) = (Vec::new(), SimDisk::new());
         let slot = self.store.export(&mut backup).unwrap().slot;
@@ -32,14 +47,15 @@ impl Member {
     }
 
     /// Goes some way with one piece of work, with upkeep in between.
-    fn work(&self, history: &History, peer: &Store, rng: &mut ChaCha8Rng) -> Result<(), Error> {
+    fn work(&self, history: &History, peer: &Store, files: Files, rng: &mut ChaCha8Rng) -> Result<(), Error> {
         let (store, mut network) = (&self.store, Network::new([peer.clone()], rng.random()));
         match rng.random_range(0..4) {
             0 => history.feed(store, history.last_slot().min(store.head().slot + 10))?,
             1 => {
                 history.keep_up(peer)?;
                 if store.head().slot < history.last_slot() {
-                    network.run(CatchUp::new(store.clone(), vec![0]))?;
+                    let catch_up = CatchUp::new(store.clone(), vec![0]);
+                    network.run(if files == Files::Built { catch_up } else { catch_up.copying_index() })?;
                 }
             }
             2 => {
@@ -61,7 +77,16 @@ impl Member {
 
 #[test]
 fn keys_and_whole_requests_outlast_any_order_of_transfers_restores_and_power_losses() {
-    for seed in 0..20 {
+    live(0..20, Files::Built);
+}
+
+#[test]
+fn they_also_outlast_copied_indexes_and_damaged_files() {
+    live(0..40, Files::CopiedAndDamaged);
+}
+
+fn live(seeds: std::ops::Range<u64>, files: Files) {
+    for seed in seeds {
         let (mut rng, mut history) = (rng(seed), History::new(seed));
         let retained_bytes = [1024, 4096, 16_384][seed as usize % 3];
         let limits = Limits { retained_bytes, thinned_bytes: [256, 1024][seed as usize % 2], ..limits() };
@@ -78,10 +103,11 @@ fn keys_and_whole_requests_outlast_any_order_of_transfers_restores_and_power_los
                 1 => member.restore(),
                 2..6 => {
                     member.disk.fail_after(rng.random_range(0..60), Fault::Dead);
-                    _ = member.work(&history, &peer.store, &mut rng);
+                    _ = member.work(&history, &peer.store, files, &mut rng);
                     member.lose_power(rng.random());
                 }
-                _ => member.work(&history, &peer.store, &mut rng).unwrap(),
+                6..8 if files == Files::CopiedAndDamaged => member.damage(&mut rng),
+                _ => member.work(&history, &peer.store, files, &mut rng).unwrap(),
             }
             history.check(&member.store).unwrap();
             let first = member.store.status().first;

@@ -1,5 +1,6 @@
 //! Catch-up and backfill, from peers that move on, trim, lag and die.
 
+mod files;
 mod lives;
 mod log;
 mod rounds;

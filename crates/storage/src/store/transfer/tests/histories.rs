@@ -49,9 +49,19 @@ fn assert_same(receiver: &Store, source: &Store) {
 /// The copy gives the first replies, and the original the rest. `between` runs after the first of all. Either
 /// may be copied whole, since only the consensus knows which is which.
 fn change_after_every_reply(sources: impl Fn() -> [Store; 2], between: impl Fn(&[Store; 2]), tail_from: u64) {
+    change_during(|catch_up| catch_up, &sources, &between, tail_from);
+    change_during(CatchUp::copying_index, &sources, &between, tail_from);
+}
+
+fn change_during(
+    kind: fn(CatchUp) -> CatchUp,
+    sources: impl Fn() -> [Store; 2],
+    between: impl Fn(&[Store; 2]),
+    tail_from: u64,
+) {
     for replies in 1.. {
         let (sources, receiver) = (sources(), store(0));
-        let mut catch_up = CatchUp::new(receiver.clone(), vec![0]);
+        let mut catch_up = kind(CatchUp::new(receiver.clone(), vec![0]));
         for count in 0..2000 {
             let Some(request) = catch_up.poll_request() else { break };
             let reply = sources[usize::from(count < replies)].serve(&request.bytes, tail_from - 1);
@@ -65,6 +75,23 @@ fn change_after_every_reply(sources: impl Fn() -> [Store; 2], between: impl Fn(&
         }
         assert!(catch_up.is_done(), "it does not end");
         assert_same(&receiver, &sources[usize::from(rows(&receiver) == rows(&sources[1]))]);
+    }
+}
+
+#[test]
+fn the_sound_files_of_a_copys_damaged_store_are_not_kept() {
+    use crate::disk::Disk;
+    for kind in ["log", "index", "rows"] {
+        let ([original, _], disk) = (two(limits(), 60), SimDisk::new());
+        let copy = Store::create(Arc::new(disk.clone()), limits(), 0, Bytes::new()).unwrap();
+        [(0, 1..6), (2, 6..20), (2, 20..41)].into_iter().for_each(|(name, range)| go_on(&copy, name, range));
+        let file = disk.list().unwrap().into_iter().find(|name| name.starts_with(kind)).unwrap();
+        disk.remove(&file).unwrap();
+        let damage = Store::open(Arc::new(disk.clone()), limits()).err().unwrap();
+        let receiver = Store::replace_damaged(Arc::new(disk), limits(), &damage, 0, Bytes::new()).unwrap();
+        assert!(receiver.files().unwrap().staged.is_some());
+        finish(&mut CatchUp::new(receiver.clone(), vec![0]), &original);
+        assert_same(&receiver, &original);
     }
 }
 

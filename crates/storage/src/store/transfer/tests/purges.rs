@@ -16,10 +16,11 @@ fn purge(store: &Store) {
 
 #[test]
 fn a_catch_up_that_a_purge_overtakes_at_any_step_ends_after_it_or_has_the_value() {
-    for replicated_to in [0, u64::MAX] {
-        for steps in 0..12 {
+    for (replicated_to, copies_index) in [(0, false), (u64::MAX, false), (0, true), (u64::MAX, true)] {
+        for steps in 0..20 {
             let (source, receiver) = (store(12), store(0));
-            let mut catch_up = CatchUp::new(receiver.clone(), vec![0]);
+            let catch_up = CatchUp::new(receiver.clone(), vec![0]);
+            let mut catch_up = if copies_index { catch_up.copying_index() } else { catch_up };
             for step in 0..1000 {
                 if step == steps {
                     purge(&source);

@@ -1,0 +1,110 @@
+//! Keeping the sound files of a damaged store, so that the peers need send only what was lost.
+//!
+//! The store that replaces it is empty, like one on a new disk. But it has those files *staged*, as if an earlier catch-up had fetched
+//! them. So no reader sees them until a source has found that they are of its own history, and has sent the rest:
+//!
+//! | damaged | fetched, besides the tables and the entries since the last sealed segment |
+//! |---|---|
+//! | A segment | The entries of its positions |
+//! | A file of the index | A peer's index. The segments cannot rebuild one: they may have a put, and have forgotten its delete. |
+//! | The tables | Nothing more |
+//! | The manifest, or no one file | Everything |
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use quorumline_state::Machine;
+
+use super::error::{Error, Result};
+use super::files::{Bounds, Folder, ListedStage, Manifest, Segment, Segments, Stage, Staged};
+use super::index::{Layout, Tree};
+use super::{Limits, Store};
+use crate::disk::Disk;
+
+/// What is kept of a damaged store.
+pub(super) struct Salvaged {
+    pub staged: Staged,
+    pub unmarked_to: u64,
+}
+
+impl Store {
+    /// As [`Self::create`], in place of a store that has failed with this `damage`. It changes no file that it finds, and only removes
+    /// or replaces them, so they may be hard links to those of a folder that is kept.
+    pub fn replace_damaged(
+        disk: Arc<dyn Disk>,
+        limits: Limits,
+        damage: &Error,
+        slot: u64,
+        checkpoint: Bytes,
+    ) -> Result<Self> {
+        let folder = Folder::new(disk)?;
+        let salvaged = match (damage, Manifest::read(&folder)) {
+            (Error::Damaged { file, .. }, Ok(manifest)) => salvage(manifest, file, &folder, &limits)?,
+            _ => None,
+        };
+        Self::create_with(Machine::new(limits.machine), salvaged, folder, limits, slot, checkpoint)
+    }
+}
+
+/// Only the `suspect` is read whole, so that the replica is soon back. The scrub reads the others.
+fn salvage(manifest: Manifest, suspect: &str, folder: &Folder, limits: &Limits) -> Result<Option<Salvaged>> {
+    let unmarked_to = manifest.unmarked_to;
+    let Some(mut listed) = as_staged(manifest) else { return Ok(None) };
+    let mut lost = 0;
+    let mut open = |segments: Segments| -> Result<Vec<_>> {
+        let mut sound = Vec::new();
+        for (name, extent, rest) in segments {
+            let segment = unless_damaged(|| {
+                let segment =
+                    Segment::open(folder.open(&name, extent.file_bytes())?, extent, rest, limits.mark_bytes)?;
+                if name == suspect {
+                    segment.frames().try_for_each(|frame| frame.map(drop))?;
+                }
+                Ok(Arc::new(segment))
+            })?;
+            lost += usize::from(segment.is_none());
+            sound.extend(segment.filter(|segment| segment.is_sealed()));
+        }
+        Ok(sound)
+    };
+    let (segments, log) = (open(listed.segments)?, open(listed.log)?);
+    let tree = |(name, layout): &(String, Layout)| {
+        let file = folder.open(name, layout.root.end)?;
+        if name == suspect {
+            file.blocks(0..layout.root.end).try_for_each(|block| block.map(drop))?;
+        }
+        Tree::open(file, layout.clone())
+    };
+    let runs =
+        unless_damaged(|| listed.runs.iter().map(|run| run.try_map(tree)).collect::<Result<Vec<_>>>())?;
+    lost += usize::from(runs.is_none());
+    listed.lacks_index |= runs.is_none();
+    let Staged { stage, history, lacks_index, .. } = listed;
+    let staged = Staged { stage, history, segments, log, runs: runs.unwrap_or_default(), lacks_index };
+    // Files that are sound one by one and yet disagree would fail the next store too.
+    let is_explained =
+        lost > 0 || (super::is_numbered_file(suspect) && staged.all().all(|(file, _)| file.name != suspect));
+    Ok(is_explained.then_some(Salvaged { staged, unmarked_to }))
+}
+
+/// The store's files as those of a catch-up from nothing. If it has none yet, those of the catch-up that it has begun.
+fn as_staged(manifest: Manifest) -> Option<ListedStage> {
+    let Manifest { head, history, bounds, floors, log, thinned, runs, staged, is_migrating, .. } = manifest;
+    if head.position == 0 {
+        return staged;
+    }
+    let unsealed = log.last().filter(|(_, extent, _)| extent.marks_bytes == 0);
+    let end = unsealed.map_or(head.position + 1, |(_, extent, _)| extent.positions.start);
+    // A purge up to the head may have erased values, so the catch-up must get at least that far.
+    let bounds = Bounds { horizon: head.position, ..bounds };
+    let stage = Stage { base_slot: 0, positions: 1..end, bounds, floors, deletes_needed_from: Some(end) };
+    let staged = Staged { stage, history, segments: thinned, log, runs, lacks_index: false };
+    (end > 1 && history.is_some() && !is_migrating).then_some(staged)
+}
+
+fn unless_damaged<T>(open: impl FnOnce() -> Result<T>) -> Result<Option<T>> {
+    match open() {
+        Err(Error::Damaged { .. }) => Ok(None),
+        opened => opened.map(Some),
+    }
+}

@@ -1,0 +1,99 @@
+//! The files of the index that a source keeps for a receiver, so that all of them are of one instant.
+//!
+//! An offer holds no segment. So a receiver that is slow or dead keeps neither the log from being trimmed nor a purged value on
+//! the disk. It only keeps the files that merges have replaced meanwhile, and not even those once the disk is short of space.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+
+use super::wire::{self, Index, Reply};
+use crate::store::Store;
+use crate::store::error::Result;
+use crate::store::files::{self, BlockFile, Files, LogName};
+use crate::store::retention::Floors;
+
+/// Each may come to take as much disk as the index. Further receivers share one.
+const OFFERS_MAX: usize = 2;
+
+struct Offer {
+    index: Index,
+    /// Each with its length, in the order of the runs.
+    files: Vec<(Arc<BlockFile>, u64)>,
+    idle_checkpoints: u32,
+}
+
+#[derive(Default)]
+pub(in crate::store) struct Offers(Vec<Offer>);
+
+impl Files {
+    /// The runs index every entry up to this position, and no later one.
+    fn indexed_to(&self) -> u64 {
+        self.unsealed().map_or(self.head.position, |segment| segment.start() - 1)
+    }
+}
+
+impl Store {
+    /// Call it at each checkpoint.
+    pub(in crate::store) fn expire_offers(&self) {
+        let idle_max = if self.is_short_of_space() { 0 } else { self.0.limits.horizon_checkpoints };
+        let has_expired = |offer: &mut Offer| {
+            offer.idle_checkpoints += 1;
+            offer.idle_checkpoints > idle_max
+        };
+        // Closing a removed file frees its blocks, which is slow, so that waits until the lock is released.
+        let _expired: Vec<_> = self.0.offers.lock().0.extract_if(.., has_expired).collect();
+    }
+
+    pub(super) fn serve_index(&self, position_min: u64, held: LogName) -> Result<Reply> {
+        let mut files = self.files()?;
+        if (files.indexed_to() + 1..=self.head().position).contains(&position_min) {
+            files = self.write_applied(&mut self.0.committer.lock(), None, true)?;
+        }
+        if files.indexed_to() < position_min {
+            return Ok(Reply::Unavailable);
+        }
+        let new = self.offer_of(&files)?;
+        let index = {
+            let Offers(offers) = &mut *self.0.offers.lock();
+            offers.retain(|old| old.index.offer != new.index.offer);
+            offers.extend((offers.len() < OFFERS_MAX).then_some(new));
+            offers.last().map(|offer| offer.index.clone()).filter(|index| index.position >= position_min)
+        };
+        let Some(index) = index else { return Ok(Reply::Unavailable) };
+        Ok(Reply::Index(Index { history: self.lengthen(held, index.position)?, ..index }))
+    }
+
+    fn offer_of(&self, files: &Files) -> Result<Offer> {
+        let position = files.indexed_to();
+        let mut index = Index {
+            offer: 0,
+            position,
+            floors: files.retention.floors.lower(&Floors::flat(position)),
+            runs: files::encode_runs(&files.runs),
+            history: self.history_to(position)?,
+        };
+        // Our address may later lead to another store, whose files have the same names. So the offer's name covers their roots.
+        index.offer = xxh3_64(&wire::encode(&index));
+        let trees = || files.runs.iter().flat_map(|run| &run.trees);
+        for tree in trees() {
+            index.offer = xxh3_64_with_seed(tree.file.block(tree.layout.root.clone())?.bytes(), index.offer);
+        }
+        let files = trees().map(|tree| (Arc::clone(&tree.file), tree.bytes())).collect();
+        Ok(Offer { index, files, idle_checkpoints: 0 })
+    }
+
+    /// The receiver checks the blocks, since a range need not begin with one.
+    pub(super) fn serve_file(&self, offer: u64, file: usize, bytes: Range<u64>) -> Result<Option<Bytes>> {
+        let found = self.0.offers.lock().0.iter_mut().find(|it| it.index.offer == offer).and_then(|offer| {
+            offer.idle_checkpoints = 0;
+            offer.files.get(file).cloned()
+        });
+        let Some((file, _)) = found.filter(|(_, length)| !bytes.is_empty() && bytes.end <= *length) else {
+            return Ok(None);
+        };
+        file.read(bytes.start..bytes.end.min(bytes.start + self.0.limits.reply_bytes)).map(Some)
+    }
+}
