@@ -270,6 +270,7 @@ impl Subscription {
                 *fed_by = Some(FedBy { address: source.replica, is_quic });
                 let mut request = cursor.request(view.cluster, client.seen());
                 request.with_meta |= *with_meta;
+                request.snapshot_by_position = !request.prefixes.is_empty();
                 if let Some(Watch { keys, with_previous, from_revision }) = watch.clone() {
                     let keys = Some(keys);
                     request = api::SubscribeRequest {

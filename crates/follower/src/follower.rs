@@ -46,6 +46,8 @@ struct Snapshot {
     rebuild: Rebuild,
     /// Its position, and the epochs of its first part. Later parts name only the last of those.
     log: Barrier,
+    /// The position of its first part. If it has moved on since, its log has the epochs on the way too.
+    first_position: u64,
 }
 
 impl Follower {
@@ -243,7 +245,7 @@ impl Follower {
         ensure(jumps.iter().all(is_past), "a jump beyond its position").map(|()| jumps)
     }
 
-    /// Takes some of the keys as of `position`. This may write to the disk.
+    /// Takes some of the keys as of `position`, which may have [moved on](store::Scan) since the last part. This may write to the disk.
     ///
     /// The first part's epochs need not reach back to the copy, since none of its entries are kept. If they do, the copy's own
     /// epochs stay, so that it can still check old sessions.
@@ -254,8 +256,10 @@ impl Follower {
         position: u64,
     ) -> Result<(), Error> {
         let jumps = self.take_jumps(position)?;
-        let is_live_key = |entry: &Entry| entry.key.is_some() && entry.value.is_some();
-        let is_sound = |entry| is_live_key(entry) && (1..=position).contains(&entry.position);
+        let first_position = self.snapshot.as_ref().map_or(position, |snapshot| snapshot.first_position);
+        let is_needed =
+            |entry: &Entry| entry.key.is_some() && (entry.value.is_some() || entry.position > first_position);
+        let is_sound = |entry| is_needed(entry) && (1..=position).contains(&entry.position);
         ensure(entries.iter().all(is_sound), "an entry that no snapshot has")?;
         ensure((self.position.max(1)..u64::MAX).contains(&position), "a snapshot older than the copy")?;
         self.check_wanted(entries)?;
@@ -269,16 +273,23 @@ impl Follower {
         let start = || Snapshot {
             rebuild: Rebuild::new(self.store.clone(), &all_epochs, position),
             log: Barrier::new(position, epochs.to_vec()),
+            first_position,
         };
         let snapshot = self.snapshot.get_or_insert_with(start);
-        ensure(snapshot.log.position == position, "a snapshot of two positions")?;
+        if position != snapshot.log.position {
+            let (log, later) = (&mut snapshot.log, Barrier::new(position, epochs.to_vec()));
+            ensure(later.includes(log), "a snapshot of two logs")?;
+            snapshot.rebuild.move_on(epochs, position);
+            log.epochs.extend(epochs.iter().filter(|epoch| epoch.first > log.position));
+            log.position = position;
+        }
         snapshot.rebuild.add_jumps(&jumps);
         Ok(snapshot.rebuild.push(entries).inspect_err(|_| self.snapshot = None)?)
     }
 
     /// Puts the snapshot in the place of the copy, on the disk too. Its keys and its prefixes are one commit.
     pub fn handle_snapshot_end(&mut self) -> Result<(), Error> {
-        let Snapshot { mut rebuild, log } =
+        let Snapshot { mut rebuild, log, .. } =
             self.snapshot.take().ok_or(Error::BadFeed("the end of no snapshot"))?;
         self.revisions.take().into_iter().for_each(|revisions| rebuild.set_revisions(revisions));
         let note = Note { prefixes: self.subscribed().clone(), ..self.note };

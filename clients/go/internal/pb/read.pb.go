@@ -1289,9 +1289,12 @@ type SubscribeRequest struct {
 	// the compaction point fails with `COMPACTED`.
 	FromRevision uint64 `protobuf:"varint,14,opt,name=from_revision,json=fromRevision,proto3" json:"from_revision,omitempty"`
 	// If not 0, and `from` is: begins with the first entry of this time or later, or with whatever comes next if there is none.
-	FromTimeMs    uint64 `protobuf:"varint,15,opt,name=from_time_ms,json=fromTimeMs,proto3" json:"from_time_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	FromTimeMs uint64 `protobuf:"varint,15,opt,name=from_time_ms,json=fromTimeMs,proto3" json:"from_time_ms,omitempty"`
+	// With `prefixes`: the snapshot may come in order of position, and its position may then rise from one response to the next.
+	// It has the deletes since its first position too, and its entries, played in order, give the keys as of its last.
+	SnapshotByPosition bool `protobuf:"varint,30,opt,name=snapshot_by_position,json=snapshotByPosition,proto3" json:"snapshot_by_position,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *SubscribeRequest) Reset() {
@@ -1399,6 +1402,13 @@ func (x *SubscribeRequest) GetFromTimeMs() uint64 {
 		return x.FromTimeMs
 	}
 	return 0
+}
+
+func (x *SubscribeRequest) GetSnapshotByPosition() bool {
+	if x != nil {
+		return x.SnapshotByPosition
+	}
+	return false
 }
 
 // The first has `subscribe`. Each later one is empty, and acknowledges one response that had `wants_ack`.
@@ -1720,7 +1730,7 @@ const file_quorumline_v1_read_proto_rawDesc = "" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12\x1b\n" +
 	"\tnext_page\x18\x03 \x01(\fR\bnextPage\x12&\n" +
 	"\fstaleness_ms\x18\x04 \x01(\x04H\x00R\vstalenessMs\x88\x01\x01B\x0f\n" +
-	"\r_staleness_ms\"\xed\x02\n" +
+	"\r_staleness_ms\"\x9f\x03\n" +
 	"\x10SubscribeRequest\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x16\n" +
 	"\x06prefix\x18\x02 \x01(\tR\x06prefix\x12\x1a\n" +
@@ -1734,7 +1744,8 @@ const file_quorumline_v1_read_proto_rawDesc = "" +
 	"\rwith_previous\x18\r \x01(\bR\fwithPrevious\x12#\n" +
 	"\rfrom_revision\x18\x0e \x01(\x04R\ffromRevision\x12 \n" +
 	"\ffrom_time_ms\x18\x0f \x01(\x04R\n" +
-	"fromTimeMs\"V\n" +
+	"fromTimeMs\x120\n" +
+	"\x14snapshot_by_position\x18\x1e \x01(\bR\x12snapshotByPosition\"V\n" +
 	"\x15SubscribePacedRequest\x12=\n" +
 	"\tsubscribe\x18\x01 \x01(\v2\x1f.quorumline.v1.SubscribeRequestR\tsubscribe\"\xcc\x04\n" +
 	"\x11SubscribeResponse\x129\n" +

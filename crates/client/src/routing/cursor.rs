@@ -463,6 +463,10 @@ impl Cursor {
         }
         match (part, self.phase) {
             (Part::Snapshot, _) => {
+                // A follower's snapshot may move on.
+                if !self.prefixes.is_empty() {
+                    self.phase = Phase::InSnapshot { position };
+                }
                 self.events.push_back(Event::Snapshot { entries, position });
                 return;
             }

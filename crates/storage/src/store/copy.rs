@@ -12,13 +12,13 @@ use quorumline_version::ClusterVersion;
 
 use super::error::{Error, Result};
 use super::files::{Bounds, Files, Folder, Frame, Segment, SegmentWriter, kind};
-use super::index::{self, Memtable};
+use super::index::{self, Memtable, Run};
 use super::limits::ENTRY_OVERHEAD_BYTES;
 use super::memory::{Appender, Memory};
 use super::retention::{Floors, Retention};
 use super::rows::RowTable;
 use super::space::cost_of_entry;
-use super::{Head, Store};
+use super::{Head, Limits, Store};
 use crate::budget::{Purpose, Spender};
 
 /// A copy moves at most every 20 ms, so these cover over a minute.
@@ -86,8 +86,8 @@ impl Store {
 
 /// Replaces a copy with a snapshot. Until the one commit at the end, readers and restarts see the old one.
 ///
-/// A snapshot comes in order of key, and segments are in order of position. So it is sorted on the disk:
-/// in pieces that fit in memory, which are then merged. The disk must have room for the pieces and for the result,
+/// Segments are in order of position. A snapshot that comes in that order is written once. Any other is sorted on the disk:
+/// in pieces that fit in memory, which are then merged. The disk must then have room for the pieces and for the result,
 /// beside the old copy. After [`Error::OutOfRoom`], drop the rebuild, which gives its space back.
 pub struct Rebuild {
     store: Store,
@@ -98,6 +98,8 @@ pub struct Rebuild {
     unsorted_bytes: u64,
     /// No manifest names these, so their files go when they are dropped.
     pieces: Vec<Arc<Segment>>,
+    /// What has come in order, until something does not.
+    output: Option<Output>,
 }
 
 impl Rebuild {
@@ -106,11 +108,26 @@ impl Rebuild {
         let mut machine = Machine::new(store.0.limits.machine);
         machine.follow_epochs(epochs);
         let folder = store.0.folder.paid_by(Spender::Transfer(Purpose::Free));
-        Self { store, folder, position, machine, unsorted: Vec::new(), unsorted_bytes: 0, pieces: Vec::new() }
+        Self {
+            store,
+            folder,
+            position,
+            machine,
+            unsorted: Vec::new(),
+            unsorted_bytes: 0,
+            pieces: Vec::new(),
+            output: Some(Output::default()),
+        }
     }
 
     pub fn set_revisions(&mut self, revisions: Revisions) {
         self.machine.follow_revisions(revisions);
+    }
+
+    /// The snapshot has moved on to this later position. Its entries from now on may supersede the earlier ones.
+    pub fn move_on(&mut self, epochs: &[Epoch], position: u64) {
+        self.machine.follow_epochs(epochs);
+        self.position = position;
     }
 
     pub fn add_jumps(&mut self, jumps: &[Jump]) {
@@ -124,7 +141,8 @@ impl Rebuild {
             self.unsorted_bytes += frame.size() + ENTRY_OVERHEAD_BYTES;
             self.unsorted.push(frame);
         }
-        match self.unsorted_bytes >= self.store.0.limits.thinned_bytes {
+        let is_in_order = self.output.as_ref().is_some_and(|output| output.last > 0);
+        match is_in_order || self.unsorted_bytes >= self.store.0.limits.thinned_bytes {
             true => self.write_piece(),
             false => Ok(()),
         }
@@ -132,6 +150,7 @@ impl Rebuild {
 
     pub fn install(mut self, note: Bytes) -> Result<()> {
         self.write_piece()?;
+        let output = self.output.take().map_or_else(|| self.merge(), Ok)?;
         self.machine.follow(&[], self.position);
         self.machine.adopt_cluster_version(self.store.with_machine(Machine::cluster_version)?)?;
         let (store, position) = (&self.store, self.position);
@@ -141,7 +160,7 @@ impl Rebuild {
         files.bounds = Bounds { first: position + 1, horizon: position, deletes_from: position + 1 };
         files.retention = Retention::new(Floors::flat(position)).into();
         files.cluster_version = self.machine.cluster_version();
-        self.merge_into(&mut files)?;
+        (files.thinned, files.runs) = output.finish(position + 1, &self.folder, &store.0.limits)?;
 
         let committer = &mut *store.0.committer.lock();
         let mut table = store.0.rows.lock();
@@ -155,18 +174,26 @@ impl Rebuild {
     }
 
     fn write_piece(&mut self) -> Result<()> {
+        self.unsorted_bytes = 0;
+        if let Some(output) = self.output.as_mut().filter(|output| output.can_take(&self.unsorted)) {
+            let limits = self.store.fitted_limits();
+            return self.unsorted.drain(..).try_for_each(|frame| output.push(&frame, &self.folder, &limits));
+        }
+        if let Some(output) = self.output.take() {
+            self.pieces = output.into_pieces(self.position + 1)?;
+        }
         self.unsorted.sort_unstable_by_key(Frame::position);
         self.unsorted.dedup_by_key(|frame| frame.position());
-        let mut piece = self.segment_from(1)?;
+        let mut piece =
+            SegmentWriter::create(&self.folder, kind::THINNED, 1, self.store.0.limits.mark_bytes)?;
         self.unsorted.drain(..).try_for_each(|frame| piece.push(&frame))?;
         self.pieces.push(piece.seal(self.position + 1)?);
-        self.unsorted_bytes = 0;
         Ok(())
     }
 
-    fn merge_into(&self, files: &mut Files) -> Result<()> {
+    fn merge(&self) -> Result<Output> {
         let (folder, limits) = (&self.folder, &self.store.fitted_limits());
-        let (mut segment, mut memtable) = (self.segment_from(1)?, Memtable::default());
+        let mut output = Output::default();
         let mut pieces: Vec<_> = self.pieces.iter().map(|piece| piece.frames()).collect();
         let (mut fronts, mut to_advance) = (BTreeMap::new(), Vec::from_iter(0..pieces.len()));
         loop {
@@ -175,26 +202,65 @@ impl Rebuild {
                     to_advance.extend(fronts.insert(frame.position(), (piece, frame)).map(|(twin, _)| twin));
                 }
             }
-            let Some((position, (piece, frame))) = fronts.pop_first() else { break };
+            let Some((_, (piece, frame))) = fronts.pop_first() else { return Ok(output) };
             to_advance.push(piece);
-            if segment.entry_bytes() >= limits.thinned_bytes || memtable.bytes() >= limits.memtable_bytes {
-                files
-                    .thinned
-                    .push(std::mem::replace(&mut segment, self.segment_from(position)?).seal(position)?);
-                files.runs.extend(std::mem::take(&mut memtable).write(folder, limits)?);
-                if !self.store.is_short_of_space() {
-                    index::merge_in_bulk(&mut files.runs, folder, limits)?;
-                }
-            }
-            segment.push(&frame)?;
-            memtable.insert(&frame);
+            output.push(&frame, folder, limits)?;
         }
-        files.thinned.push(segment.seal(self.position + 1)?);
-        files.runs.extend(memtable.write(folder, limits)?);
+    }
+}
+
+/// The thinned segments and the index of entries that come in order of position.
+#[derive(Default)]
+struct Output {
+    segments: Vec<Arc<Segment>>,
+    unsealed: Option<SegmentWriter>,
+    runs: Vec<Run>,
+    memtable: Memtable,
+    last: u64,
+}
+
+impl Output {
+    fn can_take(&self, frames: &[Frame]) -> bool {
+        let positions = [self.last].into_iter().chain(frames.iter().map(Frame::position));
+        positions.is_sorted_by(|earlier, later| earlier < later)
+    }
+
+    fn push(&mut self, frame: &Frame, folder: &Folder, limits: &Limits) -> Result<()> {
+        let segment = self.open(folder, limits)?;
+        if segment.entry_bytes() >= limits.thinned_bytes.max(1)
+            || self.memtable.bytes() >= limits.memtable_bytes
+        {
+            self.seal(frame.position(), folder, limits)?;
+            if !folder.budget.balance().is_short {
+                index::merge_in_bulk(&mut self.runs, folder, limits)?;
+            }
+        }
+        self.last = frame.position();
+        self.memtable.insert(frame);
+        self.open(folder, limits)?.push(frame)
+    }
+
+    fn open(&mut self, folder: &Folder, limits: &Limits) -> Result<&mut SegmentWriter> {
+        let start = self.segments.last().map_or(1, |last| last.end());
+        Ok(match &mut self.unsealed {
+            Some(segment) => segment,
+            none => none.insert(SegmentWriter::create(folder, kind::THINNED, start, limits.mark_bytes)?),
+        })
+    }
+
+    fn seal(&mut self, end: u64, folder: &Folder, limits: &Limits) -> Result<()> {
+        self.segments.extend(self.unsealed.take().map(|segment| segment.seal(end)).transpose()?);
+        self.runs.extend(std::mem::take(&mut self.memtable).write(folder, limits)?);
         Ok(())
     }
 
-    fn segment_from(&self, start: u64) -> Result<SegmentWriter> {
-        SegmentWriter::create(&self.folder, kind::THINNED, start, self.store.0.limits.mark_bytes)
+    fn finish(mut self, end: u64, folder: &Folder, limits: &Limits) -> Result<(Vec<Arc<Segment>>, Vec<Run>)> {
+        self.open(folder, limits)?;
+        self.seal(end, folder, limits).map(|()| (self.segments, self.runs))
+    }
+
+    fn into_pieces(mut self, end: u64) -> Result<Vec<Arc<Segment>>> {
+        self.segments.extend(self.unsealed.map(|segment| segment.seal(end)).transpose()?);
+        Ok(self.segments)
     }
 }

@@ -56,9 +56,9 @@ impl Liveness {
         steps: &Superseded,
     ) {
         let puts = frames.iter().filter(|frame| frame.key().is_some() && !frame.is_delete());
-        self.latest.extend(puts.map(Frame::position));
+        self.latest |= set_of(puts.map(Frame::position));
         self.position = position;
-        let Some(puts) = Some(RoaringTreemap::from_iter(superseded)).filter(|puts| !puts.is_empty()) else {
+        let Some(puts) = Some(set_of(superseded.iter().copied())).filter(|puts| !puts.is_empty()) else {
             return;
         };
         self.latest -= &puts;
@@ -112,12 +112,17 @@ impl Liveness {
     fn handle_scanned(&mut self, puts: &[u64], at: u64, rest: Option<Vec<u8>>) {
         // Otherwise it has forgotten which of them were superseded meanwhile, and they are scanned again.
         if self.settled <= at {
-            let mut puts = RoaringTreemap::from_iter(puts);
+            let mut puts = set_of(puts.iter().copied());
             self.generations.iter().filter(|it| it.by > at).for_each(|generation| puts -= &generation.puts);
             self.latest |= puts;
             self.unscanned = rest;
         }
     }
+}
+
+/// It is several times quicker if the positions rise.
+fn set_of(positions: impl Iterator<Item = u64> + Clone) -> RoaringTreemap {
+    RoaringTreemap::from_sorted_iter(positions.clone()).unwrap_or_else(|_| positions.collect())
 }
 
 impl Store {

@@ -10,7 +10,7 @@
 //!  | only the keys' latest  | every entry, until it is trimmed                     |
 //! ```
 //!
-//! - `memory` applies slots, and `read`, `keys`, `streams` and `timeline` answer from memory and files together. `glance` waits for neither.
+//! - `memory` applies slots, and `read`, `keys`, `unordered`, `streams` and `timeline` answer from memory and files together. `glance` waits for neither.
 //! - `retention` says how much of the keys' past is kept, and `liveness` which entries that leaves.
 //! - `upkeep` writes checkpoints, trims and scrubs. `files`, `index` and `rows` are what it writes.
 //! - `space` says what all of that needs of the disk's budget.
@@ -45,6 +45,7 @@ mod streams;
 mod timeline;
 mod transfer;
 mod unmarked;
+mod unordered;
 mod upkeep;
 mod whole;
 
@@ -78,6 +79,7 @@ use self::salvage::Salvaged;
 pub use self::space::{cost_of, cost_of_allowance};
 pub use self::transfer::{Backfill, CatchUp, Progress, Request, Transfer};
 use self::transfer::{Offers, Snapshots};
+pub use self::unordered::Scan;
 use self::upkeep::{Committer, Maintainer, Scrubbed};
 use crate::disk::Disk;
 pub use cached::if_cached;

@@ -14,3 +14,4 @@ mod retention;
 mod spy;
 mod transfer;
 mod twin;
+mod unordered;

@@ -4,7 +4,7 @@ use bytes::Bytes;
 use quorumline_follower::{Error, Follower, Prefixes};
 use quorumline_replica::consensus::MemberId;
 use quorumline_state::{Entry, Epoch, Jump};
-use quorumline_storage::store::{Page, ReadError, Store};
+use quorumline_storage::store::{Page, ReadError, Scan, Store};
 
 use crate::env::{Env, Pick};
 
@@ -12,6 +12,7 @@ use crate::env::{Env, Pick};
 pub enum Cursor {
     Tail,
     Snapshot { position: u64, after: Bytes },
+    SnapshotByPosition(Scan),
 }
 
 pub struct Message {
@@ -21,8 +22,13 @@ pub struct Message {
 }
 
 enum Body {
-    Tail { epochs: Vec<Epoch>, entries: Vec<Entry>, position: u64 },
-    Snapshot(Vec<Epoch>, Page),
+    Tail {
+        epochs: Vec<Epoch>,
+        entries: Vec<Entry>,
+        position: u64,
+    },
+    /// With what to ask for next.
+    Snapshot(Vec<Epoch>, Page, Cursor),
 }
 
 impl Message {
@@ -31,22 +37,36 @@ impl Message {
         let (prefixes, count_max) = (follower.subscribed(), env.rng.pick(&[1, 3, 1000, 1000]));
         let from = follower.position();
         let epochs = |to| source.with_machine(|machine| machine.epochs(from, to)).ok();
-        let list = |after, at| {
-            let mut page = prefixes.list(source, after, at, count_max, usize::MAX, || true).ok()?;
+        let part = |mut page: Page, next: Option<Cursor>| {
             page.entries.iter_mut().for_each(|entry| entry.continued = false);
-            Some(Body::Snapshot(epochs(page.position).filter(|epochs| !epochs.is_empty())?, page))
+            let next = next.filter(|_| page.more).unwrap_or(Cursor::Tail);
+            Some(Body::Snapshot(epochs(page.position).filter(|epochs| !epochs.is_empty())?, page, next))
         };
+        let list = |after, at| {
+            let page = prefixes.list(source, after, at, count_max, usize::MAX, || true).ok()?;
+            let next = page.last_key.clone().map(|after| Cursor::Snapshot { position: page.position, after });
+            part(page, next)
+        };
+        let is_wanted = |key: &[u8]| prefixes.cover(key);
+        let list_by_position = |scan| {
+            let (page, scan) = source.list_by_position(is_wanted, scan, count_max, usize::MAX).ok()?;
+            part(page, Some(Cursor::SnapshotByPosition(scan)))
+        };
+        // These stores are too small for one order to be the cheaper.
+        let is_by_position = env.rng.pick(&[false, true]);
+        let begin = || if is_by_position { list_by_position(Scan::default()) } else { list(None, None) };
         let body = match cursor {
             Cursor::Snapshot { position, after } => list(Some(after), Some(*position)),
             Cursor::Tail if follower.is_gaining() => {
-                list(None, None).filter(|_| source.head().position >= from)
+                begin().filter(|_| source.head().position >= from)
             }
+            Cursor::SnapshotByPosition(scan) => list_by_position(*scan),
             Cursor::Tail => match read_whole(prefixes, source, from + 1, count_max) {
                 Ok((page, next)) => match epochs(next - 1)? {
-                    epochs if Epoch::at(&epochs, from).is_none() => list(None, None),
+                    epochs if Epoch::at(&epochs, from).is_none() => begin(),
                     epochs => Some(Body::Tail { epochs, entries: page.entries, position: next - 1 }),
                 },
-                Err(ReadError::Trimmed { .. }) => list(None, None),
+                Err(ReadError::Trimmed { .. }) => begin(),
                 Err(_) => None,
             },
         }?;
@@ -60,23 +80,25 @@ impl Message {
         to: &mut Follower,
         cursor: &mut Cursor,
     ) -> Result<(), Error> {
-        let (Body::Tail { position, .. } | Body::Snapshot(_, Page { position, .. })) = self.body;
+        let (Body::Tail { position, .. } | Body::Snapshot(_, Page { position, .. }, _)) = self.body;
         to.expect_jumps(self.jumps.into_iter().filter(|jump| jump.gap.end <= position + 1).collect());
-        let (epochs, Page { position, entries, more, last_key }) = match self.body {
+        let (epochs, Page { position, entries, .. }, next) = match self.body {
             Body::Tail { epochs, entries, position } => {
                 return to.handle_entries(&epochs, &entries, position);
             }
-            Body::Snapshot(epochs, page) => (epochs, page),
+            Body::Snapshot(epochs, page, next) => (epochs, page, next),
         };
         if let Cursor::Tail = cursor {
             to.handle_snapshot_begin();
         }
+        if to.snapshot_log().is_some_and(|log| log.position < position) {
+            env.note(name, "moves its snapshot on", format_args!("to {position}"));
+        }
         to.handle_snapshot(&epochs, &entries, position)?;
-        if let Some(after) = last_key.filter(|_| more) {
-            *cursor = Cursor::Snapshot { position, after };
+        *cursor = next;
+        if !matches!(cursor, Cursor::Tail) {
             return Ok(());
         }
-        *cursor = Cursor::Tail;
         env.note(name, "installs a snapshot", format_args!("at {position}"));
         if to.is_gaining() {
             env.note(name, "gains prefixes", format_args!("{}", to.subscribed()));

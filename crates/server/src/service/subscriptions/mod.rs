@@ -142,6 +142,7 @@ impl Subscriptions {
         let SubscribeRequest { from, from_time_ms, prefix, snapshot, cluster, prefixes, marks, .. } = request;
         let prefix = watched.as_ref().map_or(prefix, |watched| watched.as_slice()[0].clone());
         let is_follower = !prefixes.is_empty();
+        let snapshot_by_position = is_follower && request.snapshot_by_position;
         let prefixes = if is_follower {
             Prefixes::new(prefixes)
         } else {
@@ -201,7 +202,8 @@ impl Subscriptions {
         }
 
         let feed = self.feeds[usize::from(watch.with_meta)].join(&prefix);
-        let terms = Terms { caller, prefixes, is_follower, watch, marks, format, _place };
+        let terms =
+            Terms { caller, prefixes, is_follower, snapshot_by_position, watch, marks, format, _place };
         Ok(Box::new(Subscription::new(self.all.clone(), terms, feed, position, snapshot)))
     }
 

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use prost::Message;
 use quorumline_api::{Entry, Meta, SubscribeResponse};
 use quorumline_follower::Prefixes;
-use quorumline_storage::store::{ReadError, Store};
+use quorumline_storage::store::{ReadError, Scan, Store};
 
 use super::watch::Watch;
 
@@ -28,6 +28,8 @@ pub struct Page {
     pub revision: Option<u64>,
     /// Of a snapshot: where it goes on. It is empty on the last page.
     pub next_page: Bytes,
+    /// If it is in order of position: the scan after this page, and whether there is more.
+    pub scan: Option<(Scan, bool)>,
     /// Whatever counts the page's memory for as long as it lives.
     pub payment: Option<Box<dyn Any + Send + Sync>>,
 }
@@ -47,7 +49,16 @@ impl Page {
         }
         let encoded = Bytes::from(encoded);
         let entries = SubscribeResponse::decode(encoded.clone()).expect("it was just encoded").entries;
-        Page { entries, encoded, offsets, position, revision: None, next_page, payment: None }
+        Page {
+            entries,
+            encoded,
+            offsets,
+            position,
+            revision: None,
+            next_page,
+            scan: None,
+            payment: None,
+        }
     }
 
     /// One page of the log, and more if that is needed to end with a request. It stops within a request only once it has

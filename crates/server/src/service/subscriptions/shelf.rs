@@ -11,7 +11,7 @@ use parking_lot::Mutex;
 use quorumline_api::{Code, Error, ReadRequest};
 use quorumline_feed::limits::SUBSCRIPTION_BYTES_MAX;
 use quorumline_follower::Prefixes;
-use quorumline_storage::store::{ReadError, Store};
+use quorumline_storage::store::{ReadError, Scan, Store};
 use tokio::sync::OnceCell;
 
 use super::page::Page;
@@ -20,7 +20,7 @@ use super::watch::Watch;
 use crate::limits::{PAGE_OVERHEAD_BYTES, RESPONSE_BYTES_MAX, RESPONSE_ENTRIES_MAX};
 use crate::port::{Caller, Owner};
 use crate::service::lacking::read_stream;
-use crate::service::pages::{NextPage, list_keys};
+use crate::service::pages::{NextPage, list_keys, to_api_with_meta};
 use crate::service::role::Role;
 use crate::service::store_reader::StoreReader;
 
@@ -30,6 +30,21 @@ pub enum Wanted {
     Log { from: u64, request_bytes_max: usize },
     /// An encoded [`NextPage`], which is empty for the first.
     Snapshot(Bytes),
+    /// A snapshot in order of position.
+    SnapshotByPosition(Scan),
+}
+
+impl Wanted {
+    /// What is left of a snapshot once so many entries of its `page` have been sent.
+    pub fn rest_of_snapshot(page: &Page, sent: usize) -> Option<Wanted> {
+        let last = (sent < page.entries.len()).then(|| &page.entries[sent - 1]);
+        if let Some((mut scan, more)) = page.scan {
+            scan.after = last.map_or(scan.after, |last| last.position);
+            return (more || last.is_some()).then_some(Self::SnapshotByPosition(scan));
+        }
+        let token = Some(page.next_page.clone()).filter(|token| !token.is_empty());
+        last.map(|last| NextPage::after(page.position, last.key_bytes())).or(token).map(Self::Snapshot)
+    }
 }
 
 type Key = (Owner, Prefixes, Watch, Wanted);
@@ -96,6 +111,22 @@ impl Shelf {
         let watch = *watch;
         let (from, request_bytes_max) = match wanted {
             Wanted::Log { from, request_bytes_max } => (*from, *request_bytes_max),
+            &Wanted::SnapshotByPosition(scan) => {
+                let prefixes = prefixes.clone();
+                let list = move |store: &Store| {
+                    let (page, scan) = store.list_by_position(
+                        |key| prefixes.cover(key),
+                        scan,
+                        RESPONSE_ENTRIES_MAX,
+                        SUBSCRIPTION_BYTES_MAX,
+                    )?;
+                    let (more, entries) = (page.more, page.entries.iter().map(to_api_with_meta));
+                    let mut page = Page::new(entries.collect(), page.position, Bytes::new());
+                    page.scan = Some((scan, more));
+                    page.with_revision(store, watch)
+                };
+                return self.read_paid(caller, SUBSCRIPTION_BYTES_MAX, list).await;
+            }
             Wanted::Snapshot(token) => {
                 let (prefixes, token) = (prefixes.clone(), NextPage::decode(token.clone())?);
                 let list = move |store: &Store| {

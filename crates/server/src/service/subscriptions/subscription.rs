@@ -10,6 +10,7 @@ use quorumline_api::subscribe_response::Part;
 use quorumline_api::{Error, Mark, SubscribeResponse};
 use quorumline_feed::limits::SUBSCRIPTION_BYTES_MAX;
 use quorumline_follower::Prefixes;
+use quorumline_storage::store::{Scan, Store};
 use tokio::time::{Instant, sleep_until, timeout};
 
 use super::common::Common;
@@ -23,7 +24,6 @@ use crate::errors;
 use crate::limits::{FOLLOWER_SPACING, IDLE_LOAN_TIME_MAX};
 use crate::port::{Caller, Portion};
 use crate::service::marks::{check_marks, mark_at};
-use crate::service::pages::NextPage;
 use crate::service::role::{epochs, epochs_of_tail, gaps, staleness_ms, with_machine};
 
 /// What a subscriber has asked for, and been allowed.
@@ -31,6 +31,7 @@ pub struct Terms {
     pub caller: Caller,
     pub prefixes: Prefixes,
     pub is_follower: bool,
+    pub snapshot_by_position: bool,
     pub watch: Watch,
     pub marks: Vec<Mark>,
     pub format: Format,
@@ -42,8 +43,8 @@ pub struct Subscription {
     terms: Terms,
     feed: Feed,
     pub pacing: Option<Pacing>,
-    /// While the snapshot lasts, the encoded [`NextPage`] of what has not been sent.
-    snapshot: Option<Bytes>,
+    /// While the snapshot lasts, what has not been sent.
+    snapshot: Option<Wanted>,
     /// The last response was part of a snapshot. The next must be sent even if it is empty, since it ends the snapshot.
     is_after_snapshot: bool,
     /// Everything wanted up to here has been sent.
@@ -67,7 +68,7 @@ impl Subscription {
             terms,
             feed,
             pacing: None,
-            snapshot: has_snapshot.then(Bytes::new),
+            snapshot: has_snapshot.then_some(Wanted::Snapshot(Bytes::new())),
             is_after_snapshot: false,
             position,
             sent: position,
@@ -81,6 +82,13 @@ impl Subscription {
     pub async fn start(
         mut self: Box<Self>,
     ) -> Result<impl Stream<Item = Result<Delivery, Error>> + use<>, Error> {
+        if self.snapshot.is_some() && self.terms.snapshot_by_position {
+            let prefixes = self.terms.prefixes.clone();
+            let is_cheaper = move |store: &Store| store.is_cheaper_by_position(|key| prefixes.cover(key));
+            if Box::pin(self.all.reader.read_in_turn(&self.terms.caller, is_cheaper)).await? {
+                self.snapshot = Some(Wanted::SnapshotByPosition(Scan::default()));
+            }
+        }
         let first = self.next().await?;
         let rest = stream::try_unfold(self, async |mut subscription| {
             Ok(Some((subscription.next().await?, subscription)))
@@ -163,8 +171,7 @@ impl Subscription {
 
     async fn select_of_snapshot(&mut self) -> Result<Selection, Error> {
         if self.loan.is_none() {
-            let borrowed =
-                self.borrow(Wanted::Snapshot(self.snapshot.clone().unwrap_or_default()), self.position).await;
+            let borrowed = self.borrow(self.snapshot.clone().expect("it is in one"), self.position).await;
             self.loan =
                 Some((borrowed.map_err(|error| expired_as_trimmed(self.all.role.store(), error))?, 0));
         }
@@ -232,10 +239,7 @@ impl Subscription {
         let (is_snapshot, now) = (self.snapshot.is_some(), Instant::now());
         if let Some((Loan { page, .. }, sent)) = self.loan.as_mut().filter(|_| is_snapshot) {
             *sent += selection.count();
-            self.snapshot = match selection.is_full {
-                true => Some(NextPage::after(page.position, page.entries[*sent - 1].key_bytes())),
-                false => Some(page.next_page.clone()).filter(|token| !token.is_empty()),
-            };
+            self.snapshot = Wanted::rest_of_snapshot(page, *sent);
         } else {
             // A follower measures its own staleness, by barriers.
             let is_heartbeat =
