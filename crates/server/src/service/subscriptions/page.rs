@@ -49,16 +49,7 @@ impl Page {
         }
         let encoded = Bytes::from(encoded);
         let entries = SubscribeResponse::decode(encoded.clone()).expect("it was just encoded").entries;
-        Page {
-            entries,
-            encoded,
-            offsets,
-            position,
-            revision: None,
-            next_page,
-            scan: None,
-            payment: None,
-        }
+        Page { entries, encoded, offsets, position, revision: None, next_page, scan: None, payment: None }
     }
 
     /// One page of the log, and more if that is needed to end with a request. It stops within a request only once it has

@@ -45,8 +45,9 @@ pub(super) struct Download {
     folder: Folder,
     part_bytes: u64,
     requests_max: usize,
-    /// What has arrived since [`Self::take_headway`] last said yes.
+    /// What has arrived since [`Self::take_headway`] last said yes, and what must.
     headway_parts: usize,
+    headway_parts_min: usize,
     /// How many requests in a row have brought nothing.
     failures: usize,
     is_garbled: bool,
@@ -72,6 +73,7 @@ impl Download {
             part_bytes: (store.0.limits.reply_bytes / 2).max(1),
             requests_max: store.0.limits.requests_max,
             headway_parts: 0,
+            headway_parts_min: 1,
             failures: 0,
             is_garbled: false,
         })
@@ -142,10 +144,14 @@ impl Download {
         Ok(())
     }
 
-    /// Whether as many replies as can be under way at once have arrived since it last said so.
+    /// Whether enough has arrived since it last said so: as many replies as can be under way at once. A link that has been idle
+    /// starts slowly, so the first times one will do, then two, and so on.
     pub fn take_headway(&mut self) -> bool {
-        let has_made_headway = self.headway_parts >= self.requests_max;
-        self.headway_parts %= self.requests_max;
+        let has_made_headway = self.headway_parts >= self.headway_parts_min;
+        if has_made_headway {
+            (self.headway_parts, self.headway_parts_min) =
+                (0, self.requests_max.min(self.headway_parts_min + 1));
+        }
         has_made_headway
     }
 

@@ -35,7 +35,10 @@ impl IndexCopy {
         let position_min = staging.stage().positions.end - 1;
         let (attempts_left, refusals_left) =
             if position_min == 0 { (1, peers.line().count()) } else { (SALVAGE_ATTEMPTS, usize::MAX) };
-        Self { download: None, pages: Pages::new(), position_min, attempts_left, refusals_left, retry: false }
+        // Dropping a source costs all that it has sent, and not just a page.
+        let mut pages = Pages::new();
+        pages.double_patience();
+        Self { download: None, pages, position_min, attempts_left, refusals_left, retry: false }
     }
 
     pub fn poll_request(&mut self, peers: &mut Peers) -> Option<Request> {

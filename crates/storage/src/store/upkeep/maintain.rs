@@ -27,6 +27,9 @@ const TURNS_PER_TRIM: u32 = 5;
 /// While the disk is short of space, a segment gets this many times the samples, so that little garbage is missed.
 const SHORT_SAMPLES_FACTOR: u64 = 8;
 
+/// Until it is known which entries are live, a trim searches the index for each. That takes as long as this many steps of learning.
+const SCANS_PER_JOB: usize = 32;
+
 /// Merging goes on beside the other jobs, by up to this many steps for each.
 const MERGE_STEPS_PER_JOB: usize = 2;
 
@@ -108,9 +111,11 @@ impl Store {
     pub fn maintain(&self) -> Result<bool> {
         self.watch(|| {
             let maintainer = &mut *self.0.maintainer.lock();
-            let has_worked = self.trim_or_tidy(maintainer)?
-                | self.learn_liveness()?
-                | self.purge_some(&mut maintainer.purging)?;
+            let mut scans = 0;
+            while scans < SCANS_PER_JOB && self.learn_liveness()? {
+                scans += 1;
+            }
+            let has_worked = self.trim_or_tidy(maintainer)? | self.purge_some(&mut maintainer.purging)?;
             let merge = |files: &Files| {
                 Some(self.merge_runs(index::ripe(&files.runs).or(index::unfinished(&files.runs))?, files))
             };
@@ -118,7 +123,7 @@ impl Store {
             while steps < MERGE_STEPS_PER_JOB && self.attempt(merge)? {
                 steps += 1;
             }
-            Ok(has_worked || steps > 0)
+            Ok(has_worked || scans + steps > 0)
         })
     }
 
