@@ -44,16 +44,6 @@ enum Task {
     Recordings,
     /// Record the golden bytes of each format again. See docs/versions.md for when that is allowed.
     Golden,
-    /// Load three real replicas with small keys, restart them, refill one, check every key, and print the figures.
-    ///
-    /// The three need about 500 bytes of disk for each key, under `target/`.
-    Keys {
-        #[arg(default_value_t = 10_000_000)]
-        count: u64,
-        /// The most keys to write in a second [default: as many as they take]
-        #[arg(long)]
-        rate: Option<u64>,
-    },
     /// Put many clients of one kind on real processes, kill a replica, check every answer, and print the figures.
     Scale(scale::Arguments),
     /// Compare with etcd in one room: three replicas of each, some forty workloads, and one table. It takes about a quarter of an hour.
@@ -97,11 +87,6 @@ fn main() -> Result<()> {
         Task::Stubs => ports::generate_stubs(),
         Task::Recordings => ports::record_and_replay(),
         Task::Golden => test::record_golden_bytes(),
-        Task::Keys { count, rate } => run(cargo(
-            "test --profile sim --package quorumline --test cluster many_keys -- --nocapture --quiet",
-        )
-        .env("QUORUMLINE_KEYS", count.to_string())
-        .envs(rate.map(|rate| ("QUORUMLINE_KEYS_PER_SECOND", rate.to_string())))),
         Task::Scale(arguments) => scale::measure(arguments),
         Task::Versus { arguments } => versus::compare(&arguments),
         Task::Etcd(arguments) => etcd::check(arguments),

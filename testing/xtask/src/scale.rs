@@ -13,21 +13,27 @@ pub struct Arguments {
     /// How many [default: the size that Quorumline is built for]
     #[arg(value_parser = clap::value_parser!(u32).range(2..))]
     size: Option<u32>,
+    /// For `keys`: the most to write in a second [default: as many as the replicas take]
+    #[arg(long, value_parser = clap::value_parser!(u32).range(1..))]
+    rate: Option<u32>,
 }
 
 #[derive(Clone, Copy, ValueEnum)]
 enum Kind {
+    /// 100 million small keys, which need 70 GB of disk
+    Keys = 100_000_000,
     /// 400 waiters for one lock
     Locks = 400,
     /// 130,000 leases, each renewed every 10 s
     Leases = 130_000,
 }
 
-pub fn measure(Arguments { kind, size }: Arguments) -> Result<()> {
+pub fn measure(Arguments { kind, size, rate }: Arguments) -> Result<()> {
     let name = kind.to_possible_value().expect("no kind is hidden");
     let output = cargo("test --profile sim --package quorumline --test scale -- --nocapture --quiet")
         .arg(format!("{}::", name.get_name()))
         .env("QUORUMLINE_SIZE", size.unwrap_or(kind as u32).to_string())
+        .envs(rate.map(|rate| ("QUORUMLINE_KEYS_PER_SECOND", rate.to_string())))
         .stderr(Stdio::inherit())
         .output()?;
     // Without the test runner's own lines, so that the figures come last.

@@ -19,7 +19,6 @@ mod forgeries;
 mod forks;
 mod formats;
 mod lagging;
-mod many_keys;
 mod members;
 mod moves;
 mod observing;

@@ -5,7 +5,11 @@
 
 #[path = "../harness/mod.rs"]
 mod harness;
+#[allow(dead_code)]
+#[path = "../followers/process.rs"]
+mod process;
 
+mod keys;
 mod leases;
 mod locks;
 mod site;
