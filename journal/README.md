@@ -96,6 +96,8 @@ An entry is true as of its writing; [docs](../docs) describes the present.
 - [Store format 6](store-format-6.md): a manifest that can grow, and one migration for everything older.
 - [History in the store](store-history.md): a floor for each key, snapshots for long listings, and format 7.
 - [The store at scale](store-at-scale.md): filters, merges in steps, and a set of live positions.
+- [Whole files](whole-files.md): an empty store copies a peer's index, and a damaged one keeps its sound files.
+- [A follower's snapshot in order of position](snapshot-by-position.md): cheaper for both ends, and it outlasts the log.
 - [Retention for each prefix](retention.md): streams with a replicated floor, and rolling back from two positions.
 - [Purge](purge.md): erasing a value from every file, without letting a lagging replica fork.
 - [Large objects](large-objects.md): chunks in ordinary keys, fenced by a marker.

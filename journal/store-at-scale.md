@@ -79,6 +79,8 @@ The tables above are from before that.
 
 ## What is left
 
+[Whole files](whole-files.md) and [snapshots in order of position](snapshot-by-position.md) came later, and deal with four of these.
+
 - **Refilling a replica** is bound by the receiver's one thread, at about 50 MB/s of small keys in a real cluster. That is under half of a gigabit link.
 - **A follower's snapshot** is a listing, in order of key, so each value costs a read of its own: 6 µs a key at the source. Sending it in order of position, as a catch-up does, would cost a twentieth of that.
 - **Applying 1 KiB** has a flat profile. About two fifths of it is the machine's tables of request IDs and dirty rows.

@@ -57,9 +57,7 @@ impl Message {
         let begin = || if is_by_position { list_by_position(Scan::default()) } else { list(None, None) };
         let body = match cursor {
             Cursor::Snapshot { position, after } => list(Some(after), Some(*position)),
-            Cursor::Tail if follower.is_gaining() => {
-                begin().filter(|_| source.head().position >= from)
-            }
+            Cursor::Tail if follower.is_gaining() => begin().filter(|_| source.head().position >= from),
             Cursor::SnapshotByPosition(scan) => list_by_position(*scan),
             Cursor::Tail => match read_whole(prefixes, source, from + 1, count_max) {
                 Ok((page, next)) => match epochs(next - 1)? {

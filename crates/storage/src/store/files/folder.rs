@@ -158,7 +158,7 @@ impl BlockFile {
     }
 
     /// The bytes have not been checked.
-    pub fn read(&self, range: Range<u64>) -> Result<Bytes> {
+    pub(super) fn read(&self, range: Range<u64>) -> Result<Bytes> {
         let mut bytes = BytesMut::zeroed(range.end.saturating_sub(range.start) as usize);
         let read = if cached::is_cached_only() { File::read_cached_at } else { File::read_at };
         match read(&*self.file, range.start, &mut bytes) {

@@ -3,6 +3,7 @@
 //! An offer holds no segment. So a receiver that is slow or dead keeps neither the log from being trimmed nor a purged value on
 //! the disk. It only keeps the files that merges have replaced meanwhile, and not even those once the disk is short of space.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -22,6 +23,8 @@ struct Offer {
     index: Index,
     /// Each with its length, in the order of the runs.
     files: Vec<(Arc<BlockFile>, u64)>,
+    /// Some files' numbers, each with an offset at which a block begins. Checking a range starts from the nearest.
+    block_starts: BTreeSet<(usize, u64)>,
     idle_checkpoints: u32,
 }
 
@@ -82,18 +85,36 @@ impl Store {
             index.offer = xxh3_64_with_seed(tree.file.block(tree.layout.root.clone())?.bytes(), index.offer);
         }
         let files = trees().map(|tree| (Arc::clone(&tree.file), tree.bytes())).collect();
-        Ok(Offer { index, files, idle_checkpoints: 0 })
+        Ok(Offer { index, files, block_starts: BTreeSet::new(), idle_checkpoints: 0 })
     }
 
-    /// The receiver checks the blocks, since a range need not begin with one.
-    pub(super) fn serve_file(&self, offer: u64, file: usize, bytes: Range<u64>) -> Result<Option<Bytes>> {
-        let found = self.0.offers.lock().0.iter_mut().find(|it| it.index.offer == offer).and_then(|offer| {
+    fn with_offer<T>(&self, name: u64, work: impl FnOnce(&mut Offer) -> Option<T>) -> Option<T> {
+        self.0.offers.lock().0.iter_mut().find(|offer| offer.index.offer == name).and_then(work)
+    }
+
+    pub(super) fn serve_file(&self, offer: u64, number: usize, bytes: Range<u64>) -> Result<Option<Bytes>> {
+        let found = self.with_offer(offer, |offer| {
             offer.idle_checkpoints = 0;
-            offer.files.get(file).cloned()
+            let start = offer.block_starts.range((number, 0)..=(number, bytes.start)).next_back();
+            Some((offer.files.get(number)?.clone(), start.map_or(0, |(_, offset)| *offset)))
         });
-        let Some((file, _)) = found.filter(|(_, length)| !bytes.is_empty() && bytes.end <= *length) else {
+        let Some(((file, length), mut start)) = found else { return Ok(None) };
+        if bytes.is_empty() || bytes.end > length {
             return Ok(None);
-        };
-        file.read(bytes.start..bytes.end.min(bytes.start + self.0.limits.reply_bytes)).map(Some)
+        }
+        let end = bytes.end.min(bytes.start + self.0.limits.reply_bytes);
+        let mut reply = Vec::with_capacity((end - bytes.start) as usize);
+        for block in file.blocks(start..length) {
+            let block = block?;
+            let next = start + block.bytes().len() as u64;
+            let [from, to] = [bytes.start, end].map(|offset| (offset.clamp(start, next) - start) as usize);
+            reply.extend_from_slice(&block.bytes()[from..to]);
+            if next >= end {
+                break;
+            }
+            start = next;
+        }
+        self.with_offer(offer, |offer| Some(offer.block_starts.insert((number, start))));
+        Ok(Some(reply.into()))
     }
 }

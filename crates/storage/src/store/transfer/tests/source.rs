@@ -33,3 +33,18 @@ fn rows_come_only_from_a_store_that_is_far_enough_and_only_as_far_as_they_have_c
     };
     assert_eq!([changes(Some(4), 5), changes(Some(5), 5), changes(Some(4), 6)], [Some(1), Some(0), None]);
 }
+
+#[test]
+fn an_offered_index_outlasts_merges_while_it_is_asked_for_and_no_longer() {
+    let source = store(20);
+    let Ok(Reply::Index(index)) = source.serve_index(0, Default::default()) else { panic!("no offer") };
+    let first_bytes = || source.serve_file(index.offer, 0, 3..30).unwrap();
+    let expected = first_bytes().unwrap();
+    for last in 21..60 {
+        grow(&source, last);
+        while source.maintain().unwrap() {}
+        assert_eq!(first_bytes().unwrap(), expected);
+    }
+    grow(&source, 63);
+    assert_eq!(first_bytes(), None);
+}
