@@ -62,8 +62,9 @@ impl Connect for quorumline_client::Client {
 }
 
 impl Connect for etcd::Session {
+    /// It would call the distant ones as often as the nearest, so it is given only that.
     fn connect(endpoints: Vec<String>) -> Self {
-        Self::stock(&endpoints)
+        Self::stock(&endpoints[..1])
     }
 }
 
