@@ -297,7 +297,7 @@ async fn report_outages(client: &Client) -> Infallible {
     loop {
         tokio::time::sleep(QUIET_BEFORE_REPORT).await;
         let outage = match client.channel().await {
-            Err(error) => text::line(&error.to_string()),
+            Err(error) => text::lines(error.to_string()),
             Ok(_) if began.elapsed() < SILENCE_BEFORE_REPORT => continue,
             Ok(_) => "no replica is sending the log; `quorumline status` may say why".into(),
         };

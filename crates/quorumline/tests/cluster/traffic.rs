@@ -82,6 +82,7 @@ async fn denials_and_acts_are_logged_with_their_author_and_a_flood_hides_nothing
     let flood = join_all((0..500).map(|_| client.get("secret", Linearizable))).await;
     assert!(flood.iter().all(Result::is_err));
     succeed(cluster.command(["backup"]).arg(cluster.dir().join("backup")));
+    succeed(&mut cluster.command(["lease", "resume"]));
     succeed(&mut cluster.command(["rights", "set", "last", "--read", "z/"]));
     cluster.until_logged(0, ".rights/last").await;
 
@@ -91,6 +92,7 @@ async fn denials_and_acts_are_logged_with_their_author_and_a_flood_hides_nothing
     for words in [
         ["administrative act", r#"service="root""#, "set .rights/billing to write b/"],
         ["administrative act", r#"service="root""#, "take a backup"],
+        ["administrative act", r#"service="root""#, "resume granting leases"],
         ["denied", r#"service="billing""#, "the right to write"],
         ["denied", r#"service="billing""#, "may not read"],
     ] {

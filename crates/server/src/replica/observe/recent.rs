@@ -98,9 +98,12 @@ impl Recent {
         usual_times.sort();
         let usual_floor = usual_times.get(voters().count() / 2).copied();
         let span = samples.front().zip(samples.back());
-        let mean_wait = span.and_then(|(old, new)| {
-            (new.waits.1 - old.waits.1).checked_div((new.waits.0 - old.waits.0).try_into().ok()?)
-        });
+        // The lesser, so that neither one hiccup nor a fault that has just ended counts.
+        let mean_since = |old| mean_wait(old, samples.back()?);
+        let mean_wait =
+            [samples.front(), samples.iter().nth_back(1)].into_iter().flatten().filter_map(mean_since).min();
+        let capacities =
+            heard.iter().filter_map(|peer| Some(status.link(peer.id)?.capacity_bytes_per_s as u64));
         Facts {
             wait: mean_wait.max(consensus.expected_wait).unwrap_or_default().max(status.commit_stall()),
             floor: consensus.floor.unwrap_or_default(),
@@ -108,6 +111,7 @@ impl Recent {
             has_majority: consensus.connected,
             are_disks_full: status.space.are_disks_full,
             is_overloaded: samples.iter().any(|sample| sample.is_overloaded),
+            capacities: capacities.clone().min().zip(capacities.max()),
             commit_stall: status.commit_stall(),
             silent: silent.iter().map(|peer| status.name_of(peer.id)).collect(),
             links: links.collect(),
@@ -127,6 +131,10 @@ fn round_trips(status: &ReplicaStatus) -> impl Iterator<Item = ([MemberId; 2], D
         peer.round_trip.map(|time| ([status.me, peer.id], time)).into_iter().chain(theirs)
     });
     of_peers.filter(|(_, time)| !time.is_zero())
+}
+
+fn mean_wait(old: &Sample, new: &Sample) -> Option<Duration> {
+    (new.waits.1 - old.waits.1).checked_div((new.waits.0 - old.waits.0).try_into().ok()?)
 }
 
 fn top_writer(old: &Sample, new: &Sample) -> Option<(String, f64)> {

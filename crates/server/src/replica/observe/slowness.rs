@@ -21,6 +21,8 @@ pub struct Facts {
     pub has_majority: bool,
     pub are_disks_full: bool,
     pub is_overloaded: bool,
+    /// The least and the most that one of this replica's links carries, in bytes a second.
+    pub capacities: Option<(u64, u64)>,
     pub commit_stall: Duration,
     pub silent: Vec<String>,
     /// This replica's, and the first proposer's.
@@ -57,6 +59,10 @@ impl Facts {
             reasons.push(
                 "More is appended than the links carry, so appends queue, and the excess is refused.".into(),
             );
+        }
+        if let Some((least, most)) = self.capacities.filter(|_| self.is_overloaded) {
+            let [least, most] = [least, most].map(|rate| rate as f64 * 8e-6);
+            reasons.push(format!("This replica's links carry {least:.1} to {most:.1} Mbit/s."));
         }
         let is_slow =
             self.wait > 2 * self.usual_floor + SLACK || self.floor > self.usual_floor * 3 / 2 + SLACK;

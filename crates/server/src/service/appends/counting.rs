@@ -10,6 +10,9 @@ use crate::port::Caller;
 use crate::service::role::Reply;
 use crate::traffic::Kind;
 
+/// This act succeeds with `LEASE_GONE`.
+const RESUME: &str = "resume granting leases";
+
 /// Returns the reply to use in place of `reply`. It holds nothing of the connection, which an append may outlast.
 pub fn count(caller: &Caller, append: &AppendRequest, reply: Reply) -> Reply {
     let (tally, service) = (caller.tally.clone(), caller.service.clone());
@@ -24,6 +27,9 @@ pub fn count(caller: &Caller, append: &AppendRequest, reply: Reply) -> Reply {
         match result.as_ref().map(drop) {
             Err(error) if error.code() == Code::Denied => {
                 tally.audit.log_denial(service.as_str(), &path, &error.message)
+            }
+            Err(error) if error.code() == Code::LeaseGone && act == RESUME => {
+                tally.audit.log_act(service.as_str(), &path, &act, Ok(()))
             }
             outcome if !act.is_empty() => tally.audit.log_act(service.as_str(), &path, &act, outcome),
             _ => {}
@@ -56,9 +62,8 @@ fn describe_act(append: &AppendRequest) -> String {
             changes.add_txn(txn);
             changes.0
         }
-        (Some(Operation::Revoke(lease)), _) if append.force => format!("end lease {lease} by force"),
-        (_, Some(Lease::Release(HOLD_BACK_TOKEN))) if append.force => "resume granting leases".into(),
-        (_, Some(Lease::Release(token))) if append.force => format!("end lease {token} by force"),
+        // Other forced releases are no acts: every lock ends with one.
+        (_, Some(Lease::Release(HOLD_BACK_TOKEN))) if append.force => RESUME.into(),
         _ => {
             for write in &append.writes {
                 match write.delete {
@@ -86,7 +91,11 @@ impl Changes {
     }
 
     fn add_put(&mut self, key: &[u8], value: &[u8]) {
-        self.add(key, || format!("set {} to {}", text(key), text(value)));
+        // The list of revoked certificates grows at its end.
+        let (start, end) = value.split_at(value.len().saturating_sub(AUDIT_TEXT_BYTES_MAX / 2));
+        self.add(key, || {
+            format!("set {} to {}{}", text(key), if start.is_empty() { "" } else { "..." }, text(end))
+        });
     }
 
     fn add_txn(&mut self, txn: &Txn) {
