@@ -23,3 +23,9 @@ because Go's client would resume that watch too early. Notifications come every 
 A setting would have been one more thing to get wrong. The interval grows by 5 ms for each watch, so a stream gets at most 200 a second.
 
 **A node that is cut off** ends our own subscriptions after 5 s. Go's client would then move a watch to another endpoint by itself, but several others report an error. So we do as etcd does, and end only the streams that require a leader.
+
+## A wrong guess
+
+Replays later came to read "every user's key" in place of the whole log, so that they reach back to the compaction point. That looked the same, but it skips rights, and so brought the hazard above back.
+A page that ended between a request's rights and its key claimed that request's revision, and the key's event was then dropped as already sent. It was found by reading, and no outside suite could have found it,
+since etcd's API cannot write rights. A page of the store now vouches only for the revisions of its own entries. `a_replay_loses_no_key_that_was_written_together_with_rights` lost 4 events of 20 before.

@@ -121,6 +121,7 @@ async fn a_large_revision_is_split_only_into_fragments_that_the_client_asked_for
     for batch in 0..50 {
         etcd.txn((0..100).map(|index| RequestPut(put(&format!("k/{batch}/{index}"), vec![0; 1000])))).await;
     }
+    assert_eq!(etcd.range(RangeRequest { limit: 10, ..range("k/") }).await.count, 5000);
     let (mut whole, mut pieces) = (etcd.watches().await, etcd.watches().await);
     whole.create(WatchCreateRequest { prev_kv: true, ..watch("k/", 0) }).await;
     let deleted = revision(etcd.txn([RequestDeleteRange(delete("k/"))]).await.header);
@@ -164,4 +165,25 @@ async fn a_watch_from_before_the_history_is_told_a_revision_that_works() {
     etcd.kv().compact(CompactionRequest { revision: last, physical: false }).await.unwrap();
     assert_eq!(first_response(last - 1).await.compact_revision, last);
     assert_eq!(first_response(last).await.events.len(), 1);
+}
+
+/// The store's pages end after so many entries, which here is between a request's rights and its key.
+#[tokio::test]
+async fn a_replay_loses_no_key_that_was_written_together_with_rights() {
+    let cluster = Cluster::start(1).await;
+    let (etcd, native) = (Etcd::at(&cluster, 0).await, cluster.client());
+    for _ in 0..20 {
+        let rights = (0..999).fold(quorumline_client::Append::new(), |append, index| {
+            append.put(format!(".rights/s{index}"), "read a")
+        });
+        native.append(rights.put("a", "")).await.unwrap();
+    }
+    assert_eq!(revision(etcd.range(range("a")).await.header), 21);
+    let (mut watches, mut revisions) = (etcd.watches().await, Vec::new());
+    watches.create(watch("a", 1)).await;
+    watches.ask_for_progress();
+    while let Some(response) = Some(watches.next().await).filter(|response| response.watch_id == 0) {
+        revisions.extend(response.events.into_iter().map(|event| event.kv.unwrap().mod_revision));
+    }
+    assert_eq!(revisions, Vec::from_iter(2..=21));
 }

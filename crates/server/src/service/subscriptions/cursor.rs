@@ -8,6 +8,7 @@ use quorumline_api::limits::HEARTBEAT_INTERVAL;
 use quorumline_api::{Code, Entry, Error};
 use quorumline_etcd::{Batch, Entries};
 use quorumline_follower::Prefixes;
+use quorumline_state::Machine;
 use quorumline_storage::store::{Keys, Store};
 use tokio::time::Instant;
 
@@ -79,32 +80,34 @@ impl quorumline_etcd::Cursor for Cursor {
     async fn read(&mut self) -> Result<Batch, Error> {
         self.all.check_can_feed()?;
         self.all.role.check_is_member()?;
-        let (pages, mut reached) = match self.found.take() {
-            Some(Next::Pages(pages)) => (pages, (self.position, None)),
-            Some(Next::Behind) => (vec![Box::pin(self.read_store()).await?], (self.position, None)),
-            Some(Next::NothingUntil(position, revision)) => (Vec::new(), (position, revision)),
-            None => (Vec::new(), (self.position, None)),
-        };
-        match pages.last() {
-            Some(last) => {
-                let of_entry = pages.iter().rev().find_map(|page| page.entries.last()?.meta.as_ref());
-                reached = (last.position, last.revision.max(Some(of_entry.map_or(0, |meta| meta.revision))));
+        let (pages, position, mut revision) = match self.found.take() {
+            Some(Next::Pages(pages)) => {
+                let (position, revision) =
+                    pages.last().map_or((self.position, None), |last| (last.position, last.revision));
+                (pages, position, revision)
             }
-            // The tail knows no revision until it has a page, and an import raises the revision without an entry.
-            None => with_machine(self.all.role.store(), |machine| {
-                if machine.position() == reached.0 {
-                    reached.1 = Some(machine.revisions().current);
-                }
-            })?,
+            // It can end after the rights that a request sets and before its keys, so its own revision may not be whole.
+            Some(Next::Behind) => {
+                let page = Box::pin(self.read_store()).await?;
+                (vec![page.clone()], page.position, None)
+            }
+            Some(Next::NothingUntil(position, revision)) => (Vec::new(), position, revision),
+            None => (Vec::new(), self.position, None),
+        };
+        // The tail knows no revision until it has a page, and an import raises the revision without an entry.
+        if pages.is_empty() || revision.is_none() {
+            let at_head =
+                |machine: &Machine| (machine.position() == position).then(|| machine.revisions().current);
+            revision = revision.max(with_machine(self.all.role.store(), at_head)?);
         }
         // The reader must learn of every revision that is skipped, or it would take a watch that begins there.
-        if reached.1.is_some() {
-            self.position = self.position.max(reached.0);
+        if revision.is_some() || !pages.is_empty() {
+            self.position = self.position.max(position);
         }
-        Ok(Batch {
-            pages: pages.into_iter().map(|page| page as Entries).collect(),
-            revision: reached.1.unwrap_or(0),
-        })
+        let of_entries =
+            pages.iter().rev().find_map(|page| Some(page.entries.last()?.meta.as_ref()?.revision));
+        let revision = revision.max(of_entries).unwrap_or(0);
+        Ok(Batch { pages: pages.into_iter().map(|page| page as Entries).collect(), revision })
     }
 }
 
