@@ -10,7 +10,7 @@ use quorumline_state::{Entry, Latest, Meta};
 use super::error::{ReadError, Result};
 use super::files::{Files, Frame};
 use super::index::{self, Excerpt, Keys, Version};
-use super::limits::{EXCERPT_KEYS_MAX, LISTED_KEYS_MAX, ORDERED_KEYS_MAX};
+use super::limits::{COUNTED_KEYS_MAX, EXCERPT_KEYS_MAX, LISTED_KEYS_MAX, ORDERED_KEYS_MAX};
 use super::memory::Memory;
 use super::read::Filling;
 use super::{Page, Store};
@@ -169,18 +169,31 @@ impl Store {
 
     /// How many of these keys exist as of `at`. It reads only the index.
     pub fn count(&self, keys: Keys, at: u64) -> Result<u64, ReadError> {
+        let (mut next, mut count) = (Some(keys.start.to_vec()), 0);
+        while let Some(start) = next {
+            let more;
+            (more, next) = self.count_page(Keys { start: &start, ..keys }, at)?;
+            count += more;
+        }
+        Ok(count)
+    }
+
+    /// The same for a bounded number of the first keys. Also returns where the rest begin, if there may be any.
+    pub fn count_page(&self, keys: Keys, at: u64) -> Result<(u64, Option<Vec<u8>>), ReadError> {
         self.watch_read(|| {
-            let (mut next, mut count) = (Some(keys.start.to_vec()), 0);
-            while let Some(start) = next {
-                let keys = Keys { start: &start, ..keys };
-                let (excerpt, files) = self.excerpt(keys, at, EXCERPT_KEYS_MAX, usize::MAX)?;
-                excerpt.scan(&files.runs, &self.0.cache, keys, |_, version| {
-                    count += u64::from(version.is_some_and(|version| !version.is_delete));
-                    true
-                })?;
-                next = excerpt.rest.map(|rest| rest.to_vec());
-            }
-            Ok(count)
+            let (excerpt, files) = self.excerpt(keys, at, COUNTED_KEYS_MAX, usize::MAX)?;
+            let (mut count, mut looked_at, mut next) =
+                (0, 0, excerpt.rest.as_ref().map(|rest| rest.to_vec()));
+            excerpt.scan(&files.runs, &self.0.cache, keys, |key, version| {
+                looked_at += 1;
+                match looked_at > COUNTED_KEYS_MAX {
+                    true => next = Some(key.to_vec()),
+                    false => count += u64::from(version.is_some_and(|version| !version.is_delete)),
+                }
+                looked_at <= COUNTED_KEYS_MAX
+            })?;
+            self.0.listings.lock().handle_page(at);
+            Ok((count, next))
         })
     }
 

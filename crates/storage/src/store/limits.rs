@@ -16,6 +16,8 @@ const TREE_BYTES_MAX: u64 = 32 << 20;
 pub(super) const SCRUB_BYTES: u64 = 1 << 20;
 /// How many keys one page of a listing may look at, the deleted ones among them.
 pub(super) const LISTED_KEYS_MAX: usize = 1 << 14;
+/// The same for one step of a count, which cannot stop early.
+pub(super) const COUNTED_KEYS_MAX: usize = 1 << 11;
 /// How many keys a reader copies from a memtable at once, while apply waits.
 pub(super) const EXCERPT_KEYS_MAX: usize = 1 << 14;
 /// How many keys of a memtable a reader puts in order at once, while apply waits.

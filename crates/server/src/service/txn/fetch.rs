@@ -136,13 +136,21 @@ impl Reading {
             return Ok(());
         }
         job.parts.pop_front();
-        // Once no more entries fit, only the index is read: for the next key, or for the count.
+        let keys = store::Keys { start: &part.start, end: part.end.as_deref() };
+        if job.read.counts && (job.read.entries_max == 0 || !job.result.next_key.is_empty()) {
+            let (count, next) = store.count_page(keys, job.result.position)?;
+            job.result.count += count;
+            if let Some(start) = next {
+                job.parts.push_front(KeyRange { start: start.into(), ..part });
+            }
+            return Ok(());
+        }
+        // Once no more entries fit, only the index is read, for the next key.
         let room = if self.has_room(job) { job.read.entries_max - job.result.entries.len() } else { 0 };
-        let count_max = if room == 0 && job.read.counts { usize::MAX } else { room.max(1) };
         let query = Query {
-            keys: store::Keys { start: &part.start, end: part.end.as_deref() },
+            keys,
             at,
-            count_max: count_max.min(RESPONSE_ENTRIES_MAX),
+            count_max: room.clamp(1, RESPONSE_ENTRIES_MAX),
             bytes_max: if room == 0 { RESULTS_BYTES_MAX } else { self.bytes_left },
             keys_only: job.read.keys_only || room == 0,
         };
