@@ -22,6 +22,8 @@ It sends a write once, and takes any error for final. So the node does three thi
 - **It reads its own writes.** A member of etcd has applied whatever it acknowledged. A follower has not, and neither has a replica that got the outcome from a peer. A put followed by a serializable get
   would miss it, and a watch "from now" would report it. Holding the acknowledgement until the copy has it would add the feed's 20 ms to every write, and the feed's failover to the p99.
   So the node remembers the highest position that it acknowledged, and those two calls wait for it, for a second at most.
+  That alone let reads go back in the lab, whenever a follower's feed stalled for longer. Refusing all serializable reads until then would take them from everybody for a whole outage.
+  So each connection is also a session, and only the writer's reads fail.
 - **A follower lists only itself as a member.** Patroni replaces its endpoints with the member list, and would have left the follower for the replicas.
 
 ## Following the server, and not its manual

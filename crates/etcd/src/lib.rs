@@ -23,7 +23,8 @@ mod wire;
 
 pub use generated::{etcdserverpb as pb, mvccpb, v3electionpb, v3lockpb};
 pub use node::{Batch, Cluster, Connect, Cursor, Entries, Held, Member, Node};
-pub use routes::{GRPC_PACKAGES, router};
+pub use routes::{GRPC_PACKAGES, methods, router};
+pub use wire::Methods;
 
 #[allow(clippy::too_many_lines, clippy::enum_variant_names)]
 mod generated {

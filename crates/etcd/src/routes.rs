@@ -10,16 +10,23 @@ use serde_json::json;
 
 use crate::cluster::{self, CLUSTER_VERSION, VERSION};
 use crate::node::Connect;
-use crate::wire::Methods;
+use crate::wire::{self, Methods};
 use crate::{kv, lease, locks, watch};
 
 /// The paths of all gRPC methods begin with one of these.
 pub const GRPC_PACKAGES: [&str; 3] = ["/etcdserverpb.", "/v3lockpb.", "/v3electionpb."];
 
+const PARTLY_SERVED: [(&str, &str); 3] = [
+    ("/etcdserverpb.Cluster", "cluster"),
+    ("/etcdserverpb.Maintenance", "maintenance"),
+    ("/etcdserverpb.Auth", "auth"),
+];
+
+/// Everything but the [`methods`].
 pub fn router(connect: Arc<dyn Connect>) -> Router {
     let version =
         json!({ "etcdserver": VERSION, "etcdcluster": CLUSTER_VERSION, "storage": CLUSTER_VERSION });
-    let router = methods(connect.clone()).router;
+    let router = wire::refusals(&PARTLY_SERVED);
     let health = async move |RawQuery(query): RawQuery| {
         // With this, etcd's own probe for liveness asks only whether the process answers.
         let is_local = query.is_some_and(|query| query.split('&').any(|it| it == "serializable=true"));
@@ -34,7 +41,7 @@ pub fn router(connect: Arc<dyn Connect>) -> Router {
     router.route("/version", get(Json(version))).route("/health", get(health))
 }
 
-fn methods(connect: Arc<dyn Connect>) -> Methods {
+pub fn methods(connect: Arc<dyn Connect>) -> Methods {
     let mut all = Methods::new(connect);
     all.unary("/etcdserverpb.KV/Range", &["kv/range"], kv::range);
     all.server_stream("/etcdserverpb.KV/RangeStream", &[], kv::range_stream);
@@ -65,13 +72,10 @@ fn methods(connect: Arc<dyn Connect>) -> Methods {
         &["cluster/member/list"],
         cluster::member_list,
     );
-    all.leave_out_the_rest("/etcdserverpb.Cluster", "cluster");
     all.unary("/etcdserverpb.Maintenance/Status", &["maintenance/status"], cluster::status);
     all.unary("/etcdserverpb.Maintenance/Alarm", &["maintenance/alarm"], cluster::alarm);
     all.unary("/etcdserverpb.Maintenance/Defragment", &["maintenance/defragment"], cluster::defragment);
-    all.leave_out_the_rest("/etcdserverpb.Maintenance", "maintenance");
     all.unary("/etcdserverpb.Auth/AuthStatus", &["auth/status"], cluster::auth_status);
     all.unary("/etcdserverpb.Auth/Authenticate", &["auth/authenticate"], cluster::authenticate);
-    all.leave_out_the_rest("/etcdserverpb.Auth", "auth");
     all
 }

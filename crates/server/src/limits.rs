@@ -153,8 +153,9 @@ pub const SLICE_BYTES_MIN: usize = 16 * KIB;
 pub const IDLE_LOAN_TIME_MAX: Duration = Duration::from_millis(250);
 /// While others wait for memory, a response that the socket has not taken in this time costs its connection.
 pub const UNSENT_TIME_MAX: Duration = Duration::from_secs(10);
-/// A connection with so many subscriptions gathers its writes, up to so many bytes.
+/// A connection with so many subscriptions, or after so many requests, gathers its writes, up to so many bytes.
 pub const CORK_SUBSCRIPTIONS_MIN: usize = 8;
+pub const CORK_REQUESTS_MIN: usize = 8;
 pub const CORK_BYTES: usize = 64 * KIB;
 /// Large responses that may be leaving at once. One caller may have half of that, and one connection a quarter.
 pub const TURN_BYTES_MAX: usize = 8 * MIB;
@@ -249,6 +250,8 @@ pub const DISCOVERY_REQUEST_BYTES_MAX: usize = 4 * KIB;
 pub const QUIC_OVERHEAD_BYTES: usize = 128 * KIB;
 /// More than the subscriptions that a caller may have. A client would wait in silence for a stream, where it gets a refusal.
 pub const CONNECTION_STREAMS_MAX: u32 = SUBSCRIPTIONS_MAX as u32;
+/// So many new streams of a connection are first polled in its own task.
+pub const STARTED_IN_PLACE_MAX: usize = 16;
 /// Enough for one client to send 40 MB/s over a round trip of 200 ms.
 pub const CONNECTION_WINDOW_BYTES: u32 = 8 << 20;
 pub const HEADERS_BYTES_MAX: usize = 32 * KIB;

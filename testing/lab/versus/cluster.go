@@ -65,7 +65,12 @@ func startCluster(ctx context.Context, s system, o options) (*cluster, error) {
 	ctx, cancel := context.WithTimeout(ctx, 2*time.Minute)
 	defer cancel()
 	c := &cluster{system: s, folder: folder}
-	if err = c.launch(ctx, o.replicas); err == nil {
+	err = c.launch(ctx, o.replicas)
+	if _, isOurs := s.(ours); isOurs && err == nil {
+		// As much history as etcd may keep.
+		err = fetch(ctx, "PUT", "http://"+c.addresses[0]+"/v1/keys/.quotas/cluster", []byte("uncompacted_bytes 8589934592"), nil)
+	}
+	if err == nil {
 		err = writeKeys(ctx, c, o.keys)
 	}
 	if err != nil {

@@ -1,4 +1,6 @@
 //! From the results of our transaction to etcd's response.
+//!
+//! The reads are in boxes, since each of thousands of waiting puts would otherwise have room for them.
 
 use bytes::Bytes;
 use quorumline_api::{OpResult, ReadOp, TxnResult};
@@ -66,7 +68,8 @@ impl Answer<'_> {
             let response = match op {
                 _ if result.expired => return Err(errors::COMPACTED),
                 Request::RequestRange(request) => {
-                    let response = range::answer(self.node, request, result, &mut self.memory).await?;
+                    let response =
+                        Box::pin(range::answer(self.node, request, result, &mut self.memory)).await?;
                     Response::ResponseRange(RangeResponse { header: self.header(), ..response })
                 }
                 Request::RequestPut(put) => Response::ResponsePut(self.put(put, result).await?),
@@ -84,14 +87,18 @@ impl Answer<'_> {
 
     async fn put(&mut self, put: &PutRequest, result: OpResult) -> Result<PutResponse> {
         self.is_before_writes = false;
-        let prev_kv = self.previous(&put.key, &Default::default(), result).await?.pop();
+        let prev_kv = if put.prev_kv {
+            Box::pin(self.previous(&put.key, &Bytes::new(), result)).await?.pop()
+        } else {
+            None
+        };
         Ok(PutResponse { header: self.header(), prev_kv })
     }
 
     async fn delete(&mut self, delete: &DeleteRangeRequest, result: OpResult) -> Result<DeleteRangeResponse> {
         let deleted = result.count.cast_signed();
         self.is_before_writes &= deleted == 0;
-        let prev_kvs = self.previous(&delete.key, &delete.range_end, result).await?;
+        let prev_kvs = Box::pin(self.previous(&delete.key, &delete.range_end, result)).await?;
         Ok(DeleteRangeResponse { header: self.header(), deleted, prev_kvs })
     }
 

@@ -58,6 +58,16 @@ pub fn refuse(failure: Failure) -> Response {
     Status::from(failure).into_http()
 }
 
+pub fn check_size(bytes: usize) -> Result<()> {
+    match bytes {
+        ..=MESSAGE_BYTES_MAX => Ok(()),
+        _ => Err(Failure::new(
+            Code::ResourceExhausted,
+            format!("grpc: received message larger than max ({bytes} vs. {MESSAGE_BYTES_MAX})"),
+        )),
+    }
+}
+
 struct Decoder<Q>(PhantomData<Q>);
 
 impl<Q: Name + Default> tonic::codec::Decoder for Decoder<Q> {
@@ -70,11 +80,7 @@ impl<Q: Name + Default> tonic::codec::Decoder for Decoder<Q> {
 
     fn decode(&mut self, buffer: &mut DecodeBuf<'_>) -> std::result::Result<Option<Q>, Status> {
         let bytes = buffer.copy_to_bytes(buffer.remaining());
-        if bytes.len() > MESSAGE_BYTES_MAX {
-            let message =
-                format!("grpc: received message larger than max ({} vs. {MESSAGE_BYTES_MAX})", bytes.len());
-            return Err(Status::resource_exhausted(message));
-        }
+        check_size(bytes.len())?;
         if Q::NAME == TxnRequest::NAME
             && bytes.len() / 2 > REQUEST_PARTS_MAX
             && parts_of_txn(&bytes, 0) > REQUEST_PARTS_MAX

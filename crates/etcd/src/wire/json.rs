@@ -43,7 +43,8 @@ fn parse<Q: Name + Default>(text: &[u8]) -> Result<Q> {
         &mut Deserializer::from_slice(text),
         &options,
     );
-    message.map_err(invalid)?.transcode_to().map_err(invalid)
+    let request: Q = message.map_err(invalid)?.transcode_to().map_err(invalid)?;
+    super::grpc::check_size(request.encoded_len()).map(|()| request)
 }
 
 fn print<R: Name>(response: &R, text: &mut Vec<u8>) {

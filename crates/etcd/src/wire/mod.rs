@@ -3,15 +3,18 @@
 mod grpc;
 mod json;
 
+use std::collections::HashMap;
 use std::sync::Arc;
 
 use axum::Router;
 use axum::body::Body;
 use axum::extract::Request;
+use axum::http::Method;
 use axum::http::header::HOST;
 use axum::http::request::Parts;
 use axum::response::Response;
-use axum::routing::{any, post};
+use axum::routing::any;
+use futures::future::BoxFuture;
 use futures::stream::{self, BoxStream};
 use futures::{FutureExt, StreamExt};
 use prost::Name;
@@ -25,9 +28,12 @@ pub type Messages<T> = BoxStream<'static, Result<T>>;
 /// The gateway has the second name for clients of etcd 3.3.
 const JSON_ROOTS: [&str; 2] = ["/v3", "/v3beta"];
 
+type Handler = Box<dyn Fn(Request) -> BoxFuture<'static, Response> + Send + Sync>;
+
+/// The methods by their paths. A plain table saves about a twentieth of what a put costs its replica behind a [`Router`].
 pub struct Methods {
     connect: Arc<dyn Connect>,
-    pub router: Router,
+    handlers: HashMap<String, Handler>,
 }
 
 /// A request that has been let in.
@@ -85,8 +91,13 @@ impl Call {
 }
 
 impl Methods {
-    pub fn new(connect: Arc<dyn Connect>) -> Self {
-        Self { connect, router: Router::new() }
+    pub(crate) fn new(connect: Arc<dyn Connect>) -> Self {
+        Self { connect, handlers: HashMap::new() }
+    }
+
+    /// What serves this request, if it calls one of the methods.
+    pub fn handler(&self, request: &Request) -> Option<&Handler> {
+        (request.method() == Method::POST).then(|| self.handlers.get(request.uri().path())).flatten()
     }
 
     fn route<F>(
@@ -101,9 +112,9 @@ impl Methods {
         let handler = move |request: Request| {
             let (head, body) = request.into_parts();
             let call = Call::begin(&*connect, head);
-            async move { serve(call?, body).await }.map(move |served| served.unwrap_or_else(refuse))
+            async move { serve(call?, body).await }.map(move |served| served.unwrap_or_else(refuse)).boxed()
         };
-        self.router = std::mem::take(&mut self.router).route(path, post(handler));
+        self.handlers.insert(path.into(), Box::new(handler));
     }
 
     fn json_routes<F>(
@@ -118,7 +129,7 @@ impl Methods {
         }
     }
 
-    pub fn unary<Q, R, F>(
+    pub(crate) fn unary<Q, R, F>(
         &mut self,
         grpc: &str,
         json: &[&str],
@@ -132,7 +143,7 @@ impl Methods {
     }
 
     /// For a method that also needs the host and port by which it was called.
-    pub fn unary_with_authority<Q, R, F>(
+    pub(crate) fn unary_with_authority<Q, R, F>(
         &mut self,
         grpc: &str,
         json: &[&str],
@@ -166,8 +177,12 @@ impl Methods {
     }
 
     /// One request, and many responses.
-    pub fn server_stream<Q, R, F>(&mut self, grpc: &str, json: &[&str], method: fn(Arc<dyn Node>, Q) -> F)
-    where
+    pub(crate) fn server_stream<Q, R, F>(
+        &mut self,
+        grpc: &str,
+        json: &[&str],
+        method: fn(Arc<dyn Node>, Q) -> F,
+    ) where
         Q: Name + Default + 'static,
         R: Name + 'static,
         F: Future<Output = Result<Messages<R>>> + Send + 'static,
@@ -183,7 +198,7 @@ impl Methods {
     }
 
     /// Many of each.
-    pub fn stream<Q, R>(
+    pub(crate) fn stream<Q, R>(
         &mut self,
         grpc: &str,
         json: &[&str],
@@ -201,17 +216,24 @@ impl Methods {
             Ok(json::respond_with_all(call.supervise(responses)))
         });
     }
+}
 
-    /// Whatever else a service has answers UNIMPLEMENTED.
-    pub fn leave_out_the_rest(&mut self, grpc_service: &str, json_service: &str) {
-        let mut router = std::mem::take(&mut self.router);
-        for root in JSON_ROOTS {
+/// Answers the calls for which there is no handler. Those of these services, named for gRPC and for JSON, are UNIMPLEMENTED.
+pub fn refusals(services: &[(&str, &str)]) -> Router {
+    let mut router = Router::new();
+    for root in JSON_ROOTS {
+        let not_found = async || json::refuse(Failure::new(tonic::Code::NotFound, "Not Found"));
+        router = router.route(&format!("{root}/{{*method}}"), any(not_found));
+        for (_, service) in services {
             router = router.route(
-                &format!("{root}/{json_service}/{{*method}}"),
+                &format!("{root}/{service}/{{*method}}"),
                 any(async || json::refuse(errors::LEFT_OUT)),
             );
         }
-        self.router = router
-            .route(&format!("{grpc_service}/{{*method}}"), any(async || grpc::refuse(errors::LEFT_OUT)));
     }
+    for (service, _) in services {
+        router =
+            router.route(&format!("{service}/{{*method}}"), any(async || grpc::refuse(errors::LEFT_OUT)));
+    }
+    router
 }

@@ -72,3 +72,17 @@ async fn without_a_majority_only_streams_that_require_a_leader_end() {
     let (ended, ()) = tokio::join!(next(&mut patient.responses), cluster.stop(0));
     assert_eq!(refusal(ended), "Unavailable etcdserver: server stopped");
 }
+
+#[tokio::test]
+async fn a_follower_shows_a_client_its_own_write_at_once() {
+    let cluster = Cluster::start(1).await;
+    let follower = Follower::start(&cluster, "near", &cluster.addresses(), &[]);
+    let etcd = Etcd::through(&follower).await;
+    for _ in 0..20 {
+        let written = etcd.put("a", "").await;
+        assert_eq!(
+            etcd.range(RangeRequest { serializable: true, ..range("a") }).await.kvs[0].mod_revision,
+            written
+        );
+    }
+}

@@ -45,6 +45,7 @@ async fn the_gateway_speaks_the_json_of_etcd() {
     assert_eq!(post("/v3/kv/lease/revoke", r#"{"ID": 8}"#), (404, not_found));
     assert_eq!(post("/v3/kv/put", r#"{"key": 5"#).0, 400);
     assert_eq!(post("/v3/lease/keepalive", "{]}").1["error"]["code"], 3);
+    assert_eq!(post("/v3/kv/nothing", "{}"), (404, json!({"code": 5, "message": "Not Found"})));
     for left_out in ["/v3/auth/user/add", "/v3/cluster/member/add", "/v3/maintenance/snapshot"] {
         assert_eq!(post(left_out, "{}").0, 501);
     }

@@ -84,6 +84,11 @@ impl Caller {
         self.meter.connection.is_local.store(is_local, Relaxed);
     }
 
+    /// The connection's session, for clients that keep none: raises its position, and returns that.
+    pub fn see_position(&self, position: u64) -> u64 {
+        self.meter.connection.seen_position.fetch_max(position, Relaxed).max(position)
+    }
+
     /// By what factor the port's memory has been cut, because the process is short of it: 1 to 8.
     pub fn scarcity(&self) -> usize {
         (CONNECTIONS_BYTES_MAX / self.meter.connection.port_bytes_max().max(1)).max(1)

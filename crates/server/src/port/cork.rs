@@ -1,19 +1,23 @@
-//! Gathers the writes of a connection that carries many subscriptions.
+//! Gathers the writes of a connection that carries many subscriptions or many calls.
 //!
 //! HTTP/2 writes and flushes each frame of over 256 bytes by itself. So an entry for a hundred subscriptions took a hundred
 //! system calls, and as many packets. Here those writes go into a buffer. It leaves when it is full, or once the other
-//! tasks that were ready have run. Any other connection's writes pass straight through.
+//! tasks that were ready have run.
+//!
+//! A unary call took two system calls, one of them for its trailers. So a connection that has made several requests gathers too, but
+//! only until its protocol has nothing more to write. Any other connection's writes pass straight through.
 
 use std::io::{self, IoSlice};
 use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll, ready};
 
+use axum::http::Version;
 use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 
 use super::connections::{Charge, Connection};
-use crate::limits::{CORK_BYTES, CORK_SUBSCRIPTIONS_MIN};
+use crate::limits::{CORK_BYTES, CORK_REQUESTS_MIN, CORK_SUBSCRIPTIONS_MIN};
 
 /// Clones share the socket. HTTP gets one, and the other must [`drive`](Self::drive) it.
 pub struct Cork<S>(Arc<Mutex<State<S>>>);
@@ -21,13 +25,14 @@ pub struct Cork<S>(Arc<Mutex<State<S>>>);
 struct State<S> {
     socket: S,
     connection: Arc<Connection>,
+    requests: usize,
     gathered: Option<Gathered>,
 }
 
 struct Gathered {
     bytes: Vec<u8>,
     written: usize,
-    /// The other tasks have had their turn.
+    /// The other tasks have had their turn, or are not waited for.
     is_due: bool,
     _charge: Charge,
 }
@@ -40,7 +45,11 @@ impl<S> Clone for Cork<S> {
 
 impl<S: AsyncWrite + Unpin> Cork<S> {
     pub fn new(socket: S, connection: Arc<Connection>) -> Self {
-        Cork(Arc::new(Mutex::new(State { socket, connection, gathered: None })))
+        Cork(Arc::new(Mutex::new(State { socket, connection, requests: 0, gathered: None })))
+    }
+
+    pub fn handle_request(&self, version: Version) {
+        self.0.lock().requests += usize::from(version == Version::HTTP_2);
     }
 
     /// Runs the protocol, and does the flushes that it was told were done.
@@ -106,7 +115,8 @@ impl<S: AsyncWrite + Unpin> AsyncWrite for Cork<S> {
         slices: &[IoSlice<'_>],
     ) -> Poll<io::Result<usize>> {
         let state = &mut *self.0.lock();
-        if state.gathered.is_none() && state.connection.subscriptions() < CORK_SUBSCRIPTIONS_MIN {
+        let is_due = state.connection.subscriptions() < CORK_SUBSCRIPTIONS_MIN;
+        if state.gathered.is_none() && is_due && state.requests < CORK_REQUESTS_MIN {
             return Pin::new(&mut state.socket).poll_write_vectored(context, slices);
         }
         if state.gathered.as_ref().is_some_and(|gathered| gathered.bytes.len() == CORK_BYTES) {
@@ -114,7 +124,7 @@ impl<S: AsyncWrite + Unpin> AsyncWrite for Cork<S> {
         }
         let Gathered { bytes, .. } = state.gathered.get_or_insert_with(|| {
             let (bytes, _charge) = (Vec::with_capacity(CORK_BYTES), state.connection.charge(CORK_BYTES));
-            Gathered { bytes, written: 0, is_due: false, _charge }
+            Gathered { bytes, written: 0, is_due, _charge }
         });
         let before = bytes.len();
         slices

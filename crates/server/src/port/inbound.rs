@@ -1,9 +1,10 @@
 //! Request bodies, charged to the caller from the moment that they leave the socket.
 
+use std::future::poll_fn;
 use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::SeqCst;
-use std::task::Poll;
+use std::task::{Context, Poll};
 
 use axum::body::Body;
 use axum::http::request::Parts;
@@ -20,6 +21,7 @@ use tokio::time::error::Elapsed;
 use tokio::time::timeout;
 
 use super::connections::Charge;
+use super::executor::Executor;
 use super::meter::Meter;
 use crate::limits::{CHUNK_OVERHEAD_BYTES, CONNECTION_UNREAD_BYTES_MAX, SILENCE_MAX};
 
@@ -55,18 +57,21 @@ struct Chunk {
 
 impl Inbound {
     /// Runs the connection's protocol, which calls [`Self::body`] for each request.
-    pub async fn drive<T>(&self, protocol: impl Future<Output = T>) -> Result<T, Elapsed> {
+    pub async fn drive<T>(
+        &self,
+        protocol: impl Future<Output = T>,
+        executor: &Executor,
+    ) -> Result<T, Elapsed> {
         let mut protocol = std::pin::pin!(protocol);
         let is_full = || self.backlog.bytes.load(SeqCst) > CONNECTION_UNREAD_BYTES_MAX;
+        let read_bodies = |context: &mut Context<'_>| {
+            while let Poll::Ready(Some(())) = self.readers.lock().poll_next_unpin(context) {}
+        };
         loop {
-            if let Poll::Ready(output) = futures::poll!(&mut protocol) {
+            let polling = poll_fn(|context| executor.poll(context, protocol.as_mut(), read_bodies));
+            if let Poll::Ready(output) = futures::poll!(polling) {
                 return Ok(output);
             }
-            std::future::poll_fn(|context| {
-                while let Poll::Ready(Some(())) = self.readers.lock().poll_next_unpin(context) {}
-                Poll::Ready(())
-            })
-            .await;
             if !is_full() {
                 futures::pending!();
             }
@@ -205,7 +210,12 @@ mod tests {
             let sent = futures::stream::iter([Ok::<_, axum::Error>("half")]).chain(rest);
             let inbound = Inbound::default();
             let body = inbound.read_ahead(Body::from_stream(sent).into_data_stream(), meter);
-            assert!(inbound.drive(std::future::pending::<()>()).now_or_never().is_none());
+            assert!(
+                inbound
+                    .drive(std::future::pending::<()>(), &Executor::new(connection))
+                    .now_or_never()
+                    .is_none()
+            );
             drop(inbound);
             assert_eq!(body.try_collect::<Vec<_>>().await.ok(), has_ended.then(|| vec!["half".into()]));
         }

@@ -18,6 +18,7 @@ mod caller;
 mod connections;
 mod cork;
 mod descriptors;
+mod executor;
 mod inbound;
 mod meter;
 mod outbound;
@@ -25,14 +26,17 @@ mod quic;
 mod tls;
 mod turns;
 
+use std::convert::Infallible;
 use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 
-use axum::Router;
-use axum::http::Request;
+use axum::body::Body;
+use axum::http::{Request, Response};
+use futures::FutureExt;
+use futures::future::BoxFuture;
 use hyper::body::Incoming;
 use hyper::service::service_fn;
 use hyper_util::rt::{TokioIo, TokioTimer};
@@ -46,7 +50,6 @@ use tokio::runtime::Handle;
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
-use tower::ServiceExt;
 use tracing::{debug, warn};
 
 pub use self::account::{Account, Owner, Pool, Portion};
@@ -56,6 +59,7 @@ pub use self::connections::{Charge, Occupancy};
 use self::connections::{Connection, Connections};
 use self::cork::Cork;
 use self::descriptors::{Counted, Descriptors};
+use self::executor::Executor;
 use self::inbound::Inbound;
 pub use self::inbound::is_grpc;
 use self::meter::Meter;
@@ -67,9 +71,11 @@ use crate::limits::*;
 use crate::memory::Memory;
 use crate::traffic::Traffic;
 
+pub type Routes = Arc<dyn Fn(Request<Body>) -> BoxFuture<'static, Response<Body>> + Send + Sync>;
+
 #[derive(Clone)]
 pub struct Port {
-    router: Router,
+    routes: Routes,
     tls: Option<Arc<Tls>>,
     connections: Arc<Connections>,
     descriptors: Descriptors,
@@ -83,7 +89,7 @@ type Failure = Box<dyn std::error::Error + Send + Sync>;
 impl Port {
     /// Needs a runtime.
     pub fn new(
-        router: Router,
+        routes: Routes,
         tls: Option<Arc<Tls>>,
         traffic: Arc<Traffic>,
         shutdown: CancellationToken,
@@ -93,7 +99,7 @@ impl Port {
         let descriptors = Descriptors::default();
         connections.set_count_max(descriptors.connections_max());
         descriptors.warn_if_few();
-        Self { router, tls, connections, descriptors, traffic, tasks: TaskTracker::new(), shutdown }
+        Self { routes, tls, connections, descriptors, traffic, tasks: TaskTracker::new(), shutdown }
     }
 
     /// Says how full the port is, whenever it is called. It does not keep the port's routes alive.
@@ -228,7 +234,7 @@ impl Port {
         connection: &Arc<Connection>,
         was_used: &AtomicBool,
     ) -> Result<(), Failure> {
-        let inbound = Inbound::default();
+        let (inbound, cork) = (Inbound::default(), Cork::new(stream, connection.clone()));
         let tally = self.traffic.tally(service.as_ref().ok());
         let _open = tally.count_connection();
         let handler = service_fn(|request: Request<Incoming>| {
@@ -236,6 +242,7 @@ impl Port {
                 connection.identify(&owner);
             }
             let (mut head, body) = request.into_parts();
+            cork.handle_request(head.version);
             let meter = Meter::new(connection, &head);
             let body = inbound.body(&head, body, meter.clone());
             match service.clone() {
@@ -249,33 +256,24 @@ impl Port {
                 }
                 Err(reason) => _ = head.extensions.insert(reason),
             }
-            let responding = self.router.clone().oneshot(Request::from_parts(head, body));
-            async { responding.await.map(|response| Outbound::respond(response, meter)) }
+            let responding = (self.routes)(Request::from_parts(head, body));
+            responding.map(|response| Ok::<_, Infallible>(Outbound::respond(response, meter)))
         });
-        let protocols = protocols(connection);
-        let cork = Cork::new(stream, connection.clone());
+        let executor = Executor::new(connection.clone());
+        let protocols = protocols(executor.clone());
         let mut serving = std::pin::pin!(protocols.serve_connection(TokioIo::new(cork.clone()), handler));
-        if let Some(ended) = self.shutdown.run_until_cancelled(inbound.drive(cork.drive(&mut serving))).await
+        if let Some(ended) =
+            self.shutdown.run_until_cancelled(inbound.drive(cork.drive(&mut serving), &executor)).await
         {
             return ended?;
         }
         serving.as_mut().graceful_shutdown();
-        inbound.drive(cork.drive(serving)).await?
+        inbound.drive(cork.drive(serving), &executor).await?
     }
 }
 
-/// Runs the task of each HTTP/2 stream on its connection's account.
-#[derive(Clone)]
-struct Executor(Arc<Connection>);
-
-impl<F: Future<Output: Send> + Send + 'static> hyper::rt::Executor<F> for Executor {
-    fn execute(&self, stream: F) {
-        tokio::spawn(self.0.run(stream));
-    }
-}
-
-fn protocols(connection: &Arc<Connection>) -> Builder<Executor> {
-    let mut protocols = Builder::new(Executor(connection.clone()));
+fn protocols(executor: Executor) -> Builder<Executor> {
+    let mut protocols = Builder::new(executor);
     protocols
         .http1()
         .timer(TokioTimer::new())

@@ -9,7 +9,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use quorumline_api::append_request::Operation;
 use quorumline_api::*;
-use quorumline_etcd::{Cluster, Connect, Cursor, Held, Node};
+use quorumline_etcd::{Cluster, Connect, Cursor, Held, Methods, Node};
 use quorumline_replica::Urgency;
 use quorumline_state::{Level, Resource, Revisions, Scope};
 use quorumline_storage::store::{ReadError, Store};
@@ -24,7 +24,7 @@ use crate::errors;
 use crate::limits::{CUT_OFF_FEED_MAX, ETCD_RETRY_TIME, RETRY_AFTER_MIN, STALE_WAIT_MAX};
 use crate::port::Caller;
 
-pub fn router(service: &Arc<Service>, has_tls: bool) -> Router {
+pub fn routes(service: &Arc<Service>, has_tls: bool) -> (Methods, Router) {
     // A follower has no ID, so it takes one that no member has.
     let member_id = service
         .role
@@ -32,7 +32,8 @@ pub fn router(service: &Arc<Service>, has_tls: bool) -> Router {
         .map_or_else(|| rand::random_range(1 << 32..1 << 53), |it| u64::from(it.me.0));
     let shared =
         Shared { service: service.clone(), has_tls, member_id, written: Mutex::new((0, Instant::now())) };
-    quorumline_etcd::router(Arc::new(Entrance(Arc::new(shared))))
+    let entrance = Arc::new(Entrance(Arc::new(shared)));
+    (quorumline_etcd::methods(entrance.clone()), quorumline_etcd::router(entrance))
 }
 
 struct Shared {
@@ -93,7 +94,8 @@ impl Node for Agent {
             appends.start(&self.caller, append, urgency, Box::new(|result| drop(sender.send(result))));
             let error = match answer.await.unwrap_or_else(|_| Err(errors::outcome_unknown("shutting down"))) {
                 Ok(response) => {
-                    if response.as_of > position.get() {
+                    if response.as_of > position.get() && !matches!(operation, Operation::KeepAlive(_)) {
+                        self.caller.see_position(response.as_of);
                         let mut written = self.shared.written.lock();
                         *written = (written.0.max(response.as_of), Instant::now() + STALE_WAIT_MAX);
                     }
@@ -118,12 +120,20 @@ impl Node for Agent {
         }
     }
 
-    async fn query(&self, request: QueryRequest) -> Result<QueryResponse, Error> {
+    /// On one connection no read goes back before an answer that a peer or a source has given. It would sooner fail.
+    async fn query(&self, mut request: QueryRequest) -> Result<QueryResponse, Error> {
+        if let Some(Consistency { stale: true, min_position }) = &mut request.consistency {
+            *min_position = self.caller.see_position(*min_position);
+        }
         self.service().reads.query(&self.caller, request).await
     }
 
     async fn leases(&self, request: LeasesRequest) -> Result<LeasesResponse, Error> {
-        self.service().reads.leases(&self.caller, request).await
+        self.service()
+            .reads
+            .leases(&self.caller, request)
+            .await
+            .inspect(|it| _ = self.caller.see_position(it.position))
     }
 
     async fn barrier(&self) -> Result<(), Error> {

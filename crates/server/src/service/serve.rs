@@ -3,10 +3,12 @@
 use std::sync::Arc;
 
 use axum::Router;
-use axum::middleware::map_request_with_state;
+use axum::response::IntoResponse;
+use futures::FutureExt;
 use tokio::net::TcpListener;
 use tokio::task::JoinSet;
 use tokio_util::sync::CancellationToken;
+use tower::ServiceExt;
 use tracing::warn;
 
 use super::http::Hosts;
@@ -30,10 +32,16 @@ pub async fn serve(service: Arc<Service>, endpoint: Endpoint, role_routes: Route
     let tls = endpoint.tls.map(Arc::new);
     let hosts = if tls.is_some() { Hosts::Any } else { Hosts::Only(endpoint.hosts.into()) };
     let (grpc, health) = grpc::router(&service);
-    let router =
-        http::router(&service).merge(grpc).merge(etcd::router(&service, tls.is_some())).merge(role_routes);
-    let router = router.layer(map_request_with_state(hosts, http::refuse_web_pages));
-    let port = Port::new(router, tls.clone(), service.usage.traffic.clone(), service.shutdown.clone());
+    let (etcd_methods, etcd_rest) = etcd::routes(&service, tls.is_some());
+    let router = http::router(&service).merge(grpc).merge(etcd_rest).merge(role_routes).with_state(());
+    let routes =
+        move |request| match (http::refuse_web_pages(&hosts, &request), etcd_methods.handler(&request)) {
+            (Err(refusal), _) => std::future::ready(refusal.into_response()).boxed(),
+            (Ok(()), Some(handler)) => handler(request),
+            (Ok(()), None) => router.clone().oneshot(request).map(IntoResponse::into_response).boxed(),
+        };
+    let port =
+        Port::new(Arc::new(routes), tls.clone(), service.usage.traffic.clone(), service.shutdown.clone());
     service.usage.watch(&port);
 
     // Dropping the set ends its tasks.

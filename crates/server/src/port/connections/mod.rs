@@ -11,7 +11,7 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, HashMap};
 use std::net::{IpAddr, Ipv6Addr};
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicBool, AtomicIsize, AtomicUsize};
+use std::sync::atomic::{AtomicBool, AtomicIsize, AtomicU64, AtomicUsize};
 use std::sync::{Arc, Weak};
 use std::task::Poll;
 
@@ -71,6 +71,7 @@ pub struct Connection {
     closed: CancellationToken,
     turns: Turns,
     pub is_local: AtomicBool,
+    pub seen_position: AtomicU64,
     subscriptions: AtomicIsize,
 }
 
@@ -107,6 +108,7 @@ impl Connections {
             closed: CancellationToken::new(),
             turns: Turns::new(TURN_BYTES_MAX / 4),
             is_local: false.into(),
+            seen_position: 0.into(),
             subscriptions: 0.into(),
         });
         table.insert(Owner::Arriving, &connection);

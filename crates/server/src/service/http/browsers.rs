@@ -13,7 +13,7 @@
 use std::net::IpAddr;
 use std::sync::Arc;
 
-use axum::extract::{Request, State};
+use axum::extract::Request;
 use axum::http::uri::Authority;
 use axum::http::{Version, header};
 use quorumline_api::{Code, Error};
@@ -40,8 +40,8 @@ impl Hosts {
     }
 }
 
-/// Middleware for every route of the port.
-pub async fn refuse_web_pages(State(hosts): State<Hosts>, request: Request) -> Result<Request, Refusal> {
+/// Every request to the port passes this.
+pub fn refuse_web_pages(hosts: &Hosts, request: &Request) -> Result<(), Refusal> {
     let (uri, headers) = (request.uri(), request.headers());
     if headers.contains_key(header::ORIGIN) {
         return Err(Error::new(Code::Denied, "web pages cannot call this API").into());
@@ -54,7 +54,7 @@ pub async fn refuse_web_pages(State(hosts): State<Hosts>, request: Request) -> R
         }
         // No browser speaks HTTP/2 without TLS, so gRPC clients may use any name that leads here.
         if request.version() == Version::HTTP_2 {
-            return Ok(request);
+            return Ok(());
         }
     }
     let in_uri = uri.authority().map(|authority| authority.as_str().as_bytes());
@@ -67,5 +67,5 @@ pub async fn refuse_web_pages(State(hosts): State<Hosts>, request: Request) -> R
         );
         return Err(Error::new(Code::Denied, message).into());
     }
-    Ok(request)
+    Ok(())
 }
