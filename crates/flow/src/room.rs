@@ -87,7 +87,7 @@ impl Room {
     }
 
     fn lane_bytes(&self) -> usize {
-        let time = LANE_WAIT_MAX.saturating_sub(self.wait);
+        let time = Duration::from_millis(crate::k!("LW", 100.0) as u64).saturating_sub(self.wait);
         if time.is_zero() { 0 } else { (time.as_secs_f64() * self.bytes_per_s) as usize + self.prepaid_bytes }
     }
 }

@@ -89,6 +89,15 @@ impl Backlog {
         Some((id, call))
     }
 
+    /// The oldest call, if it has used half of its time. It needs no turn, and its next attempt counts as fresh.
+    pub fn take_pressing(&mut self, now: Duration, replicas: &Replicas) -> Option<(CallId, Call)> {
+        let oldest = self.waiting.iter_mut().filter_map(BTreeMap::first_entry).min_by_key(|it| *it.key());
+        let (id, mut call) = oldest.filter(|it| it.get().is_nearly_over(now, replicas))?.remove_entry();
+        call.is_promoted = true;
+        self.trying.insert(id);
+        Some((id, call))
+    }
+
     fn takes_overdue(&self) -> bool {
         self.trying.len() < self.window + OVERDUE_CALLS_MAX
     }

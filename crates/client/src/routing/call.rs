@@ -53,6 +53,8 @@ pub struct Call {
     /// An attempt ended without our learning what became of it.
     pub in_doubt: bool,
     pub refusal: Option<api::Error>,
+    /// Its next attempt is not marked as backlog.
+    pub is_promoted: bool,
     sent: u16,
     refusals: u32,
     refused_by: Vec<usize>,
@@ -98,6 +100,7 @@ impl Call {
             followed_by: None,
             in_doubt: false,
             refusal: None,
+            is_promoted: false,
             sent: 0,
             refusals: 0,
             refused_by: Vec::new(),
@@ -152,7 +155,7 @@ impl Call {
     /// before the end, and a plain refusal would have become an unknown outcome.
     pub fn ends_at(&self, replicas: &Replicas) -> Duration {
         // It may have waited for its turn ever since a refusal at the worst moment of an outage.
-        let margin = self.margin.min(margin_for(replicas.cost(replicas.favourite())));
+        let margin = self.margin.min(margin_for(replicas.cost(replicas.favourite()) / if k!("MARGIN") && replicas[replicas.favourite()].is_overloaded { 2 } else { 1 }));
         let end = self.order.give_up_at.unwrap_or(Duration::MAX);
         match self.order.origin {
             // It has found no checked connection.
@@ -165,6 +168,12 @@ impl Call {
 
     pub fn is_past_half_time(&self, now: Duration) -> bool {
         self.order.give_up_at.is_some_and(|end| now.saturating_sub(self.made_at) > end.saturating_sub(now))
+    }
+
+    pub fn is_nearly_over(&self, now: Duration, replicas: &Replicas) -> bool {
+        if k!("E1") { return self.is_past_half_time(now); }
+        if k!("E0") { return now.saturating_sub(self.made_at) > self.ends_at(replicas).saturating_sub(now); }
+        now.saturating_sub(self.made_at) / if k!("E2") { 2 } else if k!("E5") { 5 } else { 3 } > self.ends_at(replicas).saturating_sub(now)
     }
 
     pub fn may_have_happened(&self) -> bool {
@@ -195,6 +204,9 @@ impl Call {
             None if self.attempts.is_empty() => return Duration::MAX,
             None => trial.sent_at + CONNECTION_PATIENCE,
         };
+        let at_home = self.attempts.iter().find(|attempt| replicas.is_full_home(attempt.replica));
+        let start = at_home.map_or(start, |attempt| start.max(attempt.sent_at + CONNECTION_PATIENCE));
+        let start = if k!("STAY") && replicas.is_full_home(trial.replica) { start.max(replicas.home_answered_at + CONNECTION_PATIENCE) } else { start };
         let present = replicas.majority().map_or(Duration::ZERO, |_| replicas.cost(trial.replica));
         start + replicas.bounded(trial.expected.max(present)) * 5 / 4
     }
@@ -306,6 +318,7 @@ impl Call {
         let tag = id << u16::BITS | u64::from(self.sent);
         // After an outage every open call is sent again at once. Those are late already, and must not crowd out fresh ones.
         let backlog = match self.order.origin {
+            _ if std::mem::take(&mut self.is_promoted) => false,
             Origin::Own => (self.is_shed() || now > self.made_at + OVERDUE) && self.is_unordered(),
             Origin::Forwarded { backlog } => backlog && !self.may_have_happened(),
         };

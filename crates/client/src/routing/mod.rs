@@ -10,6 +10,12 @@
 //!
 //! After any `handle_*`, and at `next_tick`, call `tick` and then drain `poll_output`.
 
+macro_rules! k {
+    ($name:literal) => {{
+        static V: std::sync::OnceLock<bool> = std::sync::OnceLock::new();
+        *V.get_or_init(|| std::env::var($name).is_ok())
+    }};
+}
 mod appetite;
 mod backlog;
 mod budget;
@@ -103,6 +109,12 @@ impl Router {
             predecessor.followed_by = Some(id);
         }
         self.budget.earn(now, order.request.encoded_len());
+        if k!("ESCORT") && matches!(order.request, api::call::Request::Append(_))
+            && let Some((oldest, call)) = self.backlog.take_pressing(now, &self.replicas)
+        {
+            self.calls.insert(oldest, call);
+            self.pending.push(oldest);
+        }
         self.calls.insert(id, Call::new(now, order));
         self.pending.push(id);
         self.active_until = now + PROBE_IDLE;

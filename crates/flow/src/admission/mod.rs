@@ -198,7 +198,7 @@ impl<W: Clone + Ord, T> Admission<W, T> {
             return Verdict::Refused;
         }
         let usage = self.writers.entry(writer.clone()).or_default();
-        let finish = queue.virtual_time.max(if queued > 0 { usage.finish[index] } else { 0 }) + weight as u64;
+        let finish = queue.virtual_time.saturating_sub(crate::k!("CREDIT", 0.0) as u64).max(usage.finish[index]) + weight as u64;
         (usage.finish[index], usage.queued_bytes[index]) = (finish, queued + weight);
         usage.demoted += usize::from(is_demoted);
         queue.bytes += weight;
@@ -226,7 +226,7 @@ impl<W: Clone + Ord, T> Admission<W, T> {
         let class = [Class::Spare, Class::Urgent].into_iter().find(has_turn)?;
         let queue = &mut self.queues[class as usize];
         let ((finish, ticket), next) = queue.appends.pop_first()?;
-        queue.virtual_time = finish;
+        queue.virtual_time = queue.virtual_time.max(finish);
         self.enter_lane(now, Some(next.writer.clone()), (class, next.is_demoted), ticket, next.size);
         self.leave_queue(class, &next);
         Some((ticket, next.item))
@@ -311,7 +311,7 @@ impl<W: Clone + Ord, T> Admission<W, T> {
                 fits_window
                     && self.has_room_for_work(size, 1)
                     && (self.allowance.spare_bytes > 0
-                        || self.is_owed(writer, is_demoted.then_some(size.weight())))
+                        || self.is_owed(writer, is_demoted.then_some(size.weight() + (crate::k!("FLOOD", 0.0) * WRITER_BYTES_MAX as f64) as usize)))
             }
         }
     }

@@ -44,6 +44,7 @@ pub struct Delay {
     /// The sum of the long leaps that `micros` leaves out, and the base before the first of them.
     left_out: Option<(i64, i64)>,
     spike_until: Duration,
+    stormy_until: Duration,
 }
 
 impl Delay {
@@ -60,13 +61,15 @@ impl Delay {
             }
             let step = arrived_apart - sent_apart;
             self.bytes_since_leap = self.bytes_since_leap.saturating_add(bytes);
-            if step <= LEAP_MICROS || self.is_thin_wire(arrived_at, step, bytes) {
+            let is_after_spike = !crate::k!("NOSEE") && step <= QUEUE_MICROS_MAX && (arrived_at < self.stormy_until || !crate::k!("NOLEAP2") && self.leapt_at.is_some_and(|at| arrived_at < at + Duration::from_secs(1)));
+            if step <= LEAP_MICROS || is_after_spike || crate::k!("NOLEAP2") && self.is_thin_wire(arrived_at, step, bytes) {
                 self.micros = self.micros.wrapping_add(step);
-                self.take_back_leaps();
+                self.take_back_leaps(arrived_at);
             } else if let Some((base, _)) = self.base.filter(|_| step > QUEUE_MICROS_MAX) {
                 let (leaps, before) = self.left_out.unwrap_or((0, base));
                 self.left_out = Some((leaps.saturating_add(step), before));
                 self.spike_until = arrived_at + Duration::from_micros(step.min(SPAN_MICROS_MAX) as u64);
+                self.stormy_until = arrived_at + Duration::from_secs(1);
             }
             if step > LEAP_MICROS {
                 (self.leapt_at, self.bytes_since_leap) = (Some(arrived_at), 0);
@@ -77,10 +80,11 @@ impl Delay {
         true
     }
 
-    fn take_back_leaps(&mut self) {
+    fn take_back_leaps(&mut self, now: Duration) {
         let Some(((leaps, before), (base, _))) = self.left_out.zip(self.base.as_mut()) else { return };
         let (fallen, restored) = (before.saturating_sub(self.micros), self.micros.saturating_add(leaps));
-        if fallen > LEAP_MICROS && restored.saturating_sub(before) < QUEUE_MICROS_MAX {
+        if fallen > LEAP_MICROS && restored.saturating_sub(before) < crate::k!("QMAX", 150.0) as i64 * 1000 {
+            self.stormy_until = now + Duration::from_secs(1);
             (self.micros, *base, self.left_out, self.spike_until) = (restored, before, None, Duration::ZERO);
             self.least_micros = self.least_micros.map(|least| least.and(Some(restored)));
         }

@@ -87,8 +87,12 @@ impl<P: Copy + Ord> Downlink<P> {
         self.longest_queues[0] = self.longest_queues[0].max(self.queue);
         if self.queue > WINDOW {
             self.has_been_full |= inflow > 0.7 * self.peak;
-            self.total = self.total.min(inflow * (1.0 - self.queue.div_duration_f64(DRAIN_TIME)).max(0.7));
+            self.total = self.total.min(inflow * (1.0 - self.queue.div_duration_f64(DRAIN_TIME)).max(0.7)).max(crate::k!("GP", 0.0) * self.peak);
         }
+    }
+
+    pub fn dbg(&self) -> String {
+        format!("in {:5.1} tot {:5.1} peak {:5.1} q{:3}", self.inflow() / 125e3, self.total / 125e3, self.peak / 125e3, self.queue.as_millis())
     }
 
     pub fn forget(&mut self, sender: P) {
@@ -107,7 +111,7 @@ impl<P: Copy + Ord> Downlink<P> {
         Grant {
             bytes_per_s: spare_bytes_per_s.max(own + free / 2.0),
             spare_bytes_per_s,
-            hidden_queue: self.longest_queues.into_iter().max().unwrap_or_default().min(HIDDEN_QUEUE_MAX),
+            hidden_queue: self.longest_queues.into_iter().max().unwrap_or_default().min(HIDDEN_QUEUE_MAX.mul_f64(crate::k!("HID", 1.0))),
         }
     }
 
@@ -132,7 +136,7 @@ impl<P: Copy + Ord> Downlink<P> {
             self.total = UNPROVEN_GAIN * self.peak;
         } else if self.queue <= WINDOW {
             let grown = self.total * (1.0 + length.as_secs_f64() / GROWTH_TIME_S);
-            self.total = grown.max(self.inflow()).min(PROVED_SHARE * self.peak);
+            self.total = grown.max(self.inflow()).min(crate::k!("GT", PROVED_SHARE) * self.peak);
         }
     }
 }

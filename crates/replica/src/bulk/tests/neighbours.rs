@@ -39,6 +39,7 @@ impl Drift {
     #[track_caller]
     fn expect_over(self, useful_min: f64, issue: &str) {
         let useful = self.useful();
+        if quorumline_flow::k!("SHOW") { println!("SHOW drift {useful:.2}{}", if useful > useful_min { "" } else { "!" }); return; }
         assert!(useful > useful_min, "{issue}: {self:?}: {useful:.3} of the wire");
     }
 }
@@ -70,6 +71,7 @@ fn expect_a_share_beside_a_queue(base_ms: u64, (period_ms, queued_ms): (u64, u64
     };
     pair.start_copy();
     let figures = (pair.copy_while(30, queue), pair.copy_while(30, queue)).1;
+    if quorumline_flow::k!("SHOW") { println!("SHOW other {base_ms}/{queued_ms} {:.2} q{:.0}", figures.used, figures.queue_ms); return; }
     assert!(
         figures.used > 0.6 && figures.queue_ms < 50.0,
         "{issue}: {queued_ms} of {period_ms}: {figures:?}"
@@ -124,6 +126,7 @@ fn three_copies_that_share_a_thin_wire_leave_most_of_its_queue_empty() {
 fn copies_that_share_a_thin_wire_keep_its_queue_short() {
     for (copies, round_trip_ms, limit_ms) in [(8, 10, 40), (6, 20, 40), (3, 45, 60)] {
         let queue = shared_queue(copies, round_trip_ms);
+        if quorumline_flow::k!("SHOW") { println!("SHOW shared {copies} q{}", queue.as_millis()); continue; }
         assert!(queue < ms(limit_ms), "known issue: they keep a long queue: {copies} copies, {queue:?}");
     }
 }

@@ -33,6 +33,7 @@ fn expect_a_full_link_and_a_short_queue(cases: &[(u64, u64)], issue: &str) {
         let figures = steady(Wire { round_trip: ms(round_trip), noise: ms(noise), ..WIRE });
         let queue_max_ms = if noise > 1 { 20.0 + noise as f64 } else { 8.0 };
         let is_met = figures.used > 0.9 && figures.queue_ms < queue_max_ms;
+        if quorumline_flow::k!("SHOW") { println!("SHOW noise {round_trip}/{noise} {:.2} q{:.0}{}", figures.used, figures.queue_ms, if is_met { "" } else { "!" }); continue; }
         assert!(is_met, "{issue}: {round_trip} ms with {noise} ms of noise: {figures:?}");
     }
 }
