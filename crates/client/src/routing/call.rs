@@ -156,6 +156,7 @@ impl Call {
     pub fn ends_at(&self, replicas: &Replicas) -> Duration {
         // It may have waited for its turn ever since a refusal at the worst moment of an outage.
         let margin = self.margin.min(margin_for(replicas.cost(replicas.favourite()) / if k!("MARGIN") && replicas[replicas.favourite()].is_overloaded { 2 } else { 1 }));
+        let margin = if k!("M2") && replicas[replicas.favourite()].is_overloaded { margin.min(SHED_MARGIN + replicas.cost(replicas.favourite()).max(SHED_MARGIN)) } else { margin };
         let end = self.order.give_up_at.unwrap_or(Duration::MAX);
         match self.order.origin {
             // It has found no checked connection.

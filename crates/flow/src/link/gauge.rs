@@ -107,6 +107,10 @@ impl Gauge {
         }
     }
 
+    pub fn handle_tested_loss(&mut self, loss: f64) {
+        self.loss = self.loss.min(loss);
+    }
+
     pub fn handle_train(&mut self, now: Duration) {
         self.train_at = Some(now);
     }

@@ -250,6 +250,8 @@ impl Link {
         let since = self.unanswered_since.max(Some(now.saturating_sub(round_trip)));
         self.unanswered_since = since.filter(|_| self.answered.0 < self.sender.end());
         let is_afresh = self.gauge.is_new();
+        if is_afresh && crate::k!("BLIND") { self.pacer.estimate.blind_until = now + Duration::from_secs(2); }
+        if let Some(loss) = self.pacer.estimate.loss_after.take().filter(|_| crate::k!("UNFEC")) { self.gauge.handle_tested_loss(loss); }
         let sample = self.gauge.handle_report(report, now.saturating_sub(round_trip));
         self.round_trips.truncate(ROUND_TRIPS_MAX - 1);
         self.round_trips.push_front(round_trip);
@@ -423,7 +425,7 @@ impl Link {
         let loss = if self.is_rationed(now) { self.gauge.measured_loss() } else { self.gauge.loss() };
         if loss < LOSS_NEGLIGIBLE && self.is_rationed(now) {
             None
-        } else if self.pacer.is_past_grant(now) || (self.gauge.has_long_queue() && self.load().is_busy) {
+        } else if crate::k!("CUTFEC") && self.pacer.estimate.is_overflowing() || self.pacer.is_past_grant(now) || (self.gauge.has_long_queue() && self.load().is_busy) {
             Some(0.0)
         } else if self.gauge.late_share() < LATE_SHARE_MAX && self.has_room_to_spare() {
             Some(loss.max(self.gauge.late_share()))

@@ -87,7 +87,7 @@ pub struct Estimate {
     rate: f64,
     /// The most that the wire has been seen to carry, by the probe or since.
     proved: f64,
-    before: f64, best: f64, fall: f64, long: Sum, noisy_until: Duration, queues: std::collections::VecDeque<(Duration, f64)>,
+    before: f64, best: f64, pub blind_until: Duration, pub loss_after: Option<f64>, fall: f64, long: Sum, noisy_until: Duration, queues: std::collections::VecDeque<(Duration, f64)>,
     pub is_uplink: bool,
     /// What the last cut measured.
     limit: f64,
@@ -131,7 +131,7 @@ impl Default for Estimate {
             rate: BYTES_PER_S_UNPROBED,
             proved: BYTES_PER_S_UNPROBED,
             limit: f64::INFINITY,
-            before: 0.0, best: 0.0, fall: 0.0, long: Sum::default(), noisy_until: Duration::ZERO, queues: Default::default(), is_uplink: false,
+            before: 0.0, best: 0.0, blind_until: Duration::ZERO, loss_after: None, fall: 0.0, long: Sum::default(), noisy_until: Duration::ZERO, queues: Default::default(), is_uplink: false,
             peak: 0.0,
             recent: Sum::default(),
             losses: Sum::default(),
@@ -261,7 +261,7 @@ impl Estimate {
             && loss
                 > if is_full {
                     LOSS_LIGHT / 2.0
-                } else if is_binding {
+                } else if is_binding || now < self.blind_until {
                     LOSS_LIGHT
                 } else {
                     LOSS_HEAVY
@@ -376,6 +376,7 @@ impl Estimate {
         }
         if was_lossy {
             self.losses = cut.after;
+            self.loss_after = Some(1.0 - after);
         }
         if was_lossy && !has_ended {
             (self.normal_share, self.tested_at) = (before.min(after), now);

@@ -80,7 +80,7 @@ impl Fetcher {
         if std::mem::replace(&mut self.applying, applied.is_some()) != self.applying {
             self.lanes.values_mut().for_each(|fetch| fetch.filled = 0);
         }
-        self.budget.tick(now, situation.idle_bytes_per_s);
+        self.budget.tick(now, situation.idle_bytes_per_s + quorumline_flow::k!("RICH", 0.0));
         let dbg = quorumline_flow::k!("DBG2") && now >= self.dbg_at && is_catching_up;
         if dbg {
             self.dbg_at = now + Duration::from_millis(500);
@@ -178,7 +178,7 @@ impl Fetch {
         peers: &Peers,
     ) -> u64 {
         let is_replaced = |id| id == run.member && self.relay.has_replaced_owner();
-        let claims = suppliers(situation, peers).filter(|(id, _)| !is_replaced(*id));
+        let claims = suppliers(situation, peers).filter(|(id, peer)| !is_replaced(*id) && !(quorumline_flow::k!("FULLC") && peers.all().any(|(to, _)| peer.is_full_towards(to))));
         let claimed = claims.filter_map(|(_, peer)| peer.owed_from(run)).min().unwrap_or(u64::MAX);
         let first = lane.gaps(claimed.clamp(due.start, due.end)..due.end).next().map(|gap| gap.start);
         self.awaited.take_if(|(index, _)| Some(*index) != first);

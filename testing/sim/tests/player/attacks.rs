@@ -91,7 +91,9 @@ fn a_restart_beside_three_thin_replicas_takes_under_three_seconds_with_any_seed(
     let sound = ["sjc", "gru", "sin", "syd"].map(|site| scenario.network.site(site).unwrap());
     for seed in 1..=100 {
         scenario.seed = seed;
+        if let Ok(n) = std::env::var("NSEEDS") && seed > n.parse().unwrap() { return; }
         let Trial { wait_s, breaches, .. } = Trial::play(&scenario, &sound, &Options::default());
+        if std::env::var("NSEEDS").is_ok() { println!("WAIT {seed} {wait_s:.2}"); continue; }
         assert!(breaches.is_empty(), "{breaches:?}");
         assert!(wait_s <= 3.0, "known issue: a restart beside three thin replicas took {wait_s} s");
     }
