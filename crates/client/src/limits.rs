@@ -64,7 +64,9 @@ pub const HEDGE_UNIT_BYTES: usize = 2 << 10;
 pub const OVERDUE: Duration = ms(750);
 /// How many overdue calls may try beyond the backlog's window.
 pub const OVERDUE_CALLS_MAX: usize = 32;
-/// Added to four times the expected wait for the margin with which a refused call ends before its time.
+/// How many refused calls each new append may take along as fresh ones, and how many each answer pays for.
+pub const PROMOTIONS_MAX: u32 = 2;
+/// The longest that a replica queues a call. It is part of the margin with which a refused call ends before its time.
 pub const SHED_MARGIN: Duration = ms(2_000);
 
 /// Keeps the reviews of all open calls to a small share of a core.

@@ -67,7 +67,9 @@ const (
 	// A replica that is nearer than this is at the client's own site, and its cost is divided by the discount.
 	LocalRoundTripMax = 5 * time.Millisecond
 	LocalDiscount     = 4
-	// Added to four times the expected wait for the margin with which a refused call ends before its time.
+	// How many refused calls each new append may take along as fresh ones, and how many each answer pays for.
+	PromotionsMax = 2
+	// The longest that a replica queues a call. It is part of the margin with which a refused call ends before its time.
 	ShedMargin = 2 * time.Second
 	// Keeps the reviews of all open calls to a small share of a core.
 	ReviewGapPerCall = 25 * time.Microsecond

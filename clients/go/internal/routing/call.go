@@ -47,6 +47,7 @@ type call struct {
 	followedBy CallID
 	inDoubt    bool // An attempt ended without our learning what became of it.
 	refusal    *pb.Error
+	isPromoted bool // It is running out of time, so its next attempt is not marked as backlog.
 	sent       uint16
 	refusals   int
 	refusedBy  []int
@@ -88,7 +89,13 @@ func (c *call) isShed() bool {
 func (c *call) endsAt(r *replicas) time.Duration {
 	if c.isShed() {
 		// It may have waited for its turn ever since a refusal at the worst moment of an outage.
-		return c.NeededBy - min(c.margin, r.cost(r.favourite)*4+limits.ShedMargin, (c.NeededBy-c.madeAt)/2)
+		cost := r.cost(r.favourite)
+		margin := min(c.margin, cost*4+limits.ShedMargin)
+		// An overloaded replica's cost is mostly the wait in its queue, which cannot grow fourfold.
+		if r.health[r.favourite].isOverloaded {
+			margin = min(margin, max(cost, limits.ShedMargin)+limits.ShedMargin)
+		}
+		return c.NeededBy - min(margin, (c.NeededBy-c.madeAt)/2)
 	}
 	return c.GiveUpAt
 }
@@ -97,7 +104,8 @@ func (c *call) endsAt(r *replicas) time.Duration {
 // The first faulty replica can hold it for the grace, and each further one only for about one commit.
 // Time without a sound majority does not count, since the call could have done no better elsewhere.
 func (c *call) overdueAt(r *replicas) time.Duration {
-	start, cost := c.trial.sentAt+limits.ConnectionPatience, c.trial.expected
+	var start time.Duration
+	cost := c.trial.expected
 	if len(c.tried) == 0 || !r.majority.isSound && len(c.attempts) == 0 {
 		return Never
 	} else if r.majority.isSound {
@@ -108,6 +116,9 @@ func (c *call) overdueAt(r *replicas) time.Duration {
 		}
 		// While the whole cluster stalls, every cost grows, and the call could do no better elsewhere.
 		cost = max(cost, r.cost(c.trial.replica))
+	} else {
+		// Each retry gets the whole time. Otherwise every retry of an old call would at once be copied across full links.
+		start = c.attempts[len(c.attempts)-1].sentAt + limits.ConnectionPatience
 	}
 	return start + r.bounded(cost)*5/4
 }
@@ -237,7 +248,8 @@ func (c *call) attempt(id CallID, a attempt, r *replicas) *pb.Call {
 	c.sent++
 	a.tag = uint64(id)<<attemptBits | uint64(c.sent)
 	// After an outage every open call is sent again at once. Those are late already, and must not crowd out fresh ones.
-	a.isBacklog = (c.isShed() || a.sentAt > c.madeAt+limits.Overdue) && c.isUnordered()
+	a.isBacklog = (c.isShed() || a.sentAt > c.madeAt+limits.Overdue) && c.isUnordered() && !c.isPromoted
+	c.isPromoted = false
 	if !slices.Contains(c.tried, a.replica) || c.overdueAt(r) <= a.sentAt {
 		c.trial = a
 	}

@@ -79,6 +79,7 @@ type backlog struct {
 	window  int // How many may try beyond the first.
 	// A replica that refuses even fresh calls has no room to spare.
 	closedUntil time.Duration
+	promotions  int // How many the answers have paid for.
 }
 
 const doubt CallID = 1 << 63
@@ -99,8 +100,26 @@ func (b *backlog) handleFinished(id CallID, answered bool) {
 	delete(b.trying, id)
 	if answered {
 		b.window++
+		b.promotions += limits.PromotionsMax
 	}
-	b.window = min(b.window, len(b.waiting)+len(b.trying))
+	size := len(b.waiting) + len(b.trying)
+	b.window, b.promotions = min(b.window, size), min(b.promotions, size)
+}
+
+// promote gives a turn to the oldest call, if it has waited rank times as long as it has left, or returns 0.
+// It then competes as a fresh call, since spare capacity alone may drain a backlog more slowly than it built up.
+func (b *backlog) promote(now time.Duration, rank int, r *replicas) CallID {
+	if b.promotions == 0 || len(b.waiting) == 0 {
+		return 0
+	}
+	id := slices.Min(b.oldest())
+	c := b.calls[id]
+	if (now-c.madeAt)/time.Duration(rank) <= max(c.endsAt(r)-now, 0) {
+		return 0
+	}
+	c.isPromoted, b.trying[id] = true, true
+	b.promotions--
+	return id
 }
 
 func (b *backlog) insert(id CallID, c *call) {
@@ -169,6 +188,8 @@ func (b *backlog) pollDue(now time.Duration, r *replicas) CallID {
 	// A call that has used half of its time goes before the newer ones of its kind.
 	if c := b.calls[oldest[len(oldest)-1]]; now-c.madeAt > c.NeededBy-now {
 		id = oldest[len(oldest)-1]
+		// The one call that may always try never waits here for a promotion.
+		c.isPromoted = len(b.trying) == 0
 	}
 	b.trying[id] = true
 	return id

@@ -76,6 +76,11 @@ func (r *Router) HandleOrder(now time.Duration, order Order) CallID {
 		predecessor.followedBy = r.lastID
 	}
 	r.budget.earn(now, order.Bytes)
+	for rank := 1; rank <= limits.PromotionsMax && order.Request.GetAppend() != nil; rank++ {
+		if oldest := r.backlog.promote(now, rank, &r.replicas); r.leaveBacklog(oldest) {
+			r.pending = append(r.pending, oldest)
+		}
+	}
 	r.calls[r.lastID] = &call{Order: order, madeAt: now}
 	r.pending = append(r.pending, r.lastID)
 	r.activeUntil = now + limits.ProbeIdle

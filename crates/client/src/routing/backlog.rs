@@ -8,6 +8,10 @@
 //! used half of its time goes before them, or the oldest would run out of time while there was room for all. Calls in
 //! doubt go before all the others, since only an answer can tell their callers what happened.
 //!
+//! If the load takes over half of the capacity, the spare capacity drains a backlog more slowly than it built up, and the oldest
+//! calls would run out of time beside new ones that have plenty. So each new append *promotes* up to two of them, which then
+//! compete as fresh calls. Answers pay for that, so these retries stay within twice what the cluster carries.
+//!
 //! While a majority is sound, the overload is only a minority's. A call then needs no turn once it is overdue.
 //! But calls that have sat out seconds of trouble all become overdue at once, and would clog the connections to every other
 //! replica in turn. So only a few of those go at a time.
@@ -21,7 +25,7 @@ use super::{
     call::{Call, CallId},
     replicas::Replicas,
 };
-use crate::limits::{CONNECTION_PATIENCE, OVERDUE_CALLS_MAX};
+use crate::limits::{CONNECTION_PATIENCE, OVERDUE_CALLS_MAX, PROMOTIONS_MAX};
 
 #[derive(Default)]
 pub struct Backlog {
@@ -31,6 +35,8 @@ pub struct Backlog {
     /// How many may try beyond the first.
     window: usize,
     closed_until: Duration,
+    /// How many promotions the answers have paid for.
+    promotions: usize,
 }
 
 impl Backlog {
@@ -48,6 +54,7 @@ impl Backlog {
         self.trying.remove(&id);
         let size = self.waiting.iter().map(BTreeMap::len).sum::<usize>() + self.trying.len();
         self.window = (self.window + usize::from(answered)).min(size);
+        self.promotions = (self.promotions + usize::from(answered) * PROMOTIONS_MAX as usize).min(size);
     }
 
     pub fn has_turn(&self, id: CallId) -> bool {
@@ -84,16 +91,23 @@ impl Backlog {
         }
         let calls = self.waiting.iter_mut().rev().find(|calls| !calls.is_empty())?;
         let is_pressing = calls.values().next()?.is_past_half_time(now);
-        let (id, call) = if is_pressing { calls.pop_first() } else { calls.pop_last() }?;
+        let (id, mut call) = if is_pressing { calls.pop_first() } else { calls.pop_last() }?;
+        // The one call that may always try never waits here for a promotion.
+        call.is_promoted = is_pressing && self.trying.is_empty();
         self.trying.insert(id);
         Some((id, call))
     }
 
-    /// The oldest call, if it has used half of its time. It needs no turn, and its next attempt counts as fresh.
-    pub fn take_pressing(&mut self, now: Duration, replicas: &Replicas) -> Option<(CallId, Call)> {
-        let oldest = self.waiting.iter_mut().filter_map(BTreeMap::first_entry).min_by_key(|it| *it.key());
-        let (id, mut call) = oldest.filter(|it| it.get().is_nearly_over(now, replicas))?.remove_entry();
+    /// Gives a turn to the oldest call, if it has waited `rank` times as long as it has left.
+    pub fn promote(&mut self, now: Duration, rank: u32, replicas: &Replicas) -> Option<(CallId, Call)> {
+        let oldest = self.waiting.iter_mut().filter_map(BTreeMap::first_entry).min_by_key(|it| *it.key())?;
+        let left = oldest.get().ends_at(replicas).saturating_sub(now);
+        if self.promotions == 0 || now.saturating_sub(oldest.get().made_at) / rank <= left {
+            return None;
+        }
+        let (id, mut call) = oldest.remove_entry();
         call.is_promoted = true;
+        self.promotions -= 1;
         self.trying.insert(id);
         Some((id, call))
     }

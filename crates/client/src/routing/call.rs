@@ -53,7 +53,7 @@ pub struct Call {
     /// An attempt ended without our learning what became of it.
     pub in_doubt: bool,
     pub refusal: Option<api::Error>,
-    /// Its next attempt is not marked as backlog.
+    /// It is running out of time, so its next attempt is not marked as backlog.
     pub is_promoted: bool,
     sent: u16,
     refusals: u32,
@@ -155,8 +155,12 @@ impl Call {
     /// before the end, and a plain refusal would have become an unknown outcome.
     pub fn ends_at(&self, replicas: &Replicas) -> Duration {
         // It may have waited for its turn ever since a refusal at the worst moment of an outage.
-        let margin = self.margin.min(margin_for(replicas.cost(replicas.favourite()) / if k!("MARGIN") && replicas[replicas.favourite()].is_overloaded { 2 } else { 1 }));
-        let margin = if k!("M2") && replicas[replicas.favourite()].is_overloaded { margin.min(SHED_MARGIN + replicas.cost(replicas.favourite()).max(SHED_MARGIN)) } else { margin };
+        let cost = replicas.cost(replicas.favourite());
+        let mut margin = self.margin.min(margin_for(cost));
+        // An overloaded replica's cost is mostly the wait in its queue, which cannot grow fourfold.
+        if replicas[replicas.favourite()].is_overloaded {
+            margin = margin.min(cost.max(SHED_MARGIN) + SHED_MARGIN);
+        }
         let end = self.order.give_up_at.unwrap_or(Duration::MAX);
         match self.order.origin {
             // It has found no checked connection.
@@ -169,12 +173,6 @@ impl Call {
 
     pub fn is_past_half_time(&self, now: Duration) -> bool {
         self.order.give_up_at.is_some_and(|end| now.saturating_sub(self.made_at) > end.saturating_sub(now))
-    }
-
-    pub fn is_nearly_over(&self, now: Duration, replicas: &Replicas) -> bool {
-        if k!("E1") { return self.is_past_half_time(now); }
-        if k!("E0") { return now.saturating_sub(self.made_at) > self.ends_at(replicas).saturating_sub(now); }
-        now.saturating_sub(self.made_at) / if k!("E2") { 2 } else if k!("E5") { 5 } else { 3 } > self.ends_at(replicas).saturating_sub(now)
     }
 
     pub fn may_have_happened(&self) -> bool {
@@ -202,12 +200,12 @@ impl Call {
                 trial.sent_at.max(majority.since + majority.grace).max(majority.drained_at + OVERDUE)
             }
             Some(majority) => trial.sent_at.max(self.made_at + majority.grace),
-            None if self.attempts.is_empty() => return Duration::MAX,
-            None => trial.sent_at + CONNECTION_PATIENCE,
+            // Each retry gets the whole time. Otherwise every retry of an old call would at once be copied across full links.
+            None => match self.attempts.last() {
+                Some(attempt) => attempt.sent_at + CONNECTION_PATIENCE,
+                None => return Duration::MAX,
+            },
         };
-        let at_home = self.attempts.iter().find(|attempt| replicas.is_full_home(attempt.replica));
-        let start = at_home.map_or(start, |attempt| start.max(attempt.sent_at + CONNECTION_PATIENCE));
-        let start = if k!("STAY") && replicas.is_full_home(trial.replica) { start.max(replicas.home_answered_at + CONNECTION_PATIENCE) } else { start };
         let present = replicas.majority().map_or(Duration::ZERO, |_| replicas.cost(trial.replica));
         start + replicas.bounded(trial.expected.max(present)) * 5 / 4
     }

@@ -10,12 +10,6 @@
 //!
 //! After any `handle_*`, and at `next_tick`, call `tick` and then drain `poll_output`.
 
-macro_rules! k {
-    ($name:literal) => {{
-        static V: std::sync::OnceLock<bool> = std::sync::OnceLock::new();
-        *V.get_or_init(|| std::env::var($name).is_ok())
-    }};
-}
 mod appetite;
 mod backlog;
 mod budget;
@@ -31,7 +25,7 @@ mod tests;
 
 use std::{collections::BTreeMap, time::Duration};
 
-use quorumline_api::{self as api, Code, PipelineResponse, Pulse, answer::Response};
+use quorumline_api::{self as api, Code, PipelineResponse, Pulse, answer::Response, call::Request};
 
 pub(crate) use self::errors::is_settled;
 use self::{
@@ -49,7 +43,7 @@ pub use self::{
     seen::Seen,
 };
 use crate::Source;
-use crate::limits::{BACKOFF_MAX, OWN_STALL, PROBE_EAGER, PROBE_IDLE, REVIEW_GAP_PER_CALL};
+use crate::limits::{BACKOFF_MAX, OWN_STALL, PROBE_EAGER, PROBE_IDLE, PROMOTIONS_MAX, REVIEW_GAP_PER_CALL};
 
 pub struct Router {
     replicas: Replicas,
@@ -109,11 +103,11 @@ impl Router {
             predecessor.followed_by = Some(id);
         }
         self.budget.earn(now, order.request.encoded_len());
-        if k!("ESCORT") && matches!(order.request, api::call::Request::Append(_))
-            && let Some((oldest, call)) = self.backlog.take_pressing(now, &self.replicas)
-        {
-            self.calls.insert(oldest, call);
-            self.pending.push(oldest);
+        for rank in (1..=PROMOTIONS_MAX).filter(|_| matches!(order.request, Request::Append(_))) {
+            if let Some((oldest, call)) = self.backlog.promote(now, rank, &self.replicas) {
+                self.calls.insert(oldest, call);
+                self.pending.push(oldest);
+            }
         }
         self.calls.insert(id, Call::new(now, order));
         self.pending.push(id);

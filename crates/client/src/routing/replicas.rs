@@ -34,8 +34,6 @@ pub struct Replicas {
     majority: Option<Majority>,
     /// Our own site's links count as full until this time.
     site_full_until: Duration,
-    is_site_full: bool,
-    pub home_answered_at: Duration,
     health: Vec<Health>,
     favourite: usize,
     /// A favourite that has failed, and when the last one did.
@@ -45,7 +43,7 @@ pub struct Replicas {
 impl Replicas {
     pub fn new(count: usize) -> Self {
         let health = (0..count).map(|_| Health::default()).collect();
-        Self { majority: None, site_full_until: Duration::ZERO, is_site_full: false, home_answered_at: Duration::ZERO, health, favourite: 0, failed: None }
+        Self { majority: None, site_full_until: Duration::ZERO, health, favourite: 0, failed: None }
     }
 
     pub fn all(&self) -> std::ops::Range<usize> {
@@ -66,11 +64,6 @@ impl Replicas {
         self.majority
     }
 
-    /// Whether this replica is at our own site, whose links count as full.
-    pub fn is_full_home(&self, replica: usize) -> bool {
-        self.is_site_full && self[replica].distance < LOCAL_ROUND_TRIP_MAX
-    }
-
     /// A replica's cost, but no more than the majority's.
     pub fn bounded(&self, cost: Duration) -> Duration {
         self.majority.map_or(cost, |majority| majority.cost.min(cost))
@@ -87,7 +80,6 @@ impl Replicas {
     /// A replica has answered a call that was made at `made_at`.
     pub fn handle_answered(&mut self, now: Duration, replica: usize, made_at: Duration) {
         let is_local = self[replica].distance < LOCAL_ROUND_TRIP_MAX;
-        if is_local { self.home_answered_at = now; }
         if let Some(majority) = self.majority.as_mut().filter(|majority| is_local && made_at < majority.since)
         {
             majority.drained_at = now;
@@ -101,8 +93,7 @@ impl Replicas {
         if self.health.iter().any(|health| health.distance < LOCAL_ROUND_TRIP_MAX && health.is_full(now)) {
             self.site_full_until = now + OVERDUE;
         }
-        self.is_site_full = now < self.site_full_until;
-        let grace = if self.is_site_full { CONNECTION_PATIENCE } else { OVERDUE };
+        let grace = if now < self.site_full_until { CONNECTION_PATIENCE } else { OVERDUE };
         let sound = self.all().filter(|&replica| self[replica].is_sound(now));
         let mut costs = Vec::from_iter(sound.map(|replica| self.cost(replica)));
         costs.sort_unstable();

@@ -42,6 +42,7 @@ class Call:
     followed_by: int = 0
     attempts: dict[int, Attempt] = field(default_factory=dict)  # By replica, oldest first.
     in_doubt: bool = False  # An attempt ended without our learning what became of it.
+    is_promoted: bool = False  # It is running out of time, so its next attempt is not marked as backlog.
     sent: int = 0
     refusal: Error | None = None
     refusals: int = 0
@@ -78,7 +79,11 @@ class Call:
         if not self.is_shed() or self.give_up_at == inf:
             return self.give_up_at
         # It may have waited for its turn ever since a refusal at the worst moment of an outage.
-        margin = min(self.margin, replicas.cost(replicas.favourite) * 4 + limits.SHED_MARGIN)
+        cost = replicas.cost(replicas.favourite)
+        margin = min(self.margin, cost * 4 + limits.SHED_MARGIN)
+        # An overloaded replica's cost is mostly the wait in its queue, which cannot grow fourfold.
+        if replicas.health[replicas.favourite].is_overloaded:
+            margin = min(margin, max(cost, limits.SHED_MARGIN) + limits.SHED_MARGIN)
         return self.give_up_at - min(margin, max(self.give_up_at - self.made_at, 0) // 2)
 
     def overdue_at(self, replicas: Replicas) -> float:
@@ -89,7 +94,7 @@ class Call:
         """
         if self.trial is None or not (replicas.majority or self.attempts):
             return inf
-        start, cost = self.trial.sent_at + limits.CONNECTION_PATIENCE, self.trial.expected
+        cost = self.trial.expected
         if majority := replicas.majority:
             start = max(self.trial.sent_at, max(self.made_at, majority.since) + majority.grace)
             # What an outage has left behind stays at home while it drains there.
@@ -97,6 +102,9 @@ class Call:
                 start = max(start, majority.drained_at + limits.OVERDUE)
             # While the whole cluster stalls, every cost grows, and the call could do no better elsewhere.
             cost = max(cost, replicas.cost(self.trial_replica))
+        else:
+            # Each retry gets the whole time, or every retry of an old call would at once be copied.
+            start = next(reversed(self.attempts.values())).sent_at + limits.CONNECTION_PATIENCE
         return start + replicas.bounded(cost) * 5 // 4
 
     def handle_overdue(self, now: float, replicas: Replicas, to: int) -> bool:

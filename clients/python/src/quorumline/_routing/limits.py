@@ -50,7 +50,9 @@ OVERDUE_CALLS_MAX = 32
 # A replica that is nearer than this is at the client's own site, and its cost is divided by the discount.
 LOCAL_ROUND_TRIP_MAX = 5 * SECOND // 1000
 LOCAL_DISCOUNT = 4
-# Added to four times the expected wait for the margin with which a refused call ends before its time.
+# How many refused calls each new append may take along as fresh ones, and how many each answer pays for.
+PROMOTIONS_MAX = 2
+# The longest that a replica queues a call. It is part of the margin with which a refused call ends early.
 SHED_MARGIN = 2 * SECOND
 # Keeps the reviews of all open calls to a small share of a core.
 REVIEW_GAP_PER_CALL = 25_000

@@ -76,6 +76,7 @@ class Backlog:
         self._waiting: list[tuple[bool, int]] = []  # Sorted, each with whether it is in doubt.
         self._trying: set[int] = set()
         self._window = 0  # How many may try beyond the first.
+        self._promotions = 0  # How many the answers have paid for.
         self.closed_until = 0.0  # A replica that refuses even fresh calls has no room to spare.
 
     def handle_busy(self, id: int) -> None:
@@ -84,7 +85,24 @@ class Backlog:
 
     def handle_finished(self, id: int, answered: bool) -> None:
         self._trying.discard(id)
-        self._window = min(self._window + answered, len(self._waiting) + len(self._trying))
+        size = len(self._waiting) + len(self._trying)
+        self._window = min(self._window + answered, size)
+        self._promotions = min(self._promotions + answered * limits.PROMOTIONS_MAX, size)
+
+    def promote(self, now: float, rank: int, replicas: Replicas) -> int:
+        """Gives a turn to the oldest call, if its wait is `rank` times its time left, or returns 0.
+
+        It then competes as a fresh call. Spare room may drain a backlog more slowly than it built up.
+        """
+        if not (self._promotions and self._waiting):
+            return 0
+        call = self.calls[id := min(self._oldest())]
+        if (now - call.made_at) // rank <= max(call.ends_at(replicas) - now, 0):
+            return 0
+        call.is_promoted = True
+        self._promotions -= 1
+        self._trying.add(id)
+        return id
 
     def has_turn(self, id: int) -> bool:
         return id in self._trying
@@ -129,5 +147,7 @@ class Backlog:
         oldest = self._oldest()[-1]
         is_past_half_time = now - self.calls[oldest].made_at > self.calls[oldest].give_up_at - now
         id = oldest if is_past_half_time else self._waiting[-1][1]
+        # The one call that may always try never waits here for a promotion.
+        self.calls[id].is_promoted = is_past_half_time and not self._trying
         self._trying.add(id)
         return id

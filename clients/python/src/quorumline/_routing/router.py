@@ -60,6 +60,9 @@ class Router:
         if predecessor := self._calls.get(call.follows):
             predecessor.followed_by = self._last_id
         self._budget.earn(now, call.size)
+        for rank in range(1, limits.PROMOTIONS_MAX + 1) if call.request.HasField("append") else ():
+            if self._leave_backlog(oldest := self._backlog.promote(now, rank, self._replicas)):
+                self._pending.append(oldest)
         call.made_at = now
         self._calls[self._last_id] = call
         self._pending.append(self._last_id)
@@ -223,7 +226,8 @@ class Router:
             call.request.tag = id * ATTEMPTS_PER_CALL + call.sent % ATTEMPTS_PER_CALL
             # After an outage every open call is sent again at once. Those must not crowd out fresh ones.
             is_late = call.is_shed() or now > call.made_at + limits.OVERDUE
-            call.request.backlog = is_late and call.is_unordered()
+            call.request.backlog = is_late and call.is_unordered() and not call.is_promoted
+            call.is_promoted = False
             early, cost = predecessor is not None, self._replicas.cost(to)
             attempt = Attempt(call.request.tag, early, now, cost, call.request.backlog)
             call.handle_sent(to, attempt, self._replicas)

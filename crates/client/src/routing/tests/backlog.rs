@@ -2,7 +2,7 @@
 
 use quorumline_api::{self as api, Code};
 
-use super::{COMMIT_MS, NEIGHBOUR_MS, World, busy};
+use super::{COMMIT_MS, NEIGHBOUR_MS, World, busy, situations};
 use crate::routing::{Failure, Origin};
 
 #[test]
@@ -223,5 +223,36 @@ fn a_short_stall_does_not_end_a_refused_call_that_has_time_left() {
     world.run(2_000, 0);
     world.replicas[0].refusal = None;
     world.run(2_000, 0);
+    assert_eq!((world.failures.len(), world.waits.len()), (0, 1));
+}
+
+#[test]
+fn refused_calls_do_not_run_out_of_time_while_fresh_ones_are_answered() {
+    let world = situations::promoted();
+    assert_eq!((world.failures.len(), world.waits.len()), (0, 60));
+}
+
+#[test]
+fn promoted_calls_do_not_multiply_a_hopeless_overload() {
+    let mut world = World::new(&[0], COMMIT_MS);
+    (world.patience_ms, world.replicas[0].room) = (Some(8_000), Some(10));
+    world.run(15_000, 1);
+    assert!(world.copies() < 2 * world.waits.len(), "{} for {}", world.copies(), world.waits.len());
+}
+
+#[test]
+fn a_retry_that_a_full_replica_at_home_holds_is_not_copied_to_another_site() {
+    let world = situations::retried_at_full_site();
+    assert_eq!((world.replicas[1].calls_received, world.waits.len()), (0, 1));
+}
+
+#[test]
+fn the_wait_in_an_overloaded_replicas_queue_does_not_end_a_refused_call_at_half_time() {
+    let mut world = World::new(&[0], 1_900);
+    (world.patience_ms, world.replicas[0].overloaded) = (Some(20_000), true);
+    world.replicas[0].refusal = busy(250);
+    world.run(15_000, 15_000);
+    world.replicas[0].refusal = None;
+    world.run(5_000, 0);
     assert_eq!((world.failures.len(), world.waits.len()), (0, 1));
 }

@@ -34,6 +34,8 @@ fn the_recordings_are_those_of_this_router() {
         busy_minority,
         no_sound_majority,
         full_site,
+        promoted,
+        retried_at_full_site,
         idle
     ];
     let drawn = (1..=6).map(|seed| (format!("drawn-{seed}"), drawn(seed)));
@@ -129,6 +131,30 @@ fn overload() -> World {
     world.run(1_500, 0);
     world.replicas[0].paused = true;
     world.run(500, 100);
+    world
+}
+
+/// Fresh calls take all the room that an overloaded replica has, so refused ones get an answer only if they are promoted.
+pub(super) fn promoted() -> World {
+    let mut world = World::new(&[0], COMMIT_MS);
+    (world.replicas[0].overloaded, world.replicas[0].claimed_ms) = (true, Some(1_500));
+    (world.patience_ms, world.replicas[0].refusal) = (Some(12_000), busy(250));
+    world.run(4_000, 200);
+    (world.replicas[0].refusal, world.replicas[0].refuses_backlog) = (None, true);
+    world.run(8_000, 200);
+    world.run(500, 0);
+    world
+}
+
+/// Home refuses a call for longer than the grace, and then takes a while over it. Of the others, only one is sound.
+pub(super) fn retried_at_full_site() -> World {
+    let mut world = World::new(&[0, 60, 80], COMMIT_MS);
+    (world.replicas[0].overloaded, world.replicas[2].stranded) = (true, true);
+    (world.replicas[0].commit_ms, world.replicas[0].claimed_ms) = (1_500, Some(COMMIT_MS));
+    world.replicas[0].refusal = busy(250);
+    world.run(5_000, 5_000);
+    world.replicas[0].refusal = None;
+    world.run(3_000, 0);
     world
 }
 

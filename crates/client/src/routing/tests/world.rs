@@ -30,6 +30,8 @@ pub struct Replica {
     pub refusal: Option<api::Error>,
     /// Refuses calls as busy while it holds this many.
     pub room: Option<usize>,
+    /// Refuses the calls that are marked as backlog.
+    pub refuses_backlog: bool,
     /// Pulses as usual but never answers.
     pub loses_calls: bool,
     /// Answers in a way that the client cannot read.
@@ -200,7 +202,8 @@ impl World {
             replica.probes_received += usize::from(message.calls.is_empty());
             probed |= message.calls.is_empty();
             for call in message.calls {
-                let full = replica.room.is_some_and(|room| replica.open.len() >= room);
+                let full = replica.room.is_some_and(|room| replica.open.len() >= room)
+                    || replica.refuses_backlog && call.backlog;
                 match replica.refusal.clone().or_else(|| super::busy(100).filter(|_| full)) {
                     Some(error) => {
                         answers.push(Answer { tag: call.tag, response: Some(Response::Error(error)) })
