@@ -26,15 +26,3 @@ pub use ledger::Ledger;
 pub use link::{Class, Control, LinkStats, Malformed, Unpacker, pack, packet_bytes};
 pub use room::{Allowance, Room, WAIT_NORMAL};
 pub use site::{Links, Transmit};
-
-/// Experiment: a number from the environment.
-#[macro_export]
-macro_rules! k {
-    ($name:literal, $default:expr) => {{
-        static V: std::sync::OnceLock<f64> = std::sync::OnceLock::new();
-        *V.get_or_init(|| std::env::var($name).map_or($default, |it| it.parse().unwrap()))
-    }};
-    ($name:literal) => {
-        $crate::k!($name, 0.0) > 0.0
-    };
-}

@@ -63,6 +63,8 @@ pub const LARGE_COST: usize = 16 * KIB + COMMAND_OVERHEAD_BYTES;
 pub const LIGHT_BYTES_MAX: usize = 64 * KIB;
 /// What a writer has under way beyond this gets only the links' spare rate.
 pub const WRITER_BYTES_MAX: usize = MIB;
+/// The same, for a writer that has passed that bound, while the lane waits for the links.
+pub const FLOOD_BYTES_MAX: usize = 256 * KIB;
 /// Appends that were refused before get at least one byte for so many of fresh ones.
 pub const SPARE_SHARE_DIVISOR: usize = 4;
 /// The lane's window, at its least and at its most.

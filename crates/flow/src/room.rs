@@ -87,7 +87,7 @@ impl Room {
     }
 
     fn lane_bytes(&self) -> usize {
-        let time = Duration::from_millis(crate::k!("LW", 100.0) as u64).saturating_sub(self.wait);
+        let time = LANE_WAIT_MAX.saturating_sub(self.wait);
         if time.is_zero() { 0 } else { (time.as_secs_f64() * self.bytes_per_s) as usize + self.prepaid_bytes }
     }
 }
@@ -103,6 +103,8 @@ pub struct Allowance {
     pub ahead_bytes: Option<usize>,
     /// The rate at which they take it.
     pub bytes_per_s: f64,
+    /// The lane already waits for them.
+    pub has_wait: bool,
     /// They reach no majority, so what is offered now will be a backlog by the time that they do.
     pub is_cut_off: bool,
     /// The round trip to a majority.
@@ -134,6 +136,7 @@ impl Allowance {
                 bytes: room.lane_bytes(),
                 spare_bytes,
                 bytes_per_s: room.bytes_per_s,
+                has_wait: room.wait > WAIT_NORMAL / 2,
                 round_trip,
                 ..Self::default()
             },

@@ -145,7 +145,7 @@ impl Evidence<'_> {
     /// wires no hedge brings those sooner, so we name only what a majority holds, if we hear enough peers to know that.
     fn cut_as_equal(&self, agreement: &Agreement) -> Cut {
         let hears_majority = self.peers.reachable().count() + 1 >= agreement.members().quorum();
-        if (quorumline_flow::k!("EQ") || !self.situation.has_idle_links) && hears_majority {
+        if !self.situation.has_idle_links && hears_majority {
             self.widely_held(agreement)
         } else {
             self.opening_cut(agreement)

@@ -64,7 +64,7 @@ impl Situation {
             is_catching_up: furthest_applied > applied + ASKED_SLOTS_MAX as u64,
             furthest_applied,
             pace,
-            has_idle_links: !headroom.is_busy || quorumline_flow::k!("IDLE"),
+            has_idle_links: !headroom.is_busy,
             is_stormy: false,
             idle_bytes_per_s: 1e3 * f64::from(headroom.idle_kb_per_s),
             // On a very slow network the window of open slots must still span a few round trips.

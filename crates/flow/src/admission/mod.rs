@@ -192,13 +192,16 @@ impl<W: Clone + Ord, T> Admission<W, T> {
 
         let budget = (self.allowance.bytes_per_s * QUEUE_TIME.as_secs_f64()) as usize;
         let (queue, queued) = (&mut self.queues[index], usage.queued_bytes[index]);
-        let budget = budget.clamp(WRITER_BYTES_MAX, QUEUED_BYTES_MAX / 8 * 7);
+        // More than the links take in half the longest wait would often be refused only after all of that wait.
+        let least = (self.allowance.bytes_per_s * QUEUE_WAIT_MAX.as_secs_f64() / 2.0) as usize;
+        let least = if self.allowance.is_cut_off { WRITER_BYTES_MAX } else { least.min(WRITER_BYTES_MAX) };
+        let budget = budget.clamp(least, QUEUED_BYTES_MAX / 8 * 7);
         let is_past_share = queued > 0 && queued + weight > budget / queue.writers.max(1);
         if (is_past_share && queue.bytes + weight > budget) || queue.bytes + weight > QUEUED_BYTES_MAX {
             return Verdict::Refused;
         }
         let usage = self.writers.entry(writer.clone()).or_default();
-        let finish = queue.virtual_time.saturating_sub(crate::k!("CREDIT", 0.0) as u64).max(usage.finish[index]) + weight as u64;
+        let finish = queue.virtual_time.max(if queued > 0 { usage.finish[index] } else { 0 }) + weight as u64;
         (usage.finish[index], usage.queued_bytes[index]) = (finish, queued + weight);
         usage.demoted += usize::from(is_demoted);
         queue.bytes += weight;
@@ -226,7 +229,7 @@ impl<W: Clone + Ord, T> Admission<W, T> {
         let class = [Class::Spare, Class::Urgent].into_iter().find(has_turn)?;
         let queue = &mut self.queues[class as usize];
         let ((finish, ticket), next) = queue.appends.pop_first()?;
-        queue.virtual_time = queue.virtual_time.max(finish);
+        queue.virtual_time = finish;
         self.enter_lane(now, Some(next.writer.clone()), (class, next.is_demoted), ticket, next.size);
         self.leave_queue(class, &next);
         Some((ticket, next.item))
@@ -311,7 +314,7 @@ impl<W: Clone + Ord, T> Admission<W, T> {
                 fits_window
                     && self.has_room_for_work(size, 1)
                     && (self.allowance.spare_bytes > 0
-                        || self.is_owed(writer, is_demoted.then_some(size.weight() + (crate::k!("FLOOD", 0.0) * WRITER_BYTES_MAX as f64) as usize)))
+                        || self.is_owed(writer, is_demoted.then_some(size.weight())))
             }
         }
     }
@@ -326,8 +329,11 @@ impl<W: Clone + Ord, T> Admission<W, T> {
     /// bound again, and a backlog's while backlogs have had less than their least share.
     fn is_owed(&self, writer: &W, demoted_weight: Option<usize>) -> bool {
         let usage = self.writers.get(writer).copied().unwrap_or_default();
-        demoted_weight
-            .map_or(self.spare_debt == 0, |weight| usage.queued_bytes[0] == 0 && !usage.is_heavy_with(weight))
+        let keeps_lane_waiting =
+            self.allowance.has_wait && usage.lane_bytes - usage.backlog_bytes > FLOOD_BYTES_MAX;
+        demoted_weight.map_or(self.spare_debt == 0, |weight| {
+            usage.queued_bytes[0] == 0 && !usage.is_heavy_with(weight) && !keeps_lane_waiting
+        })
     }
 
     fn enter_lane(

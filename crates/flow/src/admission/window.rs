@@ -6,7 +6,7 @@
 //!
 //! ```text
 //! window for bytes      = bytes ahead      × (1.5 × base + SLACK) / wait      squared while that ratio is over 1
-//! window for extra work = extra work ahead × (2 × round trip + ROUND_TRIP_USUAL) / wait
+//! window for extra work = extra work ahead × (2 × round trip + WORK_SLACK) / wait
 //! ```
 //!
 //! The *base* is the wait in a short lane. All stores apply all lanes, so other lanes' work lengthens even that.
@@ -20,8 +20,10 @@ use crate::limits::{EXTRA_WORK_MIN, WINDOW_BYTES_MAX, WINDOW_BYTES_MIN};
 const EPOCH: Duration = Duration::from_secs(1);
 /// On a fast network, half the base would be less than the noise of a busy machine.
 const SLACK: Duration = Duration::from_millis(25);
-/// The least window is meant for round trips up to this.
-const ROUND_TRIP_USUAL: Duration = Duration::from_millis(250);
+/// How long the stores may take over the work in the lane.
+const WORK_SLACK: Duration = Duration::from_millis(250);
+/// The least window is meant for round trips up to this. It holds three of them at 6 MB/s.
+const ROUND_TRIP_USUAL: Duration = Duration::from_millis(220);
 
 pub struct Window {
     bytes: usize,
@@ -70,12 +72,12 @@ impl Window {
 
     /// A command that found this much extra work in the lane, with its own, has waited this long.
     pub fn handle_work(&mut self, wait: Duration, extra_work: usize, round_trip: Duration) {
-        let fitting = extra_work as f64 * (2 * round_trip + ROUND_TRIP_USUAL).div_duration_f64(wait);
+        let fitting = extra_work as f64 * (2 * round_trip + WORK_SLACK).div_duration_f64(wait);
         self.extra_work = (fitting as usize).clamp(EXTRA_WORK_MIN, least(round_trip));
     }
 }
 
-/// While a round trip leaps nothing is decided, so the least window follows it without waiting for a measurement.
+/// When a round trip leaps, nothing may be decided for three of the new ones, so the least window follows it without waiting for a measurement.
 fn least(round_trip: Duration) -> usize {
     let least = WINDOW_BYTES_MIN as f64 * round_trip.div_duration_f64(ROUND_TRIP_USUAL);
     (least as usize).clamp(WINDOW_BYTES_MIN, WINDOW_BYTES_MAX)

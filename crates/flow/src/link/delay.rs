@@ -1,8 +1,9 @@
 //! The receiver's measure of the queue on a link, from the time at which each datagram was sent.
 //!
 //! The two clocks differ by an unknown offset, so only changes in the one-way delay mean anything. A queue
-//! grows by at most one packet's time from each packet to the next. A greater leap is a new path or a stall,
-//! and is left out, unless the wire is so thin that the packet itself took that long. If the delay falls back to near what
+//! usually grows by at most one packet's time from each packet to the next. A greater leap is a new path or a stall, and is
+//! left out. But paths seldom change, so a short leap that soon follows another counts: it is a burst of others' packets, a busy
+//! host, or one packet on a very thin wire. Left out, it would hide its queue for good. If the delay falls back to near what
 //! it was before a long leap, that was a *spike*, and what remains is the queue that the spike's packets have built.
 //! Each report gives the least delay since the last one, which neither jitter nor a short
 //! burst can raise: it is the *standing* queue of CoDel (RFC 8289).
@@ -20,8 +21,8 @@ const LEAP_MICROS: i64 = 25_000;
 /// A delay that is within this of what it was before a leap has fallen back, since a queue explains the rest. A longer leap
 /// may be a spike that will overflow that queue.
 const QUEUE_MICROS_MAX: i64 = 150_000;
-/// A wire that delivers less than this, which is 0.1 Mbit/s, is taken to be idle and not thin.
-const THIN_BYTES_PER_S_MIN: f64 = 12e3;
+/// A short leap is a new path only if the delay has been steady for this long.
+const STEADY_TIME: Duration = Duration::from_secs(1);
 /// How many times the jitter that span is, and its longest.
 const SPAN_JITTERS: i64 = 8;
 const SPAN_MICROS_MAX: i64 = 1_000_000;
@@ -31,9 +32,8 @@ pub struct Delay {
     /// The stamp of the newest datagram, and when it arrived.
     newest: Option<(u32, Duration)>,
     micros: i64,
-    /// When the delay last leapt, and how much has arrived since.
+    /// When the delay last leapt, or fell back after a spike.
     leapt_at: Option<Duration>,
-    bytes_since_leap: usize,
     /// The least in the present span and in the one before, and when the present one began.
     least_micros: [Option<i64>; 2],
     span_began: Duration,
@@ -44,12 +44,11 @@ pub struct Delay {
     /// The sum of the long leaps that `micros` leaves out, and the base before the first of them.
     left_out: Option<(i64, i64)>,
     spike_until: Duration,
-    stormy_until: Duration,
 }
 
 impl Delay {
     /// Returns false if a later datagram has overtaken this one.
-    pub fn handle_datagram(&mut self, arrived_at: Duration, stamp: u32, bytes: usize) -> bool {
+    pub fn handle_datagram(&mut self, arrived_at: Duration, stamp: u32) -> bool {
         if let Some((last_stamp, last_arrived_at)) = self.newest {
             let sent_apart = i64::from(stamp.wrapping_sub(last_stamp) as i32);
             let arrived_apart = arrived_at.saturating_sub(last_arrived_at).as_micros() as i64;
@@ -60,19 +59,17 @@ impl Delay {
                 return false;
             }
             let step = arrived_apart - sent_apart;
-            self.bytes_since_leap = self.bytes_since_leap.saturating_add(bytes);
-            let is_after_spike = !crate::k!("NOSEE") && step <= QUEUE_MICROS_MAX && (arrived_at < self.stormy_until || !crate::k!("NOLEAP2") && self.leapt_at.is_some_and(|at| arrived_at < at + Duration::from_secs(1)));
-            if step <= LEAP_MICROS || is_after_spike || crate::k!("NOLEAP2") && self.is_thin_wire(arrived_at, step, bytes) {
+            let is_steady = self.leapt_at.is_none_or(|at| arrived_at >= at + STEADY_TIME);
+            if step <= if is_steady { LEAP_MICROS } else { QUEUE_MICROS_MAX } {
                 self.micros = self.micros.wrapping_add(step);
                 self.take_back_leaps(arrived_at);
             } else if let Some((base, _)) = self.base.filter(|_| step > QUEUE_MICROS_MAX) {
                 let (leaps, before) = self.left_out.unwrap_or((0, base));
                 self.left_out = Some((leaps.saturating_add(step), before));
                 self.spike_until = arrived_at + Duration::from_micros(step.min(SPAN_MICROS_MAX) as u64);
-                self.stormy_until = arrived_at + Duration::from_secs(1);
             }
             if step > LEAP_MICROS {
-                (self.leapt_at, self.bytes_since_leap) = (Some(arrived_at), 0);
+                self.leapt_at = Some(arrived_at);
             }
         }
         self.newest = Some((stamp, arrived_at));
@@ -83,10 +80,10 @@ impl Delay {
     fn take_back_leaps(&mut self, now: Duration) {
         let Some(((leaps, before), (base, _))) = self.left_out.zip(self.base.as_mut()) else { return };
         let (fallen, restored) = (before.saturating_sub(self.micros), self.micros.saturating_add(leaps));
-        if fallen > LEAP_MICROS && restored.saturating_sub(before) < crate::k!("QMAX", 150.0) as i64 * 1000 {
-            self.stormy_until = now + Duration::from_secs(1);
+        if fallen > LEAP_MICROS && restored.saturating_sub(before) < QUEUE_MICROS_MAX {
             (self.micros, *base, self.left_out, self.spike_until) = (restored, before, None, Duration::ZERO);
             self.least_micros = self.least_micros.map(|least| least.and(Some(restored)));
+            self.leapt_at = Some(now);
         }
     }
 
@@ -95,14 +92,6 @@ impl Delay {
     /// with spikes at regular intervals the same packets would be lost again and again. Resending waits until this time.
     pub fn spike_until(&self) -> Duration {
         self.spike_until
-    }
-
-    /// Whether a leap is the time that this packet took on a very thin wire. Such a wire has been busy ever since the last
-    /// leap, so what has arrived since then gives its rate.
-    fn is_thin_wire(&self, now: Duration, step: i64, bytes: usize) -> bool {
-        let Some(leapt_at) = self.leapt_at else { return false };
-        let bytes_per_s = self.bytes_since_leap as f64 / now.saturating_sub(leapt_at).as_secs_f64();
-        bytes_per_s >= THIN_BYTES_PER_S_MIN && step as f64 / 1e6 <= bytes as f64 / bytes_per_s + 1e-3
     }
 
     /// The queue that the newest datagram met, if it has arrived since this time.

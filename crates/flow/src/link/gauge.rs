@@ -107,10 +107,6 @@ impl Gauge {
         }
     }
 
-    pub fn handle_tested_loss(&mut self, loss: f64) {
-        self.loss = self.loss.min(loss);
-    }
-
     pub fn handle_train(&mut self, now: Duration) {
         self.train_at = Some(now);
     }
@@ -182,6 +178,7 @@ impl Gauge {
             seconds: arrived_over.as_secs_f64(),
             queue_s: queue_s - hidden_s,
             hidden_s,
+            span_s: 0.0,
             is_disturbed,
         })
     }

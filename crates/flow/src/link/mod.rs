@@ -18,7 +18,7 @@
 //! | `wire`, `packing`, `fec` | the datagrams, the messages in them, and the code that repairs them |
 //! | `receiver`, `arrivals`, `gaps`, `delay`, `train` | reports: what arrived, how late, and what is missing |
 //! | `sender`, `sent` | when to repair or resend |
-//! | `gauge` | what the reports say about the link's loss and rate |
+//! | `gauge`, `noise` | what the reports say about the link's loss and rate |
 //! | `scheduler` | what goes next |
 
 mod arrivals;
@@ -26,6 +26,7 @@ mod delay;
 mod fec;
 mod gaps;
 mod gauge;
+mod noise;
 mod packing;
 mod receiver;
 mod scheduler;
@@ -39,6 +40,7 @@ use std::time::Duration;
 
 use bytes::{Buf, Bytes};
 use gauge::Gauge;
+use noise::Noise;
 pub use packing::{Unpacker, pack};
 use receiver::Receiver;
 pub use scheduler::Class;
@@ -135,6 +137,7 @@ pub struct Link {
     sender: Sender,
     receiver: Receiver,
     gauge: Gauge,
+    noise: Noise,
     /// From sending a packet to the report that covers it, which waits for late ones, for the latest reports.
     round_trips: VecDeque<Duration>,
     pacer: Pacer,
@@ -164,6 +167,7 @@ impl Link {
             sender: Sender::default(),
             receiver: Receiver::new(now),
             gauge: Gauge::default(),
+            noise: Noise::default(),
             round_trips: VecDeque::new(),
             pacer: Pacer::default(),
             train: None,
@@ -185,6 +189,7 @@ impl Link {
     }
 
     pub fn handle_sample(&mut self, now: Duration, sample: Sample) {
+        let sample = self.noise.filter(now, sample, self.capacity_bytes_per_s());
         self.pacer.handle_sample(now, sample);
     }
 
@@ -250,8 +255,6 @@ impl Link {
         let since = self.unanswered_since.max(Some(now.saturating_sub(round_trip)));
         self.unanswered_since = since.filter(|_| self.answered.0 < self.sender.end());
         let is_afresh = self.gauge.is_new();
-        if is_afresh && crate::k!("BLIND") { self.pacer.estimate.blind_until = now + Duration::from_secs(2); }
-        if let Some(loss) = self.pacer.estimate.loss_after.take().filter(|_| crate::k!("UNFEC")) { self.gauge.handle_tested_loss(loss); }
         let sample = self.gauge.handle_report(report, now.saturating_sub(round_trip));
         self.round_trips.truncate(ROUND_TRIPS_MAX - 1);
         self.round_trips.push_front(round_trip);
@@ -425,7 +428,7 @@ impl Link {
         let loss = if self.is_rationed(now) { self.gauge.measured_loss() } else { self.gauge.loss() };
         if loss < LOSS_NEGLIGIBLE && self.is_rationed(now) {
             None
-        } else if crate::k!("CUTFEC") && self.pacer.estimate.is_overflowing() || self.pacer.is_past_grant(now) || (self.gauge.has_long_queue() && self.load().is_busy) {
+        } else if self.pacer.is_past_grant(now) || (self.gauge.has_long_queue() && self.load().is_busy) {
             Some(0.0)
         } else if self.gauge.late_share() < LATE_SHARE_MAX && self.has_room_to_spare() {
             Some(loss.max(self.gauge.late_share()))

@@ -16,7 +16,7 @@
 //!
 //! ```text
 //! d(rate)/dt = rate / GROWTH_TIME_S               up to max(proved, UNPROVEN_GAIN × carried)
-//! rate ≥ 2 × carried                              if carried > LIMIT_GONE × the measured limit
+//! rate ≥ min(2 × carried, grant)                  if carried > LIMIT_GONE × the measured limit
 //! ```
 
 use std::ops::Range;
@@ -87,8 +87,6 @@ pub struct Estimate {
     rate: f64,
     /// The most that the wire has been seen to carry, by the probe or since.
     proved: f64,
-    before: f64, best: f64, pub blind_until: Duration, pub loss_after: Option<f64>, fall: f64, long: Sum, noisy_until: Duration, queues: std::collections::VecDeque<(Duration, f64)>,
-    pub is_uplink: bool,
     /// What the last cut measured.
     limit: f64,
     /// The most that we have lately sent.
@@ -131,7 +129,6 @@ impl Default for Estimate {
             rate: BYTES_PER_S_UNPROBED,
             proved: BYTES_PER_S_UNPROBED,
             limit: f64::INFINITY,
-            before: 0.0, best: 0.0, blind_until: Duration::ZERO, loss_after: None, fall: 0.0, long: Sum::default(), noisy_until: Duration::ZERO, queues: Default::default(), is_uplink: false,
             peak: 0.0,
             recent: Sum::default(),
             losses: Sum::default(),
@@ -154,7 +151,6 @@ impl Estimate {
     }
 
     pub fn capacity_bytes_per_s(&self) -> f64 {
-        if self.is_uplink && crate::k!("UPFIX") { return crate::k!("UPFIX", 0.0) * 125e3; }
         self.rate
     }
 
@@ -164,7 +160,7 @@ impl Estimate {
 
     /// The rate of each tier.
     pub fn rates(&self) -> [f64; 3] {
-        [self.capacity_bytes_per_s(), self.rate.min(self.grant), self.spare_bytes_per_s()]
+        [self.rate, self.rate.min(self.grant), self.spare_bytes_per_s()]
     }
 
     pub fn handle_grant(&mut self, bytes_per_s: f64, spare_bytes_per_s: f64) {
@@ -195,51 +191,21 @@ impl Estimate {
 
     /// Returns for how many seconds to pause everything, and for how many what can wait.
     pub fn handle_sample(&mut self, now: Duration, sample: Sample) -> [f64; 2] {
-        if crate::k!("TR") && sample.sent_bytes > crate::k!("TR", 0.0) {
-            eprintln!("TR {:x} {} {:.3} sent {:.1} got {:.1} q {:.0}+{:.0} nq {:.0} rate {:.1} lim {:.1} prov {:.1} cut {} dist {} ns {:.2}", (self as *const _ as usize >> 4) & 0xffff, self.is_uplink as u8, now.as_secs_f64(), sample.sent_bytes / sample.sent_seconds() / 125e3, sample.bytes / sample.seconds / 125e3, sample.queue_s * 1e3, sample.hidden_s * 1e3, self.normal_queue_s * 1e3, self.rate / 125e3, self.limit / 125e3, self.proved / 125e3, self.cut.is_some() as u8, sample.is_disturbed as u8, self.normal_share);
-        }
         if sample.is_disturbed {
             self.fall_back(now);
             return [0.0; 2];
         }
-        self.fall *= (-sample.seconds / 5.0).exp(); let span = Duration::from_secs_f64((crate::k!("SPANK", 0.0) * self.fall).clamp(0.3, 1.5));
-        let raw = sample.queue_s;
-        self.queues.push_back((now, raw));
-        while self.queues.front().is_some_and(|it| it.0 + span < now) { self.queues.pop_front(); }
-        let is_noisy = now < self.noisy_until;
-        let sample = if is_noisy { Sample { queue_s: self.queues.iter().map(|it| it.1).fold(raw, f64::min), ..sample } } else { sample };
-        self.long.fade_and_add(sample.seconds / crate::k!("LONG", 1.0), sample);
-        self.best = (self.best * (-sample.seconds / 20.0).exp()).max(self.long.carried_bytes_per_s(1.0));
         let age = sample.seconds.max(sample.sent_seconds()) / AVERAGE_S;
         self.recent.fade_and_add(age, sample);
         self.losses.fade_and_add(age.min(sample.sent_bytes / LOSS_MEMORY_BYTES), sample);
         let kept = (-sample.seconds / MEMORY_S).exp();
         self.peak = self.recent.sent_bytes_per_s().max(self.peak * kept);
         self.normal_queue_s = self.normal_queue_s.min(sample.queue_s);
-        self.before = if crate::k!("BEST") { (self.best * crate::k!("BEST", 0.0)).min(1e9) } else { self.proved };
         self.normal_share += (self.losses.arrived_share() - self.normal_share).max(0.0) * (1.0 - kept);
         if self.normal_share < 1.0 - LOSS_HEAVY && now > self.tested_at + HEAVY_LOSS_TRUSTED {
             self.normal_share = 1.0;
         }
 
-        if !crate::k!("NON2") && sample.sent_seconds() > sample.seconds + 0.0075 && sample.bytes > crate::k!("NG", 1.2) * self.rate * sample.seconds + 3000.0 && (!self.is_uplink || crate::k!("NU")) {
-            self.fall = self.fall.max(sample.sent_seconds() - sample.seconds);
-            self.noisy_until = now + Duration::from_secs(5);
-        }
-        if crate::k!("N3") && is_noisy && self.queues.iter().any(|it| it.1 > raw + QUEUE_SHORT_S) && self.cut.is_none() {
-            self.noisy_until = now + Duration::from_secs(5);
-        }
-        if crate::k!("FAST") && sample.bytes > crate::k!("FASTB", 16e3) && sample.seconds > 0.02 {
-            let delivered = sample.bytes / (sample.seconds + crate::k!("FASTJ", 0.005));
-            if delivered > crate::k!("NOISY", 1.15) * self.limit.max(sample.sent_bytes.min(sample.bytes) / sample.sent_seconds()) {
-                self.noisy_until = now + Duration::from_secs(3);
-            }
-            if delivered > crate::k!("FASTG", 1.0) * self.limit && self.rate < self.before {
-                self.limit = delivered.min(self.before / BACKOFF).max(self.limit);
-                self.rate = self.rate.max((BACKOFF * delivered).min(self.before));
-                if crate::k!("FASTC") { self.cut = None; }
-            }
-        }
         let is_binding = self.peak > self.rate / 2.0;
         let queue_s = sample.queue_s - self.normal_queue_s;
         let is_queued = queue_s > if is_binding { QUEUE_SHORT_S } else { QUEUE_LONG_S };
@@ -261,14 +227,14 @@ impl Estimate {
             && loss
                 > if is_full {
                     LOSS_LIGHT / 2.0
-                } else if is_binding || now < self.blind_until {
+                } else if is_binding {
                     LOSS_LIGHT
                 } else {
                     LOSS_HEAVY
                 };
         let is_standing = queue_s > QUEUE_SHORT_S / 2.0;
         if self.cut.is_none() && !is_standing && !is_lossy {
-            self.busy.fade_and_add(age * AVERAGE_S / if is_noisy && crate::k!("WIDE") { crate::k!("WIDE", 0.0) } else { REPORT_SPACING.as_secs_f64() }, sample);
+            self.busy.fade_and_add(age * AVERAGE_S / sample.span_s.max(REPORT_SPACING.as_secs_f64()), sample);
             self.grow(now, sample);
             return [0.0; 2];
         }
@@ -294,7 +260,6 @@ impl Estimate {
         let pause_s = if is_idle { 0.0 } else { (PAUSE_GAIN * queue_s).min(PAUSE_MAX_S) };
         // If we kept to the spare rate, a pause of what can wait drains a short queue, and the rest need not wait twice.
         let has_filled_rate = self.cut.as_ref().is_some_and(|cut| cut.peak > BACKOFF.sqrt() * cut.rate);
-        if self.is_uplink && crate::k!("NOPAUSE") { return [0.0, pause_s]; }
         [if has_filled_rate || sample.queue_s > QUEUE_LONG_S { pause_s } else { 0.0 }, pause_s]
     }
 
@@ -345,10 +310,6 @@ impl Estimate {
         // If the last cut has left a queue standing, this one must drain that too.
         let backoff = if cut.queue_s > QUEUE_SHORT_S { BACKOFF.powi(3) } else { BACKOFF };
         self.rate = (backoff * self.limit).min(cut.rate).max(BYTES_PER_S.start);
-        if self.is_uplink {
-            self.rate = self.rate.max(crate::k!("BETA", 0.0) * (1.0 - loss.max(0.0)) * cut.rate);
-            self.limit = self.limit.max(self.rate);
-        }
     }
 
     /// Takes a sample of what was sent after the cut, and ends the cut once it is clear whether it has helped.
@@ -366,7 +327,7 @@ impl Estimate {
             (has_ended || cut.least_queue_s > QUEUE_LONG_S, is_clear)
         } else {
             let has_drained = cut.least_queue_s < cut.queue_s.midpoint(cut.longest_queue_s);
-            (has_drained, has_drained || cut.after.sent_seconds > AVERAGE_S)
+            (has_drained, has_drained || cut.after.sent_seconds > AVERAGE_S + sample.span_s)
         };
         if !is_clear {
             return;
@@ -376,7 +337,6 @@ impl Estimate {
         }
         if was_lossy {
             self.losses = cut.after;
-            self.loss_after = Some(1.0 - after);
         }
         if was_lossy && !has_ended {
             (self.normal_share, self.tested_at) = (before.min(after), now);
@@ -394,16 +354,20 @@ impl Estimate {
         // Heavy loss may come before the bottleneck, so it proves nothing of the rate.
         let carried = self.recent.carried_bytes_per_s(self.normal_share.max(1.0 - LOSS_LIGHT));
         // The queue that going too far builds grows with the square of the time that a report takes.
-        let report_time = now.saturating_sub(sample.first_sent_at).as_secs_f64() / AVERAGE_S;
+        let report_time =
+            (now.saturating_sub(sample.first_sent_at).as_secs_f64() + sample.span_s) / AVERAGE_S;
         let slowdown = match SLOW_RATIOS.contains(&(self.rate / self.limit)) {
             true if self.rate > self.proved => SLOWDOWN * report_time.max(1.0).powi(2),
-            true => crate::k!("SLOW", SLOWDOWN),
+            true => SLOWDOWN,
             false => 1.0,
         };
-        let mut grown = self.rate * (1.0 + sample.seconds / GROWTH_TIME_S / if slowdown == 1.0 && crate::k!("GROW") { report_time.clamp(0.25, 1.0) } else { slowdown });
+        let mut grown = self.rate * (1.0 + sample.seconds / GROWTH_TIME_S / slowdown);
         if !sample.shows_queue() {
             self.proved = self.proved.max(PROVED_SHARE * carried);
-            grown = grown.max(if carried > LIMIT_GONE * self.limit { 2.0 * carried } else { 0.0 });
+            // Links that have a downlink in common would all leap at once, and overflow it.
+            if carried > LIMIT_GONE * self.limit {
+                grown = grown.max(self.grant.min(2.0 * carried));
+            }
         }
         // Just beyond the limit, the queue could grow too slowly to be seen. So a rate that is in use goes on growing.
         let is_limit_in_doubt = carried > BACKOFF.sqrt() * self.limit;

@@ -21,6 +21,8 @@ pub struct Sample {
     pub queue_s: f64,
     /// The further queue that the receiver takes for its downlink's.
     pub hidden_s: f64,
+    /// The delay is so noisy that a rate must be measured over this long. It is 0 on a quiet link.
+    pub span_s: f64,
     /// They met a spike of delay or a burst of padding, or the queue that it left. So they say nothing of the wire's rate.
     pub is_disturbed: bool,
 }

@@ -83,6 +83,7 @@ impl<P: Copy + Ord> Common<P> {
             seconds,
             queue_s,
             hidden_s: 0.0,
+            span_s: 0.0,
             is_disturbed,
         };
         push(&mut self.judged, judged);

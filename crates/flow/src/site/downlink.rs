@@ -6,7 +6,7 @@
 //!
 //! ```text
 //! total = PROVED_SHARE × peak, approached by a factor of e in GROWTH_TIME_S     without a queue
-//!         all inflow × (1 − queue / DRAIN_TIME)                            with one
+//!         max(all inflow × (1 − queue / DRAIN_TIME), KEPT_SHARE × peak)         with one
 //! spare grant = its inflow + (total − all inflow) × (its share of the inflow + 1 / senders) / 2
 //! grant       = max(spare grant, its inflow + (total − all inflow) / 2)
 //! ```
@@ -28,6 +28,9 @@ const WINDOW: Duration = Duration::from_millis(15);
 const DRAIN_TIME: Duration = Duration::from_millis(400);
 /// If the queue grows beyond this, the lanes alone are too much. The reports show the rest, so that those slow down too.
 const HIDDEN_QUEUE_MAX: Duration = Duration::from_millis(60);
+/// The grants keep this share of the peak beside a shorter queue. Our site's subscribers fetch the log from other sites while we lag.
+/// If we gave way to their queue, we would never catch up, and they would never come back.
+const KEPT_SHARE: f64 = 0.85;
 
 pub struct Downlink<P> {
     senders: BTreeMap<P, Sender>,
@@ -87,12 +90,10 @@ impl<P: Copy + Ord> Downlink<P> {
         self.longest_queues[0] = self.longest_queues[0].max(self.queue);
         if self.queue > WINDOW {
             self.has_been_full |= inflow > 0.7 * self.peak;
-            self.total = self.total.min(inflow * (1.0 - self.queue.div_duration_f64(DRAIN_TIME)).max(0.7)).max(crate::k!("GP", 0.0) * self.peak);
+            let draining = inflow * (1.0 - self.queue.div_duration_f64(DRAIN_TIME)).max(0.7);
+            let kept = if self.queue < HIDDEN_QUEUE_MAX { KEPT_SHARE * self.peak } else { 0.0 };
+            self.total = self.total.min(draining).max(kept);
         }
-    }
-
-    pub fn dbg(&self) -> String {
-        format!("in {:5.1} tot {:5.1} peak {:5.1} q{:3}", self.inflow() / 125e3, self.total / 125e3, self.peak / 125e3, self.queue.as_millis())
     }
 
     pub fn forget(&mut self, sender: P) {
@@ -111,7 +112,7 @@ impl<P: Copy + Ord> Downlink<P> {
         Grant {
             bytes_per_s: spare_bytes_per_s.max(own + free / 2.0),
             spare_bytes_per_s,
-            hidden_queue: self.longest_queues.into_iter().max().unwrap_or_default().min(HIDDEN_QUEUE_MAX.mul_f64(crate::k!("HID", 1.0))),
+            hidden_queue: self.longest_queues.into_iter().max().unwrap_or_default().min(HIDDEN_QUEUE_MAX),
         }
     }
 
@@ -136,7 +137,7 @@ impl<P: Copy + Ord> Downlink<P> {
             self.total = UNPROVEN_GAIN * self.peak;
         } else if self.queue <= WINDOW {
             let grown = self.total * (1.0 + length.as_secs_f64() / GROWTH_TIME_S);
-            self.total = grown.max(self.inflow()).min(crate::k!("GT", PROVED_SHARE) * self.peak);
+            self.total = grown.max(self.inflow()).min(PROVED_SHARE * self.peak);
         }
     }
 }

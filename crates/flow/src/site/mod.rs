@@ -48,7 +48,6 @@ pub struct Links<P> {
     turns: Vec<(P, usize)>,
     /// Starts at a random number, so that no link has the ID of one from an earlier run.
     next_id: u32,
-    dbg_at: Duration,
     probe: Probe,
     uplink: Uplink<P>,
     downlink: Downlink<P>,
@@ -63,7 +62,7 @@ impl<P: Copy + Ord> Links<P> {
             members: None,
             turns: Vec::new(),
             next_id: random,
-            dbg_at: Duration::ZERO, probe: Probe::default(),
+            probe: Probe::default(),
             uplink: Uplink::default(),
             downlink: Downlink::default(),
             ledger: Ledger::default(),
@@ -192,15 +191,6 @@ impl<P: Copy + Ord> Links<P> {
             self.probe.handle_busy();
         }
         let train_bytes = self.probe.poll_train(now, link::stamp(now), probed.count());
-        if crate::k!("DBG") && now >= self.dbg_at {
-            self.dbg_at = Duration::from_millis((now.as_millis() as u64 / 200 + 1) * 200);
-            let mut s = format!("DBG {:04} {:5.1} up {:5.1} down {}", self.next_id % 10000, now.as_secs_f64(), self.uplink.pacer().map_or(0.0, |p| p.estimate.rates()[0] / 125e3), self.downlink.dbg());
-            for (link, _) in self.links.values() {
-                let st = link.stats();
-                s += &format!(" | {:5.1} {:5.1} w{:3} l{:.2}", st.capacity_bytes_per_s / 125e3, st.spare_bytes_per_s / 125e3, self.uplink.room(now, link).wait.as_millis(), st.loss);
-            }
-            eprintln!("{s}");
-        }
         let mut transmits = Vec::new();
         for &mut (to, ref mut sent_bytes) in &mut self.turns {
             let (link, _) = self.links.get_mut(&to).expect("each turn is a link's");

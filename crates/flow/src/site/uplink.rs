@@ -44,7 +44,6 @@ impl<P: Copy + Ord> Uplink<P> {
     /// Takes a sample from one of so many `links` that are heard.
     pub fn handle_sample(&mut self, now: Duration, link: P, sample: Sample, links: usize) {
         if let Some(sample) = self.common.handle_sample(link, sample, links) {
-            self.pacer.estimate.is_uplink = true;
             self.pacer.handle_sample(now, if self.is_to_blame() { sample } else { sample.unhindered() });
         }
     }

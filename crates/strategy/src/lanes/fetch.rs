@@ -32,7 +32,6 @@ const MEAN_BATCHES: f64 = 16.0;
 pub(crate) struct Fetcher {
     lanes: BTreeMap<Run, Fetch>,
     applying: bool,
-    dbg_at: Duration,
     budget: Budget,
 }
 
@@ -80,12 +79,7 @@ impl Fetcher {
         if std::mem::replace(&mut self.applying, applied.is_some()) != self.applying {
             self.lanes.values_mut().for_each(|fetch| fetch.filled = 0);
         }
-        self.budget.tick(now, situation.idle_bytes_per_s + quorumline_flow::k!("RICH", 0.0));
-        let dbg = quorumline_flow::k!("DBG2") && now >= self.dbg_at && is_catching_up;
-        if dbg {
-            self.dbg_at = now + Duration::from_millis(500);
-            eprintln!("LAG {:?} {:.1} applied {} of {} tip {} behind {} retry {:?}", own.member, now.as_secs_f64(), moves.applied().slot(), situation.furthest_applied, moves.tip().number, moves.is_behind(), situation.pace.retry_delay);
-        }
+        self.budget.tick(now, situation.idle_bytes_per_s);
         let doubling_max = peers.all().count().div_ceil(3);
         for (run, lane) in lanes.iter().filter(|(run, _)| *run != own) {
             let start = applied.map_or_else(|| moves.first_recent_batch(run), |applied| applied.count(run));
@@ -125,9 +119,6 @@ impl Fetcher {
             let end = lane.end().max(lane.decided()).max(overdue.unwrap_or(0)).min(sent);
             let due = fetch.due(now, detour, lane, start..end, peers);
             let owed_from = fetch.owed_from(situation, (run, lane), &due, peers);
-            if dbg {
-                eprintln!("LAG    {:?} due {due:?} end {} appl {} owed {} gaps {} missing {} relay {} {}", run.member, lane.end(), lane.applied_somewhere(), owed_from as i64, lane.gaps(start..lane.end().max(start)).count(), lane.gaps(start..lane.end().max(start)).map(|g| g.end - g.start).sum::<u64>(), fetch.relay.is_hedge() as u8 + 2 * fetch.relay.has_replaced_owner() as u8, fetch.requests.dbg(now));
-            }
             let wanted = Wanted { due, owed_from, is_catching_up, has_idle_links };
             let asked = fetch.requests.tick(now, (run, lane), wanted, &mut purse, (own.member, peers));
             requests.extend(asked.into_iter().map(|(peer, gaps)| (peer, run, gaps)));
@@ -178,7 +169,7 @@ impl Fetch {
         peers: &Peers,
     ) -> u64 {
         let is_replaced = |id| id == run.member && self.relay.has_replaced_owner();
-        let claims = suppliers(situation, peers).filter(|(id, peer)| !is_replaced(*id) && !(quorumline_flow::k!("FULLC") && peers.all().any(|(to, _)| peer.is_full_towards(to))));
+        let claims = suppliers(situation, peers).filter(|(id, _)| !is_replaced(*id));
         let claimed = claims.filter_map(|(_, peer)| peer.owed_from(run)).min().unwrap_or(u64::MAX);
         let first = lane.gaps(claimed.clamp(due.start, due.end)..due.end).next().map(|gap| gap.start);
         self.awaited.take_if(|(index, _)| Some(*index) != first);

@@ -151,10 +151,6 @@ impl Requests {
         asked
     }
 
-    pub fn dbg(&self, now: Duration) -> String {
-        self.sources.iter().filter_map(|(id, s)| s.request.as_ref().map(|r| format!("[{} w{} f{} {}/{} @{} {}ms]", id.0, s.window, s.failures, count(&r.gaps), r.batches, r.gaps[0].start, (now - r.asked_at).as_millis()))).collect()
-    }
-
     fn pending(&self) -> impl Iterator<Item = &Request> {
         self.sources.values().filter_map(|source| source.request.as_ref())
     }

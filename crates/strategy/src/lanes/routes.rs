@@ -81,5 +81,5 @@ pub(crate) fn choose(me: MemberId, routes: &mut [Route], is_crowded: bool, peers
 }
 
 fn price(wait: Duration) -> Duration {
-    wait + wait.saturating_sub(WAIT_NORMAL) * (quorumline_flow::k!("PRICE", PRICE_FACTOR as f64) as u32 - 1)
+    wait + wait.saturating_sub(WAIT_NORMAL) * (PRICE_FACTOR - 1)
 }

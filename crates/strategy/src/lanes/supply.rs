@@ -69,7 +69,7 @@ impl Supply {
     }
 
     fn is_thin(&self) -> bool {
-        self.was_waiting || self.own_wait() > WAIT_LONG.mul_f64(quorumline_flow::k!("WL", 70.0) / 70.0)
+        self.was_waiting || self.own_wait() > WAIT_LONG
     }
 
     fn detour(&self, now: Duration) -> Duration {
@@ -102,7 +102,7 @@ struct Crowding {
 impl Crowding {
     fn tick(&mut self, now: Duration, median_wait: Duration, have_peers_room: bool) {
         self.waiting_since = (median_wait > WAIT_NORMAL).then(|| self.waiting_since.unwrap_or(now));
-        let after = if have_peers_room { CROWDED_AFTER } else { CROWDED_AMONG_FULL_AFTER }.mul_f64(quorumline_flow::k!("CROWD", 1.0));
+        let after = if have_peers_room { CROWDED_AFTER } else { CROWDED_AMONG_FULL_AFTER };
         let has_lasted = |since: Duration| now > since + after || now < self.remembered_until;
         if self.waiting_since.is_some_and(has_lasted) {
             self.remembered_until = now + THIN_MEMORY;

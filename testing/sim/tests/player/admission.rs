@@ -191,22 +191,27 @@ fn a_burst_that_the_lane_can_carry_is_let_in() {
     run.expect_of_first("3 s into a burst", 4.0, 201);
 }
 
+fn expect_a_busy_link_and_a_short_queue(writers: usize, name: &str) {
+    let flood = |case: Case, _| case.writer("a", KIB, (10_000 / writers) as f64, WHOLE_RUN);
+    let run = play((0..writers).fold(with_links(3).writer("a", KIB, 10.0, ALWAYS), flood));
+    let carried_bytes_per_s = run.written_in_time(0..writers + 1) * KIB / 20;
+    assert!(carried_bytes_per_s > 3 * MIB * 3 / 4, "{carried_bytes_per_s}");
+    assert_eq!(run.unwritten(0), 0);
+    println!("{carried_bytes_per_s} bytes a second were carried");
+    // The round trip, a link's queue of 100 ms, and one turn of every other writer.
+    run.expect_of_first(name, 4.0, 200 + 100 + writers as i64 / 3);
+}
+
 #[test]
-#[should_panic(expected = "known issue: beside 1 on a full link")]
+fn a_full_link_stays_busy_and_its_queue_short_beside_a_flood() {
+    expect_a_busy_link_and_a_short_queue(1, "beside 1 on a full link");
+}
+
+/// Each link then carries half of the lane, and the peers pass their halves on. That doubles the throughput, and adds a hop.
+#[test]
+#[should_panic(expected = "known issue: beside 100 on a full link")]
 fn a_full_link_stays_busy_and_its_queue_short_however_many_write() {
-    for writers in [1, 100] {
-        let flood = |case: Case, _| case.writer("a", KIB, (10_000 / writers) as f64, WHOLE_RUN);
-        let run = play((0..writers).fold(with_links(3).writer("a", KIB, 10.0, ALWAYS), flood));
-        let carried_bytes_per_s = run.written_in_time(0..writers + 1) * KIB / 20;
-        assert!(carried_bytes_per_s > 3 * MIB * 3 / 4, "{carried_bytes_per_s}");
-        assert_eq!(run.unwritten(0), 0);
-        // The round trip, a link's queue of 100 ms, and one turn of every other writer.
-        run.expect_of_first(
-            &format!("known issue: beside {writers} on a full link"),
-            4.0,
-            200 + 100 + writers as i64 / 3,
-        );
-    }
+    expect_a_busy_link_and_a_short_queue(100, "known issue: beside 100 on a full link");
 }
 
 #[test]

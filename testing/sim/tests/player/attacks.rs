@@ -70,30 +70,16 @@ fn three_whose_packets_are_late_do_not_delay_a_restart_of_the_others() {
     expect_attack("restart-with-delayed-three", 3.0);
 }
 
-/// The scenario's own seed is at present among those that the next test looks for.
-#[test]
-#[should_panic(expected = "known issue: a restart beside three thin replicas")]
-fn thin_neighbours_that_hold_a_batch_do_not_delay_its_fetch() {
-    let text = include_str!("../../../../scenarios/attacks/thin-neighbours-hold-the-batches.toml");
-    let scenario = Scenario::parse(text).unwrap();
-    let sound = ["sjc", "gru", "sin", "syd"].map(|site| scenario.network.site(site).unwrap());
-    let Trial { wait_s, breaches, .. } = Trial::play(&scenario, &sound, &Options::default());
-    assert!(breaches.is_empty(), "{breaches:?}");
-    assert!(wait_s <= 3.0, "known issue: a restart beside three thin replicas took {wait_s} s");
-}
-
-/// About one seed in twelve misses the limit, and which ones changes with the code. So it looks for one.
+/// About one seed in four misses the limit, and which ones changes with the code. So it looks for one, from the scenario's own on.
 #[test]
 #[should_panic(expected = "known issue: a restart beside three thin replicas")]
 fn a_restart_beside_three_thin_replicas_takes_under_three_seconds_with_any_seed() {
     let text = include_str!("../../../../scenarios/attacks/thin-neighbours-hold-the-batches.toml");
     let mut scenario = Scenario::parse(text).unwrap();
     let sound = ["sjc", "gru", "sin", "syd"].map(|site| scenario.network.site(site).unwrap());
-    for seed in 1..=100 {
+    for seed in [scenario.seed].into_iter().chain(1..=100) {
         scenario.seed = seed;
-        if let Ok(n) = std::env::var("NSEEDS") && seed > n.parse().unwrap() { return; }
         let Trial { wait_s, breaches, .. } = Trial::play(&scenario, &sound, &Options::default());
-        if std::env::var("NSEEDS").is_ok() { println!("WAIT {seed} {wait_s:.2}"); continue; }
         assert!(breaches.is_empty(), "{breaches:?}");
         assert!(wait_s <= 3.0, "known issue: a restart beside three thin replicas took {wait_s} s");
     }

@@ -36,12 +36,11 @@ impl Run {
 }
 
 #[test]
-#[should_panic(expected = "known issue: during and after it")]
 fn wires_that_are_four_fifths_full_carry_every_append_through_a_pause() {
     let run = filled_to(80.0).fault(2.0, 3.0, "kind = 'pause', sites = ['@first']").play(14.0);
     run.expect_few_second_copies(80.0, 0..14);
     run.expect_within("before the pause", run.due_in(0.0..1.5), 700);
-    run.expect_within("known issue: during and after it", run.due_in(1.5..14.0), 5000);
+    run.expect_within("during and after it", run.due_in(1.5..14.0), 5000);
 }
 
 #[test]
@@ -65,15 +64,10 @@ fn beyond_capacity_the_wires_stay_useful_and_recover_when_the_load_drops() {
 
 /// The spikes take more than the wires have to spare, so a backlog builds up.
 #[test]
-#[should_panic(expected = "known issue: spikes stall wires that are four fifths full")]
 fn wires_that_are_four_fifths_full_keep_committing_through_spikes() {
     let spike = "kind = 'delay', links = [['*', '*']], rtt_ms = 900";
     let case = (0..9).fold(filled_to(80.0), |case, index| case.fault(1.1 * f64::from(index), 0.3, spike));
     let violations = case.play_unchecked(24.0).violations();
     assert!(violations.iter().all(|it| it.starts_with("Progress:")), "{violations:?}");
-    assert!(
-        violations.is_empty(),
-        "known issue: spikes stall wires that are four fifths full: {}",
-        violations[0]
-    );
+    assert!(violations.is_empty(), "spikes stall wires that are four fifths full: {}", violations[0]);
 }

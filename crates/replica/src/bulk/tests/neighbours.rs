@@ -39,7 +39,6 @@ impl Drift {
     #[track_caller]
     fn expect_over(self, useful_min: f64, issue: &str) {
         let useful = self.useful();
-        if quorumline_flow::k!("SHOW") { println!("SHOW drift {useful:.2}{}", if useful > useful_min { "" } else { "!" }); return; }
         assert!(useful > useful_min, "{issue}: {self:?}: {useful:.3} of the wire");
     }
 }
@@ -53,13 +52,12 @@ fn a_copy_keeps_half_of_the_wire_while_the_delay_drifts() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a quick drift passes for a queue")]
 fn a_copy_keeps_its_share_of_a_short_path_whose_delay_drifts_quickly() {
     for (round_trip_ms, calm_s, useful_min) in
         [(20, 20, 0.5), (90, 20, 0.5), (2, 0, 0.25), (20, 0, 0.25), (90, 0, 0.25)]
     {
         Drift { round_trip_ms, has_goals: true, calm_s, ..Drift::USUAL }
-            .expect_over(useful_min, "known issue: a quick drift passes for a queue");
+            .expect_over(useful_min, "a quick drift passes for a queue");
     }
 }
 
@@ -71,7 +69,6 @@ fn expect_a_share_beside_a_queue(base_ms: u64, (period_ms, queued_ms): (u64, u64
     };
     pair.start_copy();
     let figures = (pair.copy_while(30, queue), pair.copy_while(30, queue)).1;
-    if quorumline_flow::k!("SHOW") { println!("SHOW other {base_ms}/{queued_ms} {:.2} q{:.0}", figures.used, figures.queue_ms); return; }
     assert!(
         figures.used > 0.6 && figures.queue_ms < 50.0,
         "{issue}: {queued_ms} of {period_ms}: {figures:?}"
@@ -89,9 +86,8 @@ fn a_copy_keeps_a_share_of_a_link_on_which_another_flow_queues_now_and_then() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: it takes another's queue for its own")]
 fn a_copy_keeps_a_share_of_a_link_on_which_another_flow_queues_in_every_second() {
-    expect_a_share_beside_a_queue(100, (1000, 200), "known issue: it takes another's queue for its own");
+    expect_a_share_beside_a_queue(100, (1000, 200), "it takes another's queue for its own");
 }
 
 /// The p99 of the queue of a wire of 20 Mbit/s, which these copies share with 8 Mbit/s of others' datagrams. Each has a link and a clock of its own.
@@ -126,7 +122,6 @@ fn three_copies_that_share_a_thin_wire_leave_most_of_its_queue_empty() {
 fn copies_that_share_a_thin_wire_keep_its_queue_short() {
     for (copies, round_trip_ms, limit_ms) in [(8, 10, 40), (6, 20, 40), (3, 45, 60)] {
         let queue = shared_queue(copies, round_trip_ms);
-        if quorumline_flow::k!("SHOW") { println!("SHOW shared {copies} q{}", queue.as_millis()); continue; }
         assert!(queue < ms(limit_ms), "known issue: they keep a long queue: {copies} copies, {queue:?}");
     }
 }
