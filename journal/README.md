@@ -367,4 +367,5 @@ or client, and T is a fault of the tests. Those without a letter were found whil
 - [Two false alarms of the simulator's checks](bugs/false-alarms-of-the-simulator.md)
 - [A catch-up onto a low disk dropped a stream's deletes](bugs/low-disk-dropped-a-streams-deletes.md)
 - [A folder with no room for its first note was moved unnoticed](bugs/moved-without-a-note.md)
+- [A volume that had run once on a clone passed for proven](bugs/one-run-on-a-clone.md)
 - [A test of a retry without a majority hung once](bugs/a-retry-without-a-majority-hung.md)

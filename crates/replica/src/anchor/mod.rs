@@ -177,7 +177,7 @@ impl Anchor {
     pub fn handle_synced(&mut self, wal_end: u64) -> io::Result<()> {
         // A run's first write holds the verdict.
         if wal_end > self.evidence.wal_end {
-            self.renew()?;
+            self.renew_at(wal_end)?;
         }
         if self.lacks_stand_in {
             self.write_stand_in()?;
@@ -230,12 +230,21 @@ impl Anchor {
     }
 
     fn write_progress(&mut self) -> io::Result<()> {
-        if self.unwritten_start.is_none() || self.is_matched() { self.overwrite(false) } else { Ok(()) }
+        match self.evidence.anchor.whole() {
+            _ if self.unwritten_start.is_none() => self.overwrite(false),
+            // An interrupted start must be finished for good before the WAL grows.
+            Some(found) if self.is_matched() => self.overwrite(found.start != self.record.start),
+            _ => Ok(()),
+        }
     }
 
     /// Makes the folder as it is now the one that the anchor proves, which ends the evidence against it. It does nothing the
     /// second time.
     pub fn renew(&mut self) -> io::Result<()> {
+        self.renew_at(self.record.wal_end)
+    }
+
+    fn renew_at(&mut self, wal_end: u64) -> io::Result<()> {
         let Some(random) = self.unwritten_start.take() else { return Ok(()) };
         let noted = self.evidence.note.whole();
         let known = [noted.map(|note| note.start), self.evidence.other.map(|other| other.start)];
@@ -255,6 +264,7 @@ impl Anchor {
             previous: self.is_matched().then_some((self.record.start, self.record.wal_end)),
             has_lasting_anchor: is_reserved && self.place.is_lasting,
             tags: [old_tag, Some(new_tag)],
+            wal_end: Some(wal_end),
         };
         self.record.is_retired = false;
         match replace(&*self.folder, NOTE, &note) {
@@ -345,7 +355,7 @@ fn replace(disk: &dyn Disk, name: &str, content: &impl Serialize) -> io::Result<
 fn encode(content: &impl Serialize) -> [u8; FILE_BYTES] {
     let mut bytes = [0; FILE_BYTES];
     let (body, sum) = bytes.split_last_chunk_mut().expect("there is room for the sum");
-    postcard::to_slice(&(FORMAT, content), body).expect("eight numbers fit");
+    postcard::to_slice(&(FORMAT, content), body).expect("nine numbers fit");
     *sum = crc32c::crc32c(body).to_le_bytes();
     bytes
 }

@@ -97,6 +97,13 @@ fn a_folder_is_moved_on_another_host_and_again_when_it_comes_back() {
 }
 
 #[test]
+fn a_folder_that_has_run_once_on_a_clone_is_moved_though_its_own_host_has_done_nothing_since() {
+    let (mut host, mut folder) = after_one_run();
+    Host { anchors: host.anchors.copy(), boot: 7, ..host }.run(&mut folder);
+    assert_eq!(host.open(&folder).verdict(), Moved);
+}
+
+#[test]
 fn a_folder_from_a_clone_of_the_machine_is_not_proven_though_its_wal_is_longer() {
     let (mut host, mut folder) = <(Host, Folder)>::default();
     let mut anchor = host.open(&folder);

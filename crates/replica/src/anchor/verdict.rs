@@ -23,6 +23,8 @@ pub struct Note {
     pub has_lasting_anchor: bool,
     /// The [tag](super::tag) that the store had at that start, and the one that it was given just after this note was written.
     pub tags: [Option<u64>; 2],
+    /// The WAL's end when this was written. It grows only once the anchor names `start`.
+    pub wal_end: Option<u64>,
 }
 
 /// What the anchor remembers of the folder.
@@ -103,7 +105,10 @@ impl Evidence {
     }
 
     fn compare(&self, note: Note, anchor: Record) -> DiskState {
-        match note.start == anchor.start || note.previous == Some((anchor.start, anchor.wal_end)) {
+        // If the WAL has grown since, the anchor that was brought up to date is that of a clone of this machine.
+        let was_interrupted = note.previous == Some((anchor.start, anchor.wal_end))
+            && note.wal_end.is_none_or(|end| self.wal_end <= end);
+        match note.start == anchor.start || was_interrupted {
             // It has run elsewhere since, and has come back.
             false if note.start.count > anchor.start.count => DiskState::Moved,
             false => DiskState::Old,

@@ -1,0 +1,19 @@
+# A volume that had run once on a clone passed for proven
+
+**Symptom.** Seeds 7001 and 7919 at aa6a8f34, and 27920 at 7e217ada: "replica 1 passes for ours on a twin's disk". A change to the workload had only reshuffled the seeds.
+
+**A wrong guess.** The twin had settled one open slot in its own way, and the peers no longer had that slot's checksum. So we first took this for the case that
+[no bounded table can close](../hash-chain.md), and began to word an exception for the simulator. Then we read the last line of the trace again: the folder was *proven*, though it had run on another machine.
+
+**Cause.** A start writes the folder's note and then the anchor. So that a crash between the two is no move, the note also names the anchor as it was before.
+A clone of the machine has that same anchor. If the original's replica stayed down meanwhile, the clone's first run looked exactly like such a crash, however long it was.
+
+**Fix.** The note also holds the WAL's end. After a real crash at that point the WAL is no longer than that, and after a run on a clone it is.
+The next start syncs the anchor before it writes, so that a second crash cannot make an honest folder look moved.
+`a_folder_that_has_run_once_on_a_clone_is_moved_though_its_own_host_has_done_nothing_since` fails without it.
+
+| option | why not |
+|---|---|
+| Put the boot's ID in the note | It shows the clone only while the original host has not rebooted. |
+| Keep checksums for longer, in memory or in the timeline | A restart or the symmetric mode exhausts any such table. |
+| Excuse it in the simulator, since the store's epochs stop the replica later | The replica would vote meanwhile. The check was right. |
