@@ -9,7 +9,7 @@
 //! | is a clone of a whole machine | It remembers other votes of disks that are voting here. |
 //!
 //! Only a checksum proves a log, since a copy may have settled its open slots in its own way and stopped before its first change
-//! of members. So the timeline is enough only for a disk that we know and that is not in doubt. Any other disk already counts
+//! of members. So the timeline is enough only for a disk that we know, and that is neither in doubt nor replaced. Any other disk already counts
 //! among the lost minority, and if its checksum is out of reach it starts again from nothing.
 //!
 //! This module only reads: nothing in a hello is ever merged into what we know. A disagreement does not show which side is
@@ -47,6 +47,7 @@ pub(crate) struct Knowledge<'a> {
     /// no operator had stopped and moved them by then.
     pub has_majority_without_sender: bool,
     pub is_in_doubt: bool,
+    pub is_sender_member: bool,
 }
 
 /// What we make of a hello.
@@ -86,8 +87,9 @@ impl Knowledge<'_> {
             || (self.is_slandered && !hello.is_verified);
         let differs = logs_differ || has_moved_alone || (is_clone && !is_outsider);
 
-        let is_known =
-            self.counts.get(hello.disk).is_some() || members.voters().any(|(_, disk)| disk == hello.disk);
+        let is_voter = members.voters().any(|(_, disk)| disk == hello.disk);
+        let is_replaced = self.is_sender_member && !is_voter && hello.voters.contains(&hello.disk);
+        let is_known = is_voter || (self.counts.get(hello.disk).is_some() && !is_replaced);
         let lacks_proof =
             descent == Some(Descent::Unrefuted) && (is_outsider || !(is_known || hello.is_verified));
         let finding = Finding {

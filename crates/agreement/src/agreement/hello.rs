@@ -75,6 +75,7 @@ impl Agreement {
             }),
             // Either our disk is old or the sender is a clone, so it must not have our support while we find out which.
             is_in_doubt: self.doubt().is_some() || (is_accused && !is_slandered),
+            is_sender_member: self.applied().is_member(from),
         };
         let judgement = knowledge.judge(hello);
         self.handshakes.handle_hello(self.now, from, hello.clone(), judgement);

@@ -227,6 +227,17 @@ fn a_suspicion_ends_once_others_have_verified_the_process_and_a_proven_differenc
 }
 
 #[test]
+fn the_timeline_is_enough_for_a_disk_that_awaits_its_vote_and_not_for_one_that_was_replaced() {
+    for was_voter in [false, true] {
+        let (judge, disk) = (&mut majority_far_ahead()[0], DiskId(77));
+        judge.hear_vote_counts([(disk, VoteCount::new(run(0, 0), 0..9))]);
+        let hello = Hello { number: 1, disk, ..replica(0, written_by([run(4, 1)])).hello() };
+        let finding = finding_on(judge, Hello { voters: Vec::from_iter(was_voter.then_some(disk)), ..hello });
+        assert_eq!((finding.supports, finding.is_unknown), (!was_voter, was_voter));
+    }
+}
+
+#[test]
 fn a_disk_that_has_voted_is_given_up_as_unknown_only_on_the_word_of_a_majority() {
     for (has_voted, heard, is_given_up) in
         [(false, 1, true), (true, 1, false), (true, 2, false), (true, 3, true)]
