@@ -10,7 +10,7 @@ Our own tests of the etcd API share our reading of it. Software that was written
 | Kubernetes' store tests | |
 |---|---|
 | Overlay their `test_server.go` | Not tried. It would mean rewriting one of their files, and keeping it in step. |
-| Replace the module `go.etcd.io/etcd/server/v3` with 75 lines that start a cluster | **Chosen.** Every file of theirs is compiled as it is. All 509 tests and subtests pass, as with etcd. |
+| Replace the module `go.etcd.io/etcd/server/v3` with 80 lines that start a cluster | **Chosen.** Every file of theirs is compiled as it is. All 509 tests and subtests pass, as with etcd. |
 
 etcd's validator checks watches and old revisions against the requests in etcd's WAL, and skips both checks in silence if it is given none.
 
@@ -27,11 +27,13 @@ etcd's validator checks watches and old revisions against the requests in etcd's
 - **Faults last for a number of revisions**, not for a time. etcd's demand for 100 requests a second is left out, and its 200 ms for a request became 1 s.
 - **etcd's compactor panics** if the member that it asks is behind its last compaction. A wiped replica that reported revision 1 showed that in the second run. The test restarts it.
 - **Seven of Kubernetes' tests** allow between 100 ms and 3 s. They pass, and `cargo xtask test` leaves them out: 418 of 509 remain.
+- **Other tests of Kubernetes count the client's reads**, to which a background task adds one after exactly a second. Reading them for deadlines had missed that, and an overloaded machine showed it. Its feature gate is off for them.
 - **Patroni** divides `retry_timeout` among its hosts, and tries each paused one in turn. With 22 s and three of seven paused, it wrote again after 3.6 to 13.3 s on etcd (3 times), and after 3.5 to 19.5 s on Quorumline (27 times).
   The worst order meets all three twice, once for the call and once for the list of members, which takes 6/7 of the timeout. That wait is the client's, with either server.
 - **A watch is compared up to a write** that the test makes to its key, so no wait for silence is needed.
 
 With all that, a run with every test passed at a load average of 250 on 32 cores, in 340 s in place of 105. Three runs passed on four shared cores.
+At a load average of 300 to 600, waits of three minutes ran out in three suites, and Patroni demoted its primary. So `cargo xtask test` runs them after everything else.
 
 ## Testing the test
 

@@ -22,6 +22,10 @@ var timedStoreTests = []string{
 	"^Test(Get|CreateWithTTL|GuaranteedUpdateWithTTL)$",               // They must be done with a lease within its 2 s.
 }
 
+// These count the client's reads, to which a feature adds one after exactly a second. So it is turned off for them, as
+// Kubernetes does for the one such test that always takes that long.
+var countingStoreTests = regexp.MustCompile("^Test(ListContinuation|GetListStream|WatchChanSync)")
+
 // TestStore runs the tests of k8s.io/apiserver/pkg/storage/etcd3. They share feature gates, so they can only run side by
 // side in processes of their own.
 func TestStore(t *testing.T) {
@@ -39,6 +43,9 @@ func TestStore(t *testing.T) {
 				command := exec.Command(cluster.Tool("store.test"), "-test.v", "-test.timeout=20m", "-test.run", "^"+name+"$")
 				if testing.Short() {
 					command.Args = append(command.Args, "-test.skip", strings.Join(timedStoreTests, "|"))
+				}
+				if countingStoreTests.MatchString(name) {
+					command.Env = append(command.Environ(), "SUITES_FEATURE_GATES=ListFromCacheSnapshot=false")
 				}
 				text, err := command.CombinedOutput()
 				require.NoError(t, err, "%s", text)

@@ -5,7 +5,10 @@ package embed
 import (
 	"crypto/tls"
 	"net/url"
+	"os"
 	"time"
+
+	"k8s.io/apiserver/pkg/util/feature"
 
 	"quorumline/testing/etcd/cluster"
 )
@@ -33,6 +36,9 @@ func (noTLS) ClientConfig() (*tls.Config, error) { return nil, nil }
 type Etcd struct{ Server Server }
 
 func StartEtcd(config *Config) (*Etcd, error) {
+	if err := feature.DefaultMutableFeatureGate.Set(os.Getenv("SUITES_FEATURE_GATES")); err != nil {
+		return nil, err
+	}
 	c, err := cluster.Start(cluster.Options{
 		System: cluster.UnderTest(), Replicas: 3, ProgressInterval: config.WatchProgressNotifyInterval,
 	})

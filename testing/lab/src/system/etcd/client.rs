@@ -55,7 +55,7 @@ impl Session {
         match (&self.route, self.pinned) {
             (Route::Failover(endpoints), Some(index)) => endpoints.connection(index),
             (Route::Failover(endpoints), None) => endpoints.favourite(),
-            (Route::Stock(all), Some(index)) => &all.connections[index],
+            (Route::Stock(all), Some(index)) => &all.connections[index % all.connections.len()],
             (Route::Stock(all), None) => all.next(),
         }
     }
