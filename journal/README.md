@@ -76,6 +76,7 @@ An entry is true as of its writing; [docs](../docs) describes the present.
 - [Overload](overload.md): heavy writers, clients that flee, and relays that feed on themselves.
 - [The backlog](backlog.md): newest first, and giving up in time to know that an append failed.
 - [Paced subscriptions](paced-subscriptions.md): a subscriber gets what its link has to spare, and lags.
+- [Idle clients](idle-clients.md): three connections, and what limited 100,000 writers.
 - [The client port](client-port.md): bounding what clients can make a replica hold.
 - [A fair client port](fair-port.md): charging services, and not connections.
 - [Subscribers over QUIC](subscribers-over-quic.md): why a subscriber lagged by 24 s after a failover, and its five cures.
@@ -320,6 +321,7 @@ or client, and T is a fault of the tests. Those without a letter were found whil
 - [A delay that drifts was taken for a queue](bugs/drifting-delay.md)
 - [A flood of single deletes puts much work ahead of other appends](bugs/flood-of-deletes.md)
 - [A flood of handshakes kept members apart on a slow network](bugs/flood-outlasts-slow-handshake.md)
+- [A follower could not be read from its oldest position](bugs/hedged-read-at-a-follower.md)
 - [A follower that was behind hopped between its sources, and never got a page](bugs/follower-hops-between-sources.md)
 - [A follower took appends before it could forward them](bugs/follower-ready-before-it-could-forward.md)
 - [Disks without a free byte named ways out that could not work](bugs/full-disks-named-ways-that-fail.md)

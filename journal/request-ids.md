@@ -32,3 +32,13 @@ service, so a forged collision could only fool its forger.
 slots, which may hold an append that is waiting there, and the copied table may have forgotten its ID. So such an append is answered "unknown" instead.
 Deleting the one call that arranges this once passed every test. The simulator now checks that a request which is called too old was not written
 while it waited, and without the call that fails on seed 17. A test of a whole replica pins it too (`tests/together/skipped.rs`).
+
+**A minute at 150,000 appends a second** is nine million outcomes. At 40 bytes in the table and 17 more in the store's rows, that was over 500 MB. A page now keeps its outcomes encoded, and after a checkpoint
+shares those bytes with its row, which leaves about 22 bytes an outcome. The rows did not change. Even so, the test that adds up a replica's bounds had 3 MiB to spare under 1 GiB, so the default could not grow.
+
+| option | verdict |
+|---|---|
+| A larger default, and forget by age above the old one | The worst case passes 1 GiB, and a cluster that exists would keep its old limit. |
+| Fingerprints of 32 bits, and positions as differences | 7 bytes an outcome, but the pages' own overhead still does not fit, and it needs a new format. |
+| Outcomes on disk | A lookup for every request. |
+| **A setting in the log** | Chosen. It decides outcomes, so it cannot be in a replica's configuration. |

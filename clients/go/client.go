@@ -1,6 +1,6 @@
 // Package quorumline is the Go client for Quorumline, a strongly consistent shared log.
 //
-// A [Client] keeps a connection to every address and uses the one that answers soonest. When that replica
+// A [Client] connects to every address and uses the one that answers soonest. When that replica
 // falls silent, which shows within about 50 ms, open calls are sent to the next best under the same request
 // IDs, so each append is written once.
 package quorumline

@@ -20,6 +20,7 @@ type driver struct {
 	woken      chan struct{}
 	history    history
 	quicWished []chan struct{}
+	roused     []chan struct{} // For each link, when its replica is not resting.
 
 	mu        sync.Mutex
 	router    *routing.Router
@@ -57,6 +58,7 @@ func newDriver(ctx context.Context, addresses []string, session Session) *driver
 	d.quicUntil = make([]time.Time, len(addresses))
 	for range addresses {
 		d.quicWished = append(d.quicWished, make(chan struct{}, 1))
+		d.roused = append(d.roused, make(chan struct{}, 1))
 	}
 	d.router = routing.New(len(addresses), d)
 	return d
@@ -85,6 +87,9 @@ func (d *driver) showRoutes() {
 	isNews := d.router.Favourite() != d.view.favourite
 	prospects := make([]routing.Prospect, len(d.addresses))
 	for replica, before := range d.view.prospects {
+		if !d.router.IsResting(replica) {
+			wake(d.roused[replica])
+		}
 		prospects[replica] = d.router.Prospect(replica)
 		isNews = isNews || before.IsFailing != prospects[replica].IsFailing || before.IsBehind != prospects[replica].IsBehind
 	}
@@ -97,6 +102,23 @@ func (d *driver) isFavouriteServing() bool {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	return !d.router.Prospect(d.router.Favourite()).IsFailing
+}
+
+// untilWanted waits while a replica rests. It reports false if the client is closed first.
+func (d *driver) untilWanted(replica int) bool {
+	for d.ctx.Err() == nil {
+		d.mu.Lock()
+		isResting := d.router.IsResting(replica)
+		d.mu.Unlock()
+		if !isResting {
+			return true
+		}
+		select {
+		case <-d.roused[replica]:
+		case <-d.ctx.Done():
+		}
+	}
+	return false
 }
 
 func (d *driver) wishForQUIC(replica int) {

@@ -27,7 +27,7 @@ var (
 	errStranded  = errors.New("another replica serves at this address")
 )
 
-// link keeps one pipeline open to one replica, for as long as the client lives.
+// link keeps one pipeline open to one replica, except while the router lets that replica rest.
 type link struct {
 	driver   *driver
 	replica  int
@@ -50,7 +50,7 @@ type connection struct {
 }
 
 func (l *link) run(ctx context.Context) {
-	for failures := 0; ctx.Err() == nil; {
+	for failures := 0; l.driver.untilWanted(l.replica); {
 		began := time.Now()
 		err := l.connect(ctx, l.listen)
 		l.driver.handleDisconnected(l.replica, err)

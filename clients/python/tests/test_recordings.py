@@ -42,6 +42,7 @@ class Player:
     def __init__(self, first_line):
         self.router = Router(0, int(first_line.split()[1]), self)
         self.lines, self.favourite, self.next_tick = [first_line], 0, None
+        self.resting = []
 
     def play(self, line):
         if line[0] == " " or line == END:
@@ -74,6 +75,9 @@ class Player:
         if self.favourite != self.router.favourite:
             self.favourite = self.router.favourite
             self.decide("favourite", self.favourite)
+        if self.resting != sorted(self.router.resting):
+            self.resting = sorted(self.router.resting)
+            self.decide("resting", *self.resting)
         if self.next_tick != next_tick:
             self.next_tick = next_tick
             self.decide("next", f"{Decimal(next_tick) / 1_000_000:.6f}".removesuffix(".000000"))

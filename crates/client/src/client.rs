@@ -92,6 +92,9 @@ impl Client {
     /// as soon as every address has failed once, which suits a program that someone is waiting for.
     /// Calls on this channel are no part of the session.
     pub async fn channel(&self) -> Result<Channel, Error> {
+        if self.pinned.is_some() {
+            _ = self.shared.driver.inputs.send(Input::Doubt(self.pinned)).await;
+        }
         let found = self.watch_for(self.deadline(), |view| {
             let usable = || self.pinned.map_or(&view.links[..], |only| &view.links[only..=only]).iter();
             let preferred = &view.links[self.pinned.unwrap_or(view.favourite)];

@@ -12,7 +12,7 @@
 //! # }
 //! ```
 //!
-//! The client keeps a connection to every address and uses the one that answers soonest. When that
+//! The client connects to every address and uses the one that answers soonest. When that
 //! replica falls silent, which shows within about 50 ms, open calls are sent to the next best under the
 //! same request IDs, so each append is written once. `docs/clients.md` describes how.
 //!

@@ -52,6 +52,13 @@ pub const PROBE_ACTIVE: Duration = ms(3_000);
 /// Between probes once it has not been used for as long.
 pub const PROBE_IDLE: Duration = ms(30_000);
 
+/// A client keeps only so many connections, once it has had no trouble, no subscription and few calls for `REST_DELAY`.
+pub const IDLE_CONNECTIONS: usize = 3;
+pub const REST_DELAY: Duration = ms(10_000);
+/// Its calls are few unless it has made `BUSY_CALLS` more than one in each `BUSY_CALL_GAP`.
+pub const BUSY_CALL_GAP: Duration = ms(500);
+pub const BUSY_CALLS: u32 = 10;
+
 /// Hedges add at most this share to the calls, plus a trickle, averaged over the budget's memory.
 pub const HEDGE_SHARE: f64 = 0.2;
 pub const HEDGE_TRICKLE_PER_S: f64 = 2.0;

@@ -191,7 +191,7 @@ impl Upstream {
         backlog: bool,
         unwrap: fn(Response) -> Option<T>,
     ) -> impl Future<Output = (Result<T, api::Error>, Vec<ConnectionId>)> + use<T> {
-        let shared = &self.0.shared;
+        let (shared, is_append) = (&self.0.shared, matches!(request, Request::Append(_)));
         let ((to, reply), connections) = (oneshot::channel(), Arc::new(Mutex::default()));
         let room =
             shared.room.clone().try_acquire_many_owned((request.encoded_len() + CALL_OVERHEAD_BYTES) as u32);
@@ -210,9 +210,11 @@ impl Upstream {
             }
             match reply.await.map(|reply| reply.map(unwrap)) {
                 Ok(Ok(Some(response))) => Ok(response),
-                // To its caller all our attempts are one, which "too old" would say was not written.
+                // To its caller all our attempts are one, which "too old" would say was not written. A read leaves no doubt.
                 Ok(Err(Failure::Refused { error, may_have_happened }))
-                    if !may_have_happened || is_settled(&error) && error.code() != Code::IdTooOld =>
+                    if !is_append
+                        || !may_have_happened
+                        || is_settled(&error) && error.code() != Code::IdTooOld =>
                 {
                     Err(error)
                 }

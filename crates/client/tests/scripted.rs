@@ -356,3 +356,19 @@ fn looking_up_a_name_takes_none_of_the_runtimes_blocking_threads() {
         Client::new(config).unwrap().get("k", Consistency::Stale).await.unwrap();
     });
 }
+
+/// Each source takes so long that the read is hedged, so one attempt is still open when another ends the call.
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn a_follower_learns_that_its_sources_lack_a_read_though_a_hedge_is_open() {
+    fn slowly_trimmed(_: api::call::Request) -> api::answer::Response {
+        tokio::task::block_in_place(|| std::thread::sleep(Duration::from_secs(1)));
+        api::answer::Response::Error(api::Error::new(Code::Trimmed, "no stream has this prefix"))
+    }
+    let addresses = [replica(slowly_trimmed).await.0.addresses, replica(slowly_trimmed).await.0.addresses];
+    let upstream = Upstream::new(Config::new(addresses.concat())).unwrap();
+    for source in 0..2 {
+        upstream.trust(upstream.connection_after(source, None).await.unwrap()).await;
+    }
+    let (answer, _) = upstream.read(api::call::Request::Read(api::ReadRequest::default())).await;
+    assert_eq!(answer.unwrap_err().code(), Code::Trimmed);
+}

@@ -223,11 +223,17 @@ pub const LOCK_WAKE_INTERVAL: Duration = Duration::from_millis(20);
 
 // The client port.
 
-/// Fewer if the limit on open files is low: see `port::descriptors`.
+/// For each [`MEMORY_BYTES_DEFAULT`] of the memory limit. Fewer if the limit on open files is low: see `port::descriptors`.
 pub const CONNECTIONS_MAX: usize = 4096;
+/// In a full port, a connection that has sent nothing for so many [`DESCRIPTORS_INTERVAL`]s makes way for a new one of its service.
+/// The libraries probe every 30 s.
+pub const DEAD_CONNECTION_INTERVALS: u64 = 45;
+/// For how long a connection that is one too many is kept, to tell its client so.
+pub const REFUSAL_TIME: Duration = Duration::from_secs(2);
 /// How often the process's open files are counted.
 pub const DESCRIPTORS_INTERVAL: Duration = Duration::from_secs(1);
 /// What all connections and their requests may hold together. Between these two, it follows the free memory.
+/// The first is for each [`MEMORY_BYTES_DEFAULT`] of the memory limit.
 pub const CONNECTIONS_BYTES_MAX: usize = 256 * MIB;
 pub const CONNECTIONS_BYTES_MIN: usize = 32 * MIB;
 /// What a connection is taken to cost beyond its requests: the buffers of TLS and HTTP.

@@ -21,7 +21,7 @@ use anyhow::{Context, Result};
 use tokio::sync::watch;
 use tracing::{info, warn};
 
-use crate::limits::{CONNECTIONS_BYTES_MAX, CONNECTIONS_BYTES_MIN};
+use crate::limits::{CONNECTIONS_BYTES_MAX, CONNECTIONS_BYTES_MIN, CONNECTIONS_MAX, MEMORY_BYTES_DEFAULT};
 
 /// A byte that the port has counted can take this many: up to two with the libraries' buffers, and half as much again
 /// in the allocator. So the port cannot use up what was free, however late the next measurement is.
@@ -38,12 +38,15 @@ pub struct Memory(watch::Receiver<Allowance>);
 struct Allowance {
     port_bytes: usize,
     is_short: bool,
+    connections_max: usize,
 }
 
 impl Allowance {
     fn of(free: usize, limit: usize) -> Self {
-        let port_bytes = (free / PORT_COST_FACTOR).clamp(CONNECTIONS_BYTES_MIN, CONNECTIONS_BYTES_MAX);
-        Self { port_bytes, is_short: free < limit / 8 }
+        let scaled = |by_default: usize| by_default.max(limit / (MEMORY_BYTES_DEFAULT / by_default));
+        let port_bytes =
+            (free / PORT_COST_FACTOR).clamp(CONNECTIONS_BYTES_MIN, scaled(CONNECTIONS_BYTES_MAX));
+        Self { port_bytes, connections_max: scaled(CONNECTIONS_MAX), is_short: free < limit / 8 }
     }
 }
 
@@ -65,6 +68,10 @@ impl Memory {
     /// What the client port may hold.
     pub fn port_bytes(&self) -> usize {
         self.0.borrow().port_bytes
+    }
+
+    pub fn connections_max(&self) -> usize {
+        self.0.borrow().connections_max
     }
 
     /// Returns when the allowance has changed.
@@ -118,7 +125,7 @@ mod tests {
     #[test]
     fn the_port_gets_a_third_of_what_is_free_and_memory_is_short_in_the_last_eighth() {
         let allowed = |free_mib| {
-            let Allowance { port_bytes, is_short } = Allowance::of(free_mib * MIB, MEMORY_BYTES_DEFAULT);
+            let Allowance { port_bytes, is_short, .. } = Allowance::of(free_mib * MIB, MEMORY_BYTES_DEFAULT);
             (port_bytes / MIB, is_short)
         };
         assert_eq!(

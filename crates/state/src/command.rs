@@ -208,6 +208,9 @@ impl Command {
         let Self::Request(request) = self else { return false };
         request.operation.writes().any(|write| match (&write.key, &write.value) {
             (Some(key), Some(text)) if key == crate::REVOKED_KEY => crate::revoked_in(text).is_err(),
+            (Some(key), Some(text)) if key == crate::REQUEST_IDS_KEY => {
+                crate::RequestIdLimits::parse(text).is_err()
+            }
             (Some(key), Some(text)) if rights::is_rights_key(key) => {
                 rights::subject(key).is_none() || Rights::parse(text).is_err()
             }
@@ -350,6 +353,9 @@ impl Write {
             return require(self.value.is_some(), "a delete needs a key");
         };
         if self.lease.is_some() { validate_leased_key(key) } else { validate_key(key) }?;
+        if key == crate::REQUEST_IDS_KEY {
+            return crate::RequestIdLimits::parse(self.value.as_deref().unwrap_or_default()).map(drop);
+        }
         if key == crate::REVOKED_KEY {
             crate::revoked_in(self.value.as_deref().unwrap_or_default())?;
         } else if rights::is_rights_key(key) {

@@ -84,11 +84,11 @@ pub const COMMAND_BYTES_MAX: usize = BATCH_BYTES_MAX + (64 << 10);
 const _: () =
     assert!(BATCH_BYTES_MAX + 24 * (BATCH_WRITES_MAX + BATCH_CONDITIONS_MAX) + 1024 <= COMMAND_BYTES_MAX);
 
-/// The sizes of the machine's tables. They decide outcomes, so they are fixed when a cluster is
-/// founded and travel with its state. The simulator makes them tiny.
+/// The sizes of the machine's tables. They decide outcomes, so they travel with a cluster's state,
+/// and only [a write](crate::REQUEST_IDS_KEY) changes them. The simulator makes them tiny.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Limits {
-    /// How many outcomes are remembered, roughly: each takes 40 bytes of memory.
+    /// How many outcomes are remembered, roughly: each takes 20 to 40 bytes of memory.
     pub outcomes_max: usize,
     /// How many client identities are remembered.
     pub clients_max: usize,
@@ -102,7 +102,7 @@ impl Limits {
     /// How many of the latest epochs are kept apart. There is at most one for each slot that has entries, so 87,500 cover about as
     /// long as the outcomes do even if every slot begins one.
     pub(crate) fn recent_epochs_max(&self) -> usize {
-        (self.outcomes_max / 16).max(2)
+        (self.outcomes_max.min(Self::default().outcomes_max) / 16).max(2)
     }
 }
 

@@ -116,8 +116,7 @@ pub enum Scope {
 }
 
 impl Scope {
-    pub(crate) const RULE: &str =
-        "the keys under .quotas/ are .quotas/cluster, .quotas/default and .quotas/services/NAME";
+    pub(crate) const RULE: &str = "the keys under .quotas/ are .quotas/cluster, .quotas/default, .quotas/services/NAME and .quotas/request_ids";
 
     /// The key that holds this scope's quota.
     pub fn key(&self) -> String {

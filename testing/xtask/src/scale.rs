@@ -26,6 +26,12 @@ enum Kind {
     Locks = 400,
     /// 130,000 leases, each renewed every 10 s
     Leases = 130_000,
+    /// 100,000 writers, each of which appends every 40 s
+    Writers = 100_000,
+    /// 20,000 watchers at one replica
+    Watchers = 20_000,
+    /// 1,000 followers in two tiers, with 100 watchers each
+    Followers = 1000,
 }
 
 pub fn measure(Arguments { kind, size, rate }: Arguments) -> Result<()> {

@@ -49,6 +49,12 @@ const (
 	ProbeEager  = 100 * time.Millisecond
 	ProbeActive = 3 * time.Second
 	ProbeIdle   = 30 * time.Second
+	// A client keeps only so many connections, once it has had no trouble, no subscription and few calls for RestDelay.
+	IdleConnections = 3
+	RestDelay       = 10 * time.Second
+	// Its calls are few unless it has made BusyCalls more than one in each BusyCallGap.
+	BusyCallGap = 500 * time.Millisecond
+	BusyCalls   = 10
 	// For this long after a failover, every replica is probed eagerly.
 	Unsettled = 2 * time.Second
 

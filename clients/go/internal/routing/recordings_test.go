@@ -42,6 +42,7 @@ type player struct {
 	lines     []string
 	favourite int
 	nextTick  time.Duration
+	resting   string
 }
 
 func (p *player) play(line string) {
@@ -75,6 +76,16 @@ func (p *player) play(line string) {
 		if p.favourite != p.router.Favourite() {
 			p.favourite = p.router.Favourite()
 			p.decide("favourite %d", p.favourite)
+		}
+		resting := ""
+		for replica, isResting := range p.router.rest.isResting {
+			if isResting {
+				resting += fmt.Sprint(" ", replica)
+			}
+		}
+		if p.resting != resting {
+			p.resting = resting
+			p.decide("resting%s", resting)
 		}
 		if p.nextTick != next {
 			p.nextTick = next

@@ -33,6 +33,7 @@ type Router struct {
 	lastID      CallID
 	budget      budget
 	backlog     backlog
+	rest        rest
 	unsent      [][]message   // For each replica.
 	pending     []CallID      // Not looked at since they were made or refused.
 	reviewAt    time.Duration // When every call is next looked at.
@@ -54,6 +55,7 @@ func New(count int, network Network) *Router {
 		calls:       map[CallID]*call{},
 		budget:      budget{balance: restingBalance},
 		backlog:     backlog{calls: map[CallID]*call{}, trying: map[CallID]bool{}},
+		rest:        newRest(count),
 		unsent:      make([][]message, count),
 		reviewAt:    Never,
 		reviewed:    make([]standing, count),
@@ -64,6 +66,11 @@ func New(count int, network Network) *Router {
 
 func (r *Router) Favourite() int {
 	return r.replicas.favourite
+}
+
+// IsResting says whether to leave this replica undialled. A tick may change that.
+func (r *Router) IsResting(replica int) bool {
+	return r.rest.isResting[replica]
 }
 
 func (r *Router) HandleOrder(now time.Duration, order Order) CallID {
@@ -83,6 +90,7 @@ func (r *Router) HandleOrder(now time.Duration, order Order) CallID {
 	}
 	r.calls[r.lastID] = &call{Order: order, madeAt: now}
 	r.pending = append(r.pending, r.lastID)
+	r.rest.handleCall(now)
 	r.activeUntil = now + limits.ProbeIdle
 	return r.lastID
 }
@@ -120,6 +128,7 @@ func (r *Router) HandleDoubt(now time.Duration) {
 // HandleDoubtOf is the same for another replica, such as the source of a subscription.
 func (r *Router) HandleDoubtOf(now time.Duration, replica int) {
 	r.activeUntil = now + limits.ProbeIdle
+	r.rest.wakeAll(now)
 	if h := &r.replicas.health[replica]; h.mayProbe() && h.pulseDue() == Never {
 		r.send(now, replica, message{})
 	}
@@ -202,7 +211,8 @@ func (r *Router) handleError(now time.Duration, replica int, id CallID, tag uint
 	case code == pb.Error_OUTCOME_UNKNOWN, code == pb.Error_UNAVAILABLE, code == pb.Error_OUT_OF_ORDER && early:
 	case code == pb.Error_TRIMMED, refusal.NotKept:
 		var isFinal bool
-		if refusal, isFinal = c.handleLacking(now, replica, &r.replicas, refusal); isFinal {
+		r.rest.wakeAll(now) // A replica that rests may have a longer log.
+		if refusal, isFinal = c.handleLacking(now, replica, &r.replicas, refusal); isFinal && now >= r.rest.wakingUntil {
 			r.fail(id, refusal)
 			return
 		}
@@ -249,6 +259,7 @@ func (r *Router) Tick(now time.Duration) time.Duration {
 		r.noticeSilence(now)
 	}
 	changed := r.replicas.choose(now)
+	r.chooseConnections(now)
 	changed = r.replicas.countMajority(now) || changed
 	for replica := range r.reviewed {
 		current := r.replicas.health[replica].standing
@@ -274,6 +285,36 @@ func (r *Router) Tick(now time.Duration) time.Duration {
 		r.nextTick = max(r.nextTick, now+limits.OwnStall)
 	}
 	return r.nextTick
+}
+
+func (r *Router) hasCalls() bool {
+	return len(r.calls)+len(r.backlog.calls) > 0
+}
+
+func (r *Router) chooseConnections(now time.Duration) {
+	if len(r.backlog.calls) > 0 || r.hasCalls() && !r.replicas.isServing(r.Favourite()) || r.lateAt() <= now {
+		r.rest.wakeAll(now)
+	}
+	r.rest.tick(now, &r.replicas, r.hasCalls())
+	for replica := range r.replicas.health {
+		if r.IsResting(replica) && r.replicas.health[replica].standing != disconnected {
+			r.HandleDisconnected(replica)
+			r.network.HangUp(replica)
+		}
+	}
+}
+
+// lateAt is when a call shows that the replicas that rest are needed. While any does, the calls are few.
+func (r *Router) lateAt() time.Duration {
+	at := Never
+	if slices.Contains(r.rest.isResting, true) {
+		for _, c := range r.calls {
+			if at = min(at, c.madeAt+min(2*r.replicas.cost(r.Favourite())+limits.ProbeEager, limits.Overdue)); c.refusal != nil {
+				return 0
+			}
+		}
+	}
+	return at
 }
 
 func (r *Router) noticeSilence(now time.Duration) {
@@ -317,6 +358,9 @@ func (r *Router) advance(now time.Duration, id CallID) time.Duration {
 		}
 	}
 	if due <= now {
+		if c.inDoubt || len(c.attempts) > 0 || c.refusal != nil {
+			r.rest.putOff(now)
+		}
 		sent := c.attempt(id, attempt{replica: to, early: predecessor != nil, sentAt: now, expected: r.replicas.cost(to)}, &r.replicas)
 		r.gather(to, sent, c.Bytes+proto.Size(&pb.Call{Tag: sent.Tag, Backlog: sent.Backlog}))
 		_, due, _ = c.next(now, &r.replicas)
@@ -350,6 +394,9 @@ func (r *Router) flushAndPlan(now time.Duration) time.Duration {
 	}
 	active := now < r.activeUntil || len(r.calls) > 0
 	next := min(r.reviewAt, now+limits.ProbeIdle, max(r.backlog.nextDue(&r.replicas), now+limits.OwnStall))
+	if next = min(next, r.lateAt()); !r.hasCalls() {
+		next = min(next, r.rest.reviewAt)
+	}
 	for replica := range r.replicas.health {
 		if due := r.replicas.probeDue(replica, active); due <= now {
 			r.send(now, replica, message{})

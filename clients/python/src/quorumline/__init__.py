@@ -1,6 +1,6 @@
 """The Python client for Quorumline, a strongly consistent shared log.
 
-A `Client` keeps a connection to every address and uses the one that answers soonest. When that replica falls
+A `Client` connects to every address and uses the one that answers soonest. When that replica falls
 silent, which shows within about 50 ms, open calls are sent to the next best under the same request IDs, so
 each append is written once. It needs asyncio; `quorumline.blocking.Client` does not.
 """

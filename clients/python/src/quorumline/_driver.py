@@ -84,7 +84,7 @@ class Driver:
         # The second connections, which carry only the log.
         self.quics: list[Connection | None] = [None] * len(addresses)
         # Resolves, and is replaced, when `served`, `closed`, a connection or the favourite changes, or a
-        # replica begins or ceases to fail or to be behind.
+        # replica begins or ceases to fail, to be behind or to rest.
         self.changed: asyncio.Future[None] = self._loop.create_future()
         # While a subscription waits to learn where the log stands now.
         self.fresh_position: asyncio.Future[int] | None = None
@@ -166,7 +166,8 @@ class Driver:
                 self._began + self.router.tick(self.router_time()) / 1e9, self.wake
             )
             prospects = map(self.router.prospect, range(len(self._addresses)))
-            routes = self.router.favourite, [(each.is_failing, each.behind_at is None) for each in prospects]
+            standings = [(each.is_failing, each.behind_at is None) for each in prospects]
+            routes = self.router.favourite, standings, frozenset(self.router.resting)
             if routes != self._routes:
                 self._routes = routes
                 self._announce()
@@ -193,6 +194,8 @@ class Driver:
     async def _link(self, replica: int) -> None:
         failures, patience = 0, limits.CONNECTION_PATIENCE
         while True:
+            while replica in self.router.resting:
+                await asyncio.wait([self.changed])
             began = self.now()
             async with self._channel(self._addresses[replica]) as channel:
                 listener = self._loop.create_task(self._listen(replica, Connection(channel), patience))

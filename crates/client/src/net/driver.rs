@@ -138,6 +138,8 @@ struct Driver {
     connections: Vec<Option<Connection>>,
     /// Until when each replica's connections are refused.
     shunned_until: Vec<Duration>,
+    /// Whether each link is to stay closed.
+    resting: Vec<watch::Sender<bool>>,
     generation: u64,
     replies: HashMap<CallId, Reply>,
     view: watch::Sender<View>,
@@ -156,11 +158,13 @@ pub fn spawn(endpoints: Vec<Endpoint>, session: Session, is_follower: bool) -> H
     let prospects = vec![Prospect::default(); endpoints.len()];
     let quic_until =
         Vec::from_iter(endpoints.iter().map(|_| watch::Sender::new((!is_follower).then(Instant::now))));
+    let resting = Vec::from_iter(endpoints.iter().map(|_| watch::Sender::new(false)));
     let driver = Driver {
         router: Router::new(endpoints.len()),
         connections: endpoints.iter().map(|_| None).collect(),
         shunned_until: vec![Duration::ZERO; endpoints.len()],
         generation: 0,
+        resting: resting.clone(),
         replies: HashMap::new(),
         view: watch::Sender::new(View { cluster, links, prospects, ..View::default() }),
         members: watch::Sender::default(),
@@ -183,6 +187,7 @@ pub fn spawn(endpoints: Vec<Endpoint>, session: Session, is_follower: bool) -> H
                 replica,
                 endpoint,
                 quic_until,
+                is_resting: resting[replica].subscribe(),
                 history: history.clone(),
                 source: source.clone(),
                 driver: inputs.clone(),
@@ -223,6 +228,12 @@ impl Driver {
                 self.carry_out(output);
             }
             *self.source.lock() = self.router.source();
+            for (replica, link) in self.resting.iter().enumerate() {
+                let is_resting = self.router.is_resting(replica);
+                if *link.borrow() != is_resting {
+                    link.send_replace(is_resting);
+                }
+            }
             self.view.send_if_modified(|view| self.show_routes(view));
             timer.as_mut().reset(self.began + self.router.next_tick());
         }
@@ -347,7 +358,11 @@ impl Driver {
             }
             Output::HangUp { replica } => {
                 self.connections[replica] = None;
-                self.show(replica, LinkState::Down { reason: "it fell silent".into() });
+                let silent = LinkState::Down { reason: "it fell silent".into() };
+                self.show(
+                    replica,
+                    if self.router.is_resting(replica) { LinkState::Connecting } else { silent },
+                );
             }
             Output::Finished { call, result } => {
                 if let Some(reply) = self.replies.remove(&call) {

@@ -1,4 +1,4 @@
-//! Keeps one pipeline open to one replica, for as long as the client lives.
+//! Keeps one pipeline open to one replica, except while the router lets that replica rest.
 //!
 //! While a follower or a heavy subscription wants it, it also keeps a second connection over QUIC, for the log alone.
 //! The calls stay on TCP,
@@ -61,6 +61,7 @@ pub struct Link {
     pub endpoint: watch::Receiver<Endpoint>,
     /// Until when a connection over QUIC is wanted. `None` is for ever.
     pub quic_until: watch::Receiver<Option<Instant>>,
+    pub is_resting: watch::Receiver<bool>,
     pub history: History,
     /// The favourite among all links.
     pub source: Arc<Mutex<Option<Source>>>,
@@ -79,8 +80,10 @@ impl Link {
     pub async fn run(self) {
         let (mut failures, mut patience) = (0, CONNECTION_PATIENCE);
         loop {
+            _ = self.is_resting.clone().wait_for(|is_resting| !is_resting).await;
             let began = Instant::now();
-            if let Err(error) = self.connect_and_listen(&mut patience).await {
+            // In a box, so that a link that rests takes no room for it.
+            if let Err(error) = Box::pin(self.connect_and_listen(&mut patience)).await {
                 let reason = root_cause(&*error);
                 tracing::debug!(address = self.address(), reason, "no connection");
                 let _ = self.driver.send(Input::Disconnected { replica: self.replica, reason }).await;

@@ -40,6 +40,10 @@ pub struct Backlog {
 }
 
 impl Backlog {
+    pub fn is_empty(&self) -> bool {
+        self.waiting.iter().all(BTreeMap::is_empty)
+    }
+
     pub fn handle_busy(&mut self, id: CallId) {
         self.trying.remove(&id);
         self.window /= 2;

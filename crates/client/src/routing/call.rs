@@ -371,7 +371,8 @@ impl Call {
             let is_hiccup = health.standing == Standing::Silent && !health.is_gone(now);
             let is_ready =
                 (health.standing == Standing::Serving || is_hiccup) && !self.refused_by.contains(&other);
-            !self.lacked_by.contains(&other) && (refusal.not_kept || is_ready)
+            let is_barred = self.order.origin != Origin::Own && health.is_unchecked;
+            !self.lacked_by.contains(&other) && (refusal.not_kept || is_ready && !is_barred)
         };
         let is_final = self.order.pinned.is_some() || !replicas.all().any(is_worth_asking);
         (refusal, is_final)

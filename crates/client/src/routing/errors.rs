@@ -19,7 +19,9 @@ impl Router {
             code if code == Code::Trimmed || error.not_kept => {
                 let is_final;
                 (error, is_final) = call.handle_lacking(now, replica, &self.replicas, error);
-                !is_final
+                // A replica that rests may have a longer log.
+                self.rest.wake_all(now);
+                !is_final || now < self.rest.waking_until
             }
             Code::OutOfOrder => attempt.early,
             _ => false,

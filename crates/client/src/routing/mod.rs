@@ -19,6 +19,7 @@ mod errors;
 mod health;
 mod outbox;
 mod replicas;
+mod rest;
 mod seen;
 #[cfg(test)]
 mod tests;
@@ -35,6 +36,7 @@ use self::{
     health::{Health, Standing},
     outbox::Outbox,
     replicas::Replicas,
+    rest::Rest,
 };
 pub use self::{
     call::{CallId, Order, Origin, call_of},
@@ -43,7 +45,9 @@ pub use self::{
     seen::Seen,
 };
 use crate::Source;
-use crate::limits::{BACKOFF_MAX, OWN_STALL, PROBE_EAGER, PROBE_IDLE, PROMOTIONS_MAX, REVIEW_GAP_PER_CALL};
+use crate::limits::{
+    BACKOFF_MAX, OVERDUE, OWN_STALL, PROBE_EAGER, PROBE_IDLE, PROMOTIONS_MAX, REVIEW_GAP_PER_CALL,
+};
 
 pub struct Router {
     replicas: Replicas,
@@ -52,6 +56,7 @@ pub struct Router {
     budget: Budget,
     backlog: Backlog,
     outbox: Outbox,
+    rest: Rest,
     /// Calls that have not been looked at since they were made or refused.
     pending: Vec<CallId>,
     /// When every call is next looked at.
@@ -72,6 +77,7 @@ impl Router {
             budget: Budget::new(),
             backlog: Backlog::default(),
             outbox: Outbox::new(replicas),
+            rest: Rest::new(replicas),
             pending: Vec::new(),
             review_at: Duration::MAX,
             reviewed: vec![Standing::Disconnected; replicas],
@@ -83,6 +89,11 @@ impl Router {
 
     pub fn favourite(&self) -> usize {
         self.replicas.favourite()
+    }
+
+    /// Whether to leave this replica undialled. A tick may change that.
+    pub fn is_resting(&self, replica: usize) -> bool {
+        self.rest.is_resting[replica]
     }
 
     /// `None` if no replica is connected.
@@ -111,6 +122,7 @@ impl Router {
         }
         self.calls.insert(id, Call::new(now, order));
         self.pending.push(id);
+        self.rest.handle_call(now);
         self.active_until = now + PROBE_IDLE;
     }
 
@@ -122,6 +134,7 @@ impl Router {
     /// The same for another replica, such as the source of a subscription.
     pub fn handle_doubt_of(&mut self, now: Duration, replica: usize) {
         self.active_until = now + PROBE_IDLE;
+        self.rest.wake_all(now);
         let health = &mut self.replicas[replica];
         if health.may_probe() && health.pulse_due().is_none() {
             self.outbox.probe(now, replica, health);
@@ -183,7 +196,9 @@ impl Router {
         if !stalled {
             self.notice_silence(now);
         }
-        let mut changed = self.replicas.choose(now) | self.replicas.count_majority(now);
+        let mut changed = self.replicas.choose(now);
+        self.choose_connections(now);
+        changed |= self.replicas.count_majority(now);
         for (replica, reviewed) in self.reviewed.iter_mut().enumerate() {
             changed |= std::mem::replace(reviewed, self.replicas[replica].standing) != *reviewed;
         }
@@ -204,6 +219,37 @@ impl Router {
         }
         self.outbox.flush(now, &mut self.replicas);
         self.next_tick = self.probe_and_plan(now).max(if stalled { now + OWN_STALL } else { now });
+    }
+
+    fn has_calls(&self) -> bool {
+        !self.calls.is_empty() || !self.backlog.is_empty()
+    }
+
+    fn choose_connections(&mut self, now: Duration) {
+        let is_served = self.replicas[self.favourite()].standing == Standing::Serving;
+        if !self.backlog.is_empty() || self.has_calls() && !is_served || self.late_at() <= now {
+            self.rest.wake_all(now);
+        }
+        self.rest.tick(now, &self.replicas, self.has_calls());
+        for replica in self.replicas.all() {
+            if self.is_resting(replica) && self.replicas[replica].standing != Standing::Disconnected {
+                self.handle_disconnected(replica);
+                self.outbox.hang_up(replica);
+            }
+        }
+    }
+
+    /// When a call shows that the replicas that rest are needed. While any does, the calls are few.
+    fn late_at(&self) -> Duration {
+        if !self.rest.is_resting.contains(&true) {
+            return Duration::MAX;
+        }
+        let allowed = (2 * self.replicas.cost(self.favourite()) + PROBE_EAGER).min(OVERDUE);
+        let late_at = |call: &Call| match call.refusal.is_some() || call.order.pinned.is_some() {
+            true => Duration::ZERO,
+            false => call.made_at + allowed,
+        };
+        self.calls.values().map(late_at).min().unwrap_or(Duration::MAX)
     }
 
     fn notice_silence(&mut self, now: Duration) {
@@ -262,6 +308,9 @@ impl Router {
             Next::WaitUntil(time) => return give_up_at.min(time),
         };
         let call = self.calls.get_mut(&id).expect("found above");
+        if call.may_have_happened() || call.refusal.is_some() {
+            self.rest.put_off(now);
+        }
         self.outbox.send(to, call.attempt(now, id, to, &self.replicas, early));
         match call.next(now, &self.replicas) {
             Next::WaitUntil(time) => give_up_at.min(time),
@@ -276,6 +325,10 @@ impl Router {
             .review_at
             .min(now + PROBE_IDLE)
             .min(self.backlog.next_due(&self.replicas).max(now + OWN_STALL));
+        if !self.has_calls() {
+            next = next.min(self.rest.review_at);
+        }
+        next = next.min(self.late_at());
         for replica in self.replicas.all() {
             match self.replicas.probe_due(replica, active) {
                 Some(due) if due <= now => self.outbox.probe(now, replica, &mut self.replicas[replica]),

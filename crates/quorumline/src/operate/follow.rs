@@ -4,8 +4,9 @@ use std::net::SocketAddr;
 use std::path::PathBuf;
 
 use anyhow::Result;
+use bytesize::ByteSize;
 use clap::Args;
-use quorumline_server::follower::{self, Options, RETAINED_BYTES_DEFAULT};
+use quorumline_server::follower::{self, MEMORY_BYTES_DEFAULT, Options, RETAINED_BYTES_DEFAULT};
 
 use super::serve::{Logging, as_daemon};
 
@@ -26,6 +27,9 @@ pub struct Arguments {
     /// How much of the log to keep, besides each key's latest entry.
     #[arg(long, value_name = "BYTES", default_value_t = RETAINED_BYTES_DEFAULT)]
     retained_bytes: u64,
+    /// The most memory to use. Each GiB allows 4,096 connections.
+    #[arg(long, value_name = "SIZE", default_value_t = ByteSize(MEMORY_BYTES_DEFAULT as u64))]
+    memory_limit: ByteSize,
     /// What `quorumline certify NAME --host HOST` wrote.
     #[arg(long, value_name = "DIR", required_unless_present = "open")]
     credentials: Option<PathBuf>,
@@ -40,8 +44,28 @@ pub struct Arguments {
 }
 
 pub fn run(arguments: Arguments) -> Result<()> {
-    let Arguments { data, listen, sources, prefixes, retained_bytes, credentials, open: _, hosts, logging } =
-        arguments;
-    let options = Options { data_dir: data, listen, sources, prefixes, retained_bytes, credentials, hosts };
+    let Arguments {
+        data,
+        listen,
+        sources,
+        prefixes,
+        retained_bytes,
+        memory_limit,
+        credentials,
+        open: _,
+        hosts,
+        logging,
+    } = arguments;
+    let memory_limit_bytes = memory_limit.as_u64().try_into()?;
+    let options = Options {
+        data_dir: data,
+        listen,
+        sources,
+        prefixes,
+        retained_bytes,
+        memory_limit_bytes,
+        credentials,
+        hosts,
+    };
     as_daemon(&logging, || follower::run(&options))
 }

@@ -8,7 +8,7 @@ use clap::{Args, Subcommand};
 use quorumline_api::cluster_client::ClusterClient;
 use quorumline_api::{Amounts, QuotasRequest, QuotasResponse};
 use quorumline_client::{Append, Consistency, Error};
-use quorumline_state::{Quota, Resource, Scope, ServiceName};
+use quorumline_state::{Quota, REQUEST_IDS_KEY, RequestIdLimits, Resource, Scope, ServiceName};
 
 use super::remote::{Remotes, explain};
 use super::table::print_table;
@@ -40,6 +40,17 @@ enum Action {
     },
     /// Put all of a quota's limits back to their defaults
     Reset(Whose),
+    /// Set how many request IDs the cluster remembers, and so for how long it recognises a retry
+    ///
+    /// Each replica needs up to 40 bytes of memory for an outcome and 500 for a client. Raise `memory.limit_bytes` by that first.
+    RequestIds {
+        /// For a minute, give 80 times the appends in a second
+        #[arg(long, value_name = "COUNT", default_value_t = RequestIdLimits::default().outcomes)]
+        outcomes: usize,
+        /// For a minute, give half as many again as write in a minute
+        #[arg(long, value_name = "COUNT", default_value_t = RequestIdLimits::default().clients)]
+        clients: usize,
+    },
 }
 
 #[derive(Args)]
@@ -91,6 +102,10 @@ pub async fn run(Arguments { action, target }: Arguments) -> Result<()> {
             });
         }
         Action::Set { whose, limits } => set(&whose.key(), &limits, &target).await?,
+        Action::RequestIds { outcomes, clients } => {
+            let text = RequestIdLimits { outcomes, clients }.to_string();
+            target.connect().await?.append(Append::new().put(REQUEST_IDS_KEY, text)).await?
+        }
         Action::Reset(whose) => target.connect().await?.append(Append::new().delete(whose.key())).await?,
     };
     after_write(position, writeln!(io::stdout(), "{position}"))

@@ -210,3 +210,19 @@ pub async fn a_subscriber_left_behind_is_told_or_starts_over(language: Language)
     let refusal = subscriber.ask("next", json!({})).await;
     assert!(refusal["error"] == "Trimmed" && number(&refusal["first_position"]) > 3, "{refusal}");
 }
+
+pub async fn an_idle_client_keeps_three_connections_and_outlives_those_replicas(language: Language) {
+    let mut cluster = Cluster::start(7).await;
+    let mut client = language.client(&cluster).await;
+    client.put("key", "before").await;
+    let connected = || {
+        Vec::from_iter(
+            (0..7).filter(|index| crate::harness::connections_to(&[cluster.address(*index).into()]) > 0),
+        )
+    };
+    // It may also have three while it is still connecting.
+    tokio::time::sleep(quorumline_client::limits::REST_DELAY / 2).await;
+    let kept = eventually("it keeps three", async || Some(connected()).filter(|kept| kept.len() == 3)).await;
+    cluster.kill(&kept);
+    client.put("key", "after").await;
+}

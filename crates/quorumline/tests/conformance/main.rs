@@ -63,6 +63,7 @@ mod client {
         calm::identity_and_rights,
         calm::a_used_up_quota_and_full_disks_have_their_own_errors,
         faults::every_promise_holds_while_replicas_pause_and_die,
+        faults::an_idle_client_keeps_three_connections_and_outlives_those_replicas,
         faults::an_unknown_outcome_is_settled_by_its_id,
         faults::a_retry_that_reaches_nobody_does_not_deny_the_first_attempt,
         faults::a_session_never_goes_back_or_elsewhere,

@@ -32,6 +32,15 @@ impl Follower {
         Follower { address, folder, arguments, is_open, process: None }
     }
 
+    /// Another with the same certificates.
+    #[allow(dead_code)]
+    pub fn sibling(&self, name: &str, sources: &[String]) -> Follower {
+        let folder = self.folder.with_file_name(name);
+        fs::create_dir(&folder).unwrap();
+        let arguments = vec![self.arguments[0].clone(), format!("--sources={}", sources.join(","))];
+        Follower { address: fresh_address(), folder, arguments, is_open: self.is_open, process: None }
+    }
+
     pub fn start(cluster: &Cluster, name: &str, sources: &[String], prefixes: &[&str]) -> Follower {
         let mut follower = Self::plan(cluster, name, sources, prefixes);
         follower.spawn();

@@ -126,6 +126,18 @@ pub fn variables(command: &Command) -> impl Iterator<Item = (&OsStr, &OsStr)> {
     command.get_envs().filter_map(|(name, value)| Some((name, value?)))
 }
 
+/// How many TCP connections are open to these addresses.
+pub fn connections_to(addresses: &[String]) -> usize {
+    let in_hex = |address: &String| {
+        let address: std::net::SocketAddrV4 = address.parse().unwrap();
+        format!("{:08X}:{:04X}", u32::from_ne_bytes(address.ip().octets()), address.port())
+    };
+    let (wanted, table) =
+        (Vec::from_iter(addresses.iter().map(in_hex)), fs::read_to_string("/proc/net/tcp").unwrap());
+    let sockets = table.lines().map(|line| Vec::from_iter(line.split_whitespace().take(4)));
+    sockets.filter(|socket| wanted.iter().any(|local| local == socket[1]) && socket[3] == "01").count()
+}
+
 pub struct Cluster {
     dir: TempDir,
     is_open: bool,

@@ -9,7 +9,11 @@ mod harness;
 #[path = "../followers/process.rs"]
 mod process;
 
+mod audience;
+mod followers;
 mod keys;
 mod leases;
 mod locks;
 mod site;
+mod watchers;
+mod writers;

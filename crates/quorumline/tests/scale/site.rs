@@ -9,6 +9,7 @@ use quorumline_client::{Append, Client, Config, Credentials};
 use tokio::time::sleep;
 
 use crate::harness::{Cluster, eventually, quorumline, succeed};
+use crate::process::Follower;
 
 const SIZE: &str = "QUORUMLINE_SIZE";
 /// Between the other service's appends. It does not wait for their answers, so a stall counts for as long as it lasts.
@@ -65,6 +66,26 @@ impl Site {
 
     pub fn client(&self) -> Client {
         Client::new(self.config()).unwrap()
+    }
+
+    /// Followers of these prefixes, each with its own sources, once all serve. They are one service, named `tier`.
+    pub async fn followers(
+        &self,
+        tier: &str,
+        each: impl Iterator<Item = (Vec<String>, String)>,
+    ) -> Vec<Follower> {
+        self.cluster.client().append(Append::new().put(format!(".rights/{tier}"), "forward")).await.unwrap();
+        let first = Follower::plan(&self.cluster, tier, &[], &[]);
+        let followers = Vec::from_iter(each.enumerate().map(|(number, (sources, prefix))| {
+            let mut follower = first.sibling(&format!("{tier}-{number}"), &sources);
+            follower.arguments.extend([format!("--prefix={prefix}"), "--memory-limit=4GiB".into()]);
+            follower.spawn();
+            follower
+        }));
+        for follower in &followers {
+            follower.client().ready().await.unwrap();
+        }
+        followers
     }
 
     /// Notes the other service's p99 while `work` runs.
@@ -126,8 +147,8 @@ impl Drop for Other {
 }
 
 pub fn quantiles<const N: usize>(mut times: Vec<Duration>, shares: [f64; N]) -> [Duration; N] {
-    times.sort_unstable();
-    shares.map(|share| times[((times.len() - 1) as f64 * share) as usize])
+    let last = (times.len() - 1) as f64;
+    shares.map(|share| *times.select_nth_unstable((last * share) as usize).1)
 }
 
 /// What a process has used so far.
@@ -135,16 +156,36 @@ pub fn quantiles<const N: usize>(mut times: Vec<Duration>, shares: [f64; N]) -> 
 pub struct Usage {
     pub processor: Duration,
     pub peak_mib: u64,
+    /// Now, and without the program's file, which all processes share.
+    own_mib: u64,
+    threads: u64,
+    /// Of the threads that still exist.
+    wakeups: u64,
 }
 
 impl Usage {
     pub fn of(process: u32) -> Self {
-        let read = |file| std::fs::read_to_string(format!("/proc/{process}/{file}")).unwrap();
-        let ticks: u64 = read("stat").split(' ').skip(13).take(2).map(|it| it.parse::<u64>().unwrap()).sum();
+        let folder = std::path::PathBuf::from(format!("/proc/{process}"));
+        let read = |file| std::fs::read_to_string(file).unwrap_or_default();
+        let (stat, status) = (read(folder.join("stat")), read(folder.join("status")));
+        let ticks: u64 = stat.split(' ').skip(13).take(2).map(|it| it.parse::<u64>().unwrap()).sum();
+        let threads = std::fs::read_dir(folder.join("task")).unwrap().flatten();
         Self {
             processor: Duration::from_millis(10 * ticks),
-            peak_mib: field(&read("status"), "VmHWM:") >> 10,
+            peak_mib: field(&status, "VmHWM:") >> 10,
+            own_mib: field(&status, "RssAnon:") >> 10,
+            threads: field(&status, "Threads:"),
+            wakeups: threads
+                .map(|it| field(&read(it.path().join("status")), "voluntary_ctxt_switches:"))
+                .sum(),
         }
+    }
+
+    pub fn describe(self, before: Self, elapsed: Duration) -> String {
+        let (Self { own_mib, threads, .. }, wakeups) =
+            (self, self.wakeups.saturating_sub(before.wakeups) / elapsed.as_secs());
+        let cores = (self.processor - before.processor).div_duration_f64(elapsed);
+        format!("{cores:.3} cores, {own_mib} MiB, {threads} threads and {wakeups} wake-ups a second")
     }
 }
 

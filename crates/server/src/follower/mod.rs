@@ -41,11 +41,11 @@ use tracing::{info, warn};
 use self::handle::{Folder, Handle};
 use self::role::FollowerRole;
 use crate::clock::Clock;
-pub use crate::limits::RETAINED_BYTES_DEFAULT;
 use crate::limits::{
-    CHECKPOINT_INTERVAL, DRAIN_TIME_MAX, MEMORY_BYTES_DEFAULT, RETAINED_BYTES_MIN, SCRUB_INTERVAL,
+    CHECKPOINT_INTERVAL, DRAIN_TIME_MAX, MEMORY_BYTES_MIN, RETAINED_BYTES_MIN, SCRUB_INTERVAL,
     UPKEEP_INTERVAL,
 };
+pub use crate::limits::{MEMORY_BYTES_DEFAULT, RETAINED_BYTES_DEFAULT};
 use crate::memory::Memory;
 use crate::process::{listen, raise_file_limit, runtime, stop_signal};
 use crate::service::{self, Endpoint, Position, Service};
@@ -60,6 +60,7 @@ pub struct Options {
     /// None for the whole log.
     pub prefixes: Vec<String>,
     pub retained_bytes: u64,
+    pub memory_limit_bytes: usize,
     /// The follower's certificates, as a service and as a server. Without them both sides are open: an open
     /// port in front of a guarded cluster would hand the follower's rights to everyone.
     pub credentials: Option<PathBuf>,
@@ -70,6 +71,10 @@ pub struct Options {
 /// Runs a follower until SIGTERM, SIGINT or a failure of its disk.
 pub fn run(options: &Options) -> Result<()> {
     ensure!(options.prefixes.len() < PREFIXES_MAX, "give fewer than {PREFIXES_MAX} prefixes");
+    ensure!(
+        options.memory_limit_bytes >= MEMORY_BYTES_MIN,
+        "allow at least {MEMORY_BYTES_MIN} bytes of memory"
+    );
     ensure!(options.retained_bytes >= RETAINED_BYTES_MIN, "retain at least {RETAINED_BYTES_MIN} bytes");
     let prefixes =
         if options.prefixes.is_empty() { Prefixes::new([""]) } else { Prefixes::new(&options.prefixes) };
@@ -155,7 +160,7 @@ async fn serve(
         .transpose()?;
     let service =
         Service::new(Arc::new(FollowerRole::new(handle.clone(), position.clone())), position.clone());
-    let (listener, memory) = (listen(options.listen)?, Memory::watch(MEMORY_BYTES_DEFAULT)?);
+    let (listener, memory) = (listen(options.listen)?, Memory::watch(options.memory_limit_bytes)?);
     let endpoint = Endpoint { listener, tls, hosts: options.hosts.clone(), memory };
     info!(address = %options.listen, keeps = %handle.prefixes, position = follower.position(), "started");
 

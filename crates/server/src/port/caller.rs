@@ -31,12 +31,17 @@ pub(super) struct Unidentified(pub &'static str);
 impl Unidentified {
     pub const ANONYMOUS: Self =
         Self("this call needs a service's certificate: `quorumline certify NAME` makes one");
+    pub const CROWDED: Self = Self(
+        "this node has no room for another connection, and this service has the most: use another node or a follower, or \
+         raise the node's memory limit and its limit on open files",
+    );
 }
 
 impl Caller {
     pub fn of(extensions: &Extensions) -> Result<Self, Error> {
         let Unidentified(reason) = extensions.get().unwrap_or(&Unidentified::ANONYMOUS);
-        extensions.get().cloned().ok_or_else(|| Error::new(Code::Denied, *reason))
+        let code = if *reason == Unidentified::CROWDED.0 { Code::Unavailable } else { Code::Denied };
+        extensions.get().cloned().ok_or_else(|| Error::new(code, *reason))
     }
 
     /// Counts a read, and its error if it ends with one.

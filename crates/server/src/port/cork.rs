@@ -100,7 +100,8 @@ impl<S: AsyncRead + Unpin> AsyncRead for Cork<S> {
         context: &mut Context<'_>,
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.0.lock().socket).poll_read(context, buffer)
+        let state = &mut *self.0.lock();
+        Pin::new(&mut state.socket).poll_read(context, buffer).map_ok(|()| state.connection.handle_input())
     }
 }
 

@@ -1,7 +1,8 @@
 //! Keeps the port's sockets from using up the process's file descriptors.
 //!
 //! A replica that cannot open a file must stop, and anyone can open a connection. The Store's need is not fixed, since it
-//! keeps each of its files open. So we count, and the port gets half of what everything else leaves free.
+//! keeps each of its files open. So we count, and the port gets half of what everything else leaves free, or more
+//! if thousands remain.
 
 use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
@@ -11,8 +12,8 @@ use nix::sys::resource::{Resource, getrlimit};
 use tokio::sync::Notify;
 use tracing::warn;
 
-use crate::limits::CONNECTIONS_MAX;
-
+/// However many descriptors are free, no more than this are kept from the port.
+const SPARE_MAX: usize = 2048;
 /// A connection that was closed to make room keeps its socket until its task has run. For every eight that may be
 /// open, one may be closing.
 const CLOSING_DIVISOR: usize = 8;
@@ -40,19 +41,25 @@ impl Descriptors {
         Counted(self.0.clone())
     }
 
-    pub fn connections_max(&self) -> usize {
+    pub fn connections_max(&self, wanted: usize) -> usize {
         let limit = getrlimit(Resource::RLIMIT_NOFILE).ok().and_then(|(soft, _)| usize::try_from(soft).ok());
-        let open = std::fs::read_dir("/dev/fd").map_or(0, Iterator::count);
+        // Since Linux 6.2 the folder's size is the count. Listing thousands holds a thread for milliseconds.
+        let open = match std::fs::metadata("/proc/self/fd").map_or(0, |folder| folder.len() as usize) {
+            0 => std::fs::read_dir("/dev/fd").map_or(0, Iterator::count),
+            count => count,
+        };
         let others = open.saturating_sub(self.0.sockets.load(SeqCst));
-        (limit.unwrap_or(usize::MAX).saturating_sub(others) / 2).min(CONNECTIONS_MAX)
+        let free = limit.unwrap_or(usize::MAX).saturating_sub(others);
+        (free / 2).max(free.saturating_sub(SPARE_MAX) / (CLOSING_DIVISOR + 1) * CLOSING_DIVISOR).min(wanted)
     }
 
-    pub fn warn_if_few(&self) {
-        let connections = self.connections_max();
-        if connections < CONNECTIONS_MAX {
+    pub fn warn_if_few(&self, wanted: usize) {
+        let connections = self.connections_max(wanted);
+        if connections < wanted {
             warn!(
                 "the limit on open files leaves room for {connections} clients' connections, and not \
-                 {CONNECTIONS_MAX}; raise the hard limit to 65536 (`ulimit -n`, or LimitNOFILE in systemd)"
+                 {wanted}; raise the hard limit to {} (`ulimit -n`, or LimitNOFILE in systemd)",
+                (2 * wanted).max(65536)
             );
         }
     }

@@ -44,7 +44,7 @@ use hyper_util::server::conn::auto::Builder;
 use quorumline_api::{Code, Error};
 use quorumline_state::ServiceName;
 use quorumline_transport::{Description, StreamListener};
-use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::io::{AsyncRead, AsyncWrite, Interest};
 use tokio::net::TcpListener;
 use tokio::runtime::Handle;
 use tokio::time::Instant;
@@ -97,8 +97,7 @@ impl Port {
         let threads = Handle::current().metrics().num_workers();
         let connections = Connections::new(CONNECTIONS_MAX, CONNECTIONS_BYTES_MAX, threads);
         let descriptors = Descriptors::default();
-        connections.set_count_max(descriptors.connections_max());
-        descriptors.warn_if_few();
+        connections.set_count_max(descriptors.connections_max(CONNECTIONS_MAX));
         Self { routes, tls, connections, descriptors, traffic, tasks: TaskTracker::new(), shutdown }
     }
 
@@ -110,12 +109,14 @@ impl Port {
 
     /// Keeps the port within what the free memory and the free descriptors allow. Never returns.
     pub async fn follow(self, mut memory: Memory) {
+        self.descriptors.warn_if_few(memory.connections_max());
         let mut count_at = Instant::now();
         loop {
             self.connections.set_bytes_max(memory.port_bytes());
             let _ = tokio::time::timeout_at(count_at, memory.changed()).await;
             if count_at <= Instant::now() {
-                self.connections.set_count_max(self.descriptors.connections_max());
+                self.connections.set_count_max(self.descriptors.connections_max(memory.connections_max()));
+                self.connections.count_interval();
                 count_at = Instant::now() + DESCRIPTORS_INTERVAL;
             }
         }
@@ -133,8 +134,13 @@ impl Port {
                     continue;
                 }
             };
-            self.spawn(address, Some(counted), |_| {
-                std::future::ready(socket.set_nodelay(true).map(|()| socket))
+            let has_tls = self.tls.is_some();
+            self.spawn(address, Some(counted), move |_| async move {
+                // When thousands connect at once, some give up before their turn. Signing for those would make the next give up too.
+                if has_tls && socket.ready(Interest::READABLE).await?.is_read_closed() {
+                    return Err(io::ErrorKind::ConnectionAborted.into());
+                }
+                socket.set_nodelay(true).map(|()| socket)
             });
         }
     }
@@ -217,6 +223,11 @@ impl Port {
                 }
                 let owner = service.clone().map_or(Owner::Anonymous, Owner::Service);
                 connection.identify(&owner);
+                if connection.is_one_too_many() {
+                    let refusing =
+                        self.serve_requests(stream, owner, Err(Unidentified::CROWDED), connection, was_used);
+                    return tokio::time::timeout(REFUSAL_TIME, Box::pin(refusing)).await?;
+                }
                 let withdrawn = admission.as_ref().map(|it| it.withdrawn.clone()).unwrap_or_default();
                 tokio::select! {
                     served = self.serve_requests(stream, owner, service, connection, was_used) => served,

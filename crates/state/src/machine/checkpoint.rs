@@ -19,6 +19,7 @@ impl Machine {
         if self.revisions.is_some() && dirty.contains(&Row::Header) {
             dirty.insert(Row::Revisions);
         }
+        self.requests.seal_pages(&dirty);
         dirty.iter().map(|row| (rows::encode(row), self.row(row))).collect()
     }
 

@@ -146,7 +146,7 @@ impl Machine {
     /// It knows none unless it remembers a write.
     pub fn known_starts(&self) -> Vec<u64> {
         let written = self.requests.outcomes().filter_map(|outcome| match outcome {
-            Outcome::Written { first } => Some(*first),
+            Outcome::Written { first } => Some(first),
             _ => None,
         });
         let mut starts = Vec::from_iter(written);
@@ -387,6 +387,10 @@ impl Machine {
                 }
                 if let Some(service) = rights::subject(key) {
                     self.set_rights(service, write.value.as_deref());
+                }
+                if key == crate::REQUEST_IDS_KEY && terms.rules >= Rules::Revisions {
+                    let sizes = crate::RequestIdLimits::parse(write.value.as_deref().unwrap_or_default());
+                    sizes.unwrap_or_default().apply_to(&mut self.limits);
                 }
                 if let Some(scope) = Scope::of_key(key) {
                     // Before there were quotas this was an ordinary key, which any writer could set.

@@ -9,17 +9,17 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use super::by_source::{BySource, Source, decode_row, encode_row};
+use super::page::{PAGE_WEIGHT, Page, Record};
 use super::{ClientId, RequestId, RequestKey};
 use crate::rows::{self, Dirty, Row};
 use crate::{Malformed, Outcome, ServiceName};
 
 const PAGE_SEQUENCES: u64 = quorumline_version::same_at_every_version!(constants.page_sequences);
-/// The memory of an empty page and its index entries, counted in outcomes.
-const PAGE_WEIGHT: usize = quorumline_version::same_at_every_version!(constants.page_weight);
+const _: () = assert!(PAGE_SEQUENCES <= u64::BITS as u64, "a page has one bit for each");
 
 type PageId = (ClientId, u64);
 
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Debug, Default)]
 pub(super) struct Account {
     /// Unknown identities issued before this position may have been forgotten.
     horizon: u64,
@@ -37,42 +37,6 @@ struct Client {
     /// Of its first request.
     #[serde(skip)]
     source: Source,
-}
-
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-struct Page {
-    records: Vec<Record>,
-    /// A bit for each of their sequence numbers, so that a new request need not be compared with them all.
-    #[serde(skip)]
-    recorded: u64,
-    written_at: u64,
-    /// Of its first request.
-    #[serde(skip)]
-    source: Source,
-}
-
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-struct Record {
-    sequence: u64,
-    #[serde(with = "postcard::fixint::le")]
-    fingerprint: u64,
-    outcome: Outcome,
-}
-
-impl Record {
-    fn weight(&self) -> usize {
-        1 + self.outcome.words().div_ceil(4)
-    }
-}
-
-impl Page {
-    fn weight(&self) -> usize {
-        PAGE_WEIGHT + self.records.iter().map(Record::weight).sum::<usize>()
-    }
-}
-
-fn bit_of(sequence: u64) -> u64 {
-    1 << (sequence % u64::from(u64::BITS))
 }
 
 fn page_of(id: RequestId) -> PageId {
@@ -101,8 +65,8 @@ impl Account {
         self.clients_by_age.weight_of(&None)
     }
 
-    pub fn outcomes(&self) -> impl Iterator<Item = &Outcome> {
-        self.pages.values().flat_map(|page| &page.records).map(|record| &record.outcome)
+    pub fn outcomes(&self) -> impl Iterator<Item = Outcome> {
+        self.pages.values().flat_map(Page::records).map(|record| record.outcome)
     }
 
     pub fn knows(&self, client: ClientId) -> bool {
@@ -111,7 +75,7 @@ impl Account {
 
     pub fn recall(&self, request: &RequestKey) -> Option<Outcome> {
         match self.find(request.id) {
-            Some(record) if record.fingerprint == request.fingerprint => Some(record.outcome.clone()),
+            Some(record) if record.fingerprint == request.fingerprint => Some(record.outcome),
             Some(_) => Some(Outcome::IdReused),
             None => self.may_have_forgotten(request.id).then_some(Outcome::TooOld),
         }
@@ -121,15 +85,22 @@ impl Account {
     pub fn awaits(&self, predecessor: RequestId) -> Option<Outcome> {
         // The floor itself had an outcome. It is the usual predecessor after a stream has been idle.
         let floor = self.clients.get(&predecessor.client).and_then(|client| client.floor);
-        if self.find(predecessor).is_some() || floor == Some(predecessor.sequence) {
+        if self.page_with(predecessor).is_some() || floor == Some(predecessor.sequence) {
             return None;
         }
         Some(if self.may_have_forgotten(predecessor) { Outcome::TooOld } else { Outcome::Early })
     }
 
-    fn find(&self, id: RequestId) -> Option<&Record> {
-        let page = self.pages.get(&page_of(id)).filter(|page| page.recorded & bit_of(id.sequence) != 0)?;
-        page.records.iter().rfind(|record| record.sequence == id.sequence)
+    fn page_with(&self, id: RequestId) -> Option<&Page> {
+        self.pages.get(&page_of(id)).filter(|page| page.has(id.sequence))
+    }
+
+    fn find(&self, id: RequestId) -> Option<Record> {
+        self.page_with(id)?.records().find(|record| record.sequence == id.sequence)
+    }
+
+    pub fn seal(&mut self, page: PageId) {
+        self.pages.get_mut(&page).into_iter().for_each(Page::seal);
     }
 
     fn may_have_forgotten(&self, id: RequestId) -> bool {
@@ -161,12 +132,11 @@ impl Account {
         let page_id = page_of(id);
         let page = self.pages.entry(page_id).or_insert_with(|| {
             self.pages_by_age.insert(source, clock, page_id, PAGE_WEIGHT);
-            Page { records: Vec::new(), recorded: 0, written_at: clock, source: source.clone() }
+            Page::new(clock, source.clone())
         });
         let record = Record { sequence: id.sequence, fingerprint, outcome };
         self.pages_by_age.touch(&page.source, &mut page.written_at, clock, page_id, record.weight());
-        page.records.push(record);
-        page.recorded |= bit_of(id.sequence);
+        page.push(&record);
         dirty.insert(Row::Page(service.clone(), page_id.0, page_id.1));
     }
 
@@ -175,7 +145,7 @@ impl Account {
         let page_id = self.pages_by_age.next_to_evict().expect("an account with weight has a page");
         let page = self.remove_page(service, page_id, dirty);
         let client = self.clients.get_mut(&page_id.0).expect("a page has a client");
-        client.floor = client.floor.max(page.records.iter().map(|record| record.sequence).max());
+        client.floor = client.floor.max(page.records().map(|record| record.sequence).max());
         dirty.insert(Row::Client(service.clone(), page_id.0));
     }
 
@@ -213,9 +183,7 @@ impl Account {
             Row::Client(_, client) => {
                 self.clients.get(&client).map(|client| encode_row(client, &client.source))
             }
-            Row::Page(_, client, page) => {
-                self.pages.get(&(client, page)).map(|page| encode_row(page, &page.source))
-            }
+            Row::Page(_, client, page) => self.pages.get(&(client, page)).map(Page::row),
             _ => Some(rows::encode(&self.horizon)),
         }
     }
@@ -228,10 +196,9 @@ impl Account {
                 self.clients.insert(id, Client { source, ..client });
             }
             Row::Page(_, client, number) => {
-                let (page, source) = decode_row::<Page>(value)?;
-                self.pages_by_age.insert(&source, page.written_at, (client, number), page.weight());
-                let recorded = page.records.iter().fold(0, |bits, record| bits | bit_of(record.sequence));
-                self.pages.insert((client, number), Page { source, recorded, ..page });
+                let page = Page::load(value)?;
+                self.pages_by_age.insert(&page.source, page.written_at, (client, number), page.weight());
+                self.pages.insert((client, number), page);
             }
             _ => self.horizon = rows::decode(value)?,
         }

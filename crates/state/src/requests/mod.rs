@@ -18,6 +18,7 @@
 
 mod account;
 mod by_source;
+mod page;
 
 use std::collections::BTreeMap;
 
@@ -55,7 +56,7 @@ pub struct RequestKey {
     pub fingerprint: u64,
 }
 
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Debug, Default)]
 pub(crate) struct Requests {
     accounts: BTreeMap<ServiceName, Account>,
     /// The horizon of every service without an account: the highest that a closed account needed.
@@ -77,7 +78,7 @@ impl Requests {
     }
 
     /// All that are remembered, in no order.
-    pub fn outcomes(&self) -> impl Iterator<Item = &Outcome> {
+    pub fn outcomes(&self) -> impl Iterator<Item = Outcome> {
         self.accounts.values().flat_map(Account::outcomes)
     }
 
@@ -172,6 +173,17 @@ impl Requests {
         self.weight += account.weight();
         self.client_count += account.client_count();
         result
+    }
+
+    /// Call it before these rows are stored.
+    pub fn seal_pages(&mut self, dirty: &Dirty) {
+        for row in dirty {
+            if let Row::Page(service, client, page) = row
+                && let Some(account) = self.accounts.get_mut(service)
+            {
+                account.seal((*client, *page));
+            }
+        }
     }
 
     pub fn rows(&self) -> impl Iterator<Item = Row> {

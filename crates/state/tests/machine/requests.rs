@@ -82,3 +82,19 @@ fn an_ordered_request_waits_for_its_predecessor() {
     assert_eq!(log.apply(&second), written(2));
     assert_eq!(log.apply(&Request { after: None, ..second }), written(2), "`after` is not content");
 }
+
+#[test]
+fn an_operator_can_have_more_ids_remembered() {
+    let mut log = Log::with(Limits { outcomes_max: 60, clients_max: 4, ..Limits::default() });
+    let raise = |text| vec![put(REQUEST_IDS_KEY, text)];
+    assert!(Request::append(id(0, 0, 1), raise("outcomes 5 clients 50000")).validate().is_err());
+    log.ask("root", append(put(".rights/app", "write")));
+    let raise = Operation::Append(batch(raise("outcomes 2000000 clients 60000")));
+    assert_eq!([log.ask("app", raise.clone()), log.ask("root", raise)], [Outcome::Denied, written(2)]);
+    log.machine = Machine::load(log.machine.rows()).unwrap();
+    for client in (1..=55_000).chain([1]) {
+        assert_eq!(log.apply(&Request::append(id(1, client, 1), vec![put("k", "")])), written(2 + client));
+    }
+    log.ask("root", append(Write::delete(bytes(REQUEST_IDS_KEY))));
+    assert_eq!(log.apply(&Request::append(id(1, 1, 1), vec![put("k", "")])), Outcome::TooOld);
+}

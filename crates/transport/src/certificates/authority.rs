@@ -16,6 +16,7 @@ use super::description::{Description, issuers, unix_time};
 use super::holder::{Holder, check_cluster_name};
 use super::{Credentials, RESERVED_DOMAIN};
 use crate::PeerId;
+use crate::limits::KEY_ALGORITHM;
 
 const DAY: Duration = Duration::from_secs(86_400);
 pub const LIFETIME_DEFAULT: Duration = DAY.saturating_mul(365);
@@ -48,8 +49,10 @@ impl Authority {
     /// Makes the authority of a new cluster. Clusters that share a name still refuse each other.
     pub fn generate(cluster: &str) -> Result<Authority, CertificateError> {
         check_cluster_name(cluster)?;
-        let (mut params, key) =
-            (CertificateParams::new([format!("{cluster}{RESERVED_DOMAIN}")])?, KeyPair::generate()?);
+        let (mut params, key) = (
+            CertificateParams::new([format!("{cluster}{RESERVED_DOMAIN}")])?,
+            KeyPair::generate_for(KEY_ALGORITHM)?,
+        );
         params.distinguished_name.push(DnType::OrganizationName, "Quorumline");
         params.distinguished_name.push(DnType::CommonName, cluster);
         params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
@@ -148,7 +151,7 @@ impl Authority {
 
     /// Credentials with a new key.
     pub fn issue(&self, holder: &Holder) -> Result<Credentials, CertificateError> {
-        let key = KeyPair::generate()?;
+        let key = KeyPair::generate_for(KEY_ALGORITHM)?;
         Ok(Credentials {
             authority: self.trusted.clone(),
             certificate: self.certify(holder, &key)?,

@@ -8,6 +8,7 @@ use rustls::pki_types::DnsName;
 
 use super::{CertificateError, RESERVED_DOMAIN, SERVICE_SCHEME, peer_name};
 use crate::PeerId;
+use crate::limits::KEY_ALGORITHM;
 
 #[derive(Clone, Debug)]
 pub enum Holder {
@@ -30,7 +31,7 @@ impl Holder {
     /// A signing request for a new key, and that key, both as PEM.
     pub fn request(&self, cluster: &str) -> Result<(String, String), CertificateError> {
         check_cluster_name(cluster)?;
-        let key = KeyPair::generate()?;
+        let key = KeyPair::generate_for(KEY_ALGORITHM)?;
         Ok((self.params(cluster)?.serialize_request(&key)?.pem()?, key.serialize_pem()))
     }
 

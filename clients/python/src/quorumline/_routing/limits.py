@@ -32,6 +32,12 @@ MOVE_GAIN_MIN = 20 * MS
 PROBE_EAGER = 100 * MS
 PROBE_ACTIVE = 3 * SECOND
 PROBE_IDLE = 30 * SECOND
+# A client keeps only so many connections, once it has had no trouble, no subscription and few calls for
+# `REST_DELAY`. Its calls are few unless it has made `BUSY_CALLS` more than one in each `BUSY_CALL_GAP`.
+IDLE_CONNECTIONS = 3
+REST_DELAY = 10 * SECOND
+BUSY_CALL_GAP = 500 * MS
+BUSY_CALLS = 10
 # For this long after a failover, every replica is probed eagerly.
 UNSETTLED = 2 * SECOND
 

@@ -11,6 +11,7 @@ from . import limits
 from .call import Attempt, Call, Result
 from .health import Health, Prospect, Standing
 from .replicas import Replicas
+from .rest import Rest
 from .restraint import Backlog, Budget
 
 # A tag names the call and the attempt, so that a late refusal is not taken for that of a newer attempt.
@@ -40,6 +41,7 @@ class Router:
         self._last_id = 0
         self._budget = Budget()
         self._backlog = Backlog()
+        self._rest = Rest(now, count)
         self._unsent: list[list[Message]] = [[] for _ in range(count)]
         self._pending: list[int] = []  # Not looked at since they were made or refused.
         self._review_at = inf  # When every call is next looked at.
@@ -50,6 +52,11 @@ class Router:
     @property
     def favourite(self) -> int:
         return self._replicas.favourite
+
+    @property
+    def resting(self) -> set[int]:
+        """The replicas to leave undialled. A tick may change that."""
+        return self._rest.resting
 
     def handle_call(self, now: float, call: Call) -> int:
         """Returns the call's ID."""
@@ -66,6 +73,7 @@ class Router:
         call.made_at = now
         self._calls[self._last_id] = call
         self._pending.append(self._last_id)
+        self._rest.handle_call(now)
         self._active_until = now + limits.PROBE_IDLE
         return self._last_id
 
@@ -87,6 +95,7 @@ class Router:
     def handle_doubt(self, now: float, replica: int | None = None) -> None:
         """Someone who makes no calls, such as a subscriber, doubts a replica: by default the favourite."""
         self._active_until = now + limits.PROBE_IDLE
+        self._rest.wake_all(now)
         replica = self.favourite if replica is None else replica
         health = self._replicas.health[replica]
         if health.may_probe() and health.pulse_due() == inf:
@@ -136,7 +145,8 @@ class Router:
         passing = error.code in (Error.OUTCOME_UNKNOWN, Error.BUSY, Error.UNAVAILABLE)
         if error.code == Error.TRIMMED or error.not_kept:
             error, is_final = call.handle_lacking(now, replica, self._replicas, error)
-            passing = not is_final
+            self._rest.wake_all(now)  # A replica that rests may have a longer log.
+            passing = not is_final or now < self._rest.waking_until
         if error.code == Error.ID_TOO_OLD and call.last_heard_busy() and not call.in_doubt:
             # An ID that aged while it was being refused has not been used, unless an open attempt says so.
             call.not_before = now + limits.BACKOFF_MAX
@@ -174,7 +184,9 @@ class Router:
         self._was_stalled = now > self._next_tick + limits.OWN_STALL and not self._was_stalled
         if not self._was_stalled:
             self._notice_silence(now)
-        changed = self._replicas.choose(now) | self._replicas.count_majority(now)
+        changed = self._replicas.choose(now)
+        self._choose_connections(now)
+        changed |= self._replicas.count_majority(now)
         reviewed, self._reviewed = self._reviewed, [health.standing for health in self._replicas.health]
 
         due, self._pending = self._pending, []
@@ -189,6 +201,27 @@ class Router:
             self._review_at = min(self._review_at, max(self._advance(now, id), now + gap))
         self._next_tick = max(self._flush_and_plan(now), now + limits.OWN_STALL * self._was_stalled)
         return self._next_tick
+
+    def _has_calls(self) -> bool:
+        return bool(self._calls or self._backlog.calls)
+
+    def _choose_connections(self, now: float) -> None:
+        is_served = self._replicas.health[self.favourite].standing == Standing.SERVING
+        if self._backlog.calls or (self._calls and not is_served) or self._late_at() <= now:
+            self._rest.wake_all(now)
+        self._rest.tick(now, self._replicas, self._has_calls())
+        for replica in sorted(self.resting):
+            if self._replicas.health[replica].standing != Standing.DISCONNECTED:
+                self.handle_disconnected(replica)
+                self._network.hang_up(replica)
+
+    def _late_at(self) -> float:
+        """When a call shows that the replicas that rest are needed. While any does, the calls are few."""
+        if not self.resting:
+            return inf
+        allowed = min(2 * self._replicas.cost(self.favourite) + limits.PROBE_EAGER, limits.OVERDUE)
+        times = (call.made_at + allowed if call.refusal is None else 0 for call in self._calls.values())
+        return min(times, default=inf)
 
     def _notice_silence(self, now: float) -> None:
         for replica, health in enumerate(self._replicas.health):
@@ -222,6 +255,8 @@ class Router:
             ):
                 due = now + limits.PROBE_EAGER
         if to is not None and due <= now:
+            if call.in_doubt or call.attempts or call.refusal is not None:
+                self._rest.put_off(now)
             call.sent += 1
             call.request.tag = id * ATTEMPTS_PER_CALL + call.sent % ATTEMPTS_PER_CALL
             # After an outage every open call is sent again at once. Those must not crowd out fresh ones.
@@ -256,6 +291,7 @@ class Router:
         times = [
             self._review_at,
             now + limits.PROBE_IDLE,
+            self._late_at() if self._has_calls() else self._rest.review_at,
             max(self._backlog.next_due(self._replicas), now + limits.OWN_STALL),
         ]
         for replica, health in enumerate(self._replicas.health):

@@ -6,6 +6,7 @@ mod minority;
 mod ordered;
 mod placement;
 mod recorder;
+mod rest;
 mod situations;
 mod world;
 

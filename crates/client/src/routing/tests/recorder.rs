@@ -13,12 +13,20 @@ pub struct Recorder {
     /// The favourite and the time of the next tick are written only when they change.
     favourite: usize,
     next_tick: Option<Duration>,
+    resting: String,
 }
 
 impl Recorder {
     pub fn new(replicas: usize) -> Self {
         let (lines, router) = (vec![format!("replicas {replicas}")], Router::new(replicas));
-        Self { lines, router, outputs: VecDeque::new(), favourite: 0, next_tick: None }
+        Self {
+            lines,
+            router,
+            outputs: VecDeque::new(),
+            favourite: 0,
+            next_tick: None,
+            resting: String::new(),
+        }
     }
 
     pub fn is_favourite_serving(&self) -> bool {
@@ -27,6 +35,10 @@ impl Recorder {
 
     pub fn favourite(&self) -> usize {
         self.router.favourite()
+    }
+
+    pub fn is_resting(&self, replica: usize) -> bool {
+        self.router.is_resting(replica)
     }
 
     pub fn next_tick(&self) -> Duration {
@@ -71,6 +83,11 @@ impl Recorder {
         self.record(now, "tick".into());
         if std::mem::replace(&mut self.favourite, self.router.favourite()) != self.favourite {
             self.lines.push(format!("  favourite {}", self.favourite));
+        }
+        let resting = self.router.replicas.all().filter(|&replica| self.is_resting(replica));
+        let resting = String::from_iter(resting.map(|replica| format!(" {replica}")));
+        if std::mem::replace(&mut self.resting, resting) != self.resting {
+            self.lines.push(format!("  resting{}", self.resting));
         }
         if self.next_tick.replace(self.next_tick()) != self.next_tick {
             self.lines.push(format!("  next {}", time(self.next_tick())));

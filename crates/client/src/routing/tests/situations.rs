@@ -36,7 +36,8 @@ fn the_recordings_are_those_of_this_router() {
         full_site,
         promoted,
         retried_at_full_site,
-        idle
+        idle,
+        resting
     ];
     let drawn = (1..=6).map(|seed| (format!("drawn-{seed}"), drawn(seed)));
     for (name, world) in scripted.into_iter().chain(drawn) {
@@ -301,6 +302,25 @@ fn idle() -> World {
         world.doubt();
         world.run(100, 0);
     }
+    world
+}
+
+/// Few calls, so that connections are given up, replaced and taken up again.
+fn resting() -> World {
+    let mut world = World::new(&[0, 200, 60, 120, 80], COMMIT_MS);
+    world.run(12_000, 4_000);
+    world.disconnect(0, 12_000);
+    world.run(20_000, 0);
+    world.disconnect(2, 3_000);
+    world.run(12_000, 6_000);
+    world.replicas[0].loses_calls = true;
+    world.run(3_000, 3_000);
+    world.replicas[0].loses_calls = false;
+    world.run(25_000, 0);
+    world.replicas[0].refusal = Some(api::Error::new(Code::Unavailable, ""));
+    world.run(12_000, 12_000);
+    world.replicas[0].refusal = None;
+    world.run(700, 50);
     world
 }
 

@@ -232,6 +232,10 @@ impl World {
     fn deliver(&mut self, index: usize) -> bool {
         let (now, time) = (self.now, self.time());
         let replica = &mut self.replicas[index];
+        if self.router.is_resting(index) {
+            // The handshakes of TCP and TLS, and the opening of the pipeline.
+            replica.reconnect_at = Some(now + 1 + 6 * replica.one_way_ms);
+        }
         let mut delivered = replica.reconnect_at.take_if(|at| *at <= now && !replica.paused).is_some();
         if delivered {
             let round_trip = Duration::from_millis(2 * replica.one_way_ms);

@@ -6,6 +6,9 @@
 //! most, and there the connection that holds the most (the oldest among equals), and close it. That is safe at
 //! any moment, because clients retry under the same request IDs. The result is max-min fairness: a caller
 //! loses a connection only while no other caller holds more.
+//!
+//! A service that is itself the largest gains nothing by that, since its clients would only evict each other in turn. So near the
+//! limit its new connections are refused, with the reason.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, HashMap};
@@ -22,7 +25,7 @@ use tracing::debug;
 
 use super::account::{Account, Owner};
 use super::turns::Turns;
-use crate::limits::{RESERVE_DIVISOR, TURN_BYTES_MAX};
+use crate::limits::{DEAD_CONNECTION_INTERVALS, RESERVE_DIVISOR, TURN_BYTES_MAX};
 
 pub struct Connections {
     count_max: AtomicUsize,
@@ -32,6 +35,8 @@ pub struct Connections {
     /// Includes what closed connections have yet to free.
     bytes: AtomicUsize,
     turns: Turns,
+    /// A coarse clock.
+    intervals: AtomicU64,
 }
 
 #[derive(Default)]
@@ -73,6 +78,7 @@ pub struct Connection {
     pub is_local: AtomicBool,
     pub seen_position: AtomicU64,
     subscriptions: AtomicIsize,
+    heard_in_interval: AtomicU64,
 }
 
 /// Memory that counts against a connection until this is dropped.
@@ -91,6 +97,7 @@ impl Connections {
             table: Mutex::default(),
             bytes: 0.into(),
             turns: Turns::new(TURN_BYTES_MAX),
+            intervals: 0.into(),
         })
     }
 
@@ -110,6 +117,7 @@ impl Connections {
             is_local: false.into(),
             seen_position: 0.into(),
             subscriptions: 0.into(),
+            heard_in_interval: self.intervals.load(Relaxed).into(),
         });
         table.insert(Owner::Arriving, &connection);
         connection
@@ -131,6 +139,10 @@ impl Connections {
             bytes_max: self.bytes_max.load(Relaxed),
             evicted: self.table.lock().evicted,
         }
+    }
+
+    pub fn count_interval(&self) {
+        self.intervals.fetch_add(1, Relaxed);
     }
 
     pub fn count_max(&self) -> usize {
@@ -281,6 +293,34 @@ impl Connection {
                 table.insert(owner.clone(), self);
             }
         }
+    }
+
+    pub fn handle_input(&self) {
+        self.heard_in_interval.store(self.all.intervals.load(Relaxed), Relaxed);
+    }
+
+    /// Whether to refuse a connection that has just shown its service. If another of that service seems dead, that is closed instead.
+    pub fn is_one_too_many(&self) -> bool {
+        let (account, limit) = (self.account(), self.all.count_max());
+        let mut table = self.all.table.lock();
+        let is_full =
+            table.count > limit - reserve(&Owner::Arriving, limit) && reserve(&account.owner, limit) == 0;
+        let Some(ours) = table.owners.get(&account.owner).filter(|_| is_full) else { return false };
+        let count = ours.total(Group::len);
+        let has_more =
+            |(owner, other): (&Owner, &Holder)| other.total(Group::len) > count + reserve(owner, limit);
+        if count == 1 || table.owners.iter().any(has_more) {
+            return false;
+        }
+        let now = self.all.intervals.load(Relaxed);
+        let seems_dead =
+            |it: &&Arc<Connection>| it.heard_in_interval.load(Relaxed) + DEAD_CONNECTION_INTERVALS < now;
+        let Some(dead) = ours.networks.values().flat_map(Group::values).find(seems_dead).cloned() else {
+            return true;
+        };
+        table.remove(&dead);
+        dead.closed.cancel();
+        false
     }
 
     pub fn charge(self: &Arc<Self>, bytes: usize) -> Charge {

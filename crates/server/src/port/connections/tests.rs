@@ -102,3 +102,16 @@ fn an_address_is_a_services_only_while_that_has_a_connection_from_it() {
     connection.close();
     assert_eq!(all.service_at(HERE), None);
 }
+
+#[test]
+fn the_largest_service_is_refused_near_the_limit_unless_one_of_its_connections_is_dead() {
+    let all = Connections::new(64, 1000, 1);
+    let crowd = [(); 60].map(|()| open_as(&all, "crowd"));
+    assert!(!crowd[59].is_one_too_many());
+    let [extra, modest] = ["crowd", "modest"].map(|service| open_as(&all, service));
+    assert_eq!([extra.is_one_too_many(), modest.is_one_too_many()], [true, false]);
+    (0..=DEAD_CONNECTION_INTERVALS).for_each(|_| all.count_interval());
+    crowd[..59].iter().chain([&extra]).for_each(|connection| connection.handle_input());
+    assert!(!extra.is_one_too_many());
+    assert_eq!(closed([&crowd[0], &crowd[59], &modest]), [false, true, false]);
+}

@@ -42,6 +42,8 @@ struct Quic {
 pub struct Dialer {
     home: Site,
     pub ends: Ends,
+    /// The router does without this replica for now.
+    pub is_unwanted: bool,
     kind: Kind,
     state: State,
     began: Time,
@@ -56,7 +58,18 @@ impl Dialer {
     pub fn new(home: Site, ends: Ends, kind: Kind) -> Dialer {
         let state = State::Resting { until: Time::ZERO };
         let (began, patience) = (Time::ZERO, CONNECTION_PATIENCE);
-        Dialer { home, ends, kind, state, began, failures: 0, patience, quic: None, quic_until: Time::ZERO }
+        Dialer {
+            home,
+            ends,
+            is_unwanted: false,
+            kind,
+            state,
+            began,
+            failures: 0,
+            patience,
+            quic: None,
+            quic_until: Time::ZERO,
+        }
     }
 
     pub fn connection(&self) -> Option<ConnectionNumber> {
@@ -84,6 +97,7 @@ impl Dialer {
 
     pub fn next_tick(&self) -> Time {
         match self.state {
+            State::Resting { .. } if self.is_unwanted => Time::MAX,
             State::Resting { until } => until,
             State::Dialling { redial_at, .. } => redial_at,
             State::Opening { since, .. } => since + self.patience,

@@ -239,6 +239,9 @@ impl Client {
             self.carry_out(env, output);
         }
         self.timings.clear();
+        for (replica, dialer) in self.dialers.iter_mut().enumerate() {
+            dialer.is_unwanted = self.router.is_resting(replica);
+        }
 
         let mut next = self.dialers.iter().map(Dialer::next_tick).fold(self.router.next_tick(), Time::min);
         if let Some(subscriber) = &mut self.subscriber {

@@ -1,0 +1,121 @@
+//! Many writers that are mostly idle, each with a client of its own. A fifth know the seven replicas, and the others one follower.
+//!
+//! No process may have sockets for them all. So the test starts itself again, once for each group of writers.
+
+use std::io::Read;
+use std::process::Stdio;
+use std::time::{Duration, Instant};
+
+use futures::future::{join_all, try_join_all};
+use quorumline_client::{Append, Client, Config, Consistency, Credentials};
+use tokio::process::{Child, Command};
+use tokio::sync::watch;
+use tokio::time::{sleep, timeout};
+
+use crate::harness::{Cluster, PATIENCE, connections_to};
+use crate::site::{Site, Usage, phase_time, quantiles, size};
+
+const GROUP: &str = "QUORUMLINE_WRITERS_GROUP";
+const GROUP_WRITERS: usize = 5000;
+const FOLLOWER_WRITERS: usize = 10_000;
+
+/// The group's first writer and the one after its last, a folder of credentials, and the addresses of the replicas and of the followers.
+type Group = ([usize; 2], std::path::PathBuf, Vec<String>, Vec<String>);
+
+/// The writers start within this time, and each then appends once in every such time.
+fn interval() -> Duration {
+    4 * phase_time()
+}
+
+/// Each append requires that the key is where the last was acknowledged, so none may be lost or made twice.
+async fn write(config: Config, key: String, mut stop: watch::Receiver<()>) -> Vec<Duration> {
+    let (client, mut position, mut waits) = (Client::new(config).unwrap(), 0, Vec::new());
+    client.ready().await.unwrap();
+    loop {
+        let began = Instant::now();
+        position = client.append(Append::new().put(&key, "up").if_at(&key, position)).await.unwrap();
+        waits.push(began.elapsed());
+        sleep(interval() / 4).await;
+        if timeout(interval() * 3 / 4, stop.changed()).await.is_ok() {
+            break;
+        }
+    }
+    assert_eq!(client.get(&key, Consistency::Linearizable).await.unwrap().entry.unwrap().position, position);
+    waits
+}
+
+/// Writes until standard input is closed, and then prints every wait.
+async fn run_group(([first, end], credentials, replicas, followers): Group) {
+    let credentials = Some(Credentials { folder: None, ..Credentials::load(credentials).unwrap() });
+    let (stop, stopped) = watch::channel(());
+    std::thread::spawn(move || drop((std::io::stdin().read(&mut [0]), stop)));
+    let writers = (first..end).map(|number| {
+        let addresses =
+            if number % 5 == 0 { &replicas } else { &followers[number / 5 % followers.len()..][..1] };
+        let config =
+            Config { credentials: credentials.clone(), patience: Some(PATIENCE), ..Config::new(addresses) };
+        let (delay, stopped) = (interval() * (number - first) as u32 / (end - first) as u32, stopped.clone());
+        tokio::spawn(async move {
+            sleep(delay).await;
+            write(config, format!("crowd/{number}"), stopped).await
+        })
+    });
+    println!("\n{}", serde_json::to_string(&try_join_all(writers).await.unwrap().concat()).unwrap());
+}
+
+fn start_group(group: &Group) -> Child {
+    let mut test = Command::new(std::env::current_exe().unwrap());
+    test.args(["--nocapture", "writers::"]).env(GROUP, serde_json::to_string(group).unwrap());
+    test.stdin(Stdio::piped()).stdout(Stdio::piped()).kill_on_drop(true).spawn().unwrap()
+}
+
+async fn waits_of(group: Child) -> Vec<Duration> {
+    let output = group.wait_with_output().await.unwrap();
+    assert!(output.status.success(), "a writer failed");
+    String::from_utf8(output.stdout)
+        .unwrap()
+        .lines()
+        .find_map(|line| serde_json::from_str(line).ok())
+        .unwrap()
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn each_append_of_many_idle_writers_is_made_once_also_when_a_replica_is_killed() {
+    if let Ok(group) = std::env::var(GROUP) {
+        return run_group(serde_json::from_str(&group).unwrap()).await;
+    }
+    let count = size(200);
+    let mut site = Site::of(Cluster::found(7, &["init"]).with("memory", "limit_bytes", 4i64 << 30)).await;
+    site.cluster.shell(&format!("quorumline quota request-ids --clients {}", (count * 3 / 2).max(50_000)));
+    let replicas = site.cluster.addresses();
+    let sources = (0..count.div_ceil(FOLLOWER_WRITERS))
+        .map(|number| (replicas[number % 5..][..3].to_vec(), "crowd/".into()));
+    let followers = site.followers("edge", sources).await;
+    let edges = Vec::from_iter(followers.iter().map(|follower| follower.address.clone()));
+    let usage = {
+        let processes = [site.cluster.process_id(6), followers[0].process_id()];
+        move || processes.map(Usage::of)
+    };
+
+    let (empty, credentials) = (usage()[1], site.cluster.dir().join("crowd"));
+    let groups = (0..count).step_by(GROUP_WRITERS).map(|first| [first, count.min(first + GROUP_WRITERS)]);
+    let groups = Vec::from_iter(
+        groups.map(|it| start_group(&(it, credentials.clone(), replicas.clone(), edges.clone()))),
+    );
+    site.phase("while they connect", sleep(interval() + phase_time())).await;
+    let before = usage();
+    site.phase("beside them", sleep(phase_time())).await;
+    let (after, direct) = (usage(), connections_to(&replicas) as f64 / count.div_ceil(5) as f64);
+    let kib = ((after[1].peak_mib - empty.peak_mib) << 10) / connections_to(&edges[..1]).max(1) as u64;
+    site.cluster.kill(&[0]);
+    site.phase("with a replica killed", sleep(phase_time())).await;
+
+    let waits = join_all(groups.into_iter().map(waits_of)).await.concat();
+    assert!(waits.len() >= count);
+    let [p99, longest] = quantiles(waits, [0.99, 1.0]);
+    let [replica, follower] = [0, 1].map(|it| after[it].describe(before[it], phase_time()));
+    site.report(&format!(
+        "{count} writers: p99 {p99:.0?}, longest {longest:.0?}; {direct:.1} connections for each that knows seven replicas; a replica \
+         takes {replica}; a follower {follower}, or {kib} KiB a connection"
+    ));
+}

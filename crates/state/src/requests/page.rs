@@ -1,0 +1,117 @@
+//! The outcomes of one client's neighbouring sequence numbers.
+//!
+//! Few are ever looked at again, so they are kept encoded, at about 17 bytes each. From a checkpoint until its next request,
+//! a page shares those bytes with the row that the store keeps.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use super::by_source::{Source, decode_row, encode_row};
+use crate::{Malformed, Outcome, rows};
+
+/// The memory of an empty page and its index entries, counted in outcomes.
+pub const PAGE_WEIGHT: usize = quorumline_version::same_at_every_version!(constants.page_weight);
+
+#[derive(Clone, Debug)]
+pub struct Page {
+    encoded: Encoded,
+    /// A bit for each record's sequence number.
+    recorded: u64,
+    weight: usize,
+    pub written_at: u64,
+    /// Of its first request.
+    pub source: Source,
+}
+
+#[derive(Clone, Debug)]
+enum Encoded {
+    Records(Vec<u8>),
+    /// The number of records in one byte, the records up to `end`, `written_at` and the source.
+    Row {
+        row: Bytes,
+        end: usize,
+    },
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Record {
+    pub sequence: u64,
+    #[serde(with = "postcard::fixint::le")]
+    pub fingerprint: u64,
+    pub outcome: Outcome,
+}
+
+impl Record {
+    pub fn weight(&self) -> usize {
+        1 + self.outcome.words().div_ceil(4)
+    }
+}
+
+fn bit_of(sequence: u64) -> u64 {
+    1 << (sequence % u64::from(u64::BITS))
+}
+
+impl Page {
+    pub fn new(written_at: u64, source: Source) -> Self {
+        Self { encoded: Encoded::Records(Vec::new()), recorded: 0, weight: PAGE_WEIGHT, written_at, source }
+    }
+
+    pub fn load(row: &[u8]) -> Result<Self, Malformed> {
+        let ((records, written_at), source) = decode_row::<(Vec<Record>, u64)>(row)?;
+        let mut page = Self {
+            encoded: Encoded::Records(Vec::with_capacity(row.len())),
+            ..Self::new(written_at, source)
+        };
+        records.iter().for_each(|record| page.push(record));
+        Ok(page)
+    }
+
+    pub fn weight(&self) -> usize {
+        self.weight
+    }
+
+    pub fn has(&self, sequence: u64) -> bool {
+        self.recorded & bit_of(sequence) != 0
+    }
+
+    pub fn records(&self) -> impl Iterator<Item = Record> {
+        let mut rest = self.encoded_records();
+        std::iter::from_fn(move || {
+            let record;
+            (record, rest) = rows::decode_prefix(rest).ok()?;
+            Some(record)
+        })
+    }
+
+    pub fn push(&mut self, record: &Record) {
+        let records = match &mut self.encoded {
+            Encoded::Records(records) => std::mem::take(records),
+            Encoded::Row { .. } => self.encoded_records().to_vec(),
+        };
+        self.encoded =
+            Encoded::Records(postcard::to_extend(record, records).expect("a record is plain data"));
+        self.recorded |= bit_of(record.sequence);
+        self.weight += record.weight();
+    }
+
+    pub fn seal(&mut self) {
+        self.encoded = Encoded::Row { end: 1 + self.encoded_records().len(), row: self.row() };
+    }
+
+    pub fn row(&self) -> Bytes {
+        match &self.encoded {
+            Encoded::Row { row, .. } => row.clone(),
+            Encoded::Records(records) => {
+                let count = [self.recorded.count_ones() as u8];
+                [&count[..], records, &encode_row(&self.written_at, &self.source)].concat().into()
+            }
+        }
+    }
+
+    fn encoded_records(&self) -> &[u8] {
+        match &self.encoded {
+            Encoded::Records(records) => records,
+            Encoded::Row { row, end } => &row[1..*end],
+        }
+    }
+}
