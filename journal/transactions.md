@@ -27,7 +27,8 @@ which no old binary applies, and counts on from the position. `results-of-comman
 | A reserved first byte for system keys | The same migration, and etcd's keys may begin with any byte. |
 | **Keep the keys, and leave them out of ranges** | One function, `Keys::parts`. They stay audited, followed and backed up. |
 
-Plain listings still show them, because a listing and the log's tail together are documented to be the whole state.
+A listing without a prefix leaves them out too, since listing every key and deleting each is how a script of release 0.1.0 deletes all. Its documents listed them only by `.rights/`, which still works.
+A subscription's snapshot keeps them, because it and the tail together are the whole state.
 
 ## A transaction's reads
 
@@ -59,7 +60,8 @@ The disks price a command from its bytes before it runs, and a range delete of 3
 The allowance also pays for range comparisons and kept values, so admission sees that work too. A transaction on single keys has none.
 We first meant the refusal to say how much was needed. But counting the rest is the very work that had not been paid for.
 
-The cap is 4 MiB, or about 50,000 keys. Deleting 40,000 held the store's lock for 67 ms.
+The cap is 4 MiB, or about 50,000 keys. Deleting 40,000 held the store's lock for 67 ms. At that rate 10 million keys would stop every append for 17 s, so no cap is high enough for "delete all".
+The command line and HTTP therefore try one transaction, and go on in steps of 1,000 if that is too large. etcd's API still refuses: it promises one revision for a delete, and its clients cannot be told otherwise.
 
 ## What a plain append pays
 

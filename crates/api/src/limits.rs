@@ -16,3 +16,6 @@ pub const PULSE_INTERVAL: Duration = Duration::from_millis(20);
 pub const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(1);
 
 const _: () = assert!(VALUE_BYTES_MAX < CALL_BYTES_MAX && CALL_BYTES_MAX < MESSAGE_BYTES_MAX);
+
+/// How many keys each transaction deletes of a range that is too large for one. So many fit at any length.
+pub const DELETE_STEP_KEYS: u32 = 1000;

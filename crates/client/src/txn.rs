@@ -8,8 +8,6 @@ use quorumline_api::{
 
 use crate::{Append, Client, Consistency, Error, read::mismatch};
 
-/// How many keys [`Client::delete_all`] deletes in each transaction.
-const DELETED_KEYS: u32 = 1000;
 const TXN_LEVELS_MAX: usize = 32;
 const TOO_DEEP: &str = "a transaction can have 32 levels";
 
@@ -132,7 +130,8 @@ impl Client {
     pub async fn delete_all(&self, mut keys: Keys) -> Result<u64, Error> {
         let mut count = 0;
         loop {
-            let delete = DeleteOp { limit: DELETED_KEYS, ..DeleteOp::new(keys.clone()) };
+            let delete =
+                DeleteOp { limit: quorumline_api::limits::DELETE_STEP_KEYS, ..DeleteOp::new(keys.clone()) };
             let deleted = self.txn(Txn::new().then(delete)).await?.results.pop().ok_or_else(mismatch)?;
             count += deleted.count;
             if !deleted.more {

@@ -7,6 +7,7 @@ use std::{
 };
 
 use clap::{ArgGroup, Args};
+use quorumline_api::limits::DELETE_STEP_KEYS;
 use quorumline_client::{
     Append, Client, Committed, Compare, Condition, Consistency, DeleteOp, Error, Keys, Op, OpResult, Operand,
     PutOp, ReadOp, Relation, Txn, TxnResult,
@@ -25,8 +26,6 @@ use super::{
 };
 
 const COMPARISON_FAILED: u8 = 12;
-/// How many keys `delete --in-steps` deletes at once.
-const STEP_KEYS: u32 = 1000;
 
 #[derive(Args)]
 pub struct TxnCommand {
@@ -75,7 +74,7 @@ pub struct DeleteCommand {
     /// Then also print the entries that it deleted
     #[arg(long)]
     previous: bool,
-    /// Delete 1,000 keys at a time, as more than about 50,000 need. Readers can see it half done
+    /// Delete 1,000 keys at a time, as it does anyway beyond about 50,000. Readers can see it half done
     #[arg(long, conflicts_with_all = ["previous", "id", "if_at", "if_absent"])]
     in_steps: bool,
     #[command(flatten)]
@@ -162,13 +161,24 @@ impl DeleteCommand {
         if all.is_empty() {
             all.push(self.span.keys(self.prefix.as_ref()));
         }
-        let (limit, with_previous) = (if self.in_steps { STEP_KEYS } else { 0 }, self.previous);
+        let may_take_steps = !self.previous && terms.id.is_none() && conditions(terms).is_empty();
+        let (mut limit, with_previous) = (if self.in_steps { DELETE_STEP_KEYS } else { 0 }, self.previous);
         let mut count = 0;
         loop {
             let deletes =
                 all.iter().map(|keys| DeleteOp { limit, with_previous, ..DeleteOp::new(keys.clone()) });
             let txn = deletes.fold(Txn::new(), Txn::then);
             let Committed { results, revision, .. } = match commit(terms, &client, txn).await {
+                Err(error)
+                    if limit == 0
+                        && may_take_steps
+                        && matches!(error.downcast_ref(), Some(Error::TooManyKeys(_))) =>
+                {
+                    let _ =
+                        writeln!(io::stderr(), "too many keys for one transaction: deleting them in steps");
+                    limit = DELETE_STEP_KEYS;
+                    continue;
+                }
                 Err(error) if count > 0 => {
                     return Err(Unfinished(format!("{count} keys were deleted, but then: {error:#}")).into());
                 }

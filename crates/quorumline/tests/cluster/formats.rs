@@ -85,6 +85,11 @@ impl Fixture {
                 }
             };
             let mut new = json_lines(&succeed(cluster.command(command).args(["--json", "-e", address])));
+            // The old releases listed rights and quotas among the keys.
+            if *subject == "keys" {
+                let controls = succeed(cluster.command(["list", "."]).args(["--json", "-e", address]));
+                new.splice(..0, json_lines(&controls));
+            }
             // The table of leases grows with this release's first command, and the cluster's default quota with it.
             if let Some(limit) =
                 new[0].pointer_mut("/cluster/limits/leased_keys").filter(|it| **it == 300_000)

@@ -115,8 +115,26 @@ async fn a_range_delete_is_atomic_up_to_its_cap_and_spares_rights() {
         client.txn(Txn::new().then(DeleteOp { limit: 3, ..DeleteOp::new(Keys::prefix("")) })).await.unwrap();
     assert_eq!((some.results[0].more, &some.results[0].last_key[..]), (true, &b"b/000002"[..]));
     assert_eq!(client.delete_all(Keys::prefix("")).await, Ok(40_997));
-    let left = client.list("", Linearizable).await.unwrap().entries;
+    assert_eq!(client.list("", Linearizable).await.unwrap().entries, []);
+    let left = client.list(".", Linearizable).await.unwrap().entries;
     assert!(left.iter().map(|entry| &entry.key).eq([".rights/app"]));
+}
+
+#[tokio::test]
+async fn the_shell_and_curl_delete_a_range_beyond_the_cap() {
+    let cluster = Cluster::start(1).await;
+    let (client, long) = (cluster.client(), format!("a/{}", "x".repeat(2000)));
+    client.append(Append::new().put("b", "")).await.unwrap();
+    let curl = |path| format!("curl -sf --noproxy '*' 'http://{}/v1/{path}'", cluster.address(0));
+    for command in ["quorumline delete --prefix a/ --json".into(), curl("range?prefix=a/") + " -X DELETE"] {
+        fill(&client, &long, 3, b"").await;
+        let answer: serde_json::Value = serde_json::from_str(&cluster.shell(&command)).unwrap();
+        assert_eq!(answer["deleted"], 3000);
+        assert_eq!(client.list("", Linearizable).await.unwrap().entries.len(), 1);
+    }
+    for path in ["keys?with_meta=true", "keys/b?with_meta=true"] {
+        assert!(cluster.shell(&curl(path)).contains(r#""author":"root""#));
+    }
 }
 
 #[tokio::test]

@@ -152,7 +152,12 @@ impl Reads {
         let at_page = page.as_ref().map(|page| Consistency { stale: true, min_position: page.position });
         let _place = self.prepare(caller, &request.prefix, at_page.or(request.consistency)).await?;
         check_marks(self.role.store(), &page.as_ref().map(NextPage::mark))?;
-        let (prefix, count_max) = (Prefixes::new([&request.prefix]), count_max(request.limit));
+        // Rights and quotas are listed only for a prefix that names them.
+        let prefix = match request.prefix.is_empty() {
+            true => Prefixes::of_watch(quorumline_state::Keys::Range(Default::default())),
+            false => Prefixes::new([&request.prefix]),
+        };
+        let count_max = count_max(request.limit);
         let list = move |store: &Store| {
             list_keys(store, &prefix, page, count_max, RESPONSE_BYTES_MAX, request.with_meta)
         };

@@ -6,8 +6,10 @@ use axum::extract::State;
 use axum::response::{IntoResponse, Response};
 use axum::{Extension, Json};
 use quorumline_api::append_request::Operation;
+use quorumline_api::limits::DELETE_STEP_KEYS;
 use quorumline_api::{
-    AppendRequest, AppendResponse, Bookmark, DeleteOp, Error, QueryRequest, QueryResponse, ReadOp, Txn,
+    AppendRequest, AppendResponse, Bookmark, Code, DeleteOp, Error, Keys, QueryRequest, QueryResponse,
+    ReadOp, Txn,
 };
 use serde::Deserialize;
 use serde_json::{Value, json};
@@ -127,12 +129,42 @@ pub async fn delete(
     InQuery(mut options): InQuery<DeleteOptions>,
     _: NoBody,
 ) -> Answered {
-    let keys = Some(txn_json::deleted_keys(options.take_keys()?, options.all)?);
-    let txn = Txn::new().then(DeleteOp { keys, limit: options.limit, with_previous: options.with_previous });
-    let response =
-        submit(&service, &caller, options.id, options.holding, Operation::Txn(Box::new(txn.clone()))).await?;
+    let keys = txn_json::deleted_keys(options.take_keys()?, options.all)?;
+    let DeleteOptions { limit, with_previous, id, holding, .. } = options;
+    let may_take_steps = limit == 0 && !with_previous && id.is_none();
+    let txn = Txn::new().then(DeleteOp { limit, with_previous, ..DeleteOp::new(keys.clone()) });
+    let response = match submit(&service, &caller, id, holding, Operation::Txn(Box::new(txn.clone()))).await {
+        Err(error) if error.code() == Code::TooManyKeys && may_take_steps => {
+            return Box::pin(delete_in_steps(&service, &caller, keys, holding)).await;
+        }
+        response => response?,
+    };
     let results = response.txn.iter().flat_map(|txn| &txn.results);
     Ok(committed(txn.then.iter().zip(results).map(txn_json::op_result).next().unwrap_or_default(), &response))
+}
+
+/// Every other request waits for a transaction, so a range of any size takes many small ones.
+async fn delete_in_steps(service: &Service, caller: &Caller, mut keys: Keys, holding: u64) -> Answered {
+    let mut count = 0;
+    loop {
+        let txn = Txn::new().then(DeleteOp { limit: DELETE_STEP_KEYS, ..DeleteOp::new(keys.clone()) });
+        let response = match submit(service, caller, None, holding, Operation::Txn(Box::new(txn))).await {
+            // Its own code may say that nothing was written.
+            Err(error) if count > 0 => {
+                let message = format!("{count} keys were deleted, but then: {}", error.message);
+                return Err(Error { as_of: error.as_of, ..Error::new(Code::OutcomeUnknown, message) }.into());
+            }
+            response => response?,
+        };
+        let result = response.txn.as_ref().and_then(|txn| txn.results.first().cloned()).unwrap_or_default();
+        count += result.count;
+        if !result.more {
+            return Ok(committed(json!({ "deleted": count, "more": false }), &response));
+        }
+        if !result.last_key.is_empty() {
+            keys = keys.from_next(&result.last_key);
+        }
+    }
 }
 
 pub async fn compact(
