@@ -24,6 +24,8 @@ use crate::keyspace::Keyspace;
 const FRAME_BYTES: usize = 18;
 /// What it adds besides if the entry has both: the number of the service that is charged for it.
 const PAYER_BYTES: usize = 4;
+/// What it adds besides if the key's length does not fit in 11 bits.
+const LONG_KEY_BYTES: usize = 2;
 /// What it adds besides if the entry has a fence.
 const FENCE_BYTES: usize = 16;
 
@@ -338,6 +340,7 @@ impl Reference {
             size(entry)
                 + usize::from(is_purged(entry) && entry.value.as_ref().is_none_or(|value| value.len() < 8))
                 + FRAME_BYTES
+                + entry.key.as_ref().filter(|key| key.len() >= 1 << 11).map_or(0, |_| LONG_KEY_BYTES)
                 + payer(entry)
                 + entry.fence.map_or(0, |_| FENCE_BYTES)
                 + meta_bytes(entry)
