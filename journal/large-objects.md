@@ -19,6 +19,14 @@ These were rejected on paper. The cost of the server's way is that a failover se
 **Others do not wait**, for two reasons. Chunks are admitted as backlog, so they take only spare room. And an upload has eight chunks of 128 KiB in flight, so that is all that an append can find ahead of it.
 The window is fixed: it caps an upload at 1 MiB for each commit, which is 7 MB/s at 150 ms.
 
+On a busy machine, with seven replicas on loopback, another client put a key every few milliseconds at the replica that took a 50 MB upload:
+
+| run | the upload took | its p50 and longest wait before | during the upload |
+|---|---|---|---|
+| 1 | 4.4 s | 13 and 37 ms | 32 and 97 ms |
+| 2 | 2.7 s | 9 and 32 ms | 38 and 73 ms |
+| 3 | 2.6 s | 9 and 23 ms | 38 and 73 ms |
+
 ## Concurrent and abandoned uploads
 
 The first sketch only had the publishing transaction delete all earlier uploads' chunks. That fails in two ways:

@@ -706,3 +706,12 @@ Most of what is weaker went with the window that copies of the state used to hav
 | A listing whose position expires during a page | **As strict.** That page must be whole, and the next must be refused. |
 | The hashes of results | **As strict.** Version 5 keeps its numbers, and version 6 has its own. |
 | The tests of the catch-up's tail, the horizon and trimming; the audit's longest key; format numbers | They follow deliberate changes, and pin both sides as before. |
+
+## Keys of 4 KiB on the simulator's small disks
+
+The tenants' keys used to stop at 1 KiB. With 4 KiB on every disk, two seeds failed. **Nobody but the author has checked these two changes yet.**
+
+- Seed 8028, "a log is trimmed too soon". The model of a frame's size lacked the two bytes that hold a long key's length. It now has them.
+- Seed 8062, "stuck before every key is deleted". Disks of 512 KiB refused the delete of one such key for good. Their unit of room is 16 KiB, where the smallest disk that the manual allows has 8 MB.
+  So keys of 4 KiB are now drawn only where every disk has 2 MiB, which is the ratio that 1 KiB had before. Smaller disks keep their earlier lengths.
+  Before that change, seeds 18047, 18102 and 18150 of 200 stalled at the same line, the first on a disk of 2 MiB. With keys of 1 KiB, at `7e217ada`, 18093 did. Those are not traced.

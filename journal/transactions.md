@@ -75,6 +75,8 @@ On a busy machine. `cargo run --profile sim -p quorumline-storage --example data
 | Its p99 | 267 ms | 268 ms |
 
 The work is the same for both sizes, so the difference between 0.07 and 0.33 µs is noise. A whole append costs a replica 21 µs or more. A compare and put takes 6 µs to apply.
+Measured again once streams and history until compaction were in: 0.10 to 0.21 µs more in five of six pairs, and 0.17 less in one. That is up to 8% of applying, and 1% of those 21 µs.
+With and without times and clock reports, a site sends 49.94 and 49.90 Mbit/s in `steady`, and 2.30 and 2.29 in `trickle`, where each append has a time of its own. The p50 and p99 are the same to the millisecond.
 Metadata would add about 30 bytes to each entry of a subscription, which is a third of a small one. So subscribers get it only if they ask. Followers always do, and pay that.
 
 ## Wrong guesses

@@ -30,3 +30,4 @@ To wait for a majority's clocks would stall the leaf of a star. So a report says
 ## The test
 
 The simulator had checked only that the clock which is three years ahead stays out of the log. It now checks each command: the log's time there is at most 20 ms before its replica took it, and not after it was applied.
+With the first cause put back, 1 of 300 seeds fails, by 1.3 s. With the second, 2 of 32 do. The independent check's two worlds, played again with the same seed by the fix's author, now keep the bound.

@@ -27,3 +27,10 @@ Each use of the guess was then read.
 - A follower of prefixes turned a time into the position before its own next entry, which can be later than that time. The new test found this one, in one run of three. Such a follower now asks its source.
 
 The store's random test had allowed any answer for a trimmed position. It now allows only the true revision, or none.
+
+## Played again
+
+The author of the fix played the check's two worlds again. No query named a wrong revision, or a position within a request. But 180 gave the revision 0, and the check's rule, which is unchanged, demands the exact one.
+
+In one of two runs of `model-streams`, the follower of prefixes again gave no page of its log from the oldest position. **That is not traced.** Such a read first asks the sources whether the prefix is a stream, and has no deadline.
+We guessed that a second attempt, still open at a slow source, turned the refusal into "outcome unknown", but a test with delayed links passed. Another guess is untried: the router waits for a source that is serving but unchecked, to which it never sends.

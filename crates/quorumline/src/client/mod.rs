@@ -35,7 +35,7 @@ pub enum Command {
     Append(write::AppendCommand),
     /// Write a key, and print the entry's position once it is durable
     Put(txn::PutCommand),
-    /// Delete keys, a prefix or a range, all at once, and print a position at which they are gone
+    /// Delete keys, a prefix or a range, and print a position at which they are gone
     Delete(txn::DeleteCommand),
     /// Compare keys, and put, delete or read others, all at once
     ///
