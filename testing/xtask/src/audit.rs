@@ -1,4 +1,4 @@
-//! The two outside checks in `audit/`. They share no code with the system, so only running them shows that they still fit it.
+//! The independent check in `audit/`. It shares no code with the system, so only running it shows that it still fits.
 
 use std::path::Path;
 use std::process::Command;
@@ -12,9 +12,5 @@ pub fn generate_stubs() -> Result<()> {
 }
 
 pub fn play_short(binary: &Path) -> Result<()> {
-    run(Command::new("audit/run").arg("--short").arg("--binary").arg(binary))
-}
-
-pub fn check_promises_short(binary: &Path) -> Result<()> {
-    run(Command::new("audit/promises/run").arg(binary).args(["--worlds", "^short$"]))
+    run(Command::new("audit/run").arg(binary).args(["--worlds", "^(torn-)?short$"]))
 }

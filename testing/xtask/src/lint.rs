@@ -8,8 +8,8 @@ use crate::commands::{cargo, go, run};
 use crate::{audit, ports, tidy};
 
 /// `testing/lab/etcd` is left out: it is a dozen lines, and vetting them would compile all of etcd.
-const GO_MODULES: [&str; 6] =
-    ["audit", "audit/promises", "clients/go", "testing/etcd", "testing/lab/porcupine", "testing/lab/versus"];
+const GO_MODULES: [&str; 5] =
+    ["audit", "clients/go", "testing/etcd", "testing/lab/porcupine", "testing/lab/versus"];
 const BUF: &str = "github.com/bufbuild/buf/cmd/buf@v1.70.0";
 
 pub fn everything() -> Result<()> {

@@ -23,7 +23,7 @@ pub fn everything() -> Result<()> {
                 .and(run(&mut cargo("test --quiet --profile checked --workspace --doc")))
                 .and(versus::play_short(&binary))
         },
-        &|| audit::play_short(&binary).and(audit::check_promises_short(&binary)),
+        &|| audit::play_short(&binary),
     ])
     // By themselves, since they start some forty servers at once, and other people's programs have deadlines of their own.
     .and(etcd::check_short(&binary))
