@@ -180,8 +180,11 @@ var etcdRules = []modelRule{
 			}
 			var want [][2]KV
 			for p := l.lastOf(max(e.From, 2)-1) + 1; p <= l.lastOf(e.To); p++ {
-				if f := l.log[p].Fact; e.Keys.covers(f.Key) {
-					want = append(want, [2]KV{f.kv(), l.latest(f.Key, l.lastOf(f.Rev-1)).kv()}) // As in etcd, the previous value is that of the revision before.
+				// As in etcd, a creation has no previous value, and any other event has that of the revision before.
+				if f := l.log[p].Fact; e.Keys.covers(f.Key) && f.Create == f.Rev {
+					want = append(want, [2]KV{f.kv()})
+				} else if e.Keys.covers(f.Key) {
+					want = append(want, [2]KV{f.kv(), l.latest(f.Key, l.lastOf(f.Rev-1)).kv()})
 				}
 			}
 			n := 0 // etcd too leaves out a previous value that has been compacted.
