@@ -43,6 +43,14 @@ func rollingUpgrade(w *world) {
 	w.probe("A27", w.within(patience, raise), "the version is raised")
 }
 
+// upAndReady also waits for the replicas, since a command gives up at once on a closed port.
+func (s *side) upAndReady(set ...int) {
+	s.up(set...)
+	for _, i := range set {
+		s.within(patience, direct(s.briefly(patience), s.addresses[i]).ready)
+	}
+}
+
 // encryptedBackups backs up with two keys, and restores with each, with a third, with none, and from a damaged file.
 func encryptedBackups(w *world) {
 	s := w.aside("encrypted", false)
@@ -82,7 +90,7 @@ func encryptedBackups(w *world) {
 		}
 		text, err := w.cli(args...)
 		if w.probe("A39", try.works == (err == nil), "a restore with %s works: %v (%.200s)", try.what, try.works, text) && try.works {
-			s.up(0)
+			s.upAndReady(0)
 			text, _ = w.cli("get", "secret", "-e", s.addresses[0])
 			w.probe("A39", text == secret, "the restored cluster has the value (%.200s)", text)
 		}
@@ -106,7 +114,7 @@ func retiredFolders(w *world) {
 		for i := range 3 {
 			w.vouch(fmt.Sprint(filepath.Base(s.home), i), s.file(i, "config.toml"))
 		}
-		s.up(0, 1, 2)
+		s.upAndReady(0, 1, 2)
 		value := cryptorand.Text()
 		code, text := s.command("append", "--key", "moved", value)
 		w.probe("A40", code == 0, "the moved cluster takes an append (%.200s)", text)
@@ -117,7 +125,7 @@ func retiredFolders(w *world) {
 			w.probe("A40", code > 0, "the source of replica %d does not start again (%d; other hosts: %v)", i, code, toOtherHosts)
 		}
 		old.send(syscall.SIGKILL, 0, 1, 2)
-		s.up(0, 1, 2)
+		s.upAndReady(0, 1, 2)
 		_, first := s.command("get", "first")
 		_, text = s.command("get", "moved")
 		w.probe("A40", first == "v" && text == value, "the moved cluster has the values from before and after (%.100s, %.100s)", first, text)
