@@ -181,7 +181,8 @@ var etcdRules = []modelRule{
 			var want [][2]KV
 			for p := l.lastOf(max(e.From, 2)-1) + 1; p <= l.lastOf(e.To); p++ {
 				// As in etcd, a creation has no previous value, and any other event has that of the revision before.
-				if f := l.log[p].Fact; e.Keys.covers(f.Key) && f.Create == f.Rev {
+				// Only a native transaction can also delete what it has created, and that has none either.
+				if f := l.log[p].Fact; e.Keys.covers(f.Key) && cmp.Or(f.Create, l.latest(f.Key, p-1).Create) == f.Rev {
 					want = append(want, [2]KV{f.kv()})
 				} else if e.Keys.covers(f.Key) {
 					want = append(want, [2]KV{f.kv(), l.latest(f.Key, l.lastOf(f.Rev-1)).kv()})
