@@ -120,10 +120,11 @@ impl<C: Client> Load<C> {
                     self.clock.instant(planned.due()).saturating_duration_since(Instant::now()),
                 );
                 let load = self.clone();
+                // In boxes, since these futures take kilobytes, and starting and ending a task copies it many times.
                 let request = async move {
                     match planned {
-                        Planned::Append(append) => load.append(site, &client, append).await,
-                        Planned::Read(read) => load.read(site, &client, read).await,
+                        Planned::Append(append) => Box::pin(load.append(site, &client, append)).await,
+                        Planned::Read(read) => Box::pin(load.read(site, &client, read)).await,
                     }
                 };
                 self.open.spawn_on(request, &runtime);
