@@ -34,6 +34,8 @@ pub struct Delay {
     micros: i64,
     /// When the delay last leapt, or fell back after a spike.
     leapt_at: Option<Duration>,
+    /// The short leap that `micros` has lately left out, and what `micros` and the base then were.
+    short_leap: Option<[i64; 3]>,
     /// The least in the present span and in the one before, and when the present one began.
     least_micros: [Option<i64>; 2],
     span_began: Duration,
@@ -60,10 +62,13 @@ impl Delay {
             }
             let step = arrived_apart - sent_apart;
             let is_steady = self.leapt_at.is_none_or(|at| arrived_at >= at + STEADY_TIME);
+            self.short_leap.take_if(|_| is_steady);
             if step <= if is_steady { LEAP_MICROS } else { QUEUE_MICROS_MAX } {
                 self.micros = self.micros.wrapping_add(step);
                 self.take_back_leaps(arrived_at);
-            } else if let Some((base, _)) = self.base.filter(|_| step > QUEUE_MICROS_MAX) {
+            } else if step <= QUEUE_MICROS_MAX {
+                self.short_leap = self.base.map(|(base, _)| [step, self.micros, base]);
+            } else if let Some((base, _)) = self.base {
                 let (leaps, before) = self.left_out.unwrap_or((0, base));
                 self.left_out = Some((leaps.saturating_add(step), before));
                 self.spike_until = arrived_at + Duration::from_micros(step.min(SPAN_MICROS_MAX) as u64);
@@ -78,6 +83,13 @@ impl Delay {
     }
 
     fn take_back_leaps(&mut self, now: Duration) {
+        // It was a stall. If only its end counted, that much of any queue would stay unseen.
+        let has_ended = |[leap, before, _]: &mut [i64; 3]| before.saturating_sub(self.micros) > *leap / 2;
+        if let Some([leap, _, base]) = self.short_leap.take_if(has_ended) {
+            self.micros = self.micros.saturating_add(leap);
+            self.base = self.base.map(|(_, at)| (base, at));
+            self.least_micros = self.least_micros.map(|least| least.and(Some(self.micros)));
+        }
         let Some(((leaps, before), (base, _))) = self.left_out.zip(self.base.as_mut()) else { return };
         let (fallen, restored) = (before.saturating_sub(self.micros), self.micros.saturating_add(leaps));
         if fallen > LEAP_MICROS && restored.saturating_sub(before) < QUEUE_MICROS_MAX {
@@ -119,5 +131,36 @@ impl Delay {
         self.left_out.take_if(|(leaps, _)| *leaps <= 0);
         self.base = Some((base, now));
         least.saturating_sub(base)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The queue that is reported in the end, if a packet leaves every 10 ms and each of these delays lasts for 500 ms.
+    fn queue_ms(delays_ms: &[u64]) -> i64 {
+        let (mut delay, mut now, mut queue_micros) = (Delay::default(), Duration::ZERO, 0);
+        for sent_ms in (0..500 * delays_ms.len() as u64).step_by(10) {
+            now = now.max(Duration::from_millis(sent_ms + delays_ms[sent_ms as usize / 500]));
+            delay.handle_datagram(now, 1000 * sent_ms as u32);
+            queue_micros = if sent_ms % 100 == 90 { delay.take_queue_micros(now) } else { queue_micros };
+        }
+        (queue_micros + 5000) / 10_000 * 10
+    }
+
+    #[test]
+    fn a_lone_leap_is_a_new_path() {
+        assert_eq!(queue_ms(&[40, 130, 130]), 0);
+    }
+
+    #[test]
+    fn the_queue_that_another_links_burst_fills_just_after_a_spike_is_seen() {
+        assert_eq!(queue_ms(&[40, 440, 40, 130]), 90);
+    }
+
+    #[test]
+    fn a_short_stall_hides_none_of_a_queue() {
+        assert_eq!(queue_ms(&[40, 60, 80, 130, 80]), 40);
     }
 }

@@ -18,7 +18,7 @@
 //! | `wire`, `packing`, `fec` | the datagrams, the messages in them, and the code that repairs them |
 //! | `receiver`, `arrivals`, `gaps`, `delay`, `train` | reports: what arrived, how late, and what is missing |
 //! | `sender`, `sent` | when to repair or resend |
-//! | `gauge`, `noise` | what the reports say about the link's loss and rate |
+//! | `gauge` | what the reports say about the link's loss and rate |
 //! | `scheduler` | what goes next |
 
 mod arrivals;
@@ -26,7 +26,6 @@ mod delay;
 mod fec;
 mod gaps;
 mod gauge;
-mod noise;
 mod packing;
 mod receiver;
 mod scheduler;
@@ -40,7 +39,6 @@ use std::time::Duration;
 
 use bytes::{Buf, Bytes};
 use gauge::Gauge;
-use noise::Noise;
 pub use packing::{Unpacker, pack};
 use receiver::Receiver;
 pub use scheduler::Class;
@@ -53,7 +51,7 @@ pub use wire::{Malformed, PREFIX_BYTES, packet_bytes, stamp};
 
 use crate::ledger::Ledger;
 use crate::limits::{DATAGRAM_BYTES_MIN, MESSAGE_BYTES_MAX, UNANSWERED_SYMBOLS_MAX};
-use crate::rate::{Budget, Grant, LEAD, Load, Pacer, Sample, Tier, time_for};
+use crate::rate::{Budget, Grant, LEAD, Load, Noise, Pacer, Sample, Tier, time_for};
 use crate::room::Room;
 
 /// How long the link may be kept busy with packets that go again only for the sake of their control messages.
@@ -189,7 +187,6 @@ impl Link {
     }
 
     pub fn handle_sample(&mut self, now: Duration, sample: Sample) {
-        let sample = self.noise.filter(now, sample, self.capacity_bytes_per_s());
         self.pacer.handle_sample(now, sample);
     }
 
@@ -256,6 +253,7 @@ impl Link {
         self.unanswered_since = since.filter(|_| self.answered.0 < self.sender.end());
         let is_afresh = self.gauge.is_new();
         let sample = self.gauge.handle_report(report, now.saturating_sub(round_trip));
+        let sample = sample.map(|sample| self.noise.judge(now, sample, &self.pacer.estimate));
         self.round_trips.truncate(ROUND_TRIPS_MAX - 1);
         self.round_trips.push_front(round_trip);
         if self.pacer.estimate.is_overflowing() {

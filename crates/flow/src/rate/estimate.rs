@@ -22,6 +22,7 @@
 use std::ops::Range;
 use std::time::Duration;
 
+use super::noise::Queues;
 use super::sample::{QUEUE_SHORT_S, REPORT_SPACING, Sample, Sum};
 
 /// The rate never leaves this range. Its top is 10 Gbit/s.
@@ -97,6 +98,7 @@ pub struct Estimate {
     /// The samples since the queue or the loss began.
     busy: Sum,
     cut: Option<Cut>,
+    queues: Queues,
     /// The delay that we have already paid for.
     normal_queue_s: f64,
     /// The last sample met a long queue, on this wire or at the receiver's downlink.
@@ -134,6 +136,7 @@ impl Default for Estimate {
             losses: Sum::default(),
             busy: Sum::default(),
             cut: None,
+            queues: Queues::default(),
             normal_queue_s: 0.0,
             is_full: false,
             normal_share: 1.0,
@@ -179,6 +182,20 @@ impl Estimate {
         self.peak > self.proved / 2.0
     }
 
+    fn is_binding(&self) -> bool {
+        self.peak > self.rate / 2.0
+    }
+
+    /// By how much the queue may grow before we cut the rate.
+    pub fn tolerated_queue_s(&self) -> f64 {
+        if self.is_binding() { QUEUE_SHORT_S } else { QUEUE_LONG_S }
+    }
+
+    /// A queue that we have built drains no faster than this.
+    pub fn fastest_bytes_per_s(&self) -> f64 {
+        if self.is_binding() { self.rate } else { self.peak }
+    }
+
     /// Whether a long queue for which we have cut the rate still stands, as another flow's does.
     pub fn has_paid_queue(&self) -> bool {
         self.normal_queue_s > QUEUE_LONG_S
@@ -195,6 +212,7 @@ impl Estimate {
             self.fall_back(now);
             return [0.0; 2];
         }
+        let sample = self.queues.standing(now, sample);
         let age = sample.seconds.max(sample.sent_seconds()) / AVERAGE_S;
         self.recent.fade_and_add(age, sample);
         self.losses.fade_and_add(age.min(sample.sent_bytes / LOSS_MEMORY_BYTES), sample);
@@ -206,9 +224,8 @@ impl Estimate {
             self.normal_share = 1.0;
         }
 
-        let is_binding = self.peak > self.rate / 2.0;
         let queue_s = sample.queue_s - self.normal_queue_s;
-        let is_queued = queue_s > if is_binding { QUEUE_SHORT_S } else { QUEUE_LONG_S };
+        let is_queued = queue_s > self.tolerated_queue_s();
         let is_full = sample.queue_s + sample.hidden_s > QUEUE_LONG_S;
         // Random loss may have ended, and left too much for the wire.
         if !std::mem::replace(&mut self.is_full, is_full) && is_full {
@@ -227,7 +244,7 @@ impl Estimate {
             && loss
                 > if is_full {
                     LOSS_LIGHT / 2.0
-                } else if is_binding {
+                } else if self.is_binding() {
                     LOSS_LIGHT
                 } else {
                     LOSS_HEAVY

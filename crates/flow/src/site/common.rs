@@ -63,6 +63,10 @@ impl<P: Copy + Ord> Common<P> {
         let (first_sent_at, earlier_queue_s) =
             self.judged.back().map_or_else(Default::default, |last| (last.last_sent_at, last.queue_s));
         let last_sent_at = *ends.get(links / 2).filter(|end| **end > first_sent_at)?;
+        // A host of ours that waits for a core makes most links noisy.
+        let mut spans_s: Vec<_> =
+            witnesses.clone().filter_map(|link| Some(link.samples.back()?.span_s)).collect();
+        spans_s.sort_by(|a, b| b.total_cmp(a));
         let figures: Vec<_> = witnesses.filter_map(|link| around(&link.samples, last_sent_at)).collect();
         let sound = figures.iter().flatten();
         let is_disturbed = 2 * sound.clone().count() <= figures.len();
@@ -83,7 +87,7 @@ impl<P: Copy + Ord> Common<P> {
             seconds,
             queue_s,
             hidden_s: 0.0,
-            span_s: 0.0,
+            span_s: spans_s[links / 2],
             is_disturbed,
         };
         push(&mut self.judged, judged);

@@ -1,0 +1,57 @@
+//! Keeps a noisy delay from passing for a queue, so that a busy host is not taken for a thin wire.
+//!
+//! A bottleneck spaces packets out, and its queue drains no faster than its rate. A host that waits for a core, or a path whose
+//! delay wanders, bunches them instead: they arrive faster than we ever send. For a while after that is seen, a queue counts
+//! only once it has stood for a whole *span*, as in CoDel (RFC 8289). Loss counts at once, as ever.
+
+use std::collections::VecDeque;
+use std::ops::Range;
+use std::time::Duration;
+
+use super::estimate::{Estimate, UNPROVEN_GAIN};
+use super::sample::Sample;
+use crate::limits::UDP_PAYLOAD_BYTES_MAX;
+
+/// For how long noise is remembered.
+const MEMORY: Duration = Duration::from_secs(5);
+/// The span is so many times the greatest recent fall of the delay, within this range.
+const SPAN_FALLS: f64 = 5.0;
+const SPAN_S: Range<f64> = 0.3..1.5;
+const QUEUES_MAX: usize = 256;
+
+/// Watches one link's samples for bunched packets.
+#[derive(Default)]
+pub struct Noise {
+    until: Duration,
+    /// The most by which the delay has lately fallen from one report to the next.
+    fall_s: f64,
+}
+
+impl Noise {
+    /// Returns the sample with its span.
+    pub fn judge(&mut self, now: Duration, sample: Sample, link: &Estimate) -> Sample {
+        self.fall_s *= (-sample.seconds / MEMORY.as_secs_f64()).exp();
+        let fall_s = sample.sent_seconds() - sample.seconds;
+        let bytes_max = UNPROVEN_GAIN * link.fastest_bytes_per_s() * sample.seconds;
+        let is_bunched = sample.bytes > bytes_max + 2.0 * f64::from(UDP_PAYLOAD_BYTES_MAX);
+        if is_bunched && !sample.is_disturbed && fall_s > link.tolerated_queue_s() / 2.0 {
+            (self.fall_s, self.until) = (self.fall_s.max(fall_s), now + MEMORY);
+        }
+        let span_s = (SPAN_FALLS * self.fall_s).clamp(SPAN_S.start, SPAN_S.end);
+        Sample { span_s: if now < self.until { span_s } else { 0.0 }, ..sample }
+    }
+}
+
+/// The queues that were lately reported of one wire, and when.
+#[derive(Default)]
+pub struct Queues(VecDeque<(Duration, f64)>);
+
+impl Queues {
+    /// Returns the sample with only the part of its queue that has stood for its whole span.
+    pub fn standing(&mut self, now: Duration, sample: Sample) -> Sample {
+        self.0.truncate(QUEUES_MAX - 1);
+        self.0.push_front((now, sample.queue_s));
+        let recent = self.0.iter().take_while(|(at, _)| (now - *at).as_secs_f64() < sample.span_s);
+        Sample { queue_s: recent.map(|(_, queue_s)| *queue_s).fold(sample.queue_s, f64::min), ..sample }
+    }
+}
