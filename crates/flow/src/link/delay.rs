@@ -1,10 +1,10 @@
 //! The receiver's measure of the queue on a link, from the time at which each datagram was sent.
 //!
 //! The two clocks differ by an unknown offset, so only changes in the one-way delay mean anything. A queue
-//! usually grows by at most one packet's time from each packet to the next. A greater leap is a new path or a stall, and is
-//! left out. But paths seldom change, so a short leap that soon follows another counts: it is a burst of others' packets, a busy
-//! host, or one packet on a very thin wire. Left out, it would hide its queue for good. If the delay falls back to near what
+//! grows by at most one packet's time from each packet to the next. A greater leap is a new path or a stall,
+//! and is left out, unless the wire is so thin that the packet itself took that long. If the delay falls back to near what
 //! it was before a long leap, that was a *spike*, and what remains is the queue that the spike's packets have built.
+//! Around a spike, short leaps count too. They are other links' bursts, and if left out would hide a full queue for good.
 //! Each report gives the least delay since the last one, which neither jitter nor a short
 //! burst can raise: it is the *standing* queue of CoDel (RFC 8289).
 //!
@@ -21,8 +21,10 @@ const LEAP_MICROS: i64 = 25_000;
 /// A delay that is within this of what it was before a leap has fallen back, since a queue explains the rest. A longer leap
 /// may be a spike that will overflow that queue.
 const QUEUE_MICROS_MAX: i64 = 150_000;
-/// A short leap is a new path only if the delay has been steady for this long.
-const STEADY_TIME: Duration = Duration::from_secs(1);
+/// The spikes on all of a site's links end within this time of each other.
+const STORM_TIME: Duration = Duration::from_secs(1);
+/// A wire that delivers less than this, which is 0.1 Mbit/s, is taken to be idle and not thin.
+const THIN_BYTES_PER_S_MIN: f64 = 12e3;
 /// How many times the jitter that span is, and its longest.
 const SPAN_JITTERS: i64 = 8;
 const SPAN_MICROS_MAX: i64 = 1_000_000;
@@ -32,10 +34,9 @@ pub struct Delay {
     /// The stamp of the newest datagram, and when it arrived.
     newest: Option<(u32, Duration)>,
     micros: i64,
-    /// When the delay last leapt, or fell back after a spike.
+    /// When the delay last leapt, and how much has arrived since.
     leapt_at: Option<Duration>,
-    /// The short leap that `micros` has lately left out, and what `micros` and the base then were.
-    short_leap: Option<[i64; 3]>,
+    bytes_since_leap: usize,
     /// The least in the present span and in the one before, and when the present one began.
     least_micros: [Option<i64>; 2],
     span_began: Duration,
@@ -46,11 +47,14 @@ pub struct Delay {
     /// The sum of the long leaps that `micros` leaves out, and the base before the first of them.
     left_out: Option<(i64, i64)>,
     spike_until: Duration,
+    stormy_until: Duration,
+    /// The sum of the short leaps that `micros` has just left out, and what it was before them.
+    stall: Option<(i64, i64)>,
 }
 
 impl Delay {
     /// Returns false if a later datagram has overtaken this one.
-    pub fn handle_datagram(&mut self, arrived_at: Duration, stamp: u32) -> bool {
+    pub fn handle_datagram(&mut self, arrived_at: Duration, stamp: u32, bytes: usize) -> bool {
         if let Some((last_stamp, last_arrived_at)) = self.newest {
             let sent_apart = i64::from(stamp.wrapping_sub(last_stamp) as i32);
             let arrived_apart = arrived_at.saturating_sub(last_arrived_at).as_micros() as i64;
@@ -61,20 +65,25 @@ impl Delay {
                 return false;
             }
             let step = arrived_apart - sent_apart;
-            let is_steady = self.leapt_at.is_none_or(|at| arrived_at >= at + STEADY_TIME);
-            self.short_leap.take_if(|_| is_steady);
-            if step <= if is_steady { LEAP_MICROS } else { QUEUE_MICROS_MAX } {
+            self.bytes_since_leap = self.bytes_since_leap.saturating_add(bytes);
+            let since_leap = arrived_at.saturating_sub(self.leapt_at.unwrap_or_default());
+            self.stall.take_if(|_| since_leap.as_micros() as i64 > QUEUE_MICROS_MAX);
+            let step_max = if arrived_at < self.stormy_until { QUEUE_MICROS_MAX } else { LEAP_MICROS };
+            if step <= step_max || self.is_thin_wire(arrived_at, step, bytes) {
                 self.micros = self.micros.wrapping_add(step);
+                self.leave_out_end_of_stall();
                 self.take_back_leaps(arrived_at);
             } else if step <= QUEUE_MICROS_MAX {
-                self.short_leap = self.base.map(|(base, _)| [step, self.micros, base]);
+                let (leaps, before) = self.stall.unwrap_or((0, self.micros));
+                self.stall = Some((leaps.saturating_add(step), before));
             } else if let Some((base, _)) = self.base {
+                self.stormy_until = arrived_at + STORM_TIME;
                 let (leaps, before) = self.left_out.unwrap_or((0, base));
                 self.left_out = Some((leaps.saturating_add(step), before));
                 self.spike_until = arrived_at + Duration::from_micros(step.min(SPAN_MICROS_MAX) as u64);
             }
             if step > LEAP_MICROS {
-                self.leapt_at = Some(arrived_at);
+                (self.leapt_at, self.bytes_since_leap) = (Some(arrived_at), 0);
             }
         }
         self.newest = Some((stamp, arrived_at));
@@ -82,20 +91,21 @@ impl Delay {
         true
     }
 
+    /// If only the fall at a stall's end counted, that much of any real queue would stay unseen.
+    fn leave_out_end_of_stall(&mut self) {
+        let Some((leaps, before)) = self.stall else { return };
+        let fallen = before.saturating_sub(self.micros).clamp(0, leaps);
+        self.micros += fallen;
+        self.stall = (fallen < leaps).then_some((leaps - fallen, before));
+    }
+
     fn take_back_leaps(&mut self, now: Duration) {
-        // It was a stall. If only its end counted, that much of any queue would stay unseen.
-        let has_ended = |[leap, before, _]: &mut [i64; 3]| before.saturating_sub(self.micros) > *leap / 2;
-        if let Some([leap, _, base]) = self.short_leap.take_if(has_ended) {
-            self.micros = self.micros.saturating_add(leap);
-            self.base = self.base.map(|(_, at)| (base, at));
-            self.least_micros = self.least_micros.map(|least| least.and(Some(self.micros)));
-        }
         let Some(((leaps, before), (base, _))) = self.left_out.zip(self.base.as_mut()) else { return };
         let (fallen, restored) = (before.saturating_sub(self.micros), self.micros.saturating_add(leaps));
         if fallen > LEAP_MICROS && restored.saturating_sub(before) < QUEUE_MICROS_MAX {
             (self.micros, *base, self.left_out, self.spike_until) = (restored, before, None, Duration::ZERO);
             self.least_micros = self.least_micros.map(|least| least.and(Some(restored)));
-            self.leapt_at = Some(now);
+            self.stormy_until = now + STORM_TIME;
         }
     }
 
@@ -104,6 +114,14 @@ impl Delay {
     /// with spikes at regular intervals the same packets would be lost again and again. Resending waits until this time.
     pub fn spike_until(&self) -> Duration {
         self.spike_until
+    }
+
+    /// Whether a leap is the time that this packet took on a very thin wire. Such a wire has been busy ever since the last
+    /// leap, so what has arrived since then gives its rate.
+    fn is_thin_wire(&self, now: Duration, step: i64, bytes: usize) -> bool {
+        let Some(leapt_at) = self.leapt_at else { return false };
+        let bytes_per_s = self.bytes_since_leap as f64 / now.saturating_sub(leapt_at).as_secs_f64();
+        bytes_per_s >= THIN_BYTES_PER_S_MIN && step as f64 / 1e6 <= bytes as f64 / bytes_per_s + 1e-3
     }
 
     /// The queue that the newest datagram met, if it has arrived since this time.
@@ -138,12 +156,12 @@ impl Delay {
 mod tests {
     use super::*;
 
-    /// The queue that is reported in the end, if a packet leaves every 10 ms and each of these delays lasts for 500 ms.
+    /// The queue that is reported in the end, if a packet leaves every 10 ms and each of these delays lasts for 100 ms.
     fn queue_ms(delays_ms: &[u64]) -> i64 {
         let (mut delay, mut now, mut queue_micros) = (Delay::default(), Duration::ZERO, 0);
-        for sent_ms in (0..500 * delays_ms.len() as u64).step_by(10) {
-            now = now.max(Duration::from_millis(sent_ms + delays_ms[sent_ms as usize / 500]));
-            delay.handle_datagram(now, 1000 * sent_ms as u32);
+        for sent_ms in (0..100 * delays_ms.len() as u64).step_by(10) {
+            now = now.max(Duration::from_millis(sent_ms + delays_ms[sent_ms as usize / 100]));
+            delay.handle_datagram(now, 1000 * sent_ms as u32, 1000);
             queue_micros = if sent_ms % 100 == 90 { delay.take_queue_micros(now) } else { queue_micros };
         }
         (queue_micros + 5000) / 10_000 * 10
@@ -156,7 +174,7 @@ mod tests {
 
     #[test]
     fn the_queue_that_another_links_burst_fills_just_after_a_spike_is_seen() {
-        assert_eq!(queue_ms(&[40, 440, 40, 130]), 90);
+        assert_eq!(queue_ms(&[40, 440, 40, 40, 40, 40, 40, 130, 130]), 90);
     }
 
     #[test]

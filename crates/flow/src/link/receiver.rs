@@ -76,7 +76,7 @@ impl Receiver {
         messages: &mut Vec<Bytes>,
     ) -> Result<Option<Report>, Malformed> {
         let bytes = packet_bytes(&datagram);
-        let is_newest = self.delay.handle_datagram(now, stamp);
+        let is_newest = self.delay.handle_datagram(now, stamp, bytes);
         if is_newest {
             if stamp != self.newest.0 {
                 self.earlier = self.newest;

@@ -22,8 +22,7 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use super::noise::Queues;
-use super::sample::{QUEUE_SHORT_S, REPORT_SPACING, Sample, Sum};
+use super::sample::{QUEUE_SHORT_S, Queues, REPORT_SPACING, Sample, Sum};
 
 /// The rate never leaves this range. Its top is 10 Gbit/s.
 const BYTES_PER_S: Range<f64> = 16e3..1.25e9;

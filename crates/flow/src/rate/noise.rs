@@ -4,7 +4,6 @@
 //! delay wanders, bunches them instead: they arrive faster than we ever send. For a while after that is seen, a queue counts
 //! only once it has stood for a whole *span*, as in CoDel (RFC 8289). Loss counts at once, as ever.
 
-use std::collections::VecDeque;
 use std::ops::Range;
 use std::time::Duration;
 
@@ -17,7 +16,6 @@ const MEMORY: Duration = Duration::from_secs(5);
 /// The span is so many times the greatest recent fall of the delay, within this range.
 const SPAN_FALLS: f64 = 5.0;
 const SPAN_S: Range<f64> = 0.3..1.5;
-const QUEUES_MAX: usize = 256;
 
 /// Watches one link's samples for bunched packets.
 #[derive(Default)]
@@ -39,19 +37,5 @@ impl Noise {
         }
         let span_s = (SPAN_FALLS * self.fall_s).clamp(SPAN_S.start, SPAN_S.end);
         Sample { span_s: if now < self.until { span_s } else { 0.0 }, ..sample }
-    }
-}
-
-/// The queues that were lately reported of one wire, and when.
-#[derive(Default)]
-pub struct Queues(VecDeque<(Duration, f64)>);
-
-impl Queues {
-    /// Returns the sample with only the part of its queue that has stood for its whole span.
-    pub fn standing(&mut self, now: Duration, sample: Sample) -> Sample {
-        self.0.truncate(QUEUES_MAX - 1);
-        self.0.push_front((now, sample.queue_s));
-        let recent = self.0.iter().take_while(|(at, _)| (now - *at).as_secs_f64() < sample.span_s);
-        Sample { queue_s: recent.map(|(_, queue_s)| *queue_s).fold(sample.queue_s, f64::min), ..sample }
     }
 }

@@ -1,11 +1,13 @@
 //! What the reports say about a wire, one interval at a time, and sums of that.
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
 /// The usual time between two reports.
 pub const REPORT_SPACING: Duration = Duration::from_millis(30);
 /// A standing queue counts once it is longer than this, since jitter explains a shorter one.
 pub const QUEUE_SHORT_S: f64 = 0.015;
+const QUEUES_MAX: usize = 256;
 
 /// How the datagrams between two reports fared.
 #[derive(Clone, Copy, Debug)]
@@ -81,5 +83,19 @@ impl Sum {
     /// The share of the bytes that arrived.
     pub fn arrived_share(&self) -> f64 {
         ((self.bytes + 1.0) / (self.sent_bytes + 1.0)).min(1.0)
+    }
+}
+
+/// The queues that were lately reported of one wire, and when.
+#[derive(Default)]
+pub struct Queues(VecDeque<(Duration, f64)>);
+
+impl Queues {
+    /// Returns the sample with only the part of its queue that has stood for its whole span.
+    pub fn standing(&mut self, now: Duration, sample: Sample) -> Sample {
+        self.0.truncate(QUEUES_MAX - 1);
+        self.0.push_front((now, sample.queue_s));
+        let recent = self.0.iter().take_while(|(at, _)| (now - *at).as_secs_f64() < sample.span_s);
+        Sample { queue_s: recent.map(|(_, queue_s)| *queue_s).fold(sample.queue_s, f64::min), ..sample }
     }
 }

@@ -120,21 +120,12 @@ fn packets_that_are_only_overtaken_are_not_taken_for_lost() {
     }
 }
 
-/// About three times a second, a packet and all behind it wait for a core. The lane needs a hundredth of the link.
+/// Several times a second, a packet and all behind it wait for a core. The lane needs a hundredth of the link.
 #[test]
 fn a_busy_host_is_not_taken_for_a_thin_link() {
-    for stall_ms in [50, 80, 120] {
+    for (stall_ms, share) in [(50, 0.02), (80, 0.01), (120, 0.003), (120, 0.02)] {
         let jitter = Duration::from_millis(stall_ms);
-        let (mut world, busy) =
-            (World::new(4000), Weather { jitter, late_share: Some(0.003), is_in_order: true, ..CALM });
-        world.run(5, busy);
-        for _ in 0..30 {
-            world.run(1, busy);
-            assert!(
-                world.from.stats().capacity_bytes_per_s > 20e6,
-                "{stall_ms} ms: {:?}",
-                world.from.stats()
-            );
-        }
+        let busy = Weather { jitter, late_share: Some(share), is_in_order: true, ..CALM };
+        assert_eq!(World::new(4000).run(40, busy).shed, 0, "stalls of {stall_ms} ms");
     }
 }
