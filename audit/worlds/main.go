@@ -109,6 +109,7 @@ var plans = []plan{
 	{name: "refills", thin: true, rate: 100, retained: 16e6, consensus: shortHistory, first: manyKeys, episodes: []episode{refill("alone"), refill("restarted"), refill("peers-fail"), refill("peers-restart")}},
 	{name: "damaged-files", thin: true, rate: 100, retained: 80e6, consensus: shortHistory, first: everyKindOfFile, episodes: []episode{damageOne("log-"), damageOne("log-"), damageOne("thinned-"), damageOne("rows-"), damageOne("index-"), damageOne("manifest")}},
 	{name: "gained-prefixes", rate: 100, retained: 64e6, episodes: []episode{gainPrefix, gainPrefix, gainPrefix}},
+	{name: "idle-clients", thin: true, rate: 50, episodes: []episode{idleClient(syscall.SIGKILL), idleClient(syscall.SIGSTOP), idleClient(syscall.SIGSTOP)}},
 	{name: "objects", thin: true, rate: 20, episodes: []episode{objectsUnderFaults}},
 	{name: "backup-keys-and-retire", thin: true, rate: 20, episodes: []episode{encryptedBackups, retiredFolders}},
 	{name: "rolling-upgrade", rolls: true, dataModel: true, etcd: true, queues: true, rate: 50, consensus: shortHistory, first: rollingUpgrade, episodes: []episode{killAllSeven, badDisks}},
@@ -349,7 +350,7 @@ func (s *summary) add(r *Record) (clean bool) {
 }
 
 // additions are the promises of ADDITIONS.md that have a rule.
-var additions = strings.Fields("A1 A3 A14 A15 A16 A17 A18 A19 A20 A21 A22 A23 A24 A25 A26 A27 A28 A29 A30 A31 A32 A33 A34 A35 A36 A37 A39 A40 A41 A42 A43 A44 A45 A46 A47 A48 A49 A50 A51 A52 A53 A54 A55")
+var additions = strings.Fields("A1 A3 A14 A15 A16 A17 A18 A19 A20 A21 A22 A23 A24 A25 A26 A27 A28 A29 A30 A31 A32 A33 A34 A35 A36 A37 A39 A40 A41 A42 A43 A44 A45 A46 A47 A48 A49 A50 A51 A52 A53 A54 A55 A56")
 
 func promises() (all []string) {
 	for i := 1; i <= 17; i++ {
