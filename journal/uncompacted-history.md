@@ -34,3 +34,8 @@ The quota is the same on every disk. A compaction needs the same room as a delet
 - A watch reads the thinned segments where the log is gone. The rest of a request may have had no keys, so it tells a request's end by the next entry's revision.
 
 The options were weighed on paper, and none but this was built. In a third of the simulator's seeds transactions set the flag, and each store must give every entry with a key since the floor.
+
+## Open: a small disk may never catch up
+
+At `edb00a96`, in seed 8079, an empty replica with a quarter of its peers' disk had no room for any catch-up, although every key had been deleted. The likely cause, not yet confirmed: only the *source's* low disk gives this history up,
+so a source with room sends all of it. The receiver should be able to ask for a catch-up without it.
