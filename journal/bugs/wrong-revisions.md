@@ -28,6 +28,9 @@ Each use of the guess was then read.
 
 The store's random test had allowed any answer for a trimmed position. It now allows only the true revision, or none.
 
+The simulator's new check then found a wrong revision in the fix itself. By reading, the fix assumed that a store has every entry that its streams list. After a catch-up from a source that was further on it may not,
+and an earlier request's revision was then named. The entry that is found must now itself belong to the request.
+
 ## Played again
 
 The author of the fix played the check's two worlds again. No query named a wrong revision, or a position within a request. But 180 gave the revision 0, and the check's rule, which is unchanged, demands the exact one.

@@ -62,14 +62,10 @@ impl Store {
                 Some(frame) => frame.entry().revision(),
                 None => self.with_machine(|machine| machine.revisions().current)?,
             };
-            // A stream keeps its entries, so `early` is of the request that it says ends here.
+            // A stream may know that the request of `early` reaches this far.
             let ends_request = |machine: &Machine| {
-                let has_early =
-                    |stream: &Stream| early.as_ref().is_some_and(|it| it.position() >= stream.floor());
-                machine
-                    .streams()
-                    .iter()
-                    .any(|(_, it)| has_early(it) && it.request_end(position) >= Some(position))
+                let end = |stream: &Stream| stream.request_end(early.as_ref()?.position());
+                machine.streams().iter().any(|(_, stream)| end(stream) >= Some(position))
             };
             Ok((position == 0 || least == most || self.with_machine(ends_request)?).then_some(least))
         })
