@@ -34,6 +34,7 @@ An entry is true as of its writing; [docs](../docs) describes the present.
 - [Serving etcd's API](etcd-api.md): doing for a stock client what ours do for themselves.
 - [etcd's watches](etcd-watches.md): two cursors for thousands of watches.
 - [What a unary call costs](unary-calls.md): one write and no hand-off for a get.
+- [Clients without a budget](etcd-crowds.md): four ways in which ordinary use cost a stock client its connection.
 - [Certificates](certificates.md): lifetimes that cannot cost the majority, and revocation through the log.
 - [Encrypted backups](encrypted-backups.md): finding out that the key is lost while the cluster is still there.
 - [An anchor outside the volume](anchor.md): telling a data folder from a snapshot or a copy of it.

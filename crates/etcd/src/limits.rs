@@ -15,12 +15,14 @@ pub const JSON_BYTES_MAX: usize = 2 * MESSAGE_BYTES_MAX;
 pub const STREAMED_JSON_BYTES_MAX: usize = 16 * KIB;
 /// An empty operation takes two bytes on the wire and over a hundred once decoded, so they are counted first.
 pub const REQUEST_PARTS_MAX: usize = 16 << 10;
-/// The buffers of a gRPC call begin with this size. A stream joins responses that are ready up to the second.
+/// The buffer for the requests of a gRPC call begins with this size. A stream joins responses that are ready up to the second.
 pub const GRPC_BUFFER_BYTES: usize = 512;
 pub const GRPC_JOINED_BYTES: usize = 32 * KIB;
 
 /// One response is held in memory whole. This is half of what the client port has for everyone.
 pub const RESPONSE_BYTES_MAX: usize = 128 * MIB;
+/// A smaller response waits neither for memory nor for its turn.
+pub const LARGE_RESPONSE_BYTES: usize = 16 * KIB;
 /// What a decoded key-value takes beyond its key and value.
 pub const KEY_VALUE_OVERHEAD_BYTES: usize = 128;
 

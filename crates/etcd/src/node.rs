@@ -60,6 +60,15 @@ pub trait Node: Send + Sync {
 
     fn hold(&self, bytes: usize) -> Held;
 
+    /// Reserves memory for a response of this size in all, unless too many large ones are under way.
+    fn try_reserve(&self, bytes: usize) -> bool;
+
+    /// Waits for that. Whatever had been read for the response must have been dropped.
+    async fn reserve_afresh(&self, bytes: usize);
+
+    /// Waits for the turn to build and send a stream's next response.
+    async fn take_turn(&self, bytes: usize);
+
     /// The cluster's ID and the node's.
     fn ids(&self) -> (u64, u64);
 

@@ -256,6 +256,12 @@ pub const DISCOVERY_REQUEST_BYTES_MAX: usize = 4 * KIB;
 pub const QUIC_OVERHEAD_BYTES: usize = 128 * KIB;
 /// More than the subscriptions that a caller may have. A client would wait in silence for a stream, where it gets a refusal.
 pub const CONNECTION_STREAMS_MAX: u32 = SUBSCRIPTIONS_MAX as u32;
+/// Calls that a client has given up before we have seen them. More end the connection, and with it all its other calls.
+pub const CANCELLED_STREAMS_MAX: usize = 4096;
+/// That is at most 3,000 cancelled calls, or 7,000 small frames. HTTP/2 allows 17,000 of those with our window.
+pub const READ_BYTES_PER_POLL: usize = 64 * KIB;
+/// What may be reserved for the large responses of etcd's API. A reservation lapses after [`UNSENT_TIME_MAX`].
+pub const RESERVED_BYTES_MAX: usize = 96 * MIB;
 /// So many new streams of a connection are first polled in its own task.
 pub const STARTED_IN_PLACE_MAX: usize = 16;
 /// Enough for one client to send 40 MB/s over a round trip of 200 ms.

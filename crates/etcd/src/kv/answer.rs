@@ -5,7 +5,8 @@
 use bytes::Bytes;
 use quorumline_api::{OpResult, ReadOp, TxnResult};
 
-use super::range::{self, Memory, Pages};
+use super::memory::Memory;
+use super::range::{self, Pages};
 use crate::errors::{self, Failure, Result};
 use crate::keys;
 use crate::mvccpb::KeyValue;
@@ -24,7 +25,7 @@ pub struct Answer<'a> {
     revision: u64,
     /// The transaction writes, and has not come to its first write. Until then its operations report the revision before.
     is_before_writes: bool,
-    memory: Memory,
+    memory: &'a mut Memory,
 }
 
 fn branch<'a>(request: &'a TxnRequest, result: &TxnResult) -> impl Iterator<Item = &'a Request> + use<'a> {
@@ -47,13 +48,9 @@ impl Answer<'_> {
         request: &TxnRequest,
         result: TxnResult,
         revision: u64,
+        memory: &mut Memory,
     ) -> Result<TxnResponse> {
-        let mut answer = Answer {
-            node,
-            revision,
-            is_before_writes: has_written(request, &result),
-            memory: Memory::default(),
-        };
+        let mut answer = Answer { node, revision, is_before_writes: has_written(request, &result), memory };
         Ok(TxnResponse { header: node.header(revision), ..answer.txn(request, result).await? })
     }
 
@@ -68,8 +65,7 @@ impl Answer<'_> {
             let response = match op {
                 _ if result.expired => return Err(errors::COMPACTED),
                 Request::RequestRange(request) => {
-                    let response =
-                        Box::pin(range::answer(self.node, request, result, &mut self.memory)).await?;
+                    let response = Box::pin(range::answer(self.node, request, result, self.memory)).await?;
                     Response::ResponseRange(RangeResponse { header: self.header(), ..response })
                 }
                 Request::RequestPut(put) => Response::ResponsePut(self.put(put, result).await?),

@@ -6,6 +6,7 @@
 
 mod answer;
 mod check;
+mod memory;
 mod range;
 mod translate;
 
@@ -18,8 +19,9 @@ use quorumline_api::append_request::Operation;
 use quorumline_api::{self as api, Code, Consistency, QueryRequest, QueryResponse};
 
 use self::answer::Answer;
+use self::memory::Memory;
 use crate::errors::{self, Result};
-use crate::limits::WRITE_BYTES_MAX;
+use crate::limits::{LARGE_RESPONSE_BYTES, WRITE_BYTES_MAX};
 use crate::node::Node;
 use crate::pb::request_op::Request;
 use crate::pb::response_op::Response;
@@ -59,18 +61,31 @@ pub async fn txn(node: Arc<dyn Node>, request: TxnRequest) -> Result<TxnResponse
     check::txn(&request)?;
     let txn = translate::txn(&request)?;
     if txn.is_read_only() {
-        let QueryResponse { txn, revision, .. } = query(&*node, txn, is_serializable(&request)).await?;
-        return Answer::to(&*node, &request, txn.unwrap_or_default(), revision).await;
+        return read(&*node, &request, txn).await;
     }
     if request.encoded_len() > WRITE_BYTES_MAX {
         return Err(errors::TOO_LARGE);
     }
     let written = node.append(Operation::Txn(Box::new(txn))).await?;
-    let answer = Answer::to(&*node, &request, *written.txn.unwrap_or_default(), written.revision).await;
+    let result = *written.txn.unwrap_or_default();
+    let answer = Answer::to(&*node, &request, result, written.revision, &mut Memory::default()).await;
     // It has taken effect, and any other error would say that it has not.
     answer.map_err(|failure| {
         errors::TIMED_OUT.because(&format!("applied, but its results cannot be read: {}", failure.message))
     })
+}
+
+async fn read(node: &dyn Node, request: &TxnRequest, mut txn: api::Txn) -> Result<TxnResponse> {
+    let mut stale = is_serializable(request);
+    loop {
+        let (found, mut memory) = (query(node, txn, stale).await?, Memory::of_read());
+        let answer =
+            Answer::to(node, request, found.txn.unwrap_or_default(), found.revision, &mut memory).await;
+        let Some(bytes) = memory.into_wanted() else { return answer };
+        node.reserve_afresh(bytes).await;
+        // The first attempt has passed the barrier.
+        (txn, stale) = (translate::txn(request)?, true);
+    }
 }
 
 fn is_serializable(request: &TxnRequest) -> bool {
@@ -101,8 +116,16 @@ pub async fn range_stream(
     }
     let request = RangeRequest { sort_target: 0, ..request };
     let read = range::to_read(&request);
-    let QueryResponse { txn, revision, .. } =
-        query(&*node, api::Txn::new().then(read.clone()), request.serializable).await?;
+    let first_page = |stale| query(&*node, api::Txn::new().then(read.clone()), stale);
+    let mut first = first_page(request.serializable).await?;
+    // One page is being read while two are on their way out.
+    let bytes = 3 * first.encoded_len();
+    if bytes >= LARGE_RESPONSE_BYTES && !node.try_reserve(bytes) {
+        drop(first);
+        node.reserve_afresh(bytes).await;
+        first = first_page(true).await?;
+    }
+    let QueryResponse { txn, revision, .. } = first;
     let pages = range::Pages::new(read, range::sole_result(txn)?);
     let pieces = stream::try_unfold((node, pages), move |(node, mut pages)| async move {
         let Some(kvs) = pages.next(&*node).await? else { return Ok(None) };

@@ -5,11 +5,11 @@ use std::cmp::Ordering;
 use bytes::Bytes;
 use quorumline_api::{Consistency, OpResult, QueryRequest, ReadOp, Txn, TxnResult};
 
+use super::memory::Memory;
 use crate::errors::{self, Result};
-use crate::keys::{self, into_key_value, memory_bytes};
-use crate::limits::RESPONSE_BYTES_MAX;
+use crate::keys::{self, into_key_value};
 use crate::mvccpb::KeyValue;
-use crate::node::{Held, Node};
+use crate::node::Node;
 use crate::pb::range_request::{SortOrder, SortTarget};
 use crate::pb::{RangeRequest, RangeResponse};
 
@@ -163,33 +163,5 @@ impl Pages {
 
     pub fn has_left_out_some(&self) -> bool {
         !self.read.count_only && self.page.count > self.entries_taken
-    }
-}
-
-/// The key-values that one response holds so far.
-#[derive(Default)]
-pub struct Memory {
-    bytes: usize,
-    held: Vec<Held>,
-}
-
-impl Memory {
-    pub fn add(&mut self, node: &dyn Node, kvs: &[KeyValue]) -> Result<()> {
-        let bytes = kvs.iter().map(memory_bytes).sum();
-        self.bytes += bytes;
-        if self.bytes > RESPONSE_BYTES_MAX {
-            return Err(errors::RESPONSE_TOO_LARGE);
-        }
-        self.held.extend((bytes > 0).then(|| node.hold(bytes)));
-        Ok(())
-    }
-
-    fn mark(&self) -> (usize, usize) {
-        (self.bytes, self.held.len())
-    }
-
-    fn go_back(&mut self, (bytes, count): (usize, usize)) {
-        self.bytes = bytes;
-        self.held.truncate(count);
     }
 }

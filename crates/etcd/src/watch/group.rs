@@ -11,7 +11,7 @@ use super::outbox::Outbox;
 use super::watchers::Watchers;
 use crate::errors::Failure;
 use crate::keys::{copy_key_value, into_key_value, memory_bytes};
-use crate::limits::{EVENTS_BYTES, PREVIOUS_VALUES_AT_ONCE};
+use crate::limits::{EVENTS_BYTES, LARGE_RESPONSE_BYTES, PREVIOUS_VALUES_AT_ONCE};
 use crate::mvccpb::event::EventType;
 use crate::mvccpb::{Event, KeyValue};
 use crate::node::{Batch, Cursor, Held, Node};
@@ -34,6 +34,11 @@ struct Change {
 }
 
 impl Change {
+    fn new((entry, lacks_previous): (&Entry, bool)) -> Self {
+        let (position, is_delete) = (entry.position, entry.deleted);
+        Self { kv: copy_key_value(entry), position, is_delete, lacks_previous, previous: None }
+    }
+
     fn revision(&self) -> u64 {
         self.kv.mod_revision.cast_unsigned()
     }
@@ -58,7 +63,12 @@ impl Group {
     pub async fn advance(&mut self, outbox: &mut Outbox) -> Result<(), Error> {
         let (Batch { pages, revision }, node) = (self.cursor.read().await?, outbox.node.clone());
         let entries = pages.iter().flat_map(|page| (**page).as_ref());
-        let mut changes = Vec::from_iter(entries.filter_map(|entry| self.change(entry)));
+        let wanted = Vec::from_iter(entries.filter_map(|entry| Some((entry, self.wants_previous(entry)?))));
+        let bytes = wanted.iter().map(|(entry, twice)| entry.value.len() << u8::from(*twice)).sum();
+        if bytes >= LARGE_RESPONSE_BYTES {
+            node.take_turn(bytes).await;
+        }
+        let mut changes = Vec::from_iter(wanted.into_iter().map(Change::new));
         drop(pages);
         let _unsent = (!changes.is_empty()).then(|| node.hold(changes.iter().map(Change::bytes).sum()));
         while !changes.is_empty() {
@@ -73,7 +83,8 @@ impl Group {
         Ok(())
     }
 
-    fn change(&self, entry: &Entry) -> Option<Change> {
+    /// `None` if no watch wants the entry at all.
+    fn wants_previous(&self, entry: &Entry) -> Option<bool> {
         let (key, meta) = (entry.key_bytes(), entry.meta.as_ref()?);
         if meta.revision <= self.revision || key.is_empty() || is_control_key(key) {
             return None;
@@ -82,14 +93,7 @@ impl Group {
             self.watchers.near(key).filter(|it| it.wants(key, meta.revision, entry.deleted)).peekable();
         takers.peek()?;
         let is_new = !entry.deleted && meta.create_revision == meta.revision;
-        let lacks_previous = !is_new && takers.any(|watcher| watcher.wants_previous(meta.revision));
-        Some(Change {
-            kv: copy_key_value(entry),
-            position: entry.position,
-            is_delete: entry.deleted,
-            lacks_previous,
-            previous: None,
-        })
+        Some(!is_new && takers.any(|watcher| watcher.wants_previous(meta.revision)))
     }
 
     /// Builds one watch's response at a time, since thousands of them may want the same changes.

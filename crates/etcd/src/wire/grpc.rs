@@ -1,26 +1,26 @@
-//! Messages over gRPC. Tonic does the framing.
+//! Messages over gRPC.
 
+use std::convert::Infallible;
 use std::marker::PhantomData;
+use std::task::Poll;
 
 use axum::body::Body;
+use axum::http::HeaderMap;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::Response;
-use bytes::Buf;
+use bytes::{Buf, BufMut, Bytes};
 use futures::stream::BoxStream;
 use futures::{Stream, StreamExt, TryStreamExt, stream};
+use http_body::Frame;
+use http_body_util::StreamBody;
 use prost::encoding::{DecodeContext, WireType, decode_key, decode_varint, skip_field};
 use prost::{Message, Name};
-use tonic::codec::{BufferSettings, DecodeBuf, EncodeBody};
+use tonic::codec::{BufferSettings, DecodeBuf};
 use tonic::{Code, Status, Streaming};
-use tonic_prost::ProstEncoder;
 
 use crate::errors::{self, Failure, Result};
 use crate::limits::{GRPC_BUFFER_BYTES, GRPC_JOINED_BYTES, MESSAGE_BYTES_MAX, REQUEST_PARTS_MAX};
 use crate::pb::TxnRequest;
-
-fn buffers() -> BufferSettings {
-    BufferSettings::new(GRPC_BUFFER_BYTES, GRPC_JOINED_BYTES)
-}
 
 fn decode<Q: Name + Default + 'static>(body: Body) -> Streaming<Q> {
     Streaming::new_request(Decoder(PhantomData), body, None, Some(quorumline_api::limits::MESSAGE_BYTES_MAX))
@@ -43,15 +43,44 @@ pub fn respond<R: Message + 'static>(response: R) -> Response {
     respond_with_all(stream::iter([Ok(response)]))
 }
 
+/// Responses that are ready together leave as one piece. Tonic's encoder would keep a buffer of the largest one's size for
+/// as long as the stream lasts, which thousands of watches cannot afford.
 pub fn respond_with_all<R: Message + 'static>(
-    responses: impl Stream<Item = Result<R>> + Send + 'static,
+    responses: impl Stream<Item = Result<R>> + Send + Unpin + 'static,
 ) -> Response {
-    let responses = responses.map_err(Status::from);
-    let body =
-        EncodeBody::new_server(ProstEncoder::new(buffers()), responses, None, Default::default(), None);
-    let mut response = Response::new(Body::new(body));
+    let (mut responses, mut end) = (Some(responses), None);
+    let frames = stream::poll_fn(move |context| {
+        let mut piece = Vec::new();
+        while let Some(open) = responses.as_mut().filter(|_| piece.len() < GRPC_JOINED_BYTES) {
+            match open.poll_next_unpin(context) {
+                Poll::Ready(Some(Ok(response))) => encode(&response, &mut piece),
+                Poll::Ready(Some(Err(failure))) => (responses, end) = (None, Some(Status::from(failure))),
+                Poll::Ready(None) => (responses, end) = (None, Some(Status::ok(""))),
+                Poll::Pending if piece.is_empty() => return Poll::Pending,
+                Poll::Pending => break,
+            }
+        }
+        let frame = if piece.is_empty() { end.take().map(trailers) } else { Some(Frame::data(piece.into())) };
+        Poll::Ready(frame.map(Ok::<_, Infallible>))
+    });
+    let mut response = Response::new(Body::new(StreamBody::new(frames)));
     response.headers_mut().insert(CONTENT_TYPE, tonic::metadata::GRPC_CONTENT_TYPE);
     response
+}
+
+/// A message follows a flag for compression, and its length.
+fn encode(response: &impl Message, piece: &mut Vec<u8>) {
+    let length = response.encoded_len();
+    piece.reserve(1 + size_of::<u32>() + length);
+    piece.put_u8(0);
+    piece.put_u32(length as u32);
+    response.encode_raw(piece);
+}
+
+fn trailers(status: Status) -> Frame<Bytes> {
+    let mut trailers = HeaderMap::new();
+    status.add_header(&mut trailers).expect("tonic escapes what a header cannot hold");
+    Frame::trailers(trailers)
 }
 
 pub fn refuse(failure: Failure) -> Response {
@@ -75,7 +104,7 @@ impl<Q: Name + Default> tonic::codec::Decoder for Decoder<Q> {
     type Error = Status;
 
     fn buffer_settings(&self) -> BufferSettings {
-        buffers()
+        BufferSettings::new(GRPC_BUFFER_BYTES, GRPC_BUFFER_BYTES)
     }
 
     fn decode(&mut self, buffer: &mut DecodeBuf<'_>) -> std::result::Result<Option<Q>, Status> {

@@ -7,6 +7,7 @@ mod harness;
 mod process;
 
 mod access;
+mod crowds;
 mod faults;
 mod gateway;
 mod history;

@@ -34,6 +34,7 @@ pub struct Account {
     pub pages: Arc<Semaphore>,
     pub copies: Arc<Semaphore>,
     pub(super) turns: Turns,
+    pub(super) reservations: Turns,
 }
 
 impl Account {
@@ -48,6 +49,7 @@ impl Account {
             pages,
             copies,
             turns: Turns::new(TURN_BYTES_MAX / 2),
+            reservations: Turns::lasting(RESERVED_BYTES_MAX / SHARE_DIVISOR, UNSENT_TIME_MAX),
         })
     }
 

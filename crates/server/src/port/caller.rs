@@ -12,7 +12,6 @@ use super::account::Account;
 use super::connections::Charge;
 use super::meter::Meter;
 use super::turns::Turn;
-use crate::limits::CONNECTIONS_BYTES_MAX;
 use crate::traffic::{Kind, Tally};
 
 /// The port adds one to each request, unless the connection has no service's certificate.
@@ -96,7 +95,7 @@ impl Caller {
 
     /// By what factor the port's memory has been cut, because the process is short of it: 1 to 8.
     pub fn scarcity(&self) -> usize {
-        (CONNECTIONS_BYTES_MAX / self.meter.connection.port_bytes_max().max(1)).max(1)
+        self.meter.connection.scarcity()
     }
 
     /// Closes the caller's connection.

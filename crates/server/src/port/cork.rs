@@ -6,6 +6,9 @@
 //!
 //! A unary call took two system calls, one of them for its trailers. So a connection that has made several requests gathers too, but
 //! only until its protocol has nothing more to write. Any other connection's writes pass straight through.
+//!
+//! It also lets one poll of the protocol read only so much. HTTP/2 reads all that there is before any handler runs, and ends the
+//! connection if that leaves it with thousands of small frames or cancelled calls.
 
 use std::io::{self, IoSlice};
 use std::pin::Pin;
@@ -17,7 +20,7 @@ use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 
 use super::connections::{Charge, Connection};
-use crate::limits::{CORK_BYTES, CORK_REQUESTS_MIN, CORK_SUBSCRIPTIONS_MIN};
+use crate::limits::{CORK_BYTES, CORK_REQUESTS_MIN, CORK_SUBSCRIPTIONS_MIN, READ_BYTES_PER_POLL};
 
 /// Clones share the socket. HTTP gets one, and the other must [`drive`](Self::drive) it.
 pub struct Cork<S>(Arc<Mutex<State<S>>>);
@@ -26,6 +29,8 @@ struct State<S> {
     socket: S,
     connection: Arc<Connection>,
     requests: usize,
+    /// In this poll of the protocol.
+    read_bytes: usize,
     gathered: Option<Gathered>,
 }
 
@@ -45,7 +50,7 @@ impl<S> Clone for Cork<S> {
 
 impl<S: AsyncWrite + Unpin> Cork<S> {
     pub fn new(socket: S, connection: Arc<Connection>) -> Self {
-        Cork(Arc::new(Mutex::new(State { socket, connection, requests: 0, gathered: None })))
+        Cork(Arc::new(Mutex::new(State { socket, connection, requests: 0, read_bytes: 0, gathered: None })))
     }
 
     pub fn handle_request(&self, version: Version) {
@@ -61,6 +66,7 @@ impl<S: AsyncWrite + Unpin> Cork<S> {
         std::future::poll_fn(|context| {
             let polled = protocol.as_mut().poll(context);
             let mut state = self.0.lock();
+            state.read_bytes = 0;
             match state.gathered.as_mut().map(|gathered| std::mem::replace(&mut gathered.is_due, true)) {
                 Some(false) => context.waker().wake_by_ref(),
                 Some(true) => _ = state.poll_flush(context)?,
@@ -100,8 +106,14 @@ impl<S: AsyncRead + Unpin> AsyncRead for Cork<S> {
         context: &mut Context<'_>,
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
-        let state = &mut *self.0.lock();
-        Pin::new(&mut state.socket).poll_read(context, buffer).map_ok(|()| state.connection.handle_input())
+        let (state, before) = (&mut *self.0.lock(), buffer.filled().len());
+        if state.read_bytes >= READ_BYTES_PER_POLL {
+            context.waker().wake_by_ref();
+            return Poll::Pending;
+        }
+        let read = Pin::new(&mut state.socket).poll_read(context, buffer);
+        state.read_bytes += buffer.filled().len() - before;
+        read.map_ok(|()| state.connection.handle_input())
     }
 }
 

@@ -1,11 +1,15 @@
 //! The memory of one request.
 
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 
 use axum::http::request::Parts;
+use futures::FutureExt;
+use parking_lot::Mutex;
 
 use super::connections::{Charge, Connection};
-use crate::limits::{ITEM_OVERHEAD_BYTES, REQUEST_OVERHEAD_BYTES};
+use super::turns::Turn;
+use crate::limits::{ITEM_OVERHEAD_BYTES, REQUEST_OVERHEAD_BYTES, RESERVED_BYTES_MAX, SHARE_DIVISOR};
 use crate::traffic::{Open, Tally};
 
 /// A stream's buffers grow to its largest message each way and stay that size, so that is what it is charged
@@ -16,6 +20,11 @@ pub struct Meter {
     inbound: Charge,
     outbound: Charge,
     subscription: OnceLock<Open>,
+    is_unbuffered: AtomicBool,
+    /// How many bytes are reserved for its response, and the turns that do that.
+    reserved: Mutex<(usize, Vec<[Turn; 2]>)>,
+    /// The response's next piece keeps this until the socket has taken it.
+    pub next_turn: Mutex<Option<[Turn; 3]>>,
 }
 
 impl Meter {
@@ -30,6 +39,9 @@ impl Meter {
             inbound: connection.charge(0),
             outbound: connection.charge(0),
             subscription: OnceLock::new(),
+            is_unbuffered: false.into(),
+            reserved: Mutex::default(),
+            next_turn: Mutex::default(),
         })
     }
 
@@ -48,7 +60,55 @@ impl Meter {
 
     /// A message of this size is about to be sent.
     pub fn handle_outbound(&self, bytes: usize) {
-        self.outbound.raise_to(bytes);
+        if self.has_buffer() {
+            self.outbound.raise_to(bytes);
+        }
+    }
+
+    /// The response keeps no buffer, so each of its pieces is charged only until it is sent.
+    pub fn set_unbuffered(&self) {
+        self.is_unbuffered.store(true, Relaxed);
+    }
+
+    pub(super) fn has_buffer(&self) -> bool {
+        !self.is_unbuffered.load(Relaxed)
+    }
+
+    /// Makes the reservation for the response at least this large, unless that would have to wait. It lasts until the request ends.
+    ///
+    /// Whoever builds a response of any size reserves first. So many such calls wait their turn, and do not cost their connection.
+    pub fn try_reserve(&self, bytes: usize) -> bool {
+        let (reserved, turns) = &mut *self.reserved.lock();
+        let more = self.weight_of(bytes).saturating_sub(*reserved);
+        if more > 0 {
+            let Some(turn) = tokio::task::unconstrained(self.take_turn(more)).now_or_never() else {
+                return false;
+            };
+            turns.push(turn);
+            *reserved += more;
+        }
+        true
+    }
+
+    /// Waits for a reservation. The caller must have dropped what it had of the response, so that nobody waits while holding memory.
+    pub async fn reserve_afresh(&self, bytes: usize) {
+        self.outbound.release();
+        *self.reserved.lock() = Default::default();
+        let weight = self.weight_of(bytes);
+        let turn = self.take_turn(weight).await;
+        *self.reserved.lock() = (weight, vec![turn]);
+    }
+
+    /// An owner's whole share is good for any size.
+    fn weight_of(&self, bytes: usize) -> usize {
+        (bytes * self.connection.scarcity()).min(RESERVED_BYTES_MAX / SHARE_DIVISOR)
+    }
+
+    async fn take_turn(&self, bytes: usize) -> [Turn; 2] {
+        [
+            self.connection.account().reservations.take(bytes).await,
+            self.connection.reservations().take(bytes).await,
+        ]
     }
 }
 

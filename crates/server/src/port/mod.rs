@@ -297,6 +297,7 @@ fn protocols(executor: Executor) -> Builder<Executor> {
         .keep_alive_timeout(SILENCE_MAX)
         .max_header_list_size(HEADERS_BYTES_MAX as u32)
         .max_concurrent_streams(CONNECTION_STREAMS_MAX)
+        .max_pending_accept_reset_streams(CANCELLED_STREAMS_MAX)
         .initial_stream_window_size(CONNECTION_WINDOW_BYTES)
         .initial_connection_window_size(CONNECTION_WINDOW_BYTES);
     protocols

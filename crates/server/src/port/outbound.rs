@@ -13,6 +13,7 @@ use hyper::body::{Body, Frame, SizeHint};
 
 use super::connections::Charge;
 use super::meter::Meter;
+use super::turns::Turn;
 use crate::limits::CHUNK_OVERHEAD_BYTES;
 
 /// An extension of a response whose body charges for its own pieces.
@@ -32,6 +33,7 @@ struct Unsent {
     _meter: Arc<Meter>,
     _piece: Arc<()>,
     _charge: Option<Charge>,
+    _turn: Option<[Turn; 3]>,
 }
 
 impl AsRef<[u8]> for Unsent {
@@ -59,9 +61,16 @@ impl Outbound {
     fn track(&self, data: Bytes) -> Bytes {
         // The meter covers one message. Those that queue behind it are extra.
         self.meter.handle_outbound(data.len());
-        let is_queued = Arc::strong_count(&self.pieces) > 1;
+        let is_queued = Arc::strong_count(&self.pieces) > 1 || !self.meter.has_buffer();
         let _charge = is_queued.then(|| self.meter.connection.charge(data.len() + CHUNK_OVERHEAD_BYTES));
-        Bytes::from_owner(Unsent { data, _meter: self.meter.clone(), _piece: self.pieces.clone(), _charge })
+        let _turn = self.meter.next_turn.lock().take();
+        Bytes::from_owner(Unsent {
+            data,
+            _meter: self.meter.clone(),
+            _piece: self.pieces.clone(),
+            _charge,
+            _turn,
+        })
     }
 
     /// For headers that end a response, as those of every gRPC error do.

@@ -6,6 +6,7 @@
 
 use std::collections::VecDeque;
 use std::sync::{Arc, Weak};
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
@@ -15,6 +16,7 @@ use crate::limits::TURN_TIME_MAX;
 
 pub struct Turns {
     bytes_max: usize,
+    time_max: Duration,
     bytes: Arc<Semaphore>,
     /// Only the first in this queue waits for bytes. It guards the turns that were given, oldest first, with their ends.
     queue: tokio::sync::Mutex<VecDeque<(Instant, Weak<Permit>)>>,
@@ -22,12 +24,16 @@ pub struct Turns {
 
 type Permit = Mutex<Option<OwnedSemaphorePermit>>;
 
-/// It ends when it is dropped, or after [`TURN_TIME_MAX`], since a slow client must not hold up the others.
+/// It ends when it is dropped, or when its time is up, since a slow client must not hold up the others.
 pub struct Turn(#[expect(dead_code, reason = "it is kept to be dropped")] Arc<Permit>);
 
 impl Turns {
     pub fn new(bytes_max: usize) -> Turns {
-        Turns { bytes_max, bytes: Arc::new(Semaphore::new(bytes_max)), queue: Default::default() }
+        Self::lasting(bytes_max, TURN_TIME_MAX)
+    }
+
+    pub fn lasting(bytes_max: usize, time_max: Duration) -> Turns {
+        Turns { bytes_max, time_max, bytes: Arc::new(Semaphore::new(bytes_max)), queue: Default::default() }
     }
 
     pub async fn take(&self, bytes: usize) -> Turn {
@@ -41,14 +47,14 @@ impl Turns {
             {
                 turn.upgrade().inspect(|permit| *permit.lock() = None);
             }
-            let next_end = given.front().map_or(now + TURN_TIME_MAX, |(end, _)| *end);
+            let next_end = given.front().map_or(now + self.time_max, |(end, _)| *end);
             tokio::select! {
                 biased;
                 permit = &mut acquiring => break Arc::new(Mutex::new(permit.ok())),
                 () = sleep_until(next_end) => {}
             }
         };
-        given.push_back((Instant::now() + TURN_TIME_MAX, Arc::downgrade(&permit)));
+        given.push_back((Instant::now() + self.time_max, Arc::downgrade(&permit)));
         Turn(permit)
     }
 }

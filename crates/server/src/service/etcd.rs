@@ -175,6 +175,7 @@ impl Node for Agent {
     }
 
     async fn follow(&self, revision: u64) -> Result<Box<dyn Cursor>, Error> {
+        self.caller.meter.set_unbuffered();
         Ok(Box::new(self.service().subscriptions.cursor(self.caller.clone(), revision).await?))
     }
 
@@ -193,6 +194,19 @@ impl Node for Agent {
 
     fn hold(&self, bytes: usize) -> Held {
         Box::new(self.caller.charge(bytes))
+    }
+
+    fn try_reserve(&self, bytes: usize) -> bool {
+        self.caller.meter.try_reserve(bytes)
+    }
+
+    async fn reserve_afresh(&self, bytes: usize) {
+        self.caller.meter.reserve_afresh(bytes).await;
+    }
+
+    async fn take_turn(&self, bytes: usize) {
+        let turn = self.caller.send_turn(bytes).await;
+        *self.caller.meter.next_turn.lock() = Some(turn);
     }
 
     fn ids(&self) -> (u64, u64) {

@@ -25,7 +25,10 @@ use tracing::debug;
 
 use super::account::{Account, Owner};
 use super::turns::Turns;
-use crate::limits::{DEAD_CONNECTION_INTERVALS, RESERVE_DIVISOR, TURN_BYTES_MAX};
+use crate::limits::{
+    CONNECTIONS_BYTES_MAX, DEAD_CONNECTION_INTERVALS, RESERVE_DIVISOR, RESERVED_BYTES_MAX, TURN_BYTES_MAX,
+    UNSENT_TIME_MAX,
+};
 
 pub struct Connections {
     count_max: AtomicUsize,
@@ -37,6 +40,7 @@ pub struct Connections {
     turns: Turns,
     /// A coarse clock.
     intervals: AtomicU64,
+    reservations: Turns,
 }
 
 #[derive(Default)]
@@ -98,6 +102,7 @@ impl Connections {
             bytes: 0.into(),
             turns: Turns::new(TURN_BYTES_MAX),
             intervals: 0.into(),
+            reservations: Turns::lasting(RESERVED_BYTES_MAX, UNSENT_TIME_MAX),
         })
     }
 
@@ -273,6 +278,11 @@ impl Connection {
         [&self.turns, &self.all.turns]
     }
 
+    /// The whole port's.
+    pub fn reservations(&self) -> &Turns {
+        &self.all.reservations
+    }
+
     pub fn subscriptions(&self) -> usize {
         self.subscriptions.load(Relaxed).unsigned_abs()
     }
@@ -281,8 +291,8 @@ impl Connection {
         self.subscriptions.fetch_add(more, Relaxed);
     }
 
-    pub fn port_bytes_max(&self) -> usize {
-        self.all.bytes_max.load(Relaxed)
+    pub fn scarcity(&self) -> usize {
+        (CONNECTIONS_BYTES_MAX / self.all.bytes_max.load(Relaxed).max(1)).max(1)
     }
 
     /// Moves the connection, and all that it holds, to the account of its real owner.
@@ -366,6 +376,12 @@ impl Connection {
 }
 
 impl Charge {
+    pub fn release(&self) {
+        let bytes = self.bytes.swap(0, Relaxed);
+        self.connection.bytes.fetch_sub(bytes, Relaxed);
+        self.connection.all.bytes.fetch_sub(bytes, Relaxed);
+    }
+
     pub fn lower_by(&self, bytes: usize) {
         self.bytes.fetch_sub(bytes, Relaxed);
         self.connection.bytes.fetch_sub(bytes, Relaxed);
@@ -386,9 +402,7 @@ impl Charge {
 
 impl Drop for Charge {
     fn drop(&mut self) {
-        let bytes = *self.bytes.get_mut();
-        self.connection.bytes.fetch_sub(bytes, Relaxed);
-        self.connection.all.bytes.fetch_sub(bytes, Relaxed);
+        self.release();
     }
 }
 

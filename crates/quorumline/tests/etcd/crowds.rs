@@ -1,0 +1,62 @@
+//! etcd's clients ask for anything at once, and all their calls fail together if their connection is closed.
+
+use futures::future::join_all;
+
+use super::*;
+
+/// Each kind of read asks for more than the port has for everyone.
+#[tokio::test]
+async fn many_large_reads_wait_their_turn_and_keep_their_connection() {
+    let cluster = Cluster::start(1).await;
+    let etcd = Etcd::at(&cluster, 0).await;
+    for index in 0..6 {
+        etcd.put(&format!("k/{index}"), vec![0; MIB]).await;
+    }
+    let count = async |key| etcd.kv().range(range(key)).await.unwrap().get_ref().kvs.len();
+    assert_eq!(join_all((0..50).map(|_| count("k/"))).await, [6; 50]);
+    assert_eq!(join_all((0..300).map(|_| count("k/0"))).await, [1; 300]);
+}
+
+#[tokio::test]
+async fn a_large_value_reaches_hundreds_of_streams_that_stay_open() {
+    let cluster = Cluster::start(1).await;
+    let etcd = Etcd::at(&cluster, 0).await;
+    let mut streams = join_all((0..300).map(|_| etcd.watches())).await;
+    join_all(streams.iter_mut().map(|watches| watches.create(watch("a", 0)))).await;
+    for bytes in [MIB, 1] {
+        let receive = async |watches: &mut Watches| watches.next().await.events.len();
+        let (_, counts) =
+            tokio::join!(etcd.put("a", vec![0; bytes]), join_all(streams.iter_mut().map(receive)));
+        assert_eq!(counts, [1; 300]);
+    }
+}
+
+/// The frames are written by hand, so that each call and its cancellation arrive together.
+#[tokio::test]
+async fn calls_that_were_given_up_during_a_pause_do_not_end_their_connection() {
+    use tokio::io::{AsyncReadExt, AsyncWriteExt};
+    const HEADERS: u8 = 1;
+    const RESET: u8 = 3;
+    const SETTINGS: u8 = 4;
+    const GO_AWAY: u8 = 7;
+    let frame = |kind, flags, stream: u32, payload: &[u8]| {
+        [&[0, 0, payload.len() as u8, kind, flags][..], &stream.to_be_bytes(), payload].concat()
+    };
+    let get_version = |stream| frame(HEADERS, 5, stream, b"\x82\x86\x04\x08/version");
+
+    let cluster = Cluster::start(1).await;
+    let mut sent = [b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n".to_vec(), frame(SETTINGS, 0, 0, &[])].concat();
+    for stream in (1..20_000).step_by(2) {
+        sent.extend([get_version(stream), frame(RESET, 0, stream, &[0, 0, 0, 8])].concat());
+    }
+    let (mut socket, mut writer) =
+        tokio::net::TcpStream::connect(cluster.address(0)).await.unwrap().into_split();
+    sent.extend(get_version(20_001));
+    let _open = tokio::spawn(async move { writer.write_all(&sent).await.map(|()| writer) });
+    let mut head = [0; 9];
+    while (head[3], &head[5..]) != (HEADERS, &20_001_u32.to_be_bytes()[..]) {
+        tokio::time::timeout(PATIENCE, socket.read_exact(&mut head)).await.unwrap().unwrap();
+        assert_ne!(head[3], GO_AWAY);
+        socket.read_exact(&mut vec![0; u16::from_be_bytes([head[1], head[2]]).into()]).await.unwrap();
+    }
+}
