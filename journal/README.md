@@ -138,6 +138,10 @@ An entry is true as of its writing; [docs](../docs) describes the present.
 - [HTTP preconditions](http-preconditions.md): `If-Match` on a log whose conditions name one position.
 - [An honest lag](honest-lag.md): what a subscriber is told by a replica that is cut off, and on a quiet prefix.
 - [Young clients](young-clients.md): failing over before any hedges have been saved.
+- [Counters and audit lines for each service](counting-by-service.md): where to count, and who may see names.
+- [Saying why appends are slow](why-slow.md): what real faults made of the first thresholds.
+- [Listing the followers](listing-followers.md): reports that travel up the tree.
+- [A follower gains a prefix](gaining-a-prefix.md): one snapshot, one commit, and a new service.
 
 ## How we know
 

@@ -27,7 +27,7 @@ a while after its return, so three quick restarts in a row looked like a lost ma
 A planned restart must excuse nothing, so it is no longer recorded as a fault.
 
 **Runs of `upgrade` under `weather`**, with seven replicas and fourteen followers for 240 s. All shared 32 cores with other work, at load
-averages of 50 to 145, so none is a measurement. **The full load has yet to pass, and needs a quiet machine.**
+averages of 50 to 145, so none is a measurement.
 
 | load | result |
 |---|---|
@@ -35,6 +35,8 @@ averages of 50 to 145, so none is a measurement. **The full load has yet to pass
 | a tenth, in memory | No verdict: the first roll did not end. A follower had copied only 42 entries by the first restart. |
 | a tenth, in memory | Passed: none of 119,980 unanswered, and a longest gap of 336 ms. The raise came at second 80. |
 | full, in memory, retaining 200 MB | Failed: 15,964 of 1,199,505 unanswered, a gap of 1.7 s, and followers fell behind the retention. The cluster collapsed from second 192, after the raise at 171. The lab's own requests were 1.5 s late at p99, so starvation is the likely cause. No run without an upgrade was made beside it. |
+
+**On an idle machine the full load passed**, in one run at `11c5ef0c`: none of 1,199,505 appends unanswered, a longest gap of 61 ms, a p99 of 384 ms, and every promise kept.
 
 **Seen to fail.** Eight faults were planted in the state machine one by one, among them the old skip, a lenient row decoder, a raise that
 needs only one member, and a changed constant. A test caught each. Three more were planted together: writing the next formats before the raise,

@@ -61,7 +61,12 @@ async fn requests_by_every_api_count_for_their_service_which_only_a_monitor_sees
 
     let mut subscription = client.subscribe(Start::Position(1), "b/");
     subscription.next().await.unwrap();
-    assert!(count("subscriptions", "") >= 1 && count("connections", "") >= 1);
+    eventually("it is counted", async || {
+        // Only a subscription that is polled comes back after a lost connection.
+        _ = tokio::time::timeout(std::time::Duration::from_secs(1), subscription.next()).await;
+        (count("subscriptions", "") >= 1 && count("connections", "") >= 1).then_some(())
+    })
+    .await;
     drop((subscription, client));
     eventually("it has left", async || {
         (count("subscriptions", "") + count("connections", "") == 0).then_some(())

@@ -42,6 +42,10 @@ async fn a_follower_serves_its_old_prefixes_until_it_has_all_of_a_new_one() {
     let older = follower.client().read(Range::from(first).prefix("new/"), Stale).await;
     assert!(matches!(older, Err(Error::Trimmed { .. })), "{older:?}");
 
+    eventually("its log is written", async || {
+        follower.log().contains("installed the snapshot").then_some(())
+    })
+    .await;
     follower.kill();
     let later = put(&direct, "new/late", "4").await;
     follower.spawn();
