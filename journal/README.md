@@ -69,6 +69,8 @@ An entry is true as of its writing; [docs](../docs) describes the present.
 - [One supplier for each batch](one-supplier.md): second copies kept full wires full, and what each rule against them gains.
 - [Estimates on full wires](estimates-on-full-wires.md): what the estimates misread once the waste was gone.
 - [One rate for each wire](one-rate.md): every cut is an experiment, in place of four controllers.
+- [Hidden queues](hidden-queues.md): what a spike hid, how a busy host is told from a thin link, and why `shared-uplink` is slow.
+- [Promoted calls](promoted-calls.md): why a backlog ran out of time beside fresh appends.
 - [Storms](storms.md): what kept spikes of delay from passing, and why patience beats a handover.
 - [Full links](full-links.md): why the cluster stopped when it should have slowed.
 - [A lane that is nearly empty](least-lane.md): no link's wait can shut appends out.
@@ -178,9 +180,6 @@ An entry is true as of its writing; [docs](../docs) describes the present.
 The letter gives the kind: L loses data, W gives a wrong answer, S lets a caller stop a replica, M stops a majority, F concerns full disks, E hangs a follower
 or client, and T is a fault of the tests. Those without a letter were found while the others were being fixed.
 
-- [M11: A short fault gets appends refused when each site has one wire](bugs/m11-backlog-refused.md)
-- [After a pause on full wires, a retry waits behind fresh appends](bugs/retries-wait-behind-fresh-appends.md)
-- [Spikes of delay stall a cluster whose wires are half full](bugs/spikes-of-delay.md)
 - [F8: A small disk that the majority needs stops deletes](bugs/f8-a-small-disk-that-is-needed.md)
 - [T3: Four tests that miss their bounds did not run](bugs/t3-missed-bounds-were-hidden.md)
 - [A replica that was away during a `vouch` cannot be the fourth of a restart](bugs/away-during-a-vouch.md)
@@ -203,6 +202,9 @@ or client, and T is a fault of the tests. Those without a letter were found whil
 
 ## Bugs that are fixed
 
+- [M11: A short fault gets appends refused when each site has one wire](bugs/m11-backlog-refused.md)
+- [After a pause on full wires, a retry waits behind fresh appends](bugs/retries-wait-behind-fresh-appends.md)
+- [Spikes of delay stall a cluster whose wires are half full](bugs/spikes-of-delay.md)
 - [Entries' times were seconds too early](bugs/early-times.md)
 - [Reads of the past named wrong revisions](bugs/wrong-revisions.md)
 - [A follower answered a revision that had been compacted](bugs/follower-missed-a-compaction.md)

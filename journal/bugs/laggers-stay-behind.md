@@ -41,3 +41,5 @@ Neither was kept, or played in the two worlds. Without that wait, a majority can
 With the whole wire it would still end at about second 27, and the test allows 26.
 
 **Toward a cure.** Fetch only the gap, from a peer's log, and go on with the shelves.
+
+**A fifth cause** is that the catch-up [gave way to its own site's subscribers](../hidden-queues.md#a-laggers-own-subscribers). That is partly cured. The two worlds above have not been played since.

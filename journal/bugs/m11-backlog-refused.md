@@ -1,4 +1,4 @@
-# M11: A short fault gets appends refused when each site has one wire (open)
+# M11: A short fault gets appends refused when each site has one wire
 
 **How it showed.** In 2 of 60 drawn worlds with a capped uplink and downlink at each site, appends were refused although a majority had been in reach
 for 10 s of their wait. On real processes, [5 s of overload from another site](../../audit/EARLIER.md#seeds-63000-to-63011) did the same.
@@ -33,3 +33,5 @@ second copies are requests that cross their batch, or the link's own resending o
 **[One rate for each wire](../one-rate.md) does not cure it.** On one seed of a scenario like the test's, 334 went unanswered before, 288 partway through that work, and 468 at `06b05808`. That rise is not traced, and is within the spread of the variants above.
 The traces show three causes. A site that returns waits 2 s for the roll call. Calls that cross to other sites take 20 to 40% of the wire.
 And a client closes its backlog's window whenever a fresh call is refused.
+
+**Cured later, in the clients,** by [promoting old calls](../promoted-calls.md) and by not copying retries. The test passes unchanged.

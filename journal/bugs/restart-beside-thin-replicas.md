@@ -11,3 +11,8 @@ In the slowest seed that slot then went into rounds, which took 0.5 s more. So t
 **Toward a cure.** None was tried. The eras that a minority has opened would have to be settled together.
 
 **Since `19dc70c2` or just before, the scenario's own seed misses too**, with 3.23 s. It passed at `4fae625a`, and we did not bisect. Its test keeps its seed and its bound, and is expected to fail.
+
+**The two tests are now one,** which plays the scenario's own seed and then the hundred others, with the same bound. The single seed passed or failed with any change of history. Four of twelve seeds miss, with up to 3.5 s.
+
+**What failed since** (`72e32761`). A restarted receiver takes the full queue in which it starts for normal. Its thin peer then takes the drops for random loss, and sent 8.6 Mbit/s into a link of 0.9 for two seconds.
+Cutting sooner after a peer's restart gave a mean of 2.9 s over those twelve seeds, against 2.7, and so did forgetting that loss after the cut. Free hedges, with equals that name only what a majority holds, gave 2.6, and three misses.

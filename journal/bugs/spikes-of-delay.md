@@ -70,3 +70,5 @@ The rule about samples went too. It was on in both columns, and against `9ee8435
 On wires that are 80% full, spikes [still break Progress](../one-supplier.md#what-it-gave). No test shows that yet.
 
 **Cured later for wires that are half full,** by [one rate](../one-rate.md) and [patience in storms](../storms.md). At 80%, `wires_that_are_four_fifths_full_keep_committing_through_spikes` is still expected to fail.
+
+**That test passes too** since [the queue that a spike leaves](../hidden-queues.md) is seen, and [old calls are promoted](../promoted-calls.md).
