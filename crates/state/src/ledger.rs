@@ -62,6 +62,9 @@ pub trait Ledger: View {
     /// Adds the next entry to the log and, if it has a key, to the keyed view. Only an entry with a key
     /// and a value has a payer.
     fn append(&mut self, entry: Entry, payer: Option<Payer>) -> Result<(), Self::Error>;
+
+    /// A hint that these keys are about to be looked up. It changes no answer.
+    fn prefetch(&self, _keys: &[&[u8]]) {}
 }
 
 /// The plainest ledger, to compare cleverer ones with.

@@ -107,7 +107,7 @@ impl IndexMut<Resource> for Amounts {
 }
 
 /// Whom a quota limits.
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum Scope {
     Cluster,
     /// Each service other than root, unless it has a quota of its own.

@@ -3,9 +3,8 @@
 //! Rows are opaque to whoever stores them. Everything else in memory is an index over the rows, so
 //! a machine loaded from them behaves exactly like the one that wrote them.
 
-use std::collections::BTreeSet;
-
 use bytes::Bytes;
+use indexmap::IndexSet;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -15,7 +14,7 @@ use crate::{ClientId, Malformed, Payer, Scope, ServiceName};
 pub type Change = (Bytes, Option<Bytes>);
 
 /// Names a row. The order of the variants is part of the format.
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub(crate) enum Row {
     Header,
     Horizon(ServiceName),
@@ -57,8 +56,8 @@ pub(crate) enum Row {
     Uncompacted,
 }
 
-/// The rows that have changed since the last checkpoint.
-pub(crate) type Dirty = BTreeSet<Row>;
+/// The rows that have changed since the last checkpoint. Its hash is keyed at random, and its order does not show that.
+pub(crate) type Dirty = IndexSet<Row, foldhash::fast::RandomState>;
 
 pub(crate) fn encode(value: &impl Serialize) -> Bytes {
     postcard::to_stdvec(value).expect("rows hold only plain data").into()

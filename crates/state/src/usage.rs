@@ -21,7 +21,7 @@ const KEY_OVERHEAD_BYTES: usize = quorumline_version::same_at_every_version!(con
 
 /// A service's number, which is shorter to store than its name. Once no key is charged to a number,
 /// another service may get it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Payer(pub NonZeroU32);
 
 /// Who pays for a key's latest entry, and for how many bytes.

@@ -48,7 +48,7 @@ impl Machine {
         }
         // A later cluster version explains any row that did not decode, so it is the error to report.
         machine.cluster_version().check()?;
-        machine.dirty.remove(&Row::Versions);
+        machine.dirty.shift_remove(&Row::Versions);
         loaded.map(|()| machine)
     }
 

@@ -26,7 +26,7 @@ use self::summary::AllRights;
 pub use self::summary::Summary;
 pub use self::waiting::Turn;
 use crate::chain::Chain;
-use crate::codec::Rules;
+use crate::codec::{self, Rules};
 use crate::leases::Leases;
 use crate::quotas::Quotas;
 use crate::requests::Requests;
@@ -38,6 +38,16 @@ use crate::{
     Operation, Outcome, Payer, Request, RequestKey, Rights, Scope, ServiceName, Write, is_control_key,
     rights,
 };
+
+/// About how many keys the ledger is told of at once.
+const PREFETCHED_KEYS: usize = 32;
+
+fn appended(command: &Command) -> &[Write] {
+    match command {
+        Command::Request(Request { operation: Operation::Append(batch), .. }) => &batch.writes,
+        _ => &[],
+    }
+}
 
 /// Either error stops the replica: skipping a command that others apply would fork the log.
 #[derive(Debug, thiserror::Error)]
@@ -124,7 +134,7 @@ impl Machine {
             versions: Arc::default(),
             is_unversioned: false,
             last_author: Bytes::new(),
-            dirty: Dirty::from([Row::Header, Row::Versions]),
+            dirty: Dirty::from_iter([Row::Header, Row::Versions]),
         }
     }
 
@@ -168,7 +178,42 @@ impl Machine {
         command: &Bytes,
         ledger: &mut L,
     ) -> Result<Option<Answer>, ApplyError<L::Error>> {
-        let Some(decoded) = self.decode(command)? else { return Ok(None) };
+        self.decode(command)?.map_or(Ok(None), |decoded| self.apply_decoded(decoded, ledger))
+    }
+
+    /// The same for each of these commands. It decodes a few ahead, so that the ledger can prefetch for their keys together.
+    pub fn apply_all<'a, L: Ledger>(
+        &mut self,
+        commands: impl IntoIterator<Item = &'a Bytes>,
+        ledger: &mut L,
+    ) -> Result<Vec<Option<Answer>>, ApplyError<L::Error>> {
+        let mut commands = commands.into_iter().peekable();
+        let (mut answers, mut ahead) = (Vec::with_capacity(commands.size_hint().0), Vec::new());
+        // Until then, decoding a command can change the machine.
+        while let Some(command) = commands.next_if(|_| self.is_unversioned) {
+            answers.push(self.apply(command, ledger)?);
+        }
+        while commands.peek().is_some() {
+            let mut count = 0;
+            while let Some(command) = commands.next_if(|_| count < PREFETCHED_KEYS) {
+                let decoded = codec::decode(command);
+                count += decoded.as_ref().map_or(0, |(command, ..)| appended(command).len()).max(1);
+                ahead.push(decoded);
+            }
+            let writes = ahead.iter().flatten().flat_map(|(command, ..)| appended(command));
+            ledger.prefetch(&Vec::from_iter(writes.filter_map(|write| write.key.as_deref())));
+            for decoded in ahead.drain(..) {
+                answers.push(self.apply_decoded(decoded?, ledger)?);
+            }
+        }
+        Ok(answers)
+    }
+
+    fn apply_decoded<L: Ledger>(
+        &mut self,
+        decoded: (Command, u64, Rules),
+        ledger: &mut L,
+    ) -> Result<Option<Answer>, ApplyError<L::Error>> {
         if decoded.2 >= Rules::Revisions {
             self.begin_revisions();
         }

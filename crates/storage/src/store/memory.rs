@@ -267,6 +267,12 @@ impl Ledger for Appender<'_> {
     fn append(&mut self, entry: Entry, payer: Option<Payer>) -> Result<()> {
         self.push(&entry, payer)
     }
+
+    fn prefetch(&self, keys: &[&[u8]]) {
+        if keys.len() > 1 {
+            index::prefetch(&self.recent.latest, &self.files.runs, keys);
+        }
+    }
 }
 
 fn row_cost(answer: &Answer) -> u64 {
@@ -302,8 +308,7 @@ impl Store {
         assert!(slot > memory.head.slot, "slot {slot} was applied after slot {}", memory.head.slot);
         memory.machine.begin_slot(parting);
         let mut ledger = Appender::new(&mut memory.recent, &memory.files, self);
-        let answers = commands.map(|command| memory.machine.apply(command, &mut ledger));
-        match answers.collect::<Result<Vec<_>, _>>() {
+        match memory.machine.apply_all(commands, &mut ledger) {
             Ok(answers) => {
                 memory.machine.end_slot(parting);
                 memory.recent.spend(answers.iter().flatten().map(row_cost).sum());

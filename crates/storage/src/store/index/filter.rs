@@ -44,6 +44,10 @@ impl Filter {
         line.iter().zip(bits(hash)).fold(0, |missing, (word, bit)| missing | bit & !word) == 0
     }
 
+    pub fn first_word(&self, hash: u64) -> &u32 {
+        &self.0[self.line_of(hash)].0[0]
+    }
+
     fn line_of(&self, hash: u64) -> usize {
         (((hash >> 32) * self.0.len() as u64) >> 32) as usize
     }

@@ -3,12 +3,15 @@
 //! It is a set-associative cache: a key's hash picks a few places, and a new key takes the one that was filled longest ago.
 //! A lookup touches one tag and one entry, and keys that are chosen to collide only miss.
 
+use std::hint::black_box;
+
 use super::memtable::Key;
 use super::{Version, filter};
 
 const WAYS: usize = 4;
 
 /// With a short key in place, this fills two cache lines.
+#[repr(align(64))]
 struct Known {
     /// Empty once it has been forgotten.
     key: Key,
@@ -38,8 +41,7 @@ fn long_bytes(key: &Key) -> usize {
 
 impl LatestVersions {
     /// The set and the tag.
-    fn place(&self, key: &[u8]) -> (usize, u16) {
-        let hash = filter::hash(key);
+    fn place(&self, hash: u64) -> (usize, u16) {
         ((((hash >> 32) * self.sets.len() as u64) >> 32) as usize, hash as u16 | 1)
     }
 
@@ -49,9 +51,27 @@ impl LatestVersions {
         ways.map(|way| indexes[way] as usize).find(|index| self.known[*index].key[..] == *key)
     }
 
+    /// See [`super::prefetch`]. Each key comes with its hash, and those that it probably knows are removed.
+    pub(super) fn prefetch(&self, keys: &mut Vec<(&[u8], u64)>) {
+        let set = |hash: u64| self.sets.get(self.place(hash).0);
+        let sets = keys.iter().filter_map(|(_, hash)| set(*hash));
+        black_box(sets.fold(0, |sum, set| sum ^ set.indexes[0] ^ u32::from(set.next)));
+        let mut known = Vec::with_capacity(keys.len());
+        keys.retain(|(_, hash)| {
+            let way = |set: &Set| set.tags.iter().position(|tag| *tag == self.place(*hash).1);
+            let index = set(*hash).and_then(|set| Some(set.indexes[way(set)?]));
+            index.inspect(|index| known.push(&self.known[*index as usize])).is_none()
+        });
+        black_box(known.into_iter().fold(0, |sum, Known { key, version }| {
+            sum ^ key.last().map_or(0, |byte| u64::from(*byte))
+                ^ version.position()
+                ^ u64::from(version.bytes)
+        }));
+    }
+
     /// `None` if it does not know. No key is empty.
     pub fn get(&self, key: &[u8]) -> Option<Version> {
-        Some(self.known[self.find(key, self.place(key))?].version)
+        Some(self.known[self.find(key, self.place(filter::hash(key)))?].version)
     }
 
     /// It must be told of every write to a key that it may know. It uses about `bytes_max` for its table, and an eighth of that for long keys.
@@ -60,7 +80,7 @@ impl LatestVersions {
             self.sets = vec![Set::default(); (bytes_max / (WAYS * size_of::<Known>())).max(1)];
             self.known.reserve_exact(WAYS * self.sets.len());
         }
-        let (set, tag) = self.place(key);
+        let (set, tag) = self.place(filter::hash(key));
         if let Some(index) = self.find(key, (set, tag)) {
             self.known[index].version = version;
             return;

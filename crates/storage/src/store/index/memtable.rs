@@ -24,7 +24,7 @@ pub(in crate::store) type Key = SmallVec<[u8; 40]>;
 #[derive(Default)]
 pub(in crate::store) struct Memtable {
     /// Oldest version first. Its hash is keyed at random, so that no tenant can make keys collide, and nothing shows that.
-    keys: IndexMap<Key, SmallVec<[Version; 1]>>,
+    keys: IndexMap<Key, SmallVec<[Version; 1]>, foldhash::fast::RandomState>,
     /// The first so many of those keys, each with its index.
     ordered: Mutex<BTreeMap<Key, u32>>,
     bytes: u64,

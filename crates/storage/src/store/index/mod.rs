@@ -15,6 +15,8 @@ mod scan;
 mod tree;
 mod version;
 
+use std::hint::black_box;
+
 pub(super) use self::latest::LatestVersions;
 pub(super) use self::memtable::{Key, Memtable};
 pub(super) use self::merge::{bytes_in_progress, merge_in_bulk, merge_step, ripe, unfinished};
@@ -30,6 +32,20 @@ use super::error::Result;
 fn trees_for<'a>(runs: &'a [Run], key: &[u8]) -> impl Iterator<Item = &'a Tree> {
     let hash = filter::hash(key);
     runs.iter().rev().filter_map(move |run| run.tree_for(key, hash))
+}
+
+/// Brings into the processor's cache what a lookup of each of these keys reads first. A lookup waits for one miss after another, but in
+/// a short loop over many keys the misses overlap.
+pub(super) fn prefetch(latest: &LatestVersions, runs: &[Run], keys: &[&[u8]]) {
+    let mut unknown = Vec::from_iter(keys.iter().map(|key| (*key, filter::hash(key))));
+    latest.prefetch(&mut unknown);
+    let mut words = Vec::<&u32>::with_capacity(runs.len() * unknown.len());
+    for run in runs {
+        words.extend(
+            unknown.iter().filter_map(|(key, hash)| run.trees.get(run.trees_before(key))?.filter_word(*hash)),
+        );
+    }
+    black_box(words.into_iter().fold(0, |sum, word| sum ^ word));
 }
 
 /// The key's latest version at or before `at`.

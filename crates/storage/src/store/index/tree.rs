@@ -57,6 +57,11 @@ impl Tree {
         self.filter.as_ref().is_none_or(|filter| filter.may_hold(hash))
     }
 
+    /// Some of the memory that [`Self::may_hold`] reads.
+    pub(super) fn filter_word(&self, hash: u64) -> Option<&u32> {
+        self.filter.as_ref().map(|filter| filter.first_word(hash))
+    }
+
     pub(super) fn garbled(&self) -> Error {
         self.file.damaged("a node is garbled")
     }
