@@ -25,6 +25,7 @@ type Result<T = ()> = std::result::Result<T, Box<dyn Error>>;
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 const SLOT_WRITES: u64 = 200;
+const STALL: Duration = Duration::from_millis(3);
 const CLIENTS: u64 = 400;
 const LISTED_KEYS: usize = 10_000;
 
@@ -135,13 +136,20 @@ struct Tally {
     applying: Duration,
     /// From a slot's being ready to its being applied, by the clock.
     longest: Duration,
+    /// The sum of such waits that were over [`STALL`].
+    stalled: Duration,
 }
 
 impl std::fmt::Display for Tally {
     fn fmt(&self, f: &mut std::fmt::Formatter) -> std::fmt::Result {
         let (rate, each) =
             (self.writes as f64 / self.elapsed.as_secs_f64(), self.applying.div_f64(self.writes as f64));
-        write!(f, "{rate:.0} writes a second, longest stall {:.0?}; for each: apply {each:.2?}", self.longest)
+        let (longest, percent) = (self.longest, 100.0 * self.stalled.div_duration_f64(self.elapsed));
+        write!(
+            f,
+            "{rate:.0} writes a second, stalled for {percent:.1}% of the time and at most {longest:.0?}; "
+        )?;
+        write!(f, "for each: apply {each:.2?}")
     }
 }
 
@@ -174,6 +182,7 @@ fn apply(store: &Store, load: &Load) -> Result<Tally> {
         answers?;
         assert_eq!(store.head().position, end, "a write was refused");
         for tally in &mut tallies {
+            tally.stalled += Some(ready.elapsed()).filter(|wait| *wait > STALL).unwrap_or_default();
             (tally.writes, tally.elapsed) = (tally.writes + end - first, tally.elapsed + began.elapsed());
             (tally.applying, tally.longest) = (tally.applying + applying, tally.longest.max(ready.elapsed()));
         }

@@ -20,6 +20,8 @@ pub(super) const LISTED_KEYS_MAX: usize = 1 << 14;
 pub(super) const COUNTED_KEYS_MAX: usize = 1 << 11;
 /// How many keys a reader copies from a memtable at once, while apply waits.
 pub(super) const EXCERPT_KEYS_MAX: usize = 1 << 14;
+/// How many entries a checkpoint takes from memory at once, while apply waits.
+pub(super) const CHECKPOINT_STEP_ENTRIES: usize = 1 << 10;
 /// How many keys of a memtable a reader puts in order at once, while apply waits.
 pub(super) const ORDERED_KEYS_MAX: usize = 1 << 12;
 /// How much one page of a range's changes may scan.

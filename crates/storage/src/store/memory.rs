@@ -86,7 +86,7 @@ pub(super) struct Recent {
     pub frozen: Option<Arc<Memtable>>,
 }
 
-fn weight(frame: &Frame) -> u64 {
+pub(super) fn weight(frame: &Frame) -> u64 {
     frame.size() + ENTRY_OVERHEAD_BYTES
 }
 
@@ -157,11 +157,16 @@ impl Recent {
         })
     }
 
-    /// These entries are now in the files. Returns those that leave memory, to be freed unlocked.
-    pub fn handle_written(&mut self, frames: &[Frame], tail_bytes: u64) -> Vec<Frame> {
-        self.unwritten_bytes -= frames.iter().map(weight).sum::<u64>();
+    /// What the unwritten entries, which begin at `position`, will take in a segment.
+    pub fn unwritten_frame_bytes(&self, position: u64) -> u64 {
+        let count = self.tail.len() - self.index_of(position).unwrap_or(self.tail.len());
+        self.unwritten_bytes - ENTRY_OVERHEAD_BYTES * count as u64
+    }
+
+    /// Takes up to `count_max` of the oldest written entries out, while they exceed `tail_bytes`. They are to be freed unlocked.
+    pub fn evict(&mut self, tail_bytes: u64, count_max: usize) -> Vec<Frame> {
         let mut leaving = Vec::new();
-        while self.tail_bytes > tail_bytes + self.unwritten_bytes {
+        while self.tail_bytes > tail_bytes + self.unwritten_bytes && leaving.len() < count_max {
             let frame = self.tail.pop_front().expect("the tail has weight");
             self.tail_bytes -= weight(&frame);
             self.tail_start = frame.position() + 1;

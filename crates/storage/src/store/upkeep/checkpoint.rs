@@ -9,7 +9,8 @@ use quorumline_version::ClusterVersion;
 use crate::store::error::{Error, Result};
 use crate::store::files::{Files, Frame, LogName, SegmentWriter, kind};
 use crate::store::index::Memtable;
-use crate::store::memory::Memory;
+use crate::store::limits::CHECKPOINT_STEP_ENTRIES;
+use crate::store::memory::{Memory, weight};
 use crate::store::retention::{Floors, Retention};
 use crate::store::rows::RowsUpdate;
 use crate::store::space::FileSizes;
@@ -190,39 +191,41 @@ impl Store {
         if let Some(memtable) = &memtable {
             files.runs.extend(memtable.write(&self.0.folder, &self.0.limits)?);
         }
-        self.commit(committer, files, |memory| {
-            memory.recent.frozen = None;
+        let written_bytes: u64 = frames.into_iter().map(|frame| weight(&frame)).sum();
+        let files = self.commit(committer, files, |memory| {
             memory.recent.unwritten_cost -= cost;
             memory.recent.superseded_bytes -= superseded_bytes;
             memory.recent.superseded.drain(..superseded.len());
-            memory.recent.handle_written(&frames, self.0.limits.tail_bytes)
-        })
+            memory.recent.unwritten_bytes -= written_bytes;
+            memory.recent.frozen.take()
+        })?;
+        let evict = || self.0.memory.write().recent.evict(self.0.limits.tail_bytes, CHECKPOINT_STEP_ENTRIES);
+        while evict().len() == CHECKPOINT_STEP_ENTRIES {}
+        Ok(files)
     }
 
     fn take_unwritten(&self, files: &Files, seal: bool) -> Result<Unwritten> {
         let limits = &self.fitted_limits();
-        let (
-            table,
-            head,
-            ((history, cluster_version), frames, (cost, superseded_bytes, superseded), memtable),
-        ) = self.sync_rows(|memory| {
-            let recent = &mut memory.recent;
-            let frames: Vec<_> = recent.frames_from(files.head.position + 1).collect();
-            let written = files.unsealed().map_or(0, |segment| segment.extent.entry_bytes);
-            let bytes = written + frames.iter().map(Frame::size).sum::<u64>();
-            if seal || bytes >= limits.segment_bytes || recent.memtable.bytes() >= limits.memtable_bytes {
-                recent.frozen = Some(Arc::new(std::mem::take(&mut recent.memtable)));
-            }
-            let counts = (recent.unwritten_cost, recent.superseded_bytes, recent.superseded.clone());
-            let history = LogName::of(&memory.machine, memory.head.position);
-            ((history, memory.machine.cluster_version()), frames, counts, recent.frozen.clone())
-        })?;
+        let (table, head, ((history, cluster_version), (cost, superseded_bytes, superseded), memtable)) =
+            self.sync_rows(|memory| {
+                let recent = &mut memory.recent;
+                let written = files.unsealed().map_or(0, |segment| segment.extent.entry_bytes);
+                let bytes = written + recent.unwritten_frame_bytes(files.head.position + 1);
+                if seal || bytes >= limits.segment_bytes || recent.memtable.bytes() >= limits.memtable_bytes {
+                    recent.frozen = Some(Arc::new(std::mem::take(&mut recent.memtable)));
+                }
+                let counts = (recent.unwritten_cost, recent.superseded_bytes, recent.superseded.clone());
+                let history = LogName::of(&memory.machine, memory.head.position);
+                ((history, memory.machine.cluster_version()), counts, recent.frozen.clone())
+            })?;
         let rows = table.update_for(
             &files.rows,
             files.head.slot,
             limits.segment_bytes / 2,
             self.is_short_of_space(),
         );
+        drop(table);
+        let frames = self.unwritten_frames(files.head.position, head.position)?;
         Ok(Unwritten {
             head,
             history,
@@ -234,6 +237,21 @@ impl Store {
             memtable,
             rows,
         })
+    }
+
+    /// The entries after position `after`, and up to `last`. They stay in memory until the committer has written them.
+    fn unwritten_frames(&self, after: u64, last: u64) -> Result<Vec<Frame>> {
+        let mut frames = Vec::<Frame>::new();
+        loop {
+            let (count, next) = (frames.len(), frames.last().map_or(after, Frame::position) + 1);
+            frames.reserve(CHECKPOINT_STEP_ENTRIES.min((last + 1 - next) as usize));
+            let memory = self.memory()?;
+            let step = memory.recent.frames_from(next).take(CHECKPOINT_STEP_ENTRIES);
+            frames.extend(step.take_while(|frame| frame.position() <= last));
+            if frames.len() < count + CHECKPOINT_STEP_ENTRIES {
+                return Ok(frames);
+            }
+        }
     }
 
     fn extend_log(&self, files: &mut Files, start: u64, frames: &[Frame], seal: bool) -> Result<()> {

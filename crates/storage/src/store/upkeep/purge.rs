@@ -86,7 +86,7 @@ impl Store {
             memory.machine.purges().iter().filter(|(_, position)| *position <= memory.files.head.position);
         let purges = BTreeMap::from_iter(purges.map(|(key, position)| (key.clone(), position)));
         // Readers would otherwise go on finding the values among the recent entries.
-        let _garbage = memory.recent.handle_written(&[], 0);
+        let _garbage = memory.recent.evict(0, usize::MAX);
         drop(memory);
         Ok(Pass { last: purges.values().copied().max().unwrap_or(0), purges, clean: BTreeSet::new() })
     }
