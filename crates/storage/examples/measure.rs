@@ -134,7 +134,7 @@ struct Tally {
     writes: u64,
     elapsed: Duration,
     applying: Duration,
-    /// From a slot's being ready to its being applied, by the clock.
+    /// From a slot's being ready to its being applied, by the clock, less any wait for a core.
     longest: Duration,
     /// The sum of such waits that were over [`STALL`].
     stalled: Duration,
@@ -174,17 +174,18 @@ fn apply(store: &Store, load: &Load) -> Result<Tally> {
         let (began, end) = (Instant::now(), total.min(first + step));
         let commands: Vec<_> = (first..end).step_by(load.batch as usize).map(&mut command).collect();
         sleep(Duration::from_secs_f64(first as f64 / load.rate).saturating_sub(started.elapsed()));
-        let ready = Instant::now();
+        let (ready, queued) = (Instant::now(), time_without_a_core());
         while !store.has_room() {
             sleep(Duration::from_millis(1));
         }
         let (answers, applying) = timed(|| store.apply(slot, None, Bytes::new(), &commands));
+        let wait = ready.elapsed().saturating_sub(time_without_a_core() - queued);
         answers?;
         assert_eq!(store.head().position, end, "a write was refused");
         for tally in &mut tallies {
-            tally.stalled += Some(ready.elapsed()).filter(|wait| *wait > STALL).unwrap_or_default();
+            tally.stalled += Some(wait).filter(|wait| *wait > STALL).unwrap_or_default();
             (tally.writes, tally.elapsed) = (tally.writes + end - first, tally.elapsed + began.elapsed());
-            (tally.applying, tally.longest) = (tally.applying + applying, tally.longest.max(ready.elapsed()));
+            (tally.applying, tally.longest) = (tally.applying + applying, tally.longest.max(wait));
         }
         if 10 * end / total > 10 * first / total {
             println!("{end:>10}: {}", std::mem::take(&mut tallies[1]));
@@ -233,6 +234,12 @@ fn transfer(name: &str, mut transfer: impl Transfer, source: &Store) -> Result {
 
 fn thread_time() -> Duration {
     ClockId::CLOCK_THREAD_CPUTIME_ID.now().expect("Linux has this clock").into()
+}
+
+/// How long this thread has been ready to run, and has not. It is 0 where Linux does not say.
+fn time_without_a_core() -> Duration {
+    let text = std::fs::read_to_string("/proc/thread-self/schedstat").unwrap_or_default();
+    Duration::from_nanos(text.split(' ').nth(1).and_then(|nanos| nanos.parse().ok()).unwrap_or(0))
 }
 
 fn timed<T>(work: impl FnOnce() -> T) -> (T, Duration) {

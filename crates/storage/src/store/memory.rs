@@ -84,6 +84,8 @@ pub(super) struct Recent {
     pub memtable: Memtable,
     /// The memtable before, while a checkpoint writes it.
     pub frozen: Option<Arc<Memtable>>,
+    /// The next one, which is empty.
+    pub spare: Memtable,
 }
 
 pub(super) fn weight(frame: &Frame) -> u64 {

@@ -42,6 +42,14 @@ impl Memtable {
         self.cost
     }
 
+    /// An empty memtable with this one's table, unless a burst has made that very large. Growing a new one would stall applying.
+    pub fn recycled(self, limits: &Limits) -> Self {
+        let mut keys = self.keys;
+        keys.clear();
+        keys.shrink_to((2 * limits.memtable_bytes / ENTRY_OVERHEAD_BYTES) as usize);
+        Self { keys, ..Self::default() }
+    }
+
     pub fn insert(&mut self, frame: &Frame) {
         if let Some(key) = frame.key() {
             self.insert_version(key, Version::of(frame));

@@ -199,6 +199,9 @@ impl Store {
             memory.recent.unwritten_bytes -= written_bytes;
             memory.recent.frozen.take()
         })?;
+        if let Some(spare) = memtable.and_then(Arc::into_inner).map(|it| it.recycled(&self.0.limits)) {
+            self.0.memory.write().recent.spare = spare;
+        }
         let evict = || self.0.memory.write().recent.evict(self.0.limits.tail_bytes, CHECKPOINT_STEP_ENTRIES);
         while evict().len() == CHECKPOINT_STEP_ENTRIES {}
         Ok(files)
@@ -212,7 +215,8 @@ impl Store {
                 let written = files.unsealed().map_or(0, |segment| segment.extent.entry_bytes);
                 let bytes = written + recent.unwritten_frame_bytes(files.head.position + 1);
                 if seal || bytes >= limits.segment_bytes || recent.memtable.bytes() >= limits.memtable_bytes {
-                    recent.frozen = Some(Arc::new(std::mem::take(&mut recent.memtable)));
+                    let next = std::mem::take(&mut recent.spare);
+                    recent.frozen = Some(Arc::new(std::mem::replace(&mut recent.memtable, next)));
                 }
                 let counts = (recent.unwritten_cost, recent.superseded_bytes, recent.superseded.clone());
                 let history = LogName::of(&memory.machine, memory.head.position);
