@@ -157,7 +157,7 @@ async fn a_snapshot_that_its_source_trims_past_goes_on_with_the_changes() {
         write(first..first + 1000, |append, key| append.put(key, "old")).await;
     }
     trim_past(1).await;
-    let upstream = quorumline_client::upstream::Upstream::new(cluster.client_config()).unwrap();
+    let upstream = quorumline_client::Upstream::new(cluster.client_config()).unwrap();
     let (mut feed, mut keys) = (upstream.follow(vec!["a/".into()], 0), std::collections::BTreeMap::new());
     let mut changed_at = None;
     let end = loop {

@@ -25,7 +25,7 @@ impl Log {
     }
 
     fn empty_slot(&mut self, cluster: u64, is_restart: bool) {
-        let (position, mut dirty) = (self.position(), Dirty::new());
+        let (position, mut dirty) = (self.position(), Dirty::default());
         let parting = Parting { checksum: cluster << 32 | position, is_restart, history: None };
         self.chain.part(parting, position, self.recent_max, &mut dirty);
         for row in dirty {
@@ -130,6 +130,6 @@ fn an_epoch_without_entries_gives_way_but_the_series_that_it_began_goes_on() {
 #[test]
 fn a_snapshot_has_no_name_for_the_positions_before_its_epochs() {
     let mut chain = Chain::default();
-    chain.begin(Epoch { first: 3, name: 7 }, 0, 9, &mut Dirty::new());
+    chain.begin(Epoch { first: 3, name: 7 }, 0, 9, &mut Dirty::default());
     assert_eq!([0, 2, 3].map(|at| chain.at(at).map(|epoch| epoch.name)), [None, None, Some(7)]);
 }
