@@ -11,7 +11,9 @@
 use std::{convert::Infallible, sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
-use quorumline_api::{Code, Error, SubscribePacedRequest, SubscribeRequest, SubscribeResponse};
+use quorumline_api::{
+    Code, Error, SubscribePacedRequest, SubscribeRequest, SubscribeResponse, subscribe_response::Part,
+};
 use tokio::{
     sync::mpsc,
     time::{Instant, sleep},
@@ -91,7 +93,11 @@ async fn run(
             received = receive(&mut responses) => received,
         };
         let can_merge = |held: &SubscribeResponse| {
-            held_bytes < READ_AHEAD_BYTES && received.as_ref().is_ok_and(|next| next.part == held.part)
+            // A follower must see the position at which its snapshot began.
+            let continues = |next: &SubscribeResponse| {
+                next.part == held.part && (held.part() == Part::Tail || next.position == held.position)
+            };
+            held_bytes < READ_AHEAD_BYTES && received.as_ref().is_ok_and(continues)
         };
         if let Some(held) = held.take_if(|held| !can_merge(held)) {
             let _ = user.send(Ok(held)).await;

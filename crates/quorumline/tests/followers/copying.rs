@@ -139,10 +139,10 @@ async fn a_follower_that_has_followed_a_staging_copy_stops() {
     }
 }
 
-/// The source can send only a window ahead of what is read, so the snapshot is still under way when the log is trimmed.
+/// The source can send at most 16 MiB ahead of what is read, so this snapshot is still under way when the log is trimmed.
 #[tokio::test]
 async fn a_snapshot_that_its_source_trims_past_goes_on_with_the_changes() {
-    const KEYS: usize = 40_000;
+    const KEYS: usize = 220_000;
     let cluster = Cluster::found(1, &["init", "--open"]).forgetful().started().await;
     let (client, key) = (cluster.client(), |number: usize| format!("a/{number:060}"));
     let write = async |numbers: std::ops::Range<usize>, add: fn(Append, String) -> Append| {
