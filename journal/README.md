@@ -198,6 +198,7 @@ or client, and T is a fault of the tests. Those without a letter were found whil
 - [Two stalls that were each seen once](bugs/two-stalls-seen-once.md)
 - [Two old stores wait for each other if the one that must go first retains most](bugs/longest-log-must-go-first.md)
 - [A crowded replica deletes its store, and then answers no stale read](bugs/discard-stops-stale-reads.md)
+- [At a replica that cannot catch up, appends that the log refused keep their credit](bugs/refusals-keep-their-credit.md)
 - [A replica that fetches old slots loses ground while a fifth of all messages are lost](bugs/fetching-under-heavy-loss.md)
 - [Seen once, and not shown](bugs/suspected-by-reading.md)
 
@@ -297,7 +298,6 @@ or client, and T is a fault of the tests. Those without a letter were found whil
 - [F2: After a crash of all, the replay did not fit](bugs/f2-replay-does-not-fit.md)
 - [F3: Two old stores waited for each other](bugs/f3-two-old-stores.md)
 - [F4: A crowded replica waited for ever for a trim that had no room](bugs/f4-waiting-for-a-trim.md)
-- [At a replica that could not catch up, appends that the log refused kept their credit](bugs/refusals-keep-their-credit.md)
 - [F5: Refused writes made a replica delete its sound store](bugs/f5-refused-writes-deleted-the-store.md)
 - [F6: The WAL filled with rewrites](bugs/f6-wal-filled-with-rewrites.md)
 - [F7: The index outgrew the bound on disk use](bugs/f7-index-outgrew-the-disk.md)

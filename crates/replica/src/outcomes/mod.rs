@@ -44,7 +44,7 @@ pub struct Forwarded {
     pub part: LanePart,
     /// How many of the part's commands come before these.
     pub skipped: usize,
-    /// `None` for a command that is no request.
+    /// `None` where the owner must apply the command itself.
     pub outcomes: Vec<Option<Outcome>>,
     /// The last position of the log after the slot. The owner's store may be far behind it.
     pub position: u64,
@@ -91,14 +91,9 @@ pub fn is_outcomes_message(message: &[u8]) -> bool {
     matches!(message.first(), Some(&(TAG | ASK_TAG | MARKS_TAG)))
 }
 
-/// How many of the first of these fit one message.
-fn fitting<'a>(outcomes: impl Iterator<Item = Option<&'a Outcome>>) -> usize {
-    let mut words = 0;
-    let fits = |outcome: &Option<&Outcome>| {
-        words += outcome.map_or(0, Outcome::words);
-        words <= OUTCOME_WORDS_MAX
-    };
-    outcomes.take(OUTCOMES_PER_MESSAGE_MAX).take_while(fits).count()
+/// Whether the owner can give this outcome to every caller of the request, without having seen the slots before.
+fn is_forwardable(outcome: &Outcome) -> bool {
+    outcome.speaks_for_every_copy() && outcome.words() <= OUTCOME_CONDITIONS_MAX
 }
 
 impl Forwarded {
@@ -124,16 +119,16 @@ impl Outcomes {
     }
 
     fn queue(&mut self, part: &LanePart, answers: &[Option<Answer>], slot: u64, position: u64) {
-        let mut end = 0;
-        while end < answers.len() {
-            let rest = answers[end..].iter().map(|answer| answer.as_ref().map(|answer| &answer.outcome));
-            let (skipped, count) = (end, fitting(rest.clone()));
-            end += count.max(1);
+        let outcome = |answer: &Option<Answer>| {
+            Some(&answer.as_ref()?.outcome).filter(|outcome| is_forwardable(outcome)).cloned()
+        };
+        for (number, chunk) in answers.chunks(OUTCOMES_PER_MESSAGE_MAX).enumerate() {
             let (messages, bytes) = self.outgoing.entry(part.run.member).or_default();
             if *bytes >= OUTCOMES_UNSENT_BYTES_MAX {
                 return;
             }
-            let outcomes = rest.take(count).map(Option::<&Outcome>::cloned).collect();
+            let (skipped, outcomes) =
+                (number * OUTCOMES_PER_MESSAGE_MAX, chunk.iter().map(outcome).collect());
             let forwarded = Forwarded { part: part.clone(), skipped, outcomes, position };
             let message = Bytes::from(postcard::to_extend(&forwarded, vec![TAG]).expect("writing to memory"));
             *bytes += message.len();
@@ -269,8 +264,8 @@ impl Outcomes {
         }
         let forwarded: Forwarded = postcard::from_bytes(&message[1..]).map_err(|_| Malformed::Garbled)?;
         let Forwarded { part, skipped, outcomes, .. } = &forwarded;
-        if outcomes.len() > part.commands.saturating_sub(*skipped)
-            || outcomes.len() > fitting(outcomes.iter().map(Option::as_ref))
+        if outcomes.len() > OUTCOMES_PER_MESSAGE_MAX.min(part.commands.saturating_sub(*skipped))
+            || !outcomes.iter().flatten().all(is_forwardable)
         {
             return Err(Malformed::OutOfRange);
         }

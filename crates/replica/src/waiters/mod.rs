@@ -60,8 +60,6 @@ pub struct Waiters<T> {
     last_ticket: u64,
     /// The commands up to this ticket may have been applied in slots that a catch-up skipped.
     skipped_ticket: u64,
-    /// Those up to this one may be in the lane twice, since no peer told us their first outcomes in time.
-    repeated_ticket: u64,
     admission: Admission<Writer, Append>,
     pub credit: Credit,
     /// Admitted commands that are being sent ahead of the lane.
@@ -87,7 +85,6 @@ impl<T> Default for Waiters<T> {
         Self {
             last_ticket: 0,
             skipped_ticket: 0,
-            repeated_ticket: 0,
             admission: Admission::default(),
             credit: Credit::default(),
             ahead: Outgoing::default(),
@@ -173,20 +170,10 @@ impl<T> Waiters<T> {
         as_of: u64,
     ) -> bool {
         self.admission.handle_decided(now, ticket);
-        let Some(outcome) = outcome else { return false };
+        // Without an outcome the command may have to be submitted again, so it keeps its credit.
+        let Some(outcome) = outcome.filter(Outcome::speaks_for_every_copy) else { return false };
         self.credit.handle_decided(ticket);
-        let Some(request) = self.in_lane.remove(&ticket) else { return false };
-        if outcome.speaks_for_every_copy() {
-            self.answer_all(&request, &outcome, as_of);
-        } else if let Some(token) = self.take(request, ticket) {
-            // Of two copies in the lane, one may be refused and the other written.
-            let reply = match ticket <= self.repeated_ticket {
-                true => Reply::Unknown { reason: Lag::REASON },
-                false => self.verdict(ticket, outcome, as_of),
-            };
-            self.answers.push_back((token, reply));
-        }
-        true
+        self.in_lane.remove(&ticket).inspect(|request| self.answer_all(request, &outcome, as_of)).is_some()
     }
 
     /// The store has copied a state that contains the command with this ticket. Returns whether that ends its wait.
@@ -201,11 +188,6 @@ impl<T> Waiters<T> {
         self.answers.extend(token.map(|token| (token, Reply::Unknown { reason: Lag::REASON })));
         self.leave_lane(now, ticket);
         true
-    }
-
-    /// The appends whose outcomes are overdue have entered the lane again.
-    pub fn handle_repeated(&mut self) {
-        self.repeated_ticket = self.last_ticket;
     }
 
     /// Whether this ticket is an append's, whose caller still waits.
