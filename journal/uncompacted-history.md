@@ -35,7 +35,8 @@ The quota is the same on every disk. A compaction needs the same room as a delet
 
 The options were weighed on paper, and none but this was built. In a third of the simulator's seeds transactions set the flag, and each store must give every entry with a key since the floor.
 
-## Open: a small disk may never catch up
+## A small disk could never catch up
 
-At `edb00a96`, in seed 8079, an empty replica with a quarter of its peers' disk had no room for any catch-up, although every key had been deleted. The likely cause, not yet confirmed: only the *source's* low disk gives this history up,
-so a source with room sends all of it. The receiver should be able to ask for a catch-up without it.
+At `edb00a96`, in seed 8079, an empty replica with a quarter of its peers' disk had no room for any catch-up, although every key had been deleted. Only the *source's* low disk gave this history up,
+so a source with room sent all of it. A store whose last catch-up ran out of room now says so in each request, and the source leaves the history out. The seed passes with that change alone.
+Asking only once the disk is low would come too late, since what has arrived by then stays. An index that is copied as whole files still has the old versions' items.

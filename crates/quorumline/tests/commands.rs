@@ -145,7 +145,7 @@ async fn an_empty_key_prefix_or_token_is_an_error() {
     assert_eq!(feed(cluster, "append --batch", br#"{"value":"v"}"#), "1");
     say(cluster, "rights set edge --all read --write health/");
     assert_eq!(say(cluster, "rights list"), "edge\tread, write health/");
-    for line in ["list --json", "get .rights/edge --json"] {
+    for line in ["list .rights/ --json", "get .rights/edge --json"] {
         feed(cluster, "append --batch", say(cluster, line).as_bytes());
     }
 }

@@ -141,6 +141,8 @@ struct Shared {
     lost: Mutex<Vec<Range<u64>>>,
     /// See [`Store::is_accepted`].
     is_accepted: AtomicBool,
+    /// The last catch-up that ended by itself ran out of room.
+    has_lacked_room: AtomicBool,
     cache: NodeCache,
     listings: Mutex<Listings>,
     /// See [`Store::pin_history`].
@@ -227,6 +229,7 @@ impl Store {
             snapshots: Mutex::default(),
             offers: Mutex::default(),
             is_accepted: AtomicBool::new(false),
+            has_lacked_room: AtomicBool::new(false),
             memory: MemoryLock::new(memory),
             exports: Mutex::default(),
             lost: Mutex::default(),

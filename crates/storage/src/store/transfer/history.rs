@@ -20,6 +20,8 @@ pub(super) struct Held {
     /// That of the store which a catch-up adds to. The source must have it too.
     pub base: LogName,
     pub history: LogName,
+    /// The receiver has run out of room before, and does without the uncompacted history.
+    pub lacks_room: bool,
 }
 
 /// What goes with every reply.
@@ -91,7 +93,7 @@ impl Store {
         if position <= held.position { Ok(held) } else { self.history_to(position) }
     }
 
-    pub(super) fn show(&self, Held { base, history }: Held) -> Result<Shown> {
+    pub(super) fn show(&self, Held { base, history, .. }: Held) -> Result<Shown> {
         let head = self.history_to(u64::MAX)?;
         let [base, history] = self.with_machine(|machine| {
             let compare = |theirs: LogName| machine.compare(theirs.position, Some(theirs.epoch));

@@ -61,7 +61,7 @@ impl Store {
                     self.serve_file(offer, file as usize, bytes)?.map_or(Reply::Unavailable, Reply::File)
                 }
                 Ask::Entries { positions, latest_at } => {
-                    match self.serve_entries(positions.clone(), latest_at, replicated_to, held.history) {
+                    match self.serve_entries(positions.clone(), latest_at, replicated_to, held) {
                         Err(ReadError::Trimmed { .. } | ReadError::NotBackfilled) => {
                             self.refuse(positions.start)?
                         }
@@ -127,11 +127,15 @@ impl Store {
     }
 
     /// What a catch-up to this position is to get.
-    fn retention_for(&self, at: u64) -> Result<Retention> {
+    fn retention_for(&self, at: u64, lacks_room: bool) -> Result<Retention> {
         // A round is of no use unless its head stays readable, so it counts as a listing.
         self.0.listings.lock().handle_page(at);
         let files = self.files()?;
-        let floors = files.retention.floors.raised(at, &self.pins()?).lower(&Floors::flat(at));
+        let floors = files
+            .retention
+            .floors
+            .raised(at, &self.pins(lacks_room || self.is_short_of_space())?)
+            .lower(&Floors::flat(at));
         Ok(Retention::new(floors))
     }
 
@@ -140,13 +144,13 @@ impl Store {
         positions: Range<u64>,
         latest_at: Option<u64>,
         replicated_to: u64,
-        held: LogName,
+        Held { history: held, lacks_room, .. }: Held,
     ) -> Result<Reply, ReadError> {
         // Short of `latest_at`, we could send a key whose delete the receiver thinks it has no need of.
         if positions.is_empty() || latest_at > Some(self.memory()?.head.position) {
             return Ok(Reply::Unavailable);
         }
-        let retention = latest_at.map(|at| self.retention_for(at)).transpose()?;
+        let retention = latest_at.map(|at| self.retention_for(at, lacks_room)).transpose()?;
         let mut selection = match latest_at.zip(retention.as_ref()) {
             None => None,
             Some((at, retention)) => Some(Selection {

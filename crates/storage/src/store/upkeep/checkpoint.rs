@@ -91,12 +91,11 @@ impl Store {
         *self.0.pins.lock() = Floors::of_prefixes(pins);
     }
 
-    pub(in crate::store) fn pins(&self) -> Result<Floors> {
+    pub(in crate::store) fn pins(&self, is_short: bool) -> Result<Floors> {
         let streams = self.with_machine(Machine::floors)?;
         let streams = Floors::of_prefixes(streams.iter().map(|(prefix, floor)| (&prefix[..], *floor)));
         // Its quota is not sized to the disk, and a full disk could not even take the compaction that would free it.
-        let uncompacted =
-            self.with_machine(|it| it.uncompacted().floor())?.filter(|_| !self.is_short_of_space());
+        let uncompacted = self.with_machine(|it| it.uncompacted().floor())?.filter(|_| !is_short);
         let all = Floors::flat(uncompacted.map_or(u64::MAX, |(position, _)| position));
         Ok(streams.lower(&all).lower(&self.0.pins.lock()))
     }
@@ -110,7 +109,7 @@ impl Store {
             let step = std::mem::replace(&mut committer.next_horizon, self.memory()?.head.position);
             (horizon, committer.checkpoints_since_step) = (horizon.max(if is_short { step } else { 0 }), 0);
         }
-        let floors = files.retention.floors.raised(horizon, &self.pins()?);
+        let floors = files.retention.floors.raised(horizon, &self.pins(is_short)?);
         let listings = &mut *self.0.listings.lock();
         listings.handle_checkpoint(limits.horizon_checkpoints);
         let snapshots = if is_short { Vec::new() } else { listings.snapshots(&files.retention, horizon) };
