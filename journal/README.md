@@ -134,6 +134,7 @@ An entry is true as of its writing; [docs](../docs) describes the present.
 - [The lease clock](lease-clock.md): ticks in the log, for replicas that restart.
 - [The sweeper](lock-sweeper.md): ending a command's children when both of its guards are killed.
 - [Followers](followers.md): a client in front of a store.
+- [Idle followers](idle-followers.md): what one costs, and how it could cost less.
 - [Followers across lossy links](lossy-followers.md): QUIC in place of TCP, for the log alone.
 - [Three clients](three-clients.md): Go and Python ports that must behave as the Rust one does.
 - [Clients follow the members](clients-follow-members.md): replacing only an address that can never answer again.

@@ -9,7 +9,7 @@
 | Two | Two failures at once cost a handshake. `a_lone_call_to_a_paused_replica_moves_on_past_a_second_one` allows 440 ms for that, and dialling at the very moment of the call would take 630. | Built, and it failed that test. It differs from the winner only in `IDLE_CONNECTIONS`. |
 | **Three** | Three failures at once cost a handshake. | Chosen. |
 
-The target was one or two, and the wait under faults matters more. A writer that knows only its site's follower has one.
+**That misses the target of one or two,** because the wait under faults matters more. The lab, which needs three sockets for a relayed connection, still cannot play 4,000 clients within 20,000 open files. A writer that knows only its site's follower has one.
 
 **What counts as idle** is a leaky bucket of two calls a second, and no subscription. A client with a subscription keeps all, because its source is chosen by other rules, in three languages.
 
