@@ -81,3 +81,5 @@ On an excerpt for each pause, with a p99 of 807 ms for the first, nothing that w
 | The same, without pauses, and with earlier detours | 979 | 1,125 |
 
 None was kept. Flow control is no simpler for all this: `flow` went from 147 constants to 156, `strategy` stayed at 67, and no controller was removed.
+
+With all of it, at a fifth of their load, `weather` has a p99 of 308 ms and `lossy` 273, against 307 and 272 before. No fresh worlds have been played with the final code.
