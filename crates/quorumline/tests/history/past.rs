@@ -63,8 +63,9 @@ async fn a_rollback_is_one_request_that_any_node_can_repeat_and_a_later_write_fa
     assert_eq!(keys(&client, "f/").await, "f/changed=1 f/deleted=1 f/kept=1 f/leased=2 f/same=1");
     let log = client.read(Range::from(seen + 2), Linearizable).await.unwrap().entries;
     assert!(log.iter().map(|entry| entry.continued).eq([true, true, false]));
+    // At one replica, since a refusal leaves the outcome of a hedged call unknown.
     assert!(matches!(
-        client.roll_back(Append::roll_back("f/leased", to, seen)).await,
+        cluster.client_of(0).roll_back(Append::roll_back("f/leased", to, seen)).await,
         Err(Error::Invalid(_))
     ));
 }
