@@ -12,6 +12,6 @@ That window is about 9 MB with seven disks of 256 MB, and larger with larger one
 **Tried.** Releasing the credit as soon as a peer has applied the append. The test and the seed then pass. But by reading, the credit is what bounds these appends, and after the catch-up all of them would enter the lane again, unpaid.
 The replica would also have to give them up as unknown, and keep them from being submitted again. That changes how laggers forward, and was not built.
 
-**Built, and taken back unproved** (the commit "Send a lagging replica its refusals and its large outcomes too"). Peers send every outcome, in messages that are cut by size. A message names a command by its place in the lane, so a refusal answers
+**Built, and taken back unproved** in `a50720cb`. Peers send every outcome, in messages that are cut by size. A message names a command by its place in the lane, so a refusal answers
 just that caller. A command that has entered the lane twice gets "outcome unknown" instead, since its other copy may be written. Its unit tests passed. But the test above then fails with "makes up Early": the simulator accepts
 only a request's *final* outcome ahead of the store. To go on, let it accept a refusal that some slot since the call gave that request, have that change reviewed, and sweep the seeds.

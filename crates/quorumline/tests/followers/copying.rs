@@ -138,3 +138,46 @@ async fn a_follower_that_has_followed_a_staging_copy_stops() {
         assert!(follower.log().contains("its log differs from the source's"));
     }
 }
+
+/// The source can send at most 16 MiB ahead of what is read, so this snapshot is still under way when the log is trimmed.
+#[tokio::test]
+async fn a_snapshot_that_its_source_trims_past_goes_on_with_the_changes() {
+    const KEYS: usize = 220_000;
+    let cluster = Cluster::found(1, &["init", "--open"]).forgetful().started().await;
+    let (client, key) = (cluster.client(), |number: usize| format!("a/{number:060}"));
+    let write = async |numbers: std::ops::Range<usize>, add: fn(Append, String) -> Append| {
+        client.append(numbers.map(key).fold(Append::new(), add)).await.unwrap()
+    };
+    let trim_past = async |position| {
+        while client.read(Range::from(position).limit(1), Linearizable).await.is_ok() {
+            put(&client, "filler", &"x".repeat(20_000)).await;
+        }
+    };
+    for first in (0..KEYS).step_by(1000) {
+        write(first..first + 1000, |append, key| append.put(key, "old")).await;
+    }
+    trim_past(1).await;
+    let upstream = quorumline_client::Upstream::new(cluster.client_config()).unwrap();
+    let (mut feed, mut keys) = (upstream.follow(vec!["a/".into()], 0), std::collections::BTreeMap::new());
+    let mut changed_at = None;
+    let end = loop {
+        match feed.next().await.unwrap() {
+            Event::SnapshotBegin => keys.clear(),
+            Event::Snapshot { entries, .. } => {
+                keys.extend(entries.into_iter().map(|it| (it.key.clone(), it)))
+            }
+            Event::SnapshotEnd { position } => break position,
+            Event::Entries(_) => panic!("the log is trimmed"),
+        }
+        if changed_at.is_none() {
+            write(0..100, Append::delete).await;
+            let position = write(100..200, |append, key| append.put(key, "new")).await;
+            trim_past(*changed_at.insert(position)).await;
+        }
+    };
+    assert!(Some(end) > changed_at);
+    let live = keys.into_values().filter(|entry| !entry.deleted).map(|entry| (entry.key, entry.value));
+    assert!(
+        live.eq((100..KEYS).map(|number| (key(number), if number < 200 { "new" } else { "old" }.into())))
+    );
+}
