@@ -715,3 +715,16 @@ The tenants' keys used to stop at 1 KiB. With 4 KiB on every disk, two seeds fai
 - Seed 8062, "stuck before every key is deleted". Disks of 512 KiB refused the delete of one such key for good. Their unit of room is 16 KiB, where the smallest disk that the manual allows has 8 MB.
   So keys of 4 KiB are now drawn only where every disk has 2 MiB, which is the ratio that 1 KiB had before. Smaller disks keep their earlier lengths.
   Before that change, seeds 18047, 18102 and 18150 of 200 stalled at the same line, the first on a disk of 2 MiB. With keys of 1 KiB, at `7e217ada`, 18093 did. Those are not traced.
+
+## Strictness that was lost while races were cured
+
+A second reader found these checks weaker than at `7e217ada`. No product logic and no seed's history changed with their repair.
+
+| Check | What could pass | Now |
+|---|---|---|
+| A replica that computes another result | `TableFull` from a sound replica, which can pass on the faulty one's outcome | The faulty one is paused until the sound one has answered `Ok(2)`. The README names the limit. |
+| A restart beside three thin replicas | A broken promise in any seed after the first slow one | Thirteen seeds are played before the time is judged. |
+| A simulated follower's copy | A follower that claims fewer prefixes than it was given | It must cover its first prefixes, and all of them unless it says that it lacks some. |
+| `/readyz` without a majority | Any interim reason | Four are listed. |
+| Commands that a copy must refuse | A command that was merely slow | It must give a replica's refusal. Otherwise it runs again with more time, and must fail again. A limit of 2 s on the successes would depend on the machine. |
+| A restart waits for nobody | Only two replicas were killed together | The third returns first, and all three are killed. |

@@ -275,7 +275,9 @@ async fn a_restart_waits_for_nobody_and_a_reboot_for_all_voters_or_for_the_grace
     // The append then needs both of the others, so each has synced its proof.
     cluster.kill(&[2]);
     put(&cluster, 0, "first").await;
-    cluster.kill(&[0, 1]);
+    cluster.spawn(2);
+    cluster.until_ready(2).await;
+    cluster.kill(&[0, 1, 2]);
     [0, 1].into_iter().for_each(|index| cluster.spawn(index));
     put(&cluster, 0, "kept").await;
 

@@ -37,9 +37,19 @@ async fn a_replica_without_a_majority_is_alive_and_not_ready() {
     let mut cluster = Cluster::start(3).await;
     eventually("it is ready", async || (fetch(&cluster, "/readyz").0 == 200).then_some(())).await;
     cluster.kill(&[1, 2]);
-    // For a moment it may give another reason.
-    let says_why =
-        async || (fetch(&cluster, "/readyz") == (503, "not connected to a majority\n".into())).then_some(());
+    let reason = "not connected to a majority\n";
+    // These have timers of their own, which may run out first. The last two need a machine that stalls.
+    let interim = [
+        "catching up\n",
+        "not connected to a majority whose votes count\n",
+        "its disk does not answer\n",
+        "the consensus loop is stuck\n",
+    ];
+    let says_why = async || {
+        let (code, why) = fetch(&cluster, "/readyz");
+        assert!(code == 200 || code == 503 && (why == reason || interim.contains(&&*why)), "{code} {why}");
+        (code == 503 && why == reason).then_some(())
+    };
     eventually("it is not ready", says_why).await;
     assert_eq!(fetch(&cluster, "/livez").0, 200);
     assert!(succeed(&mut cluster.command(["status"])).contains("not connected to a majority"));

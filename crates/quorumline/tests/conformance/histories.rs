@@ -192,9 +192,17 @@ fn output_of(cluster: &Cluster, line: &str) -> String {
     String::from_utf8([output.stdout, output.stderr].concat()).unwrap()
 }
 
+/// The command must fail with a replica's refusal of its position. One that may only have run out of time gets more, and must fail again.
 fn assert_fails(cluster: &Cluster, line: &str) {
-    let output = cluster.command(line.split(' ').chain(["--timeout", "2s"])).output().unwrap();
-    assert!(!output.status.success(), "{line}: {output:?}");
+    let refusals =
+        ["of another history", "is no longer kept", "is in the future", "behind the session's position"];
+    let says_why = |timeout| {
+        let output = cluster.command(line.split(' ').chain(["--timeout", timeout])).output().unwrap();
+        println!("{line}, within {timeout}: {output:?}");
+        assert!(!output.status.success(), "{line}");
+        refusals.iter().any(|refusal| String::from_utf8_lossy(&output.stderr).contains(refusal))
+    };
+    assert!(["2s", "10s", "120s"].into_iter().any(says_why), "no replica refused {line}");
 }
 
 #[tokio::test(flavor = "multi_thread")]

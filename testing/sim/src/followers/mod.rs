@@ -51,6 +51,8 @@ pub struct Followers(Vec<Site>);
 struct Site {
     /// For the trace and the network.
     name: MemberId,
+    /// What it was first configured with. A restart may add to `prefixes`.
+    initial_prefixes: Prefixes,
     prefixes: Prefixes,
     disk: SimDisk,
     corrupted: bool,
@@ -76,9 +78,11 @@ impl Followers {
     pub fn new(env: &mut Env) -> Self {
         let site = |index: usize| {
             env.schedule(Duration::ZERO, Event::Follower(index, Input::Turn));
+            let prefixes = Prefixes::new(env.rng.pick(&SHARES).iter().copied());
             Site {
                 name: MemberId(90 + index as u32),
-                prefixes: Prefixes::new(env.rng.pick(&SHARES).iter().copied()),
+                initial_prefixes: prefixes.clone(),
+                prefixes,
                 disk: SimDisk::new(),
                 corrupted: false,
                 damage_found: false,

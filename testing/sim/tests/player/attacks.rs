@@ -71,16 +71,21 @@ fn three_whose_packets_are_late_do_not_delay_a_restart_of_the_others() {
 }
 
 /// About one seed in four misses the limit, and which ones changes with the code. So it looks for one, from the scenario's own on.
+/// That seed and twelve more must keep every promise, however early one is slow.
 #[test]
 #[should_panic(expected = "known issue: a restart beside three thin replicas")]
 fn a_restart_beside_three_thin_replicas_takes_under_three_seconds_with_any_seed() {
     let text = include_str!("../../../../scenarios/attacks/thin-neighbours-hold-the-batches.toml");
     let mut scenario = Scenario::parse(text).unwrap();
     let sound = ["sjc", "gru", "sin", "syd"].map(|site| scenario.network.site(site).unwrap());
-    for seed in [scenario.seed].into_iter().chain(1..=100) {
+    let mut longest_s = 0.0_f64;
+    for (index, seed) in [scenario.seed].into_iter().chain(1..=100).enumerate() {
         scenario.seed = seed;
         let Trial { wait_s, breaches, .. } = Trial::play(&scenario, &sound, &Options::default());
-        assert!(breaches.is_empty(), "{breaches:?}");
-        assert!(wait_s <= 3.0, "known issue: a restart beside three thin replicas took {wait_s} s");
+        assert!(breaches.is_empty(), "seed {seed}: {breaches:?}");
+        longest_s = longest_s.max(wait_s);
+        if index >= 12 {
+            assert!(longest_s <= 3.0, "known issue: a restart beside three thin replicas took {longest_s} s");
+        }
     }
 }
