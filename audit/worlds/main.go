@@ -163,7 +163,7 @@ var plans = []plan{
 	{name: "restore", thin: true, rate: 200, first: restoreAndGoOn},
 	{name: "peak", thin: true, rate: 5000, retained: 64e6, first: peak},
 	{name: "slow-everything", thin: true, rate: 10, first: slowEverything},
-	{name: "tools", thin: true, rate: 100, episodes: []episode{badRequests, starts, locks, commandsUnderFaults, documents, tenants}},
+	{name: "tools", thin: true, rate: 100, episodes: []episode{badRequests, alertsMetrics, starts, locks, commandsUnderFaults, documents, tenants}},
 	// `cargo xtask test` plays these two.
 	{name: tornShort, torn: true},
 	{name: "short", rate: 100, retained: 16e6, consensus: shortHistory, episodes: []episode{minorityFails, killAllSeven, badDisks, takeBackup}},

@@ -160,12 +160,23 @@ func badRequests(w *world) {
 	})
 	gap = max(gap, w.now()-last)
 	w.probe("D19", gap < 1500*time.Millisecond && head, "an idle subscription gets the head (%v) every second (%v)", head, gap)
+}
 
-	follower := s.follow()
+// alertsMetrics asks a replica and a follower, both with TLS, for every metric that the alerts name.
+func alertsMetrics(w *world) {
+	s := w.aside("metrics", false)
+	defer s.end()
+	folder, root := filepath.Join(s.home, "edge"), credentials(filepath.Join(s.home, "root"))
+	w.mustCLI("certify", "edge", "--host", "127.0.0.1", "--cluster", s.home, "--out", folder)
+	s.command("rights", "set", "edge", "--all", "read")
+	follower := w.spawn("metrics-follower", true, "follow", "--credentials", folder, "--data", filepath.Join(s.home, "copy"), "--listen", sideFollower, "--sources", strings.Join(s.addresses, ","))
 	defer follower.Process.Kill()
-	w.within(patience, func() bool { got, _ := web(nil, "GET", "http://"+sideFollower+"/v1/keys/first", ""); return got == 200 })
-	_, metrics := web(nil, "GET", "http://"+sideFollower+"/metrics", "")
-	_, text := web(nil, "GET", "http://"+s.addresses[0]+"/metrics", "")
+	w.expect(w.within(patience, func() bool {
+		got, _ := web(root, "GET", "https://"+sideFollower+"/v1/keys/first", "")
+		return got == 200
+	}), "a follower with TLS serves")
+	_, metrics := web(root, "GET", "https://"+sideFollower+"/metrics", "")
+	_, text := web(root, "GET", "https://"+s.addresses[0]+"/metrics", "")
 	for _, metric := range regexp.MustCompile(`quorumline_\w+`).FindAllString(project("deploy/alerts.yml"), -1) {
 		w.probe("D62", strings.Contains(metrics+text, metric), "the alerts' %s exists", metric)
 	}
