@@ -83,3 +83,15 @@ On an excerpt for each pause, with a p99 of 807 ms for the first, nothing that w
 None was kept. Flow control is no simpler for all this: `flow` went from 147 constants to 156, `strategy` stayed at 67, and no controller was removed.
 
 With all of it, at a fifth of their load, `weather` has a p99 of 308 ms and `lossy` 273, against 307 and 272 before. No fresh worlds have been played with the final code.
+
+## On real processes
+
+7e217ada and 12271527 in turn, on an idle machine. The second has many other changes too.
+
+| p99, ms | before | after |
+|---|---|---|
+| `shared-uplink`, its first 25 s | 665, 855, 734 | 1,301, 1,614, 693 |
+| Its subscribers | 4,707, 4,719, 4,790 | 5,084, 5,190, 3,897 |
+| `weather`, its first 30 s | 294, 295, 294 | 294, 294, 294 |
+
+So `shared-uplink` is about twice as slow in two runs of three, although the lab itself was on time. That is not traced.
