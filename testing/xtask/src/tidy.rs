@@ -8,6 +8,7 @@ use anyhow::{Result, ensure};
 use crate::cycles;
 
 const FILE_LINES_MAX: usize = 600;
+const KNOWN_ISSUES: &str = "docs/known-issues.md";
 /// The simulator runs these, and a seed must replay exactly.
 const DETERMINISTIC: [&str; 9] = [
     "crates/agreement/src",
@@ -54,12 +55,12 @@ pub fn check() -> Result<()> {
     for root in ["README.md", "crates", "docs", "examples", "journal", "testing"] {
         collect(Path::new(root), &mut sources)?;
     }
-    let readme = fs::read_to_string("README.md")?;
+    let known_issues = fs::read_to_string(KNOWN_ISSUES)?;
     let mut problems = Vec::new();
     for source in &sources {
         let found = match source.path.extension().and_then(|extension| extension.to_str()) {
             Some("rs") => {
-                [code_problems(source), hidden_failures(source, &readme), cycle_problems(&source.path)?]
+                [code_problems(source), hidden_failures(source, &known_issues), cycle_problems(&source.path)?]
                     .concat()
             }
             _ => [broken_links(source), missing_tests(source, &sources)].concat(),
@@ -100,9 +101,8 @@ fn code_problems(Source { path, text }: &Source) -> Vec<String> {
     problems
 }
 
-/// A test that fails must still run, marked as expected to fail, and the README must admit to it.
-fn hidden_failures(Source { path, text }: &Source, readme: &str) -> Vec<String> {
-    let section = readme.split("\n## ").find(|section| section.starts_with("Known issues")).unwrap_or("");
+/// A test that fails must still run, marked as expected to fail, and the page of known issues must name it.
+fn hidden_failures(Source { path, text }: &Source, known_issues: &str) -> Vec<String> {
     let mut problems = Vec::new();
     for (attribute, name) in attributes(text) {
         let is_measurement = MEASUREMENTS.iter().any(|it| (Path::new(it.0), it.1) == (path, name));
@@ -110,8 +110,8 @@ fn hidden_failures(Source { path, text }: &Source, readme: &str) -> Vec<String> 
         if keywords.any(|word| word == "ignore") && !is_measurement {
             problems.push(format!("ignores {name}: fix it, or mark it as a known issue that should panic"));
         }
-        if attribute.contains("\"known issue: ") && !section.contains(&format!("`{name}`")) {
-            problems.push(format!("expects {name} to fail, but the README's known issues do not name it"));
+        if attribute.contains("\"known issue: ") && !known_issues.contains(&format!("`{name}`")) {
+            problems.push(format!("expects {name} to fail, but {KNOWN_ISSUES} does not name it"));
         }
     }
     problems
@@ -164,9 +164,9 @@ fn missing_tests(page: &Source, sources: &[Source]) -> Vec<String> {
 mod tests {
     use super::*;
 
-    fn count_problems(attribute: &str, readme: &str) -> usize {
+    fn count_problems(attribute: &str, known_issues: &str) -> usize {
         let text = format!("    #[test]\n    {attribute}\n    async fn it_works() {{}}\n");
-        hidden_failures(&Source { path: "tests/some.rs".into(), text }, readme).len()
+        hidden_failures(&Source { path: "tests/some.rs".into(), text }, known_issues).len()
     }
 
     #[test]
@@ -181,9 +181,9 @@ mod tests {
     fn a_test_that_is_expected_to_fail_must_be_named_among_the_known_issues() {
         for gap in ["", "\n        "] {
             let attribute = format!("#[should_panic({gap}expected = \"known issue: it is slow\"{gap})]");
-            assert_eq!(count_problems(&attribute, "\n## Known issues\n- `it_works`\n## Next\n"), 0);
-            assert_eq!(count_problems(&attribute, "\n## Known issues\n## Next\n- `it_works`\n"), 1);
-            assert_eq!(count_problems(&attribute, "\n## Known issues\n- `it_works_too`\n"), 1);
+            assert_eq!(count_problems(&attribute, "# Known issues\n- `it_works`\n"), 0);
+            assert_eq!(count_problems(&attribute, "# Known issues\n"), 1);
+            assert_eq!(count_problems(&attribute, "# Known issues\n- `it_works_too`\n"), 1);
         }
     }
 }
