@@ -11,7 +11,7 @@ A seed's history changes with every commit, so each hazard also has tests that n
 | 2. Equal priorities with different values | `a_hedged_slot_agrees_and_never_sticks`, `a_symmetric_slot_agrees_and_never_sticks` |
 | 3. A register shown before it is synced, or synced in part | `our_own_vote_counts_only_once_it_is_synced`, `a_vote_is_written_once_shown_after_its_sync_and_remembered_after_a_restart`, `all_four_fields_of_a_register_come_back_after_a_restart`, `a_failed_sync_is_never_retried` |
 | 4. A recorder counted twice, or a trimmed slot that acts as a fresh register | `a_backer_is_heard_of_through_a_third_replica_and_counted_once`, `a_decided_or_settled_slot_gets_no_vote`, `a_restart_takes_up_no_slot_that_was_retired` |
-| 5. A lane that forks | `each_start_opens_a_lane_of_its_own_even_if_the_disk_has_lost_the_generation`, `a_later_run_seals_a_lane_only_with_a_batch_of_its_own` |
+| 5. A lane that forks | `each_start_opens_a_lane_of_its_own_even_if_the_disk_has_lost_the_generation`, `a_later_incarnation_seals_a_lane_only_with_a_batch_of_its_own` |
 | 6. A very late retry | `no_id_takes_effect_twice`, `a_stranded_append_does_not_reappear_after_its_retry_was_trimmed` |
 | 7. A disk that has forgotten | `a_register_counts_only_from_a_disk_that_the_era_names`, `a_status_backs_a_slot_only_with_the_disk_that_the_era_names`, `a_disk_that_forgot_takes_a_new_id_and_run_and_keeps_them_over_a_restart`, `a_rebooted_disk_that_remembers_no_other_voter_still_waits_for_objections`, `no_flipped_bit_shortens_or_changes_the_log` |
 | 8. Snapshots that loop | `a_catch_up_that_outlasts_the_log_many_times_converges_without_starting_again`, `a_copy_that_is_old_when_it_arrives_goes_on_with_the_slots_heard_meanwhile` |
@@ -20,7 +20,7 @@ A seed's history changes with every commit, so each hazard also has tests that n
 | 11. A minority that misbehaves for ever | `a_majority_finds_again_the_decision_that_only_a_deaf_peer_knows`, `a_deaf_peer_that_still_has_the_next_slot_does_not_block_a_catch_up`, `a_slot_that_one_peer_claims_to_have_applied_is_still_retried_with_all_the_others`, `memory_is_bounded_as_soon_as_one_peer_has_dropped_our_next_slot` |
 | 12. A certificate that outlives its welcome | `removed_members_are_not_heard_even_in_a_stall_and_few_are_told_at_once`, `a_removed_member_cannot_forge_a_slot`, `a_removed_member_cannot_forge_a_slot_for_a_replica_that_hears_nobody_else`, `a_revoked_subscriber_sees_nothing_written_after_its_revocation`, `a_follower_that_loses_its_right_gets_nothing_more_over_quic` |
 | 13. One tenant that exhausts something for all | `a_tenant_that_fills_small_disks_stops_no_replica_and_its_deletes_free_space`, `one_service_cannot_take_all_the_leased_keys`, `denied_appends_in_invented_names_cost_honest_services_no_ids`, `readers_that_never_read_hold_bounded_memory` |
-| 15. Freeing space takes space | `no_tenant_overfills_a_small_disk_and_deletes_bring_writes_back`, `long_keys_that_fill_the_disks_can_be_deleted_after_a_restart`, `deletes_of_absent_keys_take_no_more_than_upkeep_gives_back`, `a_replica_that_slept_while_its_peers_filled_up_takes_no_more_than_they_have_room_for` |
+| 15. Freeing space takes space | `no_tenant_overfills_a_small_disk_and_deletes_bring_writes_back`, `long_keys_that_fill_the_disks_can_be_deleted_after_a_restart`, `deletes_of_absent_keys_take_no_more_than_maintenance_gives_back`, `a_replica_that_slept_while_its_peers_filled_up_takes_no_more_than_they_have_room_for` |
 | 17. A read that skips the log | `a_read_needs_a_majority_and_waits_for_the_slots_of_the_first_answers`, `after_a_change_of_members_a_read_needs_a_majority_of_the_new_voters`, `no_answer_counts_that_is_older_than_the_read_or_from_a_disk_that_may_have_forgotten`. [The seeds catch eight broken versions](quorum-reads.md#what-the-simulator-catches). |
 
 ## Each guard
@@ -50,8 +50,8 @@ Each guard was removed, and its tests were seen to fail.
 | A source that trims during a round | comparing its horizon with the round's head | `stores_that_catch_up_from_each_other_agree_with_the_twin` |
 | A delete that every peer has forgotten | starting from nothing | `a_key_whose_delete_every_peer_has_forgotten_does_not_come_back` |
 | A source that lags behind the round's head | its refusal | `a_lagging_source_cannot_bring_back_a_key_whose_delete_another_has_forgotten` |
-| A manifest that names unsynced files | each in turn: the files' sync, the folder's, and the one on opening | `a_failure_at_any_step_of_upkeep_loses_no_checkpoint` |
-| A failed sync of the store that is tried again | failing for good | `a_failure_at_any_step_of_upkeep_loses_no_checkpoint` |
+| A manifest that names unsynced files | each in turn: the files' sync, the folder's, and the one on opening | `a_failure_at_any_step_of_maintenance_loses_no_checkpoint` |
+| A failed sync of the store that is tried again | failing for good | `a_failure_at_any_step_of_maintenance_loses_no_checkpoint` |
 | A flipped bit in the store | the checksum | `a_flipped_bit_in_any_byte_is_found_and_never_believed` |
 | Another member's or cluster's data folder | the comparison of identities | `wrong_files_are_refused` |
 | A lone replica that discards its only copy | the check for other members | `a_cluster_of_one_keeps_its_damaged_data_and_says_to_restore` |
@@ -65,7 +65,7 @@ Each guard was removed, and its tests were seen to fail.
 | A register synced in part | writing `best` and `prior` | `two_thousand_seeds_keep_every_promise` (stuck, 5 of 784) |
 | A failed sync of the WAL that is tried again | failing for good | `a_failed_sync_is_never_retried` |
 | Records that read back after a failed sync | moving them to a new segment on opening | `synced_records_survive_any_crash_and_no_crash_looks_like_damage`, `what_is_appended_after_a_failed_sync_and_a_restart_survives_a_reboot` |
-| A checkpoint written over a failed sync | truncating first | `a_failure_at_any_step_of_upkeep_loses_no_checkpoint` |
+| A checkpoint written over a failed sync | truncating first | `a_failure_at_any_step_of_maintenance_loses_no_checkpoint` |
 | A broadcast that does not answer the request | comparing its best with our proposal | `two_thousand_seeds_keep_every_promise` (forks, 6 of 36) |
 | A recorder counted twice | the check between its status and its register | `two_thousand_seeds_keep_every_promise` (forks, 2 of 2,000) |
 | A prior from a step that was skipped | keeping it only from the step just before | `larger_clusters_agree_on_random_schedules` |

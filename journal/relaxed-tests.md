@@ -69,7 +69,7 @@ missed it because random reports hardly ever set a cap, which takes three heavy 
 and a sealed lane left it only with the slots that name it: after 96 MiB or 32,768 slots, which is hours on a quiet cluster.
 With the table full, the batches of any new run were dropped, a replica's own among them, which nothing fetches again.
 The history now gives way once the table is half full, and commands wait while their lane has no place
-(`a_peer_that_restarts_again_and_again_does_not_fill_the_table_of_lanes`, and what is now `a_lane_is_bounded_and_stops_growing_ahead_of_its_disk_or_without_room_in_the_table`).
+(`a_peer_that_restarts_again_and_again_does_not_fill_the_table_of_lanes`, and what is now `a_lane_is_bounded_and_stops_growing_ahead_of_its_disk_or_without_space_in_the_table`).
 The simulator missed it because a run has a few dozen starts, and they strike every replica, which empties its table.
 
 We found no schedule that breaks agreement, durability or the order.
@@ -448,9 +448,9 @@ These changed with [the fix of M3](bugs/m3-copying-voter.md).
 | The simulator's checks of votes and their batches | What is in the WAL alone would have looked lost. | It stays owed, and is checked when it is read back. Votes are now checked at every checkpoint, and not only at a start. |
 
 A second reader, who had not written them, agrees with the first, third and fourth rows. The second was weaker: it compared only the last of its four states with the twin, and its source's horizon never moved, which hid [a bug](bugs/long-round-never-exact.md).
-`a_round_that_outlasts_many_steps_of_its_sources_horizons_is_exact` now checks the first state, with horizons that move. The last row is stricter for votes in memory, and weaker for a shelf that is retired before it is read: nothing looks for its records in the WAL.
+`a_round_that_outlasts_many_steps_of_its_sources_compaction_points_is_exact` now checks the first state, with horizons that move. The last row is stricter for votes in memory, and weaker for a shelf that is retired before it is read: nothing looks for its records in the WAL.
 That has been tightened since. At each start, checkpoint and stop, the witness looks for every vote and batch on a shelf among the records that the WAL has synced and may not delete.
-With the shelves left out of the WAL's trimming, it fails `shelves_keep_every_promise`.
+With the shelves left out of the WAL's trimming, it fails `spilled_ranges_keep_every_promise`.
 
 | change | why the old one was wrong | why the new one is as strict |
 |---|---|---|
@@ -575,7 +575,7 @@ that stalls, so later ones are not checked for other breaches. The case with cut
 
 | change | why the old one was wrong | why the new one is as strict |
 |---|---|---|
-| `shelves_keep_every_promise` plays further seeds, ten at a time and 100 at most, until 100 shelves have been read back | The count only shows that the seeds reach the shelves, and for any ten it is luck. On the version that failed, half of 40 seeds read none and three read over 100 each. Their four tens read 40, 11, 526 and 22. | The first ten seeds, their plans and every check are the same, and as many reads must be checked. It would no longer notice that shelves are read a few times less often, which it could not tell from luck. |
+| `spilled_ranges_keep_every_promise` plays further seeds, ten at a time and 100 at most, until 100 shelves have been read back | The count only shows that the seeds reach the shelves, and for any ten it is luck. On the version that failed, half of 40 seeds read none and three read over 100 each. Their four tens read 40, 11, 526 and 22. | The first ten seeds, their plans and every check are the same, and as many reads must be checked. It would no longer notice that shelves are read a few times less often, which it could not tell from luck. |
 
 A second reader accepted that, by reading. The same ten seeds come first, a breach in any seed that is played fails it, and no fewer reads are checked. It is **weaker** only as a gauge: shelves could be read ten times less often unnoticed.
 

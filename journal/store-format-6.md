@@ -84,7 +84,7 @@ three upgrades without being trimmed.
 | Believe it, and say so in the manual | A wrong answer under default settings. |
 | **Doubt it, unless the operator says that 0.1.0 founded the cluster** | Safe by default. Without `QUORUMLINE_FOUNDED_BY=0.1.0`, the first start reads the whole log, a follower's old log counts as one request, and so may a replica's beyond its last 1.4 million requests. |
 
-The price falls on the many whose logs are sound, so the variable is a step of the upgrade. `a_log_that_an_earlier_upgrade_has_left_unmarked_is_read_whole` now includes format 5, and failed before.
+The price falls on the many whose logs are sound, so the variable is a step of the upgrade. `a_log_that_an_earlier_upgrade_has_left_undelimited_is_read_whole` now includes format 5, and failed before.
 The test of format 5's follower demanded exact ends. It still does with the variable, and allows joined batches without it, as for formats 1 to 4.
 
 **Tests that changed.** `a_long_old_log_that_was_trimmed_within_a_request_is_not_read_from_there` demanded position 4, which nothing on the disk can show. It now demands the refusal, and that

@@ -26,7 +26,7 @@ But it let one misled lagger [mislead all the others](hearsay-spread-a-false-log
 The hearsay was first a field of every report. That one byte moved the history of `thin_neighbours_that_hold_a_batch_do_not_delay_its_fetch` from 2.24 to 3.13 s, where its limit is 3. With none of the new rules in force,
 twelve seeds of that attack took from 2.10 to 3.13 s, so [any change can make it fail](restart-beside-thin-replicas.md).
 
-Two tests of the seeds failed on one version of this fix, and both were traced on that version. Seed 1606 showed [an older bug](vote-asked-for-without-end.md). `shelves_keep_every_promise` kept every promise, but read 40 shelves back
+Two tests of the seeds failed on one version of this fix, and both were traced on that version. Seed 1606 showed [an older bug](vote-asked-for-without-end.md). `spilled_ranges_keep_every_promise` kept every promise, but read 40 shelves back
 where it wants 100. That was [luck, and the test's fault](../relaxed-tests.md#the-count-of-shelves).
 
 [Two more things are slow](chains-are-slow.md), and the first test of this bug now stands for one of them.

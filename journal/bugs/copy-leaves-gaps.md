@@ -13,7 +13,7 @@ Without the rule for drift, four of four passed.
 **Fix.** While batches wait for a source's link to the receiver, those that it has asked for included, that source's window gives up a quarter in each round trip that is 15 ms above the least ever seen.
 The receiver asks for a batch until its shelf is made, and a shelf with a gap waits up to twice as long if a peer still has its slots. Each time that it notes the end of a shelf, it asks one peer for the first recent decision that it lacks.
 
-**Tests.** M3's test is unchanged. `a_batch_that_was_missed_is_wanted_and_taken_for_five_shelves_while_peers_have_it` and `a_decision_that_no_status_tells_is_asked_for_during_the_copy` each fail without their rule.
+**Tests.** M3's test is unchanged. `a_batch_that_was_missed_is_wanted_and_taken_for_five_spilled_ranges_while_peers_have_it` and `a_decision_that_no_status_tells_is_asked_for_during_the_copy` each fail without their rule.
 `it_gives_way_to_any_queue_while_batches_wait_and_to_no_delay_that_it_has_always_seen` is new with its rule. `a_response_gives_way_to_a_queue_while_batches_wait` shows it in QUIC. No test shows that the server's loop makes that call.
 
 **Cost.** A copy is slower while the lanes fill the link, down to 16 kB in each round trip from each source. A replica with gaps keeps up to 48 MiB more of batches in memory, within the same bound. No format changes.

@@ -14,7 +14,7 @@ so "not written" is true, and the batch does not fit the room either way. Twenty
 - any batch while the majority has had under one unit all along, since no smaller one would pass;
 - any batch for 20 s after a start, or after a time without current reports.
 
-**Tests.** `a_batch_of_deletes_that_other_files_leave_no_room_for_is_told_so` failed before. `only_a_batch_stops_waiting_for_upkeep_and_only_once_it_has_long_had_no_room` guards the three.
+**Tests.** `a_batch_of_deletes_that_other_files_leave_no_room_for_is_told_so` failed before. `only_a_batch_stops_waiting_for_maintenance_and_only_once_it_has_long_had_no_room` guards the three.
 
 **Cost.** If a majority has under four units of room, and its upkeep is so slow or stalled that it makes no room for a batch in 20 s, that batch can get `DISK_FULL` although a longer wait would have done.
 

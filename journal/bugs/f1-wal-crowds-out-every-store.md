@@ -20,10 +20,10 @@ appends, so barriers, votes and decisions filled it. Votes were written whatever
 | The count of bytes on their way to the WAL left out the 8 that frame each record. With barriers that is a tenth, so a queue that seemed to fit never did. | They count. |
 
 **Tests.** `seven_equal_disks_go_on_after_all_stores_have_stalled`, `full_wals_are_applied_after_a_crash_of_all`, `a_needed_voter_whose_copy_stalls_leaves_room_for_that_copy`,
-`a_wal_without_room_for_votes_takes_none_and_no_decision` and `a_restart_does_not_write_the_decisions_that_it_replays_again`.
+`a_wal_without_space_for_votes_takes_none_and_no_decision` and `a_restart_does_not_write_the_decisions_that_it_replays_again`.
 
 **What went wrong.** The strategy hedged in a loop until the tip moved, so a replica without room for a vote spun for ever. About one fresh seed in twenty showed it. The loop now ends when a move does nothing:
-`a_replica_without_room_for_a_hedge_makes_it_once_there_is_room`.
+`a_replica_without_space_for_a_hedge_makes_it_once_there_is_space`.
 
 **Cost.** A replica whose store has stalled stops voting sooner, by the room that it keeps. On a disk that is nearly full, each slot's commands are decoded once more. A cluster that an earlier
 release has left in this state still needs larger disks.

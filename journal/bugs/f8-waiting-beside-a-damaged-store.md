@@ -18,4 +18,4 @@ That guard goes by the configuration, which [was not enough](last-member-deleted
 Both parts go, also where one would do, and also sound ones that were set aside for a damaged identity.
 
 **In the simulator.** Seeds 61238344 and 5028372 made an empty store on a disk without room for one. The simulated disk took any such write for a bug, where a real one refuses it and the server waits. It now refuses that one write,
-and the replica is started again: `a_replica_without_room_for_an_empty_store_starts_once_there_is_some`.
+and the replica is started again: `a_replica_without_space_for_an_empty_store_starts_once_there_is_some`.

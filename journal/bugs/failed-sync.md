@@ -47,7 +47,7 @@ also notes that it happened, and the simulator checks that. Every seed fails syn
 | | before | after |
 |---|---|---|
 | Seeds 0 to 99 | 36 failed | none failed, nor any up to 1,999 |
-| Tests of the WAL and the store on that disk | 6 failed, among them `what_is_appended_after_a_failed_sync_and_a_restart_survives_a_reboot` and `a_failure_at_any_step_of_upkeep_loses_no_checkpoint` | none failed |
+| Tests of the WAL and the store on that disk | 6 failed, among them `what_is_appended_after_a_failed_sync_and_a_restart_survives_a_reboot` and `a_failure_at_any_step_of_maintenance_loses_no_checkpoint` | none failed |
 | Debian's 6.12.124 in qemu, the pool full during an append (2 runs) | all three replicas damaged in each | none |
 | The same, with the pool full while a segment is copied in (1 run) | the second start runs on the cached bytes | it finds the damage, and sets the store aside |
 

@@ -7,7 +7,7 @@ tests of long rounds gave their source a horizon that never moves.
 
 **Fix.** A request for the entries of a round holds the source's horizon back, as a page of a listing does.
 
-**Test.** `a_round_that_outlasts_many_steps_of_its_sources_horizons_is_exact` failed before.
+**Test.** `a_round_that_outlasts_many_steps_of_its_sources_compaction_points_is_exact` failed before.
 
 **Cost.** A source keeps old versions in its index for as long as it is being copied, within the bounds that hold for a listing. It pins no log. No format changes.
 

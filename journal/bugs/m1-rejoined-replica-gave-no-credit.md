@@ -10,7 +10,7 @@ A peer may also hold a relayed report of a run that nobody else remembers. So an
 The serial keeps its size and its place in the message.
 
 **Tests.** `the_reports_of_a_rejoined_replica_count_at_once_however_long_its_last_process_ran` and
-`an_expired_report_gives_way_to_any_other_run_and_its_own_copies_do_not_renew_it`. Both failed without the fix.
+`an_expired_report_gives_way_to_any_other_incarnation_and_its_own_copies_do_not_renew_it`. Both failed without the fix.
 
 **Cost.** A late copy of an earlier run's report can stand in for a dead member's expired one, for one more lifetime of a report.
 

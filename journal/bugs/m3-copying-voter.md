@@ -25,7 +25,7 @@ before a copy. We left them out without measuring them. Two cost memory, and the
 
 **Tests.** `a_copying_voter_that_a_bare_majority_needs_takes_batches_for_as_long_as_it_copies`, and those in `agreement/tests/shelves.rs`.
 In `a_copy_that_is_slower_than_the_writes_ends_under_load_whether_or_not_the_majority_needs_its_replica` the copy ends after 13 s; without shelves it never did.
-`shelves_keep_every_promise` plays seeds with a short history. The simulator's witness looks in the WAL for each vote and batch that has left memory.
+`spilled_ranges_keep_every_promise` plays seeds with a short history. The simulator's witness looks in the WAL for each vote and batch that has left memory.
 
 **Cost.** The old bound on disk use no longer holds during a copy: the WAL grows by what is written meanwhile. If the majority needs the replica that cannot be avoided, since its votes rest on batches that too few stores have, and the
 alternative is the stall. It is then bounded only by the room that the WAL shares with the copy. If the majority does without it, up to 3 GiB or a quarter of the disk buys a copy that ends under load. That part is a choice, and [a known issue](copying-voter-outgrows-the-bound.md).
@@ -34,7 +34,7 @@ A start reads a WAL of over 128 MiB three times. The record of a shelf makes ver
 **Attacked.** The long case is 200 s at 5 MB/s, with a bare majority and downlinks of twice that. It had 37 appends refused as overloaded, and its copy ended only after the load. There were two causes: [the copy took the link](copy-leaves-gaps.md), and
 [a long round was never exact](long-round-never-exact.md). In one run since, every promise was kept, the p99 was 464 ms in place of 6.5 s, and the first round was installed.
 
-With a full WAL, shelves were still read back for a peer, but none left memory again, so the whole WAL could come into memory. They now leave without a write: `shelves_that_were_read_for_a_peer_leave_memory_again_although_the_wal_is_full` failed before.
+With a full WAL, shelves were still read back for a peer, but none left memory again, so the whole WAL could come into memory. They now leave without a write: `spilled_ranges_that_were_read_for_a_peer_leave_memory_again_although_the_wal_is_full` failed before.
 
 With shelving taken out, `a_copying_voter_that_the_majority_needs_keeps_its_slots_in_the_wal_across_a_restart` fails, but only at its wait for the log's line about a read: it writes too little to stop a voter.
 

@@ -20,7 +20,7 @@ The stalls on real processes came before there were shelves, and before [the fix
 **Fix.** With the shelf that a peer is at, a replica reads the next one back too, if the two together are no larger than one of the usual size. The peer's requests then no longer run into batches that are out of memory at the end of each shelf.
 
 **Tests.** `a_majority_soon_answers_when_three_copy_the_state_and_the_fourth_has_missed_some_seconds` failed before, and now takes under 3 s. With the fourth away for twice as long, the wait fell from 6.3 to 3.6 s. Reading two or three ahead
-gained little more. `a_small_shelf_is_read_back_before_a_peer_comes_to_it` has the rule.
+gained little more. `a_small_spilled_range_is_read_back_before_a_peer_comes_to_it` has the rule.
 
 **Cost.** A few more reads of the WAL. The most that shelves can take in memory is the same. The first stalls on real processes were not played again, and may have had another cause.
 

@@ -7,7 +7,7 @@ And [no trimming](l4-low-disk-trimmed-the-log.md) makes room for that log on a d
 
 **Fix.** The new store inherits the note. A replica that has its vote discards only what a majority of the others hold, log included, so it is like one that was away. A replica that was under repair has no note for its disk ID, and waits as before.
 
-**Test.** `a_replica_that_has_discarded_its_store_is_ready_without_room_for_the_log`.
+**Test.** `a_replica_that_has_discarded_its_store_is_ready_without_space_for_the_log`.
 
 **Cost.** None. The note passes through memory, so a crash in the moment between the two stores loses it. The replica then waits for the log.
 

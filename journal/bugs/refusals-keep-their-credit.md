@@ -7,7 +7,7 @@ The other four went on committing, but the simulator's operator, which sends to 
 Such an append is answered only once the replica has caught up, and keeps its disk credit until then, since it may be submitted again. Once they fill the lane's window, nothing else is admitted.
 That window is about 9 MB with seven disks of 256 MB, and larger with larger ones. Nothing is lost, and no answer is wrong.
 
-**Test.** `a_replica_without_room_to_catch_up_takes_appends_after_some_were_refused_in_the_log` is expected to fail.
+**Test.** `a_replica_without_space_to_catch_up_takes_appends_after_some_were_refused_in_the_log` is expected to fail.
 
 **Tried.** Releasing the credit as soon as a peer has applied the append. The test and the seed then pass. But by reading, the credit is what bounds these appends, and after the catch-up all of them would enter the lane again, unpaid.
 The replica would also have to give them up as unknown, and keep them from being submitted again. That changes how laggers forward, and was not built.

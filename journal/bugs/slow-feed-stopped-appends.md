@@ -13,7 +13,7 @@
 or barrier may differ. The course counts as held in all four places. It is taken only from a proven connection, or from a log that more than half of the sources have, so one copy of the cluster beside the original cannot set it.
 A follower no longer withholds outcomes until its copy has reached the session, since the mark is checked before the append.
 
-**Tests.** `a_chain_of_followers_forwards_long_before_its_feed_has_caught_up`, `a_follower_that_has_acknowledged_ahead_of_its_copy_takes_no_other_history` and `a_course_goes_only_as_far_as_most_sources_have_the_same_log`.
+**Tests.** `a_chain_of_followers_forwards_long_before_its_feed_has_caught_up`, `a_follower_that_has_acknowledged_ahead_of_its_copy_takes_no_other_history` and `a_pending_barrier_goes_only_as_far_as_most_sources_have_the_same_log`.
 
 The first failed before, and the second fails if nothing is compared with the course. At load averages of 240 to 420 on 32 cores, the scenario passed 6 of 7 runs with this fix.
 `4bda1e4`, beside the one that failed, failed too.

@@ -7,7 +7,7 @@ open, and that one was written.
 **Cause.** A replica gave `TooOld` to every waiting copy, though it can rest on the `after` of one. A follower, and the Rust client, had a list of the
 refusals that speak for one attempt only, and took every other for the request's outcome. `FUTURE_POSITION` and `INVALID` were not on it.
 
-**Fix.** A refusal that is not recorded under the request's ID answers only the copy that met it (`Outcome::speaks_for_every_copy`). The client's list now names
+**Fix.** A refusal that is not recorded under the request's ID answers only the copy that met it (`Outcome::answers_every_attempt`). The client's list now names
 the recorded outcomes, so any other code, a future one too, becomes `OUTCOME_UNKNOWN` while another attempt is open or in doubt.
 
 **Tests.** `a_refusal_that_is_not_recorded_answers_only_the_copy_that_met_it` and

@@ -2,26 +2,26 @@
 //!
 //! A strategy normally acts long before this does, and asks only the peer that it thinks best. But it may be
 //! wrong for ever: the one peer that claims to have what we lack may be unable to hear us. So every
-//! `8 × retry delay` we list our [`Debt`]s. One that was on the last list too is overdue, and agreement then
+//! `8 × retry delay` we list our [`Awaited`]s. One that was on the last list too is overdue, and agreement then
 //! turns to every peer, whatever any of them has claimed. The strategy sets the retry delay within
 //! [`RETRY_DELAY`], so it can put the backstop off, but never cancel it.
 
 use std::time::Duration;
 
-use crate::cut::Run;
+use crate::cut::Incarnation;
 use crate::limits::RETRY_DELAY;
 
 const DELAYS_BETWEEN_LOOKS: u32 = 8;
 
 /// Something that we are waiting for. It keeps its identity until it is settled.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Debt {
+pub(crate) enum Awaited {
     /// The command with this ticket is not in a batch yet.
     Unsent(u64),
     /// This batch exists, and we lack it.
-    Missing(Run, u64),
+    Missing(Incarnation, u64),
     /// We hold this batch, and it has not been applied.
-    Unapplied(Run, u64),
+    Unapplied(Incarnation, u64),
     /// This slot, the next to apply, has been started or decided.
     Slot(u64),
     /// The members of this version do not name our disk.
@@ -32,7 +32,7 @@ pub(crate) enum Debt {
 pub(crate) struct Backstop {
     retry_delay: Duration,
     looked_at: Duration,
-    debts: Vec<Debt>,
+    awaited_items: Vec<Awaited>,
     is_overruling: bool,
     /// A slot that peers claim to have applied, and that none of them has handed over in time.
     withheld_slot: Option<u64>,
@@ -43,7 +43,7 @@ impl Backstop {
         Self {
             retry_delay: RETRY_DELAY.start,
             looked_at: now,
-            debts: Vec::new(),
+            awaited_items: Vec::new(),
             is_overruling: false,
             withheld_slot: None,
         }
@@ -62,10 +62,12 @@ impl Backstop {
     }
 
     /// Takes the present debts, and returns those that are overdue.
-    pub fn look(&mut self, now: Duration, debts: Vec<Debt>) -> Vec<Debt> {
-        let overdue: Vec<_> = debts.iter().copied().filter(|debt| self.debts.contains(debt)).collect();
-        self.is_overruling = overdue.iter().any(|debt| matches!(debt, Debt::Unapplied(..) | Debt::Slot(_)));
-        (self.looked_at, self.debts) = (now, debts);
+    pub fn look(&mut self, now: Duration, awaited_items: Vec<Awaited>) -> Vec<Awaited> {
+        let overdue: Vec<_> =
+            awaited_items.iter().copied().filter(|awaited| self.awaited_items.contains(awaited)).collect();
+        self.is_overruling =
+            overdue.iter().any(|awaited| matches!(awaited, Awaited::Unapplied(..) | Awaited::Slot(_)));
+        (self.looked_at, self.awaited_items) = (now, awaited_items);
         overdue
     }
 

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::codec::{counter, encode};
-use crate::cut::Run;
+use crate::cut::Incarnation;
 use crate::era::{SlotId, Value};
 use crate::members::Change;
 
@@ -15,7 +15,7 @@ const BATCH_VARIANT: u32 = 0;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Header {
-    pub run: Run,
+    pub incarnation: Incarnation,
     #[serde(deserialize_with = "counter::deserialize")]
     pub index: u64,
     /// The last piece is not a whole command: the next batch's first piece goes on with it.
@@ -33,7 +33,7 @@ mod tagged_change {
     use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
     use crate::members::{Change, Move};
-    use crate::roll_call::Signatures;
+    use crate::membership_check::Signatures;
 
     #[derive(Serialize, Deserialize)]
     enum Tagged<C> {
@@ -140,7 +140,7 @@ impl Batch {
 }
 
 /// The commands in consecutive batches, put back together, each with its lane.
-pub(crate) fn commands(batches: &[Arc<Batch>]) -> Vec<(Run, Bytes)> {
+pub(crate) fn commands(batches: &[Arc<Batch>]) -> Vec<(Incarnation, Bytes)> {
     let mut commands = Vec::with_capacity(batches.iter().map(|batch| batch.pieces.len()).sum());
     let mut parts: Vec<&[u8]> = Vec::new();
     for batch in batches {
@@ -148,10 +148,10 @@ pub(crate) fn commands(batches: &[Arc<Batch>]) -> Vec<(Run, Bytes)> {
             if batch.header.continued && index + 1 == batch.pieces.len() {
                 parts.push(piece);
             } else if parts.is_empty() {
-                commands.push((batch.header.run, piece.clone()));
+                commands.push((batch.header.incarnation, piece.clone()));
             } else {
                 parts.push(piece);
-                commands.push((batch.header.run, std::mem::take(&mut parts).concat().into()));
+                commands.push((batch.header.incarnation, std::mem::take(&mut parts).concat().into()));
             }
         }
     }
@@ -162,13 +162,18 @@ pub(crate) fn commands(batches: &[Arc<Batch>]) -> Vec<(Run, Bytes)> {
 mod tests {
     use super::*;
     use crate::limits::COUNTER_MAX;
-    use crate::testing::run;
+    use crate::testing::incarnation;
 
     #[test]
     fn a_new_batch_has_its_pieces_whatever_their_lengths_and_its_counters() {
         let pieces = [0, 1, 127, 128, 0, 16_383, 16_384, 2].map(|length| vec![length as u8 ^ 5; length]);
-        let header =
-            Header { run: run(1, COUNTER_MAX + 1), index: 0, continued: false, opens: None, change: None };
+        let header = Header {
+            incarnation: incarnation(1, COUNTER_MAX + 1),
+            index: 0,
+            continued: false,
+            opens: None,
+            change: None,
+        };
         assert_eq!(Batch::new(header, &pieces.each_ref().map(Vec::as_slice)).pieces, pieces);
     }
 }

@@ -11,7 +11,7 @@ use crate::codec::{self, Malformed, counter};
 use crate::cut::{Cut, LogPoint};
 use crate::era::{Era, SlotId, Value};
 use crate::members::{Change, MemberId, Members, Move};
-use crate::roll_call::{Chain, Roll};
+use crate::membership_check::{Chain, MembershipView};
 use crate::timeline::{RetiredLineage, Timeline};
 
 /// Where agreement stood after a slot. The store keeps it with the state at that slot.
@@ -148,12 +148,17 @@ impl Checkpoint {
         if let Some((members, change)) = change {
             self.timeline.note_change(members.version, self.slot, &self.cut, moved);
             self.last_id = members.list.iter().fold(self.last_id, |last, member| last.max(member.id));
-            let order =
-                self.era.order.iter().copied().filter(|run| members.get(run.member).is_some()).collect();
+            let order = self
+                .era
+                .order
+                .iter()
+                .copied()
+                .filter(|incarnation| members.get(incarnation.member).is_some())
+                .collect();
             self.era = Era::new(Arc::new(members), self.slot + 1, order);
             if !change.signatures.is_empty() {
-                let roll = Roll::of(self);
-                self.chain.push(roll, change.signatures.clone());
+                let view = MembershipView::of(self);
+                self.chain.push(view, change.signatures.clone());
             }
         }
         self.cut.retain(|id| self.era.members.get(id).is_some());
@@ -164,25 +169,25 @@ impl Checkpoint {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::testing::{cut, members, run, value};
+    use crate::testing::{cut, incarnation, members, value};
 
     #[test]
     fn a_removed_member_loses_its_place_and_lane_and_its_id_is_never_given_again() {
         let mut checkpoint = Checkpoint::genesis(members(0..2));
         let change = |base_version, ids| Change::new(base_version, members(ids).list);
-        let order = vec![run(2, 1), run(0, 1)];
-        checkpoint.advance(&value(run(0, 1), 1), [change(0, 0..3)].iter());
-        checkpoint.advance(&Value { cut: cut(run(2, 1), 1), next: Some(order.clone()) }, [].iter());
+        let order = vec![incarnation(2, 1), incarnation(0, 1)];
+        checkpoint.advance(&value(incarnation(0, 1), 1), [change(0, 0..3)].iter());
+        checkpoint.advance(&Value { cut: cut(incarnation(2, 1), 1), next: Some(order.clone()) }, [].iter());
         assert_eq!(checkpoint.era.order, order);
 
-        checkpoint.advance(&value(run(2, 1), 2), [change(1, 0..2), change(2, 0..1)].iter());
+        checkpoint.advance(&value(incarnation(2, 1), 2), [change(1, 0..2), change(2, 0..1)].iter());
         assert_eq!(
             checkpoint.era,
-            Era::new(Arc::new(Members { version: 2, ..members(0..2) }), 4, vec![run(0, 1)])
+            Era::new(Arc::new(Members { version: 2, ..members(0..2) }), 4, vec![incarnation(0, 1)])
         );
-        assert_eq!(checkpoint.cut, cut(run(0, 1), 1));
+        assert_eq!(checkpoint.cut, cut(incarnation(0, 1), 1));
         assert_eq!([1, 2, 3].map(|id| checkpoint.was_removed(MemberId(id))), [false, true, false]);
-        checkpoint.advance(&value(run(0, 1), 2), [change(2, 0..3)].iter());
+        checkpoint.advance(&value(incarnation(0, 1), 2), [change(2, 0..3)].iter());
         assert_eq!((checkpoint.members().version, checkpoint.next_member_id()), (2, MemberId(3)));
     }
 

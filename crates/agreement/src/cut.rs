@@ -5,12 +5,12 @@ use serde::{Deserialize, Serialize};
 use crate::codec::counter;
 use crate::members::MemberId;
 
-/// One run of one member's process. A run owns a lane, and its place in a hedging order, so
+/// One incarnation of one member's process. An incarnation owns a lane, and its place in a hedging order, so
 /// nothing that it sent before syncing can be contradicted after a restart.
 ///
-/// A member's later run compares greater. Applying one of its batches seals the earlier lanes.
+/// A member's later incarnation compares greater. Applying one of its batches seals the earlier lanes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Run {
+pub struct Incarnation {
     /// Whose process it is.
     pub member: MemberId,
     /// Counts the member's starts.
@@ -25,7 +25,7 @@ pub struct Run {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Prefix {
     /// Whose lane it is.
-    pub run: Run,
+    pub incarnation: Incarnation,
     /// How many batches.
     #[serde(deserialize_with = "counter::deserialize")]
     pub count: u64,
@@ -34,7 +34,7 @@ pub struct Prefix {
 impl Prefix {
     /// Whether every batch of `other` is among these.
     pub(crate) fn includes(self, other: Self) -> bool {
-        self.run == other.run && self.count >= other.count
+        self.incarnation == other.incarnation && self.count >= other.count
     }
 }
 
@@ -50,26 +50,26 @@ impl Cut {
 
     /// The prefix of this member.
     pub fn of(&self, member: MemberId) -> Option<Prefix> {
-        self.prefixes().find(|prefix| prefix.run.member == member)
+        self.prefixes().find(|prefix| prefix.incarnation.member == member)
     }
 
     /// How many batches of this lane the cut covers: `u64::MAX` if the lane is sealed.
-    pub fn count(&self, run: Run) -> u64 {
-        match self.of(run.member) {
-            Some(prefix) if prefix.run == run => prefix.count,
-            Some(prefix) if prefix.run > run => u64::MAX,
+    pub fn count(&self, incarnation: Incarnation) -> u64 {
+        match self.of(incarnation.member) {
+            Some(prefix) if prefix.incarnation == incarnation => prefix.count,
+            Some(prefix) if prefix.incarnation > incarnation => u64::MAX,
             _ => 0,
         }
     }
 
     /// Whether the cut reaches at least as far as `prefix`.
     pub fn covers(&self, prefix: Prefix) -> bool {
-        prefix.count <= self.count(prefix.run)
+        prefix.count <= self.count(prefix.incarnation)
     }
 
-    /// Whether the cut names a later run of the same member, so that no more of this lane can be applied.
-    pub fn seals(&self, run: Run) -> bool {
-        self.count(run) == u64::MAX
+    /// Whether the cut names a later incarnation of the same member, so that no more of this lane can be applied.
+    pub fn seals(&self, incarnation: Incarnation) -> bool {
+        self.count(incarnation) == u64::MAX
     }
 
     /// Makes the cut cover `prefix`.
@@ -77,7 +77,7 @@ impl Cut {
         if prefix.count == 0 {
             return;
         }
-        match self.0.binary_search_by_key(&prefix.run.member, |own| own.run.member) {
+        match self.0.binary_search_by_key(&prefix.incarnation.member, |own| own.incarnation.member) {
             Ok(index) => self.0[index] = self.0[index].max(prefix),
             Err(index) => self.0.insert(index, prefix),
         }
@@ -88,7 +88,7 @@ impl Cut {
         for (index, prefix) in other.prefixes().enumerate() {
             match self.0.get_mut(index) {
                 // Nearly always both name the same lanes, and each tick merges a cut for every open slot.
-                Some(own) if own.run == prefix.run => own.count = own.count.max(prefix.count),
+                Some(own) if own.incarnation == prefix.incarnation => own.count = own.count.max(prefix.count),
                 _ => self.extend(prefix),
             }
         }
@@ -96,7 +96,7 @@ impl Cut {
 
     /// Drops the prefixes of the other members.
     pub fn retain(&mut self, keep: impl Fn(MemberId) -> bool) {
-        self.0.retain(|prefix| keep(prefix.run.member));
+        self.0.retain(|prefix| keep(prefix.incarnation.member));
     }
 }
 
@@ -119,15 +119,18 @@ pub(crate) struct LogPoint {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::testing::{cut, run};
+    use crate::testing::{cut, incarnation};
 
     #[test]
-    fn a_later_run_seals_a_lane_only_with_a_batch_of_its_own() {
-        let mut cut = cut(run(1, 1), 3);
-        cut.extend(Prefix { run: run(1, 2), count: 0 });
-        assert_eq!([3, 4].map(|count| cut.covers(Prefix { run: run(1, 1), count })), [true, false]);
-        assert_eq!(cut.count(run(1, 2)), 0);
-        cut.extend(Prefix { run: run(1, 2), count: 1 });
-        assert!(cut.seals(run(1, 1)));
+    fn a_later_incarnation_seals_a_lane_only_with_a_batch_of_its_own() {
+        let mut cut = cut(incarnation(1, 1), 3);
+        cut.extend(Prefix { incarnation: incarnation(1, 2), count: 0 });
+        assert_eq!(
+            [3, 4].map(|count| cut.covers(Prefix { incarnation: incarnation(1, 1), count })),
+            [true, false]
+        );
+        assert_eq!(cut.count(incarnation(1, 2)), 0);
+        cut.extend(Prefix { incarnation: incarnation(1, 2), count: 1 });
+        assert!(cut.seals(incarnation(1, 1)));
     }
 }

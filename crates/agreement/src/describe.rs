@@ -1,10 +1,10 @@
 //! Each message as one line, for traces.
 //!
-//! A run is `member.generation`, a prefix of its lane `run:count`, and a slot `number@era`.
+//! An incarnation is `member.generation`, a prefix of its lane `incarnation:count`, and a slot `number@era`.
 
 use std::sync::Arc;
 
-use crate::cut::{Prefix, Run};
+use crate::cut::{Incarnation, Prefix};
 use crate::era::{SlotId, Value};
 use crate::message::{Message, Status, Vote};
 use crate::probes::Probing;
@@ -22,7 +22,7 @@ pub fn describe(message: &[u8]) -> String {
             format!(
                 "batch {} of {}{}{}",
                 header.index,
-                run(header.run),
+                incarnation(header.incarnation),
                 opens.unwrap_or_default(),
                 change.unwrap_or_default()
             )
@@ -35,24 +35,33 @@ pub fn describe(message: &[u8]) -> String {
             let (slot, answer) =
                 (hello.log.map(|log| log.point.slot), hello.answer.map(|answer| answer.finding));
             let counts = list(hello.vote_counts.iter().map(|(_, count)| {
-                format!("{}:{:?}{}", run(count.run), count.votes, if count.forgot { "!" } else { "" })
+                format!(
+                    "{}:{:?}{}",
+                    incarnation(count.incarnation),
+                    count.votes,
+                    if count.forgot { "!" } else { "" }
+                )
             }));
             format!("hello at {slot:?}, verified {}, votes {counts}: {answer:?}", hello.is_verified)
         }
         Ok(Message::Kept(kept)) => format!("keeps batches of {} lanes", kept.prefixes.len()),
-        Ok(Message::RollCall(routed)) => routed.describe(),
+        Ok(Message::MembershipCheck(routed)) => routed.describe(),
         Ok(Message::Probing(Probing { probe, answer, .. })) => {
             let answer = answer.map(|(probe, frontier)| (probe.number, frontier.slot));
             format!("probe {:?}, answer {answer:?}", probe.map(|probe| probe.number))
         }
         Ok(Message::Removed) => "you are removed".into(),
-        Ok(Message::LaterRun(later)) => format!("you once had run {}", run(later)),
+        Ok(Message::LaterIncarnation(later)) => format!("you once had run {}", incarnation(later)),
         Ok(Message::Decided { slot: id, value: decided }) => {
             format!("decided {}: {}", slot(id), value(&decided))
         }
         Ok(Message::WantDecided { from }) => format!("wants the slots from {from}"),
-        Ok(Message::WantBatches { run: lane, gaps }) => format!("wants {gaps:?} of {}", run(lane)),
-        Ok(Message::WantOverdueBatches { run: lane, gaps }) => format!("demands {gaps:?} of {}", run(lane)),
+        Ok(Message::WantBatches { incarnation: lane, gaps }) => {
+            format!("wants {gaps:?} of {}", incarnation(lane))
+        }
+        Ok(Message::WantOverdueBatches { incarnation: lane, gaps }) => {
+            format!("demands {gaps:?} of {}", incarnation(lane))
+        }
     }
 }
 
@@ -67,7 +76,7 @@ pub fn votes_shown(message: &[u8]) -> Option<u64> {
 fn status(status: &Status) -> String {
     format!(
         "status of {}: {}applied {}..={} lanes {}",
-        run(status.run),
+        incarnation(status.incarnation),
         if status.voting { "voting, " } else { "" },
         status.history_from,
         status.applied,
@@ -90,7 +99,8 @@ fn proposal(proposal: &Option<Proposal<Arc<Value>>>) -> String {
 }
 
 fn value(value: &Value) -> String {
-    let next = value.next.as_ref().map(|order| format!(" then {}", list(order.iter().copied().map(run))));
+    let next =
+        value.next.as_ref().map(|order| format!(" then {}", list(order.iter().copied().map(incarnation))));
     list(value.cut.prefixes().map(prefix)) + &next.unwrap_or_default()
 }
 
@@ -99,11 +109,11 @@ fn slot(slot: SlotId) -> String {
 }
 
 fn prefix(prefix: Prefix) -> String {
-    format!("{}:{}", run(prefix.run), prefix.count)
+    format!("{}:{}", incarnation(prefix.incarnation), prefix.count)
 }
 
-fn run(run: Run) -> String {
-    format!("{}.{}", run.member, run.generation)
+fn incarnation(incarnation: Incarnation) -> String {
+    format!("{}.{}", incarnation.member, incarnation.generation)
 }
 
 fn list(items: impl IntoIterator<Item = impl ToString>) -> String {

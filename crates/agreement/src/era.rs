@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::codec::{canonical, counter};
-use crate::cut::{Cut, Run};
+use crate::cut::{Cut, Incarnation};
 use crate::members::Members;
 
 /// A digest of an era's members, start and order.
@@ -34,7 +34,7 @@ pub struct SlotId {
 pub(crate) struct Value {
     pub cut: Cut,
     /// Ends the era, and gives the hedging order of the next.
-    pub next: Option<Vec<Run>>,
+    pub next: Option<Vec<Incarnation>>,
 }
 
 /// A stretch of the log with fixed members and a fixed hedging order.
@@ -45,17 +45,17 @@ pub struct Era {
     /// Who votes in its slots.
     pub members: Arc<Members>,
     /// The first opens every slot. With nobody in the order, the era is symmetric.
-    pub order: Vec<Run>,
+    pub order: Vec<Incarnation>,
 }
 
 impl Era {
-    pub(crate) fn new(members: Arc<Members>, start: u64, order: Vec<Run>) -> Arc<Self> {
+    pub(crate) fn new(members: Arc<Members>, start: u64, order: Vec<Incarnation>) -> Arc<Self> {
         let id = EraId(xxh3_64(&canonical(&(members.version, start, &order))));
         Arc::new(Self { id, members, order })
     }
 
     /// The first proposer, which alone may open slots.
-    pub fn first(&self) -> Option<Run> {
+    pub fn first(&self) -> Option<Incarnation> {
         self.order.first().copied()
     }
 
@@ -81,7 +81,10 @@ impl Era {
         match &value.next {
             // A proposer's ranking may be older than a removal, and only members' lanes may be in a cut.
             Some(order) => {
-                let order = order.iter().copied().filter(|run| self.members.get(run.member).is_some());
+                let order = order
+                    .iter()
+                    .copied()
+                    .filter(|incarnation| self.members.get(incarnation.member).is_some());
                 Self::new(self.members.clone(), number + 1, order.collect())
             }
             None => self.clone(),
@@ -96,7 +99,7 @@ mod tests {
 
     #[test]
     fn a_ranking_from_before_a_removal_gives_the_removed_member_no_place() {
-        let [kept, removed] = [1, 2].map(|id| Run { member: MemberId(id), generation: 1, nonce: 0 });
+        let [kept, removed] = [1, 2].map(|id| Incarnation { member: MemberId(id), generation: 1, nonce: 0 });
         let [name, peer_address, client_address] = Default::default();
         let list = vec![Member { id: kept.member, name, peer_address, client_address, disk: None }];
         let era = Era::new(Arc::new(Members { version: 1, list }), 1, Vec::new());

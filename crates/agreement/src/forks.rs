@@ -1,5 +1,5 @@
 //! Decides whether a peer's history is ours, from its [`Hello`]. It is not if a bug or a hardware fault has forked
-//! its log, or if its disk is from a copy of the cluster that has run on its own.
+//! its log, or if its disk is from a clone of the cluster that has run on its own.
 //!
 //! | the peer | evidence of a fork |
 //! |---|---|
@@ -60,7 +60,7 @@ pub(crate) struct Judgement {
 
 /// Whether a log that is no longer than ours is a prefix of it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-enum Descent {
+enum Ancestry {
     Proven,
     Unrefuted,
     Foreign,
@@ -69,15 +69,15 @@ enum Descent {
 impl Knowledge<'_> {
     pub fn judge(&self, hello: &Hello) -> Judgement {
         let members = self.history.applied().members();
-        let descent = hello.log.as_ref().map_or(Some(Descent::Proven), |log| self.descent_of(log));
+        let ancestry = hello.log.as_ref().map_or(Some(Ancestry::Proven), |log| self.descent_of(log));
         let is_outsider = hello.is_in_doubt || !self.side.fits(hello.side);
         let has_settled = matches!(self.side, Side::After { id: Some(_), .. });
         let is_spare = self.is_informed && has_settled && self.has_majority_without_sender;
 
-        let logs_differ = descent == Some(Descent::Foreign);
+        let logs_differ = ancestry == Some(Ancestry::Foreign);
         let has_moved_alone = is_spare
             && matches!(hello.side, Side::After { id: Some(_), .. })
-            && descent.is_none()
+            && ancestry.is_none()
             && !self.side.fits(hello.side);
         let is_contradicted = |(disk, count): &&(DiskId, VoteCount)| {
             hello.count_of(*disk).is_some_and(|theirs| theirs.overlaps(count))
@@ -91,30 +91,31 @@ impl Knowledge<'_> {
         let is_replaced = self.is_sender_member && !is_voter && hello.voters.contains(&hello.disk);
         let is_known = is_voter || (self.counts.get(hello.disk).is_some() && !is_replaced);
         let lacks_proof =
-            descent == Some(Descent::Unrefuted) && (is_outsider || !(is_known || hello.is_verified));
+            ancestry == Some(Ancestry::Unrefuted) && (is_outsider || !(is_known || hello.is_verified));
         let finding = Finding {
             differs,
-            is_compared: descent.is_some() && !lacks_proof,
+            is_compared: ancestry.is_some() && !lacks_proof,
             supports: !(differs || is_outsider || lacks_proof || self.is_in_doubt),
-            is_spare: is_outsider && is_spare && descent.is_some(),
+            is_spare: is_outsider && is_spare && ancestry.is_some(),
             is_unknown: !is_outsider && lacks_proof && self.is_informed,
         };
         Judgement { finding, logs_differ }
     }
 
     /// `None` if the peer's log is longer than ours.
-    fn descent_of(&self, LogEnd { point, checksum, version, timeline }: &LogEnd) -> Option<Descent> {
+    fn descent_of(&self, LogEnd { point, checksum, version, timeline }: &LogEnd) -> Option<Ancestry> {
         let applied = Some(self.history.applied()).filter(|ours| ours.known && ours.slot >= point.slot)?;
-        let is_covered = |prefix| applied.cut.covers(prefix) || applied.was_removed(prefix.run.member);
+        let is_covered =
+            |prefix| applied.cut.covers(prefix) || applied.was_removed(prefix.incarnation.member);
         let ours = self.history.checksum_at(point.slot).filter(|ours| ours.since == checksum.since);
         let is_refuted = ours.is_some_and(|ours| ours != *checksum)
             || !point.cut.prefixes().all(is_covered)
             || *version > applied.members().version
             || applied.timeline.refutes(timeline, point.slot, *version);
         Some(match is_refuted {
-            true => Descent::Foreign,
-            false if ours.is_some() || point.slot == 0 => Descent::Proven,
-            false => Descent::Unrefuted,
+            true => Ancestry::Foreign,
+            false if ours.is_some() || point.slot == 0 => Ancestry::Proven,
+            false => Ancestry::Unrefuted,
         })
     }
 }

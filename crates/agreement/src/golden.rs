@@ -5,7 +5,7 @@ use crate::codec::encode_at;
 use crate::era::Value;
 use crate::members::Change;
 use crate::message::Message;
-use crate::testing::{cut, members, run};
+use crate::testing::{cut, incarnation, members};
 use crate::wal::Record;
 
 #[test]
@@ -21,7 +21,7 @@ fn golden_messages_and_records() {
 fn golden_checkpoint() {
     quorumline_golden::check("checkpoint", |page, _| {
         let mut checkpoint = Checkpoint::genesis(members(0..2));
-        let value = Value { cut: cut(run(1, 1), 1), next: Some(vec![run(1, 1)]) };
+        let value = Value { cut: cut(incarnation(1, 1), 1), next: Some(vec![incarnation(1, 1)]) };
         checkpoint.checksum.add_slot(1, &value, [&b"batch"[..]].into_iter());
         checkpoint.advance(&value, [Change::new(0, members(0..3).list)].iter());
         page.add(&checkpoint, checkpoint.encode());

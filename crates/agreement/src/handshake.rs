@@ -41,7 +41,7 @@ struct Handshake {
     is_compared: bool,
     /// Some process of this peer has accepted ours, so none can take our messages for those of an earlier one.
     knows_us: bool,
-    /// The roll call has confirmed that it is still a member.
+    /// The membership check has confirmed that it is still a member.
     is_confirmed: bool,
     owes_hello: bool,
     /// What our last hello said, and when it left.
@@ -84,7 +84,7 @@ impl Handshake {
     }
 
     /// Whether we may stop, or give up our data, on the word of this peer, when `count` peers say the same. One that is alone
-    /// may be the thief of a removed member's key. We cannot always require a roll call, since our list of members may be a copy's.
+    /// may be the thief of a removed member's key. We cannot always require a membership check, since our list of members may be a copy's.
     fn is_credible_among(&self, count: usize) -> bool {
         self.is_confirmed || count > 1
     }
@@ -103,7 +103,7 @@ impl Handshake {
 
 #[derive(Debug)]
 pub(crate) struct Handshakes {
-    /// Names this process. Our run cannot, since a process may begin several.
+    /// Names this process. Our incarnation cannot, since a process may begin several.
     process: u64,
     hellos: u64,
     started_at: Duration,
@@ -252,8 +252,8 @@ impl Handshakes {
         }
     }
 
-    /// Takes note of the peers that the roll call has confirmed.
-    pub fn follow_roll_call(&mut self, is_confirmed: impl Fn(MemberId) -> bool) {
+    /// Takes note of the peers that the membership check has confirmed.
+    pub fn follow_membership_check(&mut self, is_confirmed: impl Fn(MemberId) -> bool) {
         self.peers.iter_mut().for_each(|(id, peer)| peer.is_confirmed = is_confirmed(*id));
     }
 
@@ -414,7 +414,7 @@ impl Handshakes {
 
     /// A majority of the voters that agree with each other and not with us, if there is one, and its history.
     ///
-    /// A copy of the cluster may have changed its members, so that too few of its voters exist here. So a process that
+    /// A clone of the cluster may have changed its members, so that too few of its voters exist here. So a process that
     /// has found nobody to verify it also yields to one voter that has a majority of its own members behind it.
     pub fn majority_against_us(&self, now: Duration, members: &Members) -> Option<(Vec<MemberId>, Side)> {
         let objection = |id: MemberId| self.peers.get(&id)?.objection();

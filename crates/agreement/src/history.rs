@@ -6,7 +6,7 @@ use std::sync::Arc;
 use crate::batch::Batch;
 use crate::checkpoint::Checkpoint;
 use crate::checksum::{Checksum, Comparison};
-use crate::cut::Run;
+use crate::cut::Incarnation;
 use crate::era::{SlotId, Value};
 use crate::members::Move;
 
@@ -71,13 +71,15 @@ impl History {
     /// Applies the next slot, which decided `value` and so adds `batches` to the log.
     pub fn push(&mut self, value: Arc<Value>, batches: Vec<Arc<Batch>>) {
         let (id, version) = (self.applied.next_slot(), self.applied.members().version);
-        // An era's first proposer is one process, which opens each slot with one value. So a copy of the cluster that
+        // An era's first proposer is one process, which opens each slot with one value. So a clone of the cluster that
         // shares our log so far can differ in this slot only if one of us decides something other than the opening.
         let is_opening = self.applied.era.first().is_some() && !self.applied.era.is_handover(&value);
         // A copy runs in processes of its own. Once it has settled the open slots, one of those must write or join the order.
-        let is_known = |run: &Run| self.applied.cut.count(*run) > 0 || self.applied.era.order.contains(run);
-        let writers = batches.iter().map(|batch| &batch.header.run);
-        let has_new_run = !writers.chain(value.next.iter().flatten()).all(is_known);
+        let is_known = |incarnation: &Incarnation| {
+            self.applied.cut.count(*incarnation) > 0 || self.applied.era.order.contains(incarnation)
+        };
+        let writers = batches.iter().map(|batch| &batch.header.incarnation);
+        let has_new_incarnation = !writers.chain(value.next.iter().flatten()).all(is_known);
         let moved =
             self.applied.advance(&value, batches.iter().filter_map(|batch| batch.header.change.as_deref()));
         self.applied.checksum.add_slot(id.number, &value, batches.iter().map(|batch| &batch.encoded[..]));
@@ -85,7 +87,7 @@ impl History {
             self.members_since = id.number;
         }
         let epoch = (!is_opening || moved.is_some()).then(|| self.applied.name());
-        let is_restart = has_new_run || self.members_since == id.number;
+        let is_restart = has_new_incarnation || self.members_since == id.number;
         let slot = AppliedSlot { id, value, batches, after: self.applied.clone(), epoch, is_restart, moved };
         self.bytes += slot.memory_bytes();
         self.slots.push_back(slot);
@@ -131,12 +133,13 @@ impl History {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::testing::{cut, members, run, value};
+    use crate::testing::{cut, incarnation, members, value};
 
     /// The epochs that these slots begin, after a symmetric one that puts members 0 and 1 in the hedging order.
     fn epochs<const N: usize>(values: [Option<Arc<Value>>; N]) -> [Option<u64>; N] {
         let mut history = History::new(Checkpoint::genesis(members(0..3)));
-        let ranking = Value { cut: cut(run(0, 1), 1), next: Some(vec![run(0, 1), run(1, 1)]) };
+        let ranking =
+            Value { cut: cut(incarnation(0, 1), 1), next: Some(vec![incarnation(0, 1), incarnation(1, 1)]) };
         history.push(ranking.into(), Vec::new());
         values.map(|value| {
             history.push(value.unwrap_or_else(|| history.applied.era.handover()), Vec::new());
@@ -145,11 +148,17 @@ mod tests {
     }
 
     #[test]
-    fn a_slot_is_a_restart_if_a_run_joins_the_order_that_has_neither_written_nor_a_place() {
+    fn a_slot_is_a_restart_if_an_incarnation_joins_the_order_that_has_neither_written_nor_a_place() {
         let mut history = History::new(Checkpoint::genesis(members(0..3)));
-        let orders = [vec![run(0, 1), run(1, 1)], vec![run(1, 1)], vec![run(0, 1)], vec![], vec![run(0, 2)]];
+        let orders = [
+            vec![incarnation(0, 1), incarnation(1, 1)],
+            vec![incarnation(1, 1)],
+            vec![incarnation(0, 1)],
+            vec![],
+            vec![incarnation(0, 2)],
+        ];
         let restarts = orders.map(|order| {
-            history.push(Value { cut: cut(run(0, 1), 1), next: Some(order) }.into(), Vec::new());
+            history.push(Value { cut: cut(incarnation(0, 1), 1), next: Some(order) }.into(), Vec::new());
             history.slots.back().unwrap().is_restart
         });
         assert_eq!(restarts, [true, false, false, false, true]);
@@ -157,7 +166,7 @@ mod tests {
 
     #[test]
     fn every_slot_but_an_opening_begins_an_epoch_whose_name_covers_the_whole_log() {
-        let of = |count| Some(value(run(0, 1), count));
+        let of = |count| Some(value(incarnation(0, 1), count));
         let slots = epochs([of(2), None, of(3), None, of(4), of(5)]);
         assert_eq!(slots.map(|epoch| epoch.is_some()), [false, true, false, true, true, true]);
         // These two logs differ in their first slot, and stand at the same cut again after the next.

@@ -10,7 +10,7 @@
 //! | old or moved | never again under its ID. It is in [`Doubt`], and keeps its data until a majority works without it. |
 //! | empty | under a new ID, once the members name that |
 //!
-//! A rebooted disk is proven by a change of members that the log applies after a batch of the present run. Such a change begins
+//! A rebooted disk is proven by a change of members that the log applies after a batch of the present incarnation. Such a change begins
 //! an era that did not exist when this process started, so no earlier process can have voted in it or in any later one.
 //!
 //! As a further guard, peers remember [how many votes](crate::vote_counts) each disk has made. After each start we stay silent
@@ -22,7 +22,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::checkpoint::Checkpoint;
 use crate::codec::counter;
-use crate::cut::Run;
+use crate::cut::Incarnation;
 use crate::members::{DiskId, Members};
 use crate::vote_counts::{VoteCount, VoteCounts};
 use crate::wal::{Place, Wal};
@@ -44,7 +44,7 @@ pub enum DiskState {
     Proven,
     /// Nothing speaks against it, but the whole machine could have been restored from an image. A first start counts as this.
     Rebooted,
-    /// It has last run on another host, or in another folder.
+    /// It has last incarnation on another host, or in another folder.
     Moved,
     /// It lacks something that this host has seen it sync.
     Old,
@@ -153,7 +153,7 @@ pub(crate) struct Identity {
     may_vote: bool,
     quorum: Quorum,
     is_grace_over: bool,
-    /// The count of votes with which this run began, and the record that says so.
+    /// The count of votes with which this incarnation began, and the record that says so.
     began: (u64, Place),
     /// When a majority had first found nothing wrong with our count.
     confirmed_at: Option<Duration>,
@@ -166,8 +166,8 @@ pub(crate) struct Identity {
 #[derive(Debug, PartialEq, Eq)]
 pub(crate) enum Verdict {
     Sound,
-    /// This disk had a run that sorts after the present one, so we must begin one after that.
-    LaterRun(Run),
+    /// This disk had an incarnation that sorts after the present one, so we must begin one after that.
+    LaterIncarnation(Incarnation),
     /// This disk has forgotten votes.
     Forgot,
 }
@@ -212,20 +212,21 @@ impl Identity {
         *self = Self::new(disk, self.grace);
     }
 
-    /// A run has begun with this many votes on the disk, as the record at `place` says.
-    pub fn begin_run(&mut self, votes: u64, place: Place) {
+    /// An incarnation has begun with this many votes on the disk, as the record at `place` says.
+    pub fn begin_incarnation(&mut self, votes: u64, place: Place) {
         self.began = (votes, place);
     }
 
-    /// Our own count. There is none until the run's generation is synced: if a crash let the next run take
+    /// Our own count. There is none until the incarnation's generation is synced: if a crash let the next incarnation take
     /// that generation again, an honest disk could look like an old one.
-    pub fn vote_count(&self, run: Run, synced_votes: u64, wal: &Wal) -> Option<VoteCount> {
-        wal.is_synced(self.began.1).then(|| VoteCount::new(run, self.began.0..synced_votes.max(self.began.0)))
+    pub fn vote_count(&self, incarnation: Incarnation, synced_votes: u64, wal: &Wal) -> Option<VoteCount> {
+        wal.is_synced(self.began.1)
+            .then(|| VoteCount::new(incarnation, self.began.0..synced_votes.max(self.began.0)))
     }
 
-    /// Whether a peer's count of our disk has votes that the disk lacked when the present `run` began.
-    pub fn is_outdated_by(&self, run: Run, count: &VoteCount) -> bool {
-        count.forgot || (count.run != run && count.votes.end > self.began.0)
+    /// Whether a peer's count of our disk has votes that the disk lacked when the present `incarnation` began.
+    pub fn is_outdated_by(&self, incarnation: Incarnation, count: &VoteCount) -> bool {
+        count.forgot || (count.incarnation != incarnation && count.votes.end > self.began.0)
     }
 
     /// Compares our `own` count with what the others remember, and lets us vote once enough of them agree.
@@ -239,14 +240,14 @@ impl Identity {
         lost: usize,
         met_at: impl FnOnce() -> Option<Duration>,
     ) -> Verdict {
-        let run = own.run;
+        let incarnation = own.incarnation;
         counts.merge(self.disk, own, self.disk);
         let known = counts.get(self.disk).expect("it was just merged");
         if known.forgot {
             return Verdict::Forgot;
         }
-        if known.run != run {
-            return Verdict::LaterRun(known.run);
+        if known.incarnation != incarnation {
+            return Verdict::LaterIncarnation(known.incarnation);
         }
         let answered = members.voters().filter(|(_, disk)| known.witnesses.contains(disk)).count();
         if answered >= members.quorum() && self.confirmed_at.is_none() {

@@ -21,7 +21,7 @@
 //! | `members`, `cut`, `era`, `checksum`, `timeline`, `checkpoint` | who votes, what a slot decides, and how slots are named |
 //! | `batch` | commands, packed for the wire and the disk |
 //! | `spans`, `backers`, `vote_counts` | compact summaries of votes, which replicas gossip |
-//! | `roll_call` | which peers a majority has confirmed to be members still |
+//! | `membership_check` | which peers a majority has confirmed to be members still |
 //! | `wal` | the records that are written ahead, and which of them are synced |
 //! | `lane` | the batches that we hold, our own lane, and the batches that peers have asked for |
 //! | `probes` | when a linearizable read may be answered |
@@ -30,7 +30,7 @@
 //! | `identity` | whether our disk may vote, and in which quorums |
 //! | `tally` | which registers a slot's proposer may count |
 //! | `history`, `store`, `retirement` | applied slots, how far the store has taken them, and when they may go |
-//! | `shelves` | the slots that a replica which is behind keeps in its WAL alone |
+//! | `spilled_ranges` | the slots that a replica which is behind keeps in its WAL alone |
 //! | `gate`, `forks`, `handshake` | which senders are members, whose history differs from ours, and whom we believe |
 //! | `backstop` | which work has been left undone for too long |
 //! | `agreement` | the parts put together: inputs, the pipeline of open slots, moves and the read-only view |
@@ -55,16 +55,16 @@ mod identity;
 mod lane;
 pub mod limits;
 mod members;
+mod membership_check;
 mod message;
 mod peers;
 mod probes;
 mod recorder;
 mod results;
 mod retirement;
-mod roll_call;
-mod shelves;
 pub mod slot;
 mod spans;
+mod spill;
 mod store;
 mod tally;
 #[cfg(test)]
@@ -74,20 +74,20 @@ mod vote_counts;
 mod wal;
 
 pub use agreement::{
-    Agreement, Applied, Busy, Command, DiskRoom, Heard, LanePart, Moves, Opening, Proof, Start, Tip,
+    Agreement, Applied, Busy, Command, DiskSpace, Heard, LanePart, Moves, Opening, Proof, Start, Tip,
     VotedBatches, Votes,
 };
 pub use checkpoint::Checkpoint;
 pub use codec::Malformed;
-pub use cut::{Cut, Prefix, Run};
+pub use cut::{Cut, Incarnation, Prefix};
 pub use describe::{describe, status_shown, votes_shown};
 pub use era::{Era, EraId, SlotId};
 pub use forks::Fork;
 pub use identity::{DiskState, Doubt};
 pub use lane::{HeldBatch, Lane, Lanes};
 pub use members::{ChangeRefused, ChangeTerms, DiskId, Member, MemberId, Members, Move};
+pub use membership_check::{Keyring, SimulatedKeyring};
 pub use message::{Coverage, Status};
 pub use probes::ConfirmedReads;
-pub use roll_call::{Notary, SimulatedNotary};
-pub use shelves::Read;
+pub use spill::Read;
 pub use wal::{Recorded, Write, doubt_after, genesis_record, vouch_record};

@@ -28,14 +28,14 @@ pub const OPEN_ERAS_MAX: usize = MEMBERS_MAX + 2;
 pub const SLOTS_MAX: usize = 100_000;
 /// Applied slots kept for peers that lag.
 pub const HISTORY_SLOTS_MAX: usize = 32_768;
-/// A replica that is behind moves its slots out of memory in shelves of about this many, at most.
-pub const SHELF_SLOTS: u64 = 4096;
-/// Points of the log that it notes as the ends of later shelves.
-pub const SHELF_ENDS_MAX: usize = 64;
-/// For how many peers it reads a shelf back: one more than may be faulty among seven.
-pub const SHELVES_FOR_PEERS_MAX: usize = 4;
-/// It reads each peer's following shelf too, if the two take no more memory than one of the usual size.
-pub const SMALL_SHELVES_BYTES_MAX: usize = HELD_BYTES_MAX / 24;
+/// A replica that is behind moves its slots out of memory in spilled ranges of about this many, at most.
+pub const SPILLED_RANGE_SLOTS: u64 = 4096;
+/// Points of the log that it notes as the ends of later spilled ranges.
+pub const SPILLED_RANGE_ENDS_MAX: usize = 64;
+/// For how many peers it reads a spilled range back: one more than may be faulty among seven.
+pub const SPILLED_RANGES_FOR_PEERS_MAX: usize = 4;
+/// It reads each peer's following spilled range too, if the two take no more memory than one of the usual size.
+pub const SMALL_SPILLED_RANGES_BYTES_MAX: usize = HELD_BYTES_MAX / 24;
 /// How many times its history it keeps, so that it can go on from a copy that is old when it arrives.
 pub const DEFERRED_HISTORIES_MAX: usize = 32;
 /// Slots that one request may ask about.
@@ -53,7 +53,7 @@ pub const SPANS_MAX: usize = 8;
 pub const MEMBERS_MAX: usize = 21;
 /// Members, and senders that may have joined in a slot that we have not applied.
 pub const PEERS_MAX: usize = 2 * MEMBERS_MAX;
-/// Lanes in memory: one a member, and those of earlier runs until they are sealed.
+/// Lanes in memory: one a member, and those of earlier incarnations until they are sealed.
 pub const LANES_MAX: usize = 16 * MEMBERS_MAX;
 /// Disks whose counts of votes we remember.
 pub const VOTE_COUNTS_MAX: usize = 3 * MEMBERS_MAX;
@@ -61,9 +61,9 @@ pub const VOTE_COUNTS_MAX: usize = 3 * MEMBERS_MAX;
 pub const TIMELINE_CHANGES_MAX: usize = 64;
 /// Messages waiting for one peer's next transmit.
 pub const OUTBOX_MESSAGES_MAX: usize = 4096;
-/// Messages of roll calls that wait for the end of a tick. Beyond this we answer and relay no more.
-pub const ROLL_CALL_MESSAGES_MAX: usize = 1024;
-/// Batches that we set aside for one peer until the roll call has confirmed it.
+/// Messages of membership checks that wait for the end of a tick. Beyond this we answer and relay no more.
+pub const MEMBERSHIP_CHECK_MESSAGES_MAX: usize = 1024;
+/// Batches that we set aside for one peer until the membership check has confirmed it.
 pub const UNCONFIRMED_BYTES_MAX: usize = 1 << 20;
 /// A member's signature, with its certificates.
 pub const SIGNATURE_BYTES_MAX: usize = 8 << 10;

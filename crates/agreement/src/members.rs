@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::codec::counter;
 use crate::limits::MEMBERS_MAX;
-use crate::roll_call::Signatures;
+use crate::membership_check::Signatures;
 
 /// Names a member for good: an ID is never given out twice.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]

@@ -11,14 +11,14 @@ use crate::backers::Backers;
 use crate::batch::EncodedBatch;
 use crate::checksum::{Checksum, Comparison};
 use crate::codec::{self, Malformed, counter};
-use crate::cut::{LogPoint, Prefix, Run};
+use crate::cut::{Incarnation, LogPoint, Prefix};
 use crate::era::{EraId, SlotId, Value};
 use crate::identity::{Quorum, Trust};
 use crate::limits::{ASKED_GAPS_MAX, LANES_MAX, MEMBERS_MAX, PEERS_MAX, SPANS_MAX, VOTE_COUNTS_MAX};
 use crate::members::{DiskId, MemberId};
+use crate::membership_check::Routed;
 use crate::probes::Probing;
 use crate::results::ResultsHash;
-use crate::roll_call::Routed;
 use crate::slot::{OPENING, Register, Step};
 use crate::spans::Spans;
 use crate::timeline::{Side, Timeline};
@@ -47,21 +47,21 @@ pub(crate) enum Message<'a> {
         from: u64,
     },
     WantBatches {
-        run: Run,
+        incarnation: Incarnation,
         gaps: Vec<Range<u64>>,
     },
-    /// The receiver once had this run, which sorts after its present one. Its disk has lost the generation.
-    LaterRun(Run),
+    /// The receiver once had this incarnation, which sorts after its present one. Its disk has lost the generation.
+    LaterIncarnation(Incarnation),
     /// The log has removed the receiver. This is the only answer that a removed member gets.
     Removed,
     /// The backstop's request. It is kept apart from the strategy's, which could otherwise replace it.
     WantOverdueBatches {
-        run: Run,
+        incarnation: Incarnation,
         gaps: Vec<Range<u64>>,
     },
     Hello(Box<Hello>),
     Kept(Kept),
-    RollCall(Box<Routed>),
+    MembershipCheck(Box<Routed>),
     Probing(Probing),
 }
 
@@ -159,12 +159,12 @@ pub(crate) struct Vote {
 /// Where the sender stands in the log.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Status {
-    /// The run of the process that sent it.
-    pub run: Run,
+    /// The incarnation of the process that sent it.
+    pub incarnation: Incarnation,
     /// Counts the statuses of that run, so that a receiver can ignore one that was overtaken.
     pub(crate) number: u64,
     pub(crate) disk: DiskId,
-    /// The disk's count of votes when this run began, and the count that is synced now.
+    /// The disk's count of votes when this incarnation began, and the count that is synced now.
     pub(crate) votes: Option<Range<u64>>,
     /// Whether its votes count.
     pub voting: bool,
@@ -200,13 +200,16 @@ impl Status {
     }
 
     /// How many batches of this lane the sender has applied.
-    pub fn applied_of(&self, run: Run) -> u64 {
-        self.lanes.iter().find(|lane| lane.applied.run == run).map_or(0, |lane| lane.applied.count)
+    pub fn applied_of(&self, incarnation: Incarnation) -> u64 {
+        self.lanes
+            .iter()
+            .find(|lane| lane.applied.incarnation == incarnation)
+            .map_or(0, |lane| lane.applied.count)
     }
 
     /// How many batches of this lane the sender could vote for.
-    pub fn held(&self, run: Run) -> u64 {
-        self.held_lanes().find(|prefix| prefix.run == run).map_or(0, |prefix| prefix.count)
+    pub fn held(&self, incarnation: Incarnation) -> u64 {
+        self.held_lanes().find(|prefix| prefix.incarnation == incarnation).map_or(0, |prefix| prefix.count)
     }
 }
 
@@ -224,7 +227,7 @@ pub(crate) struct Report {
     /// How far its store is synced.
     pub durable: LogPoint,
     pub coverage: Coverage,
-    /// What its store has computed, as of the last slot that it has applied in this run.
+    /// What its store has computed, as of the last slot that it has applied in this incarnation.
     pub results: Option<ResultsHash>,
     /// Its WAL has worked since it applied this slot.
     pub synced_slot: u64,
@@ -261,7 +264,7 @@ impl<'a> Message<'a> {
                     && hello.log.as_ref().is_none_or(|log| log.point.cut.prefixes().count() <= MEMBERS_MAX)
             }
             Self::Kept(kept) => kept.voters.len() <= MEMBERS_MAX && kept.prefixes.len() <= LANES_MAX,
-            Self::RollCall(routed) => routed.is_in_range(),
+            Self::MembershipCheck(routed) => routed.is_in_range(),
             Self::Register(vote) | Self::Question(vote) => is_step(vote),
             Self::WantBatches { gaps, .. } | Self::WantOverdueBatches { gaps, .. } => {
                 gaps.len() <= ASKED_GAPS_MAX
@@ -269,7 +272,7 @@ impl<'a> Message<'a> {
             Self::Batch(_)
             | Self::Decided { .. }
             | Self::WantDecided { .. }
-            | Self::LaterRun(_)
+            | Self::LaterIncarnation(_)
             | Self::Probing(_)
             | Self::Removed => true,
         };
@@ -281,7 +284,7 @@ impl<'a> Message<'a> {
 mod tests {
     use super::*;
     use crate::era::EraId;
-    use crate::testing::{holding, run, status};
+    use crate::testing::{holding, incarnation, status};
 
     fn with_status(fill: impl FnOnce(&mut Status)) -> Message<'static> {
         let mut status = status(1, 0);
@@ -312,7 +315,9 @@ mod tests {
     fn every_list_in_a_message_may_reach_its_limit_and_no_more() {
         type Make = fn(usize) -> Message<'static>;
         let lists: [(usize, Make); 7] = [
-            (LANES_MAX, |count| with_status(|status| status.lanes = vec![holding(run(1, 1), 0, 1); count])),
+            (LANES_MAX, |count| {
+                with_status(|status| status.lanes = vec![holding(incarnation(1, 1), 0, 1); count])
+            }),
             (PEERS_MAX, |count| {
                 let ids = (0..count as u32).map(MemberId);
                 with_status(|status| ids.for_each(|id| status.backers.add(EraId(0), id, 0..1)))
@@ -320,11 +325,17 @@ mod tests {
             (SPANS_MAX, |count| with_status(|status| status.backed = spans(count))),
             (SPANS_MAX, |count| with_status(|status| status.decided = spans(count))),
             (VOTE_COUNTS_MAX, |count| {
-                let vote_counts = vec![(DiskId(0), VoteCount::new(run(1, 1), 0..0)); count];
+                let vote_counts = vec![(DiskId(0), VoteCount::new(incarnation(1, 1), 0..0)); count];
                 Message::Report(Report { vote_counts, ..Report::default() })
             }),
-            (ASKED_GAPS_MAX, |count| Message::WantBatches { run: run(1, 1), gaps: vec![0..1; count] }),
-            (ASKED_GAPS_MAX, |count| Message::WantOverdueBatches { run: run(1, 1), gaps: vec![0..1; count] }),
+            (ASKED_GAPS_MAX, |count| Message::WantBatches {
+                incarnation: incarnation(1, 1),
+                gaps: vec![0..1; count],
+            }),
+            (ASKED_GAPS_MAX, |count| Message::WantOverdueBatches {
+                incarnation: incarnation(1, 1),
+                gaps: vec![0..1; count],
+            }),
         ];
         for (limit, make) in lists {
             assert_eq!([limit, limit + 1].map(make).map(is_taken), [true, false]);

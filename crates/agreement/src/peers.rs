@@ -11,7 +11,7 @@ use bytes::Bytes;
 
 use crate::checkpoint::Checkpoint;
 use crate::codec::encode;
-use crate::cut::Run;
+use crate::cut::Incarnation;
 use crate::lane::Requests;
 use crate::limits::{OUTBOX_MESSAGES_MAX, PEERS_MAX, STATUS_LIFETIME};
 use crate::members::{DiskId, MemberId};
@@ -96,11 +96,13 @@ impl Peers {
         has_room
     }
 
-    /// Keeps a status, unless we have a later one. The error is the run of that later one.
-    pub fn keep_status(&mut self, status: &Arc<Status>) -> Result<(), Run> {
-        let peer = self.0.get_mut(&status.run.member).expect("its sender was just heard");
+    /// Keeps a status, unless we have a later one. The error is the incarnation of that later one.
+    pub fn keep_status(&mut self, status: &Arc<Status>) -> Result<(), Incarnation> {
+        let peer = self.0.get_mut(&status.incarnation.member).expect("its sender was just heard");
         match &peer.status {
-            Some(old) if (old.run, old.number) > (status.run, status.number) => return Err(old.run),
+            Some(old) if (old.incarnation, old.number) > (status.incarnation, status.number) => {
+                return Err(old.incarnation);
+            }
             _ => peer.status = Some(status.clone()),
         }
         Ok(())

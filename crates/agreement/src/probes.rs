@@ -21,14 +21,14 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use crate::checkpoint::Checkpoint;
-use crate::cut::{Prefix, Run};
+use crate::cut::{Incarnation, Prefix};
 use crate::limits::{PROBE_DELAY_MAX, PROBES_MAX};
 use crate::members::{DiskId, MemberId};
 
 /// Asks a voter how far it has voted.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Probe {
-    /// The nonce of the asker's run, so that no answer to an earlier process counts.
+    /// The nonce of the asker's incarnation, so that no answer to an earlier process counts.
     #[serde(with = "postcard::fixint::le")]
     pub nonce: u64,
     /// It grows with each read, so an answer serves all earlier probes too.
@@ -90,12 +90,11 @@ impl Round {
         self.answers.iter().filter(counts).count() >= applied.members().quorum()
     }
 
-    fn is_confirmed_by_lane(&self, applied: &Checkpoint, own: Run) -> bool {
-        let Prefix { run, count } = self.lane_end;
-        applied
-            .cut
-            .of(own.member)
-            .is_some_and(|it| if it.run == run { it.count > count } else { it.run == own })
+    fn is_confirmed_by_lane(&self, applied: &Checkpoint, own: Incarnation) -> bool {
+        let Prefix { incarnation, count } = self.lane_end;
+        applied.cut.of(own.member).is_some_and(|it| {
+            if it.incarnation == incarnation { it.count > count } else { it.incarnation == own }
+        })
     }
 }
 
@@ -121,13 +120,20 @@ impl Probes {
         }
         self.unsent_since.get_or_insert(now);
         self.last_number += 1;
-        let answers = Vec::from_iter(own.map(|own| (lane_end.run.member, own)));
+        let answers = Vec::from_iter(own.map(|own| (lane_end.incarnation.member, own)));
         self.rounds.push_back(Round { number: self.last_number, lane_end, answers });
         self.last_number
     }
 
     /// Takes a peer's probe and its answer. `own` is where we stand, if our answers count.
-    pub fn hear(&mut self, now: Duration, from: MemberId, probing: Probing, run: Run, own: Option<Frontier>) {
+    pub fn hear(
+        &mut self,
+        now: Duration,
+        from: MemberId,
+        probing: Probing,
+        incarnation: Incarnation,
+        own: Option<Frontier>,
+    ) {
         if let Some(answer) = probing.probe.zip(own) {
             let due = if probing.is_urgent { now } else { now + PROBE_DELAY_MAX };
             let (owed, owed_by) = self.owed.entry(from).or_insert((answer, due));
@@ -136,7 +142,8 @@ impl Probes {
             }
             *owed_by = due.min(*owed_by);
         }
-        if let Some((probe, frontier)) = probing.answer.filter(|(probe, _)| probe.nonce == run.nonce) {
+        if let Some((probe, frontier)) = probing.answer.filter(|(probe, _)| probe.nonce == incarnation.nonce)
+        {
             let asked = self.rounds.iter_mut().rev().skip_while(|round| round.number > probe.number);
             asked
                 .take_while(|round| !round.has_answer_of(from))
@@ -144,7 +151,7 @@ impl Probes {
         }
     }
 
-    pub fn poll_confirmed(&mut self, applied: &Checkpoint, own: Run) -> Option<ConfirmedReads> {
+    pub fn poll_confirmed(&mut self, applied: &Checkpoint, own: Incarnation) -> Option<ConfirmedReads> {
         let round = self.rounds.front()?;
         let is_by_lane = !round.is_confirmed_by_majority(applied);
         if is_by_lane && !round.is_confirmed_by_lane(applied, own) {
@@ -175,7 +182,7 @@ impl Probes {
     pub fn take(
         &mut self,
         now: Option<Duration>,
-        run: Run,
+        incarnation: Incarnation,
         quorum: usize,
         peers: impl Iterator<Item = MemberId>,
     ) -> BTreeMap<MemberId, Probing> {
@@ -185,7 +192,7 @@ impl Probes {
         let mut probings = BTreeMap::new();
         for id in peers {
             let probe = round.filter(|round| !round.has_answer_of(id));
-            let probe = probe.map(|round| Probe { nonce: run.nonce, number: round.number });
+            let probe = probe.map(|round| Probe { nonce: incarnation.nonce, number: round.number });
             if probe.is_some() || is_due(self.owed.get(&id).map(|(_, due)| *due)) {
                 let answer = self.owed.remove(&id).map(|(answer, _)| answer);
                 probings.insert(id, Probing { probe, answer, is_urgent });

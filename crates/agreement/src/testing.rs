@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use crate::batch::{Batch, Header};
-use crate::cut::{Cut, Prefix, Run};
+use crate::cut::{Cut, Incarnation, Prefix};
 use crate::era::Value;
 use crate::identity::{Quorum, Trust};
 use crate::members::{DiskId, Member, MemberId, Members};
@@ -15,18 +15,18 @@ pub const fn ms(count: u64) -> Duration {
     Duration::from_millis(count)
 }
 
-pub fn run(member: u32, generation: u64) -> Run {
-    Run { member: MemberId(member), generation, nonce: 0 }
+pub fn incarnation(member: u32, generation: u64) -> Incarnation {
+    Incarnation { member: MemberId(member), generation, nonce: 0 }
 }
 
-pub fn cut(run: Run, count: u64) -> Cut {
+pub fn cut(incarnation: Incarnation, count: u64) -> Cut {
     let mut cut = Cut::default();
-    cut.extend(Prefix { run, count });
+    cut.extend(Prefix { incarnation, count });
     cut
 }
 
-pub fn value(run: Run, count: u64) -> Arc<Value> {
-    Arc::new(Value { cut: cut(run, count), next: None })
+pub fn value(incarnation: Incarnation, count: u64) -> Arc<Value> {
+    Arc::new(Value { cut: cut(incarnation, count), next: None })
 }
 
 /// Voters whose disks are numbered as they are.
@@ -41,23 +41,23 @@ pub fn members(ids: impl IntoIterator<Item = u32>) -> Members {
     Members { version: 0, list: ids.into_iter().map(member).collect() }
 }
 
-pub fn header(run: Run, index: u64) -> Header {
-    Header { run, index, continued: false, opens: None, change: None }
+pub fn header(incarnation: Incarnation, index: u64) -> Header {
+    Header { incarnation, index, continued: false, opens: None, change: None }
 }
 
-pub fn batch(run: Run, index: u64) -> Arc<Batch> {
-    Batch::new(header(run, index), &[b"command"])
+pub fn batch(incarnation: Incarnation, index: u64) -> Arc<Batch> {
+    Batch::new(header(incarnation, index), &[b"command"])
 }
 
 /// A batch whose command goes on in the next.
-pub fn half_batch(run: Run, index: u64) -> Arc<Batch> {
-    Batch::new(Header { continued: true, ..header(run, index) }, &[b"half"])
+pub fn half_batch(incarnation: Incarnation, index: u64) -> Arc<Batch> {
+    Batch::new(Header { continued: true, ..header(incarnation, index) }, &[b"half"])
 }
 
 /// A healthy peer's status.
 pub fn status(member: u32, applied: u64) -> Status {
     Status {
-        run: run(member, 1),
+        incarnation: incarnation(member, 1),
         number: 0,
         disk: DiskId(member.into()),
         votes: None,
@@ -79,6 +79,6 @@ pub fn status(member: u32, applied: u64) -> Status {
 }
 
 /// What a status says of a lane of which its sender has applied some batches, and holds `more`.
-pub fn holding(run: Run, applied: u64, more: u64) -> Holding {
-    Holding { applied: Prefix { run, count: applied }, more }
+pub fn holding(incarnation: Incarnation, applied: u64, more: u64) -> Holding {
+    Holding { applied: Prefix { incarnation, count: applied }, more }
 }

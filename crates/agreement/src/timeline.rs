@@ -1,7 +1,7 @@
 //! Which history a log belongs to, in a form that two replicas can compare long after the checksums of the slots between them
 //! are gone. It is the same idea as PostgreSQL's timeline history.
 //!
-//! A copy of a cluster cannot run for long without a change of members that the original does not have:
+//! A clone of a cluster cannot run for long without a change of members that the original does not have:
 //!
 //! - Disks on other hosts run only after an operator's `vouch`. Their first change is a *move*, which begins a new history.
 //! - Clones of whole machines look rebooted, and each asks for a change in order to be [proven](crate::identity).
@@ -13,12 +13,12 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::codec::{canonical, counter};
-use crate::cut::{Cut, Run};
+use crate::cut::{Cut, Incarnation};
 use crate::limits::TIMELINE_CHANGES_MAX;
 use crate::members::{MemberId, Move};
 
 /// What release 0.1.0 kept in a checkpoint where the timeline now follows. It is skipped, and written empty.
-pub(crate) type RetiredLineage = (u64, BTreeMap<MemberId, Vec<(u64, Run)>>);
+pub(crate) type RetiredLineage = (u64, BTreeMap<MemberId, Vec<(u64, Incarnation)>>);
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Timeline {
@@ -122,14 +122,19 @@ impl Timeline {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::testing::{cut, run};
+    use crate::testing::{cut, incarnation};
 
     /// Change `n` is in slot `10 n`. The second is a move.
     fn after_changes(count: u64, nonce: u64) -> Timeline {
         let mut timeline = Timeline::default();
         for version in 1..=count {
             let moved = (version == 2).then_some(Move { id: 7 + nonce, at_micros: 0 });
-            timeline.note_change(version, 10 * version, &cut(Run { nonce, ..run(1, 1) }, version), moved);
+            timeline.note_change(
+                version,
+                10 * version,
+                &cut(Incarnation { nonce, ..incarnation(1, 1) }, version),
+                moved,
+            );
         }
         timeline
     }

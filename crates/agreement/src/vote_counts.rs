@@ -6,39 +6,40 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
-use crate::cut::Run;
+use crate::cut::Incarnation;
 use crate::limits::VOTE_COUNTS_MAX;
 use crate::members::{DiskId, MemberId};
 
-/// How far a disk had come in the latest run that we know of.
+/// How far a disk had come in the latest incarnation that we know of.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct VoteCount {
-    pub run: Run,
-    /// From the count of votes that the run found on the disk, to the count that it has synced.
+    pub incarnation: Incarnation,
+    /// From the count of votes that the incarnation found on the disk, to the count that it has synced.
     pub votes: Range<u64>,
     /// Some run found fewer votes than an earlier one had made.
     pub forgot: bool,
-    /// The disks whose replicas have compared this run with what they remember.
+    /// The disks whose replicas have compared this incarnation with what they remember.
     pub witnesses: Vec<DiskId>,
 }
 
 impl VoteCount {
-    pub fn new(run: Run, votes: Range<u64>) -> Self {
-        Self { run, votes, forgot: false, witnesses: Vec::new() }
+    pub fn new(incarnation: Incarnation, votes: Range<u64>) -> Self {
+        Self { incarnation, votes, forgot: false, witnesses: Vec::new() }
     }
 
-    /// Whether these are two runs of one disk, of which the later found fewer votes than the earlier had made.
+    /// Whether these are two incarnations of one disk, of which the later found fewer votes than the earlier had made.
     pub fn overlaps(&self, other: &Self) -> bool {
-        let (earlier, later) = if self.run < other.run { (self, other) } else { (other, self) };
-        earlier.run != later.run && earlier.votes.end > later.votes.start
+        let (earlier, later) =
+            if self.incarnation < other.incarnation { (self, other) } else { (other, self) };
+        earlier.incarnation != later.incarnation && earlier.votes.end > later.votes.start
     }
 
     pub fn merge(&mut self, mut other: Self) {
-        if other.run > self.run {
+        if other.incarnation > self.incarnation {
             std::mem::swap(self, &mut other);
         }
         self.forgot |= other.forgot || self.overlaps(&other);
-        if other.run == self.run {
+        if other.incarnation == self.incarnation {
             self.votes.end = self.votes.end.max(other.votes.end);
             other.witnesses.into_iter().for_each(|witness| self.witness(witness));
         }
@@ -65,9 +66,13 @@ impl VoteCounts {
         self.counts.get(&disk)
     }
 
-    /// The latest run of this member, on any of its disks.
-    pub fn latest_run(&self, member: MemberId) -> Option<Run> {
-        self.counts.values().map(|count| count.run).filter(|run| run.member == member).max()
+    /// The latest incarnation of this member, on any of its disks.
+    pub fn latest_incarnation(&self, member: MemberId) -> Option<Incarnation> {
+        self.counts
+            .values()
+            .map(|count| count.incarnation)
+            .filter(|incarnation| incarnation.member == member)
+            .max()
     }
 
     pub fn is_untold(&self) -> bool {
@@ -76,10 +81,12 @@ impl VoteCounts {
 
     /// Takes in what was heard of `disk`, as the replica on disk `witness`.
     pub fn merge(&mut self, disk: DiskId, heard: VoteCount, witness: DiskId) {
-        let summary = |count: &VoteCount| ((count.run, count.forgot, count.witnesses.len()), count.votes.end);
+        let summary =
+            |count: &VoteCount| ((count.incarnation, count.forgot, count.witnesses.len()), count.votes.end);
         let before = self.get(disk).map(summary);
 
-        let count = self.counts.entry(disk).or_insert_with(|| VoteCount::new(heard.run, heard.votes.clone()));
+        let count =
+            self.counts.entry(disk).or_insert_with(|| VoteCount::new(heard.incarnation, heard.votes.clone()));
         count.merge(heard);
         count.witness(witness);
         self.unwritten |= before != Some(summary(count));
@@ -90,17 +97,22 @@ impl VoteCounts {
     /// each would keep telling the others as news what they had just forgotten.
     pub fn trim(&mut self, is_member: impl Fn(MemberId) -> bool) {
         while self.counts.len() > VOTE_COUNTS_MAX {
-            let is_latest = |run: Run| {
-                !self.counts.values().any(|other| other.run.member == run.member && other.run > run)
+            let is_latest = |incarnation: Incarnation| {
+                !self.counts.values().any(|other| {
+                    other.incarnation.member == incarnation.member && other.incarnation > incarnation
+                })
             };
-            let worth = |run: Run| (is_member(run.member) && is_latest(run), run);
-            let least = self.counts.iter().min_by_key(|(_, count)| worth(count.run)).map(|(disk, _)| *disk);
+            let worth = |incarnation: Incarnation| {
+                (is_member(incarnation.member) && is_latest(incarnation), incarnation)
+            };
+            let least =
+                self.counts.iter().min_by_key(|(_, count)| worth(count.incarnation)).map(|(disk, _)| *disk);
             self.counts.remove(&least.expect("there are counts"));
         }
     }
 
-    /// The counts for a report, with witnesses only for the runs that may still be `waiting` for them.
-    pub fn take_report(&mut self, waiting: impl Fn(Run) -> bool) -> Vec<(DiskId, VoteCount)> {
+    /// The counts for a report, with witnesses only for the incarnations that may still be `waiting` for them.
+    pub fn take_report(&mut self, waiting: impl Fn(Incarnation) -> bool) -> Vec<(DiskId, VoteCount)> {
         self.untold = false;
         self.to_list(waiting)
     }
@@ -109,9 +121,9 @@ impl VoteCounts {
         self.unwritten
     }
 
-    pub fn to_list(&self, waiting: impl Fn(Run) -> bool) -> Vec<(DiskId, VoteCount)> {
+    pub fn to_list(&self, waiting: impl Fn(Incarnation) -> bool) -> Vec<(DiskId, VoteCount)> {
         let witnesses =
-            |count: &VoteCount| if waiting(count.run) { count.witnesses.clone() } else { Vec::new() };
+            |count: &VoteCount| if waiting(count.incarnation) { count.witnesses.clone() } else { Vec::new() };
         self.counts
             .iter()
             .map(|(disk, count)| (*disk, VoteCount { witnesses: witnesses(count), ..count.clone() }))
@@ -127,14 +139,14 @@ impl VoteCounts {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::testing::run;
+    use crate::testing::incarnation;
 
     #[test]
     fn a_members_count_outlasts_any_number_of_departed_ones() {
         let mut counts = VoteCounts::default();
         for id in 0..2 * VOTE_COUNTS_MAX as u32 {
-            let run = Run { member: MemberId(id), generation: 1, nonce: 0 };
-            counts.merge(DiskId(id.into()), VoteCount::new(run, 0..5), DiskId(0));
+            let incarnation = Incarnation { member: MemberId(id), generation: 1, nonce: 0 };
+            counts.merge(DiskId(id.into()), VoteCount::new(incarnation, 0..5), DiskId(0));
             counts.trim(|member| member == MemberId(0));
         }
         assert_eq!(counts.counts.len(), VOTE_COUNTS_MAX);
@@ -144,14 +156,16 @@ mod tests {
     #[test]
     fn departed_members_and_replaced_disks_are_forgotten_before_a_members_latest() {
         let mut counts = VoteCounts::default();
-        for (disk, run) in (0..).zip((1..=VOTE_COUNTS_MAX as u64).map(|generation| run(1, generation))) {
-            counts.merge(DiskId(disk), VoteCount::new(run, 0..5), DiskId(0));
+        for (disk, incarnation) in
+            (0..).zip((1..=VOTE_COUNTS_MAX as u64).map(|generation| incarnation(1, generation)))
+        {
+            counts.merge(DiskId(disk), VoteCount::new(incarnation, 0..5), DiskId(0));
         }
-        counts.merge(DiskId(100), VoteCount::new(run(0, 1), 0..5), DiskId(0));
+        counts.merge(DiskId(100), VoteCount::new(incarnation(0, 1), 0..5), DiskId(0));
         counts.trim(|_| true);
         assert!(counts.get(DiskId(0)).is_none());
         for id in 2..2 * VOTE_COUNTS_MAX as u32 {
-            counts.merge(DiskId(100 + u64::from(id)), VoteCount::new(run(id, 1), 0..5), DiskId(0));
+            counts.merge(DiskId(100 + u64::from(id)), VoteCount::new(incarnation(id, 1), 0..5), DiskId(0));
             counts.trim(|member| member <= MemberId(1));
         }
         assert!(
@@ -165,7 +179,7 @@ mod tests {
         let mut news = |votes, witness| {
             counts.take_record();
             counts.untold = false;
-            counts.merge(DiskId(1), VoteCount::new(run(1, 1), 0..votes), DiskId(witness));
+            counts.merge(DiskId(1), VoteCount::new(incarnation(1, 1), 0..votes), DiskId(witness));
             (counts.unwritten, counts.untold)
         };
         assert_eq!([news(1, 0), news(1, 0)], [(true, true), (false, false)]);
@@ -176,11 +190,12 @@ mod tests {
     }
 
     #[test]
-    fn a_run_that_found_fewer_votes_than_an_earlier_one_made_has_forgotten() {
+    fn an_incarnation_that_found_fewer_votes_than_an_earlier_one_made_has_forgotten() {
         for (found, forgot) in [(5, false), (4, true)] {
             let mut counts = VoteCounts::default();
-            counts.merge(DiskId(1), VoteCount::new(run(1, 1), 0..5), DiskId(7));
-            let later = VoteCount { witnesses: vec![DiskId(8)], ..VoteCount::new(run(1, 2), found..9) };
+            counts.merge(DiskId(1), VoteCount::new(incarnation(1, 1), 0..5), DiskId(7));
+            let later =
+                VoteCount { witnesses: vec![DiskId(8)], ..VoteCount::new(incarnation(1, 2), found..9) };
             counts.merge(DiskId(1), later.clone(), DiskId(0));
             counts.merge(DiskId(1), VoteCount { witnesses: vec![DiskId(9)], ..later }, DiskId(0));
             let count = counts.get(DiskId(1)).unwrap();

@@ -10,12 +10,12 @@ use serde::{Deserialize, Serialize};
 
 use crate::batch::EncodedBatch;
 use crate::codec::{counter, decode, encode, encode_at};
-use crate::cut::{LogPoint, Run};
+use crate::cut::{Incarnation, LogPoint};
 use crate::era::{SlotId, Value};
 use crate::identity::{Doubt, Standing};
 use crate::limits::UNWRITTEN_BYTES_MAX;
 use crate::members::{DiskId, MemberId};
-use crate::roll_call::Statement;
+use crate::membership_check::Statement;
 use crate::slot::{Register, Step};
 use crate::vote_counts::VoteCount;
 
@@ -49,7 +49,7 @@ pub(crate) enum Record<'a> {
     RetiredVouch,
     RetiredVouchCount(u64, bool),
     /// The slots and batches between these points need not be in memory.
-    Shelf {
+    SpilledRange {
         after: LogPoint,
         through: LogPoint,
     },
@@ -106,7 +106,7 @@ pub enum Recorded {
     /// It keeps the register of this slot and era, at this step.
     Vote((u64, u64), Step),
     /// It keeps this batch.
-    Batch(Run, u64),
+    Batch(Incarnation, u64),
     /// It voids every record before it. Those after it are of this disk.
     FreshStart(DiskId),
     /// It names the disk that the records are of.
@@ -120,7 +120,7 @@ impl Recorded {
             Record::Register { slot, register, .. } => {
                 Some(Self::Vote((slot.number, slot.era.0), register.step))
             }
-            Record::Batch(batch) => Some(Self::Batch(batch.header.run, batch.header.index)),
+            Record::Batch(batch) => Some(Self::Batch(batch.header.incarnation, batch.header.index)),
             Record::FreshBase(base) => Some(Self::FreshStart(base.disk)),
             Record::Base(base) => Some(Self::Disk(base.disk)),
             _ => None,
@@ -139,7 +139,7 @@ pub struct Write {
     pub keep_from: u64,
 }
 
-/// Where a record is: its number, and how many bytes of records come before it, of those that this run has found or written.
+/// Where a record is: its number, and how many bytes of records come before it, of those that this incarnation has found or written.
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct Place {
     pub number: u64,
@@ -178,8 +178,8 @@ impl Wal {
         self.end
     }
 
-    pub fn add_shelf(&mut self, after: LogPoint, through: LogPoint) {
-        self.add(encode(&Record::Shelf { after, through }));
+    pub fn add_spilled_range(&mut self, after: LogPoint, through: LogPoint) {
+        self.add(encode(&Record::SpilledRange { after, through }));
     }
 
     /// Adds a record that can wait for the next urgent one.

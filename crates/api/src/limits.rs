@@ -11,7 +11,7 @@ pub const MESSAGE_BYTES_MAX: usize = 8 << 20;
 /// The most calls, writes and conditions in one request message, all together.
 pub const MESSAGE_PARTS_MAX: usize = 1 << 16;
 /// The longest that a replica stays silent on a pipeline with an open call.
-pub const PULSE_INTERVAL: Duration = Duration::from_millis(20);
+pub const PIPELINE_HEARTBEAT_INTERVAL: Duration = Duration::from_millis(20);
 /// The longest that a replica stays silent on a subscription.
 pub const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(1);
 

@@ -25,9 +25,9 @@ pub const REQUEST_BYTES_MAX: usize = 128 << 20;
 /// What an entry counts for in that, beyond its key and its value.
 pub const ENTRY_OVERHEAD_BYTES: usize = 64;
 
-/// How late a pulse may be before its replica counts as silent. False alarms raise it; calm lowers it.
+/// How late a heartbeat may be before its replica counts as silent. False alarms raise it; calm lowers it.
 pub const SLACK_MIN: Duration = ms(25);
-/// The most that the slack grows to, and the slack of a replica that says it is overloaded. A pulse that is this much
+/// The most that the slack grows to, and the slack of a replica that says it is overloaded. A heartbeat that is this much
 /// later again is no hiccup, so the calls that its replica holds move whatever the hedging budget says.
 pub const SLACK_MAX: Duration = ms(250);
 pub const SLACK_MEMORY: Duration = ms(10_000);

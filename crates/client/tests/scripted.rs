@@ -44,7 +44,7 @@ impl Log for Scripted {
             let answers =
                 answers.map(|call| api::Answer { tag: call.tag, response: call.request.map(answer) });
             let received = received.next().expect("endless");
-            let pulse = Pulse {
+            let heartbeat = Pulse {
                 cluster: CLUSTER,
                 position: POSITION,
                 serving: true,
@@ -54,7 +54,7 @@ impl Log for Scripted {
                 only_forwards: false,
                 behind_at: None,
             };
-            Ok(PipelineResponse { answers: answers.collect(), pulse: Some(pulse), ..Default::default() })
+            Ok(PipelineResponse { answers: answers.collect(), pulse: Some(heartbeat), ..Default::default() })
         }))))
     }
 

@@ -6,23 +6,23 @@
 //! | module | holds |
 //! |---|---|
 //! | `rate` | an estimate of how much a wire carries, and a pacer that keeps to it |
-//! | `room` | what the links could take now, as the rest of the replica sees it |
+//! | `capacity` | what the links could take now, as the rest of the replica sees it |
 //! | `link` | the link to one peer: messages to datagrams and back, with error correction and a scheduler |
 //! | `site` | all the [`Links`] of one replica, which share its site's uplink and downlink |
 //! | `admission` | which append enters this replica's lane next, which waits and which is refused |
 
 mod admission;
+mod capacity;
 mod ledger;
 pub mod limits;
 mod link;
 mod rate;
-mod room;
 mod site;
 #[cfg(test)]
 mod tests;
 
 pub use admission::{Admission, Size, Urgency, Verdict};
+pub use capacity::{Allowance, Capacity, WAIT_NORMAL};
 pub use ledger::Ledger;
 pub use link::{Class, Control, LinkStats, Malformed, Unpacker, pack, packet_bytes};
-pub use room::{Allowance, Room, WAIT_NORMAL};
 pub use site::{Links, Transmit};

@@ -19,7 +19,7 @@ pub enum Error {
          check the sources, and if they are right, empty the folder"
     )]
     OtherHistory { position: u64 },
-    /// Nothing of it was kept. A snapshot must replace the copy.
+    /// Nothing of it was kept. A snapshot must replace the mirror.
     #[error("the source cannot check that the copy's log up to position {position} is a part of its own")]
     Unchecked { position: u64 },
     /// Nothing of it was kept.

@@ -24,9 +24,9 @@ const REVISION_END: u64 = 1 << 56;
 pub struct Follower {
     store: Store,
     note: Note,
-    /// What it was told to keep. The copy holds the note's prefixes, which may be fewer.
+    /// What it was told to keep. The mirror holds the note's prefixes, which may be fewer.
     wanted: Prefixes,
-    /// The present subscription is for all of `wanted`, although the copy holds less.
+    /// The present subscription is for all of `wanted`, although the mirror holds less.
     is_gaining: bool,
     position: u64,
     /// The note has the same moment by the wall clock, from which the next run's steady clock starts.
@@ -38,7 +38,7 @@ pub struct Follower {
     snapshot: Option<Snapshot>,
     jumps: Vec<Jump>,
     revisions: Option<Revisions>,
-    /// A barrier whose position the copy has yet to reach: when it was asked for, and what it found.
+    /// A barrier whose position the mirror has yet to reach: when it was asked for, and what it found.
     awaited: Option<(Duration, Barrier)>,
 }
 
@@ -51,7 +51,7 @@ struct Snapshot {
 }
 
 impl Follower {
-    /// Opens the copy on this disk, or makes an empty one if there is none. The copy may [lack](Self::lacks_prefixes)
+    /// Opens the mirror on this disk, or makes an empty one if there is none. The mirror may [lack](Self::lacks_prefixes)
     /// some of the prefixes.
     pub fn open(disk: Arc<dyn Disk>, limits: Limits, prefixes: &Prefixes) -> Result<Self, Error> {
         let mut follower = match Store::open(disk.clone(), limits) {
@@ -95,24 +95,24 @@ impl Follower {
         })
     }
 
-    /// For reading, and for its upkeep. Hand over no entries while it has no room.
+    /// For reading, and for its maintenance. Hand over no entries while it has no room.
     ///
-    /// What the disk has no room for fails with [`store::Error::OutOfRoom`]. Ask the source for it again later.
+    /// What the disk has no room for fails with [`store::Error::OutOfSpace`]. Ask the source for it again later.
     pub fn store(&self) -> &Store {
         &self.store
     }
 
-    /// What the copy holds, and so what may be read from it.
+    /// What the mirror holds, and so what may be read from it.
     pub fn prefixes(&self) -> &Prefixes {
         &self.note.prefixes
     }
 
-    /// Whether it was opened with more prefixes than the copy holds.
+    /// Whether it was opened with more prefixes than the mirror holds.
     pub fn lacks_prefixes(&self) -> bool {
         self.wanted != self.note.prefixes
     }
 
-    /// Says whether the next subscription is to gain the prefixes that the copy lacks, if any. Such a one must begin with a
+    /// Says whether the next subscription is to gain the prefixes that the mirror lacks, if any. Such a one must begin with a
     /// snapshot. Hand over nothing more of earlier subscriptions.
     pub fn set_gaining(&mut self, is_gaining: bool) {
         (self.is_gaining, self.snapshot) = (is_gaining && self.lacks_prefixes(), None);
@@ -136,19 +136,19 @@ impl Follower {
         self.note.cluster
     }
 
-    /// When the copy's history began, for [`Moves`](crate::Moves). `None` if it has never had a source.
+    /// When the mirror's history began, for [`Moves`](crate::Moves). `None` if it has never had a source.
     pub fn history(&self) -> Option<u64> {
         let began_at = self.store.with_machine(|machine| machine.history().began_at_micros);
         (self.note.cluster != 0).then(|| began_at.unwrap_or(0))
     }
 
-    /// `None` until the copy has once caught up. It should not be read before then: it would lack keys
+    /// `None` until the mirror has once caught up. It should not be read before then: it would lack keys
     /// that have existed for any length of time.
     pub fn current_at(&self) -> Option<Duration> {
         self.current_at
     }
 
-    /// Call it first. The wall clock may have been set back while we were stopped, so the copy is as old as either clock
+    /// Call it first. The wall clock may have been set back while we were stopped, so the mirror is as old as either clock
     /// says. After a reboot no clock can be trusted, and it may be of any age.
     pub fn handle_start(&mut self, now: Duration, uptime: Option<Uptime>) {
         let age = uptime.zip(self.note.current_at_uptime).filter(|(now, then)| now.boot == then.boot);
@@ -183,7 +183,7 @@ impl Follower {
         Ok(())
     }
 
-    /// Takes all the wanted entries after the copy's position, up to and including `position`, and the epochs from the
+    /// Takes all the wanted entries after the mirror's position, up to and including `position`, and the epochs from the
     /// copy's position to there. Readers see them at once, so they must not end within a command.
     pub fn handle_entries(
         &mut self,
@@ -247,7 +247,7 @@ impl Follower {
 
     /// Takes some of the keys as of `position`, which may have [moved on](store::Scan) since the last part. This may write to the disk.
     ///
-    /// The first part's epochs need not reach back to the copy, since none of its entries are kept. If they do, the copy's own
+    /// The first part's epochs need not reach back to the mirror, since none of its entries are kept. If they do, the mirror's own
     /// epochs stay, so that it can still check old sessions.
     pub fn handle_snapshot(
         &mut self,
@@ -287,7 +287,7 @@ impl Follower {
         Ok(snapshot.rebuild.push(entries).inspect_err(|_| self.snapshot = None)?)
     }
 
-    /// Puts the snapshot in the place of the copy, on the disk too. Its keys and its prefixes are one commit.
+    /// Puts the snapshot in the place of the mirror, on the disk too. Its keys and its prefixes are one commit.
     pub fn handle_snapshot_end(&mut self) -> Result<(), Error> {
         let Snapshot { mut rebuild, log, .. } =
             self.snapshot.take().ok_or(Error::BadFeed("the end of no snapshot"))?;
@@ -306,7 +306,7 @@ impl Follower {
         self.review_barrier()
     }
 
-    /// Notes it if the copy has passed the awaited barrier. One of another history proves nothing, and is dropped.
+    /// Notes it if the mirror has passed the awaited barrier. One of another history proves nothing, and is dropped.
     fn review_barrier(&mut self) -> Result<(), Error> {
         let Some((asked_at, barrier)) = self.awaited.take() else { return Ok(()) };
         match barrier.check(&self.store) {
@@ -324,7 +324,7 @@ impl Follower {
         Ok(())
     }
 
-    /// Checks the epochs of a message that ends at `position`, and says whether they reach back to the copy.
+    /// Checks the epochs of a message that ends at `position`, and says whether they reach back to the mirror.
     fn check_epochs(&self, epochs: &[Epoch], position: u64) -> Result<bool, Error> {
         let ends_there = epochs.last().is_some_and(|last| last.first <= position);
         ensure(ends_there && epochs.is_sorted_by_key(|epoch| epoch.first), "epochs out of order")?;

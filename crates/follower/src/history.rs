@@ -1,7 +1,7 @@
-//! Tells whether a source has the copy's history.
+//! Tells whether a source has the mirror's history.
 //!
-//! A staging copy of a cluster has the original's identity and other entries. So every message from a source, and every
-//! barrier, names its [`Epoch`]s from the copy's position on, and counts only if the copy has the same.
+//! A staging clone of a cluster has the original's identity and other entries. So every message from a source, and every
+//! barrier, names its [`Epoch`]s from the mirror's position on, and counts only if the mirror has the same.
 
 use quorumline_state::{Epoch, Revisions, Verdict};
 use quorumline_storage::store::Store;
@@ -12,9 +12,9 @@ use crate::Error;
 #[derive(Clone, Debug)]
 pub struct Barrier {
     pub position: u64,
-    /// From where the copy stood when the barrier was asked for, up to `position`.
+    /// From where the mirror stood when the barrier was asked for, up to `position`.
     pub epochs: Vec<Epoch>,
-    /// The revisions there, if known. A compaction changes them and moves no position, so the copy cannot wait for it.
+    /// The revisions there, if known. A compaction changes them and moves no position, so the mirror cannot wait for it.
     pub revisions: Option<Revisions>,
 }
 
@@ -22,9 +22,9 @@ pub struct Barrier {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Standing {
     Behind,
-    /// The copy holds the very log that the barrier found.
+    /// The mirror holds the very log that the barrier found.
     Passed,
-    /// The copy is past it, and has forgotten its epoch there. Ask for another barrier.
+    /// The mirror is past it, and has forgotten its epoch there. Ask for another barrier.
     Unknown,
 }
 
@@ -33,10 +33,10 @@ impl Barrier {
         Self { position, epochs, revisions: None }
     }
 
-    /// Fails as soon as the copy is seen to have another history, which may be long before it reaches the barrier.
-    pub fn check(&self, copy: &Store) -> Result<Standing, Error> {
-        let position = copy.head().position.min(self.position);
-        let is_same = compare(copy, &self.epochs, position)?;
+    /// Fails as soon as the mirror is seen to have another history, which may be long before it reaches the barrier.
+    pub fn check(&self, mirror: &Store) -> Result<Standing, Error> {
+        let position = mirror.head().position.min(self.position);
+        let is_same = compare(mirror, &self.epochs, position)?;
         Ok(match position == self.position {
             false => Standing::Behind,
             true if is_same => Standing::Passed,
@@ -60,9 +60,9 @@ impl Barrier {
     }
 }
 
-/// Whether the copy has the source's log up to `position`. It is `false` if either has forgotten its epoch there.
-pub(crate) fn compare(copy: &Store, source: &[Epoch], position: u64) -> Result<bool, Error> {
-    match copy.with_machine(|machine| machine.compare(position, Epoch::name_at(source, position)))? {
+/// Whether the mirror has the source's log up to `position`. It is `false` if either has forgotten its epoch there.
+pub(crate) fn compare(mirror: &Store, source: &[Epoch], position: u64) -> Result<bool, Error> {
+    match mirror.with_machine(|machine| machine.compare(position, Epoch::name_at(source, position)))? {
         Verdict::Different => Err(Error::OtherHistory { position }),
         verdict => Ok(verdict == Verdict::Same),
     }

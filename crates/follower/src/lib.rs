@@ -13,13 +13,13 @@
 //! - It is of one history: nothing is added to it from a source whose epoch at its position is another.
 //! - It holds every append that was acknowledged before [`Follower::current_at`].
 
-pub mod course;
 mod error;
 mod follower;
 mod history;
 pub mod limits;
 mod moves;
 mod note;
+pub mod pending_barrier;
 mod prefixes;
 
 pub use error::Error;

@@ -1,6 +1,6 @@
 //! Whether a follower goes along with a move of the cluster.
 //!
-//! A move that an operator has confirmed begins a new history. So does a staging copy that was passed off as a move, and epochs
+//! A move that an operator has confirmed begins a new history. So does a staging clone that was passed off as a move, and epochs
 //! cannot show a follower that stands before the jump which of the two it has met. But after a true move every source comes to
 //! have the new history. So a follower takes nothing of a new history until one of these holds:
 //!
@@ -26,17 +26,17 @@ pub struct Moves {
 }
 
 impl Moves {
-    /// `held` is the copy's own history.
+    /// `held` is the mirror's own history.
     pub fn new(held: Option<u64>, sources: usize) -> Self {
         Self { taken: held, earlier: held.unwrap_or(0), claims: vec![0; sources], refused_at: None }
     }
 
-    /// The history that the copy has gone along with, though it may not have reached the jump yet.
+    /// The history that the mirror has gone along with, though it may not have reached the jump yet.
     pub fn taken(&self) -> Option<u64> {
         self.taken
     }
 
-    /// Whether the copy may take what comes from a source of this history.
+    /// Whether the mirror may take what comes from a source of this history.
     pub fn admits(&mut self, history: u64) -> bool {
         self.taken.get_or_insert(history);
         !self.is_refused(history)
@@ -62,24 +62,24 @@ impl Moves {
         self.claims.iter().filter(|claim| **claim == history).count()
     }
 
-    /// Goes along without a vote. That is right for a replica that has been running since it passed a barrier which the copy admitted.
+    /// Goes along without a vote. That is right for a replica that has been running since it passed a barrier which the mirror admitted.
     pub fn take(&mut self, history: u64) {
         if self.is_refused(history) {
             self.earlier = self.taken.replace(history).unwrap_or(0).max(self.earlier);
         }
     }
 
-    /// A source that the copy admits has passed a barrier, so the cluster that it knows is alive.
+    /// A source that the mirror admits has passed a barrier, so the cluster that it knows is alive.
     pub fn handle_barrier(&mut self, now: Duration) {
         self.refused_at = self.is_pending().then_some(now);
     }
 
-    /// Whether some source has a history that the copy does not admit.
+    /// Whether some source has a history that the mirror does not admit.
     pub fn is_pending(&self) -> bool {
         self.claims.iter().any(|claim| self.is_refused(*claim))
     }
 
-    /// The history that the copy waits to go along with, if it has long had no other source, or else 0. Followers that are
+    /// The history that the mirror waits to go along with, if it has long had no other source, or else 0. Followers that are
     /// each other's sources count that as a claim, or each would wait for the other for ever.
     pub fn awaited(&self, now: Duration) -> u64 {
         let refused = self.claims.iter().copied().filter(|claim| self.is_refused(*claim));

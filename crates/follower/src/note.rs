@@ -10,7 +10,7 @@ use crate::Prefixes;
 const LATEST: &[u8] = b"follower 5\n";
 /// These end with one more field, which is no longer read.
 const LONGER: [&[u8]; 2] = [b"follower 4\n", b"follower 3\n"];
-/// It does not say when it was current by any clock but the wall clock, so the copy may be of any age.
+/// It does not say when it was current by any clock but the wall clock, so the mirror may be of any age.
 const BEFORE_BOOTS: &[u8] = b"follower 2\n";
 /// Such a copy may stand within a request, and the entries that it lacks do not say where theirs end. So it is read
 /// only once it has passed another barrier, which lies beyond all of those.

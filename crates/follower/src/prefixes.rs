@@ -119,7 +119,7 @@ impl Prefixes {
         match store.read_prefix(self.sole(), from, count_max, bytes_max) {
             Err(
                 gone @ (ReadError::Trimmed { .. }
-                | ReadError::TrimmedWhereUnmarked { .. }
+                | ReadError::TrimmedWhereUndelimited { .. }
                 | ReadError::NotBackfilled),
             ) if self.1.is_some() => store.read_uncompacted(from, count_max, bytes_max)?.ok_or(gone),
             page => page,

@@ -17,14 +17,14 @@ pub use quorumline_agreement::limits::{self, COMMAND_BYTES_MAX, LANE_BYTES_MAX};
 use quorumline_agreement::{Agreement, Heard, Moves};
 pub use quorumline_agreement::{
     Applied, Busy, ChangeRefused, ChangeTerms, Checkpoint, Command, ConfirmedReads, Coverage, DiskId,
-    DiskRoom, DiskState, Doubt, Fork, LanePart, Malformed, Member, MemberId, Members, Move, Notary, Proof,
-    Read, Recorded, Run, SimulatedNotary, VotedBatches, Votes, Write, doubt_after, genesis_record, slot,
-    votes_shown, vouch_record,
+    DiskSpace, DiskState, Doubt, Fork, Incarnation, Keyring, LanePart, Malformed, Member, MemberId, Members,
+    Move, Proof, Read, Recorded, SimulatedKeyring, VotedBatches, Votes, Write, doubt_after, genesis_record,
+    slot, votes_shown, vouch_record,
 };
 pub use quorumline_flow::Class;
-use quorumline_flow::{Allowance, Control, Ledger, Room};
+use quorumline_flow::{Allowance, Capacity, Control, Ledger};
+use quorumline_strategy::{BatchRef, Strategy, Tunnel};
 pub use quorumline_strategy::{Mode, PeerStatus, Settings, Status};
-use quorumline_strategy::{Parcel, Strategy, Tunnel};
 use quorumline_version::ClusterVersion;
 
 pub use crate::envelope::describe;
@@ -38,7 +38,7 @@ pub struct Start {
     /// Random, and fresh at each start.
     pub seed: [u8; 32],
     /// Signs with this member's key.
-    pub notary: Arc<dyn Notary>,
+    pub keyring: Arc<dyn Keyring>,
     /// Where the store stands.
     pub checkpoint: Checkpoint,
     /// The number of `records[0]`, or of the next record if there are none.
@@ -78,7 +78,7 @@ pub struct Consensus {
 }
 
 impl Consensus {
-    /// Recovers from the checkpoint and the WAL, and begins a new run.
+    /// Recovers from the checkpoint and the WAL, and begins a new incarnation.
     pub fn start(start: Start, now: Duration) -> Result<Self, Malformed> {
         Self::start_in_parts(start, now, |_| Ok(Vec::new()))
     }
@@ -89,7 +89,7 @@ impl Consensus {
         now: Duration,
         read_from: impl FnMut(u64) -> Result<Vec<Bytes>, E>,
     ) -> Result<Self, E> {
-        let Start { me, settings, seed, notary, checkpoint, first_record, records, disk } = start;
+        let Start { me, settings, seed, keyring, checkpoint, first_record, records, disk } = start;
         let Settings { start_grace, history_bytes, .. } = settings;
         let start = quorumline_agreement::Start {
             me,
@@ -99,7 +99,7 @@ impl Consensus {
             records,
             disk,
             start_grace,
-            notary: Some(notary),
+            keyring: Some(keyring),
             history_bytes,
         };
         let agreement = Agreement::start_in_parts(start, now, read_from)?;
@@ -159,9 +159,11 @@ impl Consensus {
                 match heard {
                     Heard::Batch { is_new: true, .. } => account = &mut self.ledger.first_copies,
                     Heard::Batch { is_new: false, .. } => account = &mut self.ledger.second_copies,
-                    Heard::Request(run) => {
-                        self.agreement.strike_requested(from, run, self.strategy.under_way(from, run))
-                    }
+                    Heard::Request(incarnation) => self.agreement.strike_requested(
+                        from,
+                        incarnation,
+                        self.strategy.under_way(from, incarnation),
+                    ),
                     _ => {}
                 }
                 self.strategy.handle_heard(now, from, heard, &onward, &self.agreement);
@@ -211,8 +213,8 @@ impl Consensus {
     }
 
     /// Says what the link to this peer could take now.
-    pub fn handle_room(&mut self, to: MemberId, room: Room) {
-        self.strategy.handle_room(to, room);
+    pub fn handle_capacity(&mut self, to: MemberId, capacity: Capacity) {
+        self.strategy.handle_capacity(to, capacity);
     }
 
     /// How much more of our lane could reach a majority, and whether the links to one are full.
@@ -235,14 +237,14 @@ impl Consensus {
                 Class::Relay => None,
                 Class::Forwarded | Class::Bulk => return None,
             };
-            let Parcel { run, index, onward } = match requested {
-                Some((run, index)) => {
-                    self.strategy.handle_answered(now, to, run, index);
-                    Parcel { run, index, onward: Vec::new() }
+            let BatchRef { incarnation, index, onward } = match requested {
+                Some((incarnation, index)) => {
+                    self.strategy.handle_answered(now, to, incarnation, index);
+                    BatchRef { incarnation, index, onward: Vec::new() }
                 }
                 None => self.strategy.poll_pushed_batch(now, to, class)?,
             };
-            if let Some(batch) = self.agreement.lanes().get(run).and_then(|lane| lane.get(index)) {
+            if let Some(batch) = self.agreement.lanes().get(incarnation).and_then(|lane| lane.get(index)) {
                 return Some(envelope::seal_batch(batch.message(), &onward));
             }
         }
@@ -313,8 +315,8 @@ impl Consensus {
     }
 
     /// Says what the disk can still take.
-    pub fn handle_disk_room(&mut self, room: DiskRoom) {
-        self.agreement.handle_disk_room(room);
+    pub fn handle_disk_space(&mut self, capacity: DiskSpace) {
+        self.agreement.handle_disk_space(capacity);
     }
 
     /// Says which part of the retained log the store holds.
@@ -371,8 +373,12 @@ impl Consensus {
             self.control = self.agreement.take_messages().into_iter().map(control).collect();
             self.agreement.take_hellos().into_iter().for_each(|(to, hello)| self.send_first(to, hello));
         }
-        // A roll call may cross several replicas, so it waits for the next status at none of them.
-        self.agreement.take_roll_calls().into_iter().rev().for_each(|(to, call)| self.send_first(to, call));
+        // A membership check may cross several replicas, so it waits for the next status at none of them.
+        self.agreement
+            .take_membership_checks()
+            .into_iter()
+            .rev()
+            .for_each(|(to, call)| self.send_first(to, call));
     }
 
     /// Adds the probes that are due to the control messages. Call it in every turn, after the tick if there is one.

@@ -19,7 +19,7 @@ pub enum Job {
     Apply(Applied),
     /// Run a [`catch_up`] until it ends or should be abandoned. Then call
     /// [`Replica::handle_restored`](crate::Replica::handle_restored).
-    CatchUp(Copying),
+    CatchUp(CatchUpPlan),
     /// Run a [`backfill`] from these peers beside the other jobs, until it ends or should be abandoned. Then call
     /// [`Replica::handle_backfilled`](crate::Replica::handle_backfilled).
     Backfill(Vec<MemberId>),
@@ -29,7 +29,7 @@ pub enum Job {
 
 /// How to copy the state.
 #[derive(Debug)]
-pub struct Copying {
+pub struct CatchUpPlan {
     /// The peers to ask, best first.
     pub sources: Vec<MemberId>,
     /// Whether to fetch every key, and not only what has changed.
@@ -80,7 +80,10 @@ pub fn apply(store: &Store, slot: &Applied) -> Result<SlotAnswers, store::Error>
 }
 
 /// A transfer that copies a peer's state. Only an empty store may take a state that is not ahead of its own.
-pub fn catch_up(store: &Store, Copying { sources, is_afresh }: &Copying) -> Result<CatchUp, Malformed> {
+pub fn catch_up(
+    store: &Store,
+    CatchUpPlan { sources, is_afresh }: &CatchUpPlan,
+) -> Result<CatchUp, Malformed> {
     let catch_up = CatchUp::new(store.clone(), sources.iter().map(|peer| peer.0).collect());
     let catch_up = if *is_afresh { catch_up.afresh() } else { catch_up.copying_index() };
     let checkpoint = stored_checkpoint(store)?;

@@ -36,7 +36,7 @@ impl Lag {
         self == Lag::Stopped
     }
 
-    /// A pulse's `behind_at`, when the store is at `position`. Subscribers that have come as far go elsewhere.
+    /// A heartbeat's `behind_at`, when the store is at `position`. Subscribers that have come as far go elsewhere.
     pub fn behind_at(self, position: u64) -> Option<u64> {
         match self {
             Lag::None | Lag::Brief => None,

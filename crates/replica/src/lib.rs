@@ -52,13 +52,13 @@ mod waiters;
 
 pub use anchor::{Anchor, AnchorPlace};
 pub use bulk::{Question, Response};
-pub use disks::{Copying, Job, SlotAnswers, apply, backfill, catch_up, parting, stored_checkpoint};
+pub use disks::{CatchUpPlan, Job, SlotAnswers, apply, backfill, catch_up, parting, stored_checkpoint};
 pub use lag::Lag;
 pub use quorumline_flow::Urgency;
 pub use repair::Repair;
 pub use replica::{BadInput, Replica, Transmit, Way};
 pub use screen::{Append, Price, Screened, screen};
 pub use space::{Space, SpaceStatus};
-pub use status::{Pulse, ReplicaStatus};
+pub use status::{ClientHeartbeat, ReplicaStatus};
 pub use versions::{RaiseRefused, advertisement, raise};
 pub use waiters::{Reply, Writer};

@@ -41,23 +41,23 @@ pub const BULK_SERVED_MAX: usize = 2;
 pub const BULK_UNSENT_BYTES_MAX: usize = 2 * MIB;
 pub const BULK_KEPT_BYTES_MAX: usize = 64 * MIB;
 /// After a catch-up has run out of room, the next waits for as long as that one took, and at least this.
-pub const COPY_PAUSE_MIN: Duration = Duration::from_secs(1);
+pub const CATCH_UP_PAUSE_MIN: Duration = Duration::from_secs(1);
 /// It waits this many times longer while the peers' keys seem too large for the disk.
-pub const COPY_PAUSE_FACTOR: u32 = 10;
+pub const CATCH_UP_PAUSE_FACTOR: u32 = 10;
 
 /// How long a slot or a batch may wait for room before we let go of what a majority has stored, and copy a peer's state instead.
-pub const ROOM_WAIT_MAX: Duration = Duration::from_secs(2);
+pub const SPACE_WAIT_MAX: Duration = Duration::from_secs(2);
 /// How often the voters' rooms are reported at the least, and for how long a report counts as current.
-pub const ROOM_REPORT_INTERVAL: Duration = Duration::from_secs(1);
-pub const ROOM_REPORT_LIFETIME: Duration = Duration::from_secs(4);
+pub const SPACE_REPORT_INTERVAL: Duration = Duration::from_secs(1);
+pub const SPACE_REPORT_LIFETIME: Duration = Duration::from_secs(4);
 /// The least time between two calculations of the lane's credit.
 pub const CREDIT_INTERVAL: Duration = Duration::from_millis(2);
 /// How many units of its disk's budget one report gives credit for.
 pub const CREDIT_UNITS_MAX: u64 = 4;
-/// However tenants have filled a disk, upkeep gives back at least this many units for deletes.
+/// However tenants have filled a disk, maintenance gives back at least this many units for deletes.
 pub const RECOVERED_UNITS_MIN: u64 = 3;
 /// It cannot give back what other programs hold. So a batch is not told to wait for room that has not come in this long,
-/// which is twice what upkeep usually takes, and as long as the client libraries wait.
+/// which is twice what maintenance usually takes, and as long as the client libraries wait.
 pub const RECOVERY_WAIT_MAX: Duration = Duration::from_secs(20);
 /// How finely spending is remembered, and how much of it: twice what a report gives credit for.
 pub const SPENDING_STEPS_PER_UNIT: u64 = 64;

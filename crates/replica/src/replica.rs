@@ -14,7 +14,7 @@ use crate::consensus::{
     Members, Read, Start, Write,
 };
 use bytes::Bytes;
-use quorumline_flow::{Control, Ledger, Links, Room, Urgency};
+use quorumline_flow::{Capacity, Control, Ledger, Links, Urgency};
 use quorumline_storage::budget::Budget;
 use quorumline_storage::store;
 
@@ -29,7 +29,7 @@ use crate::outcomes::{Forwarded, Outcomes};
 use crate::repair::Repairs;
 use crate::screen::Append;
 use crate::space::{Space, SpaceStatus};
-use crate::status::{Pulse, ReplicaStatus};
+use crate::status::{ClientHeartbeat, ReplicaStatus};
 use crate::transfers::Transfers;
 use crate::waiters::{Reply, Waiters, Writer};
 
@@ -115,7 +115,7 @@ impl<T> Replica<T> {
             waiting_since: None,
             catching_up: false,
             store_is_stuck: false,
-            state_lacks_room: false,
+            state_lacks_space: false,
             store_is_unchecked: true,
             repair: repairs.review(consensus.agreement().disk()),
             whole_under: None,
@@ -153,7 +153,7 @@ impl<T> Replica<T> {
             side_messages: Ledger::default(),
             status: Arc::new(status),
         };
-        replica.waiters.ahead = Outgoing::new(replica.consensus.agreement().run().nonce);
+        replica.waiters.ahead = Outgoing::new(replica.consensus.agreement().incarnation().nonce);
         replica.waiters.reads.stored_slot = replica.consensus.agreement().delivered();
         replica.review_space(now);
         Ok(replica)
@@ -268,14 +268,14 @@ impl<T> Replica<T> {
     }
 
     /// A [`Job::CatchUp`] has ended. Finished or abandoned, we go on from wherever the store now stands.
-    pub fn handle_restored(&mut self, now: Duration, checkpoint: Checkpoint, is_out_of_room: bool) {
-        self.space.handle_restored(checkpoint.slot(), is_out_of_room);
+    pub fn handle_restored(&mut self, now: Duration, checkpoint: Checkpoint, is_out_of_space: bool) {
+        self.space.handle_restored(checkpoint.slot(), is_out_of_space);
         self.repairs.handle_restored(&checkpoint);
         self.consensus.handle_skipped(&checkpoint, |ticket| self.waiters.handle_skipped(now, ticket));
         self.consensus_mut().restore(now, checkpoint);
         self.waiters.handle_restored();
         self.waiters.reads.stored_slot = self.consensus.agreement().delivered();
-        self.transfers.handle_ended(now, is_out_of_room, &self.space);
+        self.transfers.handle_ended(now, is_out_of_space, &self.space);
         self.bulk.asker.cancel();
         self.store_kept_up_at = now;
     }
@@ -298,19 +298,19 @@ impl<T> Replica<T> {
         consensus.handle_coverage(Coverage { whole_to: store.whole_to, is_whole: store.missing == 0 });
     }
 
-    /// The store lacks slots that an earlier run had synced. Say so at the start.
+    /// The store lacks slots that an earlier incarnation had synced. Say so at the start.
     pub fn handle_store_gone_back(&mut self) {
         self.repairs.handle_gone_back();
         Arc::make_mut(&mut self.status).repair = self.repairs.review(self.consensus.agreement().disk());
     }
 
-    /// An earlier run knew that this member was removed. Say so at the start.
+    /// An earlier incarnation knew that this member was removed. Say so at the start.
     pub fn handle_removal_remembered(&mut self) {
         self.consensus.handle_removal_remembered();
         Arc::make_mut(&mut self.status).consensus.removed = true;
     }
 
-    /// An earlier run left the note that [`ReplicaStatus::whole_under`] asks for. Say so at the start.
+    /// An earlier incarnation left the note that [`ReplicaStatus::whole_under`] asks for. Say so at the start.
     pub fn handle_whole_under(&mut self, disk: DiskId) {
         self.repairs.handle_whole_under(disk);
     }
@@ -320,9 +320,11 @@ impl<T> Replica<T> {
         self.has_room = false;
         self.review_space(now);
         self.waiters.release_ahead(now);
-        for (to, room) in self.links.rooms(now) {
-            self.consensus
-                .handle_room(to, Room { prepaid_bytes: self.waiters.ahead.prepaid_bytes(to), ..room });
+        for (to, capacity) in self.links.capacities(now) {
+            self.consensus.handle_capacity(
+                to,
+                Capacity { prepaid_bytes: self.waiters.ahead.prepaid_bytes(to), ..capacity },
+            );
         }
         let (allowance, is_tight) = self.consensus.allowance();
         self.waiters.tick(now, allowance);
@@ -353,7 +355,7 @@ impl<T> Replica<T> {
         }
         let mut reports = None;
         while let Some((to, Control { messages, status })) = self.consensus.poll_control() {
-            // A roll call or a probe goes to some peers only, and must not use up a report that is meant for all.
+            // A membership check or a probe goes to some peers only, and must not use up a report that is meant for all.
             if status.is_empty() {
                 control.insert(to, Control { messages, status });
                 continue;
@@ -442,7 +444,7 @@ impl<T> Replica<T> {
         &self.status
     }
 
-    /// What this run has received from its peers.
+    /// What this incarnation has received from its peers.
     pub fn ledger(&self) -> Ledger {
         let mut ledger = self.side_messages;
         ledger += self.links.ledger();
@@ -450,11 +452,11 @@ impl<T> Replica<T> {
         ledger
     }
 
-    pub fn pulse(&self) -> Pulse {
-        let pulse = Pulse::new(&self.status, self.status.as_of < self.overloaded_until);
-        Pulse {
-            expected_wait: pulse.expected_wait + self.waiters.admission().queue_wait(self.status.as_of),
-            ..pulse
+    pub fn heartbeat(&self) -> ClientHeartbeat {
+        let heartbeat = ClientHeartbeat::new(&self.status, self.status.as_of < self.overloaded_until);
+        ClientHeartbeat {
+            expected_wait: heartbeat.expected_wait + self.waiters.admission().queue_wait(self.status.as_of),
+            ..heartbeat
         }
     }
 
@@ -492,10 +494,14 @@ impl<T> Replica<T> {
         let agreement = self.consensus.agreement();
         let ahead =
             peers.iter().filter(|peer| peer.is_heard() && peer.applied_slot > agreement.applied().slot());
-        let run = agreement.run();
+        let incarnation = agreement.incarnation();
         let forgotten = self.outcomes.ask_for_overdue(
             now,
-            (run, agreement.lanes().applied_somewhere().count(run), agreement.own_lane().count),
+            (
+                incarnation,
+                agreement.lanes().applied_somewhere().count(incarnation),
+                agreement.own_lane().count,
+            ),
             agreement.batches_without_outcomes(),
             ahead.map(|peer| peer.id),
         );
@@ -507,14 +513,14 @@ impl<T> Replica<T> {
 
     /// Tells the consensus what our own disk can take, and admission what a majority of the disks can.
     fn review_space(&mut self, now: Duration) {
-        let mut room = self.space.disk_room(
+        let mut capacity = self.space.disk_space(
             now,
             self.consensus.agreement(),
             &self.status.consensus.peers,
             self.unapplied.cost(),
         );
-        room.is_pressed |= self.is_short_of_memory;
-        self.consensus.handle_disk_room(room);
+        capacity.is_pressed |= self.is_short_of_memory;
+        self.consensus.handle_disk_space(capacity);
         self.space.review(
             now,
             self.consensus.agreement(),
@@ -563,7 +569,7 @@ impl<T> Replica<T> {
             consensus,
             catching_up: self.transfers.is_catching_up(),
             store_is_stuck: now > self.store_kept_up_at + STORE_PAUSE_MAX,
-            state_lacks_room: self.transfers.lacks_room(),
+            state_lacks_space: self.transfers.lacks_space(),
             store_is_unchecked: previous.store_is_unchecked && !is_checked,
             repair,
             whole_under: self.repairs.whole_under(),

@@ -31,12 +31,12 @@ pub struct ReplicaStatus {
     /// The Store has been behind for seconds and has applied nothing, as when its disk hangs.
     pub store_is_stuck: bool,
     /// The Store is behind because the peers' state does not fit on this disk.
-    pub state_lacks_room: bool,
+    pub state_lacks_space: bool,
     /// The Store has not moved since the start, and has not been level with the peers. It may be a copy's.
     pub store_is_unchecked: bool,
     /// What it has yet to get back after the loss of its disk.
     pub repair: Repair,
-    /// The disk ID under which the Store has once held the whole log. The driver notes it for the next run.
+    /// The disk ID under which the Store has once held the whole log. The driver notes it for the next incarnation.
     pub whole_under: Option<DiskId>,
     pub space: SpaceStatus,
     /// A graceful stop has begun.
@@ -45,7 +45,7 @@ pub struct ReplicaStatus {
     pub links: Vec<(MemberId, LinkStats)>,
     /// How many of the peers' messages have been dropped because the WAL was too far behind.
     pub messages_dropped: u64,
-    /// What this run has received from its peers.
+    /// What this incarnation has received from its peers.
     pub received: Ledger,
     pub as_of: Duration,
 }
@@ -108,7 +108,7 @@ impl ReplicaStatus {
             ),
             (self.consensus.is_moving, "waiting for a majority of folders that were vouched for"),
             (self.consensus.missed_a_move, "its peers were moved while it was away: see its log"),
-            (self.space.is_out_of_room || self.state_lacks_room, "out of disk space"),
+            (self.space.is_out_of_space || self.state_lacks_space, "out of disk space"),
             // An empty Store does not know who the voters are.
             (self.catching_up && self.hears_most_peers(), "catching up"),
             (!self.consensus.connected, "not connected to a majority"),
@@ -166,7 +166,7 @@ impl ReplicaStatus {
 
 /// What clients are told with every response, and at intervals while they wait, to choose a replica by.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct Pulse {
+pub struct ClientHeartbeat {
     pub serving: bool,
     /// How long an append should take.
     pub expected_wait: Duration,
@@ -177,13 +177,13 @@ pub struct Pulse {
     pub reported_position: u64,
 }
 
-impl Pulse {
+impl ClientHeartbeat {
     pub(crate) fn new(status: &ReplicaStatus, overloaded: bool) -> Self {
         // A replica that lags can answer appends all the same, with the outcomes that its peers send it.
         // If no majority has room, no other replica would do better, and clients must call to learn why.
-        let lacks_room = status.space.is_out_of_room && !status.space.are_disks_stalled;
+        let lacks_space = status.space.is_out_of_space && !status.space.are_disks_stalled;
         let serving =
-            status.consensus.connected && !(status.draining || status.consensus.removed || lacks_room);
+            status.consensus.connected && !(status.draining || status.consensus.removed || lacks_space);
         let is_current = status.consensus.current && !status.catching_up;
         Self {
             serving,

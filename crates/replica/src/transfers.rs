@@ -1,6 +1,6 @@
 //! When the store fetches from peers. One transfer runs at a time, and a catch-up comes before a backfill.
 //!
-//! A catch-up that runs out of room gives its space back and is tried again, soon if the peers' keys would fit and
+//! A catch-up that runs out of space gives its space back and is tried again, soon if the peers' keys would fit and
 //! seldom if they would not. The attempts take turns at fetching what has changed and fetching every key, since
 //! either may be the smaller. If both fail, the old state may be what is in the way. So we then discard the store,
 //! if the keys would then fit and enough other voters have all that it holds, and one of them retains as much log.
@@ -14,8 +14,8 @@ use quorumline_storage::budget::Balance;
 use quorumline_storage::store;
 
 use crate::consensus::{Consensus, MemberId, Members};
-use crate::disks::{Copying, Job};
-use crate::limits::{COPY_PAUSE_FACTOR, COPY_PAUSE_MIN, SOURCES_WAIT_MAX};
+use crate::disks::{CatchUpPlan, Job};
+use crate::limits::{CATCH_UP_PAUSE_FACTOR, CATCH_UP_PAUSE_MIN, SOURCES_WAIT_MAX};
 use crate::space::Space;
 use crate::status::ReplicaStatus;
 
@@ -26,11 +26,11 @@ enum Running {
     },
     /// Of these voters.
     Backfill(BTreeSet<MemberId>),
-    /// The driver ends this run.
+    /// The driver ends this incarnation.
     Discard,
 }
 
-/// The catch-ups that have run out of room since the store was last current.
+/// The catch-ups that have run out of space since the store was last current.
 struct Failures {
     count: u32,
     /// How many of the latest in a row failed for their size, with no write refused.
@@ -57,7 +57,7 @@ impl Transfers {
     }
 
     /// Whether the store is behind because the peers' state did not fit.
-    pub fn lacks_room(&self) -> bool {
+    pub fn lacks_space(&self) -> bool {
         self.failures.is_some()
     }
 
@@ -69,13 +69,13 @@ impl Transfers {
         self.failures = None;
     }
 
-    pub fn handle_ended(&mut self, now: Duration, is_out_of_room: bool, space: &Space) {
+    pub fn handle_ended(&mut self, now: Duration, is_out_of_space: bool, space: &Space) {
         match self.running.take() {
             Some(Running::CatchUp { since, .. }) => {
                 let before = self.failures.as_ref().map_or([0; 2], |it| [it.count, it.too_large]);
                 let [count, too_large] = before.map(|count| count.saturating_add(1));
                 let too_large = if space.was_refused_since(self.refusals_ended) { 0 } else { too_large };
-                self.failures = is_out_of_room.then_some(Failures {
+                self.failures = is_out_of_space.then_some(Failures {
                     count,
                     too_large,
                     last_at: now,
@@ -105,7 +105,10 @@ impl Transfers {
         }
         if let Some(Failures { too_large, last_at, last_took, .. }) = self.failures {
             let would_fit = space.would_state_fit(status.me);
-            if now < last_at + last_took.max(COPY_PAUSE_MIN) * if would_fit { 1 } else { COPY_PAUSE_FACTOR } {
+            if now
+                < last_at
+                    + last_took.max(CATCH_UP_PAUSE_MIN) * if would_fit { 1 } else { CATCH_UP_PAUSE_FACTOR }
+            {
                 return None;
             }
             if too_large > 1
@@ -124,16 +127,16 @@ impl Transfers {
         self.running = Some(Running::CatchUp { sources: sources.clone(), since: now });
         self.refusals_ended = space.balance().refusals_ended;
         let is_afresh = self.failures.as_ref().is_some_and(|failures| failures.count % 2 == 1);
-        Some(Job::CatchUp(Copying { sources, is_afresh }))
+        Some(Job::CatchUp(CatchUpPlan { sources, is_afresh }))
     }
 
-    /// The replica works without the old log, so that waits until it keeps up and has room to spare.
+    /// The replica works without the old log, so that waits until it keeps up and has space to spare.
     pub fn poll_backfill(&mut self, status: &ReplicaStatus, space: &Space) -> Option<Job> {
         let keeps_up = status.obstacle_to_keeping_up().is_none();
-        // A disk that is low may stay so, since no trimming makes room. A unit is enough for a segment.
-        let Balance { room, backfill_bytes, .. } = *space.balance();
-        let lacks_room = backfill_bytes < room.unit;
-        if !self.lacks_log || self.running.is_some() || !keeps_up || lacks_room {
+        // A disk that is low may stay so, since no trimming makes space. A unit is enough for a segment.
+        let Balance { free_space, backfill_bytes, .. } = *space.balance();
+        let lacks_space = backfill_bytes < free_space.unit;
+        if !self.lacks_log || self.running.is_some() || !keeps_up || lacks_space {
             return None;
         }
         let mut peers = status.peers_nearest_first();

@@ -90,7 +90,7 @@ pub fn over_share(resource: Resource, share: u64) -> Error {
 
 pub fn unreadable(error: ReadError) -> Error {
     match error {
-        ReadError::Trimmed { first } | ReadError::TrimmedWhereUnmarked { whole: first, .. } => {
+        ReadError::Trimmed { first } | ReadError::TrimmedWhereUndelimited { whole: first, .. } => {
             Error { first_position: first, ..Error::new(Code::Trimmed, error.to_string()) }
         }
         ReadError::NotBackfilled => Error::new(Code::Unavailable, error.to_string()),
@@ -102,7 +102,7 @@ pub fn unreadable(error: ReadError) -> Error {
     }
 }
 
-pub fn out_of_room() -> Error {
+pub fn out_of_space() -> Error {
     unavailable("out of disk space")
 }
 

@@ -23,7 +23,7 @@ pub enum Failure {
          from a copy of the cluster"
     )]
     Unprovable,
-    /// The replica recovers from its files again, once there is room for that.
+    /// The replica recovers from its files again, once there is space for that.
     #[error("the disk is full")]
     DiskFull(#[source] io::Error),
     #[error(
@@ -74,7 +74,7 @@ impl From<store::Error> for Failure {
     fn from(error: store::Error) -> Self {
         match error {
             store::Error::Io(error) => io::Error::new(error.kind(), error).into(),
-            store::Error::OutOfRoom => Self::DiskFull(io::ErrorKind::StorageFull.into()),
+            store::Error::OutOfSpace => Self::DiskFull(io::ErrorKind::StorageFull.into()),
             store::Error::Damaged { .. } | store::Error::TooOldToCheck { .. } => Self::StoreDamaged(error),
             store::Error::OtherHistory { .. } => Self::Forked(Forked(error.to_string())),
             other => Self::Other(other.to_string()),

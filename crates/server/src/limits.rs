@@ -84,8 +84,8 @@ pub const OPEN_READS_MAX: usize = 32 << 10;
 pub const READ_OVERHEAD_BYTES: usize = 2 * KIB;
 /// The reads of one message share tasks. A task polls all of its reads whenever one is woken.
 pub const READS_PER_TASK_MAX: usize = 30;
-/// Pipelines send their pulses at multiples of this, which divides the interval between them.
-pub const PULSE_GRAIN: Duration = Duration::from_millis(10);
+/// Pipelines send their heartbeats at multiples of this, which divides the interval between them.
+pub const HEARTBEAT_GRAIN: Duration = Duration::from_millis(10);
 /// So many barriers may be under way before the next waits for [`BARRIER_SPACING`].
 pub const PROMPT_BARRIERS: usize = 2;
 /// The least time for which a read waits for its barrier. The wait grows to fit the network.
@@ -180,14 +180,14 @@ pub const FOLLOWER_SPACING: Duration = Duration::from_millis(20);
 pub const FORWARDS_MAX: usize = 8;
 /// How often a follower that has passed a read on looks whether its source still answers.
 pub const SOURCE_LOOK_INTERVAL: Duration = Duration::from_millis(100);
-/// For how long a written append still counts against its caller's share while the follower's copy lacks it.
-pub const COPY_WAIT_MAX: Duration = Duration::from_secs(10);
+/// For how long a written append still counts against its caller's share while the follower's mirror lacks it.
+pub const MIRROR_WAIT_MAX: Duration = Duration::from_secs(10);
 /// Between the barriers with which a follower proves how stale it is.
 pub const PROOF_INTERVAL: Duration = Duration::from_millis(500);
 /// How long it waits for its feed before it settles the copy's history ahead of the entries.
-pub const COURSE_DELAY: Duration = Duration::from_millis(200);
+pub const PENDING_BARRIER_DELAY: Duration = Duration::from_millis(200);
 /// How many rounds of barriers may be under way for that.
-pub const COURSE_ROUNDS_MAX: usize = 8;
+pub const PENDING_BARRIER_ROUNDS_MAX: usize = 8;
 /// Between the barriers with which it checks that each source still has its history.
 pub const SOURCE_CHECK_INTERVAL: Duration = Duration::from_secs(2);
 /// Staler than this, plus a few times a barrier's wait, a follower advises clients to go elsewhere.
@@ -201,9 +201,9 @@ pub const REFUSED_PAUSE: Duration = Duration::from_secs(1);
 /// How long a follower waits after it has failed to gain prefixes, at least.
 pub const GAIN_RETRY_INTERVAL: Duration = Duration::from_secs(5);
 /// A follower that has twice had no room for the same fetch also waits for as long as that took, up to this.
-pub const ROOM_PAUSE_MAX: Duration = Duration::from_secs(60);
-/// How often a follower's upkeep looks for work. There may be hundreds on a host.
-pub const UPKEEP_INTERVAL: Duration = Duration::from_millis(250);
+pub const SPACE_PAUSE_MAX: Duration = Duration::from_secs(60);
+/// How often a follower's maintenance looks for work. There may be hundreds on a host.
+pub const MAINTENANCE_INTERVAL: Duration = Duration::from_millis(250);
 
 // Leases.
 

@@ -1,4 +1,4 @@
-//! Ties a disk budget to the file system of a data folder, and waits for room where a start cannot do without any.
+//! Ties a disk budget to the file system of a data folder, and waits for space where a start cannot do without any.
 
 use std::io;
 use std::path::Path;
@@ -62,7 +62,7 @@ fn note_size(disk: &dyn Disk, size_bytes: u64) -> io::Result<u64> {
 /// Repeats a step of a start for as long as it fails on a full disk. Gives `None` if `signalled` ends the wait.
 ///
 /// A start on sound data makes no file. One that replaces a missing or damaged part does.
-pub async fn once_there_is_room<T>(
+pub async fn once_there_is_space<T>(
     mut signalled: Pin<&mut impl Future<Output = ()>>,
     mut step: impl FnMut() -> Result<T>,
 ) -> Result<Option<T>> {

@@ -67,7 +67,7 @@ pub enum Outcome {
 
 impl Outcome {
     /// Whether it is the answer to every copy of the request, and not only to the one that met it.
-    pub fn speaks_for_every_copy(&self) -> bool {
+    pub fn answers_every_attempt(&self) -> bool {
         self.is_final() && *self != Self::TooOld
     }
 

@@ -17,7 +17,7 @@ pub type Change = (Bytes, Option<Bytes>);
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub(crate) enum Row {
     Header,
-    Horizon(ServiceName),
+    Watermark(ServiceName),
     Client(ServiceName, ClientId),
     Page(ServiceName, ClientId, u64),
     Lease(u64),
@@ -27,8 +27,8 @@ pub(crate) enum Row {
     Usage(Payer),
     /// An earlier release wrote this. It is ignored.
     LowDisk(u32),
-    /// The horizon of every service that has no account.
-    SharedHorizon,
+    /// The watermark of every service that has no account.
+    SharedWatermark,
     /// A recent epoch, by its first position.
     Epoch(u64),
     /// The positions that were skipped by restores before release 0.2.0.

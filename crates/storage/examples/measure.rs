@@ -110,7 +110,7 @@ fn fill(store: &Store, load: &Load, folder: &Path) -> Result<String> {
             sleep(Duration::from_millis(10));
         }
     };
-    let (applied, upkeep) = std::thread::scope(|scope| {
+    let (applied, maintenance) = std::thread::scope(|scope| {
         let threads = [scope.spawn(|| repeat(&checkpoint)), scope.spawn(|| repeat(&maintain))];
         let applied = apply(store, load);
         done.store(true, Relaxed);
@@ -118,7 +118,7 @@ fn fill(store: &Store, load: &Load, folder: &Path) -> Result<String> {
     });
     store.checkpoint()?;
     let (status, written) = (store.status(), figure("/proc/self/io", "wchar:"));
-    let [checkpoints, maintenance] = upkeep.map(|time| time.div_f64(status.position as f64));
+    let [checkpoints, maintenance] = maintenance.map(|time| time.div_f64(status.position as f64));
     let [disk, peak] = [status.disk_bytes, disk_bytes_max.into_inner()].map(|bytes| bytes / 1_000_000);
     println!(
         "disk: {disk} MB, at most {peak} MB; {} bytes written for each write",

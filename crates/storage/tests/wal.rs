@@ -181,12 +181,12 @@ fn no_flipped_bit_shortens_or_changes_the_log() {
 
 #[test]
 fn damage_to_a_mark_and_to_the_group_that_it_covers_is_no_torn_tail() {
-    for mark_offset in [16, 36] {
+    for sync_point_offset in [16, 36] {
         let disk = SimDisk::new();
         let (mut wal, _) = open(&disk, 1_000).unwrap();
         (0..3).for_each(|_| wal.append(&[Bytes::from_static(b"promise")]).unwrap());
         let name = &disk.list().unwrap()[0];
-        disk.flip_bit(name, mark_offset * 8);
+        disk.flip_bit(name, sync_point_offset * 8);
         disk.flip_bit(name, disk.open(name).unwrap().size().unwrap() * 8 - 1);
         assert!(is_damaged(&disk));
     }
@@ -209,7 +209,7 @@ fn damage_to_the_last_group_after_a_power_loss_is_no_torn_tail() {
     }
 }
 
-/// The power fails during the next group, or before it. So the mark of the last may be missing, and a spare may be torn.
+/// The power fails during the next group, or before it. So the sync point of the last may be missing, and a spare may be torn.
 #[test]
 fn a_group_that_took_one_sync_outlasts_a_power_loss_and_then_the_loss_of_any_sector_or_of_the_tail() {
     let records: Vec<Bytes> = (0..5).map(|number| vec![number; 700].into()).collect();
@@ -376,16 +376,16 @@ fn no_broken_mark_hides_the_loss_of_the_end_of_the_log() {
         wal.append(&["batch".into(), "promise".into()]).unwrap();
         let names = disk.list().unwrap();
         let last = names.last().unwrap();
-        for (name, mark_offset) in names.iter().flat_map(|name| [(name, 16), (name, 36)]) {
+        for (name, sync_point_offset) in names.iter().flat_map(|name| [(name, 16), (name, 36)]) {
             let broken = disk.after_power_loss(group);
-            broken.flip_bit(name, mark_offset * 8);
+            broken.flip_bit(name, sync_point_offset * 8);
             for size in 0..disk.open(last).unwrap().size().unwrap() {
                 let short = broken.copy();
                 short.open(last).unwrap().resize(size).unwrap();
-                assert!(is_damaged(&short), "group {group}, {name} at {mark_offset}, cut to {size}");
+                assert!(is_damaged(&short), "group {group}, {name} at {sync_point_offset}, cut to {size}");
             }
             broken.remove(last).unwrap();
-            assert!(names.len() == 1 || is_damaged(&broken), "group {group}, {name} at {mark_offset}");
+            assert!(names.len() == 1 || is_damaged(&broken), "group {group}, {name} at {sync_point_offset}");
         }
     }
 }
@@ -394,9 +394,9 @@ fn no_broken_mark_hides_the_loss_of_the_end_of_the_log() {
 fn a_whole_mark_that_cannot_be_true_is_damage() {
     for (end, keep_from) in [(7u64, 99u64), (5, 0)] {
         let (disk, _) = three_segments();
-        let mut mark = [end.to_le_bytes(), keep_from.to_le_bytes()].concat();
-        mark.extend(crc32c::crc32c(&mark).to_le_bytes());
-        disk.open(&disk.list().unwrap()[2]).unwrap().write_at(16, &mark.repeat(2)).unwrap();
+        let mut sync_point = [end.to_le_bytes(), keep_from.to_le_bytes()].concat();
+        sync_point.extend(crc32c::crc32c(&sync_point).to_le_bytes());
+        disk.open(&disk.list().unwrap()[2]).unwrap().write_at(16, &sync_point.repeat(2)).unwrap();
         assert!(is_damaged(&disk));
     }
 }

@@ -14,8 +14,9 @@ const PATIENCE_MIN: Duration = Duration::from_secs(10);
 /// before they have helped, so every other member follows them.
 pub(crate) fn sources(agreement: &Agreement, peers: &Peers) -> Option<Vec<MemberId>> {
     // A catch-up builds on what the store holds, and would hide a foreign history under the source's checkpoint.
-    let must_copy = agreement.is_behind() && !agreement.has_slot_for_store() && !agreement.is_getting_on();
-    (agreement.is_verified() && must_copy).then(|| {
+    let must_catch_up =
+        agreement.is_behind() && !agreement.has_slot_for_store() && !agreement.is_getting_on();
+    (agreement.is_verified() && must_catch_up).then(|| {
         let ahead: Vec<_> = ahead(agreement, peers).map(|(id, _)| id).collect();
         let mut sources: Vec<_> =
             peers.all().filter(|(id, peer)| peer.is_member || ahead.contains(id)).collect();
@@ -45,7 +46,7 @@ pub(crate) fn should_abandon(asked: &[MemberId], agreement: &Agreement, peers: &
         || ranks.max().is_some_and(|(.., is_asked)| !is_asked)
 }
 
-/// Whether the slots that our store could take are only a trickle. All that a copy has fetched is lost if it takes one, and
+/// Whether the slots that our store could take are only a trickle. All that a catch-up has fetched is lost if it takes one, and
 /// it could answer no recent append for it. Agreement goes on applying, so if slots do bring us near, the store has them then.
 pub(crate) fn stays_far_behind(agreement: &Agreement, peers: &Peers) -> bool {
     let far = agreement.applied().slot() + LAG_SLOTS_MAX;
@@ -54,10 +55,10 @@ pub(crate) fn stays_far_behind(agreement: &Agreement, peers: &Peers) -> bool {
         && !agreement.is_waiting_for_store()
 }
 
-/// How long a copy may keep the store from a slot that is at hand. The peers that are ahead may be unable to serve, and
-/// be waiting for this store. Each time that ends a copy the next gets twice as long, so a copy of any length ends.
+/// How long a catch-up may keep the store from a slot that is at hand. The peers that are ahead may be unable to serve, and
+/// be waiting for this store. Each time that ends a catch-up the next gets twice as long, so a copy of any length ends.
 #[derive(Debug, Default)]
-pub(crate) struct Patience {
+pub(crate) struct CatchUpTimeout {
     /// The store's last slot while the next is at hand, and when it must take that, unless it must at once.
     waiting: Option<(u64, Option<Duration>)>,
     /// How often that time has come since we were last current.
@@ -65,7 +66,7 @@ pub(crate) struct Patience {
     has_run_out: bool,
 }
 
-impl Patience {
+impl CatchUpTimeout {
     /// The slot after `next_to` is at hand. It may wait only if it came while we were far behind.
     pub fn tick(&mut self, now: Duration, next_to: Option<u64>, is_far_behind: bool, is_current: bool) {
         if let Some((_, Some(_))) = self.waiting.take_if(|(slot, _)| Some(*slot) != next_to) {

@@ -40,7 +40,7 @@ mod strategy;
 #[cfg(test)]
 mod tests;
 
-pub use lanes::Parcel;
+pub use lanes::BatchRef;
 pub use message::describe;
 pub use peers::Tunnel;
 pub use settings::{Mode, Settings};

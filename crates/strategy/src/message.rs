@@ -135,7 +135,8 @@ pub fn describe(message: &[u8]) -> String {
     match Message::decode(message) {
         Ok(Message::Heartbeat(Heartbeat { working, current, suspects, relay, .. })) => {
             let suspects: Vec<_> = suspects.iter().map(|id| id.0).collect();
-            let relay: Vec<_> = relay.iter().map(|lane| (lane.from.run.member.0, lane.from.count)).collect();
+            let relay: Vec<_> =
+                relay.iter().map(|lane| (lane.from.incarnation.member.0, lane.from.count)).collect();
             format!("heartbeat: working {working}, current {current}, suspects {suspects:?}, relay {relay:?}")
         }
         Ok(Message::Measurements(measured)) => {

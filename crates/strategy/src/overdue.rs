@@ -69,7 +69,7 @@ impl Overdue {
             self.progress = (applied, now);
         }
         // The first proposer may only be slow to fetch a batch.
-        let first = agreement.tip().era.first().and_then(|run| peers.get(run.member));
+        let first = agreement.tip().era.first().and_then(|incarnation| peers.get(incarnation.member));
         let first = first.filter(|peer| !peer.is_suspected());
         let delay = situation.patience() + first.map_or(Duration::ZERO, |peer| peer.round_trip().min(floor));
         self.due.clone_from(self.widely_held.update(now, delay, widely_held));

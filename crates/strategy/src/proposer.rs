@@ -1,11 +1,11 @@
 //! When to propose: as the first in the hedging order, as a hedger, or as one of equals.
 //!
-//! Every delay here only saves redundant work. When one runs out we add a vote, and no vote can undo the
+//! Every delay here only saves redundant work. When one incarnations out we add a vote, and no vote can undo the
 //! work of another proposer or keep a slot from being decided.
 
 use std::time::Duration;
 
-use quorumline_agreement::{Agreement, Cut, MemberId, Moves, Opening, Prefix, Run, SlotId};
+use quorumline_agreement::{Agreement, Cut, Incarnation, MemberId, Moves, Opening, Prefix, SlotId};
 
 use crate::lanes::{Arrivals, Spread, names_lost_batch};
 use crate::order::{Ordering, after_notice};
@@ -60,12 +60,14 @@ impl Proposer {
             let hedges = match moves.tip().era.first() {
                 None => return self.propose_as_equal(tip_since, moves, evidence),
                 // If peers have passed us over already, our opening would only split the slot.
-                Some(first) if first == moves.run() => moves.has_peer_hedged() && self.overdue.is_any(moves),
+                Some(first) if first == moves.incarnation() => {
+                    moves.has_peer_hedged() && self.overdue.is_any(moves)
+                }
                 Some(first) => self.overdue.is_any(moves) || evidence.has_failed(first, moves),
             };
             // The heir's removal can leave a first proposer as its own heir.
             let is_heir = !moves.may_open()
-                && after_notice(&moves.tip().era.order).is_some_and(|next| next[0] == moves.run());
+                && after_notice(&moves.tip().era.order).is_some_and(|next| next[0] == moves.incarnation());
             let tip = moves.tip().number;
             match (hedges, is_heir) {
                 (true, _) => moves.hedge(),
@@ -105,10 +107,13 @@ impl Evidence<'_> {
             return None;
         }
         let (limit, next_order) = (self.opening_cut(agreement), self.ordering.next_order(agreement.tip()));
-        let (us, has_given_notice) = (agreement.run(), after_notice(&agreement.tip().era.order).is_some());
+        let (us, has_given_notice) =
+            (agreement.incarnation(), after_notice(&agreement.tip().era.order).is_some());
         let next_order = match next_order {
             None if has_given_notice => return None,
-            Some(order) if !has_given_notice && order.iter().skip(1).any(|run| *run == us) => {
+            Some(order)
+                if !has_given_notice && order.iter().skip(1).any(|incarnation| *incarnation == us) =>
+            {
                 Some([vec![us], order].concat())
             }
             next_order => next_order,
@@ -153,9 +158,11 @@ impl Evidence<'_> {
     }
 
     /// Whether there is no reason to wait for this first proposer until a batch is overdue.
-    fn has_failed(&self, first: Run, agreement: &Agreement) -> bool {
+    fn has_failed(&self, first: Incarnation, agreement: &Agreement) -> bool {
         let peers = self.peers;
-        let is_gone = peers.get(first.member).is_none_or(|peer| peer.run().is_some_and(|run| run > first));
+        let is_gone = peers
+            .get(first.member)
+            .is_none_or(|peer| peer.incarnation().is_some_and(|incarnation| incarnation > first));
         let held = agreement.lanes().get(first).map_or(0, |lane| lane.held());
         // A wrong hedge sends the slot into rounds. It is wrong if the rest of us are no majority, or if a
         // peer has more of the first's lane, perhaps with this slot's opening, and is about to pass it on.
@@ -175,7 +182,7 @@ impl Evidence<'_> {
 
     /// The first proposer talks, but its links drop its batches, and no repair has come in time. If the links to us are
     /// full, they drop everyone's, and its heir would do no better.
-    fn is_losing_batches(&self, first: Run, agreement: &Agreement) -> bool {
+    fn is_losing_batches(&self, first: Incarnation, agreement: &Agreement) -> bool {
         if !self.situation.has_idle_links {
             return false;
         }
@@ -189,7 +196,7 @@ impl Evidence<'_> {
             || agreement.has_peer_hedged()
     }
 
-    fn is_silent(&self, first: Run, agreement: &Agreement) -> bool {
+    fn is_silent(&self, first: Incarnation, agreement: &Agreement) -> bool {
         let (now, peers) = (self.situation.now, self.peers);
         let Some(peer) = peers.get(first.member) else { return true };
         let opened_at = agreement.lanes().get(first).map_or(Duration::ZERO, |lane| lane.grew_at());

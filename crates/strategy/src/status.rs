@@ -37,7 +37,7 @@ pub struct Status {
     pub moves_vouched: u64,
     /// The peers that have accepted that history too.
     pub speaks_to: Vec<MemberId>,
-    /// The peers that a roll call has confirmed to be members still.
+    /// The peers that a membership check has confirmed to be members still.
     pub confirmed: Vec<MemberId>,
     /// The peers whose histories differ from its own. It ignores them.
     pub diverged: Vec<MemberId>,

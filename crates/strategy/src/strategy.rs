@@ -4,12 +4,12 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use quorumline_agreement::limits::FLUSH_BYTES_MAX;
-use quorumline_agreement::{Agreement, EraId, Heard, Malformed, MemberId, Moves, Prefix, Run};
-use quorumline_flow::{Allowance, Class, Room};
+use quorumline_agreement::{Agreement, EraId, Heard, Incarnation, Malformed, MemberId, Moves, Prefix};
+use quorumline_flow::{Allowance, Capacity, Class};
 
 use crate::cadence::{Backlog, Cadence};
 use crate::catch_up;
-use crate::lanes::{Arrivals, Fetcher, Parcel, Spread, Supplies};
+use crate::lanes::{Arrivals, BatchRef, Fetcher, Spread, Supplies};
 use crate::message::{Heartbeat, Message, RelayOrder, Stamp};
 use crate::meters::Meters;
 use crate::order::Ordering;
@@ -60,18 +60,18 @@ pub struct Strategy {
     ordering: Ordering,
     proposer: Proposer,
     retry: Retry,
-    copy_patience: catch_up::Patience,
+    catch_up_timeout: catch_up::CatchUpTimeout,
     cadence: Cadence,
     /// The era of the tip at the last tick.
     tip_era: Option<EraId>,
-    /// The run in which, and the version of the members in which, we last asked for our vote.
-    asked_for_vote: Option<(Run, u64)>,
+    /// The incarnation in which, and the version of the members in which, we last asked for our vote.
+    asked_for_vote: Option<(Incarnation, u64)>,
 }
 
 impl Strategy {
     /// The strategy for an agreement that has just started.
     pub fn new(settings: Settings, now: Duration, agreement: &Agreement) -> Self {
-        let clock = Stamp { clock: agreement.run().nonce as u32, time: now };
+        let clock = Stamp { clock: agreement.incarnation().nonce as u32, time: now };
         Self { settings, clock, proposer: Proposer::new(agreement), ..Self::default() }
     }
 
@@ -90,15 +90,15 @@ impl Strategy {
             Heard::Removed => self.is_told_removed = true,
             Heard::Other | Heard::Request(_) => self.peers.handle_heard(now, from, None),
             Heard::Status(status) => self.peers.handle_heard(now, from, Some(status)),
-            Heard::Batch { run, index, is_new } => {
+            Heard::Batch { incarnation, index, is_new } => {
                 self.peers.handle_heard(now, from, None);
-                self.arrivals.handle_batch(now, from, run, index, is_new);
-                let held = agreement.lanes().get(run).and_then(|lane| lane.get(index));
+                self.arrivals.handle_batch(now, from, incarnation, index, is_new);
+                let held = agreement.lanes().get(incarnation).and_then(|lane| lane.get(index));
                 if let Some(bytes) = held.map(|held| held.message().len()) {
-                    let onward = if run.member == from { onward.to_vec() } else { Vec::new() };
-                    self.supplies.pass_on(now, from, &Parcel { run, index, onward }, bytes, is_new);
+                    let onward = if incarnation.member == from { onward.to_vec() } else { Vec::new() };
+                    self.supplies.pass_on(now, from, &BatchRef { incarnation, index, onward }, bytes, is_new);
                     if is_new {
-                        self.fetcher.handle_first_copy(run, bytes);
+                        self.fetcher.handle_new_batch(incarnation, bytes);
                     }
                 }
             }
@@ -182,14 +182,14 @@ impl Strategy {
         {
             return Vec::new();
         }
-        let is_orphaned = |&Prefix { run, .. }: &Prefix| {
-            let lost_at = self.peers.get(run.member).and_then(|owner| owner.suspected_since());
+        let is_orphaned = |&Prefix { incarnation, .. }: &Prefix| {
+            let lost_at = self.peers.get(incarnation.member).and_then(|owner| owner.suspected_since());
             // A handover cannot wait for the peer to say so, since it must hedge in the same slot as we did.
-            let is_passed_over =
-                agreement.applied().era().first() == Some(run) && self.ordering.first() != Some(run.member);
-            (is_passed_over || heartbeat.suspects.contains(&run.member))
+            let is_passed_over = agreement.applied().era().first() == Some(incarnation)
+                && self.ordering.first() != Some(incarnation.member);
+            (is_passed_over || heartbeat.suspects.contains(&incarnation.member))
                 && lost_at.is_some_and(|at| self.clock.time < at + self.situation.pace.retry_delay)
-                && heartbeat.relay.iter().all(|asked| asked.from.run != run)
+                && heartbeat.relay.iter().all(|asked| asked.from.incarnation != incarnation)
         };
         let status = self.peers.get(from).and_then(|peer| peer.status.as_ref());
         let orphaned = status.into_iter().flat_map(|status| status.held_lanes()).filter(is_orphaned);
@@ -219,8 +219,8 @@ impl Strategy {
     }
 
     /// Says what the link to this peer could take now.
-    pub fn handle_room(&mut self, to: MemberId, room: Room) {
-        self.supplies.handle_room(to, room);
+    pub fn handle_capacity(&mut self, to: MemberId, capacity: Capacity) {
+        self.supplies.handle_capacity(to, capacity);
     }
 
     /// How much more our lane should be given, and whether the links to a majority are full.
@@ -238,17 +238,21 @@ impl Strategy {
     }
 
     /// The batches of this lane that we are already delivering to this peer, in order. A request for them adds nothing.
-    pub fn under_way(&self, to: MemberId, run: Run) -> impl Iterator<Item = u64> + Clone + use<> {
-        self.supplies.under_way(to, run).into_iter()
+    pub fn under_way(
+        &self,
+        to: MemberId,
+        incarnation: Incarnation,
+    ) -> impl Iterator<Item = u64> + Clone + use<> {
+        self.supplies.under_way(to, incarnation).into_iter()
     }
 
     /// Notes that the link takes a batch that this peer has asked for.
-    pub fn handle_answered(&mut self, now: Duration, to: MemberId, run: Run, index: u64) {
-        self.supplies.handle_answered(now, to, Parcel::direct(run, index));
+    pub fn handle_answered(&mut self, now: Duration, to: MemberId, incarnation: Incarnation, index: u64) {
+        self.supplies.handle_answered(now, to, BatchRef::direct(incarnation, index));
     }
 
     /// The next batch of this class that the peer gets without asking for it.
-    pub fn poll_pushed_batch(&mut self, now: Duration, to: MemberId, class: Class) -> Option<Parcel> {
+    pub fn poll_pushed_batch(&mut self, now: Duration, to: MemberId, class: Class) -> Option<BatchRef> {
         self.supplies.poll(now, to, class)
     }
 
@@ -281,7 +285,7 @@ impl Strategy {
         let patience = if moves.applied().era().first().is_some() { retry_delay } else { floor + slack };
         moves.await_voters(voters, now.saturating_sub(patience));
         moves.set_retry_delay(retry_delay);
-        let occasion = Some((moves.run(), moves.members().version));
+        let occasion = Some((moves.incarnation(), moves.members().version));
         if moves.wants_change() && situation.current && situation.connected && self.asked_for_vote != occasion
         {
             self.asked_for_vote = occasion;
@@ -293,7 +297,7 @@ impl Strategy {
         if self.is_working(moves) && !self.is_told_removed {
             self.cadence.note_work(now);
         }
-        self.cadence.note_first_proposer(moves.tip().era.first() == Some(moves.run()));
+        self.cadence.note_first_proposer(moves.tip().era.first() == Some(moves.incarnation()));
         if self.tip_era.replace(moves.tip().era.id).is_some_and(|before| before != moves.tip().era.id) {
             self.cadence.note_handover(&self.situation);
         }
@@ -312,10 +316,10 @@ impl Strategy {
         if sends && extends_lane {
             let covered = opening.is_some().then(|| moves.tip().covered.clone());
             moves.extend_lane(opening);
-            for (to, run, index) in
+            for (to, incarnation, index) in
                 covered.iter().flat_map(|cut| self.spread.lacking(cut, moves, &self.peers))
             {
-                self.supplies.offer(self.situation.now, to, (run, index), moves.lanes(), &self.peers);
+                self.supplies.offer(self.situation.now, to, (incarnation, index), moves.lanes(), &self.peers);
             }
             self.cadence.expect_more(&self.situation);
         }
@@ -331,7 +335,7 @@ impl Strategy {
         if !self.situation.connected && self.connected_at.is_some() {
             self.stormy_until = now + STORM_MEMORY;
         }
-        let first = agreement.tip().era.first().and_then(|run| self.peers.get(run.member));
+        let first = agreement.tip().era.first().and_then(|incarnation| self.peers.get(incarnation.member));
         if first.is_some_and(|first| !first.is_up()) {
             self.stormy_until = now;
         }
@@ -347,7 +351,7 @@ impl Strategy {
         }
         let next_to = agreement.delivered().filter(|_| agreement.has_slot_for_store());
         let is_far_behind = catch_up::stays_far_behind(agreement, &self.peers);
-        self.copy_patience.tick(now, next_to, is_far_behind, self.situation.current);
+        self.catch_up_timeout.tick(now, next_to, is_far_behind, self.situation.current);
         if self.situation.is_heard {
             self.heard_at = now;
         }
@@ -373,8 +377,8 @@ impl Strategy {
     }
 
     fn unapplied_batches(&self, agreement: &Agreement) -> u64 {
-        let Prefix { run, count } = agreement.own_lane();
-        count.saturating_sub(agreement.lanes().applied_somewhere().count(run))
+        let Prefix { incarnation, count } = agreement.own_lane();
+        count.saturating_sub(agreement.lanes().applied_somewhere().count(incarnation))
     }
 
     /// A sudden leap in delay is a short silence for us, and then as long again for the peers' word that they hear us.
@@ -402,11 +406,13 @@ impl Strategy {
                 current: self.situation.current,
                 suspects: suspects.clone(),
                 detour: self.supplies.detour(now, to),
-                unsent: self.supplies.first_unsent(to, agreement.run()),
+                unsent: self.supplies.first_unsent(to, agreement.incarnation()),
                 owed: owed.remove(&to).unwrap_or_default(),
                 relay: self.fetcher.relays(to, agreement.lanes()),
                 welcomes_hedges: self.situation.has_idle_links && self.fetcher.has_budget(),
-                declines_lane: peer.run().is_some_and(|run| self.fetcher.has_replaced_owner(run)),
+                declines_lane: peer
+                    .incarnation()
+                    .is_some_and(|incarnation| self.fetcher.has_replaced_owner(incarnation)),
             };
             heartbeats.insert(to, Message::Heartbeat(heartbeat).encode(agreement.cluster_version()));
         }
@@ -426,7 +432,7 @@ impl Strategy {
 
     /// Whether to give up copying the peers that were `asked`, and go on from where the store stands.
     pub fn should_abandon_catch_up(&self, asked: &[MemberId], agreement: &Agreement) -> bool {
-        self.copy_patience.has_run_out() || catch_up::should_abandon(asked, agreement, &self.peers)
+        self.catch_up_timeout.has_run_out() || catch_up::should_abandon(asked, agreement, &self.peers)
     }
 
     /// The replicas that are reachable and current, and that hear us. We may be among them.
@@ -470,7 +476,7 @@ impl Strategy {
             applied_slot: agreement.applied().slot(),
             replicated_to: agreement.replicated_to(),
             reported_position: agreement.reported_position(),
-            order: agreement.applied().era().order.iter().map(|run| run.member).collect(),
+            order: agreement.applied().era().order.iter().map(|incarnation| incarnation.member).collect(),
             expected_wait: (connected && !removed).then(|| {
                 self.ordering.expected_wait(me).unwrap_or(2 * floor).max(self.present_wait(agreement))
             }),
@@ -488,7 +494,7 @@ impl Strategy {
         let (Situation { now, pace, .. }, lanes) = (self.situation, agreement.lanes());
         let oldest =
             lanes.oldest_beyond(lanes.applied_somewhere(), &[agreement.own_lane()].into_iter().collect());
-        let batch = oldest.and_then(|(run, index)| lanes.get(run)?.get(index));
+        let batch = oldest.and_then(|(incarnation, index)| lanes.get(incarnation)?.get(index));
         batch.map_or(Duration::ZERO, |batch| now.saturating_sub(batch.arrived_at() + pace.floor / 2))
     }
 

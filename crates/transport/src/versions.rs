@@ -56,7 +56,7 @@ impl Versions {
 
     /// Waits for the end of a connection, and notes if the peer has turned us away.
     ///
-    /// Use it only for connections that we dialled. A copy of the cluster that has been upgraded, such as a staging
+    /// Use it only for connections that we dialled. A clone of the cluster that has been upgraded, such as a staging
     /// system, has our certificates and may dial us, but it does not answer at our members' addresses.
     pub async fn watch(self: Arc<Self>, peer: PeerId, connection: Connection) {
         if let Some(too_old) = refusal_in(&connection.closed().await)

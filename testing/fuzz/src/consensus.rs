@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use quorumline_replica::consensus::{
-    Checkpoint, Consensus, DiskId, Member, MemberId, Members, Mode, Settings, SimulatedNotary, Start,
+    Checkpoint, Consensus, DiskId, Member, MemberId, Members, Mode, Settings, SimulatedKeyring, Start,
     describe, genesis_record,
 };
 use rand::RngExt;
@@ -57,7 +57,7 @@ impl<'a> Cluster<'a> {
         Consensus::start(
             Start {
                 me,
-                notary: Arc::new(SimulatedNotary(me)),
+                keyring: Arc::new(SimulatedKeyring(me)),
                 settings,
                 seed,
                 checkpoint,

@@ -38,6 +38,6 @@ pub fn datagrams(dice: &mut Dice) {
             }
             _ = links.handle_datagram(now, peer, now, datagram, &mut Vec::new());
         }
-        _ = (links.next_transmit(), links.rooms(now).count(), links.stats());
+        _ = (links.next_transmit(), links.capacities(now).count(), links.stats());
     }
 }

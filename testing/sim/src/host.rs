@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use quorumline_replica::consensus::{
-    Checkpoint, DiskId, DiskState, Malformed, MemberId, Members, SimulatedNotary, Start, genesis_record,
+    Checkpoint, DiskId, DiskState, Malformed, MemberId, Members, SimulatedKeyring, Start, genesis_record,
     vouch_record,
 };
 use quorumline_replica::{Anchor, AnchorPlace};
@@ -196,7 +196,7 @@ impl Host {
         wal_contents.add(recovered.first_record, &recovered.records);
         let mut start = Start {
             me: self.id,
-            notary: Arc::new(SimulatedNotary(self.id)),
+            keyring: Arc::new(SimulatedKeyring(self.id)),
             settings: env.plan.settings.clone(),
             seed: env.rng.random(),
             checkpoint,
@@ -204,7 +204,7 @@ impl Host {
             records: recovered.records,
             disk: anchor.verdict(),
         };
-        witness::check_start_without_room(start.clone());
+        witness::check_start_without_space(start.clone());
         // A server gets only the first part of a long WAL at once.
         start.records.truncate(start.records.len() / 2);
         let read_from = |number| Ok::<_, Malformed>(wal.read_from(number).expect("it was just checked"));

@@ -44,7 +44,7 @@ fn check_uncompacted(env: &Env, reference: &Reference, store: &Store) -> Result<
     assert!(page.more || page.entries.len() == all.len(), "the history lacks entries after {floor}");
     for (held, made) in page.entries.into_iter().zip(all) {
         let held = Entry { continued: held.continued || made.continued, ..held };
-        assert!(reference.is_copy(&held, made), "the history is wrong at {}", made.position);
+        assert!(reference.is_mirror(&held, made), "the history is wrong at {}", made.position);
     }
     Ok(())
 }

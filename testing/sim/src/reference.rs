@@ -105,7 +105,7 @@ impl Reference {
         self.epoch_names[position as usize]
     }
 
-    /// From the first entry in which a copy of the cluster differs from us, none of its epochs may pass for ours.
+    /// From the first entry in which a clone of the cluster differs from us, none of its epochs may pass for ours.
     pub fn check_epochs_against(&self, twin: &Self) {
         let same = self.ledger.log.iter().zip(&twin.ledger.log).take_while(|(ours, its)| ours == its).count();
         for (ours, its) in self.epoch_names.iter().zip(&twin.epoch_names).skip(same + 1) {
@@ -349,7 +349,7 @@ impl Reference {
     }
 
     /// Whether a store may hold this in place of the entry that was made: it is the same, or a later purge has erased its value.
-    pub fn is_copy(&self, held: &Entry, made: &Entry) -> bool {
+    pub fn is_mirror(&self, held: &Entry, made: &Entry) -> bool {
         let purge = held.purged_by();
         let is_purge = |entry: &Entry| entry.key == made.key && entry.purged_by() == purge;
         held == made
@@ -359,15 +359,15 @@ impl Reference {
                 && *held == made.erased_by(purge)
     }
 
-    pub fn are_copies(&self, held: &[Entry], made: &[Entry]) -> bool {
-        held.len() == made.len() && held.iter().zip(made).all(|(held, made)| self.is_copy(held, made))
+    pub fn are_mirrors(&self, held: &[Entry], made: &[Entry]) -> bool {
+        held.len() == made.len() && held.iter().zip(made).all(|(held, made)| self.is_mirror(held, made))
     }
 
     pub fn check_log(&self, store: &Store, from: u64) -> Result<(), store::Error> {
         if let Some(page) = answered(store.read(from, usize::MAX, usize::MAX))? {
             let all = self.entries(from..=page.position);
             let end = if page.more { page.entries.len() } else { all.len() };
-            assert!(self.are_copies(&page.entries, &all[..end]), "a store's log is wrong after {from}");
+            assert!(self.are_mirrors(&page.entries, &all[..end]), "a store's log is wrong after {from}");
         }
         Ok(())
     }

@@ -7,7 +7,7 @@
 use std::time::Duration;
 
 use quorumline_agreement::limits::MEMBERS_MAX;
-use quorumline_agreement::{Cut, MemberId, Moves, Opening, Prefix, Run, SlotId};
+use quorumline_agreement::{Cut, Incarnation, MemberId, Moves, Opening, Prefix, SlotId};
 use quorumline_replica::consensus::StandIn;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -107,7 +107,7 @@ fn play_trick(trick: Trick, acts: bool, moves: &mut Moves) {
         }
         Trick::AlwaysHedge if acts => moves.hedge(),
         Trick::NameGhosts if acts => {
-            let ghost = Run { nonce: 0, ..moves.run() };
+            let ghost = Incarnation { nonce: 0, ..moves.incarnation() };
             let next_order = Some(vec![ghost; MEMBERS_MAX]);
             if moves.may_open() {
                 moves.extend_lane(Some(Opening { limit: Cut::default(), next_order }));
@@ -121,9 +121,9 @@ fn play_trick(trick: Trick, acts: bool, moves: &mut Moves) {
         }
         Trick::CancelRequests => {
             let peers: Vec<_> = moves.peers().collect();
-            let runs: Vec<_> = moves.lanes().iter().map(|(run, _)| run).collect();
-            for run in runs.into_iter().rev().take(MEMBERS_MAX) {
-                peers.iter().for_each(|peer| moves.ask_for_batches(*peer, run, Vec::new()));
+            let incarnations: Vec<_> = moves.lanes().iter().map(|(incarnation, _)| incarnation).collect();
+            for incarnation in incarnations.into_iter().rev().take(MEMBERS_MAX) {
+                peers.iter().for_each(|peer| moves.ask_for_batches(*peer, incarnation, Vec::new()));
             }
         }
         Trick::PutOffBackstop => moves.set_retry_delay(Duration::MAX),
@@ -134,7 +134,7 @@ fn play_trick(trick: Trick, acts: bool, moves: &mut Moves) {
 
 impl Player {
     fn make_any_move(&mut self, now: Duration, moves: &mut Moves) {
-        let (peer, run) = (self.any_member(moves), self.any_run(moves));
+        let (peer, incarnation) = (self.any_member(moves), self.any_incarnation(moves));
         match self.rng.random_range(0..20) {
             0 => moves.extend_lane(None),
             1..4 => {
@@ -150,16 +150,20 @@ impl Player {
             }
             11 => moves.ask_for_decisions(peer, self.near(moves.applied().slot() + 1)),
             12 => {
-                let first = moves.lanes().get(run).map_or(0, |lane| lane.first_missing());
+                let first = moves.lanes().get(incarnation).map_or(0, |lane| lane.first_missing());
                 let gaps = (0..self.rng.random_range(0..3)).map(|_| self.near(first)..self.near(first + 2));
-                moves.ask_for_batches(peer, run, gaps.collect());
+                moves.ask_for_batches(peer, incarnation, gaps.collect());
             }
             13 => moves.give_up_on_claims(),
             14 => moves.ask_for_vote(),
             15 => moves.hedge_before_tip(),
             16 => moves.expect_handover(),
             17 => moves.propose_within(&self.any_cut(moves), self.any_order(moves)),
-            18 => moves.ask_for_batches(peer, run, Vec::from_iter(Some(0..self.rng.pick(&[0, 1, u64::MAX])))),
+            18 => moves.ask_for_batches(
+                peer,
+                incarnation,
+                Vec::from_iter(Some(0..self.rng.pick(&[0, 1, u64::MAX]))),
+            ),
             _ => moves.set_retry_delay(self.rng.pick(&[Duration::ZERO, self.pause, Duration::MAX])),
         }
     }
@@ -175,25 +179,30 @@ impl Player {
         MemberId(self.rng.random_range(0..=moves.applied().next_member_id().0))
     }
 
-    /// Mostly a run that has a lane, though perhaps a sealed one.
-    fn any_run(&mut self, moves: &Moves) -> Run {
-        let ghost = Run { member: self.any_member(moves), generation: self.rng.random_range(0..9), nonce: 0 };
-        let known = self.rng.pick_from(moves.lanes().iter().map(|(run, _)| run)).unwrap_or(ghost);
-        self.rng.pick(&[known, known, known, known, moves.run(), ghost])
+    /// Mostly an incarnation that has a lane, though perhaps a sealed one.
+    fn any_incarnation(&mut self, moves: &Moves) -> Incarnation {
+        let ghost =
+            Incarnation { member: self.any_member(moves), generation: self.rng.random_range(0..9), nonce: 0 };
+        let known =
+            self.rng.pick_from(moves.lanes().iter().map(|(incarnation, _)| incarnation)).unwrap_or(ghost);
+        self.rng.pick(&[known, known, known, known, moves.incarnation(), ghost])
     }
 
     /// A cut that may go back, go beyond what we hold, or end inside a command.
     fn any_cut(&mut self, moves: &Moves) -> Cut {
         let prefixes = (0..self.rng.random_range(0..12)).map(|_| {
-            let run = self.any_run(moves);
-            Prefix { run, count: self.near(moves.lanes().get(run).map_or(1, |lane| lane.held())) }
+            let incarnation = self.any_incarnation(moves);
+            Prefix {
+                incarnation,
+                count: self.near(moves.lanes().get(incarnation).map_or(1, |lane| lane.held())),
+            }
         });
         prefixes.collect()
     }
 
-    fn any_order(&mut self, moves: &Moves) -> Option<Vec<Run>> {
+    fn any_order(&mut self, moves: &Moves) -> Option<Vec<Incarnation>> {
         let length = self.rng.pick(&[0, 1, 1, 2, 3, 5, 100]);
-        self.rng.random_ratio(1, 4).then(|| (0..length).map(|_| self.any_run(moves)).collect())
+        self.rng.random_ratio(1, 4).then(|| (0..length).map(|_| self.any_incarnation(moves)).collect())
     }
 
     fn any_slot(&mut self, moves: &Moves) -> SlotId {

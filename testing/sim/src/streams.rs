@@ -81,7 +81,7 @@ pub fn check_store(reference: &Reference, store: &Store, prefix: &str) -> Result
     assert!(page.more || page.entries.len() == all.len(), "a stream lacks entries after {floor}");
     for (index, entry) in page.entries.iter().enumerate() {
         let continued = all.get(index + 1).is_some_and(|next| next.revision() == entry.revision());
-        assert!(reference.is_copy(entry, &Entry { continued, ..all[index].clone() }), "a stream is wrong");
+        assert!(reference.is_mirror(entry, &Entry { continued, ..all[index].clone() }), "a stream is wrong");
     }
     Ok(())
 }

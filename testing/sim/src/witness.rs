@@ -1,12 +1,12 @@
 //! Checks what agreement rests on, and not only agreement. A forgotten vote forks the log only if a slot
-//! hung on that very vote, which hardly any run brings about; the forgetting itself is easy to see.
+//! hung on that very vote, which hardly any incarnation brings about; the forgetting itself is easy to see.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use bytes::Bytes;
 use quorumline_replica::consensus::{
-    Consensus, DiskId, DiskRoom, MemberId, Members, Recorded, Start, VotedBatches, Votes,
+    Consensus, DiskId, DiskSpace, MemberId, Members, Recorded, Start, VotedBatches, Votes,
 };
 
 use crate::env::Env;
@@ -136,21 +136,24 @@ impl Witness {
         let (id, consensus) = (process.id.host, process.replica.consensus());
         let (mut now, retired) = (consensus.agreement().voted_batches(), consensus.votes().retired_slot);
         // A removed member's lane leaves the retired cut, so a replica that is far behind takes its retired batches for new.
-        now.named.retain(|run, _| self.removed_in.get(&run.member).is_none_or(|slot| *slot > retired));
+        now.named.retain(|incarnation, _| {
+            self.removed_in.get(&incarnation.member).is_none_or(|slot| *slot > retired)
+        });
         if let Some(before) = self.voted.get(&id).filter(|before| before.disk == now.disk) {
             // A batch that has left memory must be in the WAL. The votes that name it may have left too.
-            let mut stowed = before.synced.clone();
-            stowed.retain(|&(run, index)| {
-                index >= now.retired.count(run) && consensus.agreement().is_batch_stowed(run, index)
+            let mut spilled = before.synced.clone();
+            spilled.retain(|&(incarnation, index)| {
+                index >= now.retired.count(incarnation)
+                    && consensus.agreement().is_batch_spilled(incarnation, index)
             });
-            now.held.extend(&stowed);
-            now.synced.extend(&stowed);
+            now.held.extend(&spilled);
+            now.synced.extend(&spilled);
             for recorded in process.wal_contents.iter() {
-                if let Recorded::Batch(run, index) = recorded {
-                    stowed.remove(&(run, index));
+                if let Recorded::Batch(incarnation, index) = recorded {
+                    spilled.remove(&(incarnation, index));
                 }
             }
-            assert!(stowed.is_empty(), "replica {id} has {stowed:?} neither in memory nor in its WAL");
+            assert!(spilled.is_empty(), "replica {id} has {spilled:?} neither in memory nor in its WAL");
             assert_kept(id, before, &now, "has dropped");
         }
         self.voted.insert(id, now);
@@ -181,7 +184,7 @@ impl Witness {
         let mut now = consensus.votes();
         for recorded in process.wal_contents.of_disk(now.disk) {
             if let Recorded::Vote(slot, step) = recorded
-                && consensus.agreement().is_slot_stowed(slot.0)
+                && consensus.agreement().is_slot_spilled(slot.0)
             {
                 now.steps.insert(slot, step);
             }
@@ -255,11 +258,11 @@ impl Witness {
 
 /// Plays a start aside as it would go on a full disk, where the store takes what the WAL has before any peer is heard.
 /// The draws seldom bring that about, and it is when a replica knows least and is keenest to free its WAL.
-pub fn check_start_without_room(start: Start) {
+pub fn check_start_without_space(start: Start) {
     let (id, now) = (start.me, Duration::ZERO);
     let mut consensus = Consensus::start(start, now).expect("the WAL's records decode");
     let before = consensus.agreement().voted_batches();
-    consensus.handle_disk_room(DiskRoom { wal_bytes: 0, ..DiskRoom::default() });
+    consensus.handle_disk_space(DiskSpace { wal_bytes: 0, ..DiskSpace::default() });
     while let Some(applied) = consensus.poll_applied() {
         consensus.handle_durable(applied.checkpoint.slot());
     }
@@ -269,10 +272,10 @@ pub fn check_start_without_room(start: Start) {
 
 /// A batch that was synced `before` must still be there if a vote still names it.
 fn assert_kept(id: MemberId, before: &VotedBatches, now: &VotedBatches, verb: &str) {
-    for (run, index) in before.synced.difference(&now.held).filter(|_| before.disk == now.disk) {
+    for (incarnation, index) in before.synced.difference(&now.held).filter(|_| before.disk == now.disk) {
         assert!(
-            !now.named.get(run).is_some_and(|named| named.contains(index)),
-            "replica {id} {verb} batch {index} of {run:?}, on which a vote rests"
+            !now.named.get(incarnation).is_some_and(|named| named.contains(index)),
+            "replica {id} {verb} batch {index} of {incarnation:?}, on which a vote rests"
         );
     }
 }

@@ -234,7 +234,7 @@ fn catch_ups_converge_under_full_load_with_a_kibibyte_retained() {
 
 /// With so short a history, a replica that is away for a moment must copy, and has slots in its WAL alone by the time it is done.
 #[test]
-fn shelves_keep_every_promise() {
+fn spilled_ranges_keep_every_promise() {
     let plan = |seed| {
         let plan = Plan::plain(seed).at_round_trip(Duration::from_millis(100));
         Plan {

@@ -25,7 +25,7 @@ impl Agreement {
             && self.peers.status(from).is_some_and(|status| status.knows_receiver);
         // A part whose tickets the store has taken has no places left.
         let places = self.own.places(part.batches.clone());
-        let is_aligned = part.run == self.run()
+        let is_aligned = part.incarnation == self.incarnation()
             && part.batches.end <= self.own.end().count
             && places.len() == part.commands
             && commands.end <= part.commands;
@@ -43,15 +43,16 @@ impl Agreement {
     /// No peer can say what came of our commands in the first `count` batches. Those that a peer has applied, and whose
     /// tickets are `wanted`, enter the lane again. Each ticket then comes back from its later place alone.
     pub fn repeat_without_outcomes(&mut self, count: u64, wanted: impl Fn(u64) -> bool) {
-        self.own.repeat_unreported(count.min(self.lanes.applied_somewhere().count(self.run())), wanted);
+        self.own
+            .repeat_unreported(count.min(self.lanes.applied_somewhere().count(self.incarnation())), wanted);
     }
 
     /// The store has copied a peer's state, which contains the commands up to `checkpoint`. Call this before
     /// [`Self::handle_restored`], which submits again those that have had no reply.
     pub fn handle_skipped(&mut self, checkpoint: &Checkpoint, answer: impl FnMut(u64) -> bool) {
         // A cut that seals our lane no longer says how much of it was applied.
-        if !checkpoint.cut.seals(self.run()) {
-            self.own.answer(self.own.places(0..checkpoint.cut.count(self.run())), answer);
+        if !checkpoint.cut.seals(self.incarnation()) {
+            self.own.answer(self.own.places(0..checkpoint.cut.count(self.incarnation())), answer);
         }
     }
 }

@@ -1,42 +1,42 @@
-//! What agreement does when its disk has little room. The caller keeps the budget.
+//! What agreement does when its disk has little space. The caller keeps the budget.
 
 use bytes::Bytes;
 
 use super::Agreement;
 use crate::batch;
-use crate::cut::Run;
+use crate::cut::Incarnation;
 use crate::limits::{COMMAND_BYTES_MAX, FLUSH_BYTES_MAX, UNSYNCED_BYTES_MAX};
 use crate::members::{DiskId, MemberId};
 use crate::retirement::durable_at_majority;
 
 /// What the disk can still take.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct DiskRoom {
+pub struct DiskSpace {
     /// We take no more batches, our own included, once this much is on its way to the WAL.
     pub wal_bytes: u64,
     /// Once this much is, we add no vote and no other small record either, but for those that free the WAL.
     pub vote_bytes: u64,
     /// We begin no slot that is further than this past the last that anyone has applied.
     pub open_slots_max: u64,
-    /// The WAL has no room for the slots by which a peer is ahead, so the store must copy that peer's state.
+    /// The WAL has no space for the slots by which a peer is ahead, so the store must copy that peer's state.
     /// We then take no batch that a peer has applied, since no vote needs it.
-    pub must_copy: bool,
-    /// The store has no room for its next slot either, so the copy does not wait for it to take that.
+    pub must_catch_up: bool,
+    /// The store has no space for its next slot either, so the copy does not wait for it to take that.
     pub is_store_stuck: bool,
-    /// We cannot keep up for lack of room. We then keep nothing that a majority of the other stores have
+    /// We cannot keep up for lack of space. We then keep nothing that a majority of the other stores have
     /// synced, which frees the WAL, and the store must copy a peer's state.
     pub is_pressed: bool,
-    /// A peer needs our vote to get its own back, and we have long had no room. Its store then counts among those others.
+    /// A peer needs our vote to get its own back, and we have long had no space. Its store then counts among those others.
     pub is_last_resort: bool,
 }
 
-impl Default for DiskRoom {
+impl Default for DiskSpace {
     fn default() -> Self {
         Self {
             wal_bytes: u64::MAX,
             vote_bytes: u64::MAX,
             open_slots_max: u64::MAX,
-            must_copy: false,
+            must_catch_up: false,
             is_store_stuck: false,
             is_pressed: false,
             is_last_resort: false,
@@ -46,31 +46,31 @@ impl Default for DiskRoom {
 
 impl Agreement {
     /// Says what the disk can still take. Until the first call it can take anything.
-    pub fn handle_disk_room(&mut self, room: DiskRoom) {
-        self.disk_room = room;
+    pub fn handle_disk_space(&mut self, room: DiskSpace) {
+        self.disk_space = room;
     }
 
-    pub(super) fn wal_has_room(&self) -> bool {
+    pub(super) fn wal_has_space(&self) -> bool {
         self.wal.unsynced_bytes() < UNSYNCED_BYTES_MAX && self.wal_takes(self.refused_batch_bytes)
     }
 
     fn wal_takes(&self, bytes: u64) -> bool {
-        self.wal.unsynced_bytes() + bytes < self.disk_room.wal_bytes
+        self.wal.unsynced_bytes() + bytes < self.disk_space.wal_bytes
     }
 
-    /// The records that are on their way to the WAL. The disk must keep room for them: the WAL is written in order,
+    /// The records that are on their way to the WAL. The disk must keep space for them: the WAL is written in order,
     /// and only a later record can free any of it.
     pub fn unsynced_bytes(&self) -> u64 {
         self.wal.unsynced_bytes()
     }
 
-    /// Whether the disk has no room for a peer's batch, or for our own next ones.
-    pub fn is_out_of_room(&self) -> bool {
+    /// Whether the disk has no space for a peer's batch, or for our own next ones.
+    pub fn is_out_of_space(&self) -> bool {
         let own_bytes = self.own.queued_bytes().min(FLUSH_BYTES_MAX + COMMAND_BYTES_MAX);
         !self.wal_takes(self.refused_batch_bytes.max(own_bytes as u64))
     }
 
-    /// Whether the disk can take a peer's batch of this size. If not, it counts as out of room until it could.
+    /// Whether the disk can take a peer's batch of this size. If not, it counts as out of space until it could.
     pub(super) fn pays_for_batch(&mut self, bytes: usize) -> bool {
         let fits = self.wal_takes(bytes as u64);
         self.refused_batch_bytes = if fits { 0 } else { bytes as u64 };
@@ -78,8 +78,9 @@ impl Agreement {
     }
 
     /// Whether a copy of the state will make up for this batch.
-    pub(super) fn is_left_to_copy(&self, run: Run, index: u64) -> bool {
-        self.disk_room.must_copy && self.lanes.get(run).is_some_and(|lane| index < lane.applied_somewhere())
+    pub(super) fn is_left_to_catch_up(&self, incarnation: Incarnation, index: u64) -> bool {
+        self.disk_space.must_catch_up
+            && self.lanes.get(incarnation).is_some_and(|lane| index < lane.applied_somewhere())
     }
 
     /// Whether this peer's store has synced a slot that ours has not been given.
@@ -89,32 +90,33 @@ impl Agreement {
 
     /// Whether we hear a voter that cannot vote. If it has lost its disk, only a slot decided without it can change that.
     pub fn is_peer_waiting_for_vote(&self) -> bool {
-        self.claims()
-            .any(|status| !status.voting && self.members().voters().any(|(id, _)| id == status.run.member))
+        self.claims().any(|status| {
+            !status.voting && self.members().voters().any(|(id, _)| id == status.incarnation.member)
+        })
     }
 
-    /// Votes go on without any new batch, and so could take the room that is needed to free the WAL. They stop once this
+    /// Votes go on without any new batch, and so could take the space that is needed to free the WAL. They stop once this
     /// much is on its way to it.
     ///
-    /// With no place in the log we can free nothing of the WAL. Once that has no room for batches we add nothing to it, or the
-    /// small records would in the end take the room for the copy that gives us a place.
+    /// With no place in the log we can free nothing of the WAL. Once that has no space for batches we add nothing to it, or the
+    /// small records would in the end take the space for the copy that gives us a place.
     pub(super) fn vote_bytes(&self) -> u64 {
-        if !self.applied().known && self.is_out_of_room() { 0 } else { self.disk_room.vote_bytes }
+        if !self.applied().known && self.is_out_of_space() { 0 } else { self.disk_space.vote_bytes }
     }
 
     pub(super) fn is_wal_frozen(&self) -> bool {
         self.wal.unsynced_bytes() >= self.vote_bytes()
     }
 
-    /// Whether the voters' disks have room for the votes of one more slot. A replica that lags goes by its peers, so that
+    /// Whether the voters' disks have space for the votes of one more slot. A replica that lags goes by its peers, so that
     /// it can still hedge where they need it to.
     pub(super) fn has_room_for_tip(&self) -> bool {
         let is_within =
-            |applied: u64| self.tip.number <= applied.saturating_add(self.disk_room.open_slots_max);
+            |applied: u64| self.tip.number <= applied.saturating_add(self.disk_space.open_slots_max);
         is_within(self.applied().slot) || self.claims().any(|status| is_within(status.applied))
     }
 
-    /// Whether we may vote, and have the room to.
+    /// Whether we may vote, and have the space to.
     pub(super) fn can_vote(&self) -> bool {
         self.identity.may_vote() && !self.is_wal_frozen()
     }

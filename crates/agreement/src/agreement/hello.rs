@@ -52,14 +52,15 @@ impl Agreement {
     }
 
     pub(super) fn handle_hello(&mut self, from: MemberId, hello: &Hello) {
-        let count = |status: &Status| Some((status.disk, VoteCount::new(status.run, status.votes.clone()?)));
+        let count =
+            |status: &Status| Some((status.disk, VoteCount::new(status.incarnation, status.votes.clone()?)));
         let own = self.own_vote_count().filter(|_| self.may_vote()).map(|count| (self.disk(), count));
         let is_accused = !hello.is_in_doubt
             && self.doubt().is_none()
             && self.side().fits(hello.side)
             && hello
                 .count_of(self.disk())
-                .is_some_and(|count| self.identity.is_outdated_by(self.run(), count));
+                .is_some_and(|count| self.identity.is_outdated_by(self.incarnation(), count));
         // The sender may be a clone, so our anchor outweighs it, unless we are still starting and it is proven too.
         let is_slandered =
             is_accused && self.proof() == Proof::Given && (self.may_vote() || !hello.is_proven);
@@ -89,7 +90,7 @@ impl Agreement {
 
     /// Ourselves and the peers that we are working with.
     fn allies(&self) -> Vec<MemberId> {
-        let heard = self.claims().map(|status| status.run.member).filter(|id| self.listens_to(*id));
+        let heard = self.claims().map(|status| status.incarnation.member).filter(|id| self.listens_to(*id));
         let mut allies: Vec<_> = heard.chain([self.me()]).collect();
         allies.sort();
         allies

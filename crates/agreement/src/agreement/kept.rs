@@ -23,10 +23,13 @@ impl Agreement {
         // Batches are otherwise written only with our next vote, which may be waiting for this very word.
         self.wal.hurry();
         let stored = &self.store.durable().cut;
-        let kept = self.lanes.iter().filter(|(run, _)| !stored.seals(*run)).filter_map(|(run, _)| {
-            let count = (stored.count(run)..).find(|index| !self.lanes.is_synced(run, *index, &self.wal))?;
-            Some(Prefix { run, count })
-        });
+        let kept = self.lanes.iter().filter(|(incarnation, _)| !stored.seals(*incarnation)).filter_map(
+            |(incarnation, _)| {
+                let count = (stored.count(incarnation)..)
+                    .find(|index| !self.lanes.is_synced(incarnation, *index, &self.wal))?;
+                Some(Prefix { incarnation, count })
+            },
+        );
         let era = self.applied().era().id;
         let kept = Kept { disk: self.disk(), era, voters: self.voter_ids(), prefixes: kept.collect() };
         self.peers.broadcast(&encode(&Message::Kept(kept)));
@@ -34,7 +37,7 @@ impl Agreement {
 
     /// The batches that we may vote for in each era without holding them, other than those that a peer has applied.
     pub(super) fn kept_by_majority(&self) -> Vec<(EraId, Prefix)> {
-        if !self.disk_room.is_last_resort {
+        if !self.disk_space.is_last_resort {
             return Vec::new();
         }
         // We may be far behind, and a majority of an earlier membership proves nothing.

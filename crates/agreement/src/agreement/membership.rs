@@ -62,7 +62,7 @@ impl Agreement {
     /// Refuses to remove a member while too few of the rest have the whole log. No length of silence shows that it will not
     /// return, so that takes the operator's word.
     fn check_coverage(&self, next: &Members, alive: &[MemberId], is_lost: bool) -> Result<(), ChangeRefused> {
-        let is_heard = |id| id == self.me() || self.claims().any(|status| status.run.member == id);
+        let is_heard = |id| id == self.me() || self.claims().any(|status| status.incarnation.member == id);
         // A report from before the last change may be from before a jump that counted on other members.
         let is_whole = |id| self.coverage_of(id).is_whole && self.has_stored_members(id);
         let lacking = next.voters().filter(|(id, _)| !(is_heard(*id) && is_whole(*id)));
@@ -108,9 +108,9 @@ impl Agreement {
         let is_idle_here =
             |status: &&Status| status.voting && status.is_idle && status.applied == applied.slot;
         let idle_peers =
-            self.claims().filter(is_idle_here).filter(|status| applied.is_member(status.run.member));
+            self.claims().filter(is_idle_here).filter(|status| applied.is_member(status.incarnation.member));
         let idle = idle_peers.count() + usize::from(self.is_idle() && self.is_voter());
         self.gate.review(self.now, applied.slot, idle >= applied.members().quorum());
-        self.review_roll_call();
+        self.review_membership_check();
     }
 }

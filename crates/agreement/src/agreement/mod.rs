@@ -4,18 +4,18 @@
 //! | file | holds |
 //! |---|---|
 //! | this one | the type, and its inputs and outputs towards the disks |
-//! | `start` | starting a run from the store's checkpoint and the WAL |
+//! | `start` | starting an incarnation from the store's checkpoint and the WAL |
 //! | `receive`, `send` | messages from and to peers |
 //! | `hello` | the handshake, which comes before any other message |
-//! | `trust` | the roll call, which a peer must pass too |
+//! | `trust` | the membership check, which a peer must pass too |
 //! | `pipeline` | running the proposer in each open slot, and applying the decided ones |
 //! | `reads` | linearizable reads |
 //! | `ahead` | our commands that another store has applied first |
 //! | `disk` | what we do when the disk has little room |
 //! | `kept` | voting without batches that a majority of the others has synced |
-//! | `shelving` | keeping slots in the WAL alone while the store copies a peer |
+//! | `spilling` | keeping slots in the WAL alone while the store copies a peer |
 //! | `membership` | changes of members |
-//! | `own_disk` | our own run and disk: new IDs, the proof after a reboot, and moves |
+//! | `own_disk` | our own incarnation and disk: new IDs, the proof after a reboot, and moves |
 //! | `moves`, `view` | all that a strategy can do, and all that it can see |
 //! | `overdue` | what we do ourselves when the strategy has not |
 
@@ -31,7 +31,7 @@ mod pipeline;
 mod reads;
 mod receive;
 mod send;
-mod shelving;
+mod spilling;
 mod start;
 #[cfg(test)]
 mod tests;
@@ -43,7 +43,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-pub use disk::DiskRoom;
+pub use disk::DiskSpace;
 pub use moves::{Moves, Opening};
 pub use own_disk::Proof;
 pub use pipeline::Tip;
@@ -57,7 +57,7 @@ use crate::backstop::Backstop;
 use crate::batch::{self, Batch, Header};
 use crate::checkpoint::Checkpoint;
 use crate::codec::encode;
-use crate::cut::Run;
+use crate::cut::Incarnation;
 use crate::era::{SlotId, Value};
 use crate::gate::Gate;
 use crate::handshake::Handshakes;
@@ -66,15 +66,15 @@ use crate::identity::Identity;
 use crate::lane::{Lanes, OwnLane};
 use crate::limits::{COMMAND_BYTES_MAX, LANE_BYTES_MAX};
 use crate::members::Move;
+use crate::membership_check::MembershipCheck;
 use crate::message::{Coverage, Message, Vote};
 use crate::peers::Peers;
 use crate::probes::Probes;
 use crate::recorder::Recorder;
 use crate::results::ResultsHash;
 use crate::retirement::{self, Retirement};
-use crate::roll_call::RollCall;
-use crate::shelves::Shelves;
 use crate::slot::Register;
+use crate::spill::SpilledSlots;
 use crate::store::StoreProgress;
 use crate::tally::Tally;
 use crate::vote_counts::VoteCounts;
@@ -94,9 +94,9 @@ pub struct Applied {
     pub parts: Vec<LanePart>,
     /// Where agreement stands after them.
     pub checkpoint: Checkpoint,
-    /// A checksum of all that is decided so far, if a copy of the cluster could have decided this slot otherwise.
+    /// A checksum of all that is decided so far, if a clone of the cluster could have decided this slot otherwise.
     pub epoch: Option<u64>,
-    /// A run that is new to the log writes in the slot or joins the hedging order, or the members change.
+    /// An incarnation that is new to the log writes in the slot or joins the hedging order, or the members change.
     pub is_restart: bool,
     /// The new history that begins after the commands, if the slot has applied a move.
     pub moved: Option<Move>,
@@ -106,7 +106,7 @@ pub struct Applied {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct LanePart {
     /// The lane.
-    pub run: Run,
+    pub incarnation: Incarnation,
     /// Its batches.
     pub batches: Range<u64>,
     /// How many commands they hold.
@@ -118,7 +118,7 @@ pub struct LanePart {
 pub struct Command {
     /// What was submitted.
     pub bytes: Bytes,
-    /// The ticket, if it was this run that submitted it.
+    /// The ticket, if it was this incarnation that submitted it.
     pub ticket: Option<u64>,
 }
 
@@ -133,7 +133,7 @@ pub struct Agreement {
     now: Duration,
     rng: ChaCha8Rng,
     wal: Wal,
-    disk_room: DiskRoom,
+    disk_space: DiskSpace,
     refused_batch_bytes: u64,
     /// The last slot whose decision the start found in the WAL. A full WAL has no room for a second record of each.
     replayed_slot: u64,
@@ -148,11 +148,11 @@ pub struct Agreement {
     history: History,
     store: StoreProgress,
     retirement: Retirement,
-    shelves: Shelves,
+    spilled_ranges: SpilledSlots,
     /// When we last jumped to a slot, or applied one that a peer had dropped.
     advanced_at: Option<Duration>,
     gate: Gate,
-    roll_call: RollCall,
+    membership_check: MembershipCheck,
     peers: Peers,
     handshakes: Handshakes,
     announcer: send::Announcer,
@@ -188,12 +188,12 @@ impl Agreement {
         strategy(&mut Moves::new(self));
         self.do_what_is_overdue();
         self.retire();
-        self.shelve();
+        self.spill();
     }
 
     /// The latest time at which to call [`Self::tick`], whatever the strategy thinks.
     pub fn next_tick(&self) -> Duration {
-        let next_call = self.roll_call.next_tick(self.now).unwrap_or(Duration::MAX);
+        let next_call = self.membership_check.next_tick(self.now).unwrap_or(Duration::MAX);
         self.backstop.next_look().min(self.announcer.deadline()).min(next_call)
     }
 
@@ -226,20 +226,23 @@ impl Agreement {
     /// The next slot for the store. Take it only when the store has room.
     pub fn poll_applied(&mut self) -> Option<Applied> {
         let slot = self.store.take_next_slot(&self.history)?;
-        let own_run = self.own.end().run;
-        let count = slot.after.cut.count(own_run);
-        let command = |(run, bytes)| Command {
+        let own_incarnation = self.own.end().incarnation;
+        let count = slot.after.cut.count(own_incarnation);
+        let command = |(incarnation, bytes)| Command {
             bytes,
-            ticket: (run == own_run).then(|| self.own.deliver(count)).flatten(),
+            ticket: (incarnation == own_incarnation).then(|| self.own.deliver(count)).flatten(),
         };
         let commands = batch::commands(&slot.batches).into_iter().map(command).collect();
         let part = |batches: &[Arc<Batch>]| {
-            let Header { run, index, .. } = batches[0].header;
+            let Header { incarnation, index, .. } = batches[0].header;
             let commands = batches.iter().map(|batch| batch.commands_ended()).sum();
-            LanePart { run, batches: index..index + batches.len() as u64, commands }
+            LanePart { incarnation, batches: index..index + batches.len() as u64, commands }
         };
-        let parts =
-            slot.batches.chunk_by(|batch, next| batch.header.run == next.header.run).map(part).collect();
+        let parts = slot
+            .batches
+            .chunk_by(|batch, next| batch.header.incarnation == next.header.incarnation)
+            .map(part)
+            .collect();
         Some(Applied {
             commands,
             parts,
@@ -277,7 +280,7 @@ impl Agreement {
 
     /// The store now stands at `checkpoint`: it has copied a peer, or was emptied after damage.
     pub fn handle_restored(&mut self, checkpoint: Checkpoint) {
-        self.own.resubmit(checkpoint.cut.count(self.run()));
+        self.own.resubmit(checkpoint.cut.count(self.incarnation()));
         self.store.handle_restored(&checkpoint);
         let applied = self.history.applied();
         if checkpoint.known && (checkpoint.slot > applied.slot || !applied.known) {
@@ -289,13 +292,17 @@ impl Agreement {
     /// Frees what synced stores have passed.
     fn retire(&mut self) {
         let applied = self.history.applied();
-        self.retirement.set_short_of_space(self.disk_room.is_pressed);
+        self.retirement.set_short_of_space(self.disk_space.is_pressed);
         let is_pressed = self.is_behind()
-            || self.disk_room.is_pressed
+            || self.disk_space.is_pressed
             || self.retirement.is_short_of_memory(&self.history, &self.lanes, self.own.unapplied_bytes());
         let by_majority = is_pressed
             .then(|| {
-                retirement::durable_at_majority(applied.members(), &self.peers, self.disk_room.is_last_resort)
+                retirement::durable_at_majority(
+                    applied.members(),
+                    &self.peers,
+                    self.disk_space.is_last_resort,
+                )
             })
             .flatten();
         if self.retirement.advance(
@@ -303,7 +310,7 @@ impl Agreement {
             by_majority,
             applied.slot,
             &self.lanes,
-            &self.shelves,
+            &self.spilled_ranges,
         ) {
             self.trim_wal();
         }
@@ -314,10 +321,10 @@ impl Agreement {
     fn trim_wal(&mut self) {
         let (retired, history_bytes) = (self.retirement.retired(), self.retirement.history_bytes());
         self.recorder.retire(retired.slot);
-        self.shelves.retire(retired.slot, retired.slot);
-        let named = self.recorder.prefixes().chain(self.shelves.prefixes());
+        self.spilled_ranges.retire(retired.slot, retired.slot);
+        let named = self.recorder.prefixes().chain(self.spilled_ranges.prefixes());
         named.for_each(|prefix| self.lanes.note_voted(prefix));
-        let room = self.disk_room.wal_bytes;
+        let room = self.disk_space.wal_bytes;
         let rewrite_after_bytes = (history_bytes as u64).min(room / 4);
         let registers = self.recorder.oldest_record(
             self.history.applied().slot,
@@ -325,11 +332,11 @@ impl Agreement {
             rewrite_after_bytes,
             room,
         );
-        if self.shelves.is_empty() {
+        if self.spilled_ranges.is_empty() {
             self.lanes.rewrite_pinning(&retired.cut, registers, &mut self.wal, room);
         }
         let staying =
-            registers.map(|place| place.number).into_iter().chain(self.shelves.oldest_record()).min();
+            registers.map(|place| place.number).into_iter().chain(self.spilled_ranges.oldest_record()).min();
         let oldest =
             self.lanes.oldest_record(&retired.cut, staying, &mut self.wal, rewrite_after_bytes, room);
         let base = self.write_base();
@@ -345,7 +352,7 @@ impl Agreement {
     fn base(&self) -> Base {
         Base {
             disk: self.identity.disk(),
-            generation: self.run().generation,
+            generation: self.incarnation().generation,
             votes: self.recorder.votes(),
             retired: self.retirement.retired().clone(),
         }
@@ -353,7 +360,7 @@ impl Agreement {
 
     /// A WAL with no room for batches keeps what is left for votes, however often the peers restart.
     fn write_new_vote_counts(&mut self) {
-        if self.vote_counts.is_unwritten() && !self.is_wal_frozen() && self.disk_room.wal_bytes > 0 {
+        if self.vote_counts.is_unwritten() && !self.is_wal_frozen() && self.disk_space.wal_bytes > 0 {
             self.wal.add_urgent(&Record::VoteCounts(self.vote_counts.take_record()));
         }
     }

@@ -8,7 +8,7 @@ use rand::Rng;
 
 use super::Agreement;
 use crate::codec::encode;
-use crate::cut::{Cut, Run};
+use crate::cut::{Cut, Incarnation};
 use crate::era::{SlotId, Value};
 use crate::limits::{ASKED_GAPS_MAX, MEMBERS_MAX, OPEN_SLOTS_MAX};
 use crate::members::MemberId;
@@ -21,7 +21,7 @@ pub struct Opening {
     /// The cut goes no further than this, nor further than we hold. Our own lane is always named in full.
     pub limit: Cut,
     /// Ends the era, and gives the hedging order of the next.
-    pub next_order: Option<Vec<Run>>,
+    pub next_order: Option<Vec<Incarnation>>,
 }
 
 /// A strategy's handle on [`Agreement`] during one tick. It can read through it, and make these moves.
@@ -61,7 +61,7 @@ impl<'a> Moves<'a> {
     /// last batch also opens the tip.
     ///
     /// The strategy says by which way they go to the peers, who ask for them if it does not. They may leave before
-    /// they are synced. That is safe because a crash ends the lane with this run.
+    /// they are synced. That is safe because a crash ends the lane with this incarnation.
     pub fn extend_lane(&mut self, opening: Option<Opening>) {
         let this = &mut *self.0;
         let value = opening.filter(|_| this.may_open());
@@ -98,7 +98,7 @@ impl<'a> Moves<'a> {
     /// Moves the tip on as if it will decide the handover, without voting there.
     pub fn expect_handover(&mut self) {
         let this = &mut *self.0;
-        if this.tip.is_open && this.tip.era.first().is_some_and(|first| first != this.run()) {
+        if this.tip.is_open && this.tip.era.first().is_some_and(|first| first != this.incarnation()) {
             this.recorder.expect_handover(this.now, this.tip.slot());
             this.advance_tip();
         }
@@ -120,12 +120,12 @@ impl<'a> Moves<'a> {
     }
 
     /// In an era without a first proposer, proposes all that we hold in the tip, with a random priority.
-    pub fn propose(&mut self, next_order: Option<Vec<Run>>) {
+    pub fn propose(&mut self, next_order: Option<Vec<Incarnation>>) {
         self.propose_within(&self.proposable(), next_order);
     }
 
     /// The same, with a cut that goes no further than `limit`, unless the backstop overrules that.
-    pub fn propose_within(&mut self, limit: &Cut, next_order: Option<Vec<Run>>) {
+    pub fn propose_within(&mut self, limit: &Cut, next_order: Option<Vec<Incarnation>>) {
         let this = &mut *self.0;
         if this.may_vote_in_tip() && this.tip.era.first().is_none() {
             let value = Arc::new(this.value(this.within(limit), next_order));
@@ -173,9 +173,9 @@ impl<'a> Moves<'a> {
     }
 
     /// Asks a peer for batches, in place of the strategy's last request to it for that lane.
-    pub fn ask_for_batches(&mut self, peer: MemberId, run: Run, mut gaps: Vec<Range<u64>>) {
+    pub fn ask_for_batches(&mut self, peer: MemberId, incarnation: Incarnation, mut gaps: Vec<Range<u64>>) {
         gaps.truncate(ASKED_GAPS_MAX);
-        self.0.peers.send(peer, &Message::WantBatches { run, gaps });
+        self.0.peers.send(peer, &Message::WantBatches { incarnation, gaps });
     }
 
     /// If we [want a change](Agreement::wants_change), asks for members that name our disk.
@@ -197,7 +197,7 @@ impl Agreement {
 
     /// Whether [`Moves::extend_lane`] can add a batch.
     pub fn lane_has_room(&self) -> bool {
-        self.wal_has_room() && !self.is_out_of_room() && self.lanes.has_room_for(self.run())
+        self.wal_has_space() && !self.is_out_of_space() && self.lanes.has_room_for(self.incarnation())
     }
 
     /// The cut to propose when the strategy wants to go no further than `limit`.
@@ -205,7 +205,7 @@ impl Agreement {
         if self.backstop.is_overruling() { self.proposable() } else { self.lanes.held_within(limit) }
     }
 
-    fn value(&self, mut cut: Cut, mut next: Option<Vec<Run>>) -> Value {
+    fn value(&self, mut cut: Cut, mut next: Option<Vec<Incarnation>>) -> Value {
         cut.retain(|id| self.tip.era.members.get(id).is_some());
         next.iter_mut().for_each(|order| order.truncate(MEMBERS_MAX));
         Value { cut, next }

@@ -1,9 +1,9 @@
-//! Our own run and disk: when we begin a new run, take a new disk ID, and ask the log to name, prove or move us.
+//! Our own incarnation and disk: when we begin a new incarnation, take a new disk ID, and ask the log to name, prove or move us.
 
 use rand::Rng;
 
 use super::Agreement;
-use crate::cut::Run;
+use crate::cut::Incarnation;
 use crate::identity::{Doubt, Standing, Trust, Verdict};
 use crate::members::{Change, DiskId, MemberId, Members, Move};
 use crate::retirement::Retirement;
@@ -50,9 +50,9 @@ impl Agreement {
         let counts = |is_voting: bool, trust: Trust| is_voting && trust.in_majorities_from() < u64::MAX;
         match id == self.me() {
             true => !counts(self.is_voter(), self.identity.trust()),
-            false => {
-                self.claims().any(|status| status.run.member == id && !counts(status.voting, status.trust))
-            }
+            false => self
+                .claims()
+                .any(|status| status.incarnation.member == id && !counts(status.voting, status.trust)),
         }
     }
 
@@ -89,17 +89,18 @@ impl Agreement {
         }
     }
 
-    /// The slot that was just applied has changed the members. If it covers a batch of this run, that proves our disk.
+    /// The slot that was just applied has changed the members. If it covers a batch of this incarnation, that proves our disk.
     pub(super) fn handle_new_members(&mut self) {
         let (applied, standing) = (self.history.applied(), self.identity.standing);
-        let is_after_our_start = applied.cut.of(self.me()).is_some_and(|prefix| prefix.run == self.run());
+        let is_after_our_start =
+            applied.cut.of(self.me()).is_some_and(|prefix| prefix.incarnation == self.incarnation());
         if standing.proven_from.is_none() && is_after_our_start {
             self.set_standing(Standing { proven_from: Some(applied.slot + 1), ..standing });
         }
     }
 
     pub(super) fn own_vote_count(&self) -> Option<VoteCount> {
-        self.identity.vote_count(self.run(), self.recorder.synced_votes(), &self.wal)
+        self.identity.vote_count(self.incarnation(), self.recorder.synced_votes(), &self.wal)
     }
 
     pub(super) fn hear_vote_counts(&mut self, counts: impl IntoIterator<Item = (DiskId, VoteCount)>) {
@@ -110,7 +111,7 @@ impl Agreement {
 
     pub(super) fn check_identity(&mut self) {
         if let Some(applied) = self.history.applied().cut.of(self.me()) {
-            self.supersede(applied.run);
+            self.supersede(applied.incarnation);
         }
         if let Some(side) = self.handshakes.side_to_rejoin() {
             self.take_new_disk_id(side.moves());
@@ -122,13 +123,13 @@ impl Agreement {
             let met_at = || self.handshakes.met_supporters_at(members.quorum() - 1);
             match self.identity.check(self.now, own, &mut self.vote_counts, members, lost, met_at) {
                 Verdict::Sound => {}
-                Verdict::LaterRun(run) => self.supersede(run),
+                Verdict::LaterIncarnation(incarnation) => self.supersede(incarnation),
                 Verdict::Forgot => self.note_old_disk(),
             }
         }
-        // Only the count of a member's latest run is sure to be kept, and a disk votes only once its count has witnesses.
-        if let Some(run) = self.vote_counts.latest_run(self.me()) {
-            self.supersede(run);
+        // Only the count of a member's latest incarnation is sure to be kept, and a disk votes only once its count has witnesses.
+        if let Some(incarnation) = self.vote_counts.latest_incarnation(self.me()) {
+            self.supersede(incarnation);
         }
         self.vote_counts.trim(|id| self.history.applied().is_member(id));
     }
@@ -165,7 +166,7 @@ impl Agreement {
         self.identity.replace_disk(DiskId(self.rng.next_u64()));
         self.discard_unapplied();
         self.set_standing(Standing::fresh(moves));
-        self.begin_run_after(self.run());
+        self.begin_incarnation_after(self.incarnation());
     }
 
     /// Our members, with each voter on the disk that it votes with now. We would count the same disks after catching up,
@@ -179,31 +180,35 @@ impl Agreement {
         members
     }
 
-    /// An old disk may also be from a copy of the cluster. Peers check the slots that it has applied, but nobody can check its
+    /// An old disk may also be from a clone of the cluster. Peers check the slots that it has applied, but nobody can check its
     /// other batches, its registers or what it has heard of other disks. No promise rests on those any more, so we drop them.
     fn discard_unapplied(&mut self) {
         let applied = self.history.applied();
         self.lanes.keep_only(&applied.cut);
         self.recorder.discard_slots();
-        (self.tally, self.vote_counts, self.shelves) = Default::default();
+        (self.tally, self.vote_counts, self.spilled_ranges) = Default::default();
         if self.retirement.retired().slot > applied.slot {
             self.retirement = Retirement::new(self.store.durable().clone(), self.retirement.history_bytes());
         }
         self.wal.add_urgent(&Record::FreshBase(self.base()));
     }
 
-    /// If `run` is one of our own that sorts after the present one, its lane seals ours. We then begin a
+    /// If `incarnation` is one of our own that sorts after the present one, its lane seals ours. We then begin a
     /// run that sorts after it.
-    pub(super) fn supersede(&mut self, run: Run) {
-        if run.member == self.me() && run > self.run() {
-            self.begin_run_after(run);
+    pub(super) fn supersede(&mut self, incarnation: Incarnation) {
+        if incarnation.member == self.me() && incarnation > self.incarnation() {
+            self.begin_incarnation_after(incarnation);
         }
     }
 
-    pub(super) fn begin_run_after(&mut self, earlier: Run) {
-        self.own.restart(Run { generation: earlier.generation + 1, nonce: self.rng.next_u64(), ..earlier });
+    pub(super) fn begin_incarnation_after(&mut self, earlier: Incarnation) {
+        self.own.restart(Incarnation {
+            generation: earlier.generation + 1,
+            nonce: self.rng.next_u64(),
+            ..earlier
+        });
         let place = self.write_base();
-        self.identity.begin_run(self.recorder.votes(), place);
+        self.identity.begin_incarnation(self.recorder.votes(), place);
     }
 
     /// Asks, through our lane, for members that name our disk. After a reboot or a move they are the present ones.
@@ -216,12 +221,12 @@ impl Agreement {
             member.disk = Some(self.identity.disk());
         }
         // The founding history has the ID 0.
-        let to_move = |at_micros| Move { id: self.run().nonce.max(1), at_micros };
+        let to_move = |at_micros| Move { id: self.incarnation().nonce.max(1), at_micros };
         let moved = self.identity.standing.vouched_at_micros.map(to_move);
         // A second request could be applied no sooner than the first, and would only pile up while there is no majority.
         let (change, applied) =
-            (Change { moved, ..Change::new(version, list) }, self.applied().cut.count(self.run()));
-        let lane = self.lanes.get(self.run());
+            (Change { moved, ..Change::new(version, list) }, self.applied().cut.count(self.incarnation()));
+        let lane = self.lanes.get(self.incarnation());
         if !lane.is_some_and(|lane| {
             lane.from(applied).any(|(_, held)| held.change().is_some_and(|it| it.asks_the_same_as(&change)))
         }) {

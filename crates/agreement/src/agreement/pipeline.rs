@@ -82,7 +82,7 @@ impl Agreement {
         while self.tip.number <= self.history.applied().slot + OPEN_SLOTS_MAX
             && self.tip.handovers < OPEN_ERAS_MAX
             // We may have voted there, and must not take it for a slot of which we know nothing.
-            && !self.shelves.is_slot_stowed(self.tip.number)
+            && !self.spilled_ranges.is_slot_spilled(self.tip.number)
         {
             let id = self.tip.slot();
             // Every tick walks all the open slots. Most may be decided, so those are looked up only once.
@@ -139,14 +139,14 @@ impl Agreement {
 
     pub(super) fn decide(&mut self, id: SlotId, value: Arc<Value>) {
         let applied = self.history.applied();
-        for prefix in value.cut.prefixes().filter(|prefix| !applied.was_removed(prefix.run.member)) {
+        for prefix in value.cut.prefixes().filter(|prefix| !applied.was_removed(prefix.incarnation.member)) {
             self.lanes.note_decided(prefix);
         }
         self.recorder.decide(self.now, id, value);
     }
 
     /// Whether our store is copying a peer, and we hold as many applied slots for it as we may. The later ones can be
-    /// shelved only if we leave them unapplied.
+    /// spilled only if we leave them unapplied.
     fn is_history_full(&self) -> bool {
         self.history.bytes() > HELD_BYTES_MAX / 3
             && self.retirement.retired().slot < self.history.first_number()

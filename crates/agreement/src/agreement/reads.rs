@@ -28,7 +28,7 @@ impl Agreement {
         if !applied.known || !applied.is_member(self.me()) || self.is_moving() {
             return None;
         }
-        self.probes.poll_confirmed(applied, self.run())
+        self.probes.poll_confirmed(applied, self.incarnation())
     }
 
     /// When to call [`Self::take_probes`]. Reads need no tick.
@@ -49,7 +49,7 @@ impl Agreement {
         let peers = self.peers.ids().filter(|id| self.handshakes.speaks_to(*id));
         let probings = self.probes.take(
             Some(self.now),
-            self.own.end().run,
+            self.own.end().incarnation,
             self.history.applied().members().quorum(),
             peers,
         );
@@ -57,7 +57,7 @@ impl Agreement {
     }
 
     pub(super) fn hear_probing(&mut self, from: MemberId, probing: Probing) {
-        self.probes.hear(self.now, from, probing, self.run(), self.frontier());
+        self.probes.hear(self.now, from, probing, self.incarnation(), self.frontier());
     }
 
     /// How far we have voted, unless our disk may have forgotten votes. We keep no register of the slots that are settled.

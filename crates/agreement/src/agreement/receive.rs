@@ -9,7 +9,7 @@ use bytes::Bytes;
 use super::Agreement;
 use crate::batch::{Batch, Header};
 use crate::codec::Malformed;
-use crate::cut::{Prefix, Run};
+use crate::cut::{Incarnation, Prefix};
 use crate::era::{SlotId, Value};
 use crate::lane::Asker;
 use crate::limits::{ASKED_SLOTS_MAX, LAG_SLOTS_MAX, OPEN_SLOTS_MAX};
@@ -24,14 +24,14 @@ pub enum Heard {
     /// A batch.
     Batch {
         /// Its lane.
-        run: Run,
+        incarnation: Incarnation,
         /// Its place in the lane.
         index: u64,
         /// Whether we lacked it.
         is_new: bool,
     },
     /// A request for batches of this lane.
-    Request(Run),
+    Request(Incarnation),
     /// The sender's latest status.
     Status(Arc<Status>),
     /// The sender says that the log has removed us.
@@ -63,19 +63,21 @@ impl Agreement {
         }
         match &decoded {
             _ if from == self.me() => return Err(Malformed::OutOfRange),
-            Message::Status(status) if status.run.member != from => return Err(Malformed::OutOfRange),
+            Message::Status(status) if status.incarnation.member != from => {
+                return Err(Malformed::OutOfRange);
+            }
             // This is no sign of life: a peer that has removed us must not count towards our majority.
             Message::Removed if !self.handshakes.has_diverged(from) => return Ok(Heard::Removed),
             _ if !self.peers.admit(now, from) => return Ok(Heard::Ignored),
-            _ => self.roll_call.handle_contact(now, from),
+            _ => self.membership_check.handle_contact(now, from),
         }
         match &decoded {
             Message::Hello(hello) => {
                 self.handle_hello(from, hello);
                 return Ok(Heard::Ignored);
             }
-            Message::RollCall(routed) => {
-                self.roll_call.handle_message(now, from, *routed.clone(), self.history.applied());
+            Message::MembershipCheck(routed) => {
+                self.membership_check.handle_message(now, from, *routed.clone(), self.history.applied());
                 return Ok(Heard::Ignored);
             }
             Message::Status(Status { comparison: Some(theirs), .. })
@@ -94,7 +96,7 @@ impl Agreement {
         let is_contradicted = self.is_contradicted_by(&decoded, message);
         if !self.listens_to(from) || !self.peers.hear(now, from) {
             if matches!(decoded, Message::Batch(_)) && !is_contradicted {
-                self.roll_call.hold(from, message);
+                self.membership_check.hold(from, message);
             }
             return if is_contradicted { Err(Malformed::Conflict) } else { Ok(Heard::Ignored) };
         }
@@ -111,13 +113,13 @@ impl Agreement {
     fn file(&mut self, from: MemberId, decoded: Message, message: &Bytes) -> Heard {
         match decoded {
             Message::Batch(batch) => {
-                let Header { run, index, .. } = batch.header;
+                let Header { incarnation, index, .. } = batch.header;
                 let is_new = self.needs(&batch.header);
-                let is_wanted = is_new && !self.is_left_to_copy(run, index);
+                let is_wanted = is_new && !self.is_left_to_catch_up(incarnation, index);
                 if is_wanted && self.pays_for_batch(message.len()) && self.has_room_for_batches() {
                     self.keep(&Batch::decoded(batch, message, message.clone()), None);
                 }
-                return Heard::Batch { run, index, is_new };
+                return Heard::Batch { incarnation, index, is_new };
             }
             Message::Status(status) => {
                 self.hear_probing(from, status.probing);
@@ -136,28 +138,34 @@ impl Agreement {
             Message::Decided { slot, value } if self.is_open(slot) => self.decide(slot, value),
             Message::Question(vote) => self.handle_question(from, vote),
             Message::WantDecided { from: first } => self.tell_decided(from, first, ASKED_SLOTS_MAX),
-            Message::WantBatches { run, gaps } => {
-                return self.handle_request(from, Asker::Strategy, run, gaps);
+            Message::WantBatches { incarnation, gaps } => {
+                return self.handle_request(from, Asker::Strategy, incarnation, gaps);
             }
-            Message::WantOverdueBatches { run, gaps } => {
-                return self.handle_request(from, Asker::Backstop, run, gaps);
+            Message::WantOverdueBatches { incarnation, gaps } => {
+                return self.handle_request(from, Asker::Backstop, incarnation, gaps);
             }
-            Message::LaterRun(run) => self.supersede(run),
+            Message::LaterIncarnation(incarnation) => self.supersede(incarnation),
             Message::Register(_)
             | Message::Decided { .. }
             | Message::Removed
             | Message::Hello(_)
-            | Message::RollCall(_) => {}
+            | Message::MembershipCheck(_) => {}
         }
         Heard::Other
     }
 
     /// Only a member may read values.
-    fn handle_request(&mut self, from: MemberId, asker: Asker, run: Run, gaps: Vec<Range<u64>>) -> Heard {
+    fn handle_request(
+        &mut self,
+        from: MemberId,
+        asker: Asker,
+        incarnation: Incarnation,
+        gaps: Vec<Range<u64>>,
+    ) -> Heard {
         if self.history.applied().is_member(from) {
-            self.peers.get_mut(from).expect("it was just heard").requests.replace(asker, run, gaps);
+            self.peers.get_mut(from).expect("it was just heard").requests.replace(asker, incarnation, gaps);
         }
-        Heard::Request(run)
+        Heard::Request(incarnation)
     }
 
     /// Whether a message gives a second, different content to something that can have only one.
@@ -167,7 +175,8 @@ impl Agreement {
         };
         match message {
             Message::Batch(batch) => {
-                let held = self.lanes.get(batch.header.run).and_then(|lane| lane.get(batch.header.index));
+                let held =
+                    self.lanes.get(batch.header.incarnation).and_then(|lane| lane.get(batch.header.index));
                 held.is_some_and(|held| held.message() != encoded)
                     || batch.header.opens.as_ref().is_some_and(|(slot, value)| is_other_opening(*slot, value))
             }
@@ -187,9 +196,9 @@ impl Agreement {
     }
 
     pub(super) fn needs(&self, batch: &Header) -> bool {
-        self.lanes.lacks(batch.run, batch.index)
-            && !self.shelves.is_batch_stowed(batch.run, batch.index)
-            && !self.history.applied().was_removed(batch.run.member)
+        self.lanes.lacks(batch.incarnation, batch.index)
+            && !self.spilled_ranges.is_batch_spilled(batch.incarnation, batch.index)
+            && !self.history.applied().was_removed(batch.incarnation.member)
     }
 
     /// Keeps a new batch, and writes it ahead unless it is already at `place`.
@@ -204,7 +213,7 @@ impl Agreement {
     fn is_open(&self, slot: SlotId) -> bool {
         let settled = self.settled();
         slot.number > settled
-            && !self.shelves.is_slot_stowed(slot.number)
+            && !self.spilled_ranges.is_slot_spilled(slot.number)
             && (!self.recorder.is_full() || slot.number <= settled + OPEN_SLOTS_MAX)
     }
 
@@ -218,15 +227,15 @@ impl Agreement {
 
     fn handle_status(&mut self, status: Arc<Status>) -> Heard {
         self.hear_vote_counts(
-            status.votes.clone().map(|votes| (status.disk, VoteCount::new(status.run, votes))),
+            status.votes.clone().map(|votes| (status.disk, VoteCount::new(status.incarnation, votes))),
         );
         // We vote without holding the batches that a peer has applied. If that peer has forked, nobody else may
         // have them, and a slot that named them could never be applied. So we take its word only if it is ahead
         // of us, and only once it has had the chance to show that its log differs.
         let is_credible = status.applied > self.history.applied().slot && status.knows_receiver;
         for holding in &status.lanes {
-            self.supersede(holding.applied.run);
-            if !self.history.applied().was_removed(holding.applied.run.member) {
+            self.supersede(holding.applied.incarnation);
+            if !self.history.applied().was_removed(holding.applied.incarnation.member) {
                 let count = if is_credible { holding.applied.count } else { 0 };
                 self.lanes.note_applied(Prefix { count, ..holding.applied });
             }
@@ -234,7 +243,9 @@ impl Agreement {
         self.tally.hear(&status, self.history.applied());
         match self.peers.keep_status(&status) {
             Ok(()) => return Heard::Status(status),
-            Err(later) if later != status.run => self.peers.send(later.member, &Message::LaterRun(later)),
+            Err(later) if later != status.incarnation => {
+                self.peers.send(later.member, &Message::LaterIncarnation(later))
+            }
             Err(_) => {}
         }
         Heard::Other

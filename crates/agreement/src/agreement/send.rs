@@ -6,7 +6,7 @@ use bytes::Bytes;
 
 use super::Agreement;
 use crate::codec::{encode, encode_at};
-use crate::cut::{Prefix, Run};
+use crate::cut::{Incarnation, Prefix};
 use crate::limits::STATUS_INTERVAL_MAX;
 use crate::members::MemberId;
 use crate::message::{Holding, Message, Report, Status};
@@ -81,8 +81,8 @@ impl Agreement {
         let ids: Vec<_> = self.peers.ids().collect();
         let mut messages: Vec<_> = ids.into_iter().map(|id| (id, self.peers.take_messages(id))).collect();
         messages.retain(|(id, _)| self.handshakes.speaks_to(*id));
-        let (run, quorum) = (self.run(), self.members().quorum());
-        let mut probings = self.probes.take(None, run, quorum, messages.iter().map(|(id, _)| *id));
+        let (incarnation, quorum) = (self.incarnation(), self.members().quorum());
+        let mut probings = self.probes.take(None, incarnation, quorum, messages.iter().map(|(id, _)| *id));
         for (id, messages) in &mut messages {
             let probing = probings.remove(id).unwrap_or_default();
             let applied = self.peers.status(*id).map_or(0, |status| status.applied);
@@ -101,35 +101,41 @@ impl Agreement {
 
     /// The next batch that this peer has asked for: among those that some replica has applied, or among the rest, for which
     /// a decision may be waiting.
-    pub fn poll_requested_batch(&mut self, to: MemberId, is_applied: bool) -> Option<(Run, u64)> {
+    pub fn poll_requested_batch(&mut self, to: MemberId, is_applied: bool) -> Option<(Incarnation, u64)> {
         self.peers.get_mut(to)?.requests.poll(&self.lanes, self.lanes.applied_somewhere(), is_applied)
     }
 
     /// The next batch that this peer has asked for among those of our own lane that no replica has applied.
-    pub fn poll_requested_own_batch(&mut self, to: MemberId) -> Option<(Run, u64)> {
-        let (own, applied) = (self.run(), self.lanes.applied_somewhere().count(self.run()));
-        let wanted = |run| if run == own { applied..u64::MAX } else { 0..0 };
+    pub fn poll_requested_own_batch(&mut self, to: MemberId) -> Option<(Incarnation, u64)> {
+        let (own, applied) = (self.incarnation(), self.lanes.applied_somewhere().count(self.incarnation()));
+        let wanted = |incarnation| if incarnation == own { applied..u64::MAX } else { 0..0 };
         self.peers.get_mut(to)?.requests.poll_within(&self.lanes, wanted)
     }
 
     /// Takes batches that are already on their way out of what this peer's strategy has asked for. `indexes` must be in
     /// order. The backstop's requests are answered regardless.
-    pub fn strike_requested(&mut self, to: MemberId, run: Run, indexes: impl Iterator<Item = u64> + Clone) {
+    pub fn strike_requested(
+        &mut self,
+        to: MemberId,
+        incarnation: Incarnation,
+        indexes: impl Iterator<Item = u64> + Clone,
+    ) {
         if let Some(peer) = self.peers.get_mut(to) {
-            peer.requests.strike(run, indexes);
+            peer.requests.strike(incarnation, indexes);
         }
     }
 
     fn status(&self, number: u64) -> Status {
         let applied = self.history.applied();
-        let unsealed =
-            self.lanes.iter().filter(|(run, _)| !applied.cut.seals(*run) && !applied.was_removed(run.member));
-        let holdings = unsealed.filter(|(_, lane)| lane.held() > 0).map(|(run, lane)| {
-            let count = applied.cut.count(run);
-            Holding { applied: Prefix { run, count }, more: lane.held().saturating_sub(count) }
+        let unsealed = self.lanes.iter().filter(|(incarnation, _)| {
+            !applied.cut.seals(*incarnation) && !applied.was_removed(incarnation.member)
+        });
+        let holdings = unsealed.filter(|(_, lane)| lane.held() > 0).map(|(incarnation, lane)| {
+            let count = applied.cut.count(incarnation);
+            Holding { applied: Prefix { incarnation, count }, more: lane.held().saturating_sub(count) }
         });
         Status {
-            run: self.run(),
+            incarnation: self.incarnation(),
             number,
             disk: self.identity.disk(),
             votes: self.own_vote_count().map(|count| count.votes),
@@ -152,14 +158,16 @@ impl Agreement {
 
     fn send_report(&mut self) {
         self.write_new_vote_counts();
-        // A run needs to know its witnesses until it votes and is proven.
-        let own = (self.may_vote() && self.identity.trust().proven_from.is_some()).then(|| self.run());
-        let is_settled = |run: Run| {
-            let says_so =
-                |status: &Status| status.run == run && status.voting && status.trust.proven_from.is_some();
-            self.peers.status(run.member).map_or(Some(run) == own, says_so)
+        // An incarnation needs to know its witnesses until it votes and is proven.
+        let own =
+            (self.may_vote() && self.identity.trust().proven_from.is_some()).then(|| self.incarnation());
+        let is_settled = |incarnation: Incarnation| {
+            let says_so = |status: &Status| {
+                status.incarnation == incarnation && status.voting && status.trust.proven_from.is_some()
+            };
+            self.peers.status(incarnation.member).map_or(Some(incarnation) == own, says_so)
         };
-        let vote_counts = self.vote_counts.take_report(|run| !is_settled(run));
+        let vote_counts = self.vote_counts.take_report(|incarnation| !is_settled(incarnation));
         let (durable, coverage) = (self.store.durable().clone(), self.store.coverage(self.is_behind()));
         let report = Report {
             durable,

@@ -1,4 +1,4 @@
-//! Starting a run, from the store's checkpoint and the WAL's records.
+//! Starting an incarnation, from the store's checkpoint and the WAL's records.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -13,15 +13,15 @@ use crate::backstop::Backstop;
 use crate::batch::Batch;
 use crate::checkpoint::Checkpoint;
 use crate::codec::{Malformed, decode};
-use crate::cut::Run;
+use crate::cut::Incarnation;
 use crate::gate::Gate;
 use crate::handshake::Handshakes;
 use crate::history::History;
 use crate::identity::{DiskState, Identity, Standing};
 use crate::lane::OwnLane;
 use crate::members::{DiskId, MemberId};
+use crate::membership_check::{Keyring, MembershipCheck};
 use crate::retirement::Retirement;
-use crate::roll_call::{Notary, RollCall};
 use crate::store::StoreProgress;
 use crate::wal::{Base, Place, Record, Wal};
 
@@ -30,7 +30,7 @@ use crate::wal::{Base, Place, Record, Wal};
 pub struct Start {
     /// Which member we are.
     pub me: MemberId,
-    /// Random, and fresh at each start: it names the run and draws its priorities.
+    /// Random, and fresh at each start: it names the incarnation and draws its priorities.
     pub seed: [u8; 32],
     /// Where the store stands.
     pub checkpoint: Checkpoint,
@@ -42,14 +42,14 @@ pub struct Start {
     pub disk: DiskState,
     /// For how long a rebooted disk holds out for all voters, once it has heard from a majority.
     pub start_grace: Duration,
-    /// Signs our answers to roll calls. Only a test that plays a few peers by hand leaves it out: every peer is then believed.
-    pub notary: Option<Arc<dyn Notary>>,
+    /// Signs our answers to membership checks. Only a test that plays a few peers by hand leaves it out: every peer is then believed.
+    pub keyring: Option<Arc<dyn Keyring>>,
     /// How much of the applied slots to keep in memory for peers that lag.
     pub history_bytes: usize,
 }
 
 impl Agreement {
-    /// Starts a new run. It votes once a majority has confirmed that its disk is not an old one.
+    /// Starts a new incarnation. It votes once a majority has confirmed that its disk is not an old one.
     pub fn start(start: Start, now: Duration) -> Result<Self, Malformed> {
         Self::start_in_parts(start, now, |_| Ok(Vec::new()))
     }
@@ -69,7 +69,7 @@ impl Agreement {
             records,
             disk: state,
             start_grace,
-            notary,
+            keyring,
             history_bytes,
         } = start;
         let mut rng = ChaCha8Rng::from_seed(seed);
@@ -86,19 +86,20 @@ impl Agreement {
         })?;
         let base = base.as_ref();
         let disk = base.map_or_else(|| DiskId(rng.next_u64()), |base| base.disk);
-        let run = Run { member: me, generation: base.map_or(0, |base| base.generation), nonce: 0 };
+        let incarnation =
+            Incarnation { member: me, generation: base.map_or(0, |base| base.generation), nonce: 0 };
         let retired = base.map(|base| base.retired.clone()).filter(|retired| retired.slot > checkpoint.slot);
 
         let mut agreement = Self {
             now,
             rng,
             wal: Wal::resume(first_record, end),
-            disk_room: Default::default(),
+            disk_space: Default::default(),
             refused_batch_bytes: 0,
             replayed_slot: 0,
             identity: Identity::new(disk, start_grace),
             vote_counts: Default::default(),
-            own: OwnLane::new(run),
+            own: OwnLane::new(incarnation),
             lanes: Default::default(),
             recorder: Default::default(),
             tally: Default::default(),
@@ -106,11 +107,11 @@ impl Agreement {
             tip: Tip::after(&checkpoint),
             store: StoreProgress::new(&checkpoint),
             retirement: Retirement::new(retired.unwrap_or_else(|| checkpoint.point()), history_bytes),
-            shelves: Default::default(),
+            spilled_ranges: Default::default(),
             advanced_at: None,
             history: History::new(checkpoint),
             gate: Gate::new(now),
-            roll_call: RollCall::new(me, seed, notary),
+            membership_check: MembershipCheck::new(me, seed, keyring),
             peers: Default::default(),
             handshakes: Handshakes::new(now, xxh3_64(&seed)),
             announcer: Default::default(),
@@ -123,13 +124,13 @@ impl Agreement {
                 false => agreement.replay(record, bytes, place),
             }
         })?;
-        agreement.begin_run_after(run);
+        agreement.begin_incarnation_after(incarnation);
         agreement.run_pipeline();
         agreement.settle_standing(base.map(|_| state), vouched_at);
         Ok(agreement)
     }
 
-    /// Adds the anchor's verdict, and an operator's word since the last run, to what the WAL remembers. An empty WAL has no
+    /// Adds the anchor's verdict, and an operator's word since the last incarnation, to what the WAL remembers. An empty WAL has no
     /// `state`: its new disk ID has had no vote to forget.
     fn settle_standing(&mut self, state: Option<DiskState>, vouched_at: Option<u64>) {
         let is_blank = state.is_none() || self.identity.standing.is_blank;
@@ -171,11 +172,11 @@ impl Agreement {
             Record::RetiredDoubt(_) | Record::RetiredVouch | Record::RetiredVouchCount(..) => {
                 self.identity.standing.doubt = record.doubt_after(self.doubt());
             }
-            Record::Shelf { after, through } if through.slot > retired => {
-                self.shelves.push(after, through);
+            Record::SpilledRange { after, through } if through.slot > retired => {
+                self.spilled_ranges.push(after, through);
                 self.stow_all_but(&[], false);
             }
-            Record::Shelf { .. } | Record::RetiredReference(..) => {}
+            Record::SpilledRange { .. } | Record::RetiredReference(..) => {}
         }
         Ok(())
     }

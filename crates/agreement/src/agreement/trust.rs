@@ -1,4 +1,4 @@
-//! Our side of the [roll call](crate::roll_call): which peers a majority has confirmed to be members still.
+//! Our side of the [membership check](crate::membership_check): which peers a majority has confirmed to be members still.
 
 use std::time::Duration;
 
@@ -20,14 +20,14 @@ impl Agreement {
     pub fn handle_process(&mut self, now: Duration, from: MemberId, name: u64) {
         self.handle_time(now);
         if self.applied().is_member(from) || self.peers.get(from).is_some() {
-            self.roll_call.handle_process(now, from, name);
+            self.membership_check.handle_process(now, from, name);
         }
     }
 
-    /// Whether this peer is present, and a roll call has confirmed that it is still a member. The store must neither
+    /// Whether this peer is present, and a membership check has confirmed that it is still a member. The store must neither
     /// copy nor serve any other.
     pub fn is_confirmed(&self, id: MemberId) -> bool {
-        self.roll_call.believes(self.now, id)
+        self.membership_check.believes(self.now, id)
     }
 
     /// Whether this peer may be sent batches. One that has fallen silent may still hear us, and would wait in vain for batches
@@ -35,13 +35,14 @@ impl Agreement {
     pub fn may_send_batches_to(&self, id: MemberId) -> bool {
         self.speaks_to(id)
             && (self.is_confirmed(id)
-                || (self.roll_call.was_confirmed(id) && self.have_missed_no_removal_of(id)))
+                || (self.membership_check.was_confirmed(id) && self.have_missed_no_removal_of(id)))
     }
 
     /// Whether half of the other voters, we and at least one more, have just shown members no later than ours.
     fn have_missed_no_removal_of(&self, id: MemberId) -> bool {
         let agrees = |voter| {
-            self.claims().any(|it| it.run.member == voter && it.members_version <= self.members().version)
+            self.claims()
+                .any(|it| it.incarnation.member == voter && it.members_version <= self.members().version)
         };
         let others = || self.members().voters().map(|(voter, _)| voter).filter(|voter| *voter != id);
         let witnesses = others().filter(|voter| *voter == self.me() || agrees(*voter)).count();
@@ -50,14 +51,14 @@ impl Agreement {
 
     /// Puts a change in our lane. If it changes who votes, a majority signs it first.
     pub(super) fn request_change(&mut self, change: Change) {
-        if let Some(change) = self.roll_call.petition(self.now, change, self.history.applied()) {
+        if let Some(change) = self.membership_check.endorsement(self.now, change, self.history.applied()) {
             self.own.submit_change(change);
         }
     }
 
     /// Whether a peer says that this member was removed in a slot that we have yet to apply.
     pub fn is_said_to_be_removed(&self, id: MemberId) -> bool {
-        self.roll_call.is_said_to_be_removed(self.now, id)
+        self.membership_check.is_said_to_be_removed(self.now, id)
     }
 
     /// Whether any peer is [confirmed](Self::is_confirmed).
@@ -65,23 +66,23 @@ impl Agreement {
         self.peers.ids().any(|id| self.is_confirmed(id))
     }
 
-    /// The messages of roll calls, ours and those that we relay. Take and send them after every tick.
-    pub fn take_roll_calls(&mut self) -> Vec<(MemberId, Bytes)> {
+    /// The messages of membership checks, ours and those that we relay. Take and send them after every tick.
+    pub fn take_membership_checks(&mut self) -> Vec<(MemberId, Bytes)> {
         let messages =
-            self.roll_call.take_messages().into_iter().filter(|(to, _)| self.peers.get(*to).is_some());
-        messages.map(|(to, routed)| (to, encode(&Message::RollCall(routed.into())))).collect()
+            self.membership_check.take_messages().into_iter().filter(|(to, _)| self.peers.get(*to).is_some());
+        messages.map(|(to, routed)| (to, encode(&Message::MembershipCheck(routed.into())))).collect()
     }
 
     /// Messages that came before their senders were confirmed. Hand them to [`Self::handle_message`] again.
     pub fn take_held_messages(&mut self) -> Vec<(MemberId, Bytes)> {
-        self.roll_call.take_held()
+        self.membership_check.take_held()
     }
 
-    pub(super) fn review_roll_call(&mut self) {
-        self.roll_call.review(self.now, self.history.applied(), self.peers.ids());
-        self.handshakes.follow_roll_call(|id| self.roll_call.believes(self.now, id));
+    pub(super) fn review_membership_check(&mut self) {
+        self.membership_check.review(self.now, self.history.applied(), self.peers.ids());
+        self.handshakes.follow_membership_check(|id| self.membership_check.believes(self.now, id));
         if let Some(change) =
-            self.roll_call.poll_signed_change(self.now, self.history.applied(), self.peers.ids())
+            self.membership_check.poll_signed_change(self.now, self.history.applied(), self.peers.ids())
         {
             self.own.submit_change(change);
         }

@@ -8,7 +8,7 @@ use std::time::Duration;
 use bytes::Bytes;
 
 use crate::batch::Batch;
-use crate::cut::{Cut, Prefix, Run};
+use crate::cut::{Cut, Incarnation, Prefix};
 use crate::era::EraId;
 use crate::limits::LANES_MAX;
 use crate::members::Change;
@@ -138,7 +138,7 @@ impl Lane {
 /// Every lane of which we know.
 #[derive(Debug, Default)]
 pub struct Lanes {
-    lanes: BTreeMap<Run, Lane>,
+    lanes: BTreeMap<Incarnation, Lane>,
     /// The furthest that we or any peer have applied.
     applied_somewhere: Cut,
     /// What a majority of the other members has synced in each era, while our disk has no room for it.
@@ -153,14 +153,14 @@ pub struct Lanes {
 }
 
 impl Lanes {
-    /// The lane of this run.
-    pub fn get(&self, run: Run) -> Option<&Lane> {
-        self.lanes.get(&run)
+    /// The lane of this incarnation.
+    pub fn get(&self, incarnation: Incarnation) -> Option<&Lane> {
+        self.lanes.get(&incarnation)
     }
 
-    /// All lanes, in the order of their runs.
-    pub fn iter(&self) -> impl Iterator<Item = (Run, &Lane)> {
-        self.lanes.iter().map(|(run, lane)| (*run, lane))
+    /// All lanes, in the order of their incarnations.
+    pub fn iter(&self) -> impl Iterator<Item = (Incarnation, &Lane)> {
+        self.lanes.iter().map(|(incarnation, lane)| (*incarnation, lane))
     }
 
     /// The furthest that we or any peer have applied. No decision waits for these batches.
@@ -175,24 +175,26 @@ impl Lanes {
 
     /// The furthest cut that we can vote for.
     pub fn held(&self) -> Cut {
-        self.iter().map(|(run, lane)| Prefix { run, count: lane.held }).collect()
+        self.iter().map(|(incarnation, lane)| Prefix { incarnation, count: lane.held }).collect()
     }
 
     /// The oldest batch with content that is in `cut` and not in `covered`. A batch that only carries a
     /// proposal does not count, or each proposal in a void era would be the reason for another.
-    pub fn oldest_beyond(&self, covered: &Cut, cut: &Cut) -> Option<(Run, u64)> {
-        let first = |Prefix { run, count }| {
-            let beyond = self.get(run)?.from(covered.count(run));
+    pub fn oldest_beyond(&self, covered: &Cut, cut: &Cut) -> Option<(Incarnation, u64)> {
+        let first = |Prefix { incarnation, count }| {
+            let beyond = self.get(incarnation)?.from(covered.count(incarnation));
             let (index, held) =
                 beyond.take_while(|(index, _)| *index < count).find(|(_, held)| held.batch.has_content())?;
-            Some((held.arrived_at, (run, index)))
+            Some((held.arrived_at, (incarnation, index)))
         };
         cut.prefixes().filter_map(first).min().map(|(_, batch)| batch)
     }
 
     /// The cut nearest to `limit` that we can vote for.
     pub(crate) fn held_within(&self, limit: &Cut) -> Cut {
-        let within = |Prefix { run, count }| Some(Prefix { run, count: self.get(run)?.boundary(count) });
+        let within = |Prefix { incarnation, count }| {
+            Some(Prefix { incarnation, count: self.get(incarnation)?.boundary(count) })
+        };
         limit.prefixes().filter_map(within).collect()
     }
 
@@ -209,7 +211,7 @@ impl Lanes {
     }
 
     fn holds_prefix(&self, prefix: Prefix) -> bool {
-        self.get(prefix.run).is_some_and(|lane| lane.held >= prefix.count)
+        self.get(prefix.incarnation).is_some_and(|lane| lane.held >= prefix.count)
             || self.applied_somewhere.covers(prefix)
     }
 
@@ -218,9 +220,9 @@ impl Lanes {
     }
 
     /// Whether a restart would find this batch in the WAL.
-    pub(crate) fn is_synced(&self, run: Run, index: u64, wal: &Wal) -> bool {
-        let held = self.get(run).and_then(|lane| lane.get(index));
-        index >= self.inherited.count(run) && held.is_some_and(|held| wal.is_synced(held.place))
+    pub(crate) fn is_synced(&self, incarnation: Incarnation, index: u64, wal: &Wal) -> bool {
+        let held = self.get(incarnation).and_then(|lane| lane.get(index));
+        index >= self.inherited.count(incarnation) && held.is_some_and(|held| wal.is_synced(held.place))
     }
 
     /// The memory that the batches take.
@@ -232,8 +234,8 @@ impl Lanes {
         self.bytes_taken
     }
 
-    pub(crate) fn has_room_for(&self, run: Run) -> bool {
-        self.lanes.len() < LANES_MAX || self.lanes.contains_key(&run)
+    pub(crate) fn has_room_for(&self, incarnation: Incarnation) -> bool {
+        self.lanes.len() < LANES_MAX || self.lanes.contains_key(&incarnation)
     }
 
     /// Every restart of a peer leaves a sealed lane, which stays for as long as the history names it.
@@ -241,23 +243,23 @@ impl Lanes {
         self.lanes.len() > LANES_MAX / 2
     }
 
-    /// The lane of `run`, unless it is sealed and dropped or there is no room for another.
-    fn open(&mut self, run: Run) -> Option<&mut Lane> {
-        if self.dropped.seals(run) || !self.has_room_for(run) {
+    /// The lane of `incarnation`, unless it is sealed and dropped or there is no room for another.
+    fn open(&mut self, incarnation: Incarnation) -> Option<&mut Lane> {
+        if self.dropped.seals(incarnation) || !self.has_room_for(incarnation) {
             return None;
         }
-        Some(self.lanes.entry(run).or_default())
+        Some(self.lanes.entry(incarnation).or_default())
     }
 
     /// Whether this batch would be new to us.
-    pub(crate) fn lacks(&self, run: Run, index: u64) -> bool {
+    pub(crate) fn lacks(&self, incarnation: Incarnation, index: u64) -> bool {
         let held = |lane: &Lane| index < lane.dropped || lane.batches.contains_key(&index);
-        index >= self.dropped.count(run) && !self.get(run).is_some_and(held)
+        index >= self.dropped.count(incarnation) && !self.get(incarnation).is_some_and(held)
     }
 
     /// Keeps a batch that we lack. `write` is called to put it in the WAL, if there is room for its lane.
     pub(crate) fn insert(&mut self, now: Duration, batch: &Arc<Batch>, write: impl FnOnce() -> Place) {
-        let Some(lane) = self.open(batch.header.run) else { return };
+        let Some(lane) = self.open(batch.header.incarnation) else { return };
         if batch.header.index >= lane.end() {
             lane.grew_at = now;
         }
@@ -276,21 +278,21 @@ impl Lanes {
 
     /// Notes that a decided cut names `prefix`.
     pub(crate) fn note_decided(&mut self, prefix: Prefix) {
-        if let Some(lane) = self.open(prefix.run) {
+        if let Some(lane) = self.open(prefix.incarnation) {
             lane.decided = lane.decided.max(prefix.count);
         }
     }
 
     /// Notes that a register of ours names `prefix`.
     pub(crate) fn note_voted(&mut self, prefix: Prefix) {
-        if let Some(lane) = self.lanes.get_mut(&prefix.run) {
+        if let Some(lane) = self.lanes.get_mut(&prefix.incarnation) {
             lane.voted = lane.voted.max(prefix.count);
         }
     }
 
     /// Notes that some replica has applied `prefix`.
     pub(crate) fn note_applied(&mut self, prefix: Prefix) {
-        if let Some(lane) = self.open(prefix.run) {
+        if let Some(lane) = self.open(prefix.incarnation) {
             lane.note_applied(prefix.count);
             self.applied_somewhere.extend(prefix);
         }
@@ -300,19 +302,19 @@ impl Lanes {
     pub(crate) fn between(&self, applied: &Cut, cut: &Cut) -> Option<Vec<Arc<Batch>>> {
         let mut batches = Vec::new();
         for prefix in cut.prefixes() {
-            for index in applied.count(prefix.run)..prefix.count {
-                batches.push(self.get(prefix.run)?.get(index)?.batch.clone());
+            for index in applied.count(prefix.incarnation)..prefix.count {
+                batches.push(self.get(prefix.incarnation)?.get(index)?.batch.clone());
             }
         }
         Some(batches)
     }
 
     /// Frees the batches that `cut` covers, and whole lanes that are sealed or `removed`.
-    pub(crate) fn drop_through(&mut self, cut: &Cut, removed: impl Fn(Run) -> bool) {
+    pub(crate) fn drop_through(&mut self, cut: &Cut, removed: impl Fn(Incarnation) -> bool) {
         cut.prefixes().for_each(|prefix| self.note_applied(prefix));
         self.dropped.merge(cut);
-        self.lanes.retain(|run, lane| {
-            lane.dropped = if removed(*run) { u64::MAX } else { self.dropped.count(*run) };
+        self.lanes.retain(|incarnation, lane| {
+            lane.dropped = if removed(*incarnation) { u64::MAX } else { self.dropped.count(*incarnation) };
             while let Some(entry) = lane.batches.first_entry().filter(|entry| *entry.key() < lane.dropped) {
                 self.bytes -= entry.remove().batch.memory_bytes();
             }
@@ -322,10 +324,10 @@ impl Lanes {
 
     /// Takes these batches of each lane out of memory, and gives their records and their size. Some replica must have
     /// applied them.
-    pub(crate) fn take_out(&mut self, batches: impl Fn(Run) -> Range<u64>) -> (Vec<Place>, usize) {
+    pub(crate) fn take_out(&mut self, batches: impl Fn(Incarnation) -> Range<u64>) -> (Vec<Place>, usize) {
         let (mut places, mut bytes) = (Vec::new(), 0);
-        for (run, lane) in &mut self.lanes {
-            for (_, held) in lane.batches.extract_if(batches(*run), |_, _| true) {
+        for (incarnation, lane) in &mut self.lanes {
+            for (_, held) in lane.batches.extract_if(batches(*incarnation), |_, _| true) {
                 bytes += held.batch.memory_bytes();
                 places.push(held.place);
             }
@@ -339,7 +341,9 @@ impl Lanes {
         let Self { lanes, dropped, .. } = std::mem::take(self);
         self.inherited = applied.clone();
         let batches = lanes.into_values().flat_map(|lane| lane.batches.into_values());
-        for held in batches.filter(|held| held.batch.header.index < applied.count(held.batch.header.run)) {
+        for held in
+            batches.filter(|held| held.batch.header.index < applied.count(held.batch.header.incarnation))
+        {
             self.insert(held.arrived_at, &held.batch, || held.place);
         }
         applied.prefixes().for_each(|prefix| self.note_applied(prefix));
@@ -363,8 +367,8 @@ impl Lanes {
             return;
         }
         let (mut undecided, mut stays_from) = (Vec::new(), register.unwrap_or(wal.end()).offset);
-        for (run, lane) in &mut self.lanes {
-            for (index, held) in lane.batches.range_mut(retired.count(*run)..) {
+        for (incarnation, lane) in &mut self.lanes {
+            for (index, held) in lane.batches.range_mut(retired.count(*incarnation)..) {
                 match *index < lane.applied_somewhere {
                     true => stays_from = stays_from.min(held.place.offset),
                     false => undecided.push(held),
@@ -403,9 +407,9 @@ impl Lanes {
         rewrite_after_bytes: u64,
         unsynced_max: u64,
     ) -> Option<u64> {
-        let staying = self.lanes.iter().flat_map(|(run, lane)| {
+        let staying = self.lanes.iter().flat_map(|(incarnation, lane)| {
             let (first_unheld, wal) = (lane.held.max(lane.voted), &*wal);
-            lane.from(retired.count(*run)).filter(move |(index, held)| {
+            lane.from(retired.count(*incarnation)).filter(move |(index, held)| {
                 *index < lane.applied_somewhere
                     || (*index < first_unheld && held.batch.has_content())
                     || wal.bytes_since(held.place) <= rewrite_after_bytes
@@ -428,7 +432,10 @@ impl Lanes {
                 lane.first_missing = lane.first_missing.min(index);
             }
         }
-        let live = self.lanes.iter().flat_map(|(run, lane)| lane.batches.range(retired.count(*run)..));
+        let live = self
+            .lanes
+            .iter()
+            .flat_map(|(incarnation, lane)| lane.batches.range(retired.count(*incarnation)..));
         live.map(|(_, held)| held.place.number).chain(register).min()
     }
 }

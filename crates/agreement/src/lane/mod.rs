@@ -1,4 +1,4 @@
-//! Lanes: each run's commands, as a numbered sequence of batches that it sends to every peer.
+//! Lanes: each incarnation's commands, as a numbered sequence of batches that it sends to every peer.
 //!
 //! One rule keeps a decided cut's batches on a majority of disks. A message that names a cut counts as
 //! delivered only once we [hold](Lanes::holds) that cut, and batches are written ahead of the vote that

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 
 use crate::batch::{Batch, Header};
-use crate::cut::{Prefix, Run};
+use crate::cut::{Incarnation, Prefix};
 use crate::era::{SlotId, Value};
 use crate::limits::{BATCH_BYTES_MAX, FLUSH_BYTES_MAX};
 use crate::members::Change;
@@ -45,8 +45,8 @@ pub(crate) struct OwnLane {
 }
 
 impl OwnLane {
-    pub fn new(run: Run) -> Self {
-        let end = Prefix { run, count: 0 };
+    pub fn new(incarnation: Incarnation) -> Self {
+        let end = Prefix { incarnation, count: 0 };
         Self {
             end,
             queued: VecDeque::new(),
@@ -57,7 +57,7 @@ impl OwnLane {
         }
     }
 
-    /// Our run, and the batches made so far.
+    /// Our incarnation, and the batches made so far.
     pub fn end(&self) -> Prefix {
         self.end
     }
@@ -112,7 +112,7 @@ impl OwnLane {
         }
         let change = self.change.take().map(Box::new);
         self.pack(taken, &mut batches, |header| Header {
-            opens: opens(Prefix { run: header.run, count: header.index + 1 }),
+            opens: opens(Prefix { incarnation: header.incarnation, count: header.index + 1 }),
             change,
             ..header
         });
@@ -144,7 +144,13 @@ impl OwnLane {
 
     fn next_header(&mut self) -> Header {
         self.end.count += 1;
-        Header { run: self.end.run, index: self.end.count - 1, continued: false, opens: None, change: None }
+        Header {
+            incarnation: self.end.incarnation,
+            index: self.end.count - 1,
+            continued: false,
+            opens: None,
+            change: None,
+        }
     }
 
     /// The ticket of the next command in the first `count` batches, which the store is being given.
@@ -212,8 +218,8 @@ impl OwnLane {
     }
 
     /// Abandons the lane for a new one.
-    pub fn restart(&mut self, run: Run) {
+    pub fn restart(&mut self, incarnation: Incarnation) {
         self.resubmit(u64::MAX);
-        self.end = Prefix { run, count: 0 };
+        self.end = Prefix { incarnation, count: 0 };
     }
 }

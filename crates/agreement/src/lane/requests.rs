@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::ops::Range;
 
 use super::held::Lanes;
-use crate::cut::{Cut, Run};
+use crate::cut::{Cut, Incarnation};
 use crate::limits::LANES_MAX;
 
 /// Which part of a peer has asked.
@@ -15,20 +15,21 @@ pub(crate) enum Asker {
 }
 
 #[derive(Debug, Default)]
-pub(crate) struct Requests(VecDeque<(Asker, Run, VecDeque<Range<u64>>)>);
+pub(crate) struct Requests(VecDeque<(Asker, Incarnation, VecDeque<Range<u64>>)>);
 
 impl Requests {
     /// Takes a request, which replaces that asker's last one for that lane.
-    pub fn replace(&mut self, asker: Asker, run: Run, gaps: Vec<Range<u64>>) {
-        self.0.retain(|(other, lane, _)| (*other, *lane) != (asker, run));
+    pub fn replace(&mut self, asker: Asker, incarnation: Incarnation, gaps: Vec<Range<u64>>) {
+        self.0.retain(|(other, lane, _)| (*other, *lane) != (asker, incarnation));
         if self.0.iter().filter(|(other, ..)| *other == asker).count() < LANES_MAX {
-            self.0.push_back((asker, run, gaps.into()));
+            self.0.push_back((asker, incarnation, gaps.into()));
         }
     }
 
     /// Takes these batches, which are in order, out of the strategy's request for this lane.
-    pub fn strike(&mut self, run: Run, indexes: impl Iterator<Item = u64> + Clone) {
-        let request = self.0.iter_mut().find(|(asker, lane, _)| (*asker, *lane) == (Asker::Strategy, run));
+    pub fn strike(&mut self, incarnation: Incarnation, indexes: impl Iterator<Item = u64> + Clone) {
+        let request =
+            self.0.iter_mut().find(|(asker, lane, _)| (*asker, *lane) == (Asker::Strategy, incarnation));
         let Some((.., gaps)) = request else { return };
         for Range { mut start, end } in std::mem::take(gaps) {
             for index in indexes.clone().take_while(|index| *index < end) {
@@ -41,18 +42,21 @@ impl Requests {
 
     /// The next batch to send, from within the `applied` cut or from beyond it. The lanes take turns, so that one
     /// long request does not hold up short ones.
-    pub fn poll(&mut self, lanes: &Lanes, applied: &Cut, is_applied: bool) -> Option<(Run, u64)> {
-        self.poll_within(
-            lanes,
-            |run| if is_applied { 0..applied.count(run) } else { applied.count(run)..u64::MAX },
-        )
+    pub fn poll(&mut self, lanes: &Lanes, applied: &Cut, is_applied: bool) -> Option<(Incarnation, u64)> {
+        self.poll_within(lanes, |incarnation| {
+            if is_applied { 0..applied.count(incarnation) } else { applied.count(incarnation)..u64::MAX }
+        })
     }
 
     /// The next batch to send that is within the range which `wanted` gives for its lane.
-    pub fn poll_within(&mut self, lanes: &Lanes, wanted: impl Fn(Run) -> Range<u64>) -> Option<(Run, u64)> {
+    pub fn poll_within(
+        &mut self,
+        lanes: &Lanes,
+        wanted: impl Fn(Incarnation) -> Range<u64>,
+    ) -> Option<(Incarnation, u64)> {
         (0..self.0.len()).find_map(|_| {
-            let (asker, run, mut gaps) = self.0.pop_front()?;
-            let (lane, wanted) = (lanes.get(run)?, wanted(run));
+            let (asker, incarnation, mut gaps) = self.0.pop_front()?;
+            let (lane, wanted) = (lanes.get(incarnation)?, wanted(incarnation));
             let mut found = None;
             while found.is_none()
                 && let Some(at) = gaps.iter().position(|gap| gap.start < wanted.end && wanted.start < gap.end)
@@ -63,8 +67,8 @@ impl Requests {
                 let rest = [found.map_or(end, |(index, _)| index + 1)..gap.end, gap.start..start];
                 rest.into_iter().filter(|rest| !rest.is_empty()).for_each(|rest| gaps.insert(at, rest));
             }
-            self.0.extend((!gaps.is_empty()).then_some((asker, run, gaps)));
-            found.map(|(index, _)| (run, index))
+            self.0.extend((!gaps.is_empty()).then_some((asker, incarnation, gaps)));
+            found.map(|(index, _)| (incarnation, index))
         })
     }
 }

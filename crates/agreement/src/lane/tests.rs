@@ -6,19 +6,19 @@ use bytes::Bytes;
 
 use super::{Asker, Lanes, OwnLane, Requests};
 use crate::batch::commands;
-use crate::cut::{Cut, Prefix, Run};
+use crate::cut::{Cut, Incarnation, Prefix};
 use crate::limits::{BATCH_BYTES_MAX, FLUSH_BYTES_MAX, LANES_MAX};
 use crate::members::{Change, MemberId};
-use crate::testing::{batch, cut, half_batch, run};
+use crate::testing::{batch, cut, half_batch, incarnation};
 use crate::wal::{Place, Wal};
 
-const RUN: Run = Run { member: MemberId(1), generation: 1, nonce: 0 };
+const INCARNATION: Incarnation = Incarnation { member: MemberId(1), generation: 1, nonce: 0 };
 
 /// Each batch arrives a second after the last.
 fn holding(indexes: &[u64]) -> Lanes {
     let mut lanes = Lanes::default();
     for (second, index) in (1..).zip(indexes) {
-        lanes.insert(Duration::from_secs(second), &batch(RUN, *index), Place::default);
+        lanes.insert(Duration::from_secs(second), &batch(INCARNATION, *index), Place::default);
     }
     lanes
 }
@@ -26,22 +26,23 @@ fn holding(indexes: &[u64]) -> Lanes {
 #[test]
 fn a_lane_knows_its_gaps_and_when_it_last_grew() {
     let lanes = holding(&[0, 3, 6, 7, 2, 2]);
-    let lane = lanes.get(RUN).unwrap();
+    let lane = lanes.get(INCARNATION).unwrap();
     assert!(lane.gaps(0..5).eq([1..2, 4..5]) && lane.gaps(2..9).eq([4..6, 8..9]));
     assert_eq!((lane.end(), lane.grew_at().as_secs()), (8, 4));
-    assert!(lanes.lacks(RUN, 1) && !lanes.lacks(RUN, 2));
-    assert_eq!(lanes.bytes(), 5 * batch(RUN, 0).memory_bytes());
-    assert!(lane.has_gap() && !holding(&[1, 0]).get(RUN).unwrap().has_gap());
+    assert!(lanes.lacks(INCARNATION, 1) && !lanes.lacks(INCARNATION, 2));
+    assert_eq!(lanes.bytes(), 5 * batch(INCARNATION, 0).memory_bytes());
+    assert!(lane.has_gap() && !holding(&[1, 0]).get(INCARNATION).unwrap().has_gap());
 }
 
 #[test]
 fn no_cut_that_we_hold_ends_inside_a_command() {
     let mut lanes = holding(&[0]);
-    lanes.insert(Duration::ZERO, &half_batch(RUN, 1), Place::default);
-    assert!(lanes.held() == cut(RUN, 1) && !lanes.holds(&cut(RUN, 2)));
-    lanes.insert(Duration::ZERO, &batch(RUN, 2), Place::default);
-    assert_eq!(lanes.held(), cut(RUN, 3));
-    let within = [0, 1, 2, 3, u64::MAX].map(|limit| lanes.held_within(&cut(RUN, limit)).count(RUN));
+    lanes.insert(Duration::ZERO, &half_batch(INCARNATION, 1), Place::default);
+    assert!(lanes.held() == cut(INCARNATION, 1) && !lanes.holds(&cut(INCARNATION, 2)));
+    lanes.insert(Duration::ZERO, &batch(INCARNATION, 2), Place::default);
+    assert_eq!(lanes.held(), cut(INCARNATION, 3));
+    let within =
+        [0, 1, 2, 3, u64::MAX].map(|limit| lanes.held_within(&cut(INCARNATION, limit)).count(INCARNATION));
     assert_eq!(within, [0, 1, 1, 3, 3]);
 }
 
@@ -49,49 +50,52 @@ fn no_cut_that_we_hold_ends_inside_a_command() {
 fn what_was_applied_elsewhere_counts_as_held() {
     let mut lanes = holding(&[4]);
     for (count, held) in [(2, 2), (4, 5), (4, 5)] {
-        lanes.note_applied(Prefix { run: RUN, count });
-        assert_eq!((lanes.held(), lanes.get(RUN).unwrap().applied_somewhere()), (cut(RUN, held), count));
+        lanes.note_applied(Prefix { incarnation: INCARNATION, count });
+        assert_eq!(
+            (lanes.held(), lanes.get(INCARNATION).unwrap().applied_somewhere()),
+            (cut(INCARNATION, held), count)
+        );
     }
-    assert!(lanes.holds(&cut(run(1, 0), 9)), "an earlier run is sealed");
+    assert!(lanes.holds(&cut(incarnation(1, 0), 9)), "an earlier run is sealed");
 }
 
 #[test]
 fn dropped_batches_and_sealed_or_removed_lanes_are_freed() {
     let mut lanes = holding(&[0, 1]);
-    lanes.insert(Duration::ZERO, &batch(run(2, 1), 0), Place::default);
-    lanes.drop_through(&cut(RUN, 1), |run| run.member == MemberId(2));
-    assert_eq!((lanes.iter().count(), lanes.bytes()), (1, batch(RUN, 1).memory_bytes()));
-    lanes.drop_through(&cut(run(1, 2), 1), |_| false);
-    lanes.insert(Duration::ZERO, &batch(RUN, 5), Place::default);
-    assert!(lanes.bytes() == 0 && !lanes.lacks(RUN, 5) && lanes.get(RUN).is_none());
+    lanes.insert(Duration::ZERO, &batch(incarnation(2, 1), 0), Place::default);
+    lanes.drop_through(&cut(INCARNATION, 1), |incarnation| incarnation.member == MemberId(2));
+    assert_eq!((lanes.iter().count(), lanes.bytes()), (1, batch(INCARNATION, 1).memory_bytes()));
+    lanes.drop_through(&cut(incarnation(1, 2), 1), |_| false);
+    lanes.insert(Duration::ZERO, &batch(INCARNATION, 5), Place::default);
+    assert!(lanes.bytes() == 0 && !lanes.lacks(INCARNATION, 5) && lanes.get(INCARNATION).is_none());
 }
 
 #[test]
 fn a_full_table_takes_no_new_lane_but_serves_the_old() {
     let mut lanes = Lanes::default();
-    (0..1000).for_each(|id| lanes.insert(Duration::ZERO, &batch(run(id, 1), 0), Place::default));
+    (0..1000).for_each(|id| lanes.insert(Duration::ZERO, &batch(incarnation(id, 1), 0), Place::default));
     assert_eq!(lanes.iter().count(), LANES_MAX);
-    lanes.insert(Duration::ZERO, &batch(RUN, 1), Place::default);
-    assert!(lanes.holds(&cut(RUN, 2)));
+    lanes.insert(Duration::ZERO, &batch(INCARNATION, 1), Place::default);
+    assert!(lanes.holds(&cut(INCARNATION, 2)));
 }
 
 #[test]
 fn only_a_batch_that_is_long_behind_a_gap_is_written_again() {
     let (mut lanes, mut wal) = (Lanes::default(), Wal::default());
-    for batch in [batch(RUN, 0), half_batch(RUN, 1)] {
+    for batch in [batch(INCARNATION, 0), half_batch(INCARNATION, 1)] {
         lanes.insert(Duration::ZERO, &batch, || wal.add(batch.encoded.clone()));
     }
-    assert_eq!(lanes.oldest_record(&cut(RUN, 1), None, &mut wal, 1000, u64::MAX), Some(1));
+    assert_eq!(lanes.oldest_record(&cut(INCARNATION, 1), None, &mut wal, 1000, u64::MAX), Some(1));
     // A batch that is held, or a register, keeps the older records.
     assert_eq!(lanes.oldest_record(&Cut::default(), None, &mut wal, 0, u64::MAX), Some(0));
-    assert_eq!(lanes.oldest_record(&cut(RUN, 1), Some(0), &mut wal, 0, u64::MAX), Some(0));
-    assert_eq!(lanes.oldest_record(&cut(RUN, 1), None, &mut wal, 1000, u64::MAX), Some(1));
-    assert_eq!(lanes.oldest_record(&cut(RUN, 1), None, &mut wal, 0, u64::MAX), Some(2));
+    assert_eq!(lanes.oldest_record(&cut(INCARNATION, 1), Some(0), &mut wal, 0, u64::MAX), Some(0));
+    assert_eq!(lanes.oldest_record(&cut(INCARNATION, 1), None, &mut wal, 1000, u64::MAX), Some(1));
+    assert_eq!(lanes.oldest_record(&cut(INCARNATION, 1), None, &mut wal, 0, u64::MAX), Some(2));
 }
 
 #[test]
 fn a_ticket_comes_back_only_with_its_batch_and_frees_its_bytes() {
-    let mut own = OwnLane::new(RUN);
+    let mut own = OwnLane::new(INCARNATION);
     own.submit(7, "command".into());
     own.flush(|_| None);
     assert_eq!([own.deliver(0), own.deliver(1)], [None, Some(7)]);
@@ -100,7 +104,7 @@ fn a_ticket_comes_back_only_with_its_batch_and_frees_its_bytes() {
 
 #[test]
 fn a_backlog_leaves_in_small_batches_and_bounded_flushes() {
-    let mut own = OwnLane::new(RUN);
+    let mut own = OwnLane::new(INCARNATION);
     (0..5000).for_each(|ticket| own.submit(ticket, vec![0; 1000].into()));
     while own.has_queued() {
         let sizes: Vec<_> = own.flush(|_| None).iter().map(|batch| batch.encoded.len()).collect();
@@ -113,14 +117,14 @@ fn a_backlog_leaves_in_small_batches_and_bounded_flushes() {
 #[test]
 fn commands_of_any_size_come_out_of_their_batches_as_they_went_in() {
     let (mut own, sent) =
-        (OwnLane::new(RUN), [5, 40_000, 0, 7].map(|size| Bytes::from(vec![size as u8; size])));
+        (OwnLane::new(INCARNATION), [5, 40_000, 0, 7].map(|size| Bytes::from(vec![size as u8; size])));
     sent.iter().for_each(|command| own.submit(0, command.clone()));
     assert!(commands(&own.flush(|_| None)).into_iter().map(|(_, command)| command).eq(sent));
 }
 
 #[test]
 fn a_cut_can_end_before_a_large_command_and_the_opening_covers_it_too() {
-    let mut own = OwnLane::new(RUN);
+    let mut own = OwnLane::new(INCARNATION);
     (0..)
         .zip([5, 6, BATCH_BYTES_MAX + 1, 7])
         .for_each(|(ticket, size)| own.submit(ticket, vec![0; size].into()));
@@ -137,7 +141,7 @@ fn a_cut_can_end_before_a_large_command_and_the_opening_covers_it_too() {
 
 #[test]
 fn a_change_of_members_is_reason_enough_for_a_batch() {
-    let mut own = OwnLane::new(RUN);
+    let mut own = OwnLane::new(INCARNATION);
     own.submit_change(Change::new(0, Vec::new()));
     assert!(own.has_queued() && own.flush(|_| None)[0].has_content());
 }
@@ -148,31 +152,32 @@ fn served(requests: &mut Requests, lanes: &Lanes) -> Vec<(u32, u64)> {
 }
 
 fn served_from(requests: &mut Requests, lanes: &Lanes, applied: &Cut, is_applied: bool) -> Vec<(u32, u64)> {
-    let name = |(run, index): (Run, u64)| (run.member.0, index);
+    let name = |(incarnation, index): (Incarnation, u64)| (incarnation.member.0, index);
     std::iter::from_fn(|| requests.poll(lanes, applied, is_applied)).map(name).collect()
 }
 
 #[test]
 fn lanes_take_turns_at_repair_and_a_request_replaces_the_last() {
     let (mut lanes, mut requests) = (holding(&[0, 1, 2, 4, 6]), Requests::default());
-    (0..3).for_each(|index| lanes.insert(Duration::ZERO, &batch(run(2, 1), index), Place::default));
-    requests.replace(Asker::Strategy, RUN, vec![0..1, 6..7]);
-    requests.replace(Asker::Strategy, run(2, 1), vec![0..1, 2..3]);
-    requests.replace(Asker::Strategy, RUN, vec![1..3, 3..4, 4..6]);
+    (0..3).for_each(|index| lanes.insert(Duration::ZERO, &batch(incarnation(2, 1), index), Place::default));
+    requests.replace(Asker::Strategy, INCARNATION, vec![0..1, 6..7]);
+    requests.replace(Asker::Strategy, incarnation(2, 1), vec![0..1, 2..3]);
+    requests.replace(Asker::Strategy, INCARNATION, vec![1..3, 3..4, 4..6]);
     assert_eq!(served(&mut requests, &lanes), [(2, 0), (1, 1), (2, 2), (1, 2), (1, 4)]);
     assert!(served(&mut requests, &lanes).is_empty(), "a request is served once");
 
-    (10..10 + LANES_MAX as u32).for_each(|id| requests.replace(Asker::Strategy, run(id, 1), Vec::new()));
-    requests.replace(Asker::Strategy, RUN, vec![0..1, 1..2]);
+    (10..10 + LANES_MAX as u32)
+        .for_each(|id| requests.replace(Asker::Strategy, incarnation(id, 1), Vec::new()));
+    requests.replace(Asker::Strategy, INCARNATION, vec![0..1, 1..2]);
     assert!(served(&mut requests, &lanes).is_empty(), "too many requests wait");
 }
 
 #[test]
 fn a_strategy_can_neither_replace_nor_crowd_out_the_backstops_request() {
     let mut requests = Requests::default();
-    (1..=LANES_MAX as u32).for_each(|id| requests.replace(Asker::Strategy, run(id, 1), Vec::new()));
-    requests.replace(Asker::Backstop, RUN, vec![0..1, 1..2]);
-    requests.replace(Asker::Strategy, RUN, Vec::new());
+    (1..=LANES_MAX as u32).for_each(|id| requests.replace(Asker::Strategy, incarnation(id, 1), Vec::new()));
+    requests.replace(Asker::Backstop, INCARNATION, vec![0..1, 1..2]);
+    requests.replace(Asker::Strategy, INCARNATION, Vec::new());
     assert_eq!(served(&mut requests, &holding(&[0, 1])), [(1, 0), (1, 1)]);
 }
 
@@ -180,10 +185,10 @@ fn a_strategy_can_neither_replace_nor_crowd_out_the_backstops_request() {
 fn a_request_is_served_in_two_classes_that_meet_at_the_applied_cut() {
     for order in [[true, false], [false, true]] {
         let (lanes, mut requests) = (holding(&[0, 1, 2, 3, 5]), Requests::default());
-        requests.replace(Asker::Strategy, RUN, vec![0..1, 1..6]);
+        requests.replace(Asker::Strategy, INCARNATION, vec![0..1, 1..6]);
         for is_applied in order {
             let expected: &[_] = if is_applied { &[(1, 0), (1, 1), (1, 2)] } else { &[(1, 3), (1, 5)] };
-            assert_eq!(served_from(&mut requests, &lanes, &cut(RUN, 3), is_applied), expected);
+            assert_eq!(served_from(&mut requests, &lanes, &cut(INCARNATION, 3), is_applied), expected);
         }
     }
 }

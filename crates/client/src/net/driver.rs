@@ -35,7 +35,7 @@ pub enum Input {
     },
     /// A subscription wants the favourite probed, and its source if it has one.
     Doubt(Option<usize>),
-    /// The replica has another history than a follower's copy. `left` is told how many are not shunned.
+    /// The replica has another history than a follower's mirror. `left` is told how many are not shunned.
     Shun {
         replica: usize,
         time: Duration,
@@ -112,7 +112,7 @@ pub enum LinkState {
 pub struct Handle {
     pub inputs: mpsc::Sender<Input>,
     pub view: watch::Receiver<View>,
-    /// The highest position in any pulse.
+    /// The highest position in any heartbeat.
     pub position: Arc<AtomicU64>,
     pub source: Arc<Mutex<Option<Source>>>,
     pub history: History,
@@ -278,7 +278,7 @@ impl Driver {
                 self.show(replica, LinkState::Down { reason: SHUNNED.into() })
             }
             Input::Connected { replica, connection } => {
-                let (ours, theirs) = (self.view.borrow().cluster, connection.pulse.cluster);
+                let (ours, theirs) = (self.view.borrow().cluster, connection.heartbeat.cluster);
                 if ours != 0 && ours != theirs {
                     let reason =
                         format!("it belongs to cluster {theirs:016x}, and this session to {ours:016x}");
@@ -286,9 +286,9 @@ impl Driver {
                 }
                 self.generation += 1;
                 self.view.send_modify(|view| view.cluster = theirs);
-                self.note(&connection.pulse);
+                self.note(&connection.heartbeat);
                 self.note_members(connection.members.as_ref());
-                self.router.handle_connected(now, replica, connection.round_trip, &connection.pulse);
+                self.router.handle_connected(now, replica, connection.round_trip, &connection.heartbeat);
                 self.router.handle_checked(now, replica, false);
                 let channel = connection.channel.clone();
                 self.show(replica, LinkState::Up { channel, generation: self.generation, quic: None });
@@ -319,9 +319,9 @@ impl Driver {
         }
     }
 
-    fn note(&self, pulse: &Pulse) {
-        self.position.fetch_max(pulse.position, Relaxed);
-        if (pulse.serving || pulse.only_forwards) && !self.view.borrow().served {
+    fn note(&self, heartbeat: &Pulse) {
+        self.position.fetch_max(heartbeat.position, Relaxed);
+        if (heartbeat.serving || heartbeat.only_forwards) && !self.view.borrow().served {
             self.view.send_modify(|view| view.served = true);
         }
     }

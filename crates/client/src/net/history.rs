@@ -1,4 +1,4 @@
-//! Which log a session has seen. A copy of a cluster's folders has the cluster's ID, so that alone does not say.
+//! Which log a session has seen. A clone of a cluster's folders has the cluster's ID, so that alone does not say.
 
 use std::sync::Arc;
 

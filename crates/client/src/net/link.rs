@@ -51,7 +51,7 @@ pub struct Connection {
     pub messages: mpsc::UnboundedSender<PipelineRequest>,
     pub channel: Channel,
     pub round_trip: Duration,
-    pub pulse: Pulse,
+    pub heartbeat: Pulse,
     pub members: Option<MemberAddresses>,
     _held: mpsc::Receiver<()>,
 }
@@ -99,8 +99,9 @@ impl Link {
         let mut opened = self.connect(&mut endpoints, patience).await?;
         loop {
             let ((connection, responses, held), peer) = opened;
-            let quic = self.keep_quic(peer, endpoints.borrow().clone(), connection.pulse.cluster);
-            let (cluster, is_serving) = (connection.pulse.cluster, AtomicBool::new(connection.pulse.serving));
+            let quic = self.keep_quic(peer, endpoints.borrow().clone(), connection.heartbeat.cluster);
+            let (cluster, is_serving) =
+                (connection.heartbeat.cluster, AtomicBool::new(connection.heartbeat.serving));
             let _ = self.driver.send(Input::Connected { replica: self.replica, connection }).await;
             let (next, reason) = tokio::select! {
                 error = self.listen(responses, &is_serving) => return Err(error),
@@ -129,8 +130,8 @@ impl Link {
             let endpoint = self.endpoint.borrow().clone();
             let attempt = async { self.open_tcp(endpoint.clone(), dial(address_of(&endpoint)).await?).await };
             if let Ok(Ok(opened)) = timeout(CONNECTION_PATIENCE, attempt).await {
-                let ((Connection { pulse, .. }, ..), _) = &opened;
-                if pulse.serving && pulse.cluster == cluster && is_stranded() {
+                let ((Connection { heartbeat, .. }, ..), _) = &opened;
+                if heartbeat.serving && heartbeat.cluster == cluster && is_stranded() {
                     return opened;
                 }
             }
@@ -235,7 +236,7 @@ impl Link {
         loop {
             // Its pipeline carries no calls. It shows that the replica has accepted us, and later that it has gone.
             match async { self.open(endpoint.clone(), QuicStream::connect(peer).await?).await }.await {
-                Ok((connection, mut responses, _)) if connection.pulse.cluster == cluster => {
+                Ok((connection, mut responses, _)) if connection.heartbeat.cluster == cluster => {
                     self.report_quic(Some(connection.channel.clone())).await;
                     while let Ok(Some(_)) = responses.message().await {}
                     self.report_quic(None).await;
@@ -270,11 +271,12 @@ impl Link {
             request.metadata_mut().insert_bin(Mark::HEADER, MetadataValue::from_bytes(&mark.encode_to_vec()));
         }
         let mut responses = log(channel.clone()).pipeline(request).await?.into_inner();
-        let PipelineResponse { pulse, members, .. } = responses.message().await?.unwrap_or_default();
-        let pulse = pulse.ok_or("it sent no pulse")?;
+        let PipelineResponse { pulse: heartbeat, members, .. } =
+            responses.message().await?.unwrap_or_default();
+        let heartbeat = heartbeat.ok_or("it sent no pulse")?;
         let (held, _held) = mpsc::channel(1);
         Ok((
-            Connection { messages, channel, round_trip: began.elapsed(), pulse, members, _held },
+            Connection { messages, channel, round_trip: began.elapsed(), heartbeat, members, _held },
             responses,
             held,
         ))
@@ -287,7 +289,7 @@ impl Link {
                     if let Err(refusal) = self.history.admit(response.mark) {
                         return refusal.message.into();
                     }
-                    response.pulse.iter().for_each(|pulse| is_serving.store(pulse.serving, Relaxed));
+                    response.pulse.iter().for_each(|heartbeat| is_serving.store(heartbeat.serving, Relaxed));
                     let _ = self.driver.send(Input::Response { replica: self.replica, response }).await;
                 }
                 Ok(None) => return "it closed the connection".into(),

@@ -366,7 +366,7 @@ impl Call {
         let refusal = longer_log.unwrap_or(refusal);
         // Every replica has every key, so one is worth waiting for. That it has a longer log is only a chance.
         let is_worth_asking = |other: usize| {
-            // One late pulse may be just why the call has left the replica that has the entries.
+            // One late heartbeat may be just why the call has left the replica that has the entries.
             let health = &replicas[other];
             let is_hiccup = health.standing == Standing::Silent && !health.is_gone(now);
             let is_ready =

@@ -3,7 +3,7 @@
 //! A subscription is only a position, so it can move to whichever replica is the favourite and ask for what
 //! comes next, with no gap and no repeat. Like the router, this has no I/O, clock or randomness.
 //!
-//! Moving is cheap for a light subscription. A follower or a heavy one (see [`Appetite`]) would lose what is in flight and
+//! Moving is cheap for a light subscription. A follower or a heavy one (see [`Demand`]) would lose what is in flight and
 //! its open window, so it stays with a source that keeps up. Either kind avoids a replica that is behind its peers.
 //!
 //! Its driver keeps one stream open, on the connection that [`Cursor::choose`] names, and calls that again
@@ -19,7 +19,7 @@ use quorumline_api::{
     subscribe_response::Part,
 };
 
-use super::appetite::Appetite;
+use super::demand::Demand;
 use crate::limits::*;
 use crate::{Event, Start};
 
@@ -46,7 +46,7 @@ pub struct Prospect {
     /// The least round trip, and the latest.
     pub distance: Duration,
     pub round_trip: Duration,
-    /// How far the log has come, by its latest pulse.
+    /// How far the log has come, by its latest heartbeat.
     pub position: u64,
     /// Its last position, if it says that it is behind its peers.
     pub behind_at: Option<u64>,
@@ -104,7 +104,7 @@ pub struct Cursor {
     useless_before: BTreeMap<usize, u64>,
     /// Whether a tail response without entries is an event too.
     reports_progress: bool,
-    appetite: Appetite,
+    demand: Demand,
     /// When to ask for connections over QUIC again.
     wish_due: Duration,
     moved_at: Duration,
@@ -144,7 +144,7 @@ impl Cursor {
             search: None,
             useless_before: BTreeMap::new(),
             reports_progress: false,
-            appetite: Appetite::default(),
+            demand: Demand::default(),
             wish_due: now,
             moved_at: now,
             settled_until: now,
@@ -225,12 +225,12 @@ impl Cursor {
     }
 
     fn holds_on(&self, now: Duration) -> bool {
-        !self.prefixes.is_empty() || self.appetite.is_heavy(now)
+        !self.prefixes.is_empty() || self.demand.is_heavy(now)
     }
 
     /// Where the stream belongs, without moving it there.
     pub fn wanted(&self, now: Duration, routes: &impl Routes) -> Option<ConnectionId> {
-        // A snapshot stays on its connection while that lasts. Its own bulk can delay pulses enough to
+        // A snapshot stays on its connection while that lasts. Its own bulk can delay heartbeats enough to
         // change the favourite, and following that would start it over for ever.
         let in_snapshot = self.source.filter(|_| matches!(self.phase, Phase::InSnapshot { .. }));
         // It starts over once to move from TCP to QUIC, but not each time that UDP comes and goes.
@@ -256,7 +256,7 @@ impl Cursor {
     /// must leave its site goes to the nearest replica, where its window opens soonest.
     fn best(&self, now: Duration, routes: &impl Routes) -> usize {
         let favourite = routes.favourite();
-        let wants_nearest = self.appetite.is_heavy(now) && !routes.prospect(favourite).is_local();
+        let wants_nearest = self.demand.is_heavy(now) && !routes.prospect(favourite).is_local();
         if !wants_nearest && !self.avoids(now, routes, favourite) {
             return favourite;
         }
@@ -296,7 +296,7 @@ impl Cursor {
         // A replica that has just woken from a pause does not yet know that it is behind.
         let is_ready = !best.is_failing && best.position >= self.doubted_positions[0];
         let can_go_home = best.is_local() && is_ready && !ours.is_local();
-        // A lost pulse makes a replica silent too, but its entries then keep coming.
+        // A lost heartbeat makes a replica silent too, but its entries then keep coming.
         let is_quiet = now >= self.heard_at.max(self.moved_at) + PROBE_EAGER + ours.distance;
         // After several moves in vain it is probably our own link that is slow.
         let is_patient = self.trial.is_some_and(|(at, time)| now < at + time && time > 8 * FOLLOWER_LAG_MAX);
@@ -306,8 +306,8 @@ impl Cursor {
     /// The replicas to which the driver should keep a connection over QUIC, for [`HEAVY_MEMORY`] from now. Opening one takes
     /// four round trips, so a heavy subscription has them ready before its source fails. Call this after each response.
     pub fn poll_quic_wishes(&mut self, now: Duration, routes: &impl Routes) -> Vec<usize> {
-        let is_heavy = self.appetite.is_heavy(now);
-        if now < self.wish_due || !(is_heavy || self.appetite.is_held_back(now)) {
+        let is_heavy = self.demand.is_heavy(now);
+        if now < self.wish_due || !(is_heavy || self.demand.is_held_back(now)) {
             return Vec::new();
         }
         self.wish_due = now + HEARTBEAT_INTERVAL;
@@ -378,7 +378,7 @@ impl Cursor {
 
     /// Until when it may stay with its source, whichever replica is the favourite. Choose again at that time.
     ///
-    /// One lost packet makes a pulse a round trip late, and so changes the favourite. For a call that costs a duplicate.
+    /// One lost packet makes a heartbeat a round trip late, and so changes the favourite. For a call that costs a duplicate.
     /// For the log it would cost all that is in flight, and then many round trips until the new window has grown.
     ///
     /// A subscriber that is behind finds every source late. So until it has caught up, each move doubles the stay.
@@ -426,7 +426,7 @@ impl Cursor {
 
     /// A heavy subscription must soon learn that its source has fallen behind, or that its home has caught up.
     fn next_routine_doubt(&self) -> Duration {
-        self.doubted_at + if self.appetite.is_heavy(self.doubted_at) { PROBE_HEAVY } else { PROBE_ACTIVE }
+        self.doubted_at + if self.demand.is_heavy(self.doubted_at) { PROBE_HEAVY } else { PROBE_ACTIVE }
     }
 
     /// Whether to have the router probe the favourite and the source now. A subscriber makes no calls, so it checks
@@ -445,7 +445,7 @@ impl Cursor {
     /// `seen` is as for [`Self::request`]. A follower's barriers keep it near the end of the log.
     pub fn handle_response(&mut self, now: Duration, seen: u64, response: SubscribeResponse) {
         (self.failures, self.doubts) = (0, 0);
-        self.appetite.handle_response(now, &response);
+        self.demand.handle_response(now, &response);
         if self.search.take_if(|_| response.position >= self.next).is_some() {
             self.detour = self.source.map(|source| (source.replica, now + DETOUR));
         }

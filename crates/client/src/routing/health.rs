@@ -1,14 +1,14 @@
 //! What one pipeline tells about its replica.
 //!
-//! A replica owes us a pulse soon after each message, and every `PULSE_INTERVAL` while it holds a call.
-//! So a pause, a crash and a spiking link all look the same, as a pulse that is late, and show in a
+//! A replica owes us a heartbeat soon after each message, and every `PIPELINE_HEARTBEAT_INTERVAL` while it holds a call.
+//! So a pause, a crash and a spiking link all look the same, as a heartbeat that is late, and show in a
 //! fraction of the time that it takes to notice a late answer.
 //!
-//! A pulse is only the replica's own word. One that pulses on time and lets an append become overdue is *distrusted*.
+//! A heartbeat is only the replica's own word. One that heartbeats on time and lets an append become overdue is *distrusted*.
 
 use std::{collections::VecDeque, time::Duration};
 
-use quorumline_api::{Answer, Pulse, limits::PULSE_INTERVAL};
+use quorumline_api::{Answer, Pulse, limits::PIPELINE_HEARTBEAT_INTERVAL};
 
 use crate::limits::{
     CONNECTION_PATIENCE, OVERDUE, SLACK_MAX, SLACK_MEMORY, SLACK_MIN, TCP_FIRST_WINDOW_BYTES,
@@ -28,7 +28,7 @@ pub enum Standing {
     Disconnected,
 }
 
-/// A message that no pulse has counted yet. With no calls it is a probe.
+/// A message that no heartbeat has counted yet. With no calls it is a probe.
 struct Unconfirmed {
     sent_at: Duration,
     calls: u64,
@@ -46,7 +46,7 @@ pub struct Health {
     pub heard_at: Duration,
     pub busy_until: Duration,
     pub is_overloaded: bool,
-    /// From its latest pulse.
+    /// From its latest heartbeat.
     pub position: u64,
     pub behind_at: Option<u64>,
     /// A follower has yet to see that this connection leads to its own history, so it forwards nothing over it.
@@ -88,9 +88,9 @@ impl Health {
         self.unconfirmed.push_back(Unconfirmed { sent_at: now, calls: calls as u64, bytes });
     }
 
-    pub fn handle_pulse(&mut self, now: Duration, pulse: &Pulse, answers: &[Answer]) {
+    pub fn handle_heartbeat(&mut self, now: Duration, heartbeat: &Pulse, answers: &[Answer]) {
         self.adapt_slack(now);
-        while self.messages_confirmed < pulse.received
+        while self.messages_confirmed < heartbeat.received
             && let Some(message) = self.unconfirmed.pop_front()
         {
             self.messages_confirmed += 1;
@@ -100,8 +100,8 @@ impl Health {
                 self.probing = false;
                 took
             } else {
-                // The pulse may have waited for its turn, so this only brackets the round trip.
-                self.round_trip.clamp(took.saturating_sub(PULSE_INTERVAL + self.slack), took)
+                // The heartbeat may have waited for its turn, so this only brackets the round trip.
+                self.round_trip.clamp(took.saturating_sub(PIPELINE_HEARTBEAT_INTERVAL + self.slack), took)
             };
             self.adapt_allowed_round_trip(now, message.sent_at);
         }
@@ -112,12 +112,12 @@ impl Health {
         self.distance = self.distance.min(self.round_trip);
         self.calls_answered += answers.len() as u64;
         self.heard_at = now;
-        self.expected_wait =
-            (pulse.expected_wait_us > 0).then(|| Duration::from_micros(pulse.expected_wait_us.into()));
-        self.is_overloaded = pulse.overloaded;
-        (self.position, self.behind_at) = (pulse.position, pulse.behind_at);
-        self.says_serving = pulse.serving;
-        self.standing = match pulse.serving {
+        self.expected_wait = (heartbeat.expected_wait_us > 0)
+            .then(|| Duration::from_micros(heartbeat.expected_wait_us.into()));
+        self.is_overloaded = heartbeat.overloaded;
+        (self.position, self.behind_at) = (heartbeat.position, heartbeat.behind_at);
+        self.says_serving = heartbeat.serving;
+        self.standing = match heartbeat.serving {
             true if now < self.distrusted_until => Standing::Distrusted,
             true => Standing::Serving,
             false => Standing::Stranded,
@@ -170,9 +170,9 @@ impl Health {
         self.says_serving && !self.is_full(now) && !self.is_gone(now)
     }
 
-    /// A pulse that is only a little late was jitter, which we allow for from now on.
+    /// A heartbeat that is only a little late was jitter, which we allow for from now on.
     fn adapt_slack(&mut self, now: Duration) {
-        let late = self.pulse_due().map_or(Duration::ZERO, |due| now.saturating_sub(due));
+        let late = self.heartbeat_due().map_or(Duration::ZERO, |due| now.saturating_sub(due));
         if late.is_zero() {
             // In whole nanoseconds, so that every port rounds alike.
             let calm = now.saturating_sub(self.heard_at).min(SLACK_MEMORY).as_nanos();
@@ -184,7 +184,7 @@ impl Health {
     }
 
     /// When the replica counts as silent unless we hear from it; `None` if it owes us nothing.
-    pub fn pulse_due(&self) -> Option<Duration> {
+    pub fn heartbeat_due(&self) -> Option<Duration> {
         let for_message = self.unconfirmed.front().map(|message| {
             let transfer = Duration::from_secs_f64(message.bytes as f64 / THIN_LINK_BYTES_PER_S);
             let round_trips = 1 + (1 + message.bytes / TCP_FIRST_WINDOW_BYTES).ilog2();
@@ -193,16 +193,16 @@ impl Health {
         let for_calls = (self.calls_confirmed > self.calls_answered).then_some(self.heard_at);
         let earliest = for_message.into_iter().chain(for_calls).min()?;
         let slack = if self.is_overloaded { SLACK_MAX } else { self.slack };
-        Some(earliest + PULSE_INTERVAL + slack + self.allowed_round_trip / 8)
+        Some(earliest + PIPELINE_HEARTBEAT_INTERVAL + slack + self.allowed_round_trip / 8)
     }
 
     pub fn is_gone(&self, now: Duration) -> bool {
-        self.standing == Standing::Silent && self.pulse_due().is_some_and(|due| now >= due + SLACK_MAX)
+        self.standing == Standing::Silent && self.heartbeat_due().is_some_and(|due| now >= due + SLACK_MAX)
     }
 
     /// When to replace a silent connection, which TCP's own back-off could keep dead long after an outage.
     pub fn hang_up_due(&self) -> Option<Duration> {
-        Some(self.pulse_due()? + CONNECTION_PATIENCE.max(self.allowed_round_trip * 8))
+        Some(self.heartbeat_due()? + CONNECTION_PATIENCE.max(self.allowed_round_trip * 8))
     }
 
     /// One probe at a time is enough: it is answered the moment that the replica is back.

@@ -10,11 +10,11 @@
 //!
 //! After any `handle_*`, and at `next_tick`, call `tick` and then drain `poll_output`.
 
-mod appetite;
 mod backlog;
 mod budget;
 mod call;
 mod cursor;
+mod demand;
 mod errors;
 mod health;
 mod outbox;
@@ -136,7 +136,7 @@ impl Router {
         self.active_until = now + PROBE_IDLE;
         self.rest.wake_all(now);
         let health = &mut self.replicas[replica];
-        if health.may_probe() && health.pulse_due().is_none() {
+        if health.may_probe() && health.heartbeat_due().is_none() {
             self.outbox.probe(now, replica, health);
         }
     }
@@ -146,9 +146,15 @@ impl Router {
         Prospect { is_failing: standing > Standing::Distrusted, distance, round_trip, position, behind_at }
     }
 
-    pub fn handle_connected(&mut self, now: Duration, replica: usize, round_trip: Duration, pulse: &Pulse) {
+    pub fn handle_connected(
+        &mut self,
+        now: Duration,
+        replica: usize,
+        round_trip: Duration,
+        heartbeat: &Pulse,
+    ) {
         self.replicas[replica] = Health::connected(now, round_trip);
-        self.replicas[replica].handle_pulse(now, pulse, &[]);
+        self.replicas[replica].handle_heartbeat(now, heartbeat, &[]);
         // The handshake gives only a rough round trip, a very rough one if the replica was paused.
         self.outbox.probe(now, replica, &mut self.replicas[replica]);
         self.review_at = now;
@@ -167,7 +173,7 @@ impl Router {
     }
 
     pub fn handle_response(&mut self, now: Duration, replica: usize, response: PipelineResponse) {
-        self.replicas[replica].handle_pulse(now, &response.pulse.unwrap_or_default(), &response.answers);
+        self.replicas[replica].handle_heartbeat(now, &response.pulse.unwrap_or_default(), &response.answers);
         for api::Answer { tag, response } in response.answers {
             match response {
                 Some(Response::Error(error)) => self.handle_error(now, replica, tag, error),
@@ -258,7 +264,7 @@ impl Router {
             if health.hang_up_due().is_some_and(|due| due <= now) {
                 self.handle_disconnected(replica);
                 self.outbox.hang_up(replica);
-            } else if health.pulse_due().is_some_and(|due| due <= now) {
+            } else if health.heartbeat_due().is_some_and(|due| due <= now) {
                 health.standing = Standing::Silent;
             }
         }
@@ -336,8 +342,11 @@ impl Router {
                 None => {}
             }
             let health = &self.replicas[replica];
-            let due =
-                if health.standing == Standing::Silent { health.hang_up_due() } else { health.pulse_due() };
+            let due = if health.standing == Standing::Silent {
+                health.hang_up_due()
+            } else {
+                health.heartbeat_due()
+            };
             next = next.min(due.unwrap_or(next));
         }
         next

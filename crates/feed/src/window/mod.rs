@@ -12,19 +12,19 @@
 //! noise is measured by how far the delay turns back from one step to the next.
 //!
 //! Not every delay is of our making, and yielding to another flow's queue, a longer path or a busy host would only starve
-//! the transfer. The delay alone cannot say whose it is, so the windows find out by experiment: see [`Lulls`].
+//! the transfer. The delay alone cannot say whose it is, so the windows find out by experiment: see [`RttProbes`].
 //!
-//! A path can also become so much longer that the window collapses. It then starts again, as a new connection would: see [`Leap`].
+//! A path can also become so much longer that the window collapses. It then starts again, as a new connection would: see [`RttJump`].
 //!
 //! `now` must come from a clock that all windows which may share a link agree on, as near as they can.
 
-mod leap;
-mod lulls;
+mod rtt_jump;
+mod rtt_probes;
 
 use std::time::Duration;
 
-use self::leap::Leap;
-use self::lulls::{Lulls, Sample};
+use self::rtt_jump::RttJump;
+use self::rtt_probes::{RttProbes, Sample};
 use crate::limits::WINDOW_BYTES_MAX;
 
 const QUEUE_TARGET_S: f64 = 0.005;
@@ -68,7 +68,7 @@ const BYTES_PER_S_AT_FIRST: f64 = 1e6;
 const RAISED_BYTES_MAX: f64 = 128_000.0;
 /// How much of [`Noise::allowance`] the target takes.
 const NOISE_SHARE: f64 = 0.5;
-/// A retreat stops at this share of the window that would leave no queue, if the link were ours alone, until a lull shows
+/// A retreat stops at this share of the window that would leave no queue, if the link were ours alone, until an RTT probe shows
 /// that the queue is ours.
 const FLOOR_SHARE: f64 = 0.25;
 /// Over TCP, beside another flow's queue, the target is as long as that, but no longer than this. Shares of a link are
@@ -81,11 +81,11 @@ pub struct DelayWindow {
     is_quic: bool,
     /// What may be unacknowledged now.
     bytes: f64,
-    /// The same, outside a lull.
+    /// The same, outside an RTT probe.
     full_bytes: f64,
-    leap: Leap,
+    rtt_jump: RttJump,
     noise: Noise,
-    lulls: Lulls,
+    rtt_probes: RttProbes,
     /// The noise of [`Step::delay_min`], which is mostly the path's own and not the host's.
     jitter: Noise,
     /// Doubles with each round trip in which the queue stays on one side of the target.
@@ -165,9 +165,9 @@ impl DelayWindow {
             is_quic,
             bytes: BYTES_AT_FIRST,
             full_bytes: BYTES_AT_FIRST,
-            leap: Leap::default(),
+            rtt_jump: RttJump::default(),
             noise: Noise::default(),
-            lulls: Lulls::default(),
+            rtt_probes: RttProbes::default(),
             jitter: Noise::default(),
             pace: PACE_MAX,
             queueing_since: None,
@@ -228,18 +228,18 @@ impl DelayWindow {
             in_flight_bytes: step.in_flight_max as f64,
             is_in_slow_start: self.is_in_slow_start,
         };
-        if self.leap.observe(&sample, self.lulls.usual_s()) {
+        if self.rtt_jump.observe(&sample, self.rtt_probes.usual_s()) {
             *self = DelayWindow::new(self.is_quic);
             return;
         }
-        if self.is_quic && self.lulls.base_s().is_infinite() {
+        if self.is_quic && self.rtt_probes.base_s().is_infinite() {
             self.full_bytes = (round_trip * BYTES_PER_S_AT_FIRST).clamp(BYTES_AT_FIRST, RAISED_BYTES_MAX);
         }
-        let was_ours = self.lulls.observe(&sample);
+        let was_ours = self.rtt_probes.observe(&sample);
         if was_ours && self.full_bytes <= self.floor_bytes() {
             self.retreat = Retreat { from_bytes: self.full_bytes, fitting_bytes: self.full_bytes };
         }
-        if !self.lulls.is_showing() {
+        if !self.rtt_probes.is_showing() {
             self.noise.observe(round_trip);
             if let Some(least) = step.delay_min.filter(|_| self.is_quic) {
                 self.jitter.observe(least.as_secs_f64());
@@ -250,15 +250,15 @@ impl DelayWindow {
                 self.steer(now, step, round_trip);
             }
         }
-        self.bytes = self.full_bytes.min(self.lulls.bytes_max()).max(BYTES_MIN);
+        self.bytes = self.full_bytes.min(self.rtt_probes.bytes_max()).max(BYTES_MIN);
     }
 
     /// Whether a packet has lately got through with no queue, so that the delay is a wait for a core. Where
     /// there is no noise only this step counts, or the window would be a round trip late for every queue.
     fn has_free_packet(&self, step: &Step, target: f64) -> bool {
-        let free = self.lulls.usual_s() + QUEUE_TARGET_S;
+        let free = self.rtt_probes.usual_s() + QUEUE_TARGET_S;
         step.delay_min.is_some_and(|least| least.as_secs_f64() < free)
-            || target > 2.0 * QUEUE_TARGET_S && self.lulls.standing_s() < free
+            || target > 2.0 * QUEUE_TARGET_S && self.rtt_probes.standing_s() < free
     }
 
     fn steer(&mut self, now: Duration, step: &Step, round_trip: f64) {
@@ -266,12 +266,13 @@ impl DelayWindow {
         let share = ((step.acknowledged + step.lost) as f64 / self.full_bytes).min(1.0);
         self.loss +=
             (step.lost as f64 / (step.acknowledged + step.lost).max(1) as f64 - self.loss) * share / 2.0;
-        let usual = self.lulls.usual_s();
-        let contested = if self.is_quic { 0.0 } else { (usual - self.lulls.base_s()).min(CONTEST_TARGET_S) };
+        let usual = self.rtt_probes.usual_s();
+        let contested =
+            if self.is_quic { 0.0 } else { (usual - self.rtt_probes.base_s()).min(CONTEST_TARGET_S) };
         let opening = if self.is_quic && self.is_in_slow_start { SLOW_START_TARGET_S } else { 0.0 };
         let target = self.target_s().max(contested).max(opening);
         // The window grows below the usual delay and retreats above the longest. Between them, the delay says nothing.
-        let ceiling = usual.max(self.lulls.longest_s()) + target;
+        let ceiling = usual.max(self.rtt_probes.longest_s()) + target;
         let may_hold = round_trip < ceiling || self.is_quic && self.has_free_packet(step, target);
         if round_trip > usual + target && may_hold && self.loss <= HEAVY_LOSS {
             return;

@@ -86,11 +86,11 @@ fn a_subscription_opens_although_jitter_keeps_passing_for_a_queue() {
 
 #[test]
 fn it_does_not_take_back_its_retreat_from_a_link_that_got_thinner_before_the_path_grew_longer() {
-    for leap_s in [0.3, 1.0] {
+    for rtt_jump_s in [0.3, 1.0] {
         let bytes_per_s = |seconds| LINK_BYTES_PER_S * if seconds < 10.0 { 1.0 } else { 0.01 };
         let (_, queue) =
-            run_at(bytes_per_s, |seconds| 0.09 + if seconds < 15.0 { 0.0 } else { leap_s }, 0.001);
-        assert!(queue < 0.1, "{leap_s} s longer: queue {queue}");
+            run_at(bytes_per_s, |seconds| 0.09 + if seconds < 15.0 { 0.0 } else { rtt_jump_s }, 0.001);
+        assert!(queue < 0.1, "{rtt_jump_s} s longer: queue {queue}");
     }
 }
 

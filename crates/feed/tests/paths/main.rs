@@ -14,10 +14,10 @@ fn on_a_thin_link_it_takes_what_is_spare_and_builds_no_queue() {
         let path = Path::new(20.0, round_trip_ms);
         let (run, unpaced) = (path.run(), Path { is_paced: false, ..path }.run());
         let figures =
-            (run.mbit_s(0, 5.0..30.0), run.queue_ms(0.99, 5.0..30.0), run.pulse_ms(0.99, 5.0..30.0));
+            (run.mbit_s(0, 5.0..30.0), run.queue_ms(0.99, 5.0..30.0), run.heartbeat_ms(0.99, 5.0..30.0));
         assert!(figures.0 > 10.0 && figures.1 < 20.0 && figures.2 < 25.0, "{round_trip_ms} ms: {figures:?}");
         assert!(run.queue_ms(1.0, 0.0..5.0) < 80.0, "{round_trip_ms} ms: its start fills the queue");
-        assert!(unpaced.queue_ms(0.5, 5.0..30.0) > 50.0 && unpaced.pulse_ms(0.5, 5.0..30.0) > 200.0);
+        assert!(unpaced.queue_ms(0.5, 5.0..30.0) > 50.0 && unpaced.heartbeat_ms(0.5, 5.0..30.0) > 200.0);
     }
 }
 
@@ -158,7 +158,7 @@ fn table() {
                 total(5.0, 30.0),
                 run.queue_ms(0.99, 0.0..30.0),
                 run.queue_ms(1.0, 0.0..30.0),
-                run.pulse_ms(0.99, 0.0..30.0),
+                run.heartbeat_ms(0.99, 0.0..30.0),
                 run.lag_ms(0.99, 15.0..30.0),
                 run.acks / 30,
             );

@@ -14,7 +14,7 @@ use rand_chacha::ChaCha8Rng;
 const TICK: Duration = Duration::from_micros(250);
 /// The log grows by a slot's entries at a time.
 const SLOT_INTERVAL: Duration = Duration::from_millis(20);
-const PULSE_INTERVAL: Duration = Duration::from_millis(20);
+const PIPELINE_HEARTBEAT_INTERVAL: Duration = Duration::from_millis(20);
 /// Connections open at time 0, and subscribe at this second.
 const START_S: f64 = 1.0;
 const BYTES_PER_MBIT: f64 = 125_000.0;
@@ -49,8 +49,8 @@ pub struct Run {
     deliveries: Vec<Vec<(f64, usize)>>,
     /// How long each datagram waited in the link's queue.
     queue_ms: Vec<(f64, f64)>,
-    /// How much longer than the link's delay each pulse took, on a subscriber's connection.
-    pulse_ms: Vec<(f64, f64)>,
+    /// How much longer than the link's delay each heartbeat took, on a subscriber's connection.
+    heartbeat_ms: Vec<(f64, f64)>,
     /// How old the newest entry of each response was when it arrived, less the link's delay.
     lag_ms: Vec<(f64, f64)>,
     pub acks: usize,
@@ -58,7 +58,7 @@ pub struct Run {
 
 enum Frame {
     Entries { bytes: usize, wants_ack: bool, written_at_s: f64 },
-    Pulse { sent_at: Time },
+    Heartbeat { sent_at: Time },
     Ack,
 }
 
@@ -149,8 +149,8 @@ impl Path {
         while channel.receive(now, End::Server, links).is_some() {
             window.handle_ack(now).unwrap();
         }
-        if is_multiple(now, PULSE_INTERVAL) {
-            channel.send(now, End::Server, Frame::Pulse { sent_at: now }, 40, links);
+        if is_multiple(now, PIPELINE_HEARTBEAT_INTERVAL) {
+            channel.send(now, End::Server, Frame::Heartbeat { sent_at: now }, 40, links);
         }
         while channel.room(End::Server) > 0
             && (!self.is_paced || window.next_send().is_some_and(|at| at <= now))
@@ -194,8 +194,8 @@ impl Path {
                         run.acks += 1;
                     }
                 }
-                Frame::Pulse { sent_at } => {
-                    run.pulse_ms.push((second, (now - sent_at).as_secs_f64() * 1000.0 - delay_ms))
+                Frame::Heartbeat { sent_at } => {
+                    run.heartbeat_ms.push((second, (now - sent_at).as_secs_f64() * 1000.0 - delay_ms))
                 }
                 Frame::Ack => unreachable!("only a subscriber acknowledges"),
             }
@@ -214,8 +214,8 @@ impl Run {
         at_quantile(&self.queue_ms, quantile, seconds)
     }
 
-    pub fn pulse_ms(&self, quantile: f64, seconds: Range<f64>) -> f64 {
-        at_quantile(&self.pulse_ms, quantile, seconds)
+    pub fn heartbeat_ms(&self, quantile: f64, seconds: Range<f64>) -> f64 {
+        at_quantile(&self.heartbeat_ms, quantile, seconds)
     }
 
     pub fn lag_ms(&self, quantile: f64, seconds: Range<f64>) -> f64 {

@@ -49,10 +49,10 @@ pub use train::Train;
 use wire::{Datagram, HEADER_BYTES, Report};
 pub use wire::{Malformed, PREFIX_BYTES, packet_bytes, stamp};
 
+use crate::capacity::Capacity;
 use crate::ledger::Ledger;
 use crate::limits::{DATAGRAM_BYTES_MIN, MESSAGE_BYTES_MAX, UNANSWERED_SYMBOLS_MAX};
 use crate::rate::{Budget, Grant, LEAD, Load, Noise, Pacer, Sample, Tier, time_for};
-use crate::room::Room;
 
 /// How long the link may be kept busy with packets that go again only for the sake of their control messages.
 const CONTROL_RESEND_TIME_MAX: Duration = Duration::from_millis(100);
@@ -290,9 +290,9 @@ impl Link {
     }
 
     /// Leaves the status out if the link is full and has just had one. On a thin link statuses would crowd out the lane.
-    pub fn thin_out(&mut self, now: Duration, control: &mut Control, room: Room) {
-        let is_full = room.is_rationed || self.scheduler.lack() == Some(Tier::Needed);
-        if is_full && now < self.status_at + room.status_spacing() {
+    pub fn thin_out(&mut self, now: Duration, control: &mut Control, capacity: Capacity) {
+        let is_full = capacity.is_rationed || self.scheduler.lack() == Some(Tier::Needed);
+        if is_full && now < self.status_at + capacity.status_spacing() {
             control.status.clear();
         } else if !control.status.is_empty() {
             self.status_at = now;
@@ -400,14 +400,14 @@ impl Link {
 
     /// When [`Self::transmit`] may have something, even if nothing is new. That time may have passed.
     pub fn next_transmit(&self, uplink: Option<&Pacer>) -> Option<Duration> {
-        let room_at = |tier| {
-            let uplink = uplink.map_or(Duration::ZERO, |uplink| uplink.room_at(tier));
-            self.pacer.room_at(tier).max(uplink).max(self.scheduler.next_release().unwrap_or_default())
+        let ready_at = |tier| {
+            let uplink = uplink.map_or(Duration::ZERO, |uplink| uplink.ready_at(tier));
+            self.pacer.ready_at(tier).max(uplink).max(self.scheduler.next_release().unwrap_or_default())
         };
         let or_with_next_message = |due: Duration| due.max(self.transmitted_at + RIDE_WAIT);
-        let pull = self.scheduler.lack().map(room_at);
+        let pull = self.scheduler.lack().map(ready_at);
         let resend = (self.sender.sent.lost_bytes() > 0)
-            .then(|| room_at(Tier::Needed).max(self.receiver.spike_until()));
+            .then(|| ready_at(Tier::Needed).max(self.receiver.spike_until()));
         let due = [
             pull,
             resend,
@@ -428,7 +428,7 @@ impl Link {
             None
         } else if self.pacer.is_past_grant(now) || (self.gauge.has_long_queue() && self.load().is_busy) {
             Some(0.0)
-        } else if self.gauge.late_share() < LATE_SHARE_MAX && self.has_room_to_spare() {
+        } else if self.gauge.late_share() < LATE_SHARE_MAX && self.has_spare_capacity() {
             Some(loss.max(self.gauge.late_share()))
         } else {
             Some(loss)
@@ -444,7 +444,7 @@ impl Link {
         self.load().is_busy || self.pacer.is_rationed(now)
     }
 
-    fn has_room_to_spare(&self) -> bool {
+    fn has_spare_capacity(&self) -> bool {
         !self.pacer.estimate.is_pressed() && self.scheduler.lack() != Some(Tier::Needed)
     }
 
@@ -462,11 +462,11 @@ impl Link {
     }
 
     /// What it could take now, if it had the uplink to itself.
-    pub fn room(&self, now: Duration) -> Room {
+    pub fn capacity(&self, now: Duration) -> Capacity {
         let (wait, bytes_per_s) = (self.busy_for(now), self.pulled_share() * self.capacity_bytes_per_s());
         let spare_bytes = self.pacer.budget(now, 2 * LEAD).of(Tier::Spare);
         let round_trip = self.round_trips.iter().min().copied();
-        Room {
+        Capacity {
             wait,
             own_wait: wait,
             bytes_per_s,

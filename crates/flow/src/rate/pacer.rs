@@ -92,7 +92,7 @@ impl Pacer {
     }
 
     /// When half of this tier's budget will be back.
-    pub fn room_at(&self, tier: Tier) -> Duration {
+    pub fn ready_at(&self, tier: Tier) -> Duration {
         self.busy_until[0].max(self.busy_until[tier as usize]).saturating_sub(LEAD / 2)
     }
 

@@ -24,10 +24,10 @@ pub(crate) use downlink::Downlink;
 use probe::{Measured, Probe};
 use uplink::Uplink;
 
+use crate::capacity::Capacity;
 use crate::ledger::Ledger;
 use crate::limits::{KEPT_BYTES_MAX, TURN_BYTES};
 use crate::link::{self, Class, Control, Feedback, Link, LinkStats, Malformed, packet_bytes};
-use crate::room::Room;
 
 /// Datagrams for one peer, which should leave together. Any of them may be lost.
 #[derive(Debug)]
@@ -197,7 +197,7 @@ impl<P: Copy + Ord> Links<P> {
             let (budget, grant) = (self.uplink.budget(now), self.downlink.grant(to));
             let mut control = control.remove(&to).unwrap_or_default();
             link.set_uplink_load(self.uplink.load());
-            link.thin_out(now, &mut control, self.uplink.room(now, link));
+            link.thin_out(now, &mut control, self.uplink.capacity(now, link));
             let datagrams = link.transmit(now, budget, grant, control, |class| source(to, class));
             if !datagrams.is_empty() {
                 let bytes = datagrams.iter().map(|datagram| packet_bytes(datagram)).sum();
@@ -227,8 +227,8 @@ impl<P: Copy + Ord> Links<P> {
     }
 
     /// What each link could take now.
-    pub fn rooms(&self, now: Duration) -> impl Iterator<Item = (P, Room)> {
-        self.links.iter().map(move |(peer, (link, _))| (*peer, self.uplink.room(now, link)))
+    pub fn capacities(&self, now: Duration) -> impl Iterator<Item = (P, Capacity)> {
+        self.links.iter().map(move |(peer, (link, _))| (*peer, self.uplink.capacity(now, link)))
     }
 
     /// What all links have received. The messages in it count only in the total, and are for the caller to sort.

@@ -3,9 +3,9 @@
 use std::time::Duration;
 
 use super::common::Common;
+use crate::capacity::Capacity;
 use crate::link::Link;
 use crate::rate::{Budget, LEAD, Load, Pacer, Sample, Tier};
-use crate::room::Room;
 
 pub struct Uplink<P> {
     pacer: Pacer,
@@ -69,11 +69,11 @@ impl<P: Copy + Ord> Uplink<P> {
     }
 
     /// What this link could take now, if the others took their turns too.
-    pub fn room(&self, now: Duration, link: &Link) -> Room {
-        let own = link.room(now);
+    pub fn capacity(&self, now: Duration, link: &Link) -> Capacity {
+        let own = link.capacity(now);
         let Some(pacer) = self.pacer() else { return own };
         let spare_bytes = pacer.budget(now, 2 * LEAD).of(Tier::Spare).div_ceil(self.sharers.unwrap_or(1));
-        Room {
+        Capacity {
             wait: own.wait.max(pacer.busy_for(now)),
             bytes_per_s: own.bytes_per_s.min(link.pulled_share() * self.share_bytes_per_s()),
             spare_bytes: own.spare_bytes.min(spare_bytes),

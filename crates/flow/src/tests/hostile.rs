@@ -13,7 +13,7 @@ use super::world::{DATAGRAM_BYTES, Link, connected};
 use crate::limits::{DATAGRAM_BYTES_MIN, KEPT_BYTES_MAX, LATE_SYMBOLS_MAX, MESSAGE_BYTES_MAX};
 use crate::link::wire::{Datagram, Repair, Report};
 use crate::link::{PREFIX_BYTES, Train, prefix, stamp};
-use crate::{LinkStats, Links, Room};
+use crate::{Capacity, LinkStats, Links};
 
 fn from_peer(peer_stamp: u32, payload: &[u8]) -> Bytes {
     [&2u32.to_be_bytes(), &peer_stamp.to_be_bytes(), payload].concat().into()
@@ -24,15 +24,15 @@ fn strike(link: &mut Link, now: Duration, peer_stamp: u32, payload: &[u8]) {
     _ = link.handle_datagram(now, now, from_peer(peer_stamp, payload), &mut Vec::new());
     let mut batch = Some(Bytes::from_static(&[7; 3000]));
     link.transmit(now, vec!["x".into()], |_| batch.take());
-    assert_sane(link.stats(), link.room(now), 1);
+    assert_sane(link.stats(), link.capacity(now), 1);
 }
 
 /// The link may have to share the least rate of an uplink with so many `links`.
-fn assert_sane(stats: LinkStats, room: Room, links: usize) {
-    for rate in [stats.capacity_bytes_per_s, stats.spare_bytes_per_s, room.own_bytes_per_s] {
-        assert!((1e3..2e9).contains(&rate), "{stats:?} {room:?}");
+fn assert_sane(stats: LinkStats, capacity: Capacity, links: usize) {
+    for rate in [stats.capacity_bytes_per_s, stats.spare_bytes_per_s, capacity.own_bytes_per_s] {
+        assert!((1e3..2e9).contains(&rate), "{stats:?} {capacity:?}");
     }
-    assert!((1e3 / links as f64..2e9).contains(&room.bytes_per_s), "{room:?}");
+    assert!((1e3 / links as f64..2e9).contains(&capacity.bytes_per_s), "{capacity:?}");
     assert!((0.0..=1.0).contains(&stats.loss), "{stats:?}");
 }
 
@@ -221,7 +221,7 @@ proptest! {
                 }
             }
             links.next_transmit();
-            links.stats().into_iter().zip(links.rooms(now)).for_each(|((_, stats), (_, room))| assert_sane(stats, room, peers));
+            links.stats().into_iter().zip(links.capacities(now)).for_each(|((_, stats), (_, capacity))| assert_sane(stats, capacity, peers));
         }
     }
 

@@ -16,13 +16,13 @@ fn every_batch_that_an_outage_took_arrives_once_and_counts_as_in_flight_until_th
     world.interval_ms = 3;
     world.from.set_needed_from(world.now);
     let (cut_at, during) = (world.now, world.run(3, CUT));
-    assert!(world.from.room(world.now).in_flight_from <= cut_at + Duration::from_millis(1));
+    assert!(world.from.capacity(world.now).in_flight_from <= cut_at + Duration::from_millis(1));
     world.interval_ms = 3000;
     let after = world.run(3, CALM);
     assert_eq!([during.batches, after.batches], [0, during.calls + after.calls]);
     // Error correction rebuilds the last few while their copies are on the way.
     assert!(world.to.ledger().second_copies < 5000, "{:?}", world.to.ledger());
-    assert!(world.from.room(world.now).in_flight_from > world.now - Duration::from_millis(150));
+    assert!(world.from.capacity(world.now).in_flight_from > world.now - Duration::from_millis(150));
 }
 
 #[test]
@@ -33,7 +33,7 @@ fn batches_that_nobody_needs_any_more_are_withdrawn_and_not_sent_again() {
     world.from.set_needed_from(world.now);
     let after = world.run(1, CALM);
     assert!(after.batches <= after.calls && after.packet_bytes * 10 < calm.packet_bytes * 11, "{after:?}");
-    assert!(world.from.room(world.now).in_flight_from > world.now - Duration::from_millis(150));
+    assert!(world.from.capacity(world.now).in_flight_from > world.now - Duration::from_millis(150));
 }
 
 #[test]

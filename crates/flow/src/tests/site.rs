@@ -5,7 +5,7 @@ use crate::site::Downlink;
 use std::time::Duration;
 
 use super::star::{PEERS, Star, Stream, Wire, mbit_s};
-use crate::{Class, Room};
+use crate::{Capacity, Class};
 
 /// The peers whose paths some tests spoil, and the others.
 const AILING: [usize; 3] = [0, 2, 4];
@@ -27,13 +27,13 @@ fn saturated(rate: f64) -> Star {
     star
 }
 
-fn rooms(star: &Star) -> Vec<Room> {
-    star.us().rooms(star.now()).map(|(_, room)| room).collect()
+fn link_capacities(star: &Star) -> Vec<Capacity> {
+    star.us().capacities(star.now()).map(|(_, capacity)| capacity).collect()
 }
 
 /// The share of the uplink that the links say they would pull together. Headers and repairs take a fifth.
 fn share_promised(star: &Star) -> f64 {
-    rooms(star).iter().map(|room| room.bytes_per_s).sum::<f64>() / star.uplink.bytes_per_s
+    link_capacities(star).iter().map(|capacity| capacity.bytes_per_s).sum::<f64>() / star.uplink.bytes_per_s
 }
 
 /// The share of the wire that each stream's messages got.
@@ -67,8 +67,8 @@ fn the_probe_finds_the_rate_of_an_idle_uplink_without_overflowing_it() {
 
 #[test]
 fn an_uplink_that_is_too_fast_to_time_caps_no_link() {
-    let rooms = rooms(&probed(10_000.0));
-    assert!(rooms.iter().all(|room| room.bytes_per_s > mbit_s(750.0)), "{rooms:?}");
+    let capacities = link_capacities(&probed(10_000.0));
+    assert!(capacities.iter().all(|capacity| capacity.bytes_per_s > mbit_s(750.0)), "{capacities:?}");
 }
 
 #[test]
@@ -76,7 +76,9 @@ fn the_uplinks_pacer_holds_nothing_back_until_the_uplink_is_measured() {
     // The first short trains show only a tenth of this rate.
     let mut star = Star::new();
     star.uplink.bytes_per_s = mbit_s(1000.0);
-    let is_in_force = |star: &Star| rooms(star).iter().any(|room| room.bytes_per_s < room.own_bytes_per_s);
+    let is_in_force = |star: &Star| {
+        link_capacities(star).iter().any(|capacity| capacity.bytes_per_s < capacity.own_bytes_per_s)
+    };
     for _ in 0..3000 {
         star.run(1);
         let share = share_promised(&star);

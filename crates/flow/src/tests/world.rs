@@ -7,7 +7,7 @@ use bytes::Bytes;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-use crate::{Class, Control, Ledger, LinkStats, Links, Malformed, Room};
+use crate::{Capacity, Class, Control, Ledger, LinkStats, Links, Malformed};
 
 pub const DATAGRAM_BYTES: usize = 1438;
 /// The headers of QUIC, UDP and IP.
@@ -116,8 +116,8 @@ impl Link {
         self.0.next_transmit()
     }
 
-    pub fn room(&self, now: Duration) -> Room {
-        self.0.rooms(now).next().unwrap().1
+    pub fn capacity(&self, now: Duration) -> Capacity {
+        self.0.capacities(now).next().unwrap().1
     }
 
     pub fn set_needed_from(&mut self, time: Duration) {

@@ -41,7 +41,7 @@ pub struct Columns {
 /// The options by which a script carries a session from one command to the next.
 #[derive(Args, Clone, Copy)]
 pub struct Bookmarks {
-    /// Print each position as a bookmark, which also names its history, so that a copy of the cluster refuses it
+    /// Print each position as a bookmark, which also names its history, so that a clone of the cluster refuses it
     #[arg(long)]
     pub bookmark: bool,
     /// Read nothing older than this position, which an earlier command gave. Given a bookmark, use only its history

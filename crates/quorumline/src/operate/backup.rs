@@ -36,7 +36,7 @@ pub struct Arguments {
     #[arg(long)]
     stale: bool,
     /// With --stale, accept a replica whose data no majority has confirmed since it started. Nothing then shows whether
-    /// its disk is old, or from a copy of the cluster.
+    /// its disk is old, or from a clone of the cluster.
     #[arg(long, requires = "stale")]
     unverified: bool,
     /// Accept a replica that is still fetching the older log. The backup then has the keys, but not that log.

@@ -79,7 +79,7 @@ async fn a_cluster_runs_on_certificates_that_the_organisation_has_signed() {
         organisation("openssl genrsa 4096")
     ));
     let mut cluster = cluster.started().await;
-    // After a restart it is believed only by a roll call, whose answers carry these chains.
+    // After a restart it is believed only by a membership check, whose answers carry these chains.
     cluster.kill(&[0]);
     cluster.spawn(0);
     cluster.until_ready(0).await;

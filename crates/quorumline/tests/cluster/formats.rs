@@ -258,9 +258,9 @@ async fn a_log_that_may_begin_within_an_old_batch_is_read_only_from_a_position_t
     .await;
     let whole = client.append(Append::new().value("whole")).await.unwrap();
     cluster.stop(0).await;
-    let mut unmarked_to = Vec::new();
-    prost::encoding::uint64::encode(12, &(whole - 2), &mut unmarked_to);
-    extend_manifest(&cluster, &unmarked_to);
+    let mut undelimited_to = Vec::new();
+    prost::encoding::uint64::encode(12, &(whole - 2), &mut undelimited_to);
+    extend_manifest(&cluster, &undelimited_to);
 
     let cluster = cluster.started().await;
     refuse(&mut cluster.command(["read"]), &format!("`--from {whole}` gives whole batches"));

@@ -66,7 +66,7 @@ async fn with_a_copier(is_thin: &Arc<AtomicBool>) -> Cluster {
     cluster
 }
 
-/// One get on a pipeline of its own: its error, if it has one, and the pulse that came with the answer.
+/// One get on a pipeline of its own: its error, if it has one, and the heartbeat that came with the answer.
 async fn get(log: &mut LogClient<Channel>, stale: bool, min_position: u64) -> (Option<Code>, Pulse) {
     let get = GetRequest {
         key: "0".into(),
@@ -122,9 +122,9 @@ async fn a_replica_that_is_copying_answers_appends_and_refuses_what_needs_its_st
     let cluster = with_a_copier(&is_thin).await;
     let mut log = LogClient::connect(format!("http://{}", cluster.address(2))).await.unwrap();
     eventually("it offers a recent position to new clients", async || {
-        let (refusal, pulse) = get(&mut log, true, 0).await;
+        let (refusal, heartbeat) = get(&mut log, true, 0).await;
         assert_eq!(refusal, None);
-        (pulse.serving && pulse.position == KEYS).then_some(())
+        (heartbeat.serving && heartbeat.position == KEYS).then_some(())
     })
     .await;
 
@@ -168,7 +168,7 @@ async fn a_replica_that_lags_tells_its_own_sessions_from_those_of_another_histor
     let own = client(session, cluster.client_config().patience).append(Append::new().value("value")).await;
     own.expect("it answers a session that is ahead of its store");
 
-    // To a copy of the cluster, the original's session has the same ID and positions, in another epoch.
+    // To a clone of the cluster, the original's session has the same ID and positions, in another epoch.
     session.mark.epoch ^= 1;
     let astray = client(session, Some(Duration::from_millis(700)));
     eventually("it is refused", async || {

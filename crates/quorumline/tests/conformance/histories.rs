@@ -1,4 +1,4 @@
-//! A copy of a cluster's folders has its ID and another history. No client mixes the two.
+//! A clone of a cluster's folders has its ID and another history. No client mixes the two.
 
 use std::fs;
 use std::io::{BufRead, BufReader, Write};

@@ -149,7 +149,7 @@ impl Attack {
                 Ok(vec![stream])
             }
             Self::ManyAppends => {
-                // The condition fails, so the log does not grow and the follower's copy stays current.
+                // The condition fails, so the log does not grow and the follower's mirror stays current.
                 let conditions = vec![Condition { key: "greedy/absent".into(), position: 1 }];
                 let append =
                     Request::Append(AppendRequest { conditions, ..crate::put("greedy/large", 32 << 10) });

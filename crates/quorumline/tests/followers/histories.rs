@@ -1,4 +1,4 @@
-//! A staging copy has its original's identity and another history. A follower never mixes the two.
+//! A staging clone has its original's identity and another history. A follower never mixes the two.
 
 use std::fs;
 use std::process::Command;
@@ -6,7 +6,7 @@ use std::process::Command;
 use super::harness::{Flow, Proxy, fresh_address, succeed};
 use super::*;
 
-/// A cluster of one, which runs as the staging copy. The original's folder is put away.
+/// A cluster of one, which runs as the staging clone. The original's folder is put away.
 pub async fn staging(cluster: Cluster) -> Cluster {
     let mut cluster = cluster.started().await;
     put(&cluster.client(), "k", "shared").await;

@@ -206,7 +206,7 @@ async fn the_last_member_keeps_its_damaged_store_on_a_disk_without_a_free_byte()
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_replica_that_has_discarded_its_store_is_ready_without_room_for_the_log() {
+async fn a_replica_that_has_discarded_its_store_is_ready_without_space_for_the_log() {
     let mut cramped = Cramped::start([1, 10, 10]).await;
     cramped.cluster.until_ready(0).await;
     // Either set of keys makes the small disk low, and the two do not fit it.

@@ -157,7 +157,7 @@ async fn long_keys_that_fill_the_disks_can_be_deleted_after_a_restart() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn deletes_of_absent_keys_take_no_more_than_upkeep_gives_back() {
+async fn deletes_of_absent_keys_take_no_more_than_maintenance_gives_back() {
     let cramped = Cramped::start([1; 3]).await;
     let tenant = cramped.enrol("write big/").await;
     let written = fill(&tenant, large_value).await;
@@ -265,7 +265,7 @@ async fn keys_can_be_deleted_beside_another_programs_files_and_a_lower_retention
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn replicas_start_on_disks_without_one_free_byte_and_carry_on_once_there_is_room() {
+async fn replicas_start_on_disks_without_one_free_byte_and_carry_on_once_there_is_space() {
     let mut cramped = Cramped::start([1; 3]).await;
     assert_eq!(send(&cramped.root, 0..diskfuls(1) / 10, large_value).await, []);
     cramped.cluster.kill(&[0, 1, 2]);

@@ -162,12 +162,13 @@ fn speed(store: &Path, took: Duration) -> String {
     format!("{took:.1?} ({:.0} MB/s)", megabytes / took.as_secs_f64())
 }
 
-/// Spoils the end of the largest thinned segment that the manifest names. A start reads that.
+/// Spoils the end of the largest compacted segment that the manifest names. A start reads that.
 fn damage(store: &Path) {
     let manifest = String::from_utf8_lossy(&fs::read(store.join("manifest")).unwrap()).into_owned();
     let counts = |name: &str| name.starts_with("thinned-") && manifest.contains(name);
-    let thinned = store_files(store).filter(|(_, path)| counts(path.file_name().unwrap().to_str().unwrap()));
-    let (bytes, path) = thinned.max().unwrap();
+    let compacted =
+        store_files(store).filter(|(_, path)| counts(path.file_name().unwrap().to_str().unwrap()));
+    let (bytes, path) = compacted.max().unwrap();
     fs::File::options().write(true).open(path).unwrap().write_all_at(b"damage", bytes - 6).unwrap();
 }
 

@@ -45,7 +45,7 @@ pub struct AnchorPlace {
     /// The contents of the host's anchors for other folders of the same replica.
     pub others: Vec<Vec<u8>>,
     /// The folder has a stamp of release 0.1.0 that shows it to be a copy.
-    pub is_stamped_copy: bool,
+    pub is_stamped_clone: bool,
     /// Differs from one boot to the next.
     pub boot: Option<u64>,
 }
@@ -100,7 +100,7 @@ impl Anchor {
             wal_end,
             boot: place.boot,
             other: others.max_by_key(|other| (other.start.count, other.wal_end)),
-            is_stamped_copy: place.is_stamped_copy,
+            is_stamped_clone: place.is_stamped_clone,
             has_stand_in: open_if_there(&*folder, STAND_IN)?.is_some(),
             has_strange_store: note
                 .whole()
@@ -175,7 +175,7 @@ impl Anchor {
     /// The WAL has synced this many records. Call it before anything shows those, also for the records that the start has found.
     /// After an error the anchor could prove an old folder, so the replica must stop.
     pub fn handle_synced(&mut self, wal_end: u64) -> io::Result<()> {
-        // A run's first write holds the verdict.
+        // An incarnation's first write holds the verdict.
         if wal_end > self.evidence.wal_end {
             self.renew_at(wal_end)?;
         }
@@ -273,7 +273,7 @@ impl Anchor {
                 self.store.as_deref().map_or(Ok(()), |store| tag::replace(store, old_tag, new_tag))?;
             }
             Err(error) if !disk::is_full(&error) => return Err(error),
-            // Without room for a new note, this run goes on under the name of the last.
+            // Without room for a new note, this incarnation goes on under the name of the last.
             Err(_) if self.is_matched() => {}
             // An emptied anchor would let this folder's snapshots pass for rebooted. So it names a start that no folder has.
             Err(error) if self.is_refuted() => {

@@ -186,7 +186,7 @@ fn a_full_disk_stops_nobody() {
 }
 
 #[test]
-fn an_anchor_that_a_full_disk_has_refused_is_written_once_there_is_room() {
+fn an_anchor_that_a_full_disk_has_refused_is_written_once_there_is_space() {
     for is_the_anchors in [false, true] {
         let (mut host, mut folder) = <(Host, Folder)>::default();
         let mut anchor = host.open(&folder);

@@ -64,7 +64,7 @@ pub struct Evidence {
     pub boot: Option<u64>,
     /// The latest of this host's anchors for other folders of the same replica. If there is one, its anchors have not been wiped.
     pub other: Option<Record>,
-    pub is_stamped_copy: bool,
+    pub is_stamped_clone: bool,
     /// The folder has run beside a lasting anchor, and had no room for its first note.
     pub has_stand_in: bool,
     /// The store has a tag that the note does not know.
@@ -92,7 +92,7 @@ impl Evidence {
             (Whole(note), Whole(anchor)) => self.compare(note, anchor),
             // The folder is from before its first start here, like the one that `init` wrote.
             (Nothing, Whole(_)) => DiskState::Old,
-            (Nothing, _) if self.is_stamped_copy => DiskState::Moved,
+            (Nothing, _) if self.is_stamped_clone => DiskState::Moved,
             (Nothing, Nothing) if self.has_stand_in => DiskState::Moved,
             // A first start, or the first after an upgrade. The same folder may have been deployed elsewhere before.
             (Nothing, Nothing | Unreadable) => DiskState::Rebooted,

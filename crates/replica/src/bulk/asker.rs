@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use quorumline_agreement::MemberId;
-use quorumline_flow::Room;
+use quorumline_flow::Capacity;
 use quorumline_storage::store::Request;
 use quorumline_version::ClusterVersion;
 
@@ -87,7 +87,7 @@ pub struct Asker {
     queued: VecDeque<(Duration, Request)>,
     sources: BTreeMap<MemberId, Source>,
     responses: VecDeque<Response>,
-    patience: Patience,
+    patience: ResponseTimeout,
 }
 
 impl Asker {
@@ -141,19 +141,20 @@ impl Asker {
         self.responses.push_back(Response { id: open.id, pieces });
     }
 
-    /// Gives up on what has taken too long, and returns the messages that are due. A source that we may not copy has no `room`.
+    /// Gives up on what has taken too long, and returns the messages that are due. A source that we may not copy has no `capacity`.
     pub fn tick(
         &mut self,
         now: Duration,
         version: ClusterVersion,
-        room: impl Fn(MemberId) -> Option<Room>,
+        capacity: impl Fn(MemberId) -> Option<Capacity>,
     ) -> Vec<(MemberId, Bytes)> {
         self.open_queued(now);
         let mut failed = Vec::new();
         for (&peer, source) in self.sources.iter().filter(|(_, source)| now >= source.due_at) {
             // A source's disk may hang while its link answers, so that takes the longer patience to notice.
-            let silence = |room: Room| Some(room.silence.saturating_sub(4 * room.round_trip?));
-            let is_gone = room(peer).and_then(silence).is_none_or(|silence| silence > BULK_SILENCE_MAX);
+            let silence =
+                |capacity: Capacity| Some(capacity.silence.saturating_sub(4 * capacity.round_trip?));
+            let is_gone = capacity(peer).and_then(silence).is_none_or(|silence| silence > BULK_SILENCE_MAX);
             let mut bytes = 0;
             for (&id, open) in &source.open {
                 bytes += open.partial.as_ref().map_or(0, Partial::memory_bytes);
@@ -166,7 +167,7 @@ impl Asker {
 
         let mut messages = Vec::new();
         for (&peer, source) in self.sources.iter_mut().filter(|(_, source)| now >= source.due_at) {
-            let round_trip = room(peer).and_then(|room| room.round_trip).unwrap_or_default();
+            let round_trip = capacity(peer).and_then(|capacity| capacity.round_trip).unwrap_or_default();
             source.due_at = now + (round_trip / 2).clamp(BULK_WANTS_INTERVAL.start, BULK_WANTS_INTERVAL.end);
             self.messages += 1;
             let wants = Wants { asker: self.name, number: self.messages, requests: source.wants() };
@@ -235,15 +236,15 @@ impl Source {
 /// How long we wait for a response. It stays at least twice as long as any recent wait, so a network that is
 /// merely slow cannot stop a transfer, and comes down slowly with each answer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-struct Patience(Duration);
+struct ResponseTimeout(Duration);
 
-impl Default for Patience {
+impl Default for ResponseTimeout {
     fn default() -> Self {
         Self(TRANSFER_PATIENCE_MIN)
     }
 }
 
-impl Patience {
+impl ResponseTimeout {
     /// A request has ended after this wait, with an answer or without.
     fn handle_ended(&mut self, waited: Duration, is_answered: bool) {
         let eased = if is_answered { self.0 * 15 / 16 } else { self.0 };
@@ -257,12 +258,12 @@ mod tests {
 
     #[test]
     fn patience_outgrows_any_slow_network_and_shrinks_again() {
-        let exchange = |mut patience: Patience, needed: Duration| {
+        let exchange = |mut patience: ResponseTimeout, needed: Duration| {
             patience.handle_ended(needed.min(patience.0), needed <= patience.0);
             patience
         };
         let slow = Duration::from_secs(1000);
-        let patience = (0..10).fold(Patience::default(), |patience, _| exchange(patience, slow));
+        let patience = (0..10).fold(ResponseTimeout::default(), |patience, _| exchange(patience, slow));
         assert!(patience.0 > slow);
         let patience = (0..200).fold(patience, |patience, _| exchange(patience, Duration::from_millis(300)));
         assert_eq!(patience.0, TRANSFER_PATIENCE_MIN);

@@ -22,7 +22,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use quorumline_agreement::{Malformed, MemberId};
-use quorumline_flow::{Control, Room};
+use quorumline_flow::{Capacity, Control};
 use quorumline_version::ClusterVersion;
 
 use self::asker::Asker;
@@ -35,9 +35,9 @@ use self::source::Source;
 /// What the rest of the replica knows of the peers.
 pub trait Peers {
     /// What the link to this peer could take, if there is one.
-    fn room(&self, peer: MemberId) -> Option<Room>;
+    fn capacity(&self, peer: MemberId) -> Option<Capacity>;
     /// Whether our store may take what it sends.
-    fn may_copy(&self, peer: MemberId) -> bool;
+    fn may_catch_up(&self, peer: MemberId) -> bool;
     /// Whether it may read our store.
     fn may_serve(&self, peer: MemberId) -> bool;
 }
@@ -65,13 +65,13 @@ impl Bulk {
         match Message::decode(message)? {
             Message::Wants(wants) => {
                 let refusal = |id| Message::Refused { asker: wants.asker, id };
-                let replies = match peers.room(from).filter(|_| peers.may_serve(from)) {
-                    Some(room) => self.source.handle_wants(now, from, &wants, room),
+                let replies = match peers.capacity(from).filter(|_| peers.may_serve(from)) {
+                    Some(capacity) => self.source.handle_wants(now, from, &wants, capacity),
                     None => wants.requests.iter().map(|want| refusal(want.id)).collect(),
                 };
                 self.replies.extend((!replies.is_empty()).then_some((from, replies)));
             }
-            Message::Piece(piece) if peers.may_copy(from) => {
+            Message::Piece(piece) if peers.may_catch_up(from) => {
                 self.asker.handle_piece(now, from, &piece, message.slice_ref(piece.bytes));
             }
             Message::Piece(_) => {}
@@ -90,8 +90,8 @@ impl Bulk {
         control: &mut BTreeMap<MemberId, Control>,
     ) {
         self.source.tick(now, |peer| peers.may_serve(peer));
-        let room = |peer| peers.room(peer).filter(|_| peers.may_copy(peer));
-        let wants = if self.asker.is_idle() { Vec::new() } else { self.asker.tick(now, version, room) };
+        let capacity = |peer| peers.capacity(peer).filter(|_| peers.may_catch_up(peer));
+        let wants = if self.asker.is_idle() { Vec::new() } else { self.asker.tick(now, version, capacity) };
         let replies = std::mem::take(&mut self.replies).into_iter();
         let replies =
             replies.flat_map(|(to, replies)| replies.into_iter().map(move |it| (to, it.encode(version))));

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use quorumline_agreement::MemberId;
-use quorumline_flow::Room;
+use quorumline_flow::Capacity;
 use quorumline_version::ClusterVersion;
 
 use super::message::{Message, Piece, Want, Wants};
@@ -73,7 +73,7 @@ struct Asker {
     number: u64,
     heard_at: Duration,
     requests: BTreeMap<u32, Request>,
-    room: Room,
+    capacity: Capacity,
     /// When the store last began a request of this peer's.
     served_at: Duration,
 }
@@ -100,13 +100,13 @@ impl Source {
         Self { next_ticket: u64::from(name) << 32, ..Self::default() }
     }
 
-    /// Takes the requests of a peer that we may serve over a link with this `room`, and returns what to tell it at once.
+    /// Takes the requests of a peer that we may serve over a link with this `capacity`, and returns what to tell it at once.
     pub fn handle_wants(
         &mut self,
         now: Duration,
         from: MemberId,
         wants: &Wants,
-        room: Room,
+        capacity: Capacity,
     ) -> Vec<Message<'static>> {
         let asker = self.askers.entry(from).or_default();
         if asker.name != wants.asker {
@@ -114,11 +114,11 @@ impl Source {
         } else if wants.number <= asker.number {
             return Vec::new();
         }
-        (asker.number, asker.heard_at, asker.room) = (wants.number, now, room);
+        (asker.number, asker.heard_at, asker.capacity) = (wants.number, now, capacity);
         asker.requests.retain(|id, _| wants.requests.iter().any(|want| want.id == *id));
         // The link resends what it loses at random, and may have given up on what is only far away.
-        let delay = room.round_trip.unwrap_or_default().max(room.silence);
-        let arrived_until = room.in_flight_from.min(now.saturating_sub(delay * 5 / 4));
+        let delay = capacity.round_trip.unwrap_or_default().max(capacity.silence);
+        let arrived_until = capacity.in_flight_from.min(now.saturating_sub(delay * 5 / 4));
         let (mut replies, mut ids) = (Vec::new(), Vec::new());
         for want in &wants.requests {
             match (asker.requests.get_mut(&want.id), want.body) {
@@ -187,9 +187,9 @@ impl Source {
 
     /// The next piece for the link to this peer, of its oldest request.
     pub fn poll_piece(&mut self, now: Duration, version: ClusterVersion, to: MemberId) -> Option<Bytes> {
-        let Asker { name, requests, room, .. } = self.askers.get_mut(&to)?;
+        let Asker { name, requests, capacity, .. } = self.askers.get_mut(&to)?;
         // Control messages wait behind a piece, so it is short on a thin link.
-        let bytes_max = (room.own_bytes_per_s * BULK_PIECE_TIME.as_secs_f64()) as usize;
+        let bytes_max = (capacity.own_bytes_per_s * BULK_PIECE_TIME.as_secs_f64()) as usize;
         let bytes_max = bytes_max.clamp(BULK_PIECE_BYTES.start, BULK_PIECE_BYTES.end);
         requests.iter_mut().find_map(|(&id, request)| {
             let Request::Answered(answer) = request else { return None };

@@ -157,19 +157,20 @@ impl Forwarding {
     }
 
     fn review(&mut self, now: Duration, known: impl Iterator<Item = MemberId>, links: &Links<MemberId>) {
-        let mut rooms: BTreeMap<_, _> = known.map(|id| (id, None)).collect();
-        for (id, room) in links.rooms(now) {
-            rooms.entry(id).and_modify(|entry| *entry = Some(room));
+        let mut capacities: BTreeMap<_, _> = known.map(|id| (id, None)).collect();
+        for (id, capacity) in links.capacities(now) {
+            capacities.entry(id).and_modify(|entry| *entry = Some(capacity));
         }
-        (self.reviewed_at, self.known) = (Some(now), rooms.len());
-        self.peers.retain(|id, peer| rooms.contains_key(id) || now < peer.sought_until);
-        rooms.extend(Vec::from_iter(
-            self.peers.keys().filter(|id| !rooms.contains_key(id)).map(|id| (*id, None)),
+        (self.reviewed_at, self.known) = (Some(now), capacities.len());
+        self.peers.retain(|id, peer| capacities.contains_key(id) || now < peer.sought_until);
+        capacities.extend(Vec::from_iter(
+            self.peers.keys().filter(|id| !capacities.contains_key(id)).map(|id| (*id, None)),
         ));
-        for (id, room) in &rooms {
-            self.peers.entry(*id).or_default().bytes_per_s = room.map(|room| room.own_bytes_per_s);
+        for (id, capacity) in &capacities {
+            self.peers.entry(*id).or_default().bytes_per_s =
+                capacity.map(|capacity| capacity.own_bytes_per_s);
         }
-        self.routes.review(now, &rooms);
+        self.routes.review(now, &capacities);
     }
 
     /// What the strategy should know of our tunnel to this peer, if there is a route for one.

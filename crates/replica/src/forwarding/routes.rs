@@ -16,7 +16,7 @@ use std::time::Duration;
 
 use quorumline_agreement::MemberId;
 use quorumline_agreement::limits::MEMBERS_MAX;
-use quorumline_flow::Room;
+use quorumline_flow::Capacity;
 
 use super::message::{Advert, Route};
 
@@ -56,22 +56,24 @@ struct Neighbour {
 }
 
 impl Neighbour {
-    fn measure(&mut self, now: Duration, id: MemberId, room: Option<Room>) {
-        let Some((room, round_trip)) = room.and_then(|room| Some((room, room.round_trip?))) else {
+    fn measure(&mut self, now: Duration, id: MemberId, capacity: Option<Capacity>) {
+        let Some((capacity, round_trip)) =
+            capacity.and_then(|capacity| Some((capacity, capacity.round_trip?)))
+        else {
             (self.link, self.delay) = (None, now - *self.unmeasured_since.get_or_insert(now));
             return;
         };
         self.unmeasured_since = None;
-        let transmission = Duration::from_secs_f64(PROBE_BYTES / room.own_bytes_per_s);
-        self.delay = round_trip.max(room.silence) + room.own_wait + transmission;
+        let transmission = Duration::from_secs_f64(PROBE_BYTES / capacity.own_bytes_per_s);
+        self.delay = round_trip.max(capacity.silence) + capacity.own_wait + transmission;
         let wear = PENALTY_MAX.div_duration_f64(LIFETIME);
-        let stall = room.silence.saturating_sub(round_trip + GAIN_MIN).min(PENALTY_MAX);
+        let stall = capacity.silence.saturating_sub(round_trip + GAIN_MIN).min(PENALTY_MAX);
         self.steady_at = self.steady_at.max(now + stall.div_f64(wear));
-        self.link = (room.silence < LIFETIME + 4 * round_trip).then(|| Route {
+        self.link = (capacity.silence < LIFETIME + 4 * round_trip).then(|| Route {
             hops: vec![id],
             delay_ms: millis(self.delay),
             penalty_ms: millis((self.steady_at - now).mul_f64(wear)),
-            bytes_per_s: room.own_bytes_per_s as u32,
+            bytes_per_s: capacity.own_bytes_per_s as u32,
         });
     }
 
@@ -97,12 +99,12 @@ impl Routes {
         }
     }
 
-    /// Chooses the routes to these peers, and forgets all others. Only a peer with a [`Room`] can be in a route.
-    pub fn review(&mut self, now: Duration, peers: &BTreeMap<MemberId, Option<Room>>) {
+    /// Chooses the routes to these peers, and forgets all others. Only a peer with a [`Capacity`] can be in a route.
+    pub fn review(&mut self, now: Duration, peers: &BTreeMap<MemberId, Option<Capacity>>) {
         self.neighbours.retain(|id, _| peers.contains_key(id));
-        for (&id, &room) in peers {
+        for (&id, &capacity) in peers {
             let neighbour = self.neighbours.entry(id).or_default();
-            neighbour.measure(now, id, room);
+            neighbour.measure(now, id, capacity);
             if now > neighbour.heard.1 + LIFETIME {
                 neighbour.heard.0 = Advert::default();
             }

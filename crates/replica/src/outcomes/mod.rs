@@ -6,7 +6,7 @@
 //! take a few bytes each. An outcome is the same at every replica, and is as durable as its slot.
 //!
 //! A message names its commands by their place: the lane, the batches that the slot took from it, and an offset. A
-//! lane belongs to one run and never forks, so a place means the same command to the sender and to the owner.
+//! lane belongs to one incarnation and never forks, so a place means the same command to the sender and to the owner.
 //!
 //! Every replica that applies the slot sends a copy, and in the end we apply it ourselves. When all of the owner's links
 //! overflow at once, all copies are lost together. So each is sent once more if the owner still lags a little later.
@@ -29,7 +29,7 @@ use bytes::Bytes;
 use quorumline_state::{Answer, Outcome};
 use serde::{Deserialize, Serialize};
 
-use crate::consensus::{LanePart, Malformed, MemberId, Run};
+use crate::consensus::{Incarnation, LanePart, Malformed, MemberId};
 use crate::disks::SlotAnswers;
 use crate::limits::*;
 
@@ -53,7 +53,7 @@ pub struct Forwarded {
 /// Asks for the outcomes of these batches of the sender's lane. The gaps are in order.
 #[derive(Debug, Serialize, Deserialize)]
 struct Ask {
-    run: Run,
+    incarnation: Incarnation,
     gaps: Vec<Range<u64>>,
 }
 
@@ -93,7 +93,7 @@ pub fn is_outcomes_message(message: &[u8]) -> bool {
 
 /// Whether the owner can give this outcome to every caller of the request, without having seen the slots before.
 fn is_forwardable(outcome: &Outcome) -> bool {
-    outcome.speaks_for_every_copy() && outcome.words() <= OUTCOME_CONDITIONS_MAX
+    outcome.answers_every_attempt() && outcome.words() <= OUTCOME_CONDITIONS_MAX
 }
 
 impl Forwarded {
@@ -112,7 +112,7 @@ impl Outcomes {
         for part in &slot.parts {
             let answers;
             (answers, rest) = rest.split_at(part.commands);
-            if is_wanted(part.run.member) {
+            if is_wanted(part.incarnation.member) {
                 self.queue(part, answers, slot.slot, slot.position);
             }
         }
@@ -123,7 +123,7 @@ impl Outcomes {
             Some(&answer.as_ref()?.outcome).filter(|outcome| is_forwardable(outcome)).cloned()
         };
         for (number, chunk) in answers.chunks(OUTCOMES_PER_MESSAGE_MAX).enumerate() {
-            let (messages, bytes) = self.outgoing.entry(part.run.member).or_default();
+            let (messages, bytes) = self.outgoing.entry(part.incarnation.member).or_default();
             if *bytes >= OUTCOMES_UNSENT_BYTES_MAX {
                 return;
             }
@@ -135,7 +135,7 @@ impl Outcomes {
             messages.push(message.clone());
             if self.kept_bytes < OUTCOMES_KEPT_BYTES_MAX {
                 self.kept_bytes += message.len() + ITEM_OVERHEAD_BYTES;
-                self.kept.push_back(Kept { due: None, to: part.run.member, slot, message });
+                self.kept.push_back(Kept { due: None, to: part.incarnation.member, slot, message });
             }
         }
     }
@@ -173,14 +173,14 @@ impl Outcomes {
     }
 
     /// Asks one of the peers that are `ahead` of us about the `unanswered` batches that have been in our lane for two
-    /// intervals. The lane, of `run`, now has `lane_end` batches.
+    /// intervals. The lane, of `incarnation`, now has `lane_end` batches.
     ///
     /// If the first of those has often been asked about, returns how many batches of the lane to give up on. A batch that no
     /// peer has applied does not count: it is not among the first `applied`.
     pub fn ask_for_overdue(
         &mut self,
         now: Duration,
-        (run, applied, lane_end): (Run, u64, u64),
+        (incarnation, applied, lane_end): (Incarnation, u64, u64),
         unanswered: impl Iterator<Item = u64>,
         ahead: impl Iterator<Item = MemberId>,
     ) -> Option<u64> {
@@ -201,17 +201,17 @@ impl Outcomes {
         let first = gaps.first().filter(|_| !ahead.is_empty())?.start;
         let asks = self.asked_in_vain.filter(|(batch, _)| *batch == first).map_or(0, |(_, asks)| asks);
         self.asked_in_vain = (first < applied).then_some((first, asks + 1));
-        let ask = postcard::to_extend(&Ask { run, gaps }, vec![ASK_TAG]).expect("writing to memory");
+        let ask = postcard::to_extend(&Ask { incarnation, gaps }, vec![ASK_TAG]).expect("writing to memory");
         self.asks += 1;
         self.send(ahead[self.asks % ahead.len()], ask.into());
         (asks >= OUTCOMES_ASKS_MAX).then_some(overdue_end)
     }
 
-    fn handle_ask(&mut self, from: MemberId, Ask { run, gaps }: Ask) {
+    fn handle_ask(&mut self, from: MemberId, Ask { incarnation, gaps }: Ask) {
         let is_asked = |message: &&Bytes| {
             let (part, _) = postcard::take_from_bytes::<LanePart>(&message[1..]).expect("we wrote it");
             let next = gaps.get(gaps.partition_point(|gap| gap.end <= part.batches.start));
-            part.run == run && next.is_some_and(|gap| gap.start < part.batches.end)
+            part.incarnation == incarnation && next.is_some_and(|gap| gap.start < part.batches.end)
         };
         let spare = self.spare.get(&from).into_iter().flat_map(|(spare, _)| spare);
         let mut bytes = 0;
@@ -240,13 +240,13 @@ impl Outcomes {
         self.outgoing.retain(|peer, _| keep(*peer));
     }
 
-    /// Answers a peer's request, or takes its outcomes if they are about batches of `own_run` beyond the first `delivered`, which our store has.
+    /// Answers a peer's request, or takes its outcomes if they are about batches of `own_incarnation` beyond the first `delivered`, which our store has.
     pub fn handle_message(
         &mut self,
         now: Duration,
         from: MemberId,
         message: &[u8],
-        own_run: Run,
+        own_incarnation: Incarnation,
         delivered: u64,
     ) -> Result<(), Malformed> {
         if message[0] == MARKS_TAG {
@@ -269,7 +269,7 @@ impl Outcomes {
         {
             return Err(Malformed::OutOfRange);
         }
-        if part.run == own_run
+        if part.incarnation == own_incarnation
             && part.batches.end > delivered
             && self.incoming_bytes < OUTCOMES_KEPT_BYTES_MAX
         {

@@ -6,10 +6,10 @@ use super::*;
 const NOW: Duration = Duration::ZERO;
 const OWNER: MemberId = MemberId(1);
 const PEER: MemberId = MemberId(2);
-const RUN: Run = Run { member: OWNER, generation: 1, nonce: 7 };
+const INCARNATION: Incarnation = Incarnation { member: OWNER, generation: 1, nonce: 7 };
 
-fn part(run: Run, commands: usize) -> LanePart {
-    LanePart { run, batches: 3..5, commands }
+fn part(incarnation: Incarnation, commands: usize) -> LanePart {
+    LanePart { incarnation, batches: 3..5, commands }
 }
 
 fn written(first: usize) -> Option<Outcome> {
@@ -27,7 +27,8 @@ fn messages(outcomes: &[Option<Outcome>]) -> Vec<Bytes> {
     let answer =
         |outcome: &Option<Outcome>| Some(Answer { request: request.clone(), outcome: outcome.clone()? });
     let answers = [written(0)].iter().chain(outcomes).map(answer).collect();
-    let parts = vec![part(Run { member: MemberId(0), ..RUN }, 1), part(RUN, outcomes.len())];
+    let parts =
+        vec![part(Incarnation { member: MemberId(0), ..INCARNATION }, 1), part(INCARNATION, outcomes.len())];
     let mut sender = Outcomes::default();
     sender.handle_applied(
         &SlotAnswers { slot: 1, position: 1, tickets: Vec::new(), answers, parts, cost: 0, results_hash: 0 },
@@ -37,9 +38,11 @@ fn messages(outcomes: &[Option<Outcome>]) -> Vec<Bytes> {
     sender.take_messages(OWNER)
 }
 
-fn received(messages: &[Bytes], own_run: Run, delivered: u64) -> Vec<Option<Outcome>> {
+fn received(messages: &[Bytes], own_incarnation: Incarnation, delivered: u64) -> Vec<Option<Outcome>> {
     let (mut owner, mut outcomes) = (Outcomes::default(), Vec::new());
-    messages.iter().for_each(|message| owner.handle_message(NOW, PEER, message, own_run, delivered).unwrap());
+    messages
+        .iter()
+        .for_each(|message| owner.handle_message(NOW, PEER, message, own_incarnation, delivered).unwrap());
     assert!(owner.poll_due(NOW).is_none(), "our own store gets its chance first");
     while let Some((from, forwarded)) = owner.poll_due(NOW + OUTCOMES_GRACE) {
         assert_eq!((from, forwarded.skipped), (PEER, outcomes.len()));
@@ -50,19 +53,19 @@ fn received(messages: &[Bytes], own_run: Run, delivered: u64) -> Vec<Option<Outc
 }
 
 #[test]
-fn the_owner_gets_its_own_outcomes_in_order_unless_it_has_applied_them_or_begun_another_run() {
+fn the_owner_gets_its_own_outcomes_in_order_unless_it_has_applied_them_or_begun_another_incarnation() {
     let outcomes: Vec<_> = (1..1000).map(written).collect();
     let messages = messages(&outcomes);
-    assert_eq!(received(&messages, RUN, 3), outcomes);
-    assert_eq!(received(&messages, RUN, 5), []);
-    assert_eq!(received(&messages, Run { nonce: 8, ..RUN }, 0), []);
+    assert_eq!(received(&messages, INCARNATION, 3), outcomes);
+    assert_eq!(received(&messages, INCARNATION, 5), []);
+    assert_eq!(received(&messages, Incarnation { nonce: 8, ..INCARNATION }, 0), []);
 }
 
 #[test]
 fn an_outcome_that_holds_for_one_copy_only_or_is_large_keeps_just_its_place() {
     let kept_back = [None, Some(Outcome::TooOld), Some(Outcome::Early), Some(Outcome::Denied), failed(1000)];
     for outcome in kept_back {
-        assert_eq!(received(&messages(&[outcome, failed(1)]), RUN, 0), [None, failed(1)]);
+        assert_eq!(received(&messages(&[outcome, failed(1)]), INCARNATION, 0), [None, failed(1)]);
     }
 }
 
@@ -77,7 +80,7 @@ fn each_message_fits_a_link_and_few_wait_for_one_peer() {
 fn a_flood_of_messages_takes_bounded_memory() {
     let (mut owner, message) =
         (Outcomes::default(), messages(&vec![None; OUTCOMES_PER_MESSAGE_MAX]).remove(0));
-    (0..10_000).for_each(|_| owner.handle_message(NOW, PEER, &message, RUN, 0).unwrap());
+    (0..10_000).for_each(|_| owner.handle_message(NOW, PEER, &message, INCARNATION, 0).unwrap());
     let outcomes: usize = owner.incoming.iter().map(|(.., forwarded)| forwarded.outcomes.capacity()).sum();
     assert!(outcomes * size_of::<Option<Outcome>>() <= OUTCOMES_KEPT_BYTES_MAX + MESSAGE_BYTES_MAX);
 }
@@ -94,12 +97,14 @@ fn what_no_honest_peer_sends_is_refused() {
         (1, 0, vec![failed(1000)]),
     ];
     for (commands, skipped, outcomes) in lies {
-        let lie = Forwarded { part: part(RUN, commands), skipped, outcomes, position: 1 };
+        let lie = Forwarded { part: part(INCARNATION, commands), skipped, outcomes, position: 1 };
         let message = postcard::to_extend(&lie, vec![TAG]).unwrap();
-        assert_eq!(owner.handle_message(NOW, PEER, &message, RUN, 0), Err(Malformed::OutOfRange));
+        assert_eq!(owner.handle_message(NOW, PEER, &message, INCARNATION, 0), Err(Malformed::OutOfRange));
     }
     let whole = messages(&[written(1)]).remove(0);
-    assert!((1..whole.len()).all(|end| owner.handle_message(NOW, PEER, &whole[..end], RUN, 0).is_err()));
+    assert!(
+        (1..whole.len()).all(|end| owner.handle_message(NOW, PEER, &whole[..end], INCARNATION, 0).is_err())
+    );
     assert!(owner.next_due().is_none());
 }
 
@@ -107,7 +112,7 @@ fn what_no_honest_peer_sends_is_refused() {
 fn outcomes_are_sent_once_more_to_an_owner_that_still_lacks_their_slot() {
     for (applied_slot, copies) in [(0, 1), (1, 0)] {
         let (mut sender, lacks) = (Outcomes::default(), |_, slot| applied_slot < slot);
-        let (answers, parts) = (vec![None], vec![part(RUN, 1)]);
+        let (answers, parts) = (vec![None], vec![part(INCARNATION, 1)]);
         let slot = SlotAnswers {
             slot: 1,
             position: 1,
@@ -130,7 +135,7 @@ fn outcomes_are_sent_once_more_to_an_owner_that_still_lacks_their_slot() {
 fn an_owner_asks_for_what_is_overdue_and_gets_a_bounded_answer_from_a_bounded_store() {
     let (mut sender, mut owner) = (Outcomes::default(), Outcomes::default());
     for slot in 0..50_000 {
-        let parts = vec![LanePart { run: RUN, batches: slot..slot + 1, commands: 1 }];
+        let parts = vec![LanePart { incarnation: INCARNATION, batches: slot..slot + 1, commands: 1 }];
         let answers = SlotAnswers {
             slot,
             position: 1,
@@ -148,11 +153,16 @@ fn an_owner_asks_for_what_is_overdue_and_gets_a_bounded_answer_from_a_bounded_st
     let mut looks = 0..;
     let mut answer_to = |unanswered: &[u64]| {
         let now = OUTCOMES_ASK_INTERVAL * looks.next().unwrap();
-        owner.ask_for_overdue(now, (RUN, 50_000, 50_000), unanswered.iter().copied(), [PEER].into_iter());
+        owner.ask_for_overdue(
+            now,
+            (INCARNATION, 50_000, 50_000),
+            unanswered.iter().copied(),
+            [PEER].into_iter(),
+        );
         owner
             .take_messages(PEER)
             .iter()
-            .for_each(|ask| sender.handle_message(now, OWNER, ask, RUN, 0).unwrap());
+            .for_each(|ask| sender.handle_message(now, OWNER, ask, INCARNATION, 0).unwrap());
         sender.take_messages(OWNER)
     };
     let first_batch =

@@ -12,7 +12,7 @@ use crate::clocks::is_clock_message;
 use crate::consensus::MemberId;
 use crate::forwarding::is_forwarding_message;
 use crate::outcomes::is_outcomes_message;
-use crate::space::is_room_message;
+use crate::space::is_space_report;
 
 /// How a peer's message has come.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -134,10 +134,10 @@ impl<T> Replica<T> {
             }
             return Ok(());
         }
-        if way == Way::Link && (is_room_message(&message) || is_outcomes_message(&message)) {
+        if way == Way::Link && (is_space_report(&message) || is_outcomes_message(&message)) {
             self.side_messages.control += message.len() as u64;
         }
-        if !is_room_message(&message) && !is_outcomes_message(&message) {
+        if !is_space_report(&message) && !is_outcomes_message(&message) {
             self.has_news |= !Agreement::is_probing(&message);
             return Ok(match way {
                 Way::Link => self.consensus.handle_message(now, from, message),
@@ -148,10 +148,16 @@ impl<T> Replica<T> {
             return Ok(());
         }
         let agreement = self.consensus.agreement();
-        if is_room_message(&message) {
+        if is_space_report(&message) {
             self.space.handle_message(now, from, &message, agreement)?;
         } else {
-            self.outcomes.handle_message(now, from, &message, agreement.run(), agreement.own_delivered())?;
+            self.outcomes.handle_message(
+                now,
+                from,
+                &message,
+                agreement.incarnation(),
+                agreement.own_delivered(),
+            )?;
         }
         Ok(())
     }

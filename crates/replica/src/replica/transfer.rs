@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use quorumline_agreement::Agreement;
-use quorumline_flow::{Links, Room};
+use quorumline_flow::{Capacity, Links};
 use quorumline_storage::store::Request;
 
 use super::Replica;
@@ -44,16 +44,18 @@ pub(super) struct Peers<'a> {
 }
 
 impl bulk::Peers for Peers<'_> {
-    fn room(&self, peer: MemberId) -> Option<Room> {
-        self.links.rooms(self.now).find_map(|(id, room)| (id == peer).then_some(room))
+    fn capacity(&self, peer: MemberId) -> Option<Capacity> {
+        self.links.capacities(self.now).find_map(|(id, capacity)| (id == peer).then_some(capacity))
     }
 
-    fn may_copy(&self, peer: MemberId) -> bool {
+    fn may_catch_up(&self, peer: MemberId) -> bool {
         self.agreement.is_confirmed(peer)
     }
 
     /// A removed member's certificate is still good.
     fn may_serve(&self, peer: MemberId) -> bool {
-        self.agreement.members().get(peer).is_some() && self.agreement.speaks_to(peer) && self.may_copy(peer)
+        self.agreement.members().get(peer).is_some()
+            && self.agreement.speaks_to(peer)
+            && self.may_catch_up(peer)
     }
 }

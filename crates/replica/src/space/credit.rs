@@ -1,10 +1,10 @@
-//! Credit-based flow control for disk space: what our lane may spend of the room that the voters have reported.
+//! Credit-based flow control for disk space: what our lane may spend of the space that the voters have reported.
 //!
-//! For each voter, `left` is its reported room less what has been spent since. An append enters the lane only if, for a
+//! For each voter, `left` is its reported space less what has been spent since. An append enters the lane only if, for a
 //! majority of the voters,
 //!
 //! ```text
-//! left  > the mark of the append's purpose
+//! left  > the threshold of the append's purpose
 //! lane  < min(left − 1 unit, 16 units) / (2 × lanes)      the undecided commands in our lane
 //! price ≤     (left − 1 unit)          / (2 × lanes)      or half of that, if it stores a value
 //! spent < 4 units
@@ -17,7 +17,7 @@ use std::collections::BTreeMap;
 use std::mem;
 use std::time::Duration;
 
-use quorumline_storage::budget::{Purpose, RESERVE_UNITS, Room};
+use quorumline_storage::budget::{FreeSpace, Purpose, RESERVE_UNITS};
 
 use crate::limits::{COST_PER_BYTE_USUAL, CREDIT_UNITS_MAX, RECOVERED_UNITS_MIN, RECOVERY_WAIT_MAX};
 use crate::screen::{Append, Price};
@@ -25,23 +25,23 @@ use crate::screen::{Append, Price};
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Verdict {
     Fits,
-    /// It may fit once more is decided, upkeep has freed space, or new reports have come.
+    /// It may fit once more is decided, maintenance has freed space, or new reports have come.
     Wait,
     /// It will not fit until keys are deleted.
     Full,
-    /// A majority has room for it, but our own WAL has none. Another replica can take it.
+    /// A majority has space for it, but our own WAL has none. Another replica can take it.
     Elsewhere,
 }
 
 /// What a majority of the disks allows. Each figure is the one that the worst disk of the best majority gives.
 #[derive(Clone, Copy, Debug)]
 pub struct Terms {
-    /// For each of [`PURPOSES`], what may be spent before its mark, and the same by the reports alone.
+    /// For each of [`PURPOSES`], what may be spent before its threshold, and the same by the reports alone.
     spare: [u64; 3],
     reported_spare: [u64; 3],
     window: u64,
     price_max: u64,
-    /// The highest price that is worth waiting for: what the reports allow, or what upkeep will make room for.
+    /// The highest price that is worth waiting for: what the reports allow, or what maintenance will make space for.
     price_max_later: u64,
     /// What the reports alone allow.
     reported_price_max: u64,
@@ -50,7 +50,7 @@ pub struct Terms {
     command_max_later: u64,
     /// Whether the reports are current. An old report may delay an append, but never refuse it for good.
     is_confirmed: bool,
-    /// Whether a majority has reported room for batches.
+    /// Whether a majority has reported space for batches.
     can_vote: bool,
 }
 
@@ -80,33 +80,36 @@ impl Default for Terms {
 
 impl Terms {
     /// Takes at least `quorum` voters' rooms, each with what has been spent since it was reported.
-    pub fn of(rooms: impl IntoIterator<Item = (Room, u64)>, quorum: usize, lanes: u64) -> Self {
-        let rooms: Vec<_> = rooms.into_iter().collect();
-        let mut figures = Vec::with_capacity(rooms.len());
-        let mut of_majority = |figure: &dyn Fn(&Room, u64) -> u64| {
+    pub fn of(free_spaces: impl IntoIterator<Item = (FreeSpace, u64)>, quorum: usize, lanes: u64) -> Self {
+        let free_spaces: Vec<_> = free_spaces.into_iter().collect();
+        let mut figures = Vec::with_capacity(free_spaces.len());
+        let mut of_majority = |figure: &dyn Fn(&FreeSpace, u64) -> u64| {
             figures.clear();
-            figures.extend(rooms.iter().map(|(room, spent)| figure(room, *spent)));
-            *figures.select_nth_unstable(rooms.len() - quorum).1
+            figures.extend(free_spaces.iter().map(|(free_space, spent)| figure(free_space, *spent)));
+            *figures.select_nth_unstable(free_spaces.len() - quorum).1
         };
-        let spare =
-            |room: &Room, spent: u64, purpose| match spent < room.unit.saturating_mul(CREDIT_UNITS_MAX) {
-                true => room.spare(purpose).saturating_sub(spent),
-                false => 0,
-            };
-        let window = |room: &Room, spent| {
-            spare(room, spent, Purpose::Free).min(room.unit.saturating_mul(RESERVE_UNITS))
+        let spare = |free_space: &FreeSpace, spent: u64, purpose| match spent
+            < free_space.unit.saturating_mul(CREDIT_UNITS_MAX)
+        {
+            true => free_space.spare(purpose).saturating_sub(spent),
+            false => 0,
+        };
+        let window = |free_space: &FreeSpace, spent| {
+            spare(free_space, spent, Purpose::Free).min(free_space.unit.saturating_mul(RESERVE_UNITS))
         };
         Self {
-            spare: PURPOSES.map(|purpose| of_majority(&|room, spent| spare(room, spent, purpose))),
-            reported_spare: PURPOSES.map(|purpose| of_majority(&|room, _| room.spare(purpose))),
+            spare: PURPOSES
+                .map(|purpose| of_majority(&|free_space, spent| spare(free_space, spent, purpose))),
+            reported_spare: PURPOSES.map(|purpose| of_majority(&|free_space, _| free_space.spare(purpose))),
             window: of_majority(&window) / (2 * lanes),
-            price_max: of_majority(&|room, spent| spare(room, spent, Purpose::Free)) / (2 * lanes),
-            price_max_later: of_majority(&|room, _| {
-                room.spare(Purpose::Free).max(room.unit.saturating_mul(RECOVERED_UNITS_MIN))
+            price_max: of_majority(&|free_space, spent| spare(free_space, spent, Purpose::Free))
+                / (2 * lanes),
+            price_max_later: of_majority(&|free_space, _| {
+                free_space.spare(Purpose::Free).max(free_space.unit.saturating_mul(RECOVERED_UNITS_MIN))
             }) / (2 * lanes),
-            reported_price_max: of_majority(&|room, _| room.spare(Purpose::Free)) / (2 * lanes),
+            reported_price_max: of_majority(&|free_space, _| free_space.spare(Purpose::Free)) / (2 * lanes),
             is_confirmed: true,
-            can_vote: of_majority(&|room, _| room.spare(Purpose::Vote)) > 0,
+            can_vote: of_majority(&|free_space, _| free_space.spare(Purpose::Vote)) > 0,
             ..Self::default()
         }
     }
@@ -119,19 +122,19 @@ impl Terms {
         Self { is_confirmed: false, ..self }
     }
 
-    /// Our own WAL must take our lane, whatever room the majority has.
-    pub fn within(self, wal_room: u64, unit: u64) -> Self {
-        let command_max_later = wal_room.max(RECOVERED_UNITS_MIN * unit) / 2;
-        Self { window: self.window.min(wal_room / 2), command_max: wal_room / 2, command_max_later, ..self }
+    /// Our own WAL must take our lane, whatever space the majority has.
+    pub fn within(self, wal_space: u64, unit: u64) -> Self {
+        let command_max_later = wal_space.max(RECOVERED_UNITS_MIN * unit) / 2;
+        Self { window: self.window.min(wal_space / 2), command_max: wal_space / 2, command_max_later, ..self }
     }
 
-    /// Whether too few voters have room to vote, so that not even a barrier can commit.
+    /// Whether too few voters have space to vote, so that not even a barrier can commit.
     pub fn is_stalled(&self) -> bool {
         self.is_confirmed && !self.can_vote
     }
 
     pub fn is_full(&self, purpose: Purpose) -> bool {
-        // What stores no value can always wait, since upkeep gives back all that such appends take.
+        // What stores no value can always wait, since maintenance gives back all that such appends take.
         self.is_confirmed && purpose != Purpose::Free && self.reported_spare[index(purpose)] == 0
     }
 }
@@ -152,7 +155,7 @@ impl Peak {
         self.present = self.present.max(price_max);
     }
 
-    /// Whether there has been room for smaller appends, but never for this one.
+    /// Whether there has been space for smaller appends, but never for this one.
     fn is_short_of(&self, price: u64) -> bool {
         self.previous.is_some_and(|previous| (1..price).contains(&previous.max(self.present)))
     }
@@ -180,8 +183,8 @@ impl Credit {
         self.terms = make(mem::take(&mut self.decided_bytes));
     }
 
-    /// Call this with each renewal. Reports that are not current show nothing of what upkeep can free.
-    pub fn note_room(&mut self, now: Duration) {
+    /// Call this with each renewal. Reports that are not current show nothing of what maintenance can free.
+    pub fn note_free_space(&mut self, now: Duration) {
         self.peak.note(now, if self.terms.is_confirmed { self.terms.reported_price_max } else { u64::MAX });
     }
 
@@ -192,7 +195,7 @@ impl Credit {
         let (terms, length) = (&self.terms, command.len() as u64);
         let bytes = if *purpose == Purpose::Free { *bytes } else { 2 * bytes };
         let fits = self.window_left() > 0 && bytes <= terms.price_max && length <= terms.command_max;
-        // Only what can be split stops waiting for upkeep. A renewal that was refused for good would end its lock.
+        // Only what can be split stops waiting for maintenance. A renewal that was refused for good would end its lock.
         let is_too_large = bytes > terms.price_max_later || (*is_divisible && self.peak.is_short_of(bytes));
         if terms.is_full(*purpose) || (terms.is_confirmed && is_too_large) {
             Verdict::Full

@@ -1,20 +1,20 @@
 //! Disk space. Each replica pays for what it writes from the [`Budget`] of its own disk, and that is kept in two ways.
 //!
 //! **A replica takes nothing that it cannot pay for.** It stops taking batches into its WAL, and slots into its store,
-//! at their marks of room. This rests on nothing that a peer says, so no peer and no client can make it run out.
+//! at their thresholds of space. This rests on nothing that a peer says, so no peer and no client can make it run out.
 //!
 //! **A replica admits only what a majority can pay for.** So the first rule stops at most a minority, and the
-//! majority always has room left for deletes. `reports` tells it how much room each voter has, and `credit` holds its
+//! majority always has space left for deletes. `reports` tells it how much space each voter has, and `credit` holds its
 //! lane to that. Votes and barriers need no credit, so `open` bounds how many can wait for a decision.
 //!
-//! A replica with less room than the majority is overrun. It then stops early, so that it can still vote if a peer
-//! fails. After [`ROOM_WAIT_MAX`] it lets go of the slots that it could not take, and `transfers` brings it back.
+//! A replica with less space than the majority is overrun. It then stops early, so that it can still vote if a peer
+//! fails. After [`SPACE_WAIT_MAX`] it lets go of the slots that it could not take, and `transfers` brings it back.
 //!
-//! **No wait for room may need room to end.** The WAL is written in order, and is freed only by a later record and a
+//! **No wait for space may need space to end.** The WAL is written in order, and is freed only by a later record and a
 //! store that has moved on. So what is on its way to the WAL is never spent on anything else, the WAL leaves the store
-//! the room for a `replay` or a copy, and the WAL of a store that lags takes only a share of the disk. And a full replica
+//! the space for a `replay` or a catch-up, and the WAL of a store that lags takes only a share of the disk. And a full replica
 //! may be needed to give an emptied peer its vote back, while its own WAL can be freed only once that peer votes. As a
-//! last resort its WAL then borrows the workspace of upkeep.
+//! last resort its WAL then borrows the workspace of maintenance.
 
 mod credit;
 mod logs;
@@ -27,27 +27,27 @@ mod tests;
 use std::time::Duration;
 
 use bytes::Bytes;
-use quorumline_agreement::{Agreement, DiskRoom};
-use quorumline_storage::budget::{Balance, Budget, Purpose, Room};
+use quorumline_agreement::{Agreement, DiskSpace};
+use quorumline_storage::budget::{Balance, Budget, FreeSpace, Purpose};
 use quorumline_storage::store;
 
 pub use self::credit::{Credit, Terms, Verdict};
 use self::logs::OwnLog;
 use self::open::OpenMax;
 use self::replay::Replay;
-pub use self::reports::is_room_message;
+pub use self::reports::is_space_report;
 use self::reports::{Report, Reports, Spending};
 use crate::consensus::{Malformed, MemberId, PeerStatus};
-use crate::limits::{CREDIT_INTERVAL, ROOM_WAIT_MAX};
+use crate::limits::{CREDIT_INTERVAL, SPACE_WAIT_MAX};
 
 /// How the disks stand, for operators.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct SpaceStatus {
-    /// This replica takes no more batches, or its store has long waited for room for a slot.
-    pub is_out_of_room: bool,
-    /// Too few voters have room, so appends that store a value are refused.
+    /// This replica takes no more batches, or its store has long waited for space for a slot.
+    pub is_out_of_space: bool,
+    /// Too few voters have space, so appends that store a value are refused.
     pub are_disks_full: bool,
-    /// Too few voters have room even to vote, so linearizable reads are refused too.
+    /// Too few voters have space even to vote, so linearizable reads are refused too.
     pub are_disks_stalled: bool,
     /// The members whose disks were low when they last reported.
     pub low_disks: Vec<MemberId>,
@@ -59,10 +59,10 @@ pub struct Space {
     balance: Balance,
     reports: Reports,
     replay: Replay,
-    /// The room that the WAL leaves to the store.
+    /// The space that the WAL leaves to the store.
     kept_bytes: u64,
-    /// How many copies of a peer's state have run out of room since the store last moved.
-    failed_copies: u32,
+    /// How many copies of a peer's state have run out of space since the store last moved.
+    failed_catch_ups: u32,
     /// What the log's slots have cost, and what our own commands have, which we may know of before their slots.
     applied: Spending,
     own: Spending,
@@ -72,7 +72,7 @@ pub struct Space {
     log: OwnLog,
     credit_due_at: Duration,
     open_max: OpenMax,
-    /// Whether the other voters would be no majority with room without us.
+    /// Whether the other voters would be no majority with space without us.
     is_needed: bool,
     /// Whether we know our place in the log. With an empty store we do not, and can free nothing of the WAL.
     has_place: bool,
@@ -83,7 +83,7 @@ pub struct Space {
     gave_up_at: Option<u64>,
     /// Whether the WAL may use the workspace, which lasts until no peer is waiting for its vote.
     is_last_resort: bool,
-    /// Since when the store's next slot has waited for room, and since when batches have.
+    /// Since when the store's next slot has waited for space, and since when batches have.
     store_waits_since: Option<Duration>,
     wal_waits_since: Option<Duration>,
     /// The applied slot when batches last waited, and since when they have done so with no slot applied in between.
@@ -99,7 +99,7 @@ impl Space {
             reports,
             replay: Replay::default(),
             kept_bytes: 0,
-            failed_copies: 0,
+            failed_catch_ups: 0,
             applied,
             own,
             store_slot,
@@ -140,7 +140,7 @@ impl Space {
             return Ok(());
         }
         self.reports.handle_message(now, message, agreement.me(), is_peer)?;
-        // Until its handshake has ended, a peer may be a copy of the cluster, whose log says nothing of ours.
+        // Until its handshake has ended, a peer may be a clone of the cluster, whose log says nothing of ours.
         let checked =
             self.reports.of_peers(now, agreement.me()).filter(|report| agreement.listens_to(report.member));
         checked.for_each(|report| self.log.hear(&report.log));
@@ -148,8 +148,8 @@ impl Space {
     }
 
     pub fn handle_applied(&mut self, slot: u64, cost: u64) {
-        (self.store_slot, self.failed_copies) = (slot, 0);
-        self.applied.add(slot, cost, self.balance.room.unit);
+        (self.store_slot, self.failed_catch_ups) = (slot, 0);
+        self.applied.add(slot, cost, self.balance.free_space.unit);
     }
 
     pub fn handle_stored(&mut self, store: &store::Status) {
@@ -157,38 +157,38 @@ impl Space {
         self.replay.handle_synced(store.durable_slot);
     }
 
-    pub fn handle_restored(&mut self, slot: u64, is_out_of_room: bool) {
-        self.failed_copies = if is_out_of_room { self.failed_copies.saturating_add(1) } else { 0 };
+    pub fn handle_restored(&mut self, slot: u64, is_out_of_space: bool) {
+        self.failed_catch_ups = if is_out_of_space { self.failed_catch_ups.saturating_add(1) } else { 0 };
         (self.store_slot, self.copied_slot, self.store_waits_since) = (slot, slot, None);
     }
 
     /// Reads the budget, and says what agreement may take from it.
     /// `owed` is what the slots that the store has been handed will cost.
-    pub fn disk_room(
+    pub fn disk_space(
         &mut self,
         now: Duration,
         agreement: &Agreement,
         peers: &[PeerStatus],
         owed: u64,
-    ) -> DiskRoom {
+    ) -> DiskSpace {
         (self.balance, self.has_place) = (self.budget.balance(), agreement.applied().is_known());
         self.budget.set_unsynced(agreement.unsynced_bytes());
         let hears_us = |peer: &PeerStatus| peer.round_trips.iter().any(|(id, _)| *id == agreement.me());
         self.lags =
             peers.iter().any(|peer| !peer.late && hears_us(peer) && agreement.is_store_passed_by(peer.id));
-        let replay_bytes = self.room_for_replay(now, agreement, owed);
-        self.kept_bytes = replay_bytes.max(self.room_for_copy(agreement));
-        let is_cramped = self.balance.room.spare(Purpose::Administer) == 0 || self.wal_room() == 0;
-        self.wal_waits_since = agreement.is_out_of_room().then(|| self.wal_waits_since.unwrap_or(now));
+        let replay_bytes = self.space_for_replay(now, agreement, owed);
+        self.kept_bytes = replay_bytes.max(self.space_for_catch_up(agreement));
+        let is_cramped = self.balance.free_space.spare(Purpose::Administer) == 0 || self.wal_space() == 0;
+        self.wal_waits_since = agreement.is_out_of_space().then(|| self.wal_waits_since.unwrap_or(now));
         let [store_has_waited, wal_has_waited] = [self.store_waits_since, self.wal_waits_since]
-            .map(|since| since.is_some_and(|since| now >= since + ROOM_WAIT_MAX));
+            .map(|since| since.is_some_and(|since| now >= since + SPACE_WAIT_MAX));
         let is_still_so = self.gave_up_at == Some(self.store_slot)
-            && self.balance.wal_bytes + self.balance.room.unit >= self.lagging_share();
+            && self.balance.wal_bytes + self.balance.free_space.unit >= self.lagging_share();
         self.gave_up_at = (self.lags && (wal_has_waited || is_still_so)).then_some(self.store_slot);
-        // By then `pay_for_slot` has tried the lowest mark. A copy may be smaller, since it leaves out what is overwritten.
+        // By then `pay_for_slot` has tried the lowest threshold. A catch-up may be smaller, since it leaves out what is overwritten.
         let is_store_stuck =
-            self.lags && self.store_waits_since.is_some_and(|since| now >= since + 3 * ROOM_WAIT_MAX);
-        let must_copy = self.gave_up_at.is_some() || is_store_stuck;
+            self.lags && self.store_waits_since.is_some_and(|since| now >= since + 3 * SPACE_WAIT_MAX);
+        let must_catch_up = self.gave_up_at.is_some() || is_store_stuck;
         // A small batch that fits ends a wait, although the large one that the next slot needs is still refused.
         let slot = agreement.applied().slot();
         self.wal_stuck = match self.wal_waits_since {
@@ -196,31 +196,33 @@ impl Space {
             None => self.wal_stuck.filter(|(stuck_at, _)| *stuck_at == slot),
         };
         let is_wal_stuck = self.wal_waits_since.is_some()
-            && self.wal_stuck.is_some_and(|(_, since)| now >= since + 3 * ROOM_WAIT_MAX);
+            && self.wal_stuck.is_some_and(|(_, since)| now >= since + 3 * SPACE_WAIT_MAX);
         self.is_last_resort = (self.is_last_resort || (is_wal_stuck && self.is_needed))
             && self.has_place
             && agreement.is_peer_waiting_for_vote();
-        let Balance { room, unpromised_bytes, .. } = self.balance;
-        let (batch_mark, store_mark) = (room.mark(Purpose::Vote), room.mark(Purpose::Apply));
-        // The last resort takes the room of a copy. Not that of a replay: the other stores may be as full as ours.
+        let Balance { free_space, unpromised_bytes, .. } = self.balance;
+        let (batch_threshold, store_threshold) =
+            (free_space.threshold(Purpose::Vote), free_space.threshold(Purpose::Apply));
+        // The last resort takes the space of a catch-up. Not that of a replay: the other stores may be as full as ours.
         let kept_bytes = if self.is_last_resort { replay_bytes } else { self.kept_bytes };
-        let last_mark = batch_mark.max(store_mark + open::least_bytes(agreement.members().list.len() as u64));
-        DiskRoom {
+        let last_threshold =
+            batch_threshold.max(store_threshold + open::least_bytes(agreement.members().list.len() as u64));
+        DiskSpace {
             wal_bytes: match (self.is_last_resort, kept_bytes) {
-                (true, 0) => unpromised_bytes.saturating_sub(last_mark),
-                (true, _) => room.bytes.saturating_sub(kept_bytes + batch_mark),
-                (false, _) => self.wal_room(),
+                (true, 0) => unpromised_bytes.saturating_sub(last_threshold),
+                (true, _) => free_space.bytes.saturating_sub(kept_bytes + batch_threshold),
+                (false, _) => self.wal_space(),
             },
-            // While the store needs nothing, votes may use the workspace. They leave room for the records that free the WAL.
+            // While the store needs nothing, votes may use the workspace. They leave space for the records that free the WAL.
             vote_bytes: match kept_bytes {
-                0 => unpromised_bytes.saturating_sub(store_mark),
-                _ => room.bytes.saturating_sub(kept_bytes + batch_mark.midpoint(store_mark)),
+                0 => unpromised_bytes.saturating_sub(store_threshold),
+                _ => free_space.bytes.saturating_sub(kept_bytes + batch_threshold.midpoint(store_threshold)),
             },
             open_slots_max: self.open_max.slots,
-            must_copy,
+            must_catch_up,
             is_store_stuck,
             is_last_resort: self.is_last_resort,
-            is_pressed: must_copy
+            is_pressed: must_catch_up
                 || self.is_last_resort
                 || store_has_waited
                 || wal_has_waited
@@ -230,20 +232,20 @@ impl Space {
 
     /// What the store needs in order to sync every decided slot, which frees the WAL. Undecided batches are left to the
     /// credit that admitted them: until they are decided, refusing others would free nothing.
-    fn room_for_replay(&mut self, now: Duration, agreement: &Agreement, owed: u64) -> u64 {
-        self.replay.review(agreement, self.balance.room.spare(Purpose::Copy));
-        // A store that has no room for what others have applied will copy them. Meanwhile its votes may be needed.
+    fn space_for_replay(&mut self, now: Duration, agreement: &Agreement, owed: u64) -> u64 {
+        self.replay.review(agreement, self.balance.free_space.spare(Purpose::CatchUp));
+        // A store that has no space for what others have applied will copy them. Meanwhile its votes may be needed.
         let is_passed = || self.lags || self.reports.is_any_beyond(now, agreement.me(), self.store_slot);
         let waiting = if self.is_store_waiting() && is_passed() { 0 } else { self.replay.waiting_cost() };
         self.replay.cost_after_crash().max(owed + waiting)
     }
 
-    /// A store that is behind can free the WAL only by copying a peer, and nobody knows what that will take. So the copy
+    /// A store that is behind can free the WAL only by copying a peer, and nobody knows what that will take. So the catch-up
     /// keeps half of what it shares with the WAL, until it has failed both for the changes and for all keys.
-    fn room_for_copy(&self, agreement: &Agreement) -> u64 {
-        let may_copy = self.lags && agreement.is_behind() && self.failed_copies < 2;
-        match may_copy && self.would_state_fit(agreement.me()) {
-            true => self.balance.room.bytes.midpoint(self.balance.wal_bytes),
+    fn space_for_catch_up(&self, agreement: &Agreement) -> u64 {
+        let may_catch_up = self.lags && agreement.is_behind() && self.failed_catch_ups < 2;
+        match may_catch_up && self.would_state_fit(agreement.me()) {
+            true => self.balance.free_space.bytes.midpoint(self.balance.wal_bytes),
             false => 0,
         }
     }
@@ -252,16 +254,20 @@ impl Space {
         self.balance.capacity_bytes / 4
     }
 
-    fn wal_room(&self) -> u64 {
-        let Balance { room, capacity_bytes, wal_bytes, .. } = self.balance;
-        let mark = if self.is_needed { room.mark(Purpose::Vote) } else { room.mark(Purpose::Copy) / 2 };
+    fn wal_space(&self) -> u64 {
+        let Balance { free_space, capacity_bytes, wal_bytes, .. } = self.balance;
+        let threshold = if self.is_needed {
+            free_space.threshold(Purpose::Vote)
+        } else {
+            free_space.threshold(Purpose::CatchUp) / 2
+        };
         // Only a store that has caught up can free the WAL. So until then the rest of the disk is for the store.
         let share = match (self.has_place, self.lags && self.gave_up_at.is_none()) {
             (false, _) => capacity_bytes / 8,
             (true, true) => self.lagging_share(),
             (true, false) => u64::MAX,
         };
-        room.bytes.saturating_sub(mark + self.kept_bytes).min(share.saturating_sub(wal_bytes))
+        free_space.bytes.saturating_sub(threshold + self.kept_bytes).min(share.saturating_sub(wal_bytes))
     }
 
     /// How many barriers our lane may hold.
@@ -280,10 +286,10 @@ impl Space {
             return None;
         };
         // If we still have the slot by now, no majority of the other stores has taken it either.
-        let is_overdue = self.store_waits_since.is_some_and(|since| now >= since + 2 * ROOM_WAIT_MAX);
-        let purpose = if self.is_needed || is_overdue { Purpose::Apply } else { Purpose::Copy };
+        let is_overdue = self.store_waits_since.is_some_and(|since| now >= since + 2 * SPACE_WAIT_MAX);
+        let purpose = if self.is_needed || is_overdue { Purpose::Apply } else { Purpose::CatchUp };
         let spare =
-            self.budget.balance().room.spare(purpose).saturating_sub(owed + agreement.unsynced_bytes());
+            self.budget.balance().free_space.spare(purpose).saturating_sub(owed + agreement.unsynced_bytes());
         let cost = replay::price(agreement, slot, owed, spare);
         self.store_waits_since = (cost > spare).then(|| self.store_waits_since.unwrap_or(now));
         (cost <= spare).then_some(cost).inspect(|cost| self.replay.handle_given(slot, *cost))
@@ -300,7 +306,7 @@ impl Space {
         if now >= self.credit_due_at {
             self.credit_due_at = now + CREDIT_INTERVAL;
             credit.renew(|decided| self.terms(now, agreement, peers, decided));
-            credit.note_room(now);
+            credit.note_free_space(now);
         }
     }
 
@@ -308,9 +314,9 @@ impl Space {
     fn terms(&mut self, now: Duration, agreement: &Agreement, peers: &[PeerStatus], decided: u64) -> Terms {
         let members = agreement.members();
         let furthest = peers.iter().map(|peer| peer.applied_slot).fold(agreement.applied().slot(), u64::max);
-        self.own.add(furthest, decided, self.balance.room.unit);
+        self.own.add(furthest, decided, self.balance.free_space.unit);
         let own = self.own_report(now, agreement);
-        // The room of a replica that is deaf, or has lost its vote, helps no append. Its report is left to expire.
+        // The space of a replica that is deaf, or has lost its vote, helps no append. Its report is left to expire.
         let hears = members.quorum() == 1 || peers.iter().any(|peer| !peer.late);
         if hears && self.has_place && !has_lost_vote(agreement) {
             self.reports.keep(now, own);
@@ -320,18 +326,18 @@ impl Space {
         let voters = || members.voters().filter_map(|(id, _)| self.reports.get(now, id));
         let current = || voters().filter_map(|(report, is_current)| is_current.then_some(report));
         let is_responsive = |id| peers.iter().any(|peer| peer.id == id && !peer.late);
-        let others = current().filter(|report| is_responsive(report.member) && !report.room.is_low());
+        let others = current().filter(|report| is_responsive(report.member) && !report.free_space.is_low());
         self.is_needed = others.count() < members.quorum();
         self.budget.set_store_needed(self.is_needed);
 
         let (quorum, lanes) = (members.quorum(), members.list.len().max(1) as u64);
-        let units = voters().map(|(report, _)| (report.room.unit, report.unit_max));
+        let units = voters().map(|(report, _)| (report.free_space.unit, report.unit_max));
         self.open_max = OpenMax::of(units, self.balance.unit_max, quorum, lanes);
         // Of the slots that our store has not applied we know only our own part. Every lane may have spent as much.
         let spent = |report: &Report| {
             let known_to = if report.slot < self.copied_slot { 0 } else { self.store_slot };
             let unapplied = self.own.after(report.slot.max(known_to));
-            (report.room, self.applied.after(report.slot) + lanes * unapplied)
+            (report.free_space, self.applied.after(report.slot) + lanes * unapplied)
         };
         let terms = if current().count() >= quorum {
             let terms = Terms::of(current().map(spent), quorum, lanes);
@@ -348,36 +354,36 @@ impl Space {
             self.reports.hurry();
             Terms::without_credit()
         };
-        terms.within(self.wal_room(), self.balance.room.unit)
+        terms.within(self.wal_space(), self.balance.free_space.unit)
     }
 
     /// A store that is behind pays for no slot, though its WAL takes batches. So it gives credit only from the slot that
-    /// the other stores have reached, and for any value only from the room that a copy of their state would leave.
-    /// Otherwise its room would never fall, and values could go on until they overran the stores that keep up.
+    /// the other stores have reached, and for any value only from the space that a copy of their state would leave.
+    /// Otherwise its space would never fall, and values could go on until they overran the stores that keep up.
     fn own_report(&self, now: Duration, agreement: &Agreement) -> Report {
-        let (member, Balance { room, unit_max, state_bytes, .. }) = (agreement.me(), self.balance);
-        let (serial, log) = (Report::serial(agreement.run(), now), self.log.get());
+        let (member, Balance { free_space, unit_max, state_bytes, .. }) = (agreement.me(), self.balance);
+        let (serial, log) = (Report::serial(agreement.incarnation(), now), self.log.get());
         if !agreement.is_behind() {
             return Report {
                 member,
                 serial,
                 slot: self.store_slot,
-                room,
+                free_space,
                 unit_max,
                 state_bytes: Some(state_bytes),
                 log,
             };
         }
-        let after_copy = room.bytes.saturating_sub(self.reports.state_bytes(member).unwrap_or(0));
-        let bytes = after_copy.max(room.bytes.min(room.mark(Purpose::Administer)));
+        let after_catch_up = free_space.bytes.saturating_sub(self.reports.state_bytes(member).unwrap_or(0));
+        let bytes = after_catch_up.max(free_space.bytes.min(free_space.threshold(Purpose::Administer)));
         // A bare majority has no other stores to go by. But the peer's state at its own slot is already taken off, so a
-        // disk that would not be low after the copy can give credit from there.
-        let copied = self.reports.furthest_slot(member).filter(|_| after_copy > room.reserve);
+        // disk that would not be low after the catch-up can give credit from there.
+        let copied = self.reports.furthest_slot(member).filter(|_| after_catch_up > free_space.reserve);
         Report {
             member,
             serial,
             slot: agreement.stored_slot().max(copied.unwrap_or(0)),
-            room: Room { bytes, ..room },
+            free_space: FreeSpace { bytes, ..free_space },
             unit_max,
             state_bytes: None,
             log,
@@ -403,24 +409,25 @@ impl Space {
         if self.is_unlimited() {
             return None;
         }
-        self.reports.poll_message(now, self.applied.total().max(self.own.total()), self.balance.room)
+        self.reports.poll_message(now, self.applied.total().max(self.own.total()), self.balance.free_space)
     }
 
     /// Whether the peers' keys would fit on our disk, if it held nothing else but a WAL and some deletes.
     pub fn would_state_fit(&self, me: MemberId) -> bool {
-        let Balance { capacity_bytes, room, .. } = self.balance;
+        let Balance { capacity_bytes, free_space, .. } = self.balance;
         self.reports.state_bytes(me).is_some_and(|bytes| {
-            bytes.saturating_add(room.mark(Purpose::Copy) + 2 * room.unit) < capacity_bytes
+            bytes.saturating_add(free_space.threshold(Purpose::CatchUp) + 2 * free_space.unit)
+                < capacity_bytes
         })
     }
 
-    /// Whether discarding our store could be of use. While no peer has any room, nothing commits whatever we free, unless
+    /// Whether discarding our store could be of use. While no peer has any space, nothing commits whatever we free, unless
     /// their WALs wait for one more store to move on. Even then it is in vain if another program takes all that we free.
     pub fn could_discard_help(&self, now: Duration, agreement: &Agreement) -> bool {
         let is_voter = |id| agreement.members().voters().any(|(voter, _)| voter == id);
         let peers = || self.reports.of_peers(now, agreement.me()).filter(|report| is_voter(report.member));
         let keeping_up = peers().filter(|report| report.state_bytes.is_some()).count();
-        peers().any(|report| report.room.spare(Purpose::Apply) > 0)
+        peers().any(|report| report.free_space.spare(Purpose::Apply) > 0)
             || (1..agreement.members().quorum()).contains(&keeping_up) && !self.balance.is_crowded_out()
     }
 
@@ -442,11 +449,11 @@ impl Space {
     pub fn status(&self, now: Duration, me: MemberId, terms: &Terms) -> SpaceStatus {
         let others = self.reports.low_disks().filter(|id| *id != me);
         SpaceStatus {
-            is_out_of_room: self.wal_waits_since.is_some()
-                || self.store_waits_since.is_some_and(|since| now >= since + ROOM_WAIT_MAX),
+            is_out_of_space: self.wal_waits_since.is_some()
+                || self.store_waits_since.is_some_and(|since| now >= since + SPACE_WAIT_MAX),
             are_disks_full: terms.is_full(Purpose::Grow),
             are_disks_stalled: terms.is_stalled(),
-            low_disks: others.chain(self.balance.room.is_low().then_some(me)).collect(),
+            low_disks: others.chain(self.balance.free_space.is_low().then_some(me)).collect(),
         }
     }
 }

@@ -1,7 +1,7 @@
 //! How many slots and barriers may be undecided.
 //!
 //! Neither takes credit, since even disks that are full must be able to decide. But nothing frees their records until they
-//! are decided, so they must fit in what the marks leave over:
+//! are decided, so they must fit in what the thresholds leave over:
 //!
 //! - Credit stops appends at one unit, and a store applies down to a quarter. Slots and barriers may each take a quarter
 //!   in between, so that a majority can still apply what it has admitted.
@@ -41,7 +41,7 @@ impl OpenMax {
     }
 }
 
-/// The room for votes that a disk must keep even if a quarter of its unit is less. It is for the slots that may be open
+/// The space for votes that a disk must keep even if a quarter of its unit is less. It is for the slots that may be open
 /// anyway, and as many more to give an emptied peer its vote back.
 pub fn least_bytes(lanes: u64) -> u64 {
     2 * OPEN_MIN * lanes * SLOT_BYTES_PER_LANE

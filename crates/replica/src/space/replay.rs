@@ -1,4 +1,4 @@
-//! The room that the store needs in order to get through the decided slots, now or after a crash.
+//! The space that the store needs in order to get through the decided slots, now or after a crash.
 //!
 //! The WAL must leave it free, since only a store that has synced those slots can free the WAL.
 
@@ -55,7 +55,7 @@ impl Replay {
     }
 
     /// A crash gives back what the applied slots really took, which for a failed condition is next to nothing. The store
-    /// must then again have room for the most that each may cost, one after the other.
+    /// must then again have space for the most that each may cost, one after the other.
     pub fn cost_after_crash(&self) -> u64 {
         self.unsynced.front().map_or(0, |(_, cost)| *cost)
     }

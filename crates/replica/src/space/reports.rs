@@ -1,4 +1,4 @@
-//! How much room each voter has. Reports go straight from replica to replica, so they need no disk and do not lag
+//! How much space each voter has. Reports go straight from replica to replica, so they need no disk and do not lag
 //! with the log. Each replica passes on all that it knows, since a majority may be connected only through others.
 //!
 //! A report names the last slot that it has paid for. Whoever uses it takes off what the later slots have cost, so an
@@ -8,30 +8,30 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use bytes::Bytes;
-use quorumline_storage::budget::Room;
+use quorumline_storage::budget::FreeSpace;
 use serde::{Deserialize, Serialize};
 
 use super::logs::Log;
-use crate::consensus::{Malformed, MemberId, Run};
+use crate::consensus::{Incarnation, Malformed, MemberId};
 use crate::limits::{
-    ROOM_REPORT_INTERVAL, ROOM_REPORT_LIFETIME, SPENDING_STEPS_MAX, SPENDING_STEPS_PER_UNIT,
+    SPACE_REPORT_INTERVAL, SPACE_REPORT_LIFETIME, SPENDING_STEPS_MAX, SPENDING_STEPS_PER_UNIT,
 };
 
 /// The first byte of our messages, which no other message has.
 const TAG: u8 = 0xc8;
 
-pub fn is_room_message(message: &[u8]) -> bool {
+pub fn is_space_report(message: &[u8]) -> bool {
     message.first() == Some(&TAG)
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Report {
     pub member: MemberId,
-    /// Orders one member's reports: its run, and the milliseconds since it started.
+    /// Orders one member's reports: its incarnation, and the milliseconds since it started.
     pub serial: (u64, u64),
-    /// The room is what is left after this slot.
+    /// The space is what is left after this slot.
     pub slot: u64,
-    pub room: Room,
+    pub free_space: FreeSpace,
     /// The unit of its budget if no other program took any of its file system.
     pub unit_max: u64,
     /// What a copy of its keys would take, unless its store is behind.
@@ -41,8 +41,8 @@ pub struct Report {
 
 impl Report {
     /// A lost disk makes a generation come twice, so the serial also has the upper half of the nonce. It then sorts as runs do.
-    pub fn serial(run: Run, uptime: Duration) -> (u64, u64) {
-        (run.generation << 32 | run.nonce >> 32, uptime.as_millis() as u64)
+    pub fn serial(incarnation: Incarnation, uptime: Duration) -> (u64, u64) {
+        (incarnation.generation << 32 | incarnation.nonce >> 32, uptime.as_millis() as u64)
     }
 }
 
@@ -52,8 +52,8 @@ pub struct Reports {
     latest: BTreeMap<MemberId, (Report, Duration)>,
     /// The serial of each member's last report that expired and gave way. Peers that got it later may still pass it on.
     replaced: BTreeMap<MemberId, (u64, u64)>,
-    /// When we last sent them, what had been spent by then, and our room then.
-    sent: Option<(Duration, u64, Room)>,
+    /// When we last sent them, what had been spent by then, and our space then.
+    sent: Option<(Duration, u64, FreeSpace)>,
 }
 
 impl Reports {
@@ -77,7 +77,7 @@ impl Reports {
             }
             match self.get(now, member).map(|(known, is_current)| (known.serial, is_current)) {
                 Some((known, _)) if known < serial => {}
-                // A run sorts after a lost disk's runs only once a peer has told it of them, and perhaps none will.
+                // An incarnation sorts after a lost disk's incarnations only once a peer has told it of them, and perhaps none will.
                 Some((known, false)) if known.0 != serial.0 => _ = self.replaced.insert(member, known),
                 Some(_) => continue,
                 None => {}
@@ -107,16 +107,16 @@ impl Reports {
 
     /// A member's last report, and whether it is current.
     pub fn get(&self, now: Duration, id: MemberId) -> Option<(&Report, bool)> {
-        self.latest.get(&id).map(|(report, at)| (report, now < *at + ROOM_REPORT_LIFETIME))
+        self.latest.get(&id).map(|(report, at)| (report, now < *at + SPACE_REPORT_LIFETIME))
     }
 
     /// Whether a member's last report has over half of its lifetime left.
     pub fn is_recent(&self, now: Duration, id: MemberId) -> bool {
-        self.latest.get(&id).is_some_and(|(_, at)| now < *at + ROOM_REPORT_LIFETIME / 2)
+        self.latest.get(&id).is_some_and(|(_, at)| now < *at + SPACE_REPORT_LIFETIME / 2)
     }
 
     pub fn low_disks(&self) -> impl Iterator<Item = MemberId> {
-        self.latest.values().filter(|(report, _)| report.room.is_low()).map(|(report, _)| report.member)
+        self.latest.values().filter(|(report, _)| report.free_space.is_low()).map(|(report, _)| report.member)
     }
 
     /// What the peer that is furthest ahead says that its keys take.
@@ -131,7 +131,7 @@ impl Reports {
 
     /// The peers' reports that are current.
     pub fn of_peers(&self, now: Duration, me: MemberId) -> impl Iterator<Item = &Report> {
-        let current = self.latest.values().filter(move |(_, at)| now < *at + ROOM_REPORT_LIFETIME);
+        let current = self.latest.values().filter(move |(_, at)| now < *at + SPACE_REPORT_LIFETIME);
         current.map(|(report, _)| report).filter(move |report| report.member != me)
     }
 
@@ -145,19 +145,19 @@ impl Reports {
         peers.filter_map(|(report, _)| Some((report.slot, report.state_bytes?))).max()
     }
 
-    /// Reports are due at an interval, and sooner if the log has `spent` a quarter of a unit or our `room` has changed much.
-    pub fn poll_message(&mut self, now: Duration, spent: u64, room: Room) -> Option<Bytes> {
-        let is_due = self.sent.is_none_or(|(at, spent_then, room_then)| {
-            now >= at + ROOM_REPORT_INTERVAL
-                || spent - spent_then > room.unit.min(room.bytes) / 4
-                || room.bytes.abs_diff(room_then.bytes) > room.bytes / 4
-                || room.is_low() != room_then.is_low()
+    /// Reports are due at an interval, and sooner if the log has `spent` a quarter of a unit or our `free_space` has changed much.
+    pub fn poll_message(&mut self, now: Duration, spent: u64, free_space: FreeSpace) -> Option<Bytes> {
+        let is_due = self.sent.is_none_or(|(at, spent_then, free_space_then)| {
+            now >= at + SPACE_REPORT_INTERVAL
+                || spent - spent_then > free_space.unit.min(free_space.bytes) / 4
+                || free_space.bytes.abs_diff(free_space_then.bytes) > free_space.bytes / 4
+                || free_space.is_low() != free_space_then.is_low()
         });
         if !is_due {
             return None;
         }
-        self.sent = Some((now, spent, room));
-        let is_current = |(_, at): &&(Report, Duration)| now < *at + ROOM_REPORT_LIFETIME;
+        self.sent = Some((now, spent, free_space));
+        let is_current = |(_, at): &&(Report, Duration)| now < *at + SPACE_REPORT_LIFETIME;
         let reports: Vec<_> = self.latest.values().filter(is_current).map(|(report, _)| report).collect();
         Some(postcard::to_stdvec(&(TAG, reports)).expect("reports can be encoded").into())
     }
@@ -209,7 +209,7 @@ mod tests {
             page.add_samples(|report: &Report| {
                 let mut reports = Reports::default();
                 reports.keep(Duration::ZERO, *report);
-                reports.poll_message(Duration::ZERO, 0, report.room).unwrap()
+                reports.poll_message(Duration::ZERO, 0, report.free_space).unwrap()
             });
         });
     }

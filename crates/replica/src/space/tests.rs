@@ -1,29 +1,29 @@
 use std::sync::Arc;
 
 use quorumline_state::{ClientId, Request, RequestId, Write};
-use quorumline_storage::budget::{Purpose, Room};
+use quorumline_storage::budget::{FreeSpace, Purpose};
 use quorumline_storage::disk::SimDisk;
 
 use super::logs::Log;
 use super::reports::Spending;
 use super::*;
 use crate::consensus::{
-    Checkpoint, Consensus, DiskId, Member, Members, Settings, SimulatedNotary, Start, genesis_record,
+    Checkpoint, Consensus, DiskId, Member, Members, Settings, SimulatedKeyring, Start, genesis_record,
 };
 use crate::limits::{
-    OPEN_MIN, RECOVERY_WAIT_MAX, ROOM_REPORT_INTERVAL, ROOM_REPORT_LIFETIME, SLOT_BYTES_PER_LANE,
+    OPEN_MIN, RECOVERY_WAIT_MAX, SLOT_BYTES_PER_LANE, SPACE_REPORT_INTERVAL, SPACE_REPORT_LIFETIME,
 };
 use crate::screen::{Append, Price};
 
 const UNIT: u64 = 1200;
 
-/// The credit of one of three lanes, given each voter's room and what has been spent since, both in units.
+/// The credit of one of three lanes, given each voter's space and what has been spent since, both in units.
 fn credit(voters: &[(u64, u64)]) -> Credit {
-    let room = |&(room, spent): &(u64, u64)| {
-        (Room { bytes: room * UNIT, unit: UNIT, reserve: 16 * UNIT }, spent * UNIT)
+    let free_space = |&(free_space, spent): &(u64, u64)| {
+        (FreeSpace { bytes: free_space * UNIT, unit: UNIT, reserve: 16 * UNIT }, spent * UNIT)
     };
     let mut credit = Credit::default();
-    credit.renew(|_| Terms::of(voters.iter().map(room), 2, 3));
+    credit.renew(|_| Terms::of(voters.iter().map(free_space), 2, 3));
     credit
 }
 
@@ -39,7 +39,7 @@ fn verdicts(voters: &[(u64, u64)]) -> [Verdict; 3] {
 }
 
 #[test]
-fn each_purpose_stops_at_its_mark_on_the_worst_disk_of_the_best_majority() {
+fn each_purpose_stops_at_its_threshold_on_the_worst_disk_of_the_best_majority() {
     use Verdict::*;
     assert_eq!(verdicts(&[(99, 0), (17, 0), (0, 0)]), [Fits; 3]);
     assert_eq!(verdicts(&[(99, 0), (16, 0), (0, 0)]), [Full, Fits, Fits]);
@@ -52,14 +52,14 @@ fn each_purpose_stops_at_its_mark_on_the_worst_disk_of_the_best_majority() {
 fn growth_is_refused_only_when_the_majority_needs_a_low_disk() {
     // Each voter is well (w), low (l), or dead (d) and so without a current report.
     let refuses = |states: &str| {
-        let room = |state| Room {
+        let free_space = |state| FreeSpace {
             bytes: if state == 'w' { 99 * UNIT } else { UNIT },
             unit: UNIT,
             reserve: 16 * UNIT,
         };
-        let rooms = || states.chars().filter(|state| *state != 'd').map(|state| (room(state), 0));
+        let free_spaces = || states.chars().filter(|state| *state != 'd').map(|state| (free_space(state), 0));
         let mut credit = Credit::default();
-        credit.renew(|_| Terms::of(rooms(), states.len() / 2 + 1, states.len() as u64));
+        credit.renew(|_| Terms::of(free_spaces(), states.len() / 2 + 1, states.len() as u64));
         credit.judge(&costing(Price { bytes: 10, purpose: Purpose::Grow })) == Verdict::Full
     };
     for states in ["w", "wwl", "wwd", "wwwwlll", "wwwwddl"] {
@@ -95,7 +95,7 @@ fn voter_among(others: &str) -> (Consensus, Space) {
     let members = Members { version: 0, list: (0..=others.len() as u32).map(member).collect() };
     let start = Start {
         me: MemberId(0),
-        notary: Arc::new(SimulatedNotary(MemberId(0))),
+        keyring: Arc::new(SimulatedKeyring(MemberId(0))),
         settings: Settings::default(),
         seed: [0; 32],
         checkpoint: Checkpoint::genesis(members),
@@ -107,14 +107,14 @@ fn voter_among(others: &str) -> (Consensus, Space) {
     budget.watch(Box::new(|| Some(1 << 40)), 0);
     let mut space = Space::new(budget, 0);
     for (id, state) in (0..).zip(format!("w{others}").chars()).filter(|(_, state)| *state != 'n') {
-        let heard_at = if state.is_uppercase() { ROOM_REPORT_INTERVAL } else { Duration::ZERO };
+        let heard_at = if state.is_uppercase() { SPACE_REPORT_INTERVAL } else { Duration::ZERO };
         let bytes = if "wW".contains(state) { 99 * UNIT } else { UNIT };
-        let room = Room { bytes, unit: UNIT, reserve: 16 * UNIT };
+        let free_space = FreeSpace { bytes, unit: UNIT, reserve: 16 * UNIT };
         let report = Report {
             member: MemberId(id),
             serial: (1, 0),
             slot: 0,
-            room,
+            free_space,
             state_bytes: None,
             unit_max: UNIT,
             log: Log::default(),
@@ -135,7 +135,7 @@ fn verdict_after(silence: Duration, others: &str) -> Verdict {
 fn a_replica_without_a_live_majority_goes_by_the_last_reports_and_never_blames_the_disks() {
     use Verdict::*;
     let verdicts =
-        |others| [Duration::ZERO, ROOM_REPORT_LIFETIME].map(|silence| verdict_after(silence, others));
+        |others| [Duration::ZERO, SPACE_REPORT_LIFETIME].map(|silence| verdict_after(silence, others));
     for others in ["ww", "wl", "wn", "wwwlll"] {
         assert_eq!(verdicts(others), [Fits, Fits], "{others}");
     }
@@ -150,7 +150,7 @@ fn a_replica_without_a_live_majority_goes_by_the_last_reports_and_never_blames_t
 #[test]
 fn a_replica_that_is_cut_off_does_not_blame_the_low_disks_whose_reports_expire_last() {
     for others in ["WL", "wwWWWL", "wwWLLL"] {
-        assert_eq!(verdict_after(ROOM_REPORT_LIFETIME, others), Verdict::Wait, "{others}");
+        assert_eq!(verdict_after(SPACE_REPORT_LIFETIME, others), Verdict::Wait, "{others}");
     }
 }
 
@@ -176,16 +176,16 @@ fn lanes_that_hear_nothing_new_fill_at_most_half_of_the_reserve_together() {
 }
 
 #[test]
-fn only_a_batch_stops_waiting_for_upkeep_and_only_once_it_has_long_had_no_room() {
+fn only_a_batch_stops_waiting_for_maintenance_and_only_once_it_has_long_had_no_room() {
     use Verdict::*;
     let period = RECOVERY_WAIT_MAX.as_secs();
-    // For a batch and a single write that each need three units of room. `None` is a second without current reports.
-    let verdicts_after = |seconds: u64, room_at: &dyn Fn(u64) -> Option<u64>| {
+    // For a batch and a single write that each need three units of space. `None` is a second without current reports.
+    let verdicts_after = |seconds: u64, free_space_at: &dyn Fn(u64) -> Option<u64>| {
         let mut ours = Credit::default();
         for second in 0..=seconds {
-            let terms = *credit(&[(room_at(second).unwrap_or(2), 0); 3]).terms();
-            ours.renew(|_| if room_at(second).is_some() { terms } else { terms.unconfirmed() });
-            ours.note_room(Duration::from_secs(second));
+            let terms = *credit(&[(free_space_at(second).unwrap_or(2), 0); 3]).terms();
+            ours.renew(|_| if free_space_at(second).is_some() { terms } else { terms.unconfirmed() });
+            ours.note_free_space(Duration::from_secs(second));
         }
         let single = costing(Price { bytes: UNIT / 3, purpose: Purpose::Free });
         [ours.judge(&Append { is_divisible: true, ..single.clone() }), ours.judge(&single)]
@@ -193,9 +193,9 @@ fn only_a_batch_stops_waiting_for_upkeep_and_only_once_it_has_long_had_no_room()
     assert_eq!(verdicts_after(9 * period, &|_| Some(1)), [Wait, Wait], "no smaller batch would pass");
     for last in 0..2 * period {
         for event in [Some(3), None] {
-            let room_at = |second| if second == last { event } else { Some(2) };
-            assert_eq!(verdicts_after(last + period, &room_at), [Wait, Wait], "{last}");
-            assert_eq!(verdicts_after(last + 2 * period, &room_at), [Full, Wait], "{last}");
+            let free_space_at = |second| if second == last { event } else { Some(2) };
+            assert_eq!(verdicts_after(last + period, &free_space_at), [Wait, Wait], "{last}");
+            assert_eq!(verdicts_after(last + 2 * period, &free_space_at), [Full, Wait], "{last}");
         }
         let end = 2 * period + last;
         assert_eq!(verdicts_after(end, &|second| Some(if second < end { 2 } else { 3 })), [Fits, Fits]);
@@ -225,7 +225,7 @@ fn a_store_that_is_behind_gives_credit_for_values_only_if_the_keys_would_leave_i
     let verdicts = |state_units: u64| {
         let start = Start {
             me: MemberId(0),
-            notary: Arc::new(SimulatedNotary(MemberId(0))),
+            keyring: Arc::new(SimulatedKeyring(MemberId(0))),
             settings: Settings::default(),
             seed: [0; 32],
             checkpoint: Checkpoint::unknown(Members { version: 0, list: Vec::new() }),
@@ -236,22 +236,23 @@ fn a_store_that_is_behind_gives_credit_for_values_only_if_the_keys_would_leave_i
         let (consensus, budget) = (Consensus::start(start, Duration::ZERO).unwrap(), Budget::default());
         budget.watch(Box::new(|| Some(32 * UNIT)), 0);
         let mut space = Space::new(budget, 0);
-        let (room, state_bytes) = (space.balance.room, Some(state_units * UNIT));
+        let (free_space, state_bytes) = (space.balance.free_space, Some(state_units * UNIT));
         space.reports.keep(
             Duration::ZERO,
             Report {
                 member: MemberId(1),
                 serial: (1, 0),
                 slot: 9,
-                room,
+                free_space,
                 state_bytes,
                 unit_max: UNIT,
                 log: Log::default(),
             },
         );
         let mut credit = Credit::default();
-        credit
-            .renew(|_| Terms::of([(space.own_report(Duration::ZERO, consensus.agreement()).room, 0)], 1, 3));
+        credit.renew(|_| {
+            Terms::of([(space.own_report(Duration::ZERO, consensus.agreement()).free_space, 0)], 1, 3)
+        });
         [Purpose::Grow, Purpose::Administer, Purpose::Free]
             .map(|purpose| credit.judge(&costing(Price { bytes: 10, purpose })))
     };
@@ -262,11 +263,11 @@ fn a_store_that_is_behind_gives_credit_for_values_only_if_the_keys_would_leave_i
     );
 }
 
-/// Member 0 after the loss of its disk. Its run is of the first generation every time.
+/// Member 0 after the loss of its disk. Its incarnation is of the first generation every time.
 fn emptied(seed: u8) -> (Consensus, Space) {
     let start = Start {
         me: MemberId(0),
-        notary: Arc::new(SimulatedNotary(MemberId(0))),
+        keyring: Arc::new(SimulatedKeyring(MemberId(0))),
         settings: Settings::default(),
         seed: [seed; 32],
         checkpoint: Checkpoint::unknown(Members { version: 0, list: Vec::new() }),
@@ -279,11 +280,11 @@ fn emptied(seed: u8) -> (Consensus, Space) {
     (Consensus::start(start, Duration::ZERO).unwrap(), Space::new(budget, 0))
 }
 
-/// The reports of two such runs, in the order of the runs. The first had been up for a month, and the second for a second.
-fn reports_of_two_runs() -> [Report; 2] {
-    let mut runs = [1, 2].map(emptied);
-    runs.sort_by_key(|(consensus, _)| consensus.agreement().run());
-    [(&runs[0], 30 * 86_400), (&runs[1], 1)].map(|((consensus, space), uptime)| {
+/// The reports of two such runs, in the order of the incarnations. The first had been up for a month, and the second for a second.
+fn reports_of_two_incarnations() -> [Report; 2] {
+    let mut incarnations = [1, 2].map(emptied);
+    incarnations.sort_by_key(|(consensus, _)| consensus.agreement().incarnation());
+    [(&incarnations[0], 30 * 86_400), (&incarnations[1], 1)].map(|((consensus, space), uptime)| {
         space.own_report(Duration::from_secs(uptime), consensus.agreement())
     })
 }
@@ -292,7 +293,7 @@ fn reports_of_two_runs() -> [Report; 2] {
 fn is_taken(peer: &mut Reports, now: Duration, report: Report) -> bool {
     let mut sender = Reports::default();
     sender.keep(now, report);
-    let message = sender.poll_message(now, 0, report.room).unwrap();
+    let message = sender.poll_message(now, 0, report.free_space).unwrap();
     peer.handle_message(now, &message, MemberId(1), |_| true).unwrap();
     peer.get(now, report.member)
         .is_some_and(|(known, is_current)| is_current && known.serial == report.serial)
@@ -300,30 +301,30 @@ fn is_taken(peer: &mut Reports, now: Duration, report: Report) -> bool {
 
 #[test]
 fn the_reports_of_a_rejoined_replica_count_at_once_however_long_its_last_process_ran() {
-    let ([old, new], mut peer) = (reports_of_two_runs(), Reports::default());
+    let ([old, new], mut peer) = (reports_of_two_incarnations(), Reports::default());
     let taken = [old, new, old].map(|report| is_taken(&mut peer, Duration::ZERO, report));
     assert_eq!(taken, [true, true, false]);
 }
 
 #[test]
-fn an_expired_report_gives_way_to_any_other_run_and_its_own_copies_do_not_renew_it() {
-    let ([earlier, later], mut peer) = (reports_of_two_runs(), Reports::default());
+fn an_expired_report_gives_way_to_any_other_incarnation_and_its_own_copies_do_not_renew_it() {
+    let ([earlier, later], mut peer) = (reports_of_two_incarnations(), Reports::default());
     assert!(is_taken(&mut peer, Duration::ZERO, later));
-    assert!(!is_taken(&mut peer, ROOM_REPORT_LIFETIME, later));
+    assert!(!is_taken(&mut peer, SPACE_REPORT_LIFETIME, later));
     let earlier = Report { serial: (earlier.serial.0, 0), ..earlier };
-    assert!(is_taken(&mut peer, ROOM_REPORT_LIFETIME, earlier));
+    assert!(is_taken(&mut peer, SPACE_REPORT_LIFETIME, earlier));
 }
 
 #[test]
 fn a_store_that_copies_a_peer_gives_credit_from_that_peers_slot_if_the_keys_leave_it_room() {
     let verdict = |state_units: u64| {
         let (consensus, mut space) = emptied(0);
-        let (room, state_bytes) = (space.balance.room, Some(state_units * UNIT));
+        let (free_space, state_bytes) = (space.balance.free_space, Some(state_units * UNIT));
         let peer = Report {
             member: MemberId(1),
             serial: (1, 0),
             slot: 9,
-            room,
+            free_space,
             state_bytes,
             unit_max: UNIT,
             log: Log::default(),
@@ -333,7 +334,7 @@ fn a_store_that_copies_a_peer_gives_credit_from_that_peers_slot_if_the_keys_leav
         let mut spending = Spending::default();
         (1..=9).for_each(|slot| spending.add(slot, UNIT, UNIT));
         let (own, mut credit) = (space.own_report(Duration::ZERO, consensus.agreement()), Credit::default());
-        credit.renew(|_| Terms::of([(own.room, spending.after(own.slot))], 1, 3));
+        credit.renew(|_| Terms::of([(own.free_space, spending.after(own.slot))], 1, 3));
         (own.slot, credit.judge(&costing(Price { bytes: 10, purpose: Purpose::Grow })))
     };
     assert_eq!([15, 16].map(verdict), [(9, Verdict::Fits), (0, Verdict::Full)]);
@@ -341,29 +342,29 @@ fn a_store_that_copies_a_peer_gives_credit_from_that_peers_slot_if_the_keys_leav
 
 #[test]
 fn peers_do_not_keep_a_dead_runs_report_alive_by_passing_it_back_and_forth() {
-    let [mut live, dead] = reports_of_two_runs();
+    let [mut live, dead] = reports_of_two_incarnations();
     let mut peers = [(); 2].map(|()| Reports::default());
     for second in 0..30 {
         let now = Duration::from_secs(second);
-        // The dead run's last report reaches them at different times, so one still passes it on when the other's has expired.
+        // The dead incarnation's last report reaches them at different times, so one still passes it on when the other's has expired.
         if let 0 | 2 = second {
             peers[second as usize / 2].keep(now, dead);
         }
         live.serial.1 += 1000;
         peers.iter_mut().for_each(|peer| _ = is_taken(peer, now, live));
         for from in (0..2).filter(|_| second >= 2) {
-            let message = peers[from].poll_message(now, 0, live.room).unwrap();
+            let message = peers[from].poll_message(now, 0, live.free_space).unwrap();
             peers[1 - from].handle_message(now, &message, MemberId(1), |_| true).unwrap();
         }
         let serials = peers.each_ref().map(|peer| peer.get(now, live.member).unwrap().0.serial);
-        assert!(now < 3 * ROOM_REPORT_LIFETIME || serials == [live.serial; 2], "after {now:?}");
+        assert!(now < 3 * SPACE_REPORT_LIFETIME || serials == [live.serial; 2], "after {now:?}");
     }
 }
 
 #[test]
 fn a_dead_peers_last_report_is_no_reason_to_discard_a_store() {
     let (consensus, space) = voter_among("wn");
-    let helps = [Duration::ZERO, ROOM_REPORT_LIFETIME]
+    let helps = [Duration::ZERO, SPACE_REPORT_LIFETIME]
         .map(|now| space.could_discard_help(now, consensus.agreement()));
     assert_eq!(helps, [true, false]);
 }
@@ -408,7 +409,7 @@ fn the_last_resort_leaves_room_to_vote_in_the_open_slots_and_to_name_the_emptied
         Consensus::start(
             Start {
                 me,
-                notary: Arc::new(SimulatedNotary(me)),
+                keyring: Arc::new(SimulatedKeyring(me)),
                 settings,
                 seed,
                 checkpoint,
@@ -438,8 +439,8 @@ fn the_last_resort_leaves_room_to_vote_in_the_open_slots_and_to_name_the_emptied
     let budget = Budget::default();
     budget.watch(Box::new(|| Some(512 << 10)), 0);
     let mut space = Space { is_last_resort: true, ..Space::new(budget, 0) };
-    let room = space.disk_room(now, all[0].agreement(), &[], 0);
-    assert!(room.is_last_resort && room.wal_bytes > 0);
-    let slots = (room.vote_bytes - room.wal_bytes) / (7 * SLOT_BYTES_PER_LANE);
+    let free_space = space.disk_space(now, all[0].agreement(), &[], 0);
+    assert!(free_space.is_last_resort && free_space.wal_bytes > 0);
+    let slots = (free_space.vote_bytes - free_space.wal_bytes) / (7 * SLOT_BYTES_PER_LANE);
     assert!(slots >= 2 * OPEN_MIN, "batches leave room for the votes of {slots} slots");
 }

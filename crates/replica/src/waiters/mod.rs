@@ -51,7 +51,7 @@ pub enum Reply {
     /// The same, and too few have room even to vote, so that deletes and trimming wait too.
     DisksStalled,
     /// This replica has no room for the append, though a majority has. It was refused before it entered the lane.
-    OutOfRoom,
+    OutOfSpace,
     /// The command may have been applied, or may yet be. The reason completes "this replica is ...".
     Unknown { reason: &'static str },
 }
@@ -115,7 +115,7 @@ impl<T> Waiters<T> {
         let refusal = match self.credit.judge(&append) {
             space::Verdict::Full if self.credit.terms().is_stalled() => Some(Reply::DisksStalled),
             space::Verdict::Full => Some(Reply::DiskFull),
-            space::Verdict::Elsewhere => Some(Reply::OutOfRoom),
+            space::Verdict::Elsewhere => Some(Reply::OutOfSpace),
             space::Verdict::Fits | space::Verdict::Wait => None,
         };
         if let Some(refusal) = refusal {
@@ -171,7 +171,7 @@ impl<T> Waiters<T> {
     ) -> bool {
         self.admission.handle_decided(now, ticket);
         // Without an outcome the command may have to be submitted again, so it keeps its credit.
-        let Some(outcome) = outcome.filter(Outcome::speaks_for_every_copy) else { return false };
+        let Some(outcome) = outcome.filter(Outcome::answers_every_attempt) else { return false };
         self.credit.handle_decided(ticket);
         self.in_lane.remove(&ticket).inspect(|request| self.answer_all(request, &outcome, as_of)).is_some()
     }
@@ -219,7 +219,7 @@ impl<T> Waiters<T> {
         for (ticket, answer) in tickets.into_iter().zip(answers) {
             ticket.into_iter().for_each(|ticket| self.leave_lane(now, ticket));
             let Some(Answer { request, outcome }) = answer else { continue };
-            if outcome.speaks_for_every_copy() {
+            if outcome.answers_every_attempt() {
                 self.answer_all(&request, &outcome, as_of);
             } else if let Some(ticket) = ticket
                 && let Some(token) = self.take(request, ticket)

@@ -97,7 +97,7 @@ fn an_empty_store_turns_from_the_peers_in_its_configuration_to_one_that_is_furth
 }
 
 #[test]
-fn an_empty_store_without_room_for_batches_asks_for_none() {
+fn an_empty_store_without_space_for_batches_asks_for_none() {
     let mut cluster = forgetful(3);
     cluster.start(3, Checkpoint::unknown(founders(1..=3)), Vec::new());
     cluster.write(1, 100);

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use quorumline_replica::consensus::{
-    Checkpoint, Consensus, Coverage, DiskId, Member, MemberId, Members, Settings, SimulatedNotary, Start,
+    Checkpoint, Consensus, Coverage, DiskId, Member, MemberId, Members, Settings, SimulatedKeyring, Start,
     Status, describe, genesis_record,
 };
 
@@ -65,7 +65,7 @@ impl Cluster {
         self.starts += 1;
         let start = Start {
             me: MemberId(id),
-            notary: Arc::new(SimulatedNotary(MemberId(id))),
+            keyring: Arc::new(SimulatedKeyring(MemberId(id))),
             settings: self.settings.clone(),
             seed: [self.starts; 32],
             checkpoint: checkpoint.clone(),

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use quorumline_replica::consensus::{
-    Checkpoint, DiskId, MemberId, Settings, SimulatedNotary, Start, genesis_record,
+    Checkpoint, DiskId, MemberId, Settings, SimulatedKeyring, Start, genesis_record,
 };
 use quorumline_replica::{Append, Job, Price, Replica, ReplicaStatus, Reply, SlotAnswers, Urgency, Writer};
 use quorumline_state::{Answer, ClientId, Outcome, RequestId, RequestKey, ServiceName};
@@ -23,7 +23,7 @@ impl Lone {
     fn start() -> Lone {
         let start = Start {
             me: MemberId(1),
-            notary: Arc::new(SimulatedNotary(MemberId(1))),
+            keyring: Arc::new(SimulatedKeyring(MemberId(1))),
             settings: Settings::default(),
             seed: [1; 32],
             checkpoint: Checkpoint::genesis(founders([1])),

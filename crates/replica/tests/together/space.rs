@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use quorumline_replica::Space;
-use quorumline_replica::consensus::{DiskRoom, Settings};
+use quorumline_replica::consensus::{DiskSpace, Settings};
 use quorumline_state::{ClientId, Request, RequestId, Write};
 use quorumline_storage::budget::Budget;
 use quorumline_storage::disk::SimDisk;
@@ -26,10 +26,10 @@ fn run(cluster: &mut Cluster, space: &mut Space, milliseconds: u64) -> bool {
     for _ in 0..milliseconds / 2 {
         let (now, peers) = (cluster.now, cluster.status(3).peers);
         let replica = &mut cluster.node(3).replica;
-        replica.handle_disk_room(space.disk_room(now, replica.agreement(), &peers, 0));
+        replica.handle_disk_space(space.disk_space(now, replica.agreement(), &peers, 0));
         cluster.run(2);
     }
-    !cluster.node(3).replica.agreement().is_out_of_room()
+    !cluster.node(3).replica.agreement().is_out_of_space()
 }
 
 /// Replica 3 has missed slots that only replica 1 is there to tell it of, so no majority frees its WAL.
@@ -37,7 +37,7 @@ fn lagging() -> (Cluster, Space) {
     let (mut cluster, mut space) = (Cluster::new(3, Settings::default()), space());
     assert!(run(&mut cluster, &mut space, 100), "a store that keeps up may have a WAL of any length");
     // It takes no batches for a while, as if other programs had filled its disk.
-    cluster.node(3).replica.handle_disk_room(DiskRoom { wal_bytes: 0, ..DiskRoom::default() });
+    cluster.node(3).replica.handle_disk_space(DiskSpace { wal_bytes: 0, ..DiskSpace::default() });
     cluster.write(1, 50);
     cluster.isolate(2);
     assert!(!run(&mut cluster, &mut space, 1000), "the rest of the disk is for the store");
@@ -62,7 +62,7 @@ fn a_peer_that_is_ahead_and_deaf_does_not_keep_the_wal_from_taking_batches() {
     assert!(run(&mut cluster, &mut space, 3000));
 }
 
-/// The store has one segment that is larger than the free space, so the workspace of upkeep leaves no room.
+/// The store has one segment that is larger than the free space, so the workspace of maintenance leaves no room.
 fn full_space() -> Space {
     let store = Store::create(Arc::new(SimDisk::new()), Limits::new(1 << 30), 0, Default::default()).unwrap();
     let id = RequestId { client: ClientId { issued_at: 0, nonce: 0 }, sequence: 1 };
@@ -74,7 +74,7 @@ fn full_space() -> Space {
 }
 
 #[test]
-fn a_replica_without_room_takes_batches_only_to_give_an_emptied_peer_its_vote_back() {
+fn a_replica_without_space_takes_batches_only_to_give_an_emptied_peer_its_vote_back() {
     let (mut cluster, mut space) = (Cluster::new(3, Settings::default()), full_space());
     cluster.submit(1, "delete");
     assert!(!run(&mut cluster, &mut space, 8000));
@@ -86,16 +86,16 @@ fn a_replica_without_room_takes_batches_only_to_give_an_emptied_peer_its_vote_ba
 }
 
 #[test]
-fn a_replica_without_room_for_a_hedge_makes_it_once_there_is_room() {
+fn a_replica_without_space_for_a_hedge_makes_it_once_there_is_space() {
     for (lost, full, other) in [(1, 2, 3), (2, 3, 1), (3, 1, 2)] {
         let mut cluster = Cluster::new(3, Settings::default());
         cluster.write(lost, 5);
-        cluster.node(full).replica.handle_disk_room(DiskRoom { vote_bytes: 0, ..DiskRoom::default() });
+        cluster.node(full).replica.handle_disk_space(DiskSpace { vote_bytes: 0, ..DiskSpace::default() });
         cluster.isolate(lost);
         cluster.submit(other, "delete");
         cluster.run(3000);
         assert!(!cluster.has_applied(other, "delete"));
-        cluster.node(full).replica.handle_disk_room(DiskRoom::default());
+        cluster.node(full).replica.handle_disk_space(DiskSpace::default());
         cluster.run(5000);
         assert!(cluster.has_applied(other, "delete"));
     }

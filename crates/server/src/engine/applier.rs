@@ -7,7 +7,7 @@ use std::sync::mpsc::Receiver;
 use std::time::Duration;
 
 use quorumline_replica::consensus::Malformed;
-use quorumline_replica::{Copying, Job, SlotAnswers, stored_checkpoint};
+use quorumline_replica::{CatchUpPlan, Job, SlotAnswers, stored_checkpoint};
 use quorumline_storage::store::Transfer;
 
 use super::progress::Phase;
@@ -68,15 +68,15 @@ fn report(shared: &Shared, applied: impl Iterator<Item = SlotAnswers>, listener:
     shared.answer(replica);
 }
 
-fn catch_up(shared: &Shared, copying: &Copying, listener: &Listener) -> Result<(), Failure> {
+fn catch_up(shared: &Shared, copying: &CatchUpPlan, listener: &Listener) -> Result<(), Failure> {
     let mut catch_up = quorumline_replica::catch_up(&shared.store, copying).map_err(unreadable)?;
     transfer::drive(shared, Phase::State, &mut catch_up)?;
-    let is_out_of_room = catch_up.is_out_of_room();
+    let is_out_of_space = catch_up.is_out_of_space();
     drop(catch_up);
     let checkpoint = stored_checkpoint(&shared.store).map_err(unreadable)?;
     listener(shared.position());
     let mut replica = shared.replica.lock();
-    replica.handle_restored(shared.now(), checkpoint, is_out_of_room);
+    replica.handle_restored(shared.now(), checkpoint, is_out_of_space);
     shared.mailbox.wake();
     Ok(())
 }

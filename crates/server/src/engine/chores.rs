@@ -65,12 +65,16 @@ pub fn watch_space(shared: &Shared, folder: &DataFolder) -> Result<(), Failure> 
         (shared.store.budget(), false, folder.has_damaged_parts());
     while shared.halt.sleep(SPACE_INTERVAL) {
         budget.measure();
-        let (room, status) = (budget.balance().room, shared.status());
-        match (std::mem::replace(&mut was_low, room.is_low()), room.is_low()) {
+        let (free_space, status) = (budget.balance().free_space, shared.status());
+        match (std::mem::replace(&mut was_low, free_space.is_low()), free_space.is_low()) {
             (false, true) => {
-                warn!(room_bytes = room.bytes, reserve_bytes = room.reserve, "the disk is nearly full")
+                warn!(
+                    room_bytes = free_space.bytes,
+                    reserve_bytes = free_space.reserve,
+                    "the disk is nearly full"
+                )
             }
-            (true, false) => info!(room_bytes = room.bytes, "the disk has room again"),
+            (true, false) => info!(room_bytes = free_space.bytes, "the disk has room again"),
             _ => {}
         }
         // Until it has a state, its members are only the configuration's contacts, none of which has a vote.
@@ -81,7 +85,7 @@ pub fn watch_space(shared: &Shared, folder: &DataFolder) -> Result<(), Failure> 
         let is_repaired =
             || status.is_serving() && status.consensus.voting && shared.store.status().durable_slot > 0;
         // As at a start, what may be the only copy of the log does not give way.
-        if has_damaged_parts && (status.state_lacks_room && folder.is_replicated() || is_repaired()) {
+        if has_damaged_parts && (status.state_lacks_space && folder.is_replicated() || is_repaired()) {
             folder.delete_damaged_parts()?;
             has_damaged_parts = false;
         }
@@ -110,13 +114,13 @@ pub fn reload_certificates(shared: &Shared, mut renewal: Renewal) -> Result<(), 
                     "this replica's peer key is revoked, so peers refuse it: run `quorumline recertify`"
                 );
             }
-            shared.notary.set_revoked(revoked.clone());
+            shared.keyring.set_revoked(revoked.clone());
             shared.transport.set_revoked(revoked);
         }
         if !shared.halt.sleep(TLS_RELOAD_INTERVAL) {
             return Ok(());
         }
         renewal
-            .check(|files| Ok(shared.transport.reload(files).and_then(|()| shared.notary.reload(files))?));
+            .check(|files| Ok(shared.transport.reload(files).and_then(|()| shared.keyring.reload(files))?));
     }
 }

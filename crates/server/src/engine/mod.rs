@@ -17,10 +17,10 @@
 mod applier;
 mod chores;
 mod halt;
+mod keyring;
 mod mailbox;
 mod marks;
 mod metrics;
-mod notary;
 mod progress;
 mod replica_loop;
 mod shared;
@@ -42,7 +42,7 @@ pub use quorumline_replica::ReplicaStatus;
 use quorumline_replica::consensus::{
     ChangeRefused, ChangeTerms, Checkpoint, DiskId, Malformed, Member, MemberId, Start,
 };
-use quorumline_replica::{Anchor, Pulse, Reply, stored_checkpoint};
+use quorumline_replica::{Anchor, ClientHeartbeat, Reply, stored_checkpoint};
 use quorumline_storage::store::Store;
 use quorumline_storage::wal::Wal;
 use quorumline_transport::{Credentials, Event, LinkStats, Transport};
@@ -57,11 +57,11 @@ use crate::memory::Memory;
 use crate::setup::{DataFolder, InUse, Renewal, TlsFolder, random_bytes};
 use applier::Listener;
 use halt::Halt;
+use keyring::PeerKeyring;
 pub use mailbox::{Busy, Call};
 use mailbox::{Change, Mailbox};
 use marks::PeersMarks;
 pub use metrics::Metrics;
-use notary::PeerNotary;
 use progress::Transfers;
 pub use progress::{Phase, Progress};
 use replica_loop::ReplicaLoop;
@@ -108,8 +108,8 @@ impl Handle {
         &self.0.disk_calls
     }
 
-    pub fn pulse(&self) -> Pulse {
-        *self.0.pulse.lock()
+    pub fn heartbeat(&self) -> ClientHeartbeat {
+        *self.0.heartbeat.lock()
     }
 
     /// A mark of our history that includes `position`, once some peer has come that far.
@@ -201,11 +201,11 @@ impl Engine {
         let membership = folder.membership().clone();
         let (me, epoch) = (membership.member, Instant::now());
         let credentials = TlsFolder::of(config).peer()?;
-        let notary = Arc::new(PeerNotary::new(&credentials).map_err(cannot_open_peer_port)?);
+        let keyring = Arc::new(PeerKeyring::new(&credentials).map_err(cannot_open_peer_port)?);
         let (store, mut wal, recovered, mut anchor) = folder.open(config)?;
         let start = Start {
             me,
-            notary: notary.clone(),
+            keyring: keyring.clone(),
             settings: config.consensus.settings(),
             seed: random_bytes(),
             checkpoint: starting_checkpoint(&store, config)?,
@@ -250,11 +250,11 @@ impl Engine {
             disk_calls: DiskCalls::default(),
             memory,
             transport,
-            notary,
+            keyring,
             transfers: Transfers::default(),
             marks: PeersMarks::default(),
             status: Mutex::new(replica.status().clone()),
-            pulse: Mutex::new(replica.pulse()),
+            heartbeat: Mutex::new(replica.heartbeat()),
             replica: Mutex::new(replica),
             metrics,
             is_wal_closing: Default::default(),

@@ -5,16 +5,16 @@ use std::sync::atomic::AtomicBool;
 use std::time::{Duration, Instant};
 
 use parking_lot::{Mutex, MutexGuard};
-use quorumline_replica::{Anchor, Pulse, ReplicaStatus};
+use quorumline_replica::{Anchor, ClientHeartbeat, ReplicaStatus};
 use quorumline_storage::store::Store;
 use quorumline_transport::Transport;
 use tokio_util::sync::CancellationToken;
 
 use super::halt::Halt;
+use super::keyring::PeerKeyring;
 use super::mailbox::{Mailbox, Token};
 use super::marks::PeersMarks;
 use super::metrics::Metrics;
-use super::notary::PeerNotary;
 use super::progress::Transfers;
 use crate::disk_calls::DiskCalls;
 use crate::memory::Memory;
@@ -36,11 +36,11 @@ pub struct Shared {
     pub disk_calls: DiskCalls,
     pub memory: Memory,
     pub transport: Transport,
-    pub notary: Arc<PeerNotary>,
+    pub keyring: Arc<PeerKeyring>,
     pub transfers: Transfers,
     pub marks: PeersMarks,
     pub status: Mutex<Arc<ReplicaStatus>>,
-    pub pulse: Mutex<Pulse>,
+    pub heartbeat: Mutex<ClientHeartbeat>,
     pub metrics: Metrics,
     /// Until the WAL is settled no peer may hear of our votes, so the replica runs as if it were cut off.
     pub is_wal_settled: AtomicBool,
@@ -69,9 +69,9 @@ impl Shared {
         self.epoch.elapsed()
     }
 
-    /// Publishes the pulse that the answers will be sent with, unlocks the replica and gives the answers.
+    /// Publishes the heartbeat that the answers will be sent with, unlocks the replica and gives the answers.
     pub fn answer(&self, mut replica: MutexGuard<Replica>) {
-        *self.pulse.lock() = replica.pulse();
+        *self.heartbeat.lock() = replica.heartbeat();
         let answers: Vec<_> = std::iter::from_fn(|| replica.poll_answer()).collect();
         drop(replica);
         answers.into_iter().for_each(|(token, reply)| token(reply));

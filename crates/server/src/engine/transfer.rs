@@ -42,14 +42,14 @@ pub fn drive(shared: &Shared, phase: Phase, transfer: &mut impl Transfer) -> Res
         shared.transfers.set_progress(Some(progress));
     }
     shared.transfers.set_progress(None);
-    if transfer.is_out_of_room() {
+    if transfer.is_out_of_space() {
         tracing::warn!(
             ?phase,
             "this disk has no room for what the peers hold; delete keys, or enlarge the file system"
         );
     }
     let (finished, seconds) =
-        (transfer.is_done() && !transfer.is_out_of_room(), progress.started.elapsed().as_secs_f32());
+        (transfer.is_done() && !transfer.is_out_of_space(), progress.started.elapsed().as_secs_f32());
     tracing::info!(?phase, finished, bytes = progress.so_far.received_bytes, seconds, "stopped fetching");
     Ok(if is_abandoned { transfer.abandon() } else { Ok(()) }?)
 }

@@ -31,7 +31,7 @@ pub async fn ask(
             let revisions = Revisions::of_source(found.revision, found.compacted_revision);
             let barrier = Barrier { revisions, ..Barrier::new(found.position, from_api(&found.epochs)) };
             barrier.check(&handle.store)?;
-            handle.check_course(&barrier)?;
+            handle.check_pending_barrier(&barrier)?;
             if !moves::admit(handle, source, found.moves).await {
                 return Ok(None);
             }

@@ -14,7 +14,7 @@ use tokio::time::sleep;
 use tracing::{info, warn};
 
 use super::handle::Handle;
-use crate::limits::UPKEEP_INTERVAL;
+use crate::limits::MAINTENANCE_INTERVAL;
 use crate::setup::random_bytes;
 
 /// Returns the anchor if the folder is in doubt, and otherwise renews it. A follower has no votes, so only its starts are anchored.
@@ -31,7 +31,7 @@ pub fn check(place: AnchorPlace, disk: Arc<dyn Disk>, is_empty: bool) -> io::Res
 
 pub async fn renew_once_confirmed(mut anchor: Anchor, handle: Handle) {
     while !handle.is_confirmed.load(Relaxed) {
-        sleep(UPKEEP_INTERVAL).await;
+        sleep(MAINTENANCE_INTERVAL).await;
     }
     match block_in_place(|| anchor.renew()) {
         Ok(()) => info!("a source has confirmed the copied folder"),

@@ -15,10 +15,10 @@ use tracing::{info, warn};
 use super::handle::Handle;
 use super::{ask, history, moves};
 use crate::clock::{self, Clock};
-use crate::limits::{CHORE_INTERVAL, GAIN_RETRY_INTERVAL, PROOF_INTERVAL, REFUSED_PAUSE, ROOM_PAUSE_MAX};
+use crate::limits::{CHORE_INTERVAL, GAIN_RETRY_INTERVAL, PROOF_INTERVAL, REFUSED_PAUSE, SPACE_PAUSE_MAX};
 use crate::service::Position;
 
-/// Returns once the copy has gained prefixes. Fails if the store does, or holds another history than every source.
+/// Returns once the mirror has gained prefixes. Fails if the store does, or holds another history than every source.
 pub async fn run(follower: Follower, handle: Handle, copied: Position) -> Result<(), Error> {
     tokio::spawn(log_sources(handle.clone()));
     tokio::select! {
@@ -39,11 +39,11 @@ async fn keep_following(mut follower: Follower, handle: &Handle, copied: &Positi
                 gain_at = postpone_gain(began, &refusal);
                 continue;
             }
-            Err(Error::Store(full @ store::Error::OutOfRoom)) if follower.is_gaining() => {
+            Err(Error::Store(full @ store::Error::OutOfSpace)) if follower.is_gaining() => {
                 gain_at = postpone_gain(began, &full);
                 continue;
             }
-            Err(Error::Store(store::Error::OutOfRoom)) => {
+            Err(Error::Store(store::Error::OutOfSpace)) => {
                 wait_for_room(handle, follower.position(), began).await
             }
             // Like a follower that is cut off, it goes on answering stale reads.
@@ -63,7 +63,7 @@ async fn keep_following(mut follower: Follower, handle: &Handle, copied: &Positi
     Ok(())
 }
 
-/// Returns when to try again. The copy stands still during an attempt, so attempts get at most a tenth of the time.
+/// Returns when to try again. The mirror stands still during an attempt, so attempts get at most a tenth of the time.
 fn postpone_gain(began: Instant, reason: &dyn std::fmt::Display) -> Instant {
     warn!(%reason, "cannot gain the new prefixes yet: following the old ones meanwhile");
     Instant::now() + GAIN_RETRY_INTERVAL.max(9 * began.elapsed())
@@ -73,13 +73,13 @@ fn postpone_gain(began: Instant, reason: &dyn std::fmt::Display) -> Instant {
 async fn wait_for_room(handle: &Handle, position: u64, began: Instant) {
     if handle.refused_at.lock().replace(position) == Some(position) {
         // A snapshot that never fits must not keep the link busy.
-        return sleep(began.elapsed().min(ROOM_PAUSE_MAX)).await;
+        return sleep(began.elapsed().min(SPACE_PAUSE_MAX)).await;
     }
     warn!(position, "out of disk space: the copy stops here until there is room");
 }
 
-/// Goes on from the copy's position, through any outage or change of source, until it is refused or has shunned a source.
-/// It also returns once it has gained the prefixes that the copy lacked, or should try to.
+/// Goes on from the mirror's position, through any outage or change of source, until it is refused or has shunned a source.
+/// It also returns once it has gained the prefixes that the mirror lacked, or should try to.
 async fn follow(
     follower: &mut Follower,
     handle: &Handle,
@@ -132,7 +132,7 @@ async fn follow(
             Err(refusal) => return Ok(Some(refusal)),
         }
         *handle.fed_by.lock() = feed.fed_by();
-        // The source that was too new may have been a copy of the cluster.
+        // The source that was too new may have been a clone of the cluster.
         handle.is_too_old.store(false, Relaxed);
         copied.advance(follower.position());
         *handle.current_at.lock() = follower.current_at();
@@ -158,14 +158,14 @@ fn handle_event(
     handle.store.follow_cluster_version(quorumline_version::ClusterVersion(feed.cluster_version()))?;
     let position = match event {
         Event::Snapshot { position, .. } | Event::SnapshotEnd { position } => {
-            // The course may be newer than the snapshot's first part.
-            follower.snapshot_log().map_or(Ok(()), |log| handle.check_course(log))?;
+            // The pending barrier may be newer than the snapshot's first part.
+            follower.snapshot_log().map_or(Ok(()), |log| handle.check_pending_barrier(log))?;
             position
         }
         Event::Entries(_) | Event::SnapshotBegin => feed.position(),
     };
     let theirs = Barrier::new(position, ask::from_api(feed.epochs()));
-    handle.check_course(&theirs)?;
+    handle.check_pending_barrier(&theirs)?;
     let epochs = theirs.epochs;
     let jump = |gap: &quorumline_api::Gap| Jump {
         history: History { id: gap.history_id, began_at_micros: gap.began_at_micros },

@@ -25,8 +25,8 @@ pub const TOO_OLD: &str = "too old a release for the cluster version";
 /// What the start has found beside the store.
 pub struct Folder {
     pub disk: Arc<dyn Disk>,
-    pub is_copy: bool,
-    pub course: Option<Barrier>,
+    pub is_clone: bool,
+    pub pending_barrier: Option<Barrier>,
 }
 
 #[derive(Clone)]
@@ -48,26 +48,26 @@ pub struct Shared {
     /// Where the latest part of the log came from.
     pub(super) fed_by: Mutex<Option<FedBy>>,
     pub(super) barrier_wait: Mutex<Duration>,
-    /// The furthest barrier that has agreed with the copy.
+    /// The furthest barrier that has agreed with the mirror.
     pub(super) admitted_position: AtomicU64,
-    /// Some barrier since the start has agreed with the copy.
+    /// Some barrier since the start has agreed with the mirror.
     pub(super) is_confirmed: AtomicBool,
     /// The folder was a copy at the start.
-    is_copy: bool,
+    is_clone: bool,
     /// Some barrier has not agreed.
     pub(super) doubt: Notify,
-    /// The log that the copy is bound to have, and when that barrier was asked for: see [`super::course`].
-    pub(super) course: watch::Sender<Option<(Instant, Arc<Barrier>)>>,
-    pub(super) is_course_wanted: Notify,
-    pub(super) saved_course: Arc<tokio::sync::Mutex<SavedCourse>>,
-    /// Where the copy stood when its disk last had no room for what the source sent.
+    /// The log that the mirror is bound to have, and when that barrier was asked for: see [`super::pending_barrier`].
+    pub(super) pending_barrier: watch::Sender<Option<(Instant, Arc<Barrier>)>>,
+    pub(super) is_pending_barrier_wanted: Notify,
+    pub(super) saved_pending_barrier: Arc<tokio::sync::Mutex<SavedPendingBarrier>>,
+    /// Where the mirror stood when its disk last had no space for what the source sent.
     pub(super) refused_at: Mutex<Option<u64>>,
     /// A source has reached a cluster version that this release does not support.
     pub(super) is_too_old: AtomicBool,
 }
 
-/// Where the course is saved, and how far the one there goes.
-pub(super) struct SavedCourse {
+/// Where the pending barrier is saved, and how far the one there goes.
+pub(super) struct SavedPendingBarrier {
     pub disk: Arc<dyn Disk>,
     pub position: u64,
     pub has_failed: bool,
@@ -79,9 +79,9 @@ pub(super) struct Proof {
     /// Appends may be forwarded over this connection. With it goes where the source's log ended at its first barrier.
     pub trusted: Mutex<Option<(ConnectionId, u64)>>,
     pub has_trusted: Notify,
-    /// The copy holds entries that the source gained while this connection was open.
+    /// The mirror holds entries that the source gained while this connection was open.
     pub connection: Mutex<Option<ConnectionId>>,
-    /// Until then, each outcome waits here for the next check. The room for forwarded appends bounds them.
+    /// Until then, each outcome waits here for the next check. The space for forwarded appends bounds them.
     pub waiting: Mutex<Vec<oneshot::Sender<()>>>,
     pub is_wanted: Notify,
     pub seen: Mutex<Option<Seen>>,
@@ -117,10 +117,10 @@ impl Handle {
         follower: &Follower,
         upstream: Upstream,
         sources: Vec<String>,
-        Folder { disk, is_copy, course }: Folder,
+        Folder { disk, is_clone, pending_barrier }: Folder,
         clock: Clock,
     ) -> Self {
-        let position = course.as_ref().map_or(0, |course| course.position);
+        let position = pending_barrier.as_ref().map_or(0, |pending_barrier| pending_barrier.position);
         Self(Arc::new(Shared {
             store: follower.store().clone(),
             disk_calls: DiskCalls::default(),
@@ -136,26 +136,28 @@ impl Handle {
             barrier_wait: Mutex::default(),
             admitted_position: AtomicU64::new(0),
             is_confirmed: AtomicBool::new(false),
-            is_copy,
+            is_clone,
             doubt: Notify::new(),
-            course: watch::Sender::new(course.map(|course| (Instant::now(), Arc::new(course)))),
-            saved_course: Arc::new(SavedCourse { disk, position, has_failed: false }.into()),
-            is_course_wanted: Notify::new(),
+            pending_barrier: watch::Sender::new(
+                pending_barrier.map(|pending_barrier| (Instant::now(), Arc::new(pending_barrier))),
+            ),
+            saved_pending_barrier: Arc::new(SavedPendingBarrier { disk, position, has_failed: false }.into()),
+            is_pending_barrier_wanted: Notify::new(),
             refused_at: Mutex::default(),
             is_too_old: AtomicBool::new(false),
         }))
     }
 
-    /// The copy holds every append that was acknowledged before this time.
+    /// The mirror holds every append that was acknowledged before this time.
     pub fn current_at(&self) -> Option<Duration> {
         self.current_at.lock().filter(|_| !self.is_in_doubt())
     }
 
     pub fn is_in_doubt(&self) -> bool {
-        self.is_copy && !self.is_confirmed.load(Relaxed)
+        self.is_clone && !self.is_confirmed.load(Relaxed)
     }
 
-    /// The address that feeds the copy and the protocol that it uses, unless the follower is cut off.
+    /// The address that feeds the mirror and the protocol that it uses, unless the follower is cut off.
     pub fn source(&self) -> Option<(&str, &'static str)> {
         let first = FedBy { address: self.upstream.source()?.address, is_quic: false };
         let FedBy { address, is_quic } = self.fed_by.lock().unwrap_or(first);
@@ -166,11 +168,11 @@ impl Handle {
         Some(self.clock.now().saturating_sub(self.current_at()?))
     }
 
-    /// Whether the copy has stopped for lack of room.
-    pub fn is_out_of_room(&self) -> bool {
+    /// Whether the mirror has stopped for lack of space.
+    pub fn is_out_of_space(&self) -> bool {
         let refused_at = *self.refused_at.lock();
         refused_at.is_some_and(|position| position == self.store.head().position)
-            || self.store.budget().balance().room.spare(Purpose::Copy) == 0
+            || self.store.budget().balance().free_space.spare(Purpose::CatchUp) == 0
     }
 
     /// Why a client that has a choice should go elsewhere. It is advice: no call is refused for it.
@@ -180,7 +182,7 @@ impl Handle {
             _ if self.draining.is_cancelled() => Some("shutting down"),
             _ if self.is_in_doubt() => Some(IN_DOUBT),
             _ if self.is_too_old.load(Relaxed) => Some(TOO_OLD),
-            _ if self.is_out_of_room() => Some("out of disk space"),
+            _ if self.is_out_of_space() => Some("out of disk space"),
             (_, None) => Some("cut off from its sources"),
             (None, _) => Some("making its first copy"),
             (_, Some(source)) if !source.serving => Some("no source can commit"),
@@ -190,28 +192,31 @@ impl Handle {
         }
     }
 
-    /// The course, until the copy has come that far.
-    pub(super) fn course_ahead(&self) -> Option<Arc<Barrier>> {
-        let (_, course) = self.course.borrow().clone()?;
-        (course.position > self.store.head().position).then_some(course)
+    /// The pending barrier, until the mirror has come that far.
+    pub(super) fn pending_barrier_ahead(&self) -> Option<Arc<Barrier>> {
+        let (_, pending_barrier) = self.pending_barrier.borrow().clone()?;
+        (pending_barrier.position > self.store.head().position).then_some(pending_barrier)
     }
 
-    /// How far the history of the copy is settled.
+    /// How far the history of the mirror is settled.
     pub fn known_position(&self) -> u64 {
-        self.course_ahead().map_or_else(|| self.store.head().position, |course| course.position)
+        self.pending_barrier_ahead()
+            .map_or_else(|| self.store.head().position, |pending_barrier| pending_barrier.position)
     }
 
-    pub(super) fn check_course(&self, log: &Barrier) -> Result<(), Error> {
-        match self.course_ahead().filter(|course| course.differs_from(log)) {
-            Some(course) => Err(Error::OtherHistory { position: course.position.min(log.position) }),
+    pub(super) fn check_pending_barrier(&self, log: &Barrier) -> Result<(), Error> {
+        match self.pending_barrier_ahead().filter(|pending_barrier| pending_barrier.differs_from(log)) {
+            Some(pending_barrier) => {
+                Err(Error::OtherHistory { position: pending_barrier.position.min(log.position) })
+            }
             None => Ok(()),
         }
     }
 
-    /// Whether its copy is behind, and yet it can forward and knows where the log ended lately.
+    /// Whether its mirror is behind, and yet it can forward and knows where the log ended lately.
     pub fn forwards_ahead(&self) -> bool {
         let recent = SOURCE_CHECK_INTERVAL + STALENESS_NORMAL + 3 * *self.barrier_wait.lock();
-        let is_recent = self.course.borrow().as_ref().is_some_and(|(at, _)| at.elapsed() < recent);
+        let is_recent = self.pending_barrier.borrow().as_ref().is_some_and(|(at, _)| at.elapsed() < recent);
         is_recent && self.current_at().is_some() && self.obstacle().is_some() && self.can_forward()
     }
 

@@ -1,11 +1,11 @@
-//! Keeps a follower away from sources that have another history, such as a staging copy of the cluster.
+//! Keeps a follower away from sources that have another history, such as a staging clone of the cluster.
 //!
-//! A difference does not show which side is the copy. So the follower takes nothing from such a source, shuns it for a
+//! A difference does not show which side is the mirror. So the follower takes nothing from such a source, shuns it for a
 //! while and goes on with the others. It stops only when all of its sources differ from it.
 //!
 //! An append cannot be taken back, so it is forwarded only over a connection that has been checked. That cannot
-//! tell two clusters apart while their logs are the same. So until the copy holds something new from a connection, an
-//! outcome that comes over it is passed on only after another check. Neither waits for a slow feed: see [`course`].
+//! tell two clusters apart while their logs are the same. So until the mirror holds something new from a connection, an
+//! outcome that comes over it is passed on only after another check. Neither waits for a slow feed: see [`pending_barrier`].
 
 use std::convert::Infallible;
 use std::sync::Arc;
@@ -20,12 +20,12 @@ use tokio::time::{Instant, sleep, timeout};
 use tracing::warn;
 
 use super::ask::{ask, from_api};
-use super::course;
 use super::handle::{Handle, Seen};
-use crate::limits::{COPY_WAIT_MAX, PROOF_INTERVAL, SHUN_TIME, SOURCE_CHECK_INTERVAL};
+use super::pending_barrier;
+use crate::limits::{MIRROR_WAIT_MAX, PROOF_INTERVAL, SHUN_TIME, SOURCE_CHECK_INTERVAL};
 use crate::service::Position;
 
-/// A barrier of the copy's history that includes every append acknowledged before the call. It waits through any outage.
+/// A barrier of the mirror's history that includes every append acknowledged before the call. It waits through any outage.
 pub async fn barrier(handle: &Handle) -> Option<Barrier> {
     let began = Instant::now();
     let barrier = ask(handle, None, None).await.inspect_err(|_| handle.doubt.notify_waiters()).ok()??;
@@ -33,10 +33,10 @@ pub async fn barrier(handle: &Handle) -> Option<Barrier> {
     Some(barrier)
 }
 
-/// Returns `Some` once the copy holds every append and compaction that was acknowledged before the call.
+/// Returns `Some` once the mirror holds every append and compaction that was acknowledged before the call.
 pub async fn pass_barrier(handle: &Handle, copied: &Position) -> Option<()> {
     let barrier = barrier(handle).await?;
-    // If the copy goes on with another history, it may never get there.
+    // If the mirror goes on with another history, it may never get there.
     loop {
         let has_reached = timeout(PROOF_INTERVAL, copied.reached(barrier.position)).await.is_ok();
         match barrier.check(&handle.store).ok()? {
@@ -52,10 +52,13 @@ pub async fn pass_barrier(handle: &Handle, copied: &Position) -> Option<()> {
 /// A source's mark that includes `position`, or `None` if its log is shorter.
 pub async fn mark_ahead(handle: &Handle, position: u64) -> Option<Mark> {
     loop {
-        let log = match handle.course_ahead().filter(|course| course.position >= position) {
-            None if handle.is_out_of_room() => barrier(handle).await.map(Arc::new),
-            None => timeout(COPY_WAIT_MAX, course::fresh(handle)).await.ok(),
-            course => course,
+        let log = match handle
+            .pending_barrier_ahead()
+            .filter(|pending_barrier| pending_barrier.position >= position)
+        {
+            None if handle.is_out_of_space() => barrier(handle).await.map(Arc::new),
+            None => timeout(MIRROR_WAIT_MAX, pending_barrier::fresh(handle)).await.ok(),
+            pending_barrier => pending_barrier,
         };
         if let Some(Barrier { epochs, position: end, .. }) = log.as_deref().cloned() {
             let next = epochs.iter().find(|epoch| epoch.first > position);
@@ -75,11 +78,11 @@ pub async fn check_sources(handle: &Handle, copied: &Position) -> Error {
     tokio::select! {
         (difference, ..) = select_all(checks) => difference,
         (never, ..) = select_all(proofs) => match never {},
-        never = course::keep_asking(handle) => match never {},
+        never = pending_barrier::keep_asking(handle) => match never {},
     }
 }
 
-/// Whether the outcomes that have come over a connection are of the copy's history.
+/// Whether the outcomes that have come over a connection are of the mirror's history.
 pub async fn confirm(handle: &Handle, connection: ConnectionId) -> bool {
     let proof = &handle.proofs[connection.replica];
     if *proof.connection.lock() == Some(connection) {
@@ -98,7 +101,7 @@ pub async fn confirm(handle: &Handle, connection: ConnectionId) -> bool {
         biased;
         _ = handle.upstream.connection_after(connection.replica, Some(connection)) => false,
         // The source may have lost its majority since, and a retry can go to another.
-        checked = timeout(COPY_WAIT_MAX, checked) => matches!(checked, Ok(Ok(()))),
+        checked = timeout(MIRROR_WAIT_MAX, checked) => matches!(checked, Ok(Ok(()))),
     }
 }
 
@@ -113,8 +116,8 @@ async fn check_source(handle: &Handle, copied: &Position, source: usize) -> Erro
         let first_end = trusted.map(|(_, end)| end);
         let checked = match connection {
             None => Ok(None),
-            // An idle copy of the cluster is told from the original only once that has moved on.
-            _ if is_proven => course::ask_source(handle, source, None).await.map(|_| Some(0)),
+            // An idle clone of the cluster is told from the original only once that has moved on.
+            _ if is_proven => pending_barrier::ask_source(handle, source, None).await.map(|_| Some(0)),
             _ => tokio::select! {
                 biased;
                 checked = has_our_history(handle, copied, source, first_end) => checked,
@@ -154,7 +157,7 @@ async fn check_source(handle: &Handle, copied: &Position, source: usize) -> Erro
     }
 }
 
-/// Proves each trusted connection as soon as the copy has one entry beyond its first barrier, and the source has it too.
+/// Proves each trusted connection as soon as the mirror has one entry beyond its first barrier, and the source has it too.
 /// That takes no further barrier, so the first outcomes wait for little more than their own entries.
 async fn prove_by_growth(handle: &Handle, copied: &Position, source: usize) -> Infallible {
     let proof = &handle.proofs[source];
@@ -186,39 +189,40 @@ async fn prove_by_growth(handle: &Handle, copied: &Position, source: usize) -> I
     }
 }
 
-/// Where the source's log ended, if it and the copy are now known to have one history.
+/// Where the source's log ended, if it and the mirror are now known to have one history.
 ///
-/// That they agree so far shows little, for the copy may stand before the point where two histories part. So the copy
-/// must come to hold all that the source has, and the source must then have all that the copy holds. The second step is
+/// That they agree so far shows little, for the mirror may stand before the point where two histories part. So the mirror
+/// must come to hold all that the source has, and the source must then have all that the mirror holds. The second step is
 /// needless if the source has gained some of those entries since its log had its `first_end`: only our own cluster can.
-/// What is on the copy's course counts as held, once that is saved.
+/// What is on the mirror's course counts as held, once that is saved.
 async fn has_our_history(
     handle: &Handle,
     copied: &Position,
     source: usize,
     first_end: Option<u64>,
 ) -> Result<Option<u64>, Error> {
-    let Some(Seen { log: barrier, .. }) = course::ask_source(handle, source, None).await? else {
+    let Some(Seen { log: barrier, .. }) = pending_barrier::ask_source(handle, source, None).await? else {
         return Ok(None);
     };
     let end = barrier.position;
     loop {
-        let mut courses = handle.course.subscribe();
-        handle.check_course(&barrier)?;
-        let is_on_course = handle.course_ahead().is_some_and(|course| course.includes(&barrier))
-            && course::save(handle, end).await;
-        match if is_on_course { Standing::Passed } else { barrier.check(&handle.store)? } {
+        let mut courses = handle.pending_barrier.subscribe();
+        handle.check_pending_barrier(&barrier)?;
+        let is_on_pending_barrier =
+            handle.pending_barrier_ahead().is_some_and(|pending_barrier| pending_barrier.includes(&barrier))
+                && pending_barrier::save(handle, end).await;
+        match if is_on_pending_barrier { Standing::Passed } else { barrier.check(&handle.store)? } {
             Standing::Passed if first_end.is_some_and(|first_end| end > first_end) => {
                 return Ok(Some(end));
             }
             Standing::Passed => {
-                // A feed would soon have shown that a short log is not the only one. A course does not.
-                let second = course::ask_source(handle, source, None).await?;
-                return Ok(second.filter(|second| !(second.is_short && is_on_course)).map(|_| end));
+                // A feed would soon have shown that a short log is not the only one. A pending barrier does not.
+                let second = pending_barrier::ask_source(handle, source, None).await?;
+                return Ok(second.filter(|second| !(second.is_short && is_on_pending_barrier)).map(|_| end));
             }
             Standing::Unknown => return Ok(None),
             // It cannot get there, and is to go on forwarding. So it goes by what it holds, and by the other sources.
-            Standing::Behind if handle.is_out_of_room() => {
+            Standing::Behind if handle.is_out_of_space() => {
                 let is_ours = Epoch::at(&barrier.epochs, handle.store.head().position).is_some()
                     && no_other_source_differs(handle, source, &barrier).await;
                 return Ok(is_ours.then_some(end));
@@ -226,14 +230,14 @@ async fn has_our_history(
             Standing::Behind => tokio::select! {
                 () = copied.reached(end) => {}
                 _ = courses.changed() => {}
-                _ = course::fresh(handle) => {}
+                _ = pending_barrier::fresh(handle) => {}
                 () = sleep(PROOF_INTERVAL) => {}
             },
         }
     }
 }
 
-/// Whether every other source that answers soon, and agrees with the copy, has the log that this barrier found.
+/// Whether every other source that answers soon, and agrees with the mirror, has the log that this barrier found.
 async fn no_other_source_differs(handle: &Handle, source: usize, barrier: &Barrier) -> bool {
     let is_connected = |other: usize| handle.upstream.connection(other).is_some();
     let others = (0..handle.sources.len()).filter(|other| *other != source && is_connected(*other));

@@ -9,7 +9,6 @@
 //! All that it holds can be fetched again, so the cure for a damaged copy is to start from an empty one.
 
 mod ask;
-mod course;
 mod credentials;
 mod doubt;
 mod feed;
@@ -18,6 +17,7 @@ mod handle;
 mod history;
 mod moves;
 mod observe;
+mod pending_barrier;
 mod report;
 mod role;
 
@@ -42,8 +42,8 @@ use self::handle::{Folder, Handle};
 use self::role::FollowerRole;
 use crate::clock::Clock;
 use crate::limits::{
-    CHECKPOINT_INTERVAL, DRAIN_TIME_MAX, MEMORY_BYTES_MIN, RETAINED_BYTES_MIN, SCRUB_INTERVAL,
-    UPKEEP_INTERVAL,
+    CHECKPOINT_INTERVAL, DRAIN_TIME_MAX, MAINTENANCE_INTERVAL, MEMORY_BYTES_MIN, RETAINED_BYTES_MIN,
+    SCRUB_INTERVAL,
 };
 pub use crate::limits::{MEMORY_BYTES_DEFAULT, RETAINED_BYTES_DEFAULT};
 use crate::memory::Memory;
@@ -92,7 +92,7 @@ pub fn run(options: &Options) -> Result<()> {
                 store_limits(options.retained_bytes),
                 &prefixes,
             ) {
-                Err(Error::Store(store::Error::OutOfRoom)) => {
+                Err(Error::Store(store::Error::OutOfSpace)) => {
                     Err(io::Error::from(ErrorKind::StorageFull).into())
                 }
                 opened => opened.with_context(|| format!("cannot use {}", options.data_dir.display())),
@@ -102,8 +102,8 @@ pub fn run(options: &Options) -> Result<()> {
             let place =
                 anchors.take().map_or_else(|| find_followers_anchor(&options.data_dir, is_empty), Ok)?;
             let doubted = doubt::check(anchors.insert(place).clone(), held.clone(), is_empty)?;
-            let course = course::load(&*held)?;
-            Ok((follower, Folder { disk: held, is_copy: doubted.is_some(), course }, doubted))
+            let pending_barrier = pending_barrier::load(&*held)?;
+            Ok((follower, Folder { disk: held, is_clone: doubted.is_some(), pending_barrier }, doubted))
         };
         let outcome = runtime()?.block_on(serve(options, open));
         match outcome.as_ref().map_err(|error| error.downcast_ref()) {
@@ -129,7 +129,7 @@ async fn serve(
 ) -> Result<End> {
     let signalled = stop_signal()?;
     tokio::pin!(signalled);
-    let Some((mut follower, found, doubted)) = space::once_there_is_room(signalled.as_mut(), open).await?
+    let Some((mut follower, found, doubted)) = space::once_there_is_space(signalled.as_mut(), open).await?
     else {
         return Ok(End::Stopped);
     };
@@ -201,7 +201,7 @@ async fn serve(
 async fn checkpoint(store: &Store) -> store::Error {
     let mut started = Instant::now();
     loop {
-        sleep(UPKEEP_INTERVAL).await;
+        sleep(MAINTENANCE_INTERVAL).await;
         on_disk(store, |store| store.budget().measure()).await;
         if started.elapsed() >= CHECKPOINT_INTERVAL || store.wants_checkpoint() {
             started = Instant::now();

@@ -83,7 +83,7 @@ async fn scrape(
         (
             "out_of_room",
             "1 if its copy has stopped for lack of disk space",
-            f64::from(follower.is_out_of_room()),
+            f64::from(follower.is_out_of_space()),
         ),
         ("position", "The position of its copy", store.position as f64),
         ("disk_bytes", "The size of its copy", store.disk_bytes as f64),

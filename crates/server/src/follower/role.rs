@@ -1,4 +1,4 @@
-//! The follower as the service sees it: appends and barriers go to its source, and reads to its copy.
+//! The follower as the service sees it: appends and barriers go to its source, and reads to its mirror.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -11,15 +11,15 @@ use prost::Message;
 use quorumline_api::{AppendRequest, Code, Error, Mark, TurnRequest, TurnResponse, answer, call};
 use quorumline_client::limits::{CALL_OVERHEAD_BYTES, OPEN_BYTES_MAX};
 use quorumline_follower::Barrier;
-use quorumline_replica::{Pulse, Urgency};
+use quorumline_replica::{ClientHeartbeat, Urgency};
 use quorumline_storage::store::Store;
 use tokio::time::timeout;
 
 use super::handle::{Handle, IN_DOUBT, TOO_OLD};
-use super::{course, history};
+use super::{history, pending_barrier};
 use crate::disk_calls::DiskCalls;
 use crate::errors;
-use crate::limits::COPY_WAIT_MAX;
+use crate::limits::MIRROR_WAIT_MAX;
 use crate::port::{Caller, Pool, Portion};
 use crate::service::{Path, Position, Reply, Role, translate};
 
@@ -28,7 +28,7 @@ const UNCONFIRMED: &str = "a follower whose source's answer is not known to be i
 pub struct FollowerRole {
     follower: Handle,
     position: Position,
-    /// The room for appends that the source has yet to answer, or that our copy has yet to receive.
+    /// The space for appends that the source has yet to answer, or that our mirror has yet to receive.
     forwarded_bytes: Pool,
 }
 
@@ -37,7 +37,7 @@ impl FollowerRole {
         Self { follower, position, forwarded_bytes: Pool::new(OPEN_BYTES_MAX) }
     }
 
-    /// The append as the source should get it, and the room that it takes.
+    /// The append as the source should get it, and the space that it takes.
     fn admit(&self, caller: &Caller, mut append: AppendRequest) -> Result<(AppendRequest, Portion), Error> {
         let path = Path::of(caller, &append.forwarded_for)?;
         translate::request(path.author.clone(), append.clone())?;
@@ -69,30 +69,30 @@ impl Role for FollowerRole {
         self.follower.obstacle().is_none()
     }
 
-    fn pulse(&self) -> Pulse {
+    fn heartbeat(&self) -> ClientHeartbeat {
         let expected_wait = self.follower.upstream.source().map(|source| source.expected_wait);
         let known = self.follower.known_position();
-        Pulse {
+        ClientHeartbeat {
             serving: self.is_serving(),
             expected_wait: expected_wait.unwrap_or_default(),
             reported_position: match self.only_forwards() {
                 // The highest that any source has shown may be of another history.
-                true if self.follower.is_out_of_room() => {
+                true if self.follower.is_out_of_space() => {
                     self.follower.admitted_position.load(Relaxed).max(known)
                 }
                 true => known,
                 false => 0,
             },
-            ..Pulse::default()
+            ..ClientHeartbeat::default()
         }
     }
 
     fn only_forwards(&self) -> bool {
-        self.follower.is_out_of_room() && self.has_serving_source() || self.follower.forwards_ahead()
+        self.follower.is_out_of_space() && self.has_serving_source() || self.follower.forwards_ahead()
     }
 
     fn barrier_ahead(&self) -> BoxFuture<'_, Arc<Barrier>> {
-        course::fresh(&self.follower).boxed()
+        pending_barrier::fresh(&self.follower).boxed()
     }
 
     fn mark_ahead(&self, position: u64) -> BoxFuture<'_, Option<Mark>> {
@@ -103,15 +103,15 @@ impl Role for FollowerRole {
         match self.follower.upstream.source() {
             _ if self.follower.is_too_old.load(Relaxed) => Err(errors::unavailable(TOO_OLD)),
             None => Err(errors::unavailable("a follower that is cut off from its sources")),
-            Some(_) => self.check_has_copy(),
+            Some(_) => self.check_has_mirror(),
         }
     }
 
-    fn check_has_room(&self) -> Result<(), Error> {
-        if self.follower.is_out_of_room() { Err(errors::out_of_room()) } else { Ok(()) }
+    fn check_has_space(&self) -> Result<(), Error> {
+        if self.follower.is_out_of_space() { Err(errors::out_of_space()) } else { Ok(()) }
     }
 
-    fn check_has_copy(&self) -> Result<(), Error> {
+    fn check_has_mirror(&self) -> Result<(), Error> {
         match self.follower.current_at() {
             None if self.follower.is_in_doubt() => Err(errors::unavailable(IN_DOUBT)),
             None => Err(errors::unavailable("a follower that is still making its first copy")),
@@ -126,7 +126,7 @@ impl Role for FollowerRole {
                 errors::invalid(format!("this follower keeps only {kept}; ask a replica for {prefix:?}"));
             return Err(Error { not_kept: true, ..error });
         }
-        self.check_has_copy()
+        self.check_has_mirror()
     }
 
     fn check_feeds_followers(&self) -> Result<(), Error> {
@@ -205,7 +205,7 @@ impl Role for FollowerRole {
                 _ => error,
             }));
             // Backpressure: a caller that wrote faster than we can copy would delay every linearizable read here.
-            let _ = timeout(COPY_WAIT_MAX, copied.reached(written_to)).await;
+            let _ = timeout(MIRROR_WAIT_MAX, copied.reached(written_to)).await;
             drop(room);
         });
     }

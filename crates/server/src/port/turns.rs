@@ -2,7 +2,7 @@
 //!
 //! If thousands of subscriptions each handed over a large value at once, every other call would wait for a thread behind
 //! all of their encryption. And HTTP/2 interleaves the streams of a connection, so none would be complete until nearly
-//! all were, the client would hold them all, and its pulses would wait behind them.
+//! all were, the client would hold them all, and its heartbeats would wait behind them.
 
 use std::collections::VecDeque;
 use std::sync::{Arc, Weak};

@@ -111,7 +111,7 @@ async fn serve(config: &Config, folder: Arc<DataFolder>, mut last_failure: Optio
         }
         outcome => outcome,
     };
-    let Some(engine) = space::once_there_is_room(signalled.as_mut(), start).await? else { return Ok(()) };
+    let Some(engine) = space::once_there_is_space(signalled.as_mut(), start).await? else { return Ok(()) };
     let (handle, draining) = (engine.handle(), engine.draining());
 
     let serving = async {

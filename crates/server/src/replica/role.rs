@@ -8,7 +8,7 @@ use futures::FutureExt;
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use quorumline_api::{AppendRequest, AppendResponse, Error, Mark};
-use quorumline_replica::{Append, Lag, Pulse, Repair, Screened, Urgency, Writer, screen};
+use quorumline_replica::{Append, ClientHeartbeat, Lag, Repair, Screened, Urgency, Writer, screen};
 use quorumline_state::limits::{ALLOWANCE_FIRST, ALLOWANCE_GROWTH, ALLOWANCE_MAX};
 use quorumline_state::{ClusterVersion, Command, Lease, LeaseId, Machine, Operation, Outcome, Request};
 use quorumline_storage::budget::Purpose;
@@ -55,7 +55,7 @@ impl ReplicaRole {
         let path = Path::of(caller, &append.forwarded_for)?;
         let (request, question) = translate::request(path.author.clone(), append)?;
         // Applying judges the followers again. This refusal passes no barrier, so old rights must not do for it.
-        if path.has_followers() && self.pulse().lag.refuses_to_judge() {
+        if path.has_followers() && self.heartbeat().lag.refuses_to_judge() {
             return Err(errors::unavailable(Lag::REASON));
         }
         if path.has_followers() {
@@ -102,7 +102,7 @@ impl ReplicaRole {
                 with_machine(self.store(), |machine| denial::explain(machine, &call.request))
                     .and_then(|denial| Err(Error { as_of, ..denial }))
             }
-            (Ok((Screened::Denied, _)), _) if self.pulse().lag.refuses_to_judge() => {
+            (Ok((Screened::Denied, _)), _) if self.heartbeat().lag.refuses_to_judge() => {
                 Err(errors::unavailable(Lag::REASON))
             }
             (Ok((Screened::Denied, _)), Some(caller)) => {
@@ -179,14 +179,14 @@ fn respond(
     answer: quorumline_replica::Reply,
     position: &Position,
 ) -> Result<AppendResponse, Error> {
-    use quorumline_replica::Reply::{Applied, Busy, DiskFull, DisksStalled, OutOfRoom, Outcome, Unknown};
+    use quorumline_replica::Reply::{Applied, Busy, DiskFull, DisksStalled, OutOfSpace, Outcome, Unknown};
 
     match answer {
         Outcome { outcome, as_of } => question.answer(outcome, as_of.max(position.get())),
         Busy { retry_after } => Err(errors::busy(retry_after)),
         DiskFull => Err(errors::disk_full()),
         DisksStalled => Err(errors::not_written_on_stalled_disks()),
-        OutOfRoom => Err(errors::out_of_room()),
+        OutOfSpace => Err(errors::out_of_space()),
         Unknown { reason } => Err(errors::outcome_unknown(reason)),
         Applied => unreachable!("an append that is applied has an outcome"),
     }
@@ -209,8 +209,8 @@ impl Role for ReplicaRole {
         self.engine.status().is_serving()
     }
 
-    fn pulse(&self) -> Pulse {
-        self.engine.pulse()
+    fn heartbeat(&self) -> ClientHeartbeat {
+        self.engine.heartbeat()
     }
 
     fn members_after(&self, version: u64) -> Option<quorumline_api::MemberAddresses> {
@@ -241,12 +241,14 @@ impl Role for ReplicaRole {
         self.check_verified()
     }
 
-    fn check_has_room(&self) -> Result<(), Error> {
+    fn check_has_space(&self) -> Result<(), Error> {
         let space = &self.engine.status().space;
         if space.are_disks_stalled {
             Err(errors::disks_stalled())
-        } else if space.is_out_of_room && self.store().budget().balance().room.spare(Purpose::Vote) == 0 {
-            Err(errors::out_of_room())
+        } else if space.is_out_of_space
+            && self.store().budget().balance().free_space.spare(Purpose::Vote) == 0
+        {
+            Err(errors::out_of_space())
         } else {
             Ok(())
         }

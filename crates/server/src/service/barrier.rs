@@ -64,7 +64,7 @@ impl Barriers {
     /// Fails if a barrier could not pass without an operator, or before the role has been verified.
     pub fn check_can_pass(&self) -> Result<(), Error> {
         self.role.check_can_submit()?;
-        self.role.check_has_room()
+        self.role.check_has_space()
     }
 
     fn join(&self) -> Result<watch::Receiver<bool>, Error> {

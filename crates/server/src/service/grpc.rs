@@ -164,7 +164,7 @@ impl Log for Service {
             request.metadata().get_bin(Mark::HEADER).map(|mark| Mark::decode(mark.to_bytes().ok()?).ok());
         let mark = mark.map(|mark| mark.ok_or_else(|| errors::invalid("the mark is garbled"))).transpose()?;
         let (caller, calls) = split(request)?;
-        self.role.check_has_copy()?;
+        self.role.check_has_mirror()?;
         check_marks(self.role.store(), &mark)?;
         Ok(self.pipelines.open(caller, calls).boxed().into())
     }

@@ -1,4 +1,4 @@
-//! A follower's copy has less of the past than a replica, and no streams. It asks its source for what it lacks.
+//! A follower's mirror has less of the past than a replica, and no streams. It asks its source for what it lacks.
 //!
 //! It asks in its own name, for keys that it keeps and so may read. The caller's rights are judged here, as for any read,
 //! and the caller is shown nothing from beyond the copy's position, so those rights are never older than what they guard.

@@ -1,4 +1,4 @@
-//! Marks, by which a client tells its cluster from a copy of that cluster's folders.
+//! Marks, by which a client tells its cluster from a clone of that cluster's folders.
 //!
 //! A store that has reached a mark's position refuses it unless it has the same epoch there, and that includes having forgotten
 //! which it had. One that has not reached it may well be of the same history. A read then waits for the position in any case.

@@ -1,4 +1,4 @@
-//! Many calls on one stream, with heartbeats. The API calls those pulses.
+//! Many calls on one stream, with heartbeats. The API calls a heartbeat a `Pulse`.
 //!
 //! One task reads calls and starts them. Their answers gather in an [`Outbox`], which the response
 //! stream empties whenever the connection can take more, so a busy client gets many in one message.
@@ -13,7 +13,7 @@ use parking_lot::Mutex;
 use prost::Message;
 use quorumline_api::answer::Response;
 use quorumline_api::call::Request;
-use quorumline_api::limits::PULSE_INTERVAL;
+use quorumline_api::limits::PIPELINE_HEARTBEAT_INTERVAL;
 use quorumline_api::{
     Answer, Call, Code, Consistency, Error, Mark, PipelineRequest, PipelineResponse, Pulse,
 };
@@ -33,7 +33,7 @@ use super::reads::Reads;
 use super::role::Role;
 use crate::errors;
 use crate::limits::{
-    PART_OVERHEAD_BYTES, PIPELINE_UNSENT_BYTES_MAX, PULSE_GRAIN, READS_PER_TASK_MAX, RESPONSE_BYTES_MAX,
+    HEARTBEAT_GRAIN, PART_OVERHEAD_BYTES, PIPELINE_UNSENT_BYTES_MAX, READS_PER_TASK_MAX, RESPONSE_BYTES_MAX,
     RETRY_AFTER_MIN,
 };
 use crate::port::{Caller, Charge};
@@ -65,7 +65,7 @@ struct State {
     answer_bytes: usize,
     open_calls: usize,
     received: u64,
-    pulse_wanted: bool,
+    heartbeat_wanted: bool,
     /// The latest that the client has sent.
     mark: Option<Mark>,
     /// How the stream of calls ended.
@@ -141,7 +141,7 @@ impl Pipelines {
     ) -> impl Stream<Item = Result<PipelineResponse, Status>> + use<> {
         let outbox = Arc::new(Outbox {
             caller,
-            state: Mutex::new(State { pulse_wanted: true, ..State::default() }),
+            state: Mutex::new(State { heartbeat_wanted: true, ..State::default() }),
             changed: Notify::new(),
             closed: CancellationToken::new(),
         });
@@ -176,7 +176,7 @@ impl Pipelines {
                 }
                 Some(ended) => break ended.map(drop),
                 None => {
-                    outbox.state.lock().pulse_wanted = true;
+                    outbox.state.lock().heartbeat_wanted = true;
                     break Err(errors::unavailable("shutting down").into());
                 }
             }
@@ -208,7 +208,7 @@ impl Pipelines {
             }
             state.received += 1;
             state.open_calls += calls.len();
-            state.pulse_wanted |= calls.is_empty();
+            state.heartbeat_wanted |= calls.is_empty();
         }
         consume_budget().await;
         let (mut verdict, mut waiting) = (None, Vec::new());
@@ -303,28 +303,29 @@ impl Pipelines {
         };
         let Consistency { stale, min_position } = consistency.unwrap_or_default();
         // While the disks are stalled no replica can answer it, and the barrier says why.
-        let is_stalled = || self.role.check_has_room().is_err_and(|error| error.code() == Code::DiskFull);
-        self.role.pulse().lag.refuses_read(stale, min_position, self.position.get())
+        let is_stalled = || self.role.check_has_space().is_err_and(|error| error.code() == Code::DiskFull);
+        self.role.heartbeat().lag.refuses_read(stale, min_position, self.position.get())
             && (stale || !is_stalled())
     }
 
-    /// The last multiple of [`PULSE_GRAIN`] within the interval. The pulses of many pipelines then share one wake-up.
-    fn next_pulse(&self) -> Instant {
-        let latest = self.started_at.elapsed() + PULSE_INTERVAL;
-        self.started_at + latest - Duration::from_nanos((latest.as_nanos() % PULSE_GRAIN.as_nanos()) as u64)
+    /// The last multiple of [`HEARTBEAT_GRAIN`] within the interval. The heartbeats of many pipelines then share one wake-up.
+    fn next_heartbeat(&self) -> Instant {
+        let latest = self.started_at.elapsed() + PIPELINE_HEARTBEAT_INTERVAL;
+        self.started_at + latest
+            - Duration::from_nanos((latest.as_nanos() % HEARTBEAT_GRAIN.as_nanos()) as u64)
     }
 
     async fn next_response(&self, outbox: &Outbox) -> Option<Result<PipelineResponse, Status>> {
-        let pulse_due = self.next_pulse();
+        let heartbeat_due = self.next_heartbeat();
         loop {
             let any_open = {
                 let mut state = outbox.state.lock();
                 let any_open = state.open_calls > 0;
-                if state.pulse_wanted
+                if state.heartbeat_wanted
                     || !state.answers.is_empty()
-                    || (any_open && Instant::now() >= pulse_due)
+                    || (any_open && Instant::now() >= heartbeat_due)
                 {
-                    state.pulse_wanted = false;
+                    state.heartbeat_wanted = false;
                     let (answers, received, mark) = (state.take_answers(), state.received, state.mark);
                     drop(state);
                     return Some(self.respond(answers, received, mark).map_err(Into::into));
@@ -337,7 +338,7 @@ impl Pipelines {
             tokio::select! {
                 biased;
                 () = outbox.changed.notified() => {}
-                () = sleep_until(pulse_due), if any_open => {}
+                () = sleep_until(heartbeat_due), if any_open => {}
             }
         }
     }
@@ -355,24 +356,29 @@ impl Pipelines {
         check_marks(self.role.store(), theirs.iter().filter(|_| shown > 0))?;
         Ok(PipelineResponse {
             answers,
-            pulse: Some(self.pulse(received)),
+            pulse: Some(self.heartbeat(received)),
             mark: mark_at(self.role.store(), shown)?,
             members: None,
         })
     }
 
-    fn pulse(&self, received: u64) -> Pulse {
+    fn heartbeat(&self, received: u64) -> Pulse {
         let only_forwards = self.role.only_forwards() && !self.shutdown.is_cancelled();
-        let pulse @ quorumline_replica::Pulse { serving, expected_wait, overloaded, .. } = self.role.pulse();
+        let heartbeat @ quorumline_replica::ClientHeartbeat { serving, expected_wait, overloaded, .. } =
+            self.role.heartbeat();
         Pulse {
             cluster: self.role.cluster(),
-            position: if self.role.is_verified() { pulse.recent_position(self.position.get()) } else { 0 },
+            position: if self.role.is_verified() {
+                heartbeat.recent_position(self.position.get())
+            } else {
+                0
+            },
             serving: serving && !self.shutdown.is_cancelled(),
             expected_wait_us: expected_wait.as_micros().try_into().unwrap_or(u32::MAX),
             received,
             overloaded,
             only_forwards,
-            behind_at: pulse.lag.behind_at(self.position.get()),
+            behind_at: heartbeat.lag.behind_at(self.position.get()),
         }
     }
 }

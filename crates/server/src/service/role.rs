@@ -11,7 +11,7 @@ use quorumline_api::{
     AppendRequest, AppendResponse, Epoch, Error, Gap, Mark, TurnRequest, TurnResponse, answer, call,
 };
 use quorumline_follower::Barrier;
-use quorumline_replica::{Lag, Pulse, ReplicaStatus, Urgency};
+use quorumline_replica::{ClientHeartbeat, Lag, ReplicaStatus, Urgency};
 use quorumline_state::{Jump, Lease, LeaseId, Machine, Summary};
 use quorumline_storage::store::{ReadError, Store};
 
@@ -37,7 +37,7 @@ pub trait Role: Send + Sync {
     fn is_serving(&self) -> bool;
 
     /// What pipelines tell their clients, so that those can choose where to send.
-    fn pulse(&self) -> Pulse;
+    fn heartbeat(&self) -> ClientHeartbeat;
 
     /// The members' addresses, if the role has peers and their version is later than this.
     fn members_after(&self, _version: u64) -> Option<quorumline_api::MemberAddresses> {
@@ -49,7 +49,7 @@ pub trait Role: Send + Sync {
         None
     }
 
-    /// Whether it takes appends although it is not serving. Its pulse then has a recent position.
+    /// Whether it takes appends although it is not serving. Its heartbeat then has a recent position.
     fn only_forwards(&self) -> bool {
         false
     }
@@ -73,10 +73,10 @@ pub trait Role: Send + Sync {
     fn check_can_submit(&self) -> Result<(), Error>;
 
     /// Fails if a barrier would wait for someone to make room on a disk.
-    fn check_has_room(&self) -> Result<(), Error>;
+    fn check_has_space(&self) -> Result<(), Error>;
 
     /// Fails until the store holds a first copy of the log.
-    fn check_has_copy(&self) -> Result<(), Error> {
+    fn check_has_mirror(&self) -> Result<(), Error> {
         Ok(())
     }
 
@@ -90,7 +90,7 @@ pub trait Role: Send + Sync {
         Ok(())
     }
 
-    /// Fails while the store may be from a copy of the cluster, whose history must not spread to other followers.
+    /// Fails while the store may be from a clone of the cluster, whose history must not spread to other followers.
     fn check_feeds_followers(&self) -> Result<(), Error> {
         Ok(())
     }
@@ -205,7 +205,7 @@ pub fn gaps(store: &Store, positions: RangeInclusive<u64>) -> Result<Vec<Gap>, E
 
 /// A refusal that rests on the store's state is final for the client, so a store that is behind must not give it.
 pub fn unless_lagging(role: &dyn Role, refusal: Error) -> Error {
-    if role.pulse().lag.refuses_to_judge() { errors::unavailable(Lag::REASON) } else { refusal }
+    if role.heartbeat().lag.refuses_to_judge() { errors::unavailable(Lag::REASON) } else { refusal }
 }
 
 /// Call this before a read and its result afterwards, for the read's `staleness_ms`. Asking only afterwards would

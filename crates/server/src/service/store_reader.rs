@@ -1,6 +1,6 @@
 //! Runs reads of the store, which may wait for the disk, on threads that can afford to. A short read is first tried in place.
 //!
-//! A replica whose disk has hung can go on applying slots in memory, so its pulses give its clients no reason to leave.
+//! A replica whose disk has hung can go on applying slots in memory, so its heartbeats give its clients no reason to leave.
 //! While any read has hung, all others therefore fail, and that sends readers and subscribers elsewhere.
 
 use std::sync::Arc;

@@ -88,7 +88,7 @@ fn find_among(
         disk: locked.map(|(_, disk)| Arc::new(disk) as _),
         is_lasting,
         others,
-        is_stamped_copy: is_stamped_copy(data),
+        is_stamped_clone: is_stamped_clone(data),
         boot: boot(),
     })
 }
@@ -118,7 +118,7 @@ fn roots(chosen: Option<&Path>) -> (Vec<Root>, bool) {
 }
 
 /// A copy that was made under release 0.1.0 has no note yet, but its stamps were born later than their names say.
-fn is_stamped_copy(data: &Path) -> bool {
+fn is_stamped_clone(data: &Path) -> bool {
     let entries = |folder: &Path| fs::read_dir(folder).into_iter().flatten().flatten().collect::<Vec<_>>();
     let is_false = |file: fs::DirEntry| {
         let named: u128 = file

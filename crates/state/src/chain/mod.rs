@@ -4,11 +4,11 @@
 //! Everyone else compares the chain's checkpoints, which needs no entries, and so also works for a log that is trimmed, or
 //! that keeps only some prefixes.
 //!
-//! A checkpoint is taken at every slot that a copy of the cluster could have decided otherwise, a [`Parting`]. It names the
+//! A checkpoint is taken at every slot that a clone of the cluster could have decided otherwise, a [`Parting`]. It names the
 //! positions up to the next checkpoint, an [`Epoch`], much like Kafka's leader epoch. So **two logs whose epochs at a position
 //! have the same name are the same up to that position.**
 //!
-//! There can be an epoch for every slot, which is too many to keep. But a copy of the cluster runs in processes of its own.
+//! There can be an epoch for every slot, which is too many to keep. But a clone of the cluster runs in processes of its own.
 //! So the epochs are grouped in *series*, and a new series begins when a process that is new to the log takes part. Old epochs
 //! are merged into one for each series. Only the last few of a series stay apart, because a copy settles the slots that were open
 //! when it was made before its own processes appear in the log.
@@ -32,7 +32,7 @@ use crate::{Entry, History, LeaseEnd, LeaseId, Malformed, Meta, Outcome, Step};
 /// The bits of an epoch's name that name its series. The others are zero only in a merged epoch. Clients rely on this too.
 const SERIES: u64 = 0xffff_ffff_0000_0000;
 
-/// What the consensus says of a slot that a copy of the cluster could have decided otherwise.
+/// What the consensus says of a slot that a clone of the cluster could have decided otherwise.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Parting {
     /// Covers all that was decided up to and including this slot. Results alone would not do: two logs with the same

@@ -56,7 +56,7 @@ impl Machine {
         match row {
             Row::Header => Some(rows::encode(&(VERSION, self.limits, self.position, self.requests.clock))),
             Row::Gaps | Row::Jump(_) => self.histories.row(row),
-            Row::Horizon(service) | Row::Client(service, _) | Row::Page(service, ..) => {
+            Row::Watermark(service) | Row::Client(service, _) | Row::Page(service, ..) => {
                 self.requests.row(service, row)
             }
             Row::Lease(token) => self.leases.get(LeaseId::Token(*token)).map(rows::encode),
@@ -75,7 +75,7 @@ impl Machine {
             Row::Stream(prefix) => self.streams.row(prefix, None),
             Row::StreamPage(prefix, first) => self.streams.row(prefix, Some(*first)),
             Row::Epoch(_) | Row::OldEpoch(_) | Row::ChainHash => self.chain.row(row),
-            Row::SharedHorizon => Some(rows::encode(&self.requests.shared_horizon)),
+            Row::SharedWatermark => Some(rows::encode(&self.requests.shared_watermark)),
         }
     }
 
@@ -89,7 +89,7 @@ impl Machine {
                 (_, self.limits, self.position, self.requests.clock) =
                     rows::decode::<(u64, Limits, u64, u64)>(value)?;
             }
-            Row::Horizon(ref service) | Row::Client(ref service, _) | Row::Page(ref service, ..) => {
+            Row::Watermark(ref service) | Row::Client(ref service, _) | Row::Page(ref service, ..) => {
                 self.requests.load(service, &row, value)?;
             }
             Row::Lease(token) => self.leases.load_lease(LeaseId::Token(token), Lease::decode(value)?),
@@ -111,7 +111,7 @@ impl Machine {
             Row::StreamPage(prefix, first) => self.streams.load(prefix, Some(first), value)?,
             Row::Gaps | Row::Jump(_) => self.histories.load(&row, value)?,
             Row::Epoch(_) | Row::OldEpoch(_) | Row::ChainHash => self.chain.load(&row, value)?,
-            Row::SharedHorizon => self.requests.shared_horizon = rows::decode(value)?,
+            Row::SharedWatermark => self.requests.shared_watermark = rows::decode(value)?,
         }
         Ok(())
     }

@@ -22,7 +22,7 @@ type PageId = (ClientId, u64);
 #[derive(Clone, Debug, Default)]
 pub(super) struct Account {
     /// Unknown identities issued before this position may have been forgotten.
-    horizon: u64,
+    watermark: u64,
     clients: BTreeMap<ClientId, Client>,
     pages: BTreeMap<PageId, Page>,
     clients_by_age: BySource<ClientId>,
@@ -44,13 +44,13 @@ fn page_of(id: RequestId) -> PageId {
 }
 
 impl Account {
-    pub fn new(horizon: u64) -> Self {
-        Self { horizon, ..Self::default() }
+    pub fn new(watermark: u64) -> Self {
+        Self { watermark, ..Self::default() }
     }
 
-    /// The horizon that would cover all of its clients, if they were forgotten.
-    pub fn horizon_if_closed(&self) -> u64 {
-        self.clients.last_key_value().map_or(0, |(client, _)| client.issued_at + 1).max(self.horizon)
+    /// The watermark that would cover all of its clients, if they were forgotten.
+    pub fn watermark_if_closed(&self) -> u64 {
+        self.clients.last_key_value().map_or(0, |(client, _)| client.issued_at + 1).max(self.watermark)
     }
 
     pub fn weight(&self) -> usize {
@@ -106,7 +106,7 @@ impl Account {
     fn may_have_forgotten(&self, id: RequestId) -> bool {
         match self.clients.get(&id.client) {
             Some(client) => Some(id.sequence) <= client.floor,
-            None => id.client.issued_at < self.horizon,
+            None => id.client.issued_at < self.watermark,
         }
     }
 
@@ -120,7 +120,7 @@ impl Account {
     ) {
         let RequestKey { ref service, id, fingerprint } = *request;
         if self.clients.is_empty() {
-            dirty.insert(Row::Horizon(service.clone()));
+            dirty.insert(Row::Watermark(service.clone()));
         }
         let client = self.clients.entry(id.client).or_insert_with(|| {
             self.clients_by_age.insert(source, clock, id.client, 1);
@@ -149,7 +149,7 @@ impl Account {
         dirty.insert(Row::Client(service.clone(), page_id.0));
     }
 
-    /// Forgets the client that wrote longest ago, of the source that has the most, unless the horizon would then
+    /// Forgets the client that wrote longest ago, of the source that has the most, unless the watermark would then
     /// pass `position`.
     pub fn forget_client(&mut self, service: &ServiceName, position: u64, dirty: &mut Dirty) -> bool {
         let oldest = self.clients_by_age.next_to_evict().filter(|client| client.issued_at < position);
@@ -160,8 +160,8 @@ impl Account {
         while let Some((&page_id, _)) = self.pages.range((client, 0)..=(client, u64::MAX)).next() {
             self.remove_page(service, page_id, dirty);
         }
-        self.horizon = self.horizon.max(client.issued_at + 1);
-        dirty.extend([Row::Client(service.clone(), client), Row::Horizon(service.clone())]);
+        self.watermark = self.watermark.max(client.issued_at + 1);
+        dirty.extend([Row::Client(service.clone(), client), Row::Watermark(service.clone())]);
         true
     }
 
@@ -175,7 +175,7 @@ impl Account {
     pub fn rows(&self, service: &ServiceName) -> impl Iterator<Item = Row> {
         let clients = self.clients.keys().map(|client| Row::Client(service.clone(), *client));
         let pages = self.pages.keys().map(|(client, page)| Row::Page(service.clone(), *client, *page));
-        [Row::Horizon(service.clone())].into_iter().chain(clients).chain(pages)
+        [Row::Watermark(service.clone())].into_iter().chain(clients).chain(pages)
     }
 
     pub fn row(&self, row: &Row) -> Option<Bytes> {
@@ -184,7 +184,7 @@ impl Account {
                 self.clients.get(&client).map(|client| encode_row(client, &client.source))
             }
             Row::Page(_, client, page) => self.pages.get(&(client, page)).map(Page::row),
-            _ => Some(rows::encode(&self.horizon)),
+            _ => Some(rows::encode(&self.watermark)),
         }
     }
 
@@ -200,7 +200,7 @@ impl Account {
                 self.pages_by_age.insert(&page.source, page.written_at, (client, number), page.weight());
                 self.pages.insert((client, number), page);
             }
-            _ => self.horizon = rows::decode(value)?,
+            _ => self.watermark = rows::decode(value)?,
         }
         Ok(())
     }

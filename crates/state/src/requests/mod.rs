@@ -5,7 +5,7 @@
 //! what it *may* have forgotten, and refuses that:
 //!
 //! - Forgetting outcomes raises their client's *floor* to their highest sequence number.
-//! - Forgetting a client raises its service's *horizon* past the position in its identity.
+//! - Forgetting a client raises its service's *watermark* past the position in its identity.
 //!
 //! An ID that is not in the table is new only if it is above both. What is forgotten first is the
 //! least recently written of the service that holds the most, so a flood costs only its own service:
@@ -59,8 +59,8 @@ pub struct RequestKey {
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Requests {
     accounts: BTreeMap<ServiceName, Account>,
-    /// The horizon of every service without an account: the highest that a closed account needed.
-    pub shared_horizon: u64,
+    /// The watermark of every service without an account: the highest that a closed account needed.
+    pub shared_watermark: u64,
     /// Counts recorded outcomes, to tell which was written last.
     pub clock: u64,
     /// The sums over all accounts.
@@ -73,7 +73,7 @@ impl Requests {
     pub fn recall(&self, request: &RequestKey) -> Option<Outcome> {
         match self.accounts.get(&request.service) {
             Some(account) => account.recall(request),
-            None => (request.id.client.issued_at < self.shared_horizon).then_some(Outcome::TooOld),
+            None => (request.id.client.issued_at < self.shared_watermark).then_some(Outcome::TooOld),
         }
     }
 
@@ -84,7 +84,7 @@ impl Requests {
 
     /// Why a new request cannot be applied, if it cannot. `position` is the log's last.
     pub fn obstacle(&self, request: &RequestKey, after: Option<u64>, position: u64) -> Option<Outcome> {
-        // Forgetting an identity from the future would put the horizon beyond all honest ones.
+        // Forgetting an identity from the future would put the watermark beyond all honest ones.
         if request.id.client.issued_at > position {
             return Some(Outcome::Early);
         }
@@ -102,7 +102,7 @@ impl Requests {
 
     /// Whether there is room for a request that will write nothing.
     ///
-    /// A client whose identity carries the log's last position cannot be forgotten: the horizon
+    /// A client whose identity carries the log's last position cannot be forgotten: the watermark
     /// would pass the log's end, nobody could make a valid identity, and so the log would never move
     /// again. While that blocks the table, a service that holds its share may add a client only with a
     /// request that moves the log. The others' shares can take the table to about twice its limit, or three
@@ -118,7 +118,7 @@ impl Requests {
 
     /// Closes the accounts of services without rights, once those are more than `services_max`.
     ///
-    /// Their IDs must still never be applied again, so the shared horizon rises past all of them. Every
+    /// Their IDs must still never be applied again, so the shared watermark rises past all of them. Every
     /// service with rights gets an account first, so that this does not age its identities.
     pub fn close_accounts(
         &mut self,
@@ -131,16 +131,16 @@ impl Requests {
             return;
         }
         for service in rights.keys().chain([&ServiceName::root()]) {
-            self.update(service, |_| dirty.insert(Row::Horizon(service.clone())));
+            self.update(service, |_| dirty.insert(Row::Watermark(service.clone())));
         }
         let is_closing = |service: &ServiceName, account: &mut Account| {
-            !service.is_root() && !rights.contains_key(service) && account.horizon_if_closed() <= position
+            !service.is_root() && !rights.contains_key(service) && account.watermark_if_closed() <= position
         };
         for (service, account) in self.accounts.extract_if(.., is_closing) {
-            self.shared_horizon = self.shared_horizon.max(account.horizon_if_closed());
+            self.shared_watermark = self.shared_watermark.max(account.watermark_if_closed());
             self.weight -= account.weight();
             self.client_count -= account.client_count();
-            dirty.extend(account.rows(&service).chain([Row::SharedHorizon]));
+            dirty.extend(account.rows(&service).chain([Row::SharedWatermark]));
         }
     }
 
@@ -166,7 +166,7 @@ impl Requests {
     /// Changes one account, and keeps the sums right.
     fn update<T>(&mut self, service: &ServiceName, change: impl FnOnce(&mut Account) -> T) -> T {
         let account =
-            self.accounts.entry(service.clone()).or_insert_with(|| Account::new(self.shared_horizon));
+            self.accounts.entry(service.clone()).or_insert_with(|| Account::new(self.shared_watermark));
         self.weight -= account.weight();
         self.client_count -= account.client_count();
         let result = change(account);
@@ -187,8 +187,8 @@ impl Requests {
     }
 
     pub fn rows(&self) -> impl Iterator<Item = Row> {
-        let shared_horizon = (self.shared_horizon > 0).then_some(Row::SharedHorizon);
-        self.accounts.iter().flat_map(|(service, account)| account.rows(service)).chain(shared_horizon)
+        let shared_watermark = (self.shared_watermark > 0).then_some(Row::SharedWatermark);
+        self.accounts.iter().flat_map(|(service, account)| account.rows(service)).chain(shared_watermark)
     }
 
     pub fn row(&self, service: &ServiceName, row: &Row) -> Option<Bytes> {

@@ -51,7 +51,7 @@ fn a_late_copy_from_a_forgotten_client_is_refused() {
 }
 
 #[test]
-fn no_identity_can_push_the_horizon_past_the_log() {
+fn no_identity_can_push_the_watermark_past_the_log() {
     let mut log = Log::with(Limits { clients_max: 3, ..Limits::default() });
     assert_eq!(log.apply(&request(id(u64::MAX, 1, 1))), Outcome::Early);
     for nonce in 0..10 {

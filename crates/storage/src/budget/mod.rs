@@ -1,17 +1,17 @@
 //! The disk budget. The WAL and the store share one file system, and pay for each write before they make it.
 //!
-//! Two parts of the free space are spoken for, and the rest is the *room*:
+//! Two parts of the free space are spoken for, and the rest is the *space*:
 //!
 //! ```text
-//! room = free − promised − workspace
+//! space = free − promised − workspace
 //! ```
 //!
 //! - *Promised* is what the next checkpoint may write, since applying a slot changes only memory.
-//! - *Workspace* is the largest copy that upkeep may have to make before it can remove a file: one segment, or the
+//! - *Workspace* is the largest copy that maintenance may have to make before it can remove a file: one segment, or the
 //!   whole index. It also covers the deletes that the end of every lease would write.
 //!
-//! Each [`Purpose`] stops at its own *mark* of room. Work that frees space has the lowest marks, so it can go on
-//! when all else has stopped. Marks and file sizes are multiples of a *unit*, which follows the space that this
+//! Each [`Purpose`] stops at its own *threshold* of space. Work that frees space has the lowest thresholds, so it can go on
+//! when all else has stopped. Thresholds and file sizes are multiples of a *unit*, which follows the space that this
 //! replica can have, and so shrinks when other programs take some:
 //!
 //! ```text
@@ -45,7 +45,7 @@ const WAL_BYTES_USUAL: u64 = 64 << 20;
 /// The free space of a file system that does not report any. Sums of it cannot overflow.
 const UNLIMITED_BYTES: u64 = 1 << 56;
 
-/// What space is wanted for, from the lowest mark to the highest.
+/// What space is wanted for, from the lowest threshold to the highest.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Purpose {
     /// Applying a slot to a store that the cluster cannot do without.
@@ -54,30 +54,30 @@ pub enum Purpose {
     Vote,
     /// Admitting an append that stores no value: a delete, or a renewal or a release of a lease.
     Free,
-    /// Copying a peer's state, or applying a slot that enough other stores have room for.
-    Copy,
+    /// Copying a peer's state, or applying a slot that enough other stores have space for.
+    CatchUp,
     /// Admitting an operator's change of rights or quotas.
     Administer,
     /// Admitting any other append.
     Grow,
 }
 
-/// How much room one disk has. Replicas send this to each other.
+/// How much space one disk has. Replicas send this to each other.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Room {
+pub struct FreeSpace {
     pub bytes: u64,
     pub unit: u64,
-    /// The mark of [`Purpose::Grow`]. It is a little higher while the disk is low, so that a disk near it does not flap.
+    /// The threshold of [`Purpose::Grow`]. It is a little higher while the disk is low, so that a disk near it does not flap.
     pub reserve: u64,
 }
 
-impl Room {
-    pub fn mark(&self, purpose: Purpose) -> u64 {
+impl FreeSpace {
+    pub fn threshold(&self, purpose: Purpose) -> u64 {
         match purpose {
             Purpose::Apply => self.unit / 4,
             Purpose::Vote => self.unit / 2,
             Purpose::Free => self.unit,
-            Purpose::Copy => self.unit.saturating_mul(6),
+            Purpose::CatchUp => self.unit.saturating_mul(6),
             Purpose::Administer => self.unit.saturating_mul(10),
             Purpose::Grow => self.reserve,
         }
@@ -85,7 +85,7 @@ impl Room {
 
     /// How much may be spent on this purpose.
     pub fn spare(&self, purpose: Purpose) -> u64 {
-        self.bytes.saturating_sub(self.mark(purpose))
+        self.bytes.saturating_sub(self.threshold(purpose))
     }
 
     pub fn is_low(&self) -> bool {
@@ -96,9 +96,9 @@ impl Room {
 /// The budget at one instant.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Balance {
-    pub room: Room,
+    pub free_space: FreeSpace,
     pub free_bytes: u64,
-    /// The room, and the workspace as far as that is free.
+    /// The space, and the workspace as far as that is free.
     pub unpromised_bytes: u64,
     pub capacity_bytes: u64,
     /// The unit that it would have with the file system to itself.
@@ -106,11 +106,11 @@ pub struct Balance {
     pub wal_bytes: u64,
     /// Whether the file system says how much is free.
     pub is_limited: bool,
-    /// Whether it has refused a write, and still would. There is then no room, whatever is free.
+    /// Whether it has refused a write, and still would. There is then no space, whatever is free.
     pub is_refusing: bool,
     /// How many such refusals have ended.
     pub refusals_ended: u64,
-    /// About how much room a copy of this store's keys would take from another replica.
+    /// About how much space a copy of this store's keys would take from another replica.
     pub state_bytes: u64,
     /// How much may be spent on fetching the old log.
     pub backfill_bytes: u64,
@@ -121,7 +121,7 @@ pub struct Balance {
 impl Balance {
     /// Whether something other than this replica has taken the last of the disk. Its own writes always leave a little.
     pub fn is_crowded_out(&self) -> bool {
-        self.free_bytes < self.room.unit / SLACK_PER_UNIT
+        self.free_bytes < self.free_space.unit / SLACK_PER_UNIT
     }
 }
 
@@ -156,7 +156,7 @@ pub(crate) enum Spender {
     /// It spends what was promised, so it is never refused halfway.
     Checkpoint,
     /// It may use the workspace.
-    Upkeep,
+    Maintenance,
     /// The replica stops taking batches at [`Purpose::Vote`], so what it has taken and its votes may use all the rest.
     Wal,
     Transfer(Purpose),
@@ -174,11 +174,11 @@ pub struct Budget(Arc<Shared>);
 #[derive(Default)]
 struct Shared {
     gauge: OnceLock<Gauge>,
-    books: Mutex<Books>,
+    accounts: Mutex<Accounts>,
 }
 
 #[derive(Debug, Default)]
-struct Books {
+struct Accounts {
     reserve_min: u64,
     /// The size of the file system, and how much log is to be kept on it.
     size_bytes: u64,
@@ -194,17 +194,17 @@ struct Books {
     store: StoreNeeds,
     /// What the checkpoint that is under way has written.
     checkpointed: u64,
-    /// What the job of upkeep that is under way has written.
+    /// What the job of maintenance that is under way has written.
     drafted: u64,
-    /// While that job replaces its inputs, the figures are in flux, so the room stays at most where it was.
-    room_max: Option<u64>,
+    /// While that job replaces its inputs, the figures are in flux, so the space stays at most where it was.
+    free_space_max: Option<u64>,
     is_low: bool,
     is_store_needed: bool,
     refusal: Option<Refusal>,
     refusals_ended: u64,
 }
 
-impl Books {
+impl Accounts {
     fn free(&self) -> u64 {
         self.free.unwrap_or(UNLIMITED_BYTES)
     }
@@ -218,20 +218,20 @@ impl Books {
         self.store.promised.saturating_sub(self.checkpointed)
     }
 
-    /// A copy of the state may go below its mark by the WAL that it will free, which is all but the last segment. If the
-    /// cluster needs this store, the copy leaves only enough for deletes.
-    fn spare_for_copy(&self, room: &Room) -> u64 {
+    /// A copy of the state may go below its threshold by the WAL that it will free, which is all but the last segment. If the
+    /// cluster needs this store, the catch-up leaves only enough for deletes.
+    fn spare_for_catch_up(&self, free_space: &FreeSpace) -> u64 {
         let left = if self.is_store_needed {
-            room.mark(Purpose::Free) + room.unit
+            free_space.threshold(Purpose::Free) + free_space.unit
         } else {
-            room.mark(Purpose::Copy)
+            free_space.threshold(Purpose::CatchUp)
         };
-        let freed = self.wal_bytes.saturating_sub(room.unit);
-        (room.bytes + freed).saturating_sub(left).min(room.spare(Purpose::Apply))
+        let freed = self.wal_bytes.saturating_sub(free_space.unit);
+        (free_space.bytes + freed).saturating_sub(left).min(free_space.spare(Purpose::Apply))
     }
 
     /// Deletes go into the log too, and nothing frees that until it has reached its retention. So the keys must leave
-    /// room for it to get there, and half a reserve besides. What other programs hold counts as room: they can give it back.
+    /// space for it to get there, and half a reserve besides. What other programs hold counts as space: they can give it back.
     fn reserve_for_log(&self, capacity: u64, unit: u64) -> u64 {
         let growth = self.retained_bytes.saturating_sub(self.store.log_bytes);
         (growth + RESERVE_UNITS / 2 * unit).saturating_sub(self.size_bytes.saturating_sub(capacity))
@@ -245,10 +245,16 @@ impl Books {
         let reserve = fixed_reserve.max(self.reserve_for_log(capacity, unit));
         let margin = usual_wal_bytes(unit) / 3;
         let workspace = self.store.workspace.saturating_sub(self.drafted);
-        let bytes =
-            self.usable().saturating_sub(self.promised() + workspace).min(self.room_max.unwrap_or(u64::MAX));
+        let bytes = self
+            .usable()
+            .saturating_sub(self.promised() + workspace)
+            .min(self.free_space_max.unwrap_or(u64::MAX));
         Balance {
-            room: Room { bytes, unit, reserve: reserve.saturating_add(if self.is_low { margin } else { 0 }) },
+            free_space: FreeSpace {
+                bytes,
+                unit,
+                reserve: reserve.saturating_add(if self.is_low { margin } else { 0 }),
+            },
             free_bytes: self.free(),
             unpromised_bytes: self.usable().saturating_sub(self.promised()),
             capacity_bytes: capacity,
@@ -269,7 +275,7 @@ impl Budget {
     /// Ties the budget to a file system. The reserve is at least `reserve_min`. Only the first call has any effect.
     pub fn watch(&self, gauge: Gauge, reserve_min: u64) {
         if self.0.gauge.set(gauge).is_ok() {
-            self.0.books.lock().reserve_min = reserve_min;
+            self.0.accounts.lock().reserve_min = reserve_min;
             self.measure();
         }
     }
@@ -277,96 +283,99 @@ impl Budget {
     /// Asks the file system again. Call it regularly, since other programs may use the space or give it back.
     pub fn measure(&self) {
         let Some(gauge) = self.0.gauge.get() else { return };
-        let settled = self.0.books.lock().settled;
+        let settled = self.0.accounts.lock().settled;
         let measured = gauge();
-        let mut books = self.0.books.lock();
+        let mut accounts = self.0.accounts.lock();
         // The measurement may have missed any write that had not ended when it began.
-        books.free = measured.map(|free| free.min(UNLIMITED_BYTES).saturating_sub(books.paid - settled));
-        books.is_low = books.balance().room.is_low();
+        accounts.free =
+            measured.map(|free| free.min(UNLIMITED_BYTES).saturating_sub(accounts.paid - settled));
+        accounts.is_low = accounts.balance().free_space.is_low();
     }
 
     /// This does no I/O, and waits for none.
     pub fn balance(&self) -> Balance {
-        self.0.books.lock().balance()
+        self.0.accounts.lock().balance()
     }
 
-    /// Says whether the other voters would be no majority with room without this one.
+    /// Says whether the other voters would be no majority with space without this one.
     pub fn set_store_needed(&self, is_needed: bool) {
-        self.0.books.lock().is_store_needed = is_needed;
+        self.0.accounts.lock().is_store_needed = is_needed;
     }
 
-    /// Says how much is on its way to the WAL. No transfer may take that room.
+    /// Says how much is on its way to the WAL. No transfer may take that space.
     pub fn set_unsynced(&self, bytes: u64) {
-        self.0.books.lock().unsynced = bytes;
+        self.0.accounts.lock().unsynced = bytes;
     }
 
-    /// Pays for a write, unless there is no room for it. Keep the payment until the write has returned.
+    /// Pays for a write, unless there is no space for it. Keep the payment until the write has returned.
     pub(crate) fn pay(&self, spender: Spender, bytes: u64) -> Option<Payment<'_>> {
         // Another program may have taken the space a moment ago.
         if self.balance().is_limited {
             self.measure();
         }
-        let mut books = self.0.books.lock();
-        let Balance { room, backfill_bytes, .. } = books.balance();
-        let unpromised = books.usable().saturating_sub(books.promised() + room.unit / SLACK_PER_UNIT);
+        let mut accounts = self.0.accounts.lock();
+        let Balance { free_space, backfill_bytes, .. } = accounts.balance();
+        let unpromised =
+            accounts.usable().saturating_sub(accounts.promised() + free_space.unit / SLACK_PER_UNIT);
         match spender {
-            Spender::Checkpoint => books.checkpointed += bytes,
-            Spender::Upkeep if bytes <= unpromised => books.drafted += bytes,
+            Spender::Checkpoint => accounts.checkpointed += bytes,
+            Spender::Maintenance if bytes <= unpromised => accounts.drafted += bytes,
             Spender::Wal if bytes <= unpromised => {}
-            Spender::Transfer(purpose) if bytes + books.unsynced <= room.spare(purpose) => {}
-            Spender::Transfer(Purpose::Copy) if bytes + books.unsynced <= books.spare_for_copy(&room) => {}
-            Spender::Backfill if bytes + books.unsynced <= backfill_bytes => {}
+            Spender::Transfer(purpose) if bytes + accounts.unsynced <= free_space.spare(purpose) => {}
+            Spender::Transfer(Purpose::CatchUp)
+                if bytes + accounts.unsynced <= accounts.spare_for_catch_up(&free_space) => {}
+            Spender::Backfill if bytes + accounts.unsynced <= backfill_bytes => {}
             _ => return None,
         }
-        books.paid += bytes;
-        books.free = books.free.map(|free| free.saturating_sub(bytes));
+        accounts.paid += bytes;
+        accounts.free = accounts.free.map(|free| free.saturating_sub(bytes));
         Some(Payment { budget: self, bytes })
     }
 
     /// Whether the promised space is still there. Only another program can have taken it.
     pub(crate) fn can_keep_promise(&self) -> bool {
         self.measure();
-        let books = self.0.books.lock();
-        books.promised() <= books.usable()
+        let accounts = self.0.accounts.lock();
+        accounts.promised() <= accounts.usable()
     }
 
     pub(crate) fn set_retention(&self, size_bytes: u64, retained_bytes: u64) {
-        let mut books = self.0.books.lock();
-        (books.size_bytes, books.retained_bytes) = (size_bytes, retained_bytes);
+        let mut accounts = self.0.accounts.lock();
+        (accounts.size_bytes, accounts.retained_bytes) = (size_bytes, retained_bytes);
     }
 
     pub(crate) fn set_wal_bytes(&self, bytes: u64) {
-        self.0.books.lock().wal_bytes = bytes;
+        self.0.accounts.lock().wal_bytes = bytes;
     }
 
     pub(crate) fn set_store_needs(&self, needs: StoreNeeds) {
-        self.0.books.lock().store = needs;
+        self.0.accounts.lock().store = needs;
     }
 
     /// The store has a new manifest, so its needs take into account all that checkpoints have written.
     pub(crate) fn handle_committed(&self, needs: StoreNeeds) {
-        let mut books = self.0.books.lock();
-        (books.store, books.checkpointed) = (needs, 0);
+        let mut accounts = self.0.accounts.lock();
+        (accounts.store, accounts.checkpointed) = (needs, 0);
     }
 
-    /// A job of upkeep has written its files, and is about to replace its inputs with them.
+    /// A job of maintenance has written its files, and is about to replace its inputs with them.
     pub(crate) fn handle_drafted(&self) {
-        let mut books = self.0.books.lock();
-        books.room_max = Some(books.balance().room.bytes);
+        let mut accounts = self.0.accounts.lock();
+        accounts.free_space_max = Some(accounts.balance().free_space.bytes);
     }
 
-    /// A job of upkeep has ended, and has removed either its inputs or its drafts.
+    /// A job of maintenance has ended, and has removed either its inputs or its drafts.
     pub(crate) fn handle_tidied(&self) {
         self.handle_drafted();
         self.measure();
-        let mut books = self.0.books.lock();
-        (books.drafted, books.room_max) = (0, None);
+        let mut accounts = self.0.accounts.lock();
+        (accounts.drafted, accounts.free_space_max) = (0, None);
     }
 }
 
 impl fmt::Debug for Budget {
     fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
-        self.0.books.lock().fmt(formatter)
+        self.0.accounts.lock().fmt(formatter)
     }
 }
 
@@ -378,6 +387,6 @@ pub(crate) struct Payment<'a> {
 
 impl Drop for Payment<'_> {
     fn drop(&mut self) {
-        self.budget.0.books.lock().settled += self.bytes;
+        self.budget.0.accounts.lock().settled += self.bytes;
     }
 }

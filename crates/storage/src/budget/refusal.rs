@@ -1,7 +1,7 @@
 //! What the budget does when the file system refuses a write that it has allowed.
 //!
 //! The measured free space does not show inodes or a user's quota, and another program can take it at any moment. So
-//! after any refusal the budget has no room, until a trial write of the same size succeeds. The writer that was refused
+//! after any refusal the budget has no space, until a trial write of the same size succeeds. The writer that was refused
 //! undoes its work and waits, exactly as if the budget had refused it.
 
 use std::io;
@@ -41,7 +41,7 @@ impl Budget {
         match result {
             Err(error) if disk::is_full(&error) => {
                 let refusal = Refusal { disk: Arc::downgrade(disk), bytes: bytes.max(1) };
-                if self.0.books.lock().refusal.replace(refusal).is_none() {
+                if self.0.accounts.lock().refusal.replace(refusal).is_none() {
                     tracing::warn!(%error, "the file system refuses to write; check its free space, inodes and quotas");
                 }
                 Ok(None)
@@ -52,15 +52,15 @@ impl Budget {
 
     /// Ends a refusal if the file system would now take the write.
     pub(crate) fn review_refusal(&self) -> io::Result<()> {
-        let Some(refusal) = self.0.books.lock().refusal.clone() else { return Ok(()) };
+        let Some(refusal) = self.0.accounts.lock().refusal.clone() else { return Ok(()) };
         // Without its writer the replica is stopping.
         let Some(disk) = refusal.disk.upgrade() else { return Ok(()) };
         self.measure();
         if refusal.bytes as u64 <= self.balance().free_bytes
             && self.unless_full(&disk, refusal.bytes, refusal.try_again(&*disk))?.is_some()
         {
-            let mut books = self.0.books.lock();
-            (books.refusal, books.refusals_ended) = (None, books.refusals_ended + 1);
+            let mut accounts = self.0.accounts.lock();
+            (accounts.refusal, accounts.refusals_ended) = (None, accounts.refusals_ended + 1);
         }
         Ok(())
     }

@@ -28,15 +28,15 @@ fn only_a_checkpoint_spends_what_is_promised_and_a_transfer_leaves_the_workspace
         };
         (0..=3200).rfind(pays).unwrap()
     };
-    assert_eq!([Spender::Checkpoint, Spender::Wal, Spender::Upkeep].map(most), [3200, 2194, 2194]);
-    assert_eq!([Purpose::Copy, Purpose::Grow].map(Spender::Transfer).map(most), [1100, 100]);
+    assert_eq!([Spender::Checkpoint, Spender::Wal, Spender::Maintenance].map(most), [3200, 2194, 2194]);
+    assert_eq!([Purpose::CatchUp, Purpose::Grow].map(Spender::Transfer).map(most), [1100, 100]);
 }
 
 #[test]
 fn a_transfer_leaves_the_room_for_what_is_on_its_way_to_the_wal() {
     let budget = with_free(3200);
     budget.set_unsynced(1000);
-    let pays = |bytes| budget.pay(Spender::Transfer(Purpose::Copy), bytes).is_some();
+    let pays = |bytes| budget.pay(Spender::Transfer(Purpose::CatchUp), bytes).is_some();
     assert_eq!([pays(1601), pays(1600)], [false, true]);
 }
 
@@ -58,7 +58,7 @@ fn keys_may_not_take_the_room_that_the_log_has_yet_to_grow_into() {
         budget.set_retention(3800 * MB, 2000 * MB);
         let (file_bytes, log_bytes) = ((log_mb + keys_mb) * MB, log_mb * MB);
         budget.set_store_needs(StoreNeeds { file_bytes, log_bytes, ..StoreNeeds::default() });
-        budget.balance().room.is_low()
+        budget.balance().free_space.is_low()
     };
     assert_eq!([is_low(800, 1400, 0), is_low(800, 1500, 0)], [false, true]);
     assert_eq!([is_low(2000, 1100, 0), is_low(2000, 1200, 0)], [false, true]);

@@ -16,9 +16,9 @@ use super::{Disk, File};
 pub enum Fault {
     /// Every change and every sync fails, which is how code sees a crash in the middle of its work.
     Dead,
-    /// Whatever needs more room fails; a write leaves half of itself behind.
+    /// Whatever needs more space fails; a write leaves half of itself behind.
     Full,
-    /// Every write and every new file fails for lack of room, as on a full file system that never writes in place.
+    /// Every write and every new file fails for lack of space, as on a full file system that never writes in place.
     Refuses,
     /// Every sync fails, and the writes that it covered never reach the medium. Where they made a file longer, nor does
     /// anything that is later written over them.
@@ -210,7 +210,7 @@ impl SimFile {
         self.disk.0.lock().operate()
     }
 
-    fn lacks_room_for(&self, fault: Option<Fault>, size: u64) -> io::Result<bool> {
+    fn lacks_space_for(&self, fault: Option<Fault>, size: u64) -> io::Result<bool> {
         Ok(matches!(fault, Some(Fault::Full | Fault::Refuses)) && size > self.size()?)
     }
 }
@@ -238,14 +238,14 @@ impl File for SimFile {
         if fault == Some(Fault::Refuses) {
             return Err(io::ErrorKind::StorageFull.into());
         }
-        let full = self.lacks_room_for(fault, offset + bytes.len() as u64)?;
+        let full = self.lacks_space_for(fault, offset + bytes.len() as u64)?;
         let written = if full { &bytes[..bytes.len() / 2] } else { bytes };
         self.inode.lock().change(Change::Write { offset: offset as usize, bytes: written.into() });
         if full { Err(io::ErrorKind::StorageFull.into()) } else { Ok(()) }
     }
 
     fn resize(&self, size: u64) -> io::Result<()> {
-        if self.lacks_room_for(self.operate()?, size)? {
+        if self.lacks_space_for(self.operate()?, size)? {
             return Err(io::ErrorKind::StorageFull.into());
         }
         self.inode.lock().change(Change::Resize(size as usize));

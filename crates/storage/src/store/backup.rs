@@ -102,7 +102,7 @@ impl Store {
 
     /// Whether the disk is low, and the backups that are under way keep more than a unit of removed files on it.
     pub fn are_exports_in_the_way(&self) -> bool {
-        let room = self.budget().balance().room;
+        let room = self.budget().balance().free_space;
         let Some(present) = self.files().ok().filter(|_| room.is_low()) else { return false };
         let present: BTreeSet<u64> = present.all().map(|(file, _)| file.number).collect();
         let exports: Vec<_> = self.0.exports.lock().iter().filter_map(Weak::upgrade).collect();
@@ -159,8 +159,12 @@ impl Store {
         machine.hold_back_leases(hold_leases_ms);
         let rows = RowTable::new(machine.rows(), files.head.slot);
         // An empty segment answers for the gap, so that it is no hole.
-        let gap =
-            SegmentWriter::create(folder, kind::LOG, files.head.position + 1, self.0.limits.mark_bytes)?;
+        let gap = SegmentWriter::create(
+            folder,
+            kind::LOG,
+            files.head.position + 1,
+            self.0.limits.seek_interval_bytes,
+        )?;
         files.log.push(gap.seal(machine.position() + 1)?);
         (files.head.position, files.rows) = (machine.position(), rows.rewrite().write(folder)?);
         let mut table = self.0.rows.lock();

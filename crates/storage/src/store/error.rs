@@ -9,7 +9,7 @@ use quorumline_version::TooOld;
 pub(super) type Result<T, E = Error> = std::result::Result<T, E>;
 
 /// The store cannot go on. Once one call has failed, all do, until it is opened or created again. The exceptions are
-/// [`Error::OutOfRoom`], and a catch-up's two verdicts on the log.
+/// [`Error::OutOfSpace`], and a catch-up's two verdicts on the log.
 #[derive(Clone, Debug, thiserror::Error)]
 pub enum Error {
     #[error("there is no store in this folder")]
@@ -39,7 +39,7 @@ pub enum Error {
     TooOldToCheck { position: u64 },
     /// The budget or the file system refused a write. The store is as it was before the work that needed it.
     #[error("the disk has no room for this; delete keys, or enlarge the file system")]
-    OutOfRoom,
+    OutOfSpace,
     #[error(transparent)]
     Io(Arc<io::Error>),
 }
@@ -75,7 +75,7 @@ pub enum ReadError {
          entries did not record where batches end. Read from position {whole} to get whole batches only, or from \
          position {first} to get every entry that is kept"
     )]
-    TrimmedWhereUnmarked { first: u64, whole: u64 },
+    TrimmedWhereUndelimited { first: u64, whole: u64 },
     #[error("this replica is still fetching that part of the log; ask another, or try again soon")]
     NotBackfilled,
     #[error("the keys as of that position are no longer kept; start again from the first page")]

@@ -92,7 +92,7 @@ impl Store {
 
     /// The first position as of which all of these keys can be read. Every later one can be too.
     pub fn history_start(&self, keys: Keys) -> u64 {
-        self.glance(|_, files, _, _| files.retention.floors.highest(keys))
+        self.overview(|_, files, _, _| files.retention.floors.highest(keys))
     }
 
     /// The keys with this prefix that follow `after`, in order, as of position `at` or else as of now.
@@ -345,7 +345,9 @@ impl Memory {
     pub(super) fn readable(&self, keys: Keys, at: Option<u64>) -> Result<u64, ReadError> {
         match at.unwrap_or(self.head.position) {
             at if at > self.head.position => Err(ReadError::Future { position: self.head.position }),
-            at if at >= self.files.bounds.horizon || self.files.retention.can_read(keys, at) => Ok(at),
+            at if at >= self.files.bounds.compaction_point || self.files.retention.can_read(keys, at) => {
+                Ok(at)
+            }
             _ => Err(ReadError::Expired),
         }
     }

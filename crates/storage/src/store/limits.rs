@@ -41,17 +41,17 @@ const _: () = assert!(quorumline_state::limits::COMMAND_BYTES_MAX < BLOCK_BYTES_
 pub struct Limits {
     /// The machine of a new store. Afterwards the machine's limits travel with its state.
     pub machine: quorumline_state::Limits,
-    /// The log keeps at least this much, and at most a segment more once upkeep has run.
+    /// The log keeps at least this much, and at most a segment more once maintenance has run.
     pub retained_bytes: u64,
     /// A log segment is sealed by the first checkpoint that finds it this long.
     pub segment_bytes: u64,
-    /// The size that thinned segments may grow to.
-    pub thinned_bytes: u64,
-    /// How many of a thinned segment's entries are sampled to judge whether to rewrite it.
+    /// The size that compacted segments may grow to.
+    pub compacted_bytes: u64,
+    /// How many of a compacted segment's entries are sampled to judge whether to rewrite it.
     pub samples: u64,
     /// A segment notes the offset of a position this often; a read fetches from one note to the next.
-    pub mark_bytes: u64,
-    /// Applied entries that wait in memory for a checkpoint. Beyond this the store has no room.
+    pub seek_interval_bytes: u64,
+    /// Applied entries that wait in memory for a checkpoint. Beyond this the store has no space.
     pub unwritten_bytes_max: u64,
     /// The newest entries stay in memory for subscribers, even once written.
     pub tail_bytes: u64,
@@ -59,7 +59,7 @@ pub struct Limits {
     pub index_node_bytes: usize,
     pub cached_nodes: usize,
     /// A listing keeps its position readable for this many checkpoints after each page.
-    pub horizon_checkpoints: u32,
+    pub compaction_point_checkpoints: u32,
     /// How many deleted rows are remembered for peers that are catching up. A long one counts as several.
     pub deleted_rows_max: usize,
     /// A reply to a peer stops at the first entry that passes this size.
@@ -79,15 +79,15 @@ impl Limits {
             machine: quorumline_state::Limits::default(),
             retained_bytes,
             segment_bytes: (retained_bytes / 32).clamp(16 << 10, 32 << 20),
-            thinned_bytes: 64 << 20,
+            compacted_bytes: 64 << 20,
             samples: 32,
-            mark_bytes: 4 << 10,
+            seek_interval_bytes: 4 << 10,
             unwritten_bytes_max: 128 << 20,
             tail_bytes: 8 << 20,
             memtable_bytes: 12 << 20,
             index_node_bytes: 4 << 10,
             cached_nodes: 3072,
-            horizon_checkpoints: 30,
+            compaction_point_checkpoints: 30,
             deleted_rows_max: 100_000,
             // Replies aim for half of their limit: 8 MiB in flight fills 200 Mbit/s at 300 ms.
             reply_bytes: 1 << 20,
@@ -102,15 +102,15 @@ impl Limits {
             machine: quorumline_state::Limits::default(),
             retained_bytes: 1024,
             segment_bytes: 256,
-            thinned_bytes: 1024,
+            compacted_bytes: 1024,
             samples: 4,
-            mark_bytes: 96,
+            seek_interval_bytes: 96,
             unwritten_bytes_max: 16 << 10,
             tail_bytes: 512,
             memtable_bytes: 2048,
             index_node_bytes: 64,
             cached_nodes: 8,
-            horizon_checkpoints: 2,
+            compaction_point_checkpoints: 2,
             deleted_rows_max: 8,
             reply_bytes: 512,
             requests_max: 4,
@@ -128,7 +128,7 @@ impl Limits {
         self.retained_bytes / 8
     }
 
-    /// The size of the trees that merges write. A merge needs room for a few, so they are small beside the index.
+    /// The size of the trees that merges write. A merge needs space for a few, so they are small beside the index.
     pub(super) fn tree_bytes(&self, index_bytes: u64) -> u64 {
         let least = self.segment_bytes.saturating_mul(2).max(8 * self.index_node_bytes as u64);
         (index_bytes / 32).max(least).min(TREE_BYTES_MAX)
@@ -139,7 +139,7 @@ impl Limits {
         2 * self.memtable_bytes as usize
     }
 
-    /// How many keys upkeep looks at in one go, to learn which entries are live.
+    /// How many keys maintenance looks at in one go, to learn which entries are live.
     pub(super) fn keys_per_scan(&self) -> u64 {
         (self.memtable_bytes / 64).max(1)
     }

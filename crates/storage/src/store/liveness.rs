@@ -1,7 +1,7 @@
 //! Which puts are still their key's latest, by position, so that trimming and a catch-up's source need not ask the index.
 //!
 //! Applying finds out what each write supersedes, and checkpoints pass that on. It is only in memory: after a start or a
-//! catch-up, upkeep fills it in from the index, and until then the index answers for older puts. It takes at most a bit for
+//! catch-up, maintenance fills it in from the index, and until then the index answers for older puts. It takes at most a bit for
 //! each position, or about two bytes for each key where keys are far apart.
 
 use std::ops::Range;
@@ -26,7 +26,7 @@ pub(super) struct Liveness {
     /// The puts that are their key's latest as of `position`.
     latest: RoaringTreemap,
     position: u64,
-    /// Oldest first. They end where the horizon will stop, and are dropped once it has.
+    /// Oldest first. They end where the compaction point will stop, and are dropped once it has.
     generations: Vec<Generation>,
     /// A put that is in none of those sets had been superseded by this position, unless its key is unscanned.
     settled: u64,
@@ -71,8 +71,8 @@ impl Liveness {
         }
     }
 
-    pub fn handle_horizon(&mut self, horizon: u64) {
-        let passed = self.generations.partition_point(|generation| generation.by <= horizon);
+    pub fn handle_compaction_point(&mut self, compaction_point: u64) {
+        let passed = self.generations.partition_point(|generation| generation.by <= compaction_point);
         self.settled = self.generations.drain(..passed).next_back().map_or(self.settled, |last| last.by);
     }
 

@@ -287,12 +287,12 @@ fn row_cost(answer: &Answer) -> u64 {
 }
 
 impl Store {
-    /// Whether to apply another slot now. If not, [`Store::checkpoint`] and [`Store::maintain`] make room.
+    /// Whether to apply another slot now. If not, [`Store::checkpoint`] and [`Store::maintain`] make space.
     pub fn has_room(&self) -> bool {
         let (memory, limits) = (self.0.memory.read(), &self.fitted_limits());
-        // They may have no room to do so. The budget then pays for no further slot, and those that it has paid for must
+        // They may have no space to do so. The budget then pays for no further slot, and those that it has paid for must
         // not hold up the catch-up or the discard that waits behind them.
-        if self.budget().balance().room.spare(Purpose::Apply) == 0 {
+        if self.budget().balance().free_space.spare(Purpose::Apply) == 0 {
             return memory.recent.unwritten_bytes < self.0.limits.unwritten_bytes_max;
         }
         memory.recent.unwritten_bytes < limits.unwritten_bytes_max.max(1)

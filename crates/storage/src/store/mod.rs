@@ -5,18 +5,18 @@
 //! is one sequence of entries in order of position, dense at the young end and sparse at the old:
 //!
 //! ```text
-//!  1                        first               horizon            checkpoint      head
-//!  | thinned   | thinned    | log    | log    | log  :  | log (unsealed) | memory  |
+//!  1                        first               compaction point            checkpoint      head
+//!  | compacted   | compacted    | log    | log    | log  :  | log (unsealed) | memory  |
 //!  | only the keys' latest  | every entry, until it is trimmed                     |
 //! ```
 //!
-//! - `memory` applies slots, and `read`, `keys`, `unordered`, `streams` and `timeline` answer from memory and files together. `glance` waits for neither.
+//! - `memory` applies slots, and `read`, `keys`, `unordered`, `streams` and `timeline` answer from memory and files together. `overview` waits for neither.
 //! - `retention` says how much of the keys' past is kept, and `liveness` which entries that leaves.
-//! - `upkeep` writes checkpoints, trims and scrubs. `files`, `index` and `rows` are what it writes.
+//! - `maintenance` writes checkpoints, trims and scrubs. `files`, `index` and `rows` are what it writes.
 //! - `space` says what all of that needs of the disk's budget.
 //! - `transfer` catches up from peers, and `backup` copies the store to a stream and back.
 //! - `copy` fills a follower's store, which is given entries rather than commands and may have gaps.
-//! - `migrate` converts the stores of earlier releases, and `unmarked` reads what that leaves of their batches.
+//! - `migrate` converts the stores of earlier releases, and `undelimited` reads what that leaves of their batches.
 //! - `salvage` keeps the sound files of a damaged store, and `whole` notes that a repair has ended.
 //!
 //! The store has no threads, clock or randomness. Every call blocks, and any may run beside any other,
@@ -26,16 +26,17 @@
 
 mod backup;
 mod cached;
-mod copy;
 mod error;
 mod files;
-mod glance;
 mod index;
 mod keys;
 mod limits;
 mod liveness;
+mod maintenance;
 mod memory;
 mod migrate;
+mod mirror;
+mod overview;
 mod read;
 mod retention;
 mod rows;
@@ -44,9 +45,8 @@ mod space;
 mod streams;
 mod timeline;
 mod transfer;
-mod unmarked;
+mod undelimited;
 mod unordered;
-mod upkeep;
 mod whole;
 
 use std::collections::BTreeSet;
@@ -61,17 +61,18 @@ use quorumline_version::ClusterVersion;
 use serde::{Deserialize, Serialize};
 
 pub use self::backup::{BackupContents, Export, verify_backup};
-pub use self::copy::Rebuild;
 use self::error::Result;
 pub use self::error::{Error, ReadError};
 use self::files::{Files, Folder, Manifest};
 pub use self::files::{MANIFEST_NAME, is_numbered_file};
-use self::glance::MemoryLock;
 pub use self::index::Keys;
 use self::index::{Memtable, NodeCache};
 pub use self::keys::{Found, Query};
 pub use self::limits::Limits;
+use self::maintenance::{Committer, Maintainer, Scrubbed};
 use self::memory::Memory;
+pub use self::mirror::Rebuild;
+use self::overview::MemoryLock;
 pub use self::read::Page;
 use self::retention::{Floors, Listings};
 use self::rows::RowTable;
@@ -80,7 +81,6 @@ pub use self::space::{cost_of, cost_of_allowance};
 pub use self::transfer::{Backfill, CatchUp, Progress, Request, Transfer};
 use self::transfer::{Offers, Snapshots};
 pub use self::unordered::Scan;
-use self::upkeep::{Committer, Maintainer, Scrubbed};
 use crate::disk::Disk;
 pub use cached::if_cached;
 
@@ -141,8 +141,8 @@ struct Shared {
     lost: Mutex<Vec<Range<u64>>>,
     /// See [`Store::is_accepted`].
     is_accepted: AtomicBool,
-    /// The last catch-up that ended by itself ran out of room.
-    has_lacked_room: AtomicBool,
+    /// The last catch-up that ended by itself ran out of space.
+    has_lacked_space: AtomicBool,
     cache: NodeCache,
     listings: Mutex<Listings>,
     /// See [`Store::pin_history`].
@@ -154,7 +154,7 @@ struct Shared {
 }
 
 impl Store {
-    /// Makes an empty store that stands at `slot`, in place of any that the disk holds. That one goes first if there is no room for both.
+    /// Makes an empty store that stands at `slot`, in place of any that the disk holds. That one goes first if there is no space for both.
     pub fn create(disk: Arc<dyn Disk>, limits: Limits, slot: u64, checkpoint: Bytes) -> Result<Self> {
         Self::create_with(Machine::new(limits.machine), None, Folder::new(disk)?, limits, slot, checkpoint)
     }
@@ -179,14 +179,14 @@ impl Store {
             let rows = RowTable::new(machine.rows(), slot).rewrite().write(&folder)?;
             let mut files = Files::empty(Head { slot, position: 0, checkpoint: checkpoint.clone() }, rows);
             files.cluster_version = machine.cluster_version();
-            if let Some(Salvaged { mut staged, unmarked_to }) = salvaged {
+            if let Some(Salvaged { mut staged, undelimited_to }) = salvaged {
                 staged.stage.base_slot = slot;
-                (files.staged, files.unmarked_to) = (Some(staged), unmarked_to);
+                (files.staged, files.undelimited_to) = (Some(staged), undelimited_to);
             }
             files.publish(&folder).map(|()| files)
         };
         let files = match publish(salvaged) {
-            Err(Error::OutOfRoom) => {
+            Err(Error::OutOfSpace) => {
                 Manifest::remove(&folder)?;
                 folder.remove_all_but(|_| false)?;
                 publish(None)?
@@ -214,7 +214,7 @@ impl Store {
         if machine.position() != files.head.position {
             return Err(files.rows.file.damaged("it does not belong with this log"));
         }
-        migrate::resume(&folder, &mut files, &machine, limits.mark_bytes)?;
+        migrate::resume(&folder, &mut files, &machine, limits.seek_interval_bytes)?;
         let mut memtable = Memtable::default();
         for frame in files.unsealed().iter().flat_map(|segment| segment.frames()) {
             memtable.insert(&frame?);
@@ -229,7 +229,7 @@ impl Store {
             snapshots: Mutex::default(),
             offers: Mutex::default(),
             is_accepted: AtomicBool::new(false),
-            has_lacked_room: AtomicBool::new(false),
+            has_lacked_space: AtomicBool::new(false),
             memory: MemoryLock::new(memory),
             exports: Mutex::default(),
             lost: Mutex::default(),
@@ -243,11 +243,11 @@ impl Store {
     }
 
     pub fn head(&self) -> Head {
-        self.glance(|head, _, _, _| head.clone())
+        self.overview(|head, _, _, _| head.clone())
     }
 
     pub fn status(&self) -> Status {
-        self.glance(|head, files, unwritten_bytes, _| self.status_at(head, files, unwritten_bytes))
+        self.overview(|head, files, unwritten_bytes, _| self.status_at(head, files, unwritten_bytes))
     }
 
     fn status_at(&self, head: &Head, files: &Files, unwritten_bytes: u64) -> Status {
@@ -310,7 +310,7 @@ impl Store {
     }
 
     fn fail(&self, error: &Error) {
-        if !matches!(error, Error::OutOfRoom) && !cached::is_miss(error) {
+        if !matches!(error, Error::OutOfSpace) && !cached::is_miss(error) {
             self.0.memory.write().failure.get_or_insert_with(|| error.clone());
         }
     }

@@ -62,7 +62,7 @@ impl Filling {
 pub(super) enum Density {
     Every,
     /// At least those that the [retention](super::retention) keeps.
-    Thinned,
+    Compacted,
 }
 
 impl Store {
@@ -99,7 +99,7 @@ impl Store {
                     Err(_) => filling.page.more = true,
                 }
             }
-            Ok(self.join_unmarked(filling.page)?)
+            Ok(self.join_undelimited(filling.page)?)
         })
     }
 
@@ -119,7 +119,7 @@ impl Store {
         drop(memory);
         let segment = match density {
             Density::Every => files::covering(&files.log, position).ok_or(ReadError::NotBackfilled)?,
-            Density::Thinned => files.segment(position)?,
+            Density::Compacted => files.segment(position)?,
         };
         Ok(segment.chunk(position)?)
     }

@@ -4,9 +4,9 @@
 //!
 //! | what | which keys | kept by | survives |
 //! |---|---|---|---|
-//! | The *horizon*, which trails the head by a number of superseded bytes | all | each store for itself | a restart |
-//! | A *pin*, which holds a floor below the horizon | those with a prefix | every store | a catch-up too |
-//! | A *snapshot*: the one position of a listing or a catch-up that the horizon has passed | all | the store that serves it | nothing |
+//! | The *compaction point*, which trails the head by a number of superseded bytes | all | each store for itself | a restart |
+//! | A *pin*, which holds a floor below the compaction point | those with a prefix | every store | a catch-up too |
+//! | A *snapshot*: the one position of a listing or a catch-up that the compaction point has passed | all | the store that serves it | nothing |
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
@@ -37,10 +37,10 @@ impl Floors {
     }
 
     /// Whether the steps are in order, and no floor is after this position.
-    pub fn are_valid_up_to(&self, horizon: u64) -> bool {
+    pub fn are_valid_up_to(&self, compaction_point: u64) -> bool {
         self.steps.is_sorted_by(|(one, _), (next, _)| one < next)
-            && self.first <= horizon
-            && self.steps.iter().all(|(_, floor)| *floor <= horizon)
+            && self.first <= compaction_point
+            && self.steps.iter().all(|(_, floor)| *floor <= compaction_point)
     }
 
     /// For each key, the lowest position among the prefixes that it has, or `u64::MAX` if it has none.
@@ -80,9 +80,9 @@ impl Floors {
         self.combine(other, u64::min)
     }
 
-    /// Raises each floor to `horizon`, but no further than its pin.
-    pub fn raised(&self, horizon: u64, pins: &Self) -> Self {
-        self.combine(pins, |floor, pin| floor.max(pin.min(horizon)))
+    /// Raises each floor to `compaction_point`, but no further than its pin.
+    pub fn raised(&self, compaction_point: u64, pins: &Self) -> Self {
+        self.combine(pins, |floor, pin| floor.max(pin.min(compaction_point)))
     }
 
     fn combine(&self, other: &Self, choose: impl Fn(u64, u64) -> u64) -> Self {
@@ -100,7 +100,7 @@ impl Floors {
 /// Which positions the keys can be read at. A position that has been given up never comes back.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(super) struct Retention {
-    /// None is after the horizon.
+    /// None is after the compaction point.
     pub floors: Floors,
     /// In order.
     pub snapshots: Vec<u64>,
@@ -170,11 +170,11 @@ impl Listings {
         });
     }
 
-    /// Which of the positions that `old` can still read are to stay readable below `horizon`. The longest listings win, since
+    /// Which of the positions that `old` can still read are to stay readable below `compaction_point`. The longest listings win, since
     /// they have the most to lose.
-    pub fn snapshots(&self, old: &Retention, horizon: u64) -> Vec<u64> {
+    pub fn snapshots(&self, old: &Retention, compaction_point: u64) -> Vec<u64> {
         let mut passed: Vec<_> =
-            self.0.range(..horizon).filter(|(at, _)| old.can_read(Keys::default(), **at)).collect();
+            self.0.range(..compaction_point).filter(|(at, _)| old.can_read(Keys::default(), **at)).collect();
         passed.sort_by_key(|(_, listing)| Reverse(listing.pages));
         let mut snapshots: Vec<u64> = passed.into_iter().take(SNAPSHOTS_MAX).map(|(at, _)| *at).collect();
         snapshots.sort_unstable();
@@ -182,13 +182,13 @@ impl Listings {
     }
 }
 
-/// How many bytes the writes since the horizon have superseded, in the log and the index. It is a list of stretches, oldest
+/// How many bytes the writes since the compaction point have superseded, in the log and the index. It is a list of stretches, oldest
 /// first, each with its last position.
 #[derive(Clone, Debug, Default)]
 pub(super) struct Superseded(pub Vec<(u64, u64)>);
 
 impl Superseded {
-    /// The horizon moves in about this many steps for each `bytes_max`.
+    /// The compaction point moves in about this many steps for each `bytes_max`.
     const STEPS: u64 = 8;
 
     /// For a store that did not count: anything up to this position may be superseded.
@@ -204,16 +204,16 @@ impl Superseded {
         }
     }
 
-    pub fn handle_horizon(&mut self, horizon: u64) {
-        self.0.retain(|(position, _)| *position > horizon);
+    pub fn handle_compaction_point(&mut self, compaction_point: u64) {
+        self.0.retain(|(position, _)| *position > compaction_point);
     }
 
     pub fn may_stop_within(&self, positions: Range<u64>) -> bool {
         self.0.iter().any(|(position, _)| positions.contains(position))
     }
 
-    /// The horizon that leaves at most this much. 0 if the present one does.
-    pub fn horizon_for(&self, bytes_max: u64) -> u64 {
+    /// The compaction point that leaves at most this much. 0 if the present one does.
+    pub fn compaction_point_for(&self, bytes_max: u64) -> u64 {
         let mut newer = 0u64;
         let too_old = self.0.iter().rev().find(|(_, bytes)| {
             newer = newer.saturating_add(*bytes);

@@ -24,7 +24,7 @@ use crate::disk::Disk;
 /// What is kept of a damaged store.
 pub(super) struct Salvaged {
     pub staged: Staged,
-    pub unmarked_to: u64,
+    pub undelimited_to: u64,
 }
 
 impl Store {
@@ -48,15 +48,19 @@ impl Store {
 
 /// Only the `suspect` is read whole, so that the replica is soon back. The scrub reads the others.
 fn salvage(manifest: Manifest, suspect: &str, folder: &Folder, limits: &Limits) -> Result<Option<Salvaged>> {
-    let unmarked_to = manifest.unmarked_to;
+    let undelimited_to = manifest.undelimited_to;
     let Some(mut listed) = as_staged(manifest) else { return Ok(None) };
     let mut lost = 0;
     let mut open = |segments: Segments| -> Result<Vec<_>> {
         let mut sound = Vec::new();
         for (name, extent, rest) in segments {
             let segment = unless_damaged(|| {
-                let segment =
-                    Segment::open(folder.open(&name, extent.file_bytes())?, extent, rest, limits.mark_bytes)?;
+                let segment = Segment::open(
+                    folder.open(&name, extent.file_bytes())?,
+                    extent,
+                    rest,
+                    limits.seek_interval_bytes,
+                )?;
                 if name == suspect {
                     segment.frames().try_for_each(|frame| frame.map(drop))?;
                 }
@@ -84,21 +88,21 @@ fn salvage(manifest: Manifest, suspect: &str, folder: &Folder, limits: &Limits) 
     // Files that are sound one by one and yet disagree would fail the next store too.
     let is_explained =
         lost > 0 || (super::is_numbered_file(suspect) && staged.all().all(|(file, _)| file.name != suspect));
-    Ok(is_explained.then_some(Salvaged { staged, unmarked_to }))
+    Ok(is_explained.then_some(Salvaged { staged, undelimited_to }))
 }
 
 /// The store's files as those of a catch-up from nothing. If it has none yet, those of the catch-up that it has begun.
 fn as_staged(manifest: Manifest) -> Option<ListedStage> {
-    let Manifest { head, history, bounds, floors, log, thinned, runs, staged, is_migrating, .. } = manifest;
+    let Manifest { head, history, bounds, floors, log, compacted, runs, staged, is_migrating, .. } = manifest;
     if head.position == 0 {
         return staged;
     }
-    let unsealed = log.last().filter(|(_, extent, _)| extent.marks_bytes == 0);
+    let unsealed = log.last().filter(|(_, extent, _)| extent.seek_table_bytes == 0);
     let end = unsealed.map_or(head.position + 1, |(_, extent, _)| extent.positions.start);
     // A purge up to the head may have erased values, so the catch-up must get at least that far.
-    let bounds = Bounds { horizon: head.position, ..bounds };
+    let bounds = Bounds { compaction_point: head.position, ..bounds };
     let stage = Stage { base_slot: 0, positions: 1..end, bounds, floors, deletes_needed_from: Some(end) };
-    let staged = Staged { stage, history, segments: thinned, log, runs, lacks_index: false };
+    let staged = Staged { stage, history, segments: compacted, log, runs, lacks_index: false };
     (end > 1 && history.is_some() && !is_migrating).then_some(staged)
 }
 

@@ -49,12 +49,12 @@ pub(super) fn log_cost(Entry { key, value, fence, meta, .. }: &Entry) -> u64 {
         + entry_cost(key.as_deref(), value.as_deref())
 }
 
-/// What an entry takes from the room. The index counts twice, since it is workspace too.
+/// What an entry takes from the space. The index counts twice, since it is workspace too.
 pub(super) fn cost_of_entry(entry: &Entry) -> u64 {
     log_cost(entry) + entry.key.as_ref().map_or(0, |key| 2 * index_cost(key.len()))
 }
 
-/// The most that applying an operation takes from the room. The index counts twice, since it is workspace too.
+/// The most that applying an operation takes from the space. The index counts twice, since it is workspace too.
 ///
 /// A leased key pays for its row, and in advance for its delete. So ending a lease costs nothing more.
 pub fn cost_of(operation: &Operation) -> u64 {
@@ -100,7 +100,7 @@ pub fn cost_of(operation: &Operation) -> u64 {
         }
 }
 
-/// The most that a transaction's range deletes, and the values that it keeps, take from the room.
+/// The most that a transaction's range deletes, and the values that it keeps, take from the space.
 pub fn cost_of_allowance(allowance: u64) -> u64 {
     allowance * deletes_cost(1, 1).div_ceil(ALLOWANCE_PER_KEY).max(4)
 }
@@ -137,7 +137,7 @@ impl FileSizes {
         let segments = files
             .log
             .iter()
-            .chain(&files.thinned)
+            .chain(&files.compacted)
             .chain(staged.flat_map(|it| it.log.iter().chain(&it.segments)));
         let manifest =
             MANIFEST_BYTES_PER_FILE * (files.all().count() as u64 + 4) + files.head.checkpoint.len() as u64;
@@ -183,7 +183,7 @@ impl Store {
         &self.0.folder.budget
     }
 
-    /// What applying has taken from the room so far. Only the difference across a slot means anything.
+    /// What applying has taken from the space so far. Only the difference across a slot means anything.
     pub fn spent_bytes(&self) -> u64 {
         self.0.memory.read().recent.spent_bytes
     }
@@ -204,11 +204,11 @@ impl Store {
     /// The limits, with the sizes of files cut down to the space that the replica has now. No file is then larger than
     /// about half a unit.
     pub(super) fn fitted_limits(&self) -> Limits {
-        let (limits, unit) = (self.0.limits, self.budget().balance().room.unit);
+        let (limits, unit) = (self.0.limits, self.budget().balance().free_space.unit);
         Limits {
             retained_bytes: self.retained_bytes(),
             segment_bytes: limits.segment_bytes.min(unit / 4),
-            thinned_bytes: limits.thinned_bytes.min(unit / 2),
+            compacted_bytes: limits.compacted_bytes.min(unit / 2),
             unwritten_bytes_max: limits.unwritten_bytes_max.min(4 * unit),
             ..limits
         }
@@ -216,7 +216,7 @@ impl Store {
 
     /// Whether the log has been trimmed to less than `retained_bytes` asks for, as it is on a file system that is too small.
     pub fn is_log_short(&self) -> bool {
-        self.glance(|_, files, _, _| {
+        self.overview(|_, files, _, _| {
             files.bounds.first > 1 && files.log_bytes() < self.0.limits.retained_bytes
         })
     }

@@ -38,7 +38,8 @@ impl Store {
             return self.watch_read(|| self.fill_with(filling, prefix, &positions));
         }
         let read = self.read(from, count_max, bytes_max);
-        let Err(ReadError::Trimmed { first } | ReadError::TrimmedWhereUnmarked { first, .. }) = read else {
+        let Err(ReadError::Trimmed { first } | ReadError::TrimmedWhereUndelimited { first, .. }) = read
+        else {
             return read;
         };
         match self.stream_start(prefix)? {

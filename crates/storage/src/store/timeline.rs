@@ -97,7 +97,7 @@ impl Store {
             let (mut filling, mut next, mut scanned) =
                 (Filling::new(position, count_max, bytes_max), from, 0);
             while next <= position && !filling.page.more {
-                let chunk = self.chunk(next, Density::Thinned)?;
+                let chunk = self.chunk(next, Density::Compacted)?;
                 let mut frames = chunk.frames.iter().take_while(|frame| frame.position() <= position);
                 let is_wanted = |frame: &Frame| frame.key().is_some_and(|key| keys.contain(key));
                 let left_out = frames.find(|frame| is_wanted(frame) && !filling.offer(frame.entry()));
@@ -175,7 +175,7 @@ impl Store {
     /// The first entry in `from..=to` that the store still holds.
     fn first_frame(&self, mut from: u64, to: u64) -> Result<Option<Frame>, ReadError> {
         while from <= to {
-            let chunk = self.chunk(from, Density::Thinned)?;
+            let chunk = self.chunk(from, Density::Compacted)?;
             if let Some(frame) = chunk.frames.into_iter().next() {
                 return Ok(Some(frame).filter(|frame| frame.position() <= to));
             }

@@ -10,9 +10,9 @@
 use super::error::{ReadError, Result};
 use super::files::Frame;
 use super::index::Keys;
+use super::maintenance::RetentionFilter;
 use super::memory::Memory;
 use super::read::{Density, Filling};
-use super::upkeep::Sieve;
 use super::{Page, Store};
 
 /// How many of the store's bytes are sampled to choose the order.
@@ -65,15 +65,16 @@ impl Store {
     pub fn is_cheaper_by_position(&self, is_wanted: impl Fn(&[u8]) -> bool) -> Result<bool, ReadError> {
         self.watch_read(|| {
             let files = self.files()?;
-            let sieve = Sieve::new(self, &files.retention, 0)?;
-            let segments = || files.thinned.iter().chain(&files.log);
+            let retention_filter = RetentionFilter::new(self, &files.retention, 0)?;
+            let segments = || files.compacted.iter().chain(&files.log);
             let bytes: u64 = segments().map(|segment| segment.extent.entry_bytes).sum();
             let (stride, mut offset, mut listing_bytes) = (bytes.div_ceil(SAMPLES), 0, 0);
             for segment in segments() {
                 while offset < segment.extent.entry_bytes {
                     let frame = segment.frame_holding(offset)?;
-                    if is_listed(&frame, &is_wanted, &sieve, files.head.position)? {
-                        listing_bytes += stride * self.0.limits.mark_bytes.max(frame.size()) / frame.size();
+                    if is_listed(&frame, &is_wanted, &retention_filter, files.head.position)? {
+                        listing_bytes +=
+                            stride * self.0.limits.seek_interval_bytes.max(frame.size()) / frame.size();
                     }
                     offset += stride;
                 }
@@ -96,15 +97,15 @@ impl Store {
             let scan = scan.resumed(&*self.memory()?)?;
             let (Scan { after, first_at, at, .. }, files) = (scan, self.files()?);
             self.0.listings.lock().handle_page(at);
-            let sieve = Sieve::new(self, &files.retention, 0)?;
+            let retention_filter = RetentionFilter::new(self, &files.retention, 0)?;
             let (mut filling, mut next, mut scanned) = (Filling::new(at, count_max, bytes_max), after + 1, 0);
             while next <= at && !filling.page.more {
-                let chunk = self.chunk(next, Density::Thinned)?;
+                let chunk = self.chunk(next, Density::Compacted)?;
                 next = chunk.end.min(at + 1);
                 for frame in chunk.frames.iter().take_while(|frame| frame.position() <= at) {
                     let is_given = match frame.is_delete() {
                         true => frame.position() > first_at && frame.key().is_some_and(&is_wanted),
-                        false => is_listed(frame, &is_wanted, &sieve, at)?,
+                        false => is_listed(frame, &is_wanted, &retention_filter, at)?,
                     };
                     if is_given && !filling.offer(frame.entry()) {
                         next = frame.position();
@@ -114,7 +115,7 @@ impl Store {
                 }
                 filling.page.more |= scanned >= SCANNED_BYTES_MAX && next <= at;
             }
-            // Upkeep may have dropped entries that the page needs while it was read.
+            // Maintenance may have dropped entries that the page needs while it was read.
             let (memory, mut page) = (self.memory()?, filling.page);
             if memory.files.bounds.deletes_from.min(next) > first_at.max(after) + 1 {
                 return Err(ReadError::Expired);
@@ -129,7 +130,12 @@ impl Store {
     }
 }
 
-fn is_listed(frame: &Frame, is_wanted: impl Fn(&[u8]) -> bool, sieve: &Sieve, at: u64) -> Result<bool> {
+fn is_listed(
+    frame: &Frame,
+    is_wanted: impl Fn(&[u8]) -> bool,
+    retention_filter: &RetentionFilter,
+    at: u64,
+) -> Result<bool> {
     let key = frame.key().filter(|key| !frame.is_delete() && is_wanted(key));
-    key.map_or(Ok(false), |key| sieve.is_latest_at(frame, key, at))
+    key.map_or(Ok(false), |key| retention_filter.is_latest_at(frame, key, at))
 }

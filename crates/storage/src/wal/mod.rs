@@ -1,13 +1,13 @@
 //! The write-ahead log: opaque records, numbered consecutively from zero, in segment files.
 //!
-//! A group of records costs two syncs. Once the records are synced, and before anyone is told, a *mark* at the
-//! head of the segment is set to say so, and is synced too. The mark is what lets recovery tell a torn tail from
-//! damage to records that someone relied on. One sync cannot do for both, since a disk may keep the mark and tear the group.
+//! A group of records costs two syncs. Once the records are synced, and before anyone is told, a *sync point* at the
+//! head of the segment is set to say so, and is synced too. The sync point is what lets recovery tell a torn tail from
+//! damage to records that someone relied on. One sync cannot do for both, since a disk may keep the sync point and tear the group.
 //!
 //! A small group costs one sync, since it is written twice: see `spare`.
 //!
 //! Invariants:
-//! - A mark never claims more than is synced.
+//! - A sync point never claims more than is synced.
 //! - Nobody is told of a record before a synced mark claims it, or a synced spare holds it.
 //! - Records are appended only where the file ends, or over filler that this process has synced. So they are never written
 //!   over bytes whose sync may have failed.
@@ -30,7 +30,7 @@ use crate::disk::Disk;
 pub use reader::Reader;
 use recovery::Unsettled;
 pub use recovery::{OpenError, Recovered};
-use segment::{Mark, Segment};
+use segment::{Segment, SyncPoint};
 
 /// The size at which a segment is closed. Starting the next costs one more sync, of the folder.
 /// On a small disk a segment is closed at one unit of the budget.
@@ -50,8 +50,8 @@ pub struct Wal {
     starts: VecDeque<u64>,
     /// The last of `starts`.
     newest: Option<Segment>,
-    /// The mark last written. Its `keep_from` is synced.
-    mark: Mark,
+    /// The sync point last written. Its `keep_from` is synced.
+    sync_point: SyncPoint,
     keep_from: u64,
     /// What recovery has yet to write, because the disk was full.
     unsettled: Option<Unsettled>,
@@ -63,7 +63,7 @@ pub struct Wal {
 impl Wal {
     /// The number that the next record will get. Every record below it is synced, once the log [is settled](Self::settle).
     pub fn end(&self) -> u64 {
-        self.mark.end
+        self.sync_point.end
     }
 
     /// Reads its synced records, from any thread.
@@ -82,7 +82,7 @@ impl Wal {
         self.budget.set_wal_bytes(self.bytes);
     }
 
-    /// Like [`Self::append`], if the budget and the file system have room. If not, this returns false, and may be tried again.
+    /// Like [`Self::append`], if the budget and the file system have space. If not, this returns false, and may be tried again.
     pub fn try_append(&mut self, records: &[Bytes]) -> io::Result<bool> {
         let budget = self.budget.clone();
         let bytes = segment::head_bytes(self.fitted_segment_bytes())
@@ -129,7 +129,8 @@ impl Wal {
     /// Gives up the records below `keep_from`. Their segments go after the next append.
     pub fn trim(&mut self, keep_from: u64) -> io::Result<()> {
         self.keep_from = keep_from.clamp(self.keep_from, self.end());
-        while self.unsettled.is_none() && self.starts.get(1).is_some_and(|&next| next <= self.mark.keep_from)
+        while self.unsettled.is_none()
+            && self.starts.get(1).is_some_and(|&next| next <= self.sync_point.keep_from)
         {
             let name = segment::name(self.starts[0]);
             self.bytes = self.bytes.saturating_sub(self.disk.open(&name)?.size()?);
@@ -148,22 +149,22 @@ impl Wal {
             && self.unsettled.is_none()
             && self.starts.get(1).is_some_and(|&next| next <= self.keep_from);
         let Some(newest) = self.newest.as_mut().filter(|_| has_needless) else { return Ok(()) };
-        let mark = Mark { keep_from: self.keep_from, ..self.mark };
-        let marked = self.budget.unless_full(&self.disk, 0, newest.sync_mark(mark));
+        let sync_point = SyncPoint { keep_from: self.keep_from, ..self.sync_point };
+        let marked = self.budget.unless_full(&self.disk, 0, newest.flush_sync_point(sync_point));
         if marked.inspect_err(|_| self.failed = true)?.is_some() {
-            self.mark = mark;
+            self.sync_point = sync_point;
         }
         self.trim(self.keep_from)
     }
 
     fn fitted_segment_bytes(&self) -> u64 {
-        self.segment_bytes.min(self.budget.balance().room.unit)
+        self.segment_bytes.min(self.budget.balance().free_space.unit)
     }
 
     fn write_group(&mut self, records: &[Bytes]) -> io::Result<bool> {
         let start = self.end();
         let frames = segment::encode_frames(start, records);
-        let mark = Mark { end: start + records.len() as u64, keep_from: self.keep_from };
+        let sync_point = SyncPoint { end: start + records.len() as u64, keep_from: self.keep_from };
         let segment_bytes = self.fitted_segment_bytes();
         let is_short = self.budget.balance().is_short;
         let wants_spares = !is_short && spare::fits(&frames) && segment::gets_spares(segment_bytes);
@@ -174,15 +175,18 @@ impl Wal {
                     && (segment.has_spares() || !wants_spares) =>
             {
                 let length = segment.length();
-                // Segments may be deleted only once the mark that gives them up is synced.
+                // Segments may be deleted only once the sync point that gives them up is synced.
                 let filler = segment
                     .filler_after(&frames, segment_bytes)
-                    .filter(|_| mark.keep_from == self.mark.keep_from);
+                    .filter(|_| sync_point.keep_from == self.sync_point.keep_from);
                 let appended = match filler {
-                    Some(filler) => {
-                        segment.append_with_spare(start, &frames, if is_short { 0 } else { filler }, mark)
-                    }
-                    None => segment.append_marked(&frames, mark),
+                    Some(filler) => segment.append_with_spare(
+                        start,
+                        &frames,
+                        if is_short { 0 } else { filler },
+                        sync_point,
+                    ),
+                    None => segment.append_with_sync_point(&frames, sync_point),
                 };
                 let is_appended = self.budget.unless_full(&self.disk, frames.len(), appended)?.is_some();
                 if !is_appended {
@@ -194,7 +198,7 @@ impl Wal {
                 }
             }
             newest => {
-                let created = Segment::create(&*self.disk, start, mark, &frames, segment_bytes);
+                let created = Segment::create(&*self.disk, start, sync_point, &frames, segment_bytes);
                 let Some(segment) = self.budget.unless_full(&self.disk, frames.len(), created)? else {
                     return Segment::remove_draft(&*self.disk).map(|()| false);
                 };
@@ -203,12 +207,12 @@ impl Wal {
                 self.bytes += segment.length();
                 // The closed segment now claims records that it lacks, and so reveals the loss of the new one.
                 if let Some(mut closed) = newest.replace(segment) {
-                    closed.sync_mark(mark)?;
+                    closed.flush_sync_point(sync_point)?;
                 }
             }
         }
         self.budget.set_wal_bytes(self.bytes);
-        self.mark = mark;
+        self.sync_point = sync_point;
         Ok(true)
     }
 }

@@ -1,21 +1,21 @@
-//! Opening the log after a stop of any kind. The newest segment's mark says which records must exist.
+//! Opening the log after a stop of any kind. The newest segment's sync point says which records must exist.
 //!
 //! | what the disk shows                                   | it means                    | answer             |
 //! |-------------------------------------------------------|-----------------------------|--------------------|
 //! | no segment                                            | new, or discarded           | empty              |
 //! | a discard's flag                                      | a crash while discarding    | finish it; empty   |
 //! | a draft segment                                       | a crash while starting it   | ignore it          |
-//! | segments wholly below the mark's `keep_from`          | a crash while deleting them | delete them        |
-//! | whole records beyond the mark's `end`                 | their sync may have failed  | copy them: see below |
-//! | a broken frame beyond the mark's `end`                | a torn write, or damage     | take its spare, or else cut it off |
+//! | segments wholly below the sync point's `keep_from`          | a crash while deleting them | delete them        |
+//! | whole records beyond the sync point's `end`                 | their sync may have failed  | copy them: see below |
+//! | a broken frame beyond the sync point's `end`                | a torn write, or damage     | take its spare, or else cut it off |
 //! | a record in `keep_from..end` broken or missing        | damage                      | refuse             |
 //! | a broken head                                         | damage                      | refuse             |
 //! | a broken mark in the newest segment                   | damage, and more may hide   | refuse             |
 //! | a whole head of another version                       | another release wrote it    | refuse             |
 //!
-//! Records beyond the mark may exist only in the page cache, and [writing them again in place](crate::disk) may not save them.
-//! Nor can they be dropped: formats 1 and 2 acknowledged a record before its mark was synced, and so does a start on a disk
-//! that refuses to overwrite the mark. So recovery moves them to a new segment.
+//! Records beyond the sync point may exist only in the page cache, and [writing them again in place](crate::disk) may not save them.
+//! Nor can they be dropped: formats 1 and 2 acknowledged a record before its sync point was synced, and so does a start on a disk
+//! that refuses to overwrite the sync point. So recovery moves them to a new segment.
 
 use std::collections::VecDeque;
 use std::io;
@@ -23,7 +23,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 
-use super::segment::{self, Mark, Segment};
+use super::segment::{self, Segment, SyncPoint};
 use super::{FAILED_EARLIER, Wal};
 use crate::budget::Budget;
 use crate::disk::{self, Disk};
@@ -46,19 +46,19 @@ pub struct Recovered {
 /// What recovery must write before the records count as synced.
 #[derive(Debug)]
 pub(super) struct Unsettled {
-    /// The records beyond the mark.
+    /// The records beyond the sync point.
     frames: Vec<u8>,
     /// The number of the first of them.
     start: u64,
-    /// A crash may have come before this segment got the mark that would reveal the loss of the newest.
+    /// A crash may have come before this segment got the sync point that would reveal the loss of the newest.
     closed: Option<Segment>,
 }
 
 impl Unsettled {
-    fn mark_closed(&mut self, mark: Mark) -> io::Result<()> {
+    fn mark_closed(&mut self, sync_point: SyncPoint) -> io::Result<()> {
         if let Some(closed) = &mut self.closed {
             closed.cut_off_after(0)?;
-            closed.sync_mark(mark)?;
+            closed.flush_sync_point(sync_point)?;
         }
         self.closed = None;
         Ok(())
@@ -86,13 +86,13 @@ impl Wal {
         // A killed process may have left names that only look durable.
         disk.sync()?;
         let starts = segment::list(&*disk)?;
-        let (newest, unsettled, mark, records) = if starts.is_empty() {
+        let (newest, unsettled, sync_point, records) = if starts.is_empty() {
             Default::default()
         } else {
-            let (newest, unsettled, mark, records) = recover(&*disk, &starts)?;
-            (Some(newest), Some(unsettled), mark, records)
+            let (newest, unsettled, sync_point, records) = recover(&*disk, &starts)?;
+            (Some(newest), Some(unsettled), sync_point, records)
         };
-        let keep_from = mark.keep_from;
+        let keep_from = sync_point.keep_from;
         let mut wal = Self {
             disk,
             budget: Budget::default(),
@@ -100,7 +100,7 @@ impl Wal {
             segment_bytes,
             starts: VecDeque::from(starts),
             newest,
-            mark,
+            sync_point,
             keep_from,
             unsettled,
             failed: false,
@@ -111,9 +111,9 @@ impl Wal {
         Ok((wal, Recovered { first_record: keep_from, records }))
     }
 
-    /// Writes what recovery has left for later, if the disk now has room, and says whether every record is synced. Until
+    /// Writes what recovery has left for later, if the disk now has space, and says whether every record is synced. Until
     /// then a recovered record may yet be lost, so nobody else must be told of one. Only a file system that
-    /// needs room even to overwrite, such as btrfs or ZFS, leaves anything for later.
+    /// needs space even to overwrite, such as btrfs or ZFS, leaves anything for later.
     pub fn settle(&mut self) -> io::Result<bool> {
         if self.failed && self.unsettled.is_some() {
             return Err(io::Error::other(FAILED_EARLIER));
@@ -122,7 +122,7 @@ impl Wal {
         let (Some(unsettled), Some(newest)) = (&self.unsettled, &self.newest) else { return Ok(true) };
         let written = self.budget.unless_full(&self.disk, unsettled.frames.len(), written);
         if written.inspect_err(|_| self.failed = true)?.is_none() {
-            // The mark that we read claims only what is synced, but may not be synced itself.
+            // The sync point that we read claims only what is synced, but may not be synced itself.
             newest.sync().inspect_err(|_| self.failed = true)?;
             return Ok(unsettled.frames.is_empty());
         }
@@ -134,10 +134,10 @@ impl Wal {
     /// If the disk is full, this may be tried again.
     fn write_unsettled(&mut self) -> io::Result<()> {
         let (Some(unsettled), Some(newest)) = (&mut self.unsettled, &mut self.newest) else { return Ok(()) };
-        unsettled.mark_closed(self.mark)?;
+        unsettled.mark_closed(self.sync_point)?;
         if !unsettled.frames.is_empty() {
             // It gets no spares, since the disk may be nearly full.
-            match Segment::create(&*self.disk, unsettled.start, self.mark, &unsettled.frames, 0) {
+            match Segment::create(&*self.disk, unsettled.start, self.sync_point, &unsettled.frames, 0) {
                 Ok(segment) => {
                     let old = std::mem::replace(newest, segment);
                     // If the old segment had no marked record, the new one has taken its name.
@@ -146,7 +146,7 @@ impl Wal {
                         unsettled.closed = Some(old);
                     }
                     unsettled.frames.clear();
-                    return unsettled.mark_closed(self.mark);
+                    return unsettled.mark_closed(self.sync_point);
                 }
                 // A replica must start on a full disk, or it could never free any space. Writing in place is sound once
                 // the cached pages are gone. It comes second because the kernel does not promise to drop them.
@@ -158,7 +158,7 @@ impl Wal {
             }
         }
         newest.cut_off_after(unsettled.frames.len())?;
-        newest.append_marked(&unsettled.frames, self.mark)?;
+        newest.append_with_sync_point(&unsettled.frames, self.sync_point)?;
         unsettled.frames.clear();
         Ok(())
     }
@@ -182,24 +182,27 @@ impl Wal {
     }
 }
 
-fn recover(disk: &dyn Disk, starts: &[u64]) -> Result<(Segment, Unsettled, Mark, Vec<Bytes>), OpenError> {
+fn recover(
+    disk: &dyn Disk,
+    starts: &[u64],
+) -> Result<(Segment, Unsettled, SyncPoint, Vec<Bytes>), OpenError> {
     let (&newest_start, closed) = starts.split_last().expect("there is a segment");
     let newest = read(disk, newest_start)?;
-    let (mark, _) = Mark::decode_latest(&newest)
-        .filter(|(mark, _)| mark.keep_from <= mark.end && newest_start <= mark.end)
-        .filter(|_| Mark::are_both_whole(&newest))
+    let (sync_point, _) = SyncPoint::decode_latest(&newest)
+        .filter(|(sync_point, _)| sync_point.keep_from <= sync_point.end && newest_start <= sync_point.end)
+        .filter(|_| SyncPoint::are_both_whole(&newest))
         .ok_or_else(|| damaged(newest_start, "has a broken mark".into()))?;
-    let Some(oldest) = starts.iter().rposition(|&start| start <= mark.keep_from) else {
+    let Some(oldest) = starts.iter().rposition(|&start| start <= sync_point.keep_from) else {
         return Err(damaged(
             starts[0],
-            format!("is the oldest file, but record {} is needed", mark.keep_from),
+            format!("is the oldest file, but record {} is needed", sync_point.keep_from),
         ));
     };
 
     let (mut records, mut held_bytes, mut previous) = (Vec::new(), 0, None);
     let mut hold = |start: u64, whole: Vec<Bytes>| {
         if held_bytes < RECOVERED_BYTES_MAX {
-            let needed = whole.into_iter().skip(mark.keep_from.saturating_sub(start) as usize);
+            let needed = whole.into_iter().skip(sync_point.keep_from.saturating_sub(start) as usize);
             records.extend(needed.inspect(|record| held_bytes += segment::frame_bytes(record)));
         }
     };
@@ -212,15 +215,15 @@ fn recover(disk: &dyn Disk, starts: &[u64]) -> Result<(Segment, Unsettled, Mark,
         hold(start, whole);
     }
     let mut whole = segment::decode_frames(newest_start, &newest);
-    require(newest_start, &whole, mark.end)?;
+    require(newest_start, &whole, sync_point.end)?;
     segment::extend_from_spares(newest_start, &newest, &mut whole);
 
-    let (marked, unmarked) = whole.split_at((mark.end - newest_start) as usize);
-    let frames = segment::encode_frames(mark.end, unmarked);
+    let (marked, unmarked) = whole.split_at((sync_point.end - newest_start) as usize);
+    let frames = segment::encode_frames(sync_point.end, unmarked);
     let segment = Segment::resume(disk, newest_start, &newest, marked)?;
-    let unsettled = Unsettled { frames, start: mark.end, closed: previous };
+    let unsettled = Unsettled { frames, start: sync_point.end, closed: previous };
 
-    let settled = Mark { end: mark.end + unmarked.len() as u64, ..mark };
+    let settled = SyncPoint { end: sync_point.end + unmarked.len() as u64, ..sync_point };
     hold(newest_start, whole);
     Ok((segment, unsettled, settled, records))
 }

@@ -8,7 +8,7 @@
 //! filler: bytes of 0xff                              from version 3
 //! ```
 //!
-//! Versions 1 and 2 have the same layout. A small segment has no room for spares, and is still written in version 2.
+//! Versions 1 and 2 have the same layout. A small segment has no space for spares, and is still written in version 2.
 
 use std::io;
 use std::sync::Arc;
@@ -24,9 +24,9 @@ pub const FIRST_VERSION: u32 = 1;
 const PLAIN_VERSION: u32 = 2;
 const MAGIC: &[u8; 8] = b"qlinewal";
 const HEAD_BYTES: usize = 16;
-const MARK_BYTES: usize = 20;
+const SYNC_POINT_BYTES: usize = 20;
 const FRAME_HEAD_BYTES: usize = 8;
-const MARKS_END: usize = HEAD_BYTES + 2 * MARK_BYTES;
+const SYNC_POINTS_END: usize = HEAD_BYTES + 2 * SYNC_POINT_BYTES;
 /// A segment that is closed before it has this size gets no spares.
 const SPARES_FROM_BYTES: u64 = 64 << 10;
 /// Syncing a write that leaves the file's length alone takes half the time, so small groups are written over filler.
@@ -48,12 +48,12 @@ pub fn list(disk: &dyn Disk) -> io::Result<Vec<u64>> {
 
 /// Evidence of a sync: the records in `keep_from..end` were on the disk when it was written.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub struct Mark {
+pub struct SyncPoint {
     pub end: u64,
     pub keep_from: u64,
 }
 
-impl Mark {
+impl SyncPoint {
     fn encode(self) -> Vec<u8> {
         with_sum([self.end.to_le_bytes(), self.keep_from.to_le_bytes()].concat())
     }
@@ -63,20 +63,20 @@ impl Mark {
         Self::decode(file, 0).max(Self::decode(file, 1))
     }
 
-    /// The marks share a sector, so no crash tears one: a broken mark is damage. It may be the later one, and then
+    /// The sync points share a sector, so no crash tears one: a broken mark is damage. It may be the later one, and then
     /// nothing shows whether the end of the log was lost with it.
     pub fn are_both_whole(file: &[u8]) -> bool {
         Self::decode(file, 0).and(Self::decode(file, 1)).is_some()
     }
 
     fn decode(file: &[u8], turn: usize) -> Option<(Self, usize)> {
-        let mut fields = without_sum(file.get(mark_offset(turn)..)?.get(..MARK_BYTES)?)?;
+        let mut fields = without_sum(file.get(sync_point_offset(turn)..)?.get(..SYNC_POINT_BYTES)?)?;
         Some((Self { end: fields.get_u64_le(), keep_from: fields.get_u64_le() }, turn))
     }
 }
 
-fn mark_offset(turn: usize) -> usize {
-    HEAD_BYTES + turn * MARK_BYTES
+fn sync_point_offset(turn: usize) -> usize {
+    HEAD_BYTES + turn * SYNC_POINT_BYTES
 }
 
 fn with_sum(mut fields: Vec<u8>) -> Vec<u8> {
@@ -98,7 +98,7 @@ fn has_spares(file: &[u8]) -> bool {
 }
 
 fn frames_offset(has_spares: bool) -> usize {
-    if has_spares { spare::END } else { MARKS_END }
+    if has_spares { spare::END } else { SYNC_POINTS_END }
 }
 
 /// The size of a segment without frames, if it is to be closed at `segment_bytes`.
@@ -166,7 +166,7 @@ pub struct Segment {
     size: u64,
     /// Where its filler ends, if it has any.
     filled_to: u64,
-    /// Which mark was written last. A group's spare has the turn of its mark.
+    /// Which mark was written last. A group's spare has the turn of its sync point.
     turn: usize,
     has_spares: bool,
 }
@@ -176,14 +176,17 @@ impl Segment {
     pub fn create(
         disk: &dyn Disk,
         start: u64,
-        mark: Mark,
+        sync_point: SyncPoint,
         frames: &[u8],
         segment_bytes: u64,
     ) -> io::Result<Self> {
         let has_spares = gets_spares(segment_bytes);
-        let mut bytes =
-            [encode_head(if has_spares { VERSION } else { PLAIN_VERSION }), mark.encode(), mark.encode()]
-                .concat();
+        let mut bytes = [
+            encode_head(if has_spares { VERSION } else { PLAIN_VERSION }),
+            sync_point.encode(),
+            sync_point.encode(),
+        ]
+        .concat();
         bytes.resize(frames_offset(has_spares), FILLER);
         bytes.extend_from_slice(frames);
         let mut segment = Self { file: disk.create(DRAFT)?, size: 0, filled_to: 0, turn: 0, has_spares };
@@ -201,7 +204,8 @@ impl Segment {
 
     /// Opens the segment that has these `bytes`, to append after these of its `records`.
     pub fn resume(disk: &dyn Disk, start: u64, bytes: &[u8], records: &[Bytes]) -> io::Result<Self> {
-        let (has_spares, turn) = (has_spares(bytes), Mark::decode_latest(bytes).map_or(0, |(_, turn)| turn));
+        let (has_spares, turn) =
+            (has_spares(bytes), SyncPoint::decode_latest(bytes).map_or(0, |(_, turn)| turn));
         let size = (frames_offset(has_spares) + records.iter().map(frame_bytes).sum::<usize>()) as u64;
         Ok(Self { file: disk.open(&name(start))?, size, filled_to: 0, turn, has_spares })
     }
@@ -222,13 +226,13 @@ impl Segment {
         (self.has_spares && spare::fits(frames)).then_some(bytes as usize)
     }
 
-    /// Like [`Self::append_marked`], with one sync. The mark is written, and the next sync makes it durable.
+    /// Like [`Self::append_with_sync_point`], with one sync. The sync point is written, and the next sync makes it durable.
     pub fn append_with_spare(
         &mut self,
         start: u64,
         frames: &[u8],
         filler: usize,
-        mark: Mark,
+        sync_point: SyncPoint,
     ) -> io::Result<()> {
         let end = self.size + frames.len() as u64;
         self.file.write_at(self.size, frames)?;
@@ -238,7 +242,7 @@ impl Segment {
         }
         self.file.write_at(spare::offset(self.turn ^ 1) as u64, &spare::encode(start, frames))?;
         self.file.sync()?;
-        self.write_mark(mark)?;
+        self.write_sync_point(sync_point)?;
         self.size = end;
         Ok(())
     }
@@ -254,10 +258,10 @@ impl Segment {
         self.file.sync()
     }
 
-    /// Appends a group and marks it. If the disk is full, the segment keeps its size and its mark.
-    pub fn append_marked(&mut self, frames: &[u8], mark: Mark) -> io::Result<()> {
+    /// Appends a group and marks it. If the disk is full, the segment keeps its size and its sync point.
+    pub fn append_with_sync_point(&mut self, frames: &[u8], sync_point: SyncPoint) -> io::Result<()> {
         let size = self.size;
-        let marked = self.append(frames).and_then(|()| self.sync_mark(mark));
+        let marked = self.append(frames).and_then(|()| self.flush_sync_point(sync_point));
         marked.inspect_err(|_| self.size = size)
     }
 
@@ -275,14 +279,14 @@ impl Segment {
         self.file.drop_cache();
     }
 
-    /// Overwrites the older mark, and syncs.
-    pub fn sync_mark(&mut self, mark: Mark) -> io::Result<()> {
-        self.write_mark(mark)?;
+    /// Overwrites the older sync point, and syncs.
+    pub fn flush_sync_point(&mut self, sync_point: SyncPoint) -> io::Result<()> {
+        self.write_sync_point(sync_point)?;
         self.file.sync()
     }
 
-    fn write_mark(&mut self, mark: Mark) -> io::Result<()> {
-        self.file.write_at(mark_offset(self.turn ^ 1) as u64, &mark.encode())?;
+    fn write_sync_point(&mut self, sync_point: SyncPoint) -> io::Result<()> {
+        self.file.write_at(sync_point_offset(self.turn ^ 1) as u64, &sync_point.encode())?;
         self.turn ^= 1;
         Ok(())
     }

@@ -6,14 +6,14 @@
 //!
 //! A group that is synced together with its spare needs no synced mark to outlast damage: if one copy is broken, recovery
 //! takes the other. Only a torn write breaks both, and nobody was told of that. There are two spares, written in turn, so a
-//! spare is overwritten only after a later sync has carried its group's mark to the disk.
+//! spare is overwritten only after a later sync has carried its group's sync point to the disk.
 
 use bytes::{Buf, BufMut, Bytes};
 use crc32c::crc32c;
 
 const SPARE_BYTES: usize = 8 << 10;
 const OVERHEAD_BYTES: usize = 8 + 4 + 4;
-/// The first spare shares the marks' page, which each sync writes anyway, but not their sector.
+/// The first spare shares the sync points' page, which each sync writes anyway, but not their sector.
 const FIRST_OFFSET: usize = 512;
 /// Where the spares end.
 pub const END: usize = FIRST_OFFSET + 2 * SPARE_BYTES;

@@ -134,7 +134,7 @@ fn a_backup_from_before_quotas_is_read_whole_and_its_keys_count_once_written_aga
     let id = RequestId { client: ClientId { issued_at: 10, nonce: 0 }, sequence: 1 };
     let writes = vec![Write::put(Some("old/0".into()), "new".into()), Write::delete("old/1".into())];
     store.apply(1, None, checkpoint(1), [&Request::append(id, writes).encode().1]).unwrap();
-    upkeep(&store).unwrap();
+    maintenance(&store).unwrap();
     let store = open(&disk).unwrap();
     assert_eq!(lengths(&store), [3, 4000, 4000, 4000, 4000, 4000, 4000, 4000, 4]);
     let used = store.with_machine(|machine| machine.usage(&Scope::Cluster)).unwrap();
@@ -152,7 +152,7 @@ fn write_some(store: &Store, log: &mut Vec<u64>) {
         let command = Request::append(id, vec![Write::put(Some(name.clone()), name)]).encode().1;
         store.apply(head.slot + 1, None, checkpoint(head.slot + 1), [&command]).unwrap();
         log.push(head.position + 1);
-        upkeep(store).unwrap();
+        maintenance(store).unwrap();
     }
 }
 

@@ -32,10 +32,10 @@ fn disk_use_follows_the_live_state_up_and_down() {
     }
     assert!(store.status().log_bytes >= limits().retained_bytes);
 
-    // Deletes add little to the log, so only idle checkpoints move the horizon past them.
+    // Deletes add little to the log, so only idle checkpoints move the compaction point past them.
     history.append(history.ledger.keys.keys().cloned().map(Write::delete).collect());
     history.keep_up(&store).unwrap();
-    (0..10).for_each(|_| upkeep(&store).unwrap());
+    (0..10).for_each(|_| maintenance(&store).unwrap());
     assert!(disk.used_bytes() <= bound(&history) + (8 << 10), "{disk:?}");
     assert!(disk.list().unwrap().len() < 20, "{disk:?}");
 }
@@ -53,7 +53,7 @@ fn keys_that_come_and_go_leave_nothing_behind() {
 }
 
 #[test]
-fn applying_writes_nothing_and_runs_out_of_room_until_upkeep_makes_some() {
+fn applying_writes_nothing_and_runs_out_of_space_until_maintenance_makes_some() {
     let (mut history, disk) = (History::new(0), SimDisk::new());
     let store = create(&disk);
     disk.fail_after(0, Fault::Dead);
@@ -73,7 +73,7 @@ fn applying_writes_nothing_and_runs_out_of_room_until_upkeep_makes_some() {
     store.checkpoint().unwrap();
     assert!(store.has_room() && !store.wants_checkpoint());
     fill(&mut history, &|| _ = store.checkpoint().unwrap());
-    upkeep(&store).unwrap();
+    maintenance(&store).unwrap();
     assert!(store.has_room());
 }
 
@@ -82,9 +82,9 @@ fn an_idle_store_writes_nothing() {
     let mut history = History::new(0);
     history.grow(50);
     let (disk, store) = follower(&history);
-    (0..10).for_each(|_| upkeep(&store).unwrap());
+    (0..10).for_each(|_| maintenance(&store).unwrap());
     disk.fail_after(0, Fault::Dead);
-    (0..10).for_each(|_| upkeep(&store).unwrap());
+    (0..10).for_each(|_| maintenance(&store).unwrap());
 }
 
 #[test]
@@ -107,7 +107,7 @@ const RETAINED_BYTES: u64 = 4_000_000;
 const KEY_BYTES: usize = 1000;
 
 /// The most that a store holds while it takes so many writes, each of a long key that is new.
-/// The inputs of a job of upkeep count together with its output.
+/// The inputs of a job of maintenance count together with its output.
 fn peak_under_long_keys(count: u64, write: fn(Bytes) -> Write, is_listed: bool) -> u64 {
     let limits = Limits { memtable_bytes: RETAINED_BYTES / 128, ..Limits::new(RETAINED_BYTES) };
     let disk = SimDisk::new();
@@ -123,7 +123,7 @@ fn peak_under_long_keys(count: u64, write: fn(Bytes) -> Write, is_listed: bool) 
         let id = RequestId { client: ClientId { issued_at: 0, nonce: 0 }, sequence: slot };
         let (_, command) = Request::append(id, writes.collect()).encode();
         store.apply(slot, None, checkpoint(slot), [&command]).unwrap();
-        upkeep(&store).unwrap();
+        maintenance(&store).unwrap();
         if is_listed && store.list(b"none", None, Some(listed), 1, 1).is_err() {
             listed = store.head().position;
         }
@@ -162,7 +162,7 @@ fn a_listing_that_is_in_use_lasts_as_long_as_the_log_at_its_position() {
         let id = RequestId { client: ClientId { issued_at: 0, nonce: 0 }, sequence: slot };
         let (_, command) = Request::append(id, writes.collect()).encode();
         store.apply(slot, None, checkpoint(slot), [&command]).unwrap();
-        upkeep(&store).unwrap();
+        maintenance(&store).unwrap();
         assert!(store.list(b"", None, Some(200), 1, 1).is_ok(), "the listing has expired at slot {slot}");
     }
 }
@@ -176,7 +176,7 @@ fn a_listing_outlasts_a_flood_of_small_overwrites() {
         let id = RequestId { client: ClientId { issued_at: 0, nonce: 0 }, sequence: slot };
         let (_, command) = Request::append(id, writes.collect()).encode();
         store.apply(slot, None, checkpoint(slot), [&command]).unwrap();
-        upkeep(&store).unwrap();
+        maintenance(&store).unwrap();
         assert!(store.list(b"", None, Some(200), 1, 1).is_ok(), "the listing has expired at slot {slot}");
     }
 }

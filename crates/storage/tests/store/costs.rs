@@ -8,7 +8,7 @@ use crate::network::Network;
 use crate::plain::*;
 use crate::spy::Op::{Read, Sync, Write};
 use crate::spy::{FOLDER, Spy};
-use crate::twin::{History, limits, upkeep};
+use crate::twin::{History, limits, maintenance};
 
 const MIB: usize = 1 << 20;
 /// For a thousand keys.
@@ -55,7 +55,7 @@ fn a_long_file_is_written_in_pieces_and_synced_on_the_way_unless_a_checkpoint_wa
 
     let (_, unsealed) = Spy::create(Limits { retained_bytes: 0, ..roomy() });
     put(&unsealed, 0..1, 100);
-    upkeep(&unsealed).unwrap();
+    maintenance(&unsealed).unwrap();
     assert_eq!(unsealed.status().first, 1, "only a sealed segment is trimmed");
 }
 
@@ -92,7 +92,7 @@ fn a_segment_is_sealed_once_it_or_the_memtable_is_full() {
 
 /// Keeps one segment of 1,000 bytes as its log.
 fn trimming() -> Limits {
-    Limits { retained_bytes: 1000, segment_bytes: 1000, thinned_bytes: 256_000, samples: 10, ..roomy() }
+    Limits { retained_bytes: 1000, segment_bytes: 1000, compacted_bytes: 256_000, samples: 10, ..roomy() }
 }
 
 #[test]
@@ -101,7 +101,7 @@ fn live_entries_are_copied_seldom_into_files_of_bounded_size_and_an_idle_store_r
     let calls = spy.during(|| {
         for batch in 0..300 {
             put(&store, 10 * batch..10 * batch + 10, 100);
-            upkeep(&store).unwrap();
+            maintenance(&store).unwrap();
         }
     });
     assert_eq!(store.status().log_bytes, 1000);
@@ -111,12 +111,12 @@ fn live_entries_are_copied_seldom_into_files_of_bounded_size_and_an_idle_store_r
 }
 
 #[test]
-fn a_thinned_segment_is_rewritten_once_enough_of_it_is_superseded() {
-    let (spy, store) = Spy::create(Limits { thinned_bytes: 0, ..trimming() });
+fn a_compacted_segment_is_rewritten_once_enough_of_it_is_superseded() {
+    let (spy, store) = Spy::create(Limits { compacted_bytes: 0, ..trimming() });
     let oldest_after = |keys: std::ops::Range<u64>| {
         put(&store, keys, 100);
         put(&store, [99; 10], 100);
-        (0..99).for_each(|_| upkeep(&store).unwrap());
+        (0..99).for_each(|_| maintenance(&store).unwrap());
         spy.files("thinned").into_iter().max().unwrap() / 100
     };
     put(&store, 0..10, 100);
@@ -129,7 +129,7 @@ fn a_thinned_segment_is_rewritten_once_enough_of_it_is_superseded() {
 
 #[test]
 fn with_much_to_trim_the_other_jobs_get_five_turns_after_each_trim() {
-    let (_, store) = Spy::create(Limits { thinned_bytes: 0, ..trimming() });
+    let (_, store) = Spy::create(Limits { compacted_bytes: 0, ..trimming() });
     let write_all = || {
         for batch in 0..30 {
             put(&store, 10 * batch..10 * batch + 10, 100);
@@ -137,7 +137,7 @@ fn with_much_to_trim_the_other_jobs_get_five_turns_after_each_trim() {
         }
     };
     write_all();
-    upkeep(&store).unwrap();
+    maintenance(&store).unwrap();
     write_all();
     let is_trim = |_: &u32| {
         let first = store.status().first;
@@ -147,14 +147,14 @@ fn with_much_to_trim_the_other_jobs_get_five_turns_after_each_trim() {
 }
 
 #[test]
-fn the_horizon_follows_the_bytes_that_are_superseded_and_not_time_or_new_keys() {
+fn the_compaction_point_follows_the_bytes_that_are_superseded_and_not_time_or_new_keys() {
     let is_listable = |keys: u64, writes: u64| {
         let (_, store) = Spy::create(Limits { retained_bytes: 8000, ..roomy() });
         for write in 0..writes {
             put(&store, [write % keys], 100);
             store.checkpoint().unwrap();
         }
-        (0..99).for_each(|_| upkeep(&store).unwrap());
+        (0..99).for_each(|_| maintenance(&store).unwrap());
         store.list(b"", None, Some(1), 1, 1).is_ok()
     };
     // An overwrite counts for 187 bytes, and an eighth of the retention is 1,000.
@@ -174,7 +174,7 @@ fn room_and_the_wish_for_a_checkpoint_follow_the_unwritten_bytes_and_the_log() {
         assert_eq!(store.has_room(), has_room, "{:?}", store.status());
     }
     put(&store, 0..1, 9999);
-    upkeep(&store).unwrap();
+    maintenance(&store).unwrap();
     assert!(store.has_room(), "no trim could make the log shorter");
 }
 
@@ -187,10 +187,10 @@ fn a_trim_asks_the_index_nothing_and_reads_only_the_few_entries_that_it_keeps() 
         store.checkpoint().unwrap();
         if is_reopened {
             store = Store::open(Arc::new(spy.clone()), Limits { retained_bytes: 1 << 30, ..limits }).unwrap();
-            upkeep(&store).unwrap();
+            maintenance(&store).unwrap();
         }
         put(&store, 1..1000, 100);
-        upkeep(&store).unwrap();
+        maintenance(&store).unwrap();
         store.fit_retention(0);
         store.checkpoint().unwrap();
         let calls = spy.during(|| store.maintain());

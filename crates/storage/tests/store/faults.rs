@@ -51,7 +51,7 @@ fn fail_at_every_step(
                     Network::new([peer.clone()], step).run(CatchUp::new(store.clone(), vec![0])).unwrap();
                 }
                 history.feed(&store, history.last_slot()).unwrap();
-                upkeep(&store).unwrap();
+                maintenance(&store).unwrap();
                 history.check(&store).unwrap();
             }
         }
@@ -76,7 +76,7 @@ fn check_carries_on(history: &History, store: &Store, disk: &SimDisk, peer: &Sto
         Network::new([peer.clone()], step).run(CatchUp::new(store.clone(), vec![0])).unwrap();
     }
     history.feed(store, history.last_slot()).unwrap();
-    upkeep(store).unwrap();
+    maintenance(store).unwrap();
     history.check(store).unwrap();
     let after = disk.copy();
     let reopened = open(&after).unwrap();
@@ -85,7 +85,7 @@ fn check_carries_on(history: &History, store: &Store, disk: &SimDisk, peer: &Sto
 }
 
 #[test]
-fn a_failure_at_any_step_of_upkeep_loses_no_checkpoint() {
+fn a_failure_at_any_step_of_maintenance_loses_no_checkpoint() {
     for seed in 0..3 {
         let mut history = History::new(seed);
         history.grow(20);
@@ -119,7 +119,7 @@ fn a_failure_at_any_step_of_a_catch_up_leaves_the_old_state_or_the_new() {
                 *durable = history.last_slot();
             }
             network.run(Backfill::new(store.clone(), vec![0]))?;
-            upkeep(store)
+            maintenance(store)
         });
     }
 }
@@ -156,7 +156,7 @@ fn a_flipped_bit_in_any_byte_is_found_and_never_believed() {
 }
 
 #[test]
-fn damage_is_neither_copied_by_upkeep_nor_passed_to_a_peer() {
+fn damage_is_neither_copied_by_maintenance_nor_passed_to_a_peer() {
     let (mut history, mut rng) = (History::new(4), rng(4));
     history.grow(60);
     let (disk, healthy) = follower(&history);

@@ -13,7 +13,7 @@ use rand_chacha::ChaCha8Rng;
 use crate::network::Network;
 use crate::plain;
 use crate::spy::{Op, Spy};
-use crate::twin::{key, rng, upkeep};
+use crate::twin::{key, maintenance, rng};
 
 const KEYS: u64 = 30;
 const PINNED: Keys = Keys { start: b"b/", end: Some(b"b0") };
@@ -162,7 +162,7 @@ fn create(disk: &SimDisk, seed: u64) -> Store {
 }
 
 #[test]
-fn the_past_reads_the_same_through_upkeep_restarts_and_backups() {
+fn the_past_reads_the_same_through_maintenance_restarts_and_backups() {
     for seed in 0..20 {
         let (mut past, mut disk, mut pin) = (Past::new(seed), SimDisk::new(), 0);
         let mut store = create(&disk, seed);
@@ -172,7 +172,7 @@ fn the_past_reads_the_same_through_upkeep_restarts_and_backups() {
             match past.rng.random_range(0..100) {
                 0..30 => _ = store.checkpoint().unwrap(),
                 30..80 => _ = store.maintain().unwrap(),
-                80..86 => upkeep(&store).unwrap(),
+                80..86 => maintenance(&store).unwrap(),
                 86..90 => past.check(&store, Keys::default()),
                 90..94 => past.check(&store, PINNED),
                 94 => pin = past.rng.random_range(pin..=past.head()),
@@ -205,7 +205,7 @@ fn a_catch_up_brings_the_pinned_history() {
             .for_each(|store| store.pin_history([(PINNED.start, 40)]));
         for request in 0..300 {
             past.grow(&[&source, &behind][..if request < 250 { 2 } else { 1 }]);
-            [&source, &behind].iter().for_each(|store| upkeep(store).unwrap());
+            [&source, &behind].iter().for_each(|store| maintenance(store).unwrap());
         }
         for (receiver, copies_index) in [(behind, false), (empty, false), (by_files, true)] {
             let mut network = Network::new([source.clone()], seed);
@@ -214,7 +214,7 @@ fn a_catch_up_brings_the_pinned_history() {
             assert_eq!(receiver.history_start(PINNED), 40);
             past.check(&receiver, PINNED);
             network.run(Backfill::new(receiver.clone(), vec![0])).unwrap();
-            upkeep(&receiver).unwrap();
+            maintenance(&receiver).unwrap();
             past.check(&receiver, PINNED);
             past.check(&receiver, Keys::default());
         }
@@ -234,9 +234,9 @@ fn history_from_one_source_revives_no_key_whose_delete_another_has_forgotten() {
             } else {
                 plain::delete(store, keys)
             }
-            upkeep(store).unwrap();
+            maintenance(store).unwrap();
         }
-        (0..50).for_each(|_| (plain::put(store, [999], 100), upkeep(store).unwrap()).1);
+        (0..50).for_each(|_| (plain::put(store, [999], 100), maintenance(store).unwrap()).1);
     }
     for seed in 0..60 {
         let receiver = create(&SimDisk::new(), 0);
@@ -249,7 +249,7 @@ fn history_from_one_source_revives_no_key_whose_delete_another_has_forgotten() {
         network.run(catch_up).unwrap();
         for _ in 0..2 {
             assert_eq!(receiver.count(Keys::default(), receiver.head().position).unwrap(), 1);
-            upkeep(&receiver).unwrap();
+            maintenance(&receiver).unwrap();
         }
     }
 }
@@ -258,17 +258,17 @@ fn history_from_one_source_revives_no_key_whose_delete_another_has_forgotten() {
 fn a_listing_in_use_outlasts_the_log_and_keeps_only_what_it_needs() {
     let (mut past, disk) = (Past::new(0), SimDisk::new());
     let store = create(&disk, 0);
-    (0..100).for_each(|_| (past.grow(&[&store]), upkeep(&store).unwrap()).1);
+    (0..100).for_each(|_| (past.grow(&[&store]), maintenance(&store).unwrap()).1);
     let (at, expected) = (past.head(), Vec::from_iter(past.keys_at(past.head()).into_values()));
     for _ in 0..1000 {
         assert_eq!(range(&store, Keys::default(), at, false).unwrap(), expected);
         past.grow(&[&store]);
-        upkeep(&store).unwrap();
+        maintenance(&store).unwrap();
         assert!(disk.used_bytes() < 10_000, "{disk:?}");
     }
     assert!(store.status().first > at + 1000);
     assert!(matches!(range(&store, Keys::default(), at + 1, false), Err(ReadError::Expired)));
-    (0..3).for_each(|_| upkeep(&store).unwrap());
+    (0..3).for_each(|_| maintenance(&store).unwrap());
     assert!(matches!(range(&store, Keys::default(), at, false), Err(ReadError::Expired)));
 }
 
@@ -277,7 +277,7 @@ fn a_keys_history_and_a_count_do_not_scan_the_log() {
     let (spy, store) = Spy::create(Limits { segment_bytes: 100_000, ..plain::roomy() });
     for _ in 0..3 {
         plain::put(&store, 0..5000, 100);
-        upkeep(&store).unwrap();
+        maintenance(&store).unwrap();
     }
     let history =
         spy.during(|| assert_eq!(store.history(&plain::name(7), None, 9, 999).unwrap().entries.len(), 3));

@@ -2,11 +2,11 @@
 
 mod backup;
 mod bounds;
-mod copy;
 mod costs;
 mod faults;
 mod history;
 mod meanwhile;
+mod mirror;
 mod network;
 mod plain;
 mod reading;

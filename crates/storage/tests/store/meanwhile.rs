@@ -10,7 +10,7 @@ use quorumline_storage::store::{CatchUp, Error, Limits, ReadError, Rebuild, Stor
 use crate::network::Network;
 use crate::plain::*;
 use crate::spy::{Op, Spy};
-use crate::twin::{History, follower, key, limits, upkeep};
+use crate::twin::{History, follower, key, limits, maintenance};
 
 /// Twenty keys in two sealed segments, of which the first can be trimmed.
 fn written() -> (Spy, Store) {
@@ -109,7 +109,7 @@ fn a_listing_whose_position_expires_on_the_way_does_not_pass_for_complete() {
         delete(store, 0..20_000);
         (0..9).for_each(|_| {
             put(store, [0; 99], 100);
-            upkeep(store).unwrap();
+            maintenance(store).unwrap();
         });
     });
     // A page comes from the files of one moment, so it is whole. The next would need those of another.
@@ -156,7 +156,7 @@ fn a_trim_that_is_overtaken_by_a_catch_up_from_nothing_leaves_a_sound_store() {
 fn a_file_that_is_gone_already_is_no_failure_but_any_other_refusal_is_and_stops_the_store() {
     let (spy, store) = written();
     spy.before(Op::Remove, "log", || Err(io::ErrorKind::NotFound.into()));
-    upkeep(&store).unwrap();
+    maintenance(&store).unwrap();
 
     for op in [Op::Remove, Op::Read] {
         let (spy, store) = written();

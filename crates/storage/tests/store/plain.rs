@@ -6,7 +6,7 @@ use quorumline_storage::store::{Limits, Store};
 
 /// Limits that nothing reaches, so that a test can bring one of them near.
 pub fn roomy() -> Limits {
-    Limits { tail_bytes: 0, mark_bytes: 1000, index_node_bytes: 200, ..Limits::new(1 << 30) }
+    Limits { tail_bytes: 0, seek_interval_bytes: 1000, index_node_bytes: 200, ..Limits::new(1 << 30) }
 }
 
 pub fn name(number: u64) -> Bytes {

@@ -12,7 +12,7 @@ use crate::spy::Spy;
 use crate::twin::*;
 
 #[test]
-fn any_order_of_apply_upkeep_and_restart_agrees_with_the_twin() {
+fn any_order_of_apply_maintenance_and_restart_agrees_with_the_twin() {
     for seed in 0..60 {
         let (mut history, mut rng, mut disk) = (History::new(seed), rng(seed), SimDisk::new());
         let (mut store, mut durable) = (create(&disk), 0);
@@ -51,9 +51,9 @@ fn a_position_stays_listable_while_in_use_and_expires_afterwards() {
     history.feed(&store, history.last_slot()).unwrap();
     for _ in 0..20 {
         assert_eq!(list(&store, b"", at).unwrap(), expected);
-        upkeep(&store).unwrap();
+        maintenance(&store).unwrap();
     }
-    (0..20).for_each(|_| upkeep(&store).unwrap());
+    (0..20).for_each(|_| maintenance(&store).unwrap());
     assert!(matches!(list(&store, b"", at), Err(ReadError::Expired)));
 }
 

@@ -10,7 +10,7 @@ use quorumline_storage::store::{Backfill, CatchUp, Limits, ReadError, Status, St
 
 use crate::network::Network;
 use crate::plain::*;
-use crate::twin::upkeep;
+use crate::twin::maintenance;
 
 const ENTRY_BYTES: u64 = 1000;
 const DISK_BYTES: u64 = 4_000_000;
@@ -29,7 +29,7 @@ fn retaining(entries: u64) -> Limits {
 fn grow(store: &Store, last: u64) {
     while store.head().position < last {
         put(store, [0], ENTRY_BYTES as usize);
-        upkeep(store).unwrap();
+        maintenance(store).unwrap();
     }
 }
 
@@ -58,7 +58,7 @@ fn first_and_missing(store: &Store) -> (u64, u64) {
 
 fn jump(receiver: &Store, source: &Store) {
     Network::new([source.clone()], 0).run(CatchUp::new(receiver.clone(), vec![0])).unwrap();
-    upkeep(receiver).unwrap();
+    maintenance(receiver).unwrap();
 }
 
 /// Backfills until it is done, or has had ample time.
@@ -69,7 +69,7 @@ fn backfill(receiver: &Store, mut network: Network) {
             network.step(&mut backfill).unwrap();
         }
     }
-    upkeep(receiver).unwrap();
+    maintenance(receiver).unwrap();
 }
 
 #[test]
@@ -79,15 +79,15 @@ fn a_low_disk_keeps_its_log_until_the_retention_is_lowered() {
     let left = leave(&store, &disk, DISK_BYTES);
     left.store(500_000, Relaxed);
     store.budget().measure();
-    (0..100).for_each(|_| upkeep(&store).unwrap());
+    (0..100).for_each(|_| maintenance(&store).unwrap());
     assert_eq!(store.status().first, 1);
-    assert!(store.budget().balance().room.is_low());
+    assert!(store.budget().balance().free_space.is_low());
 
     let store = Store::open(Arc::new(disk.clone()), retaining(100)).unwrap();
     leave(&store, &disk, 500_000);
-    upkeep(&store).unwrap();
+    maintenance(&store).unwrap();
     assert_eq!(store.status().first, 301);
-    assert!(!store.budget().balance().room.is_low());
+    assert!(!store.budget().balance().free_space.is_low());
 }
 
 #[test]
@@ -176,7 +176,7 @@ fn entries_that_few_stores_hold_are_copied_from_whichever_source_has_them() {
 }
 
 #[test]
-fn a_catch_up_on_a_low_disk_drops_none_of_the_entries_that_it_must_copy() {
+fn a_catch_up_on_a_low_disk_drops_none_of_the_entries_that_it_must_catch_up() {
     let disk = SimDisk::new();
     let receiver = store_on(&disk, 500, 300);
     leave(&receiver, &disk, 700_000);
@@ -190,7 +190,7 @@ fn a_catch_up_on_a_low_disk_drops_none_of_the_entries_that_it_must_copy() {
 fn a_disk_that_holds_the_keys_only_once_can_copy_them_with_all_of_their_log() {
     let source = store(500, 0);
     put(&source, 0..400, ENTRY_BYTES as usize);
-    upkeep(&source).unwrap();
+    maintenance(&source).unwrap();
     let disk = SimDisk::new();
     let receiver = store_on(&disk, 500, 0);
     leave(&receiver, &disk, 700_000);
@@ -201,7 +201,7 @@ fn a_disk_that_holds_the_keys_only_once_can_copy_them_with_all_of_their_log() {
 
     // Trimming must find that nothing else holds these keys.
     let receiver = Store::open(Arc::new(disk), retaining(10)).unwrap();
-    upkeep(&receiver).unwrap();
+    maintenance(&receiver).unwrap();
     assert!(receiver.status().first > 300);
     assert!((0..400).all(|key| receiver.get(&name(key)).unwrap().entry.is_some()));
 }
@@ -214,7 +214,7 @@ fn a_disk_as_large_as_its_peers_gets_the_log_back_after_it_has_copied_the_keys()
     leave(&source, &disks[0], 1_200_000);
     leave(&receiver, &disks[1], 1_200_000);
     put(&source, 0..400, ENTRY_BYTES as usize);
-    upkeep(&source).unwrap();
+    maintenance(&source).unwrap();
     assert!(!source.budget().balance().is_short);
     jump(&receiver, &source);
     assert_eq!(receiver.head().position, 400);
@@ -228,10 +228,10 @@ fn a_disk_as_large_as_a_peers_that_is_just_low_gets_the_log_back_and_keeps_its_k
     let [source, receiver] = disks.each_ref().map(|disk| store_on(disk, 500, 0));
     leave(&source, &disks[0], 1_200_000);
     leave(&receiver, &disks[1], 1_200_000);
-    while !source.budget().balance().room.is_low() {
+    while !source.budget().balance().free_space.is_low() {
         let keys = source.head().position..source.head().position + 5;
         put(&source, keys, ENTRY_BYTES as usize);
-        upkeep(&source).unwrap();
+        maintenance(&source).unwrap();
     }
     jump(&receiver, &source);
     (0..20).for_each(|seed| backfill(&receiver, Network::new([source.clone()], seed)));
@@ -239,7 +239,7 @@ fn a_disk_as_large_as_a_peers_that_is_just_low_gets_the_log_back_and_keeps_its_k
     assert!(disks[1].used_bytes() < disks[0].used_bytes() * 11 / 10);
 
     let receiver = Store::open(Arc::new(disks[1].clone()), retaining(10)).unwrap();
-    upkeep(&receiver).unwrap();
+    maintenance(&receiver).unwrap();
     assert!((0..source.head().position).all(|key| receiver.get(&name(key)).unwrap().entry.is_some()));
 }
 
@@ -268,7 +268,7 @@ fn applying_does_not_wait_for_a_trim_that_has_no_room() {
     drop(store_on(&disk, 500, 400));
     let store = Store::open(Arc::new(disk.clone()), retaining(20)).unwrap();
     leave(&store, &disk, disk.used_bytes());
-    upkeep(&store).unwrap();
+    maintenance(&store).unwrap();
     assert!(store.status().first == 1 && store.has_room());
 }
 
@@ -300,7 +300,7 @@ fn a_log_begins_with_a_whole_request_and_keeps_its_retention_wherever_its_segmen
         let source = store_on(&disk, 100, 0);
         leave(&source, &disk, 1_200_000);
         add_requests(&source, 300 / entries, entries);
-        upkeep(&source).unwrap();
+        maintenance(&source).unwrap();
         assert_whole_requests(&source, entries, 100);
 
         let disk = SimDisk::new();
@@ -311,7 +311,7 @@ fn a_log_begins_with_a_whole_request_and_keeps_its_retention_wherever_its_segmen
         for _ in 0..10 {
             let receiver = Store::open(Arc::new(disk.clone()), retaining(60)).unwrap();
             add_requests(&receiver, 1, entries);
-            upkeep(&receiver).unwrap();
+            maintenance(&receiver).unwrap();
             assert_whole_requests(&receiver, entries, 60);
         }
     }

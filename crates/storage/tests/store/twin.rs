@@ -142,11 +142,11 @@ impl History {
         Ok(())
     }
 
-    /// Applies every slot, with all upkeep after every few.
+    /// Applies every slot, with all maintenance after every few.
     pub fn keep_up(&self, store: &Store) -> Result<(), Error> {
         while store.head().slot < self.last_slot() {
             self.feed(store, self.last_slot().min(store.head().slot + 3))?;
-            upkeep(store)?;
+            maintenance(store)?;
         }
         Ok(())
     }
@@ -207,7 +207,7 @@ pub fn list(store: &Store, prefix: &[u8], at: u64) -> Result<Vec<Entry>, ReadErr
     }
 }
 
-pub fn upkeep(store: &Store) -> Result<(), Error> {
+pub fn maintenance(store: &Store) -> Result<(), Error> {
     store.checkpoint()?;
     while store.maintain()? {}
     Ok(())

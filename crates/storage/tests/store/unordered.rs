@@ -34,7 +34,7 @@ fn check(copy: &Store, history: &History) {
     expected.retain(|key, _| !key.starts_with(b"c/"));
     for _ in 0..2 {
         assert_eq!(BTreeMap::from_iter(list(copy, b"", at).unwrap().into_iter().map(by_key)), expected);
-        upkeep(copy).unwrap();
+        maintenance(copy).unwrap();
     }
 }
 
@@ -95,7 +95,7 @@ fn a_snapshot_does_not_move_past_a_purge_whose_value_it_may_have_given() {
         }
         let writes = vec![Write::put(Some(key(0)), vec![8; 30].into())];
         apply(Operation::Append(quorumline_state::Batch { writes, ..Default::default() }));
-        upkeep(&source).unwrap();
+        maintenance(&source).unwrap();
     };
     assert_eq!(copy(&source, write).unwrap().head().position, 600);
     assert!(source.status().first > 601);

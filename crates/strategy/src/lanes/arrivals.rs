@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use quorumline_agreement::{Lanes, MemberId, Run};
+use quorumline_agreement::{Incarnation, Lanes, MemberId};
 
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct Arrival {
@@ -16,16 +16,23 @@ pub(crate) struct Arrival {
 }
 
 #[derive(Debug, Default)]
-pub(crate) struct Arrivals(BTreeMap<Run, Arrival>);
+pub(crate) struct Arrivals(BTreeMap<Incarnation, Arrival>);
 
 impl Arrivals {
-    pub fn of(&self, run: Run) -> Arrival {
-        self.0.get(&run).copied().unwrap_or_default()
+    pub fn of(&self, incarnation: Incarnation) -> Arrival {
+        self.0.get(&incarnation).copied().unwrap_or_default()
     }
 
-    pub fn handle_batch(&mut self, now: Duration, from: MemberId, run: Run, index: u64, is_new: bool) {
-        let arrival = self.0.entry(run).or_default();
-        if run.member == from {
+    pub fn handle_batch(
+        &mut self,
+        now: Duration,
+        from: MemberId,
+        incarnation: Incarnation,
+        index: u64,
+        is_new: bool,
+    ) {
+        let arrival = self.0.entry(incarnation).or_default();
+        if incarnation.member == from {
             if index > arrival.direct_end {
                 arrival.direct_gap_at = now;
             }
@@ -36,6 +43,6 @@ impl Arrivals {
     }
 
     pub fn forget_dropped(&mut self, lanes: &Lanes) {
-        self.0.retain(|run, _| lanes.get(*run).is_some());
+        self.0.retain(|incarnation, _| lanes.get(*incarnation).is_some());
     }
 }

@@ -35,7 +35,7 @@ impl Budget {
         self.bytes = size.min(self.bytes + bytes_per_s * elapsed.as_secs_f64());
     }
 
-    pub fn handle_first_copy(&mut self, bytes: usize) {
+    pub fn handle_new_batch(&mut self, bytes: usize) {
         self.bytes += SHARE * bytes as f64;
     }
 
@@ -44,18 +44,18 @@ impl Budget {
     }
 
     /// The budget as one lane sees it, whose batches have this mean size.
-    pub fn for_batches_of(&mut self, batch_bytes: f64) -> Purse<'_> {
-        Purse { budget: self, batch_bytes: batch_bytes.max(1.0) }
+    pub fn for_batches_of(&mut self, batch_bytes: f64) -> LaneBudget<'_> {
+        LaneBudget { budget: self, batch_bytes: batch_bytes.max(1.0) }
     }
 }
 
 /// The budget, counted in one lane's batches.
-pub(super) struct Purse<'a> {
+pub(super) struct LaneBudget<'a> {
     budget: &'a mut Budget,
     batch_bytes: f64,
 }
 
-impl Purse<'_> {
+impl LaneBudget<'_> {
     /// How many batches we may hedge now.
     pub fn batches(&self) -> u64 {
         (self.budget.bytes / self.batch_bytes) as u64
@@ -76,7 +76,7 @@ mod tests {
         budget.for_batches_of(1000.0).spend(128);
         budget.tick(1000 * second, 0.0);
         assert!(budget.is_spent());
-        budget.handle_first_copy(1_000_000);
+        budget.handle_new_batch(1_000_000);
         assert_eq!(budget.for_batches_of(1000.0).batches(), 5);
         budget.tick(1001 * second, 100e3);
         assert_eq!(budget.for_batches_of(1000.0).batches(), 105);

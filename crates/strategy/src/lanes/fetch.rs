@@ -8,11 +8,11 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
 
-use quorumline_agreement::{Lane, Lanes, MemberId, Moves, Prefix, Run};
+use quorumline_agreement::{Incarnation, Lane, Lanes, MemberId, Moves, Prefix};
 
 use super::arrivals::Arrivals;
-use super::budget::{Budget, Purse};
-use super::relay::{Means, Relay};
+use super::budget::{Budget, LaneBudget};
+use super::relay::{Relay, RelayBudget};
 use super::requests::{Requests, Wanted};
 use crate::message::RelayOrder;
 use crate::peers::{Peer, Peers};
@@ -30,7 +30,7 @@ const MEAN_BATCHES: f64 = 16.0;
 
 #[derive(Debug, Default)]
 pub(crate) struct Fetcher {
-    lanes: BTreeMap<Run, Fetch>,
+    lanes: BTreeMap<Incarnation, Fetch>,
     applying: bool,
     budget: Budget,
 }
@@ -55,9 +55,9 @@ struct Fetch {
 
 impl Fetcher {
     /// A batch that we lacked has arrived.
-    pub fn handle_first_copy(&mut self, run: Run, bytes: usize) {
-        self.budget.handle_first_copy(bytes);
-        let mean = &mut self.lanes.entry(run).or_default().batch_bytes;
+    pub fn handle_new_batch(&mut self, incarnation: Incarnation, bytes: usize) {
+        self.budget.handle_new_batch(bytes);
+        let mean = &mut self.lanes.entry(incarnation).or_default().batch_bytes;
         *mean += (bytes as f64 - *mean) / if *mean == 0.0 { 1.0 } else { MEAN_BATCHES };
     }
 
@@ -67,7 +67,7 @@ impl Fetcher {
         if !moves.has_room_for_batches() {
             return *self = Self::default();
         }
-        let (own, lanes) = (moves.run(), moves.lanes());
+        let (own, lanes) = (moves.incarnation(), moves.lanes());
         // If only a minority is known to have dropped our next slot, there may be nobody to copy, while the
         // rest still hold what that slot needs.
         let is_in_doubt = moves.is_stalled()
@@ -75,39 +75,41 @@ impl Fetcher {
             && moves.outrun_by() < moves.members().quorum();
         let applied = (!moves.is_behind() || is_in_doubt).then(|| moves.applied().cut());
         let mut requests = Vec::new();
-        self.lanes.retain(|run, _| lanes.get(*run).is_some());
+        self.lanes.retain(|incarnation, _| lanes.get(*incarnation).is_some());
         if std::mem::replace(&mut self.applying, applied.is_some()) != self.applying {
             self.lanes.values_mut().for_each(|fetch| fetch.filled = 0);
         }
         self.budget.tick(now, situation.idle_bytes_per_s);
         let doubling_max = peers.all().count().div_ceil(3);
-        for (run, lane) in lanes.iter().filter(|(run, _)| *run != own) {
-            let start = applied.map_or_else(|| moves.first_recent_batch(run), |applied| applied.count(run));
+        for (incarnation, lane) in lanes.iter().filter(|(incarnation, _)| *incarnation != own) {
+            let start = applied
+                .map_or_else(|| moves.first_recent_batch(incarnation), |applied| applied.count(incarnation));
             if start == u64::MAX {
-                self.lanes.remove(&run);
+                self.lanes.remove(&incarnation);
                 continue;
             }
             let may_double =
                 self.lanes.values().filter(|fetch| fetch.relay.is_doubling()).count() < doubling_max;
-            let fetch = self.lanes.entry(run).or_default();
-            let detour = peers.get(run.member).map_or(Duration::ZERO, Peer::detour);
+            let fetch = self.lanes.entry(incarnation).or_default();
+            let detour = peers.get(incarnation.member).map_or(Duration::ZERO, Peer::detour);
             // Asking for what waits at its owner would only double it on a link that is full.
             // If we have that batch already, the news has come over a slow link, and is no guide.
             // An owner that cannot hear us gets no reports, so its link has stopped and what waits there will never leave.
-            let owner = peers.get(run.member).filter(|owner| !owner.cannot_hear_us(now));
-            let unsent = owner.and_then(|owner| owner.unsent(run));
+            let owner = peers.get(incarnation.member).filter(|owner| !owner.cannot_hear_us(now));
+            let unsent = owner.and_then(|owner| owner.unsent(incarnation));
             let sent = unsent.filter(|index| *index >= lane.first_missing()).unwrap_or(u64::MAX);
-            let overdue = fetch.overdue(now, (detour, sent), run, lane, peers);
-            let mut purse = self.budget.for_batches_of(fetch.batch_bytes);
-            let has_owner = suppliers(situation, peers).any(|(_, peer)| peer.run() == Some(run));
+            let overdue = fetch.overdue(now, (detour, sent), incarnation, lane, peers);
+            let mut lane_budget = self.budget.for_batches_of(fetch.batch_bytes);
+            let has_owner =
+                suppliers(situation, peers).any(|(_, peer)| peer.incarnation() == Some(incarnation));
             let was_hedge = fetch.relay.is_hedge();
             let has_budget = (!has_owner && has_idle_links)
-                || purse.batches() > if was_hedge { 0 } else { 2 * RELAY_START_BATCHES };
-            let means = Means { has_budget, may_double, has_idle_links };
+                || lane_budget.batches() > if was_hedge { 0 } else { 2 * RELAY_START_BATCHES };
+            let means = RelayBudget { has_budget, may_double, has_idle_links };
             fetch.relay.update(
                 now,
-                (run, lane),
-                arrivals.of(run),
+                (incarnation, lane),
+                arrivals.of(incarnation),
                 overdue.is_some(),
                 means,
                 (own.member, peers),
@@ -115,21 +117,24 @@ impl Fetcher {
             if is_catching_up && fetch.relay.is_doubling() {
                 fetch.relay = Relay::default();
             }
-            fetch.pay_for_relay(lane, was_hedge, Some(&mut purse).filter(|_| has_owner));
+            fetch.pay_for_relay(lane, was_hedge, Some(&mut lane_budget).filter(|_| has_owner));
             let end = lane.end().max(lane.decided()).max(overdue.unwrap_or(0)).min(sent);
             let due = fetch.due(now, detour, lane, start..end, peers);
-            let owed_from = fetch.owed_from(situation, (run, lane), &due, peers);
+            let owed_from = fetch.owed_from(situation, (incarnation, lane), &due, peers);
             let wanted = Wanted { due, owed_from, is_catching_up, has_idle_links };
-            let asked = fetch.requests.tick(now, (run, lane), wanted, &mut purse, (own.member, peers));
-            requests.extend(asked.into_iter().map(|(peer, gaps)| (peer, run, gaps)));
+            let asked =
+                fetch.requests.tick(now, (incarnation, lane), wanted, &mut lane_budget, (own.member, peers));
+            requests.extend(asked.into_iter().map(|(peer, gaps)| (peer, incarnation, gaps)));
         }
-        requests.into_iter().for_each(|(peer, run, gaps)| moves.ask_for_batches(peer, run, gaps));
+        requests
+            .into_iter()
+            .for_each(|(peer, incarnation, gaps)| moves.ask_for_batches(peer, incarnation, gaps));
     }
 
     /// The lanes that we want `peer` to pass on.
     pub fn relays(&self, peer: MemberId, lanes: &Lanes) -> Vec<RelayOrder> {
-        let order = |(&run, fetch): (_, &Fetch)| {
-            let from = Prefix { run, count: lanes.get(run)?.first_missing() };
+        let order = |(&incarnation, fetch): (_, &Fetch)| {
+            let from = Prefix { incarnation, count: lanes.get(incarnation)?.first_missing() };
             Some(RelayOrder { from, is_hedge: !fetch.relay.has_replaced_owner() })
         };
         self.lanes.iter().filter(|(_, fetch)| fetch.relay.asks(peer)).filter_map(order).collect()
@@ -140,8 +145,8 @@ impl Fetcher {
     }
 
     /// Whether a relay supplies this lane in place of its owner.
-    pub fn has_replaced_owner(&self, run: Run) -> bool {
-        self.lanes.get(&run).is_some_and(|fetch| fetch.relay.has_replaced_owner())
+    pub fn has_replaced_owner(&self, incarnation: Incarnation) -> bool {
+        self.lanes.get(&incarnation).is_some_and(|fetch| fetch.relay.has_replaced_owner())
     }
 }
 
@@ -152,11 +157,11 @@ fn suppliers<'a>(situation: &Situation, peers: &'a Peers) -> impl Iterator<Item 
 }
 
 impl Fetch {
-    /// Pays for the batches that a hedging relay doubles. There is no `purse` if their owner is lost.
-    fn pay_for_relay(&mut self, lane: &Lane, was_hedge: bool, purse: Option<&mut Purse>) {
+    /// Pays for the batches that a hedging relay doubles. There is no `lane_budget` if their owner is lost.
+    fn pay_for_relay(&mut self, lane: &Lane, was_hedge: bool, lane_budget: Option<&mut LaneBudget>) {
         let grown = lane.end().saturating_sub(std::mem::replace(&mut self.paid_end, lane.end()));
-        if let Some(purse) = purse.filter(|_| self.relay.is_hedge()) {
-            purse.spend(if was_hedge { grown } else { RELAY_START_BATCHES });
+        if let Some(lane_budget) = lane_budget.filter(|_| self.relay.is_hedge()) {
+            lane_budget.spend(if was_hedge { grown } else { RELAY_START_BATCHES });
         }
     }
 
@@ -164,13 +169,13 @@ impl Fetch {
     fn owed_from(
         &mut self,
         situation: &Situation,
-        (run, lane): (Run, &Lane),
+        (incarnation, lane): (Incarnation, &Lane),
         due: &Range<u64>,
         peers: &Peers,
     ) -> u64 {
-        let is_replaced = |id| id == run.member && self.relay.has_replaced_owner();
+        let is_replaced = |id| id == incarnation.member && self.relay.has_replaced_owner();
         let claims = suppliers(situation, peers).filter(|(id, _)| !is_replaced(*id));
-        let claimed = claims.filter_map(|(_, peer)| peer.owed_from(run)).min().unwrap_or(u64::MAX);
+        let claimed = claims.filter_map(|(_, peer)| peer.owed_from(incarnation)).min().unwrap_or(u64::MAX);
         let first = lane.gaps(claimed.clamp(due.start, due.end)..due.end).next().map(|gap| gap.start);
         self.awaited.take_if(|(index, _)| Some(*index) != first);
         self.awaited = self.awaited.or(first.map(|index| (index, situation.now)));
@@ -185,11 +190,11 @@ impl Fetch {
         &mut self,
         now: Duration,
         (detour, sent): (Duration, u64),
-        run: Run,
+        incarnation: Incarnation,
         lane: &Lane,
         peers: &Peers,
     ) -> Option<u64> {
-        let furthest = peers.up().map(|(_, peer)| peer.held(run)).max().unwrap_or(0).min(sent);
+        let furthest = peers.up().map(|(_, peer)| peer.held(incarnation)).max().unwrap_or(0).min(sent);
         self.trailing.take_if(|(_, count)| *count <= lane.first_missing() || *count > furthest);
         if furthest <= lane.first_missing() {
             return None;

@@ -13,10 +13,10 @@ use crate::peers::{Peer, Peers};
 /// those may still be passing the batch on to it.
 pub(crate) fn names_lost_batch(agreement: &Agreement, peers: &Peers) -> bool {
     let silent = || peers.all().filter(|(_, peer)| peer.is_member && peer.is_suspected()).map(|(id, _)| id);
-    let is_lost = |Prefix { run, count }| {
-        let never_gets = |peer: &Peer| peer.held(run) < count && silent().all(|id| peer.suspects(id));
-        silent().any(|id| id == run.member)
-            && agreement.lanes().get(run).is_none_or(|lane| lane.held() < count)
+    let is_lost = |Prefix { incarnation, count }| {
+        let never_gets = |peer: &Peer| peer.held(incarnation) < count && silent().all(|id| peer.suspects(id));
+        silent().any(|id| id == incarnation.member)
+            && agreement.lanes().get(incarnation).is_none_or(|lane| lane.held() < count)
             && peers.responsive().all(|(_, peer)| never_gets(peer))
     };
     agreement.awaited_cut().is_some_and(|cut| cut.prefixes().any(is_lost))

@@ -15,6 +15,6 @@ mod supply;
 pub(crate) use arrivals::Arrivals;
 pub(crate) use fetch::Fetcher;
 pub(crate) use lost::names_lost_batch;
-pub use queue::Parcel;
+pub use queue::BatchRef;
 pub(crate) use spread::Spread;
 pub(crate) use supply::Supplies;

@@ -4,10 +4,10 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use quorumline_agreement::Run;
+use quorumline_agreement::Incarnation;
 use quorumline_flow::Class;
 
-use super::queue::{BATCHES_MAX, Parcel, Queue, Queued};
+use super::queue::{BATCHES_MAX, BatchRef, Queue, Queued};
 
 /// How far into a queue a search goes, which bounds what a heartbeat costs.
 const SEARCHED_MAX: usize = 128;
@@ -24,7 +24,7 @@ pub(super) struct Outbox {
 
 #[derive(Debug)]
 struct Flight {
-    parcel: Parcel,
+    batch_ref: BatchRef,
     queued_at: Duration,
     sent_at: Duration,
     is_requested: bool,
@@ -32,37 +32,37 @@ struct Flight {
 
 impl Outbox {
     /// The next unsent batch of this class.
-    pub fn poll(&mut self, now: Duration, class: Class) -> Option<Parcel> {
-        let Queued { parcel, since, .. } = match class {
+    pub fn poll(&mut self, now: Duration, class: Class) -> Option<BatchRef> {
+        let Queued { batch_ref, since, .. } = match class {
             Class::Lane => self.sole.pop(),
             Class::Relay => self.hedged.pop(),
             _ => None,
         }?;
         self.add_flight(Flight {
-            parcel: parcel.clone(),
+            batch_ref: batch_ref.clone(),
             queued_at: since,
             sent_at: now,
             is_requested: false,
         });
-        Some(parcel)
+        Some(batch_ref)
     }
 
     /// The link has taken a batch that the peer asked for.
-    pub fn handle_answered(&mut self, now: Duration, parcel: Parcel) {
-        self.add_flight(Flight { parcel, queued_at: now, sent_at: now, is_requested: true });
+    pub fn handle_answered(&mut self, now: Duration, batch_ref: BatchRef) {
+        self.add_flight(Flight { batch_ref, queued_at: now, sent_at: now, is_requested: true });
     }
 
     /// Forgets what the link has settled, which is all that it took before `in_flight_from`, and gives up on the oldest
     /// batches for as long as they are needless. That is judged by a batch and the time at which it was queued.
-    pub fn tick(&mut self, in_flight_from: Duration, is_needless: impl Fn(&Parcel, Duration) -> bool) {
+    pub fn tick(&mut self, in_flight_from: Duration, is_needless: impl Fn(&BatchRef, Duration) -> bool) {
         while self.flights.front().is_some_and(|flight| flight.sent_at < in_flight_from) {
             self.forget_flight();
         }
-        while self.flights.get(self.needless).is_some_and(|it| is_needless(&it.parcel, it.queued_at)) {
+        while self.flights.get(self.needless).is_some_and(|it| is_needless(&it.batch_ref, it.queued_at)) {
             self.needless += 1;
         }
         for queue in [&mut self.sole, &mut self.hedged] {
-            queue.drop_while(|queued| is_needless(&queued.parcel, queued.since));
+            queue.drop_while(|queued| is_needless(&queued.batch_ref, queued.since));
         }
     }
 
@@ -71,21 +71,22 @@ impl Outbox {
         self.flights.get(self.needless).map(|flight| flight.sent_at)
     }
 
-    pub fn first_unsent(&self) -> impl Iterator<Item = &Parcel> {
+    pub fn first_unsent(&self) -> impl Iterator<Item = &BatchRef> {
         self.sole.iter().take(SEARCHED_MAX)
     }
 
     /// The oldest batches that we will deliver without being asked.
-    pub fn first_owed(&self) -> impl Iterator<Item = &Parcel> {
+    pub fn first_owed(&self) -> impl Iterator<Item = &BatchRef> {
         let flights = self.flights.iter().filter(|flight| !flight.is_requested).take(SEARCHED_MAX);
-        flights.map(|flight| &flight.parcel).chain(self.first_unsent())
+        flights.map(|flight| &flight.batch_ref).chain(self.first_unsent())
     }
 
     /// The batches of this lane that a request would only double, in order.
-    pub fn under_way(&self, run: Run) -> Vec<u64> {
-        let parcels =
-            self.flights.range(self.needless..).map(|flight| &flight.parcel).chain(self.sole.iter());
-        let mut indexes: Vec<_> = parcels.filter(|it| it.run == run).map(|it| it.index).collect();
+    pub fn under_way(&self, incarnation: Incarnation) -> Vec<u64> {
+        let batch_refs =
+            self.flights.range(self.needless..).map(|flight| &flight.batch_ref).chain(self.sole.iter());
+        let mut indexes: Vec<_> =
+            batch_refs.filter(|it| it.incarnation == incarnation).map(|it| it.index).collect();
         indexes.sort();
         indexes
     }

@@ -3,32 +3,32 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use quorumline_agreement::{MemberId, Run};
+use quorumline_agreement::{Incarnation, MemberId};
 
 /// The peer must ask for any batches that do not fit.
 pub(super) const BATCHES_MAX: usize = 16 << 10;
 
 /// A batch to send, by its name.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Parcel {
+pub struct BatchRef {
     /// Its lane.
-    pub run: Run,
+    pub incarnation: Incarnation,
     /// Its place in the lane.
     pub index: u64,
     /// The peers that the receiver should pass it on to.
     pub onward: Vec<MemberId>,
 }
 
-impl Parcel {
-    pub(crate) fn direct(run: Run, index: u64) -> Self {
-        Self { run, index, onward: Vec::new() }
+impl BatchRef {
+    pub(crate) fn direct(incarnation: Incarnation, index: u64) -> Self {
+        Self { incarnation, index, onward: Vec::new() }
     }
 }
 
 /// A batch that waits for the link.
 #[derive(Debug)]
 pub(super) struct Queued {
-    pub parcel: Parcel,
+    pub batch_ref: BatchRef,
     pub bytes: usize,
     pub since: Duration,
 }
@@ -44,8 +44,8 @@ impl Queue {
         self.bytes
     }
 
-    pub fn iter(&self) -> impl Iterator<Item = &Parcel> + Clone {
-        self.batches.iter().map(|queued| &queued.parcel)
+    pub fn iter(&self) -> impl Iterator<Item = &BatchRef> + Clone {
+        self.batches.iter().map(|queued| &queued.batch_ref)
     }
 
     pub fn push(&mut self, queued: Queued) {
@@ -67,8 +67,10 @@ impl Queue {
     }
 
     /// Drops the batches of this lane, unless other peers wait for them too.
-    pub fn cancel(&mut self, run: Run) {
-        self.batches.retain(|queued| queued.parcel.run != run || !queued.parcel.onward.is_empty());
+    pub fn cancel(&mut self, incarnation: Incarnation) {
+        self.batches.retain(|queued| {
+            queued.batch_ref.incarnation != incarnation || !queued.batch_ref.onward.is_empty()
+        });
         self.bytes = self.batches.iter().map(|queued| queued.bytes).sum();
     }
 }

@@ -13,7 +13,7 @@
 
 use std::time::Duration;
 
-use quorumline_agreement::{Lane, MemberId, Run};
+use quorumline_agreement::{Incarnation, Lane, MemberId};
 
 use super::arrivals::Arrival;
 use crate::peers::Peers;
@@ -29,7 +29,7 @@ const MOVE_RETRY_DELAYS: u32 = 2;
 
 /// What a relay may cost.
 #[derive(Clone, Copy)]
-pub(super) struct Means {
+pub(super) struct RelayBudget {
     /// The budget pays for a second copy of the lane.
     pub has_budget: bool,
     /// Few enough other lanes are being doubled.
@@ -72,13 +72,13 @@ impl Relay {
     pub fn update(
         &mut self,
         now: Duration,
-        (run, lane): (Run, &Lane),
+        (incarnation, lane): (Incarnation, &Lane),
         arrival: Arrival,
         trailing: bool,
-        Means { has_budget, may_double, has_idle_links }: Means,
+        RelayBudget { has_budget, may_double, has_idle_links }: RelayBudget,
         (me, peers): (MemberId, &Peers),
     ) {
-        let owner = peers.get(run.member).filter(|owner| owner.run() == Some(run));
+        let owner = peers.get(incarnation.member).filter(|owner| owner.incarnation() == Some(incarnation));
         let silent = owner.is_some_and(|owner| owner.is_suspected());
         let slow = owner.is_some_and(|owner| {
             let unconfirmed = lane.from(arrival.direct_end).next();
@@ -110,29 +110,32 @@ impl Relay {
             self.previous = None;
             // If the source has lost the owner too, it would only double the owner's backlog when that returns.
             let has_lost_owner =
-                |id: &mut MemberId| peers.get(*id).is_none_or(|peer| peer.suspects(run.member));
+                |id: &mut MemberId| peers.get(*id).is_none_or(|peer| peer.suspects(incarnation.member));
             self.source.take_if(|id| silent && !trailing && has_lost_owner(id));
         }
 
         if self.source.is_none() && self.doubles && !may_double {
             return;
         }
-        let others = || peers.responsive().filter(|(id, _)| *id != run.member);
+        let others = || peers.responsive().filter(|(id, _)| *id != incarnation.member);
         let source = others().find(|(id, _)| Some(*id) == self.source).map(|(_, peer)| peer);
-        let choice = if trailing
-            && self.previous.is_none()
-            && (now >= self.settled_at || (silent && has_budget))
-        {
-            // A peer passes nothing on into a full link, however far ahead it is.
-            let ahead = others().filter(|(_, peer)| {
-                peer.held(run) > lane.first_missing() && (source.is_none() || !peer.is_full_towards(me))
-            });
-            ahead.max_by_key(|(id, peer)| (peer.held(run), Some(*id) == self.source))
-        } else if silent && source.is_none_or(|peer| peer.suspects(run.member) && now >= self.settled_at) {
-            others().filter(|(_, peer)| !peer.suspects(run.member)).min_by_key(|(_, peer)| peer.distance())
-        } else {
-            None
-        };
+        let choice =
+            if trailing && self.previous.is_none() && (now >= self.settled_at || (silent && has_budget)) {
+                // A peer passes nothing on into a full link, however far ahead it is.
+                let ahead = others().filter(|(_, peer)| {
+                    peer.held(incarnation) > lane.first_missing()
+                        && (source.is_none() || !peer.is_full_towards(me))
+                });
+                ahead.max_by_key(|(id, peer)| (peer.held(incarnation), Some(*id) == self.source))
+            } else if silent
+                && source.is_none_or(|peer| peer.suspects(incarnation.member) && now >= self.settled_at)
+            {
+                others()
+                    .filter(|(_, peer)| !peer.suspects(incarnation.member))
+                    .min_by_key(|(_, peer)| peer.distance())
+            } else {
+                None
+            };
         if let Some((id, peer)) = choice.filter(|(id, _)| Some(*id) != self.source) {
             self.previous = self.source.replace(id).filter(|_| has_budget);
             self.settled_at = now

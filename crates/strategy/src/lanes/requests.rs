@@ -16,9 +16,9 @@ use std::ops::Range;
 use std::time::Duration;
 
 use quorumline_agreement::limits::{ASKED_BATCHES_MAX, ASKED_GAPS_MAX};
-use quorumline_agreement::{Lane, MemberId, Run};
+use quorumline_agreement::{Incarnation, Lane, MemberId};
 
-use super::budget::Purse;
+use super::budget::LaneBudget;
 use crate::peers::{Peer, Peers};
 
 /// A peer's first window. More missing batches than this are an absence, and not a loss.
@@ -73,9 +73,9 @@ impl Requests {
     pub fn tick(
         &mut self,
         now: Duration,
-        (run, lane): (Run, &Lane),
+        (incarnation, lane): (Incarnation, &Lane),
         Wanted { due, owed_from, is_catching_up, has_idle_links }: Wanted,
-        purse: &mut Purse,
+        lane_budget: &mut LaneBudget,
         (me, peers): (MemberId, &Peers),
     ) -> BTreeMap<MemberId, Gaps> {
         let (mut asked, mut has_moved) = (BTreeMap::new(), false);
@@ -88,12 +88,13 @@ impl Requests {
             let first = request.gaps[0].start;
             // A request that was a hedge has been paid for, and a peer that lacks the batches sends nothing.
             let may_deliver = first < owed_from
-                && peer
-                    .is_some_and(|peer| peer.is_up() && !peer.cannot_hear_us(now) && peer.held(run) > first)
+                && peer.is_some_and(|peer| {
+                    peer.is_up() && !peer.cannot_hear_us(now) && peer.held(incarnation) > first
+                })
                 && now < request.asked_at + HOLD_RETRY_DELAYS * peers.pace().retry_delay;
             let cost = if may_deliver { count(&request.gaps).min(WINDOW_AT_FIRST) } else { 0 };
-            if cost <= purse.batches() {
-                purse.spend(cost);
+            if cost <= lane_budget.batches() {
+                lane_budget.spend(cost);
                 has_moved = true;
                 source.end_request(now, peer);
                 asked.insert(*id, Gaps::new());
@@ -105,12 +106,12 @@ impl Requests {
         if due.is_empty() && self.pending().next().is_none() {
             self.sources.clear();
         }
-        while !due.is_empty() && peers.up().any(|(id, peer)| self.may_ask(id, peer, run, due.start)) {
+        while !due.is_empty() && peers.up().any(|(id, peer)| self.may_ask(id, peer, incarnation, due.start)) {
             // The newest batches may be at their owner alone, which must not keep the others from sending the older ones.
             let to_apply = due.start..lane.applied_somewhere().clamp(due.start, due.end);
             let choose = |range: &Range<u64>| {
-                let gaps = affordable(self.unasked(lane, range), owed_from, purse.batches());
-                Some((self.best_source(run, &gaps, (me, peers))?, gaps))
+                let gaps = affordable(self.unasked(lane, range), owed_from, lane_budget.batches());
+                Some((self.best_source(incarnation, &gaps, (me, peers))?, gaps))
             };
             let Some((id, gaps)) = choose(&due).or_else(|| choose(&to_apply)) else { break };
             let busy = self.sources.values().filter(|source| source.request.is_some());
@@ -120,11 +121,17 @@ impl Requests {
                 true => clip_from_end(gaps, source.window),
                 false => clip(gaps, source.window),
             };
-            purse.spend(gaps.iter().map(|gap| gap.end.saturating_sub(gap.start.max(owed_from))).sum());
+            lane_budget.spend(gaps.iter().map(|gap| gap.end.saturating_sub(gap.start.max(owed_from))).sum());
             source.request = Some(Request::new(now, gaps.clone()));
             asked.insert(id, gaps.clone());
             if std::mem::take(&mut has_moved) && has_idle_links && !is_catching_up {
-                asked.extend(self.ask_all_holders(now, run, clip(gaps, SHARED_BATCHES_MAX), purse, peers));
+                asked.extend(self.ask_all_holders(
+                    now,
+                    incarnation,
+                    clip(gaps, SHARED_BATCHES_MAX),
+                    lane_budget,
+                    peers,
+                ));
             }
         }
         asked
@@ -134,16 +141,19 @@ impl Requests {
     fn ask_all_holders(
         &mut self,
         now: Duration,
-        run: Run,
+        incarnation: Incarnation,
         gaps: Gaps,
-        purse: &mut Purse,
+        lane_budget: &mut LaneBudget,
         peers: &Peers,
     ) -> Vec<(MemberId, Gaps)> {
         let mut asked = Vec::new();
         for (id, peer) in peers.up() {
             let has_failed = self.sources.get(&id).is_some_and(|source| source.failures > 0);
-            if !has_failed && self.may_ask(id, peer, run, gaps[0].start) && count(&gaps) <= purse.batches() {
-                purse.spend(count(&gaps));
+            if !has_failed
+                && self.may_ask(id, peer, incarnation, gaps[0].start)
+                && count(&gaps) <= lane_budget.batches()
+            {
+                lane_budget.spend(count(&gaps));
                 self.sources.entry(id).or_insert(Source::NEW).request = Some(Request::new(now, gaps.clone()));
                 asked.push((id, gaps.clone()));
             }
@@ -157,10 +167,11 @@ impl Requests {
 
     /// Anyone may get the only request, since the one holder may be late or may have sealed the lane. Further
     /// requests go only to peers that surely have the batch.
-    fn may_ask(&self, id: MemberId, peer: &Peer, run: Run, index: u64) -> bool {
+    fn may_ask(&self, id: MemberId, peer: &Peer, incarnation: Incarnation, index: u64) -> bool {
         let is_free = self.sources.get(&id).is_none_or(|source| source.request.is_none());
-        let is_sure = !peer.is_suspected() && peer.surely_has(run, index);
-        (self.pending().next().is_none() || (is_free && is_sure)) && !peer.may_have_dropped(run, index)
+        let is_sure = !peer.is_suspected() && peer.surely_has(incarnation, index);
+        (self.pending().next().is_none() || (is_free && is_sure))
+            && !peer.may_have_dropped(incarnation, index)
     }
 
     /// The gaps that no request covers. Those that keep us from voting come before those that only keep us from applying.
@@ -172,21 +183,28 @@ impl Requests {
         missing.flat_map(move |gap| without(gap, &covered))
     }
 
-    fn best_source(&self, run: Run, gaps: &Gaps, (me, peers): (MemberId, &Peers)) -> Option<MemberId> {
+    fn best_source(
+        &self,
+        incarnation: Incarnation,
+        gaps: &Gaps,
+        (me, peers): (MemberId, &Peers),
+    ) -> Option<MemberId> {
         let (first, end) = (gaps.first()?.start, gaps.iter().map(|gap| gap.end).max()?);
         let is_absence = count(gaps) > WINDOW_AT_FIRST;
         // A neighbour will have a batch that we just missed, even if its last status doesn't say so.
         // But several gaps mean a full link, and then every neighbour has missed much the same.
         let is_hopeful =
             self.sources.values().all(|source| source.failures == 0) && !is_absence && gaps.len() == 1;
-        let is_likely = |peer: &Peer| peer.held(run) > first || (is_hopeful && !peer.suspects(run.member));
+        let is_likely = |peer: &Peer| {
+            peer.held(incarnation) > first || (is_hopeful && !peer.suspects(incarnation.member))
+        };
         let failures = |id| self.sources.get(id).map_or(0, |source| source.failures);
         let candidates: Vec<_> =
-            peers.up().filter(|(id, peer)| self.may_ask(*id, peer, run, first)).collect();
+            peers.up().filter(|(id, peer)| self.may_ask(*id, peer, incarnation, first)).collect();
         let best = candidates.iter().min_by_key(|(id, peer)| {
             let doubt = failures(id) + u32::from(peer.is_suspected()) + if is_likely(peer) { 0 } else { 2 };
             let is_fit = peer.is_current() && !peer.is_full_towards(me);
-            (doubt, !is_likely(peer), !is_hopeful && peer.held(run) < end, !is_fit, peer.distance())
+            (doubt, !is_likely(peer), !is_hopeful && peer.held(incarnation) < end, !is_fit, peer.distance())
         });
         best.map(|(id, _)| *id)
     }

@@ -14,7 +14,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use quorumline_agreement::{Agreement, Cut, HeldBatch, MemberId, Prefix, Run};
+use quorumline_agreement::{Agreement, Cut, HeldBatch, Incarnation, MemberId, Prefix};
 
 use crate::peers::{Peer, Peers};
 
@@ -24,7 +24,7 @@ const DISTRUST: Duration = Duration::from_millis(500);
 
 #[derive(Debug, Default)]
 pub(crate) struct Spread {
-    distrusted_until: BTreeMap<Run, Duration>,
+    distrusted_until: BTreeMap<Incarnation, Duration>,
 }
 
 impl Spread {
@@ -33,42 +33,54 @@ impl Spread {
         // An owner that returns from a cut makes up for it on each link after that link's round trip, so it reaches us
         // well before its far peers.
         for (_, owner) in peers.responsive().filter(|(_, owner)| now < owner.absent_at + DISTRUST) {
-            if let Some(run) = owner.run() {
-                self.distrusted_until.entry(run).or_insert(owner.absent_at + DISTRUST);
+            if let Some(incarnation) = owner.incarnation() {
+                self.distrusted_until.entry(incarnation).or_insert(owner.absent_at + DISTRUST);
             }
         }
         // Peers also trail by chance, after two losses at once. Then the owner looks well.
-        let is_ailing = |run: Run| {
-            peers.get(run.member).is_some_and(|owner| !owner.is_current() || is_full(owner, peers))
+        let is_ailing = |incarnation: Incarnation| {
+            peers.get(incarnation.member).is_some_and(|owner| !owner.is_current() || is_full(owner, peers))
         };
-        for (run, lane) in agreement.lanes().iter().filter(|(run, _)| is_ailing(*run)) {
+        for (incarnation, lane) in agreement.lanes().iter().filter(|(incarnation, _)| is_ailing(*incarnation))
+        {
             let trails = |peer: &&Peer| {
-                let next = lane.get(peer.held(run)).filter(|_| peer.held(run) < lane.held());
+                let next = lane.get(peer.held(incarnation)).filter(|_| peer.held(incarnation) < lane.held());
                 next.is_some_and(|held| now > held.arrived_at() + peer.answer_time() + peer.slack())
             };
             // While we all wait at the same gap nobody trails, but whoever gets past it first leaps ahead.
-            let is_torn = lane.has_gap() && peers.get(run.member).is_some_and(|owner| !owner.is_suspected());
-            let trailing = receivers(agreement.me(), run, peers).filter(|peer| is_torn || trails(peer));
+            let is_torn =
+                lane.has_gap() && peers.get(incarnation.member).is_some_and(|owner| !owner.is_suspected());
+            let trailing =
+                receivers(agreement.me(), incarnation, peers).filter(|peer| is_torn || trails(peer));
             if trailing.count() >= TRAILING_PEERS_MIN {
-                self.distrusted_until.insert(run, now + DISTRUST);
+                self.distrusted_until.insert(incarnation, now + DISTRUST);
             }
         }
     }
 
     /// The batches of thin lanes that our opening has added to the `covered` ones, each with a peer that lacks it.
-    pub fn lacking(&self, covered: &Cut, agreement: &Agreement, peers: &Peers) -> Vec<(MemberId, Run, u64)> {
-        let is_thin = |run: &&Run| peers.get(run.member).is_some_and(|owner| is_full(owner, peers));
+    pub fn lacking(
+        &self,
+        covered: &Cut,
+        agreement: &Agreement,
+        peers: &Peers,
+    ) -> Vec<(MemberId, Incarnation, u64)> {
+        let is_thin = |incarnation: &&Incarnation| {
+            peers.get(incarnation.member).is_some_and(|owner| is_full(owner, peers))
+        };
         let mut lacking = Vec::new();
-        for &run in self.distrusted_until.keys().filter(is_thin) {
+        for &incarnation in self.distrusted_until.keys().filter(is_thin) {
             // A cut that seals the lane counts more batches than there are.
             let end = agreement
                 .lanes()
-                .get(run)
+                .get(incarnation)
                 .map_or(0, |lane| lane.held())
-                .min(agreement.tip().covered.count(run));
-            for (id, peer) in peers.responsive().filter(|(id, peer)| *id != run.member && peer.is_current()) {
-                let named = covered.count(run).max(peer.held(run))..end;
-                lacking.extend(named.map(|index| (id, run, index)));
+                .min(agreement.tip().covered.count(incarnation));
+            for (id, peer) in
+                peers.responsive().filter(|(id, peer)| *id != incarnation.member && peer.is_current())
+            {
+                let named = covered.count(incarnation).max(peer.held(incarnation))..end;
+                lacking.extend(named.map(|index| (id, incarnation, index)));
             }
         }
         lacking
@@ -80,10 +92,14 @@ impl Spread {
         if self.distrusted_until.is_empty() {
             return cut;
         }
-        let limit = |Prefix { run, count }| {
-            let lane = agreement.lanes().get(run).filter(|_| self.distrusted_until.contains_key(&run));
-            let Some(lane) = lane else { return Prefix { run, count } };
-            let mut held: Vec<_> = receivers(agreement.me(), run, peers).map(|peer| peer.held(run)).collect();
+        let limit = |Prefix { incarnation, count }| {
+            let lane = agreement
+                .lanes()
+                .get(incarnation)
+                .filter(|_| self.distrusted_until.contains_key(&incarnation));
+            let Some(lane) = lane else { return Prefix { incarnation, count } };
+            let mut held: Vec<_> =
+                receivers(agreement.me(), incarnation, peers).map(|peer| peer.held(incarnation)).collect();
             held.sort_by(|a, b| b.cmp(a));
             let held_by = |receivers: usize| held.iter().take(receivers).copied().fold(count, u64::min);
             let quorum = agreement.members().quorum();
@@ -91,7 +107,7 @@ impl Spread {
             let is_recent =
                 |(_, batch): &(_, &HeldBatch)| now < batch.arrived_at() + peers.pace().retry_delay;
             let recent_from = lane.from(without_owner).find(is_recent).map_or(count, |(index, _)| index);
-            Prefix { run, count: with_owner.min(recent_from).max(without_owner) }
+            Prefix { incarnation, count: with_owner.min(recent_from).max(without_owner) }
         };
         cut.prefixes().map(limit).collect()
     }
@@ -102,7 +118,7 @@ fn is_full(owner: &Peer, peers: &Peers) -> bool {
 }
 
 /// The members, other than the lane's owner, whose votes a slot can count on.
-fn receivers(me: MemberId, run: Run, peers: &Peers) -> impl Iterator<Item = &Peer> {
-    let others = peers.responsive().filter(move |(id, _)| *id != run.member).map(|(_, peer)| peer);
+fn receivers(me: MemberId, incarnation: Incarnation, peers: &Peers) -> impl Iterator<Item = &Peer> {
+    let others = peers.responsive().filter(move |(id, _)| *id != incarnation.member).map(|(_, peer)| peer);
     others.filter(move |peer| peer.is_member && peer.is_current() && !peer.suspects(me))
 }

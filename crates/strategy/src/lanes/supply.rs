@@ -9,11 +9,11 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use quorumline_agreement::limits::BATCH_BYTES_MAX;
-use quorumline_agreement::{Agreement, Lanes, MemberId, Prefix, Run};
-use quorumline_flow::{Allowance, Class, Room, WAIT_NORMAL};
+use quorumline_agreement::{Agreement, Incarnation, Lanes, MemberId, Prefix};
+use quorumline_flow::{Allowance, Capacity, Class, WAIT_NORMAL};
 
 use super::outbox::Outbox;
-use super::queue::{Parcel, Queue, Queued};
+use super::queue::{BatchRef, Queue, Queued};
 use super::routes::{self, Route};
 use crate::message::{Headroom, RelayOrder};
 use crate::peers::{Peer, Peers};
@@ -35,7 +35,7 @@ const WITHHOLD_AFTER: Duration = Duration::from_millis(100);
 
 #[derive(Debug, Default)]
 struct Supply {
-    room: Room,
+    capacity: Capacity,
     outbox: Outbox,
     /// Nobody hears the peer, so we leave its link to its site's clients.
     is_withheld: bool,
@@ -59,11 +59,11 @@ impl Supply {
     fn drop_needless(&mut self, now: Duration, agreement: &Agreement, peer: &Peer) {
         let was_declined = std::mem::replace(&mut self.is_declined, peer.declines_our_lane());
         if self.is_declined && !was_declined {
-            self.outbox.sole.cancel(agreement.run());
+            self.outbox.sole.cancel(agreement.incarnation());
         }
-        self.outbox.tick(self.room.in_flight_from, |Parcel { run, index, onward }, since| {
-            let is_applied = *index < agreement.lanes().applied_somewhere().count(*run);
-            let has_it = onward.is_empty() && *index < peer.applied_of(*run);
+        self.outbox.tick(self.capacity.in_flight_from, |BatchRef { incarnation, index, onward }, since| {
+            let is_applied = *index < agreement.lanes().applied_somewhere().count(*incarnation);
+            let has_it = onward.is_empty() && *index < peer.applied_of(*incarnation);
             has_it || (is_applied && (self.is_withheld || now >= since + OWED_TIME))
         });
     }
@@ -77,16 +77,16 @@ impl Supply {
     }
 
     /// What is left of the link behind the batches that wait for it.
-    fn room(&self) -> Room {
-        self.room.behind(if self.is_withheld { 0 } else { self.outbox.sole.bytes() })
+    fn capacity(&self) -> Capacity {
+        self.capacity.behind(if self.is_withheld { 0 } else { self.outbox.sole.bytes() })
     }
 
     fn wait(&self) -> Duration {
-        self.room().wait
+        self.capacity().wait
     }
 
     fn own_wait(&self) -> Duration {
-        self.room().own_wait
+        self.capacity().own_wait
     }
 }
 
@@ -100,9 +100,9 @@ struct Crowding {
 }
 
 impl Crowding {
-    fn tick(&mut self, now: Duration, median_wait: Duration, have_peers_room: bool) {
+    fn tick(&mut self, now: Duration, median_wait: Duration, peers_have_capacity: bool) {
         self.waiting_since = (median_wait > WAIT_NORMAL).then(|| self.waiting_since.unwrap_or(now));
-        let after = if have_peers_room { CROWDED_AFTER } else { CROWDED_AMONG_FULL_AFTER };
+        let after = if peers_have_capacity { CROWDED_AFTER } else { CROWDED_AMONG_FULL_AFTER };
         let has_lasted = |since: Duration| now > since + after || now < self.remembered_until;
         if self.waiting_since.is_some_and(has_lasted) {
             self.remembered_until = now + THIN_MEMORY;
@@ -122,9 +122,9 @@ pub(crate) struct Supplies {
 }
 
 impl Supplies {
-    pub fn handle_room(&mut self, to: MemberId, room: Room) {
+    pub fn handle_capacity(&mut self, to: MemberId, capacity: Capacity) {
         if let Some(supply) = self.supplies.get_mut(&to) {
-            supply.room = room;
+            supply.capacity = capacity;
         }
     }
 
@@ -139,18 +139,20 @@ impl Supplies {
     ) {
         let Some((supply, peer)) = self.supplies.get_mut(&to).zip(peers.get(to)) else { return };
         let before = std::mem::replace(&mut supply.relays, wanted.to_vec());
-        let lacks = |orders: &[RelayOrder], run| orders.iter().all(|order| order.from.run != run);
-        for &ended in before.iter().filter(|order| lacks(wanted, order.from.run)) {
-            supply.queue_for(ended).cancel(ended.from.run);
+        let lacks = |orders: &[RelayOrder], incarnation| {
+            orders.iter().all(|order| order.from.incarnation != incarnation)
+        };
+        for &ended in before.iter().filter(|order| lacks(wanted, order.from.incarnation)) {
+            supply.queue_for(ended).cancel(ended.from.incarnation);
         }
         let oldest = now.saturating_sub(peer.round_trip() + RELAY_BACKLOG);
-        for &order in wanted.iter().filter(|order| lacks(&before, order.from.run)) {
-            let Prefix { run, count } = order.from;
-            let under_way = supply.outbox.under_way(run);
-            for (index, held) in lanes.get(run).into_iter().flat_map(|lane| lane.from(count)) {
+        for &order in wanted.iter().filter(|order| lacks(&before, order.from.incarnation)) {
+            let Prefix { incarnation, count } = order.from;
+            let under_way = supply.outbox.under_way(incarnation);
+            for (index, held) in lanes.get(incarnation).into_iter().flat_map(|lane| lane.from(count)) {
                 if held.arrived_at() >= oldest && under_way.binary_search(&index).is_err() {
-                    let (parcel, bytes) = (Parcel::direct(run, index), held.message().len());
-                    supply.queue_for(order).push(Queued { parcel, bytes, since: now });
+                    let (batch_ref, bytes) = (BatchRef::direct(incarnation, index), held.message().len());
+                    supply.queue_for(order).push(Queued { batch_ref, bytes, since: now });
                 }
             }
         }
@@ -158,16 +160,19 @@ impl Supplies {
 
     /// Queues another replica's batch for the peers that its owner has named, and, if it `is_new` to us, for those that
     /// have asked us to relay its lane.
-    pub fn pass_on(&mut self, now: Duration, from: MemberId, batch: &Parcel, bytes: usize, is_new: bool) {
-        let Parcel { run, index, .. } = *batch;
+    pub fn pass_on(&mut self, now: Duration, from: MemberId, batch: &BatchRef, bytes: usize, is_new: bool) {
+        let BatchRef { incarnation, index, .. } = *batch;
         for (to, supply) in self.supplies.iter_mut().filter(|(to, _)| **to != from) {
-            let order = supply.relays.iter().find(|order| order.from.run == run && order.from.count <= index);
+            let order = supply
+                .relays
+                .iter()
+                .find(|order| order.from.incarnation == incarnation && order.from.count <= index);
             let queue = match order.copied() {
                 _ if batch.onward.contains(to) => &mut supply.outbox.sole,
                 Some(order) if is_new => supply.queue_for(order),
                 _ => continue,
             };
-            queue.push(Queued { parcel: Parcel::direct(run, index), bytes, since: now });
+            queue.push(Queued { batch_ref: BatchRef::direct(incarnation, index), bytes, since: now });
         }
     }
 
@@ -176,14 +181,14 @@ impl Supplies {
         &mut self,
         now: Duration,
         to: MemberId,
-        (run, index): (Run, u64),
+        (incarnation, index): (Incarnation, u64),
         lanes: &Lanes,
         peers: &Peers,
     ) {
         let supply = self.supplies.get_mut(&to).filter(|_| peers.get(to).is_some_and(Peer::welcomes_hedges));
-        if let Some((supply, held)) = supply.zip(lanes.get(run).and_then(|lane| lane.get(index))) {
-            let (parcel, bytes) = (Parcel::direct(run, index), held.message().len());
-            supply.outbox.hedged.push(Queued { parcel, bytes, since: now });
+        if let Some((supply, held)) = supply.zip(lanes.get(incarnation).and_then(|lane| lane.get(index))) {
+            let (batch_ref, bytes) = (BatchRef::direct(incarnation, index), held.message().len());
+            supply.outbox.hedged.push(Queued { batch_ref, bytes, since: now });
         }
     }
 
@@ -209,13 +214,17 @@ impl Supplies {
         self.median_wait = waits.get(waits.len().saturating_sub(1) / 2).copied().unwrap_or_default();
         self.crowding.tick(now, self.median_wait, !peers.are_most_links_full());
 
-        let Prefix { run, .. } = agreement.own_lane();
-        let first =
-            self.routed.replace(agreement.own_lane()).filter(|old| old.run == run).map_or(0, |old| old.count);
-        for (index, held) in agreement.lanes().get(run).into_iter().flat_map(|lane| lane.from(first)) {
+        let Prefix { incarnation, .. } = agreement.own_lane();
+        let first = self
+            .routed
+            .replace(agreement.own_lane())
+            .filter(|old| old.incarnation == incarnation)
+            .map_or(0, |old| old.count);
+        for (index, held) in agreement.lanes().get(incarnation).into_iter().flat_map(|lane| lane.from(first))
+        {
             let (mut routes, bytes) = (self.routes(agreement, peers), held.message().len());
             // A peer that has been sent this batch's piece ahead would get it twice by a detour.
-            let is_prepaid = |to| bytes > BATCH_BYTES_MAX && self.supplies[&to].room().prepaid_bytes > 0;
+            let is_prepaid = |to| bytes > BATCH_BYTES_MAX && self.supplies[&to].capacity().prepaid_bytes > 0;
             routes.iter_mut().filter(|route| is_prepaid(route.to)).for_each(|route| route.via = None);
             for (route, via) in routes.iter().filter_map(|route| Some((route, route.via?))) {
                 let supply = self.supplies.get_mut(&route.to).expect("each route has a supply");
@@ -224,15 +233,16 @@ impl Supplies {
             }
             for direct in routes.iter().filter(|route| route.via.is_none()) {
                 let helped = routes.iter().filter(|route| route.via.is_some_and(|via| via.peer == direct.to));
-                let parcel = Parcel { run, index, onward: helped.map(|route| route.to).collect() };
+                let batch_ref =
+                    BatchRef { incarnation, index, onward: helped.map(|route| route.to).collect() };
                 let supply = self.supplies.get_mut(&direct.to).expect("each route has a supply");
-                supply.outbox.sole.push(Queued { parcel, bytes, since: now });
+                supply.outbox.sole.push(Queued { batch_ref, bytes, since: now });
             }
         }
     }
 
     fn routes(&self, agreement: &Agreement, peers: &Peers) -> Vec<Route> {
-        let (me, first) = (agreement.me(), agreement.tip().era.first().map(|run| run.member));
+        let (me, first) = (agreement.me(), agreement.tip().era.first().map(|incarnation| incarnation.member));
         let route = |(&to, supply): (_, &Supply)| Route {
             to,
             wait: if self.crowding.is_crowded { supply.wait() } else { supply.own_wait() },
@@ -252,8 +262,8 @@ impl Supplies {
 
     /// What our link to this peer has left.
     pub fn headroom(&self, to: MemberId) -> Headroom {
-        let room = self.supplies.get(&to).map(|supply| supply.room).unwrap_or_default();
-        Headroom { idle_kb_per_s: (room.idle_bytes_per_s / 1e3) as u32, is_busy: room.is_rationed }
+        let capacity = self.supplies.get(&to).map(|supply| supply.capacity).unwrap_or_default();
+        Headroom { idle_kb_per_s: (capacity.idle_bytes_per_s / 1e3) as u32, is_busy: capacity.is_rationed }
     }
 
     /// For each peer, the first batch of each lane that we will deliver without being asked, directly or through a helper.
@@ -261,17 +271,19 @@ impl Supplies {
         let own = |supply: &Supply| Vec::from_iter(self.routed.filter(|_| !supply.is_declined));
         let mut owed: BTreeMap<_, _> = self.supplies.iter().map(|(id, supply)| (*id, own(supply))).collect();
         for (id, supply) in &self.supplies {
-            let mut last: Option<&Parcel> = None;
-            for parcel @ Parcel { run, index, onward } in supply.outbox.first_owed() {
-                let follows = |last: &Parcel| last.run == *run && last.index < *index && onward.is_empty();
-                if last.replace(parcel).is_some_and(follows) {
+            let mut last: Option<&BatchRef> = None;
+            for batch_ref @ BatchRef { incarnation, index, onward } in supply.outbox.first_owed() {
+                let follows = |last: &BatchRef| {
+                    last.incarnation == *incarnation && last.index < *index && onward.is_empty()
+                };
+                if last.replace(batch_ref).is_some_and(follows) {
                     continue;
                 }
                 for to in onward.iter().chain([id]) {
                     let Some(firsts) = owed.get_mut(to) else { continue };
-                    match firsts.iter_mut().find(|first| first.run == *run) {
+                    match firsts.iter_mut().find(|first| first.incarnation == *incarnation) {
                         Some(first) => first.count = first.count.min(*index),
-                        None => firsts.push(Prefix { run: *run, count: *index }),
+                        None => firsts.push(Prefix { incarnation: *incarnation, count: *index }),
                     }
                 }
             }
@@ -281,14 +293,16 @@ impl Supplies {
 
     /// How much later than we send it this peer may get our next status, if its link is full.
     pub fn status_spacing(&self, to: MemberId) -> Duration {
-        self.supplies.get(&to).map_or(Duration::ZERO, |supply| supply.room.status_spacing())
+        self.supplies.get(&to).map_or(Duration::ZERO, |supply| supply.capacity.status_spacing())
     }
 
     /// The first batch of our lane that is on its way to this peer, and waits for one of our links. A link with
     /// room takes a batch together with the heartbeat that would name it.
-    pub fn first_unsent(&self, to: MemberId, run: Run) -> Option<u64> {
+    pub fn first_unsent(&self, to: MemberId, incarnation: Incarnation) -> Option<u64> {
         let first = |(&id, supply): (_, &Supply)| {
-            let is_for_it = |batch: &&Parcel| batch.run == run && (id == to || batch.onward.contains(&to));
+            let is_for_it = |batch: &&BatchRef| {
+                batch.incarnation == incarnation && (id == to || batch.onward.contains(&to))
+            };
             supply.outbox.first_unsent().find(is_for_it).map(|batch| batch.index)
         };
         self.supplies.iter().filter(|(_, supply)| supply.wait() > WAIT_NORMAL / 3).filter_map(first).min()
@@ -308,28 +322,29 @@ impl Supplies {
         // A link to a peer that has long not heard us carries nothing, and no report will ever raise its estimate.
         let is_dead = |route: &Route| {
             let is_deaf = peers.get(route.to).is_some_and(|peer| peer.suspects(agreement.me()));
-            is_deaf && route.via.is_none() && !self.supplies[&route.to].room.is_heard
+            is_deaf && route.via.is_none() && !self.supplies[&route.to].capacity.is_heard
         };
         let mut routes: Vec<_> = self.routes(agreement, peers).into_iter().filter(is_up).collect();
         if !routes.iter().all(is_dead) {
             routes.retain(|route| !is_dead(route));
         }
-        let room = |route: &Route| {
-            let spare_bytes = self.supplies[&route.to].room().spare_bytes;
-            Room { spare_bytes, ..self.supplies[&route.via.map_or(route.to, |via| via.peer)].room() }
+        let capacity = |route: &Route| {
+            let spare_bytes = self.supplies[&route.to].capacity().spare_bytes;
+            Capacity { spare_bytes, ..self.supplies[&route.via.map_or(route.to, |via| via.peer)].capacity() }
         };
         let way_to = |to: &MemberId| {
             let hears_it = |route: &&Route| peers.get(route.to).is_some_and(|peer| !peer.suspects(*to));
-            let relayed = || routes.iter().filter(hears_it).map(room).min_by_key(|room| room.wait);
-            routes.iter().find(|route| route.to == *to).map(room).or_else(relayed)
+            let relayed =
+                || routes.iter().filter(hears_it).map(capacity).min_by_key(|capacity| capacity.wait);
+            routes.iter().find(|route| route.to == *to).map(capacity).or_else(relayed)
         };
-        let rooms = self.supplies.keys().filter_map(way_to).collect();
-        Allowance::of(rooms, agreement.members().quorum().saturating_sub(1))
+        let capacities = self.supplies.keys().filter_map(way_to).collect();
+        Allowance::of(capacities, agreement.members().quorum().saturating_sub(1))
     }
 
     /// The batches of this lane that are unsent or in flight on the link to this peer, in order.
-    pub fn under_way(&self, to: MemberId, run: Run) -> Vec<u64> {
-        self.supplies.get(&to).map_or_else(Vec::new, |supply| supply.outbox.under_way(run))
+    pub fn under_way(&self, to: MemberId, incarnation: Incarnation) -> Vec<u64> {
+        self.supplies.get(&to).map_or_else(Vec::new, |supply| supply.outbox.under_way(incarnation))
     }
 
     /// See [`Outbox::needed_from`].
@@ -338,14 +353,14 @@ impl Supplies {
     }
 
     /// The link has taken a batch that this peer asked for.
-    pub fn handle_answered(&mut self, now: Duration, to: MemberId, parcel: Parcel) {
+    pub fn handle_answered(&mut self, now: Duration, to: MemberId, batch_ref: BatchRef) {
         if let Some(supply) = self.supplies.get_mut(&to) {
-            supply.outbox.handle_answered(now, parcel);
+            supply.outbox.handle_answered(now, batch_ref);
         }
     }
 
     /// The next unsent batch of this class for a peer.
-    pub fn poll(&mut self, now: Duration, to: MemberId, class: Class) -> Option<Parcel> {
+    pub fn poll(&mut self, now: Duration, to: MemberId, class: Class) -> Option<BatchRef> {
         // Links that wait together may share an uplink, where a hedge on one would take from our lane on the rest.
         let has_room = class != Class::Relay || self.median_wait <= WAIT_NORMAL;
         self.supplies.get_mut(&to).filter(|supply| has_room && !supply.is_withheld)?.outbox.poll(now, class)

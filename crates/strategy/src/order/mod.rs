@@ -11,7 +11,7 @@ mod tests;
 
 use std::time::Duration;
 
-use quorumline_agreement::{Agreement, MemberId, Run, Tip};
+use quorumline_agreement::{Agreement, Incarnation, MemberId, Tip};
 use quorumline_flow::WAIT_NORMAL;
 
 use self::ranking::{Map, Site};
@@ -32,7 +32,7 @@ const WAIT_NORMAL_WHEN_FULL: Duration = Duration::from_millis(240);
 const PROBATION: Duration = Duration::from_millis(500);
 
 /// The order that follows, if the first proposer of this one has given notice. It then has a second place in it.
-pub(crate) fn after_notice(order: &[Run]) -> Option<&[Run]> {
+pub(crate) fn after_notice(order: &[Incarnation]) -> Option<&[Incarnation]> {
     order.split_first().filter(|(first, rest)| rest.contains(first)).map(|(_, rest)| rest)
 }
 
@@ -41,8 +41,8 @@ pub(crate) struct Ordering {
     map: Map,
     ranked_at: Option<Duration>,
     /// The order that we ranked against, and the one that we would put in its place.
-    against: Vec<Run>,
-    wanted: Vec<Run>,
+    against: Vec<Incarnation>,
+    wanted: Vec<Incarnation>,
     differs_since: Option<Duration>,
     is_due: bool,
 }
@@ -50,7 +50,7 @@ pub(crate) struct Ordering {
 impl Ordering {
     /// The first proposer at the tip.
     pub fn first(&self) -> Option<MemberId> {
-        self.against.first().map(|run| run.member)
+        self.against.first().map(|incarnation| incarnation.member)
     }
 
     /// How long an append at `site` should take, by the measured round trips.
@@ -59,7 +59,7 @@ impl Ordering {
     }
 
     /// The order to name in our value for the tip, if the era should end there.
-    pub fn next_order(&self, tip: &Tip) -> Option<Vec<Run>> {
+    pub fn next_order(&self, tip: &Tip) -> Option<Vec<Incarnation>> {
         (self.is_due && self.against == tip.era.order).then(|| self.wanted.clone())
     }
 
@@ -125,27 +125,29 @@ impl Ordering {
 }
 
 /// The replicas that are fit to have a place in the order.
-fn candidates(agreement: &Agreement, peers: &Peers, situation: &Situation) -> Vec<Run> {
+fn candidates(agreement: &Agreement, peers: &Peers, situation: &Situation) -> Vec<Incarnation> {
     let fit = peers.all().filter(|(_, peer)| peer.is_member && situation.now >= peer.unfit_at + PROBATION);
-    let us = (situation.current && agreement.applied().is_member(agreement.me())).then(|| agreement.run());
-    fit.filter_map(|(_, peer)| peer.run()).chain(us).collect()
+    let us =
+        (situation.current && agreement.applied().is_member(agreement.me())).then(|| agreement.incarnation());
+    fit.filter_map(|(_, peer)| peer.incarnation()).chain(us).collect()
 }
 
 /// Each place goes to the best replica for the case that all before it have failed.
-fn rank(map: &Map, in_force: &[Run], mut candidates: Vec<Run>) -> Vec<Run> {
+fn rank(map: &Map, in_force: &[Incarnation], mut candidates: Vec<Incarnation>) -> Vec<Incarnation> {
     // With equal costs, as when too few are left for a majority, the order in force stands.
-    candidates
-        .sort_by_key(|run| (in_force.iter().position(|other| other == run).unwrap_or(usize::MAX), *run));
+    candidates.sort_by_key(|incarnation| {
+        (in_force.iter().position(|other| other == incarnation).unwrap_or(usize::MAX), *incarnation)
+    });
 
     let (mut order, mut map) = (Vec::new(), map.clone());
     while !candidates.is_empty() {
-        let costs: Vec<f64> = candidates.iter().map(|run| map.cost_s(run.member)).collect();
+        let costs: Vec<f64> = candidates.iter().map(|incarnation| map.cost_s(incarnation.member)).collect();
         let best = (0..costs.len()).min_by(|a, b| costs[*a].total_cmp(&costs[*b])).unwrap_or(0);
         let holder_stays =
             in_force.contains(&candidates[0]) && costs[0] * (1.0 - GAIN_MIN) - GAIN_MIN_S <= costs[best];
-        let run = candidates.remove(if holder_stays { 0 } else { best });
-        map = map.without(run.member);
-        order.push(run);
+        let incarnation = candidates.remove(if holder_stays { 0 } else { best });
+        map = map.without(incarnation.member);
+        order.push(incarnation);
     }
     order
 }

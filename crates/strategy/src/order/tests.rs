@@ -1,6 +1,6 @@
 //! The ranking by expected wait, and when a replica keeps its place.
 
-use quorumline_agreement::{MemberId, Run};
+use quorumline_agreement::{Incarnation, MemberId};
 
 use super::rank;
 use super::ranking::{Map, Site};
@@ -45,13 +45,14 @@ fn the_best_first_is_near_the_traffic_however_badly_one_site_fares() {
 
 #[test]
 fn a_first_proposer_keeps_its_place_against_a_small_gain_and_loses_it_to_a_large_one() {
-    let runs: Vec<_> = (0..3).map(|id| Run { member: MemberId(id), generation: 1, nonce: 0 }).collect();
-    let first = |extra_s: f64, in_force: &[Run]| {
+    let incarnations: Vec<_> =
+        (0..3).map(|id| Incarnation { member: MemberId(id), generation: 1, nonce: 0 }).collect();
+    let first = |extra_s: f64, in_force: &[Incarnation]| {
         let round_trip_s =
             |a: MemberId, b: MemberId| Some(if a.0 == 0 || b.0 == 0 { 0.2 + extra_s } else { 0.2 });
-        rank(&Map::new(sites(3), 2, round_trip_s), in_force, runs.clone())[0].member.0
+        rank(&Map::new(sites(3), 2, round_trip_s), in_force, incarnations.clone())[0].member.0
     };
-    assert_eq!(first(0.002, &runs), 0);
+    assert_eq!(first(0.002, &incarnations), 0);
     assert_ne!(first(0.002, &[]), 0);
-    assert_ne!(first(0.1, &runs), 0);
+    assert_ne!(first(0.1, &incarnations), 0);
 }

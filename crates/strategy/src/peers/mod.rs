@@ -21,7 +21,7 @@ pub(crate) use link::IDLE_HEARTBEAT;
 use link::Link;
 use pace::Timing;
 pub(crate) use pace::{Distance, Pace};
-use quorumline_agreement::{Agreement, MemberId, Prefix, Run, Status};
+use quorumline_agreement::{Agreement, Incarnation, MemberId, Prefix, Status};
 use quorumline_flow::WAIT_NORMAL;
 pub use tunnel::Tunnel;
 use tunnel::Tunnelled;
@@ -61,8 +61,8 @@ impl Peer {
         Self { suspected_since: Some(now), unfit_at: now, ..Self::default() }
     }
 
-    pub fn run(&self) -> Option<Run> {
-        self.status.as_ref().map(|status| status.run)
+    pub fn incarnation(&self) -> Option<Incarnation> {
+        self.status.as_ref().map(|status| status.incarnation)
     }
 
     pub fn is_suspected(&self) -> bool {
@@ -95,13 +95,23 @@ impl Peer {
     }
 
     /// The first batch of this lane that the peer says it will send us, and has not sent yet.
-    pub fn unsent(&self, run: Run) -> Option<u64> {
-        self.heartbeat.as_ref().filter(|_| !self.is_suspected() && self.run() == Some(run))?.0.unsent
+    pub fn unsent(&self, incarnation: Incarnation) -> Option<u64> {
+        self.heartbeat
+            .as_ref()
+            .filter(|_| !self.is_suspected() && self.incarnation() == Some(incarnation))?
+            .0
+            .unsent
     }
 
     /// The first batch of this lane that the peer says it will deliver without being asked.
-    pub fn owed_from(&self, run: Run) -> Option<u64> {
-        self.heartbeat.as_ref()?.0.owed.iter().find(|first| first.run == run).map(|first| first.count)
+    pub fn owed_from(&self, incarnation: Incarnation) -> Option<u64> {
+        self.heartbeat
+            .as_ref()?
+            .0
+            .owed
+            .iter()
+            .find(|first| first.incarnation == incarnation)
+            .map(|first| first.count)
     }
 
     /// Whether it says that another peer supplies it with our lane.
@@ -110,8 +120,8 @@ impl Peer {
     }
 
     /// How many batches of this lane it says that it has applied.
-    pub fn applied_of(&self, run: Run) -> u64 {
-        self.status.as_ref().map_or(0, |status| status.applied_of(run))
+    pub fn applied_of(&self, incarnation: Incarnation) -> u64 {
+        self.status.as_ref().map_or(0, |status| status.applied_of(incarnation))
     }
 
     /// Whether we hear it, and it has not heard us for longer than the end of a cut or a spike explains. It then gets
@@ -166,21 +176,22 @@ impl Peer {
     }
 
     /// How many batches of this lane it says that it holds.
-    pub fn held(&self, run: Run) -> u64 {
-        self.status.as_ref().map_or(0, |status| status.held(run))
+    pub fn held(&self, incarnation: Incarnation) -> u64 {
+        self.status.as_ref().map_or(0, |status| status.held(incarnation))
     }
 
     /// Whether it says that it has this batch itself. One that lags may vote for batches that it lacks.
-    pub fn surely_has(&self, run: Run, index: u64) -> bool {
-        let count =
-            |status: &Status| if self.is_current() { status.held(run) } else { status.applied_of(run) };
+    pub fn surely_has(&self, incarnation: Incarnation, index: u64) -> bool {
+        let count = |status: &Status| {
+            if self.is_current() { status.held(incarnation) } else { status.applied_of(incarnation) }
+        };
         self.status.as_deref().is_some_and(|status| count(status) > index)
     }
 
     /// Whether we should ask another peer for this batch, since this one may have dropped it. A restart drops all that
     /// the store had applied.
-    pub fn may_have_dropped(&self, run: Run, index: u64) -> bool {
-        self.lacks_old_slots && self.applied_of(run) > index
+    pub fn may_have_dropped(&self, incarnation: Incarnation, index: u64) -> bool {
+        self.lacks_old_slots && self.applied_of(incarnation) > index
     }
 
     /// Whether it says that it has applied this slot, and still keeps it.
@@ -291,8 +302,9 @@ impl Peers {
     }
 
     /// How much of a prefix that we hold is held by a majority, going by what the reachable peers say.
-    pub fn held_by_majority(&self, Prefix { run, count }: Prefix, agreement: &Agreement) -> u64 {
-        let mut held: Vec<_> = self.reachable().map(|(_, peer)| peer.held(run)).chain([count]).collect();
+    pub fn held_by_majority(&self, Prefix { incarnation, count }: Prefix, agreement: &Agreement) -> u64 {
+        let mut held: Vec<_> =
+            self.reachable().map(|(_, peer)| peer.held(incarnation)).chain([count]).collect();
         held.sort_by(|a, b| b.cmp(a));
         held.get(agreement.members().quorum() - 1).map_or(0, |held| count.min(*held))
     }

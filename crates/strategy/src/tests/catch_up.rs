@@ -109,7 +109,7 @@ fn a_slot_that_trickles_in_does_not_end_the_copy_of_a_replica_that_stays_far_beh
 /// The peer that is ahead may be unable to serve until our store has moved.
 #[test]
 fn a_copy_keeps_the_store_from_a_slot_for_a_while_and_each_next_one_for_twice_as_long() {
-    let (mut patience, mut now) = (catch_up::Patience::default(), 0);
+    let (mut patience, mut now) = (catch_up::CatchUpTimeout::default(), 0);
     let mut seconds_kept = |slot, was_current: bool| {
         patience.tick(super::ms(1000 * now), None, !was_current, was_current);
         let began = now;

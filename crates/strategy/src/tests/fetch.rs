@@ -231,7 +231,7 @@ fn it_never_asks_for_its_own_lane() {
 }
 
 #[test]
-fn a_lane_that_a_later_run_has_sealed_is_neither_fetched_nor_relayed() {
+fn a_lane_that_a_later_incarnation_has_sealed_is_neither_fetched_nor_relayed() {
     let mut scene = Fetching::new(Scene::new(&[100, 20, 50], &[2]));
     scene.get(OWNER, [1]);
     scene.silence(OWNER, 20);
@@ -248,10 +248,10 @@ fn a_lane_that_a_later_run_has_sealed_is_neither_fetched_nor_relayed() {
 
 #[test]
 fn a_batch_counts_as_direct_from_its_owner_and_as_relayed_only_if_it_is_news() {
-    let (run, mut arrivals) = (Fetching::holding(&[]).run(OWNER), Arrivals::default());
+    let (incarnation, mut arrivals) = (Fetching::holding(&[]).incarnation(OWNER), Arrivals::default());
     let mut arrive = |now, from, index, is_new| {
-        arrivals.handle_batch(ms(now), MemberId(from), run, index, is_new);
-        let arrival = arrivals.of(run);
+        arrivals.handle_batch(ms(now), MemberId(from), incarnation, index, is_new);
+        let arrival = arrivals.of(incarnation);
         (arrival.direct_end, arrival.direct_gap_at, arrival.relayed_at)
     };
     assert_eq!(arrive(1, OWNER, 0, true), (1, ms(0), ms(0)));

@@ -9,9 +9,9 @@ use super::{RETRY_DELAY, SLACK};
 fn with_budget(batches: f64, held: &[u64], owed: u64) -> Fetching {
     let mut scene = Fetching::holding(held);
     scene.fill_links();
-    let run = scene.run(OWNER);
-    scene.fetcher.handle_first_copy(run, (128e3 / (batches + 0.5)) as usize);
-    scene.script(OWNER).heartbeat.owed = vec![Prefix { run, count: owed }];
+    let incarnation = scene.incarnation(OWNER);
+    scene.fetcher.handle_new_batch(incarnation, (128e3 / (batches + 0.5)) as usize);
+    scene.script(OWNER).heartbeat.owed = vec![Prefix { incarnation, count: owed }];
     scene
 }
 
@@ -32,7 +32,7 @@ fn a_batch_that_nobody_owes_us_is_asked_for_at_once_and_others_as_far_as_the_bud
 #[test]
 fn a_helper_that_has_a_batch_under_way_is_its_supplier_too() {
     let mut scene = with_budget(0.0, &[0, 40], 41);
-    scene.script(3).heartbeat.owed = vec![Prefix { run: scene.run(OWNER), count: 7 }];
+    scene.script(3).heartbeat.owed = vec![Prefix { incarnation: scene.incarnation(OWNER), count: 7 }];
     assert_eq!(scene.request(0..100), Some(asks(SLACK, 2, "1..7")));
 }
 
@@ -67,8 +67,9 @@ fn a_lane_is_not_doubled_but_moves_to_a_relay_while_its_owner_stays_silent() {
     scene.claim(&[2], OWNER, 9);
     scene.silence(OWNER, 100);
     assert_eq!([0, 50, 101, 250, 251].map(|now| scene.relays_at(now).len()), [0, 0, 0, 0, 1]);
-    let (run, order) = (scene.run(OWNER), scene.fetcher.relays(MemberId(2), scene.us().lanes())[0]);
-    assert!(scene.fetcher.has_replaced_owner(run) && !order.is_hedge);
+    let (incarnation, order) =
+        (scene.incarnation(OWNER), scene.fetcher.relays(MemberId(2), scene.us().lanes())[0]);
+    assert!(scene.fetcher.has_replaced_owner(incarnation) && !order.is_hedge);
     scene.revive(OWNER);
-    assert!(scene.relays_at(300).is_empty() && !scene.fetcher.has_replaced_owner(run));
+    assert!(scene.relays_at(300).is_empty() && !scene.fetcher.has_replaced_owner(incarnation));
 }

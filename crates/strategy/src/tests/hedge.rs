@@ -143,7 +143,11 @@ fn an_opening_that_we_cannot_vote_for_does_not_put_off_the_hedge() {
     };
     assert_eq!((0..999).find(has_voted), Some(TOO_SLOW));
     scene.observe(TOO_SLOW + 1);
-    assert_eq!(scene.us().tip().era.first(), Some(scene.run(3)), "we expect the slot to be a handover");
+    assert_eq!(
+        scene.us().tip().era.first(),
+        Some(scene.incarnation(3)),
+        "we expect the slot to be a handover"
+    );
 }
 
 /// The first proposer commits a slot every 100 ms until `end`, and leaves the writer's lane out of each.
@@ -212,7 +216,7 @@ fn a_first_that_is_catching_up_or_has_restarted_is_passed_over() {
     catching_up.script(FIRST).heartbeat.current = false;
     assert_eq!(first_hedge(catching_up, |_, _| {}), Some(20), "a hedging delay after its lane last grew");
     for mut scene in [waiting(), idle()] {
-        scene.script(FIRST).status.run.generation += 1;
+        scene.script(FIRST).status.incarnation.generation += 1;
         assert_eq!(first_hedge(scene, |_, _| {}), Some(0));
     }
 }
@@ -245,7 +249,7 @@ fn nobody_hedges_early_without_a_majority_of_the_rest() {
     assert_eq!(cut_off, [RETRY_DELAY + 1], "cut off, it goes one slot at a time");
     let falls_behind = once(60, |scene| scene.script(FIRST).heartbeat.current = false);
     assert_eq!(first_hedge(without_3_and_4(waiting()), falls_behind), Some(TOO_SLOW));
-    let restarts = once(60, |scene| scene.script(FIRST).status.run.generation += 1);
+    let restarts = once(60, |scene| scene.script(FIRST).status.incarnation.generation += 1);
     assert_eq!(first_hedge(without_3_and_4(idle()), restarts), Some(60), "its next run votes");
 }
 

@@ -75,9 +75,9 @@ fn a_peer_that_lags_too_is_asked_beside_the_others_for_what_it_has_applied() {
     scene.get(OWNER, [200]);
     let status = super::scene::status_of(scene.replica(3));
     for id in [2, 3] {
-        let run = scene.script(id).status.run;
+        let incarnation = scene.script(id).status.incarnation;
         scene.script(id).status = status.clone();
-        scene.script(id).status.run = run;
+        scene.script(id).status.incarnation = incarnation;
     }
     scene.script(3).heartbeat.current = false;
     let asked = (0..=SLACK).flat_map(|now| scene.fetch(now)).map(|(_, peer, _)| peer);

@@ -1,6 +1,6 @@
 //! When to open a slot as the first proposer, or to propose as one of equals.
 
-use quorumline_agreement::{MemberId, Opening, Run};
+use quorumline_agreement::{Incarnation, MemberId, Opening};
 
 use super::Scene;
 use crate::Mode;
@@ -27,7 +27,7 @@ fn the_first_opens_a_slot_for_new_commands_and_for_nothing_else() {
     scene.get(1, [1]);
     assert!(open(&mut scene, 10).is_none(), "a batch behind a gap cannot be named");
     scene.get(1, [0]);
-    assert_eq!(open(&mut scene, 20).unwrap().limit.count(scene.run(1)), 2);
+    assert_eq!(open(&mut scene, 20).unwrap().limit.count(scene.incarnation(1)), 2);
     assert!(open(&mut scene, 30).is_none(), "the batch that held the opening is no reason for another");
 
     scene.replica(0).submit(0, "command".into()).unwrap();
@@ -54,7 +54,8 @@ fn a_first_that_keeps_a_place_gives_notice_and_hands_over_a_quarter_of_a_round_t
     let mut scene = first();
     scene.script(2).measurements.commands_per_s = 9999;
     (0..5).for_each(|from| (0..5).filter(|_| from > 0).for_each(|to| scene.queue(from, to, 0)));
-    let members = |order: Vec<Run>| Vec::from_iter(order.iter().map(|run| run.member.0));
+    let members =
+        |order: Vec<Incarnation>| Vec::from_iter(order.iter().map(|incarnation| incarnation.member.0));
     let mut orders = (0..2000).filter_map(|now| Some((now, members(open(&mut scene, now)?.next_order?))));
     let ((noticed_at, notice), (left_at, order)) = (orders.next().unwrap(), orders.next().unwrap());
     assert!(
@@ -71,7 +72,7 @@ fn the_first_names_a_lane_that_spreads_badly_only_as_far_as_its_peers_hold_it() 
         scene.script(1).heartbeat.current = false;
         scene.get(1, [0, 1, 9]);
         scene.claim(&[2, 3], 1, count);
-        open(&mut scene, 10).map(|opening| opening.limit.count(scene.run(1)))
+        open(&mut scene, 10).map(|opening| opening.limit.count(scene.incarnation(1)))
     };
     assert_eq!([0, 1, 2].map(named_if_peers_hold), [None, Some(1), Some(2)]);
 }
@@ -106,7 +107,7 @@ fn an_equal_too_names_a_lane_that_spreads_badly_only_as_far_as_its_peers_hold_it
     scene.get(1, [0, 1, 9]);
     scene.claim(&[2, 3], 1, 1);
     assert_eq!([0, 16].map(|now| proposes(&mut scene, &mut proposer, now)), [false, true]);
-    assert_eq!(scene.us().tip().covered.count(scene.run(1)), 1);
+    assert_eq!(scene.us().tip().covered.count(scene.incarnation(1)), 1);
 }
 
 #[test]

@@ -28,7 +28,15 @@ fn scene(order: &[u32], hub: u64) -> Scene {
 fn wish(scene: &mut Scene, mut time: std::ops::Range<u64>) -> Option<(u64, Vec<u32>)> {
     time.find_map(|now| {
         scene.observe(now);
-        Some((now, scene.ordering.next_order(scene.us().tip())?.iter().map(|run| run.member.0).collect()))
+        Some((
+            now,
+            scene
+                .ordering
+                .next_order(scene.us().tip())?
+                .iter()
+                .map(|incarnation| incarnation.member.0)
+                .collect(),
+        ))
     })
 }
 

@@ -38,7 +38,7 @@ fn a_silent_owners_lane_comes_through_the_nearest_peer_that_hears_it() {
     assert_eq!([144, 145].map(|now| scene.relays_at(now)), [vec![2], vec![]], "nobody hears the owner");
 
     let mut scene = Fetching::holding(&[0]);
-    scene.script(OWNER).status.run.generation += 1;
+    scene.script(OWNER).status.incarnation.generation += 1;
     scene.silence(OWNER, 100);
     assert!(scene.relays_at(101).is_empty(), "that run has ended");
 }
@@ -125,7 +125,11 @@ fn a_lane_that_is_dropped_leaves_its_place_among_the_relays_to_another() {
     let relayed_at = |scene: &mut Fetching, now| {
         scene.fetch(now);
         Vec::from_iter(
-            scene.fetcher.relays(MemberId(2), scene.us().lanes()).iter().map(|lane| lane.from.run.member.0),
+            scene
+                .fetcher
+                .relays(MemberId(2), scene.us().lanes())
+                .iter()
+                .map(|lane| lane.from.incarnation.member.0),
         )
     };
     assert_eq!([0, 12].map(|now| relayed_at(&mut scene, now)), [vec![], vec![1, 3]]);
@@ -150,13 +154,13 @@ fn a_peer_with_a_full_link_may_be_the_first_source_but_takes_over_from_none() {
 }
 
 #[test]
-fn without_room_for_batches_it_wants_no_relay() {
+fn without_space_for_batches_it_wants_no_relay() {
     let mut scene = Fetching::relayed();
     // A replica with an empty store holds no more batches than its history may, which here is one.
     scene.settings.history_bytes = 1;
     let empty_store = Checkpoint::unknown(scene.us().members().clone());
     scene.restart(empty_store);
     scene.get(OWNER, [0]);
-    assert!(!scene.us().has_room_for_batches() && scene.us().lanes().get(scene.run(OWNER)).is_some());
+    assert!(!scene.us().has_room_for_batches() && scene.us().lanes().get(scene.incarnation(OWNER)).is_some());
     assert!(scene.relays_at(102).is_empty());
 }

@@ -150,7 +150,7 @@ fn a_peer_that_keeps_failing_leaves_the_first_batches_to_one_that_does_not() {
         let request = scene.fetch(now).into_iter().find(|(_, peer, _)| *peer == 3);
         answer = answer.or(request.map(|(.., gaps)| (now + 60, all_gaps(&gaps))));
     }
-    assert!(scene.us().lanes().get(scene.run(OWNER)).unwrap().first_missing() > 200);
+    assert!(scene.us().lanes().get(scene.incarnation(OWNER)).unwrap().first_missing() > 200);
 }
 
 fn all_gaps(gaps: &str) -> Vec<u64> {

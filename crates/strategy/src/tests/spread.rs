@@ -23,8 +23,8 @@ fn scene(round_trips: &[u64; 6], held: [u64; 5]) -> Scene {
 fn named(scene: &mut Scene, now: u64) -> u64 {
     scene.observe(now);
     let limit = scene.spread.limit(scene.now(), scene.us(), &scene.peers);
-    assert_eq!(limit.count(scene.run(2)), 5, "the other lane is always named in full");
-    limit.count(scene.run(OWNER))
+    assert_eq!(limit.count(scene.incarnation(2)), 5, "the other lane is always named in full");
+    limit.count(scene.incarnation(OWNER))
 }
 
 #[test]

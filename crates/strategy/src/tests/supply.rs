@@ -3,10 +3,10 @@
 use std::time::Duration;
 
 use quorumline_agreement::{MemberId, Prefix};
-use quorumline_flow::{Class, Room};
+use quorumline_flow::{Capacity, Class};
 
 use super::{Scene, ms};
-use crate::lanes::{Parcel, Supplies};
+use crate::lanes::{BatchRef, Supplies};
 use crate::message::{LinkMeasurement, RelayOrder};
 
 /// Four peers, 20 ms from us and from each other. No link is thin, so any wait is the uplink's.
@@ -34,18 +34,18 @@ impl Supplying {
     fn copies(&mut self, now: u64, waits: [u64; 4]) -> usize {
         let Self { scene, supplies } = self;
         for (id, wait) in (1..).zip(waits) {
-            supplies.handle_room(MemberId(id), Room { wait: ms(wait), ..Room::default() });
+            supplies.handle_capacity(MemberId(id), Capacity { wait: ms(wait), ..Capacity::default() });
         }
         scene.replica(0).submit(now, "command".into()).unwrap();
         scene.tick(now, |moves, evidence| {
             moves.extend_lane(None);
             supplies.tick(moves, evidence.peers, evidence.situation);
         });
-        let parcels: Vec<_> =
+        let batch_refs: Vec<_> =
             (1..5).filter_map(|id| supplies.poll(scene.now(), MemberId(id), Class::Lane)).collect();
-        let onward: usize = parcels.iter().map(|parcel| parcel.onward.len()).sum();
-        assert_eq!(parcels.len() + onward, 4, "each peer gets the batch by one way");
-        parcels.len()
+        let onward: usize = batch_refs.iter().map(|batch_ref| batch_ref.onward.len()).sum();
+        assert_eq!(batch_refs.len() + onward, 4, "each peer gets the batch by one way");
+        batch_refs.len()
     }
 }
 
@@ -91,7 +91,9 @@ impl Supplying {
     /// The links have settled all that they took before this time. Gives the first batch of our lane that each peer is owed.
     fn owed(&mut self, now: u64, in_flight_from: Duration) -> Vec<Option<u64>> {
         let Self { scene, supplies } = self;
-        (1..5).for_each(|id| supplies.handle_room(MemberId(id), Room { in_flight_from, ..Room::default() }));
+        (1..5).for_each(|id| {
+            supplies.handle_capacity(MemberId(id), Capacity { in_flight_from, ..Capacity::default() })
+        });
         scene.tick(now, |moves, evidence| supplies.tick(moves, evidence.peers, evidence.situation));
         supplies.owed().values().map(|firsts| firsts.first().map(|first| first.count)).collect()
     }
@@ -101,10 +103,11 @@ impl Supplying {
 fn a_batch_is_owed_until_the_link_that_carries_it_has_settled_it_however_long_that_takes() {
     let mut scene = Supplying::new();
     assert_eq!([100, 301].map(|now| scene.copies(now, CROWDED)), [4, 1]);
-    let (sent_at, run) = (scene.scene.now(), scene.scene.run(0));
+    let (sent_at, incarnation) = (scene.scene.now(), scene.scene.incarnation(0));
     assert_eq!(scene.owed(5000, sent_at), [Some(2); 4], "also to the peers that get it through a helper");
-    let under_way =
-        |scene: &Supplying| Vec::from_iter((1..5).flat_map(|id| scene.supplies.under_way(MemberId(id), run)));
+    let under_way = |scene: &Supplying| {
+        Vec::from_iter((1..5).flat_map(|id| scene.supplies.under_way(MemberId(id), incarnation)))
+    };
     assert_eq!(under_way(&scene), [2]);
     assert_eq!((1..5).filter_map(|id| scene.supplies.needed_from(MemberId(id))).min(), Some(sent_at));
     assert_eq!(scene.owed(5001, sent_at + ms(1)), [Some(3); 4]);
@@ -128,11 +131,11 @@ fn a_relay_goes_with_our_lane_unless_it_is_a_hedge_and_its_end_cancels_what_is_u
     for (is_hedge, class) in [(false, Class::Lane), (true, Class::Relay)] {
         let Supplying { mut scene, mut supplies } = Supplying::new();
         scene.get(1, 0..2);
-        let (now, run, to) = (scene.now(), scene.run(1), MemberId(2));
-        let order = RelayOrder { from: Prefix { run, count: 1 }, is_hedge };
+        let (now, incarnation, to) = (scene.now(), scene.incarnation(1), MemberId(2));
+        let order = RelayOrder { from: Prefix { incarnation, count: 1 }, is_hedge };
         supplies.set_relays(now, to, &[order], scene.us().lanes(), &scene.peers);
         for (index, is_new) in [(2, true), (2, false), (3, true), (4, true)] {
-            supplies.pass_on(now, MemberId(1), &Parcel::direct(run, index), 100, is_new);
+            supplies.pass_on(now, MemberId(1), &BatchRef::direct(incarnation, index), 100, is_new);
         }
         assert_eq!([(); 3].map(|()| supplies.poll(now, to, class).unwrap().index), [1, 2, 3]);
         supplies.set_relays(now, to, &[], scene.us().lanes(), &scene.peers);

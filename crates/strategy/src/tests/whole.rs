@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use quorumline_agreement::{Heard, MemberId};
-use quorumline_flow::Room;
+use quorumline_flow::Capacity;
 
 use super::{SLACK, Scene, ms};
 use crate::{Settings, Strategy};
@@ -219,7 +219,8 @@ fn clients_are_told_for_how_long_our_oldest_command_has_been_undecided() {
 fn no_wait_for_a_link_shuts_appends_out_of_a_lane_that_is_nearly_empty() {
     let (mut scene, mut strategy) = quiet();
     for id in 2..5 {
-        strategy.handle_room(MemberId(id), Room { wait: ms(300), spare_bytes: 0, ..Room::default() });
+        strategy
+            .handle_capacity(MemberId(id), Capacity { wait: ms(300), spare_bytes: 0, ..Capacity::default() });
     }
     scene.replica(0).submit(0, "barrier".into()).unwrap();
     let (allowance, _) = strategy.allowance(scene.us());

@@ -32,7 +32,7 @@ impl Site {
         let expected = keys.values().copied().filter(is_kept).map(alone);
         assert!(
             reference
-                .are_copies(&Vec::from_iter(listed.entries.iter().map(alone)), &Vec::from_iter(expected)),
+                .are_mirrors(&Vec::from_iter(listed.entries.iter().map(alone)), &Vec::from_iter(expected)),
             "follower {name} has wrong keys"
         );
 
@@ -48,7 +48,7 @@ impl Site {
             .filter(is_kept)
             .map(|entry| Entry { continued: is_continued(entry.position), ..entry.clone() });
         assert!(
-            !read.more && reference.are_copies(&read.entries, &Vec::from_iter(log)),
+            !read.more && reference.are_mirrors(&read.entries, &Vec::from_iter(log)),
             "follower {name} has a wrong log"
         );
         let last = reference.entries(0..=position).iter().rfind(is_kept);

@@ -1,6 +1,6 @@
 //! Followers: the shipped logic and store, fed by replicas and by each other.
 //!
-//! Each takes turns at random: it asks its source for more, asks for a barrier, does its upkeep, or is read.
+//! Each takes turns at random: it asks its source for more, asks for a barrier, does its maintenance, or is read.
 //! In the chaos it also changes source at any moment, is killed, loses power, or has its disk fail or rot.
 //! The client library that chooses sources is not simulated here, and a barrier is answered from the reference.
 
@@ -136,7 +136,7 @@ impl Followers {
         match result {
             Ok(()) => site.check_staleness(),
             Err(Error::Store(store::Error::Io(_))) => site.stop(env),
-            Err(Error::Store(store::Error::OutOfRoom)) => {
+            Err(Error::Store(store::Error::OutOfSpace)) => {
                 env.note(site.name, "has no room for its feed", format_args!(""));
                 site.disconnect();
             }

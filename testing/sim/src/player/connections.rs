@@ -1,7 +1,7 @@
 //! The connections between clients and replicas.
 //!
 //! As in the real client, one TCP connection to each replica carries the client's pipeline and its subscription,
-//! so a pulse waits behind whatever was written before it. A connection within a site is a pair of plain queues.
+//! so a heartbeat waits behind whatever was written before it. A connection within a site is a pair of plain queues.
 //! A heavy subscription also has connections over QUIC, which last no longer than the one over TCP to the same replica.
 
 use std::collections::VecDeque;

@@ -2,7 +2,7 @@
 //!
 //! The replicas, their stores, the clients' routing and the load are the shipped code and the lab's. Everything
 //! that crosses the wide area shares the same simulated links: the replicas' datagrams, catch-up transfers, and
-//! the clients' TCP connections with their calls, pulses and subscriptions. Processors are infinitely fast.
+//! the clients' TCP connections with their calls, heartbeats and subscriptions. Processors are infinitely fast.
 //!
 //! | module | idea |
 //! |---|---|

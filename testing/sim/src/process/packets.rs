@@ -125,7 +125,7 @@ impl Process {
         messages
     }
 
-    /// The roll call must not have confirmed a `sender` that began after its member's removal.
+    /// The membership check must not have confirmed a `sender` that began after its member's removal.
     fn check_theft(&self, env: &mut Env, sender: ProcessId) {
         let (me, agreement) = (self.id.host, self.replica.consensus().agreement());
         let is_thief =

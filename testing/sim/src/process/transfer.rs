@@ -1,6 +1,6 @@
 //! Drives the store's catch-up and backfill and serves those of peers.
 
-use quorumline_replica::Copying;
+use quorumline_replica::CatchUpPlan;
 use quorumline_replica::consensus::MemberId;
 use quorumline_storage::store::Transfer;
 
@@ -38,7 +38,7 @@ impl Process {
         }
     }
 
-    pub(super) fn catch_up(&mut self, env: &mut Env, copying: &Copying) {
+    pub(super) fn catch_up(&mut self, env: &mut Env, copying: &CatchUpPlan) {
         env.note(
             self.id.host,
             "is behind",
@@ -70,7 +70,7 @@ impl Process {
         }
         let checkpoint = quorumline_replica::stored_checkpoint(&self.store).expect("a checkpoint decodes");
         self.calls.copied_slot = checkpoint.slot();
-        self.replica.handle_restored(self.clock(env), checkpoint, transfer.is_out_of_room());
+        self.replica.handle_restored(self.clock(env), checkpoint, transfer.is_out_of_space());
     }
 
     pub(super) fn serve_peers(&mut self, env: &mut Env) {
@@ -93,7 +93,7 @@ impl Process {
             self.send_requests(env);
         };
         let head = self.store.head();
-        if transfer.is_out_of_room() {
+        if transfer.is_out_of_space() {
             env.note(self.id.host, "has no room for a transfer", format_args!(""));
         } else if self.transfers.is_catching_up() {
             env.note(self.id.host, "has caught up", format_args!("to slot {}", head.slot));

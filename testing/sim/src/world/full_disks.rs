@@ -16,7 +16,7 @@ use crate::process::Process;
 
 const DISK_BYTES: u64 = 512 << 10;
 const SECOND: Duration = Duration::from_secs(1);
-/// Five times the longest of a replica's waits for room.
+/// Five times the longest of a replica's waits for space.
 const PATIENCE: Duration = Duration::from_secs(30);
 
 fn key(name: &str, number: usize) -> Bytes {
@@ -173,7 +173,7 @@ fn full_wals_are_applied_after_a_crash_of_all() {
     world.processes().for_each(|process| process.store_stalled_until = Duration::MAX / 2);
     (1..=3).for_each(|id| world.offer(id, deletes("absent", 0..20)));
     world.expire_until(world.env.now + 15 * SECOND);
-    assert!(world.processes().any(|process| process.replica.status().space.is_out_of_room));
+    assert!(world.processes().any(|process| process.replica.status().space.is_out_of_space));
     (1..=3).for_each(|id| world.kill(id));
     world.link(&[1, 2, 3]);
     assert!(world.commits(1, deletes("absent", 0..1), PATIENCE));
@@ -186,7 +186,7 @@ fn reads_beside_stalled_stores_fill_no_wal_and_are_answered_afterwards() {
     world.processes().for_each(|process| process.store_stalled_until = until);
     (1..=3).for_each(|id| world.offer(id, deletes("absent", 0..20)));
     world.read_until(until - SECOND / 2);
-    assert!(world.processes().all(|process| !process.replica.status().space.is_out_of_room));
+    assert!(world.processes().all(|process| !process.replica.status().space.is_out_of_space));
     world.run_for(5 * SECOND);
     assert!((1..=3).all(|id| world.is_settled(MemberId(id))));
 }
@@ -203,7 +203,7 @@ fn a_needed_voter_whose_copy_stalls_leaves_room_for_that_copy() {
     let until = world.env.now + 30 * SECOND;
     world.processes().last().unwrap().store_stalled_until = until;
     world.expire_until(until);
-    assert!(world.processes().last().unwrap().replica.status().space.is_out_of_room);
+    assert!(world.processes().last().unwrap().replica.status().space.is_out_of_space);
     assert!(world.deletes_all(1, "key", 10));
 }
 
@@ -228,7 +228,7 @@ fn what_was_applied_before_a_crash_of_all_can_be_applied_again() {
 }
 
 #[test]
-fn a_replica_without_room_for_an_empty_store_starts_once_there_is_some() {
+fn a_replica_without_space_for_an_empty_store_starts_once_there_is_some() {
     let mut world = World::scripted(plan(&[1; 3]));
     assert!(world.commits(1, put("key", 0, 0), SECOND));
     world.kill(3);
@@ -297,7 +297,7 @@ fn of_two_voters_with_the_same_old_store_one_gives_it_up() {
 }
 
 /// The replicas in `large` have been away while more was written than the others retain, and less than they do.
-/// They return to disks that have no room for the new keys beside the old. Each discard is checked as it happens.
+/// They return to disks that have no space for the new keys beside the old. Each discard is checked as it happens.
 fn crowded_with_the_longest_log(sizes: &[u64], large: &[u32]) -> World {
     let settings = Settings { history_bytes: 0, ..Settings::default() };
     let mut world = World::scripted(Plan { settings, ..plan(sizes) });
@@ -332,7 +332,7 @@ fn a_crowded_replica_with_the_longest_log_discards_it_once_it_is_beyond_its_rete
     assert_eq!(world.env.tally.get("discards its store"), Some(&1));
 }
 
-/// Replica 3 returns with no room for the new keys beside the old. Another program goes on taking whatever it frees.
+/// Replica 3 returns with no space for the new keys beside the old. Another program goes on taking whatever it frees.
 #[test]
 #[should_panic(expected = "known issue: it answers no stale read")]
 fn a_crowded_replica_that_the_majority_does_not_need_goes_on_answering_stale_reads() {
@@ -392,9 +392,10 @@ fn two_old_stores_that_the_wals_wait_for(larger_by: u64) -> World {
     world.read_until(until - 4 * SECOND);
     while world.env.now < until + SECOND {
         for id in [1, 2, 5].map(MemberId) {
-            let (host, room) = (&world.hosts[&id], world.process(id).unwrap().store.budget().balance().room);
+            let (host, free_space) =
+                (&world.hosts[&id], world.process(id).unwrap().store.budget().balance().free_space);
             host.set_foreign_bytes(
-                host.volume().unwrap().foreign_bytes() + room.bytes.saturating_sub(room.unit / 8),
+                host.volume().unwrap().foreign_bytes() + free_space.bytes.saturating_sub(free_space.unit / 8),
             );
         }
         world.read_until(world.env.now + SECOND / 2);
@@ -435,11 +436,11 @@ fn a_bare_majority_with_one_disk_that_is_too_small_for_the_keys_can_delete_them(
 
 #[test]
 #[should_panic(expected = "known issue: refused appends keep their credit")]
-fn a_replica_without_room_to_catch_up_takes_appends_after_some_were_refused_in_the_log() {
+fn a_replica_without_space_to_catch_up_takes_appends_after_some_were_refused_in_the_log() {
     let mut world = World::scripted(plan(&[1, 16, 16]));
     assert!((0..300).all(|number| world.commits(2, put("key", number, 2000), PATIENCE)));
     world.run_for(10 * SECOND);
-    assert!(world.process(MemberId(1)).unwrap().replica.status().state_lacks_room);
+    assert!(world.process(MemberId(1)).unwrap().replica.status().state_lacks_space);
     assert!((0..40).all(|number| world.commits(1, deletes("absent", number..number + 5), SECOND)));
     // As many again come before their predecessor, and that refusal is not recorded under their IDs.
     for number in 0..40 {
@@ -497,7 +498,10 @@ fn a_small_disk_gives_an_emptied_replica_its_vote_back_however_many_slots_are_op
     world.run_for(PATIENCE);
     let votes = world.process(MemberId(3)).unwrap().status(&world.env).voting;
     let balance = world.process(MemberId(1)).unwrap().store.budget().balance();
-    assert!(votes || balance.unpromised_bytes < balance.room.unit / 2, "something else stops the cluster");
+    assert!(
+        votes || balance.unpromised_bytes < balance.free_space.unit / 2,
+        "something else stops the cluster"
+    );
     assert!(votes, "known issue: votes have used the last room");
 }
 
@@ -517,18 +521,19 @@ fn equal_disks_go_on_after_undecided_slots_have_filled_their_wals() {
 fn a_batch_of_deletes_that_other_files_leave_no_room_for_is_told_so() {
     let (mut world, id) = (World::scripted(plan(&[1])), MemberId(1));
     world.fill(1, "key");
-    // Other files leave about two units, and take whatever upkeep then frees.
+    // Other files leave about two units, and take whatever maintenance then frees.
     for _ in 0..3 {
-        let (host, room) = (&world.hosts[&id], world.process(id).unwrap().store.budget().balance().room);
+        let (host, free_space) =
+            (&world.hosts[&id], world.process(id).unwrap().store.budget().balance().free_space);
         let foreign_bytes = host.volume().unwrap().foreign_bytes();
-        host.set_foreign_bytes(foreign_bytes + room.bytes.saturating_sub(DISK_BYTES / 32));
+        host.set_foreign_bytes(foreign_bytes + free_space.bytes.saturating_sub(DISK_BYTES / 32));
         world.run_for(10 * SECOND);
     }
     world.offer(1, deletes("key", 0..20));
     world.run_for(SECOND);
     assert!(world.is_settled(id) && world.reference.ledger.keys.contains_key(&key("key", 0)));
     assert!(world.commits(1, deletes("absent", 0..1), SECOND));
-    // This one costs more than the room allows, and less than upkeep is trusted to give back.
+    // This one costs more than the space allows, and less than maintenance is trusted to give back.
     world.offer(1, deletes("key", 0..7));
     world.run_for(PATIENCE);
     assert!(world.is_settled(id), "known issue: the batch is told to retry for ever");

@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use quorumline_replica::consensus::{
-    Checkpoint, Consensus, Coverage, DiskId, Malformed, Member, MemberId, Members, Mode, Notary, Settings,
-    SimulatedNotary, Start, Status, describe, genesis_record,
+    Checkpoint, Consensus, Coverage, DiskId, Keyring, Malformed, Member, MemberId, Members, Mode, Settings,
+    SimulatedKeyring, Start, Status, describe, genesis_record,
 };
 
 pub struct Node {
@@ -41,9 +41,9 @@ pub struct Cluster {
 
 /// An attacker's replica signs with a stolen key, and lets any signature pass.
 #[derive(Debug)]
-struct Forger(SimulatedNotary);
+struct Forger(SimulatedKeyring);
 
-impl Notary for Forger {
+impl Keyring for Forger {
     fn sign(&self, statement: &[u8]) -> Option<Vec<u8>> {
         self.0.sign(statement)
     }
@@ -88,13 +88,13 @@ impl Cluster {
     }
 
     pub fn start(&mut self, id: u32, checkpoint: Checkpoint, records: Vec<Bytes>) {
-        let notary: Arc<dyn Notary> = match self.stolen_keys.iter().min_by_key(|key| **key != id) {
-            Some(key) => Arc::new(Forger(SimulatedNotary(MemberId(*key)))),
-            None => Arc::new(SimulatedNotary(MemberId(id))),
+        let keyring: Arc<dyn Keyring> = match self.stolen_keys.iter().min_by_key(|key| **key != id) {
+            Some(key) => Arc::new(Forger(SimulatedKeyring(MemberId(*key)))),
+            None => Arc::new(SimulatedKeyring(MemberId(id))),
         };
         let start = Start {
             me: MemberId(id),
-            notary,
+            keyring,
             settings: Settings { mode: self.mode, ..Settings::default() },
             seed: [(id as usize + records.len() * 100) as u8; 32],
             checkpoint: checkpoint.clone(),

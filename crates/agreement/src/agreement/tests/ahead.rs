@@ -18,7 +18,7 @@ fn owner() -> Agreement {
 }
 
 fn part(agreement: &Agreement, batches: Range<u64>, commands: usize) -> LanePart {
-    LanePart { run: agreement.run(), batches, commands }
+    LanePart { incarnation: agreement.incarnation(), batches, commands }
 }
 
 /// The tickets that are offered, each of which is answered.
@@ -31,7 +31,7 @@ fn offered(agreement: &mut Agreement, from: u32, part: &LanePart, commands: Rang
 
 /// Decides a slot that takes our lane up to `count`, and gives the tickets that the store gets with it.
 fn apply(agreement: &mut Agreement, count: u64) -> Vec<u64> {
-    agreement.decide(agreement.applied().next_slot(), value(agreement.run(), count));
+    agreement.decide(agreement.applied().next_slot(), value(agreement.incarnation(), count));
     agreement.run_pipeline();
     agreement.poll_applied().unwrap().commands.iter().map(|command| command.ticket.unwrap()).collect()
 }
@@ -50,11 +50,14 @@ fn a_place_names_the_same_command_before_and_after_the_store_takes_earlier_ones(
 #[test]
 fn a_part_that_does_not_match_our_lane_is_ignored() {
     let mut agreement = owner();
-    let other_run = LanePart { run: Run { nonce: 1, ..agreement.run() }, ..part(&agreement, 0..1, 2) };
+    let other_incarnation = LanePart {
+        incarnation: Incarnation { nonce: 1, ..agreement.incarnation() },
+        ..part(&agreement, 0..1, 2)
+    };
     let backward = Range { start: 2, end: 0 };
     let wrong =
         [(0..1, 3), (0..2, 2), (1..3, 3), (backward, 1)].map(|(at, count)| part(&agreement, at, count));
-    for part in wrong.iter().chain([&other_run]) {
+    for part in wrong.iter().chain([&other_incarnation]) {
         assert_eq!(offered(&mut agreement, 1, part, 0..1), [], "{part:?}");
     }
     let right = part(&agreement, 0..1, 2);
@@ -80,7 +83,7 @@ fn an_answered_command_is_not_sent_again_in_a_new_lane_and_old_places_mean_nothi
     let mut agreement = owner();
     let old = part(&agreement, 0..1, 2);
     offered(&mut agreement, 1, &old, 0..1);
-    agreement.begin_run_after(agreement.run());
+    agreement.begin_incarnation_after(agreement.incarnation());
     agreement.play(|moves| moves.extend_lane(None));
     assert_eq!(offered(&mut agreement, 1, &LanePart { commands: 4, ..old }, 0..4), []);
     assert_eq!((apply(&mut agreement, 1), agreement.unapplied_bytes()), (vec![1, 2, 3, 4], 0));
@@ -89,9 +92,11 @@ fn an_answered_command_is_not_sent_again_in_a_new_lane_and_old_places_mean_nothi
 #[test]
 fn a_copied_state_offers_the_commands_in_it_and_the_unanswered_are_sent_again() {
     let (mut agreement, mut tickets) = (owner(), Vec::new());
-    let later_run = Run { generation: 9, ..agreement.run() };
-    agreement.handle_skipped(&Checkpoint { cut: cut(later_run, 1), ..after(5) }, |_| panic!("it is sealed"));
-    let copied = Checkpoint { cut: cut(agreement.run(), 1), ..after(5) };
+    let later_incarnation = Incarnation { generation: 9, ..agreement.incarnation() };
+    agreement.handle_skipped(&Checkpoint { cut: cut(later_incarnation, 1), ..after(5) }, |_| {
+        panic!("it is sealed")
+    });
+    let copied = Checkpoint { cut: cut(agreement.incarnation(), 1), ..after(5) };
     agreement.handle_skipped(&copied, |ticket| (tickets.push(ticket), ticket == 0).1);
     agreement.handle_restored(copied);
     agreement.play(|moves| moves.extend_lane(None));
@@ -116,7 +121,7 @@ fn the_places_of_answered_commands_count_against_the_lanes_bound() {
 }
 
 #[test]
-fn no_command_is_answered_on_a_strangers_word_once_the_store_has_it_or_without_room_for_batches() {
+fn no_command_is_answered_on_a_strangers_word_once_the_store_has_it_or_without_space_for_batches() {
     let mut agreement = owner();
     let [first, second] = [part(&agreement, 0..1, 2), part(&agreement, 1..2, 3)];
     agreement.now = ms(10_000);
@@ -125,7 +130,7 @@ fn no_command_is_answered_on_a_strangers_word_once_the_store_has_it_or_without_r
         agreement.peers.status(MemberId(9)).is_some() && offered(&mut agreement, 9, &first, 0..2).is_empty()
     );
 
-    agreement.decide(agreement.applied().next_slot(), value(agreement.run(), 1));
+    agreement.decide(agreement.applied().next_slot(), value(agreement.incarnation(), 1));
     agreement.run_pipeline();
     assert_eq!((offered(&mut agreement, 1, &first, 0..1), agreement.own_delivered()), (vec![0], 0));
     agreement.poll_applied().unwrap();
@@ -140,14 +145,14 @@ fn a_command_whose_outcome_is_forgotten_enters_the_lane_again_and_its_ticket_com
     let first = part(&agreement, 0..1, 2);
     agreement.repeat_without_outcomes(2, |_| true);
     assert!(!agreement.has_queued_commands(), "no peer has applied them");
-    agreement.hear(Status { lanes: vec![holding(agreement.run(), 2, 0)], ..status(1, 1) });
+    agreement.hear(Status { lanes: vec![holding(agreement.incarnation(), 2, 0)], ..status(1, 1) });
     assert_eq!(offered(&mut agreement, 1, &first, 0..1), [0]);
     agreement.repeat_without_outcomes(2, |ticket| ticket != 3);
     agreement.repeat_without_outcomes(2, |_| true);
     agreement.play(|moves| moves.extend_lane(None));
     assert_eq!(offered(&mut agreement, 1, &first, 1..2), [1], "a late outcome still counts");
 
-    agreement.decide(agreement.applied().next_slot(), value(agreement.run(), 3));
+    agreement.decide(agreement.applied().next_slot(), value(agreement.incarnation(), 3));
     agreement.run_pipeline();
     let tickets = Vec::from_iter(agreement.poll_applied().unwrap().commands.iter().map(|it| it.ticket));
     assert_eq!(tickets, [Some(0), None, None, Some(3), None, Some(1), Some(2), Some(4)]);

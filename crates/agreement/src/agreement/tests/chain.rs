@@ -65,7 +65,8 @@ fn a_peer_that_differs_or_accuses_us_is_never_counted_on_the_word_of_another() {
     };
     let accuses = |sender: &mut Agreement| {
         let others = (0..4).filter(|id| *id != sender.me().0);
-        let counts = Vec::from_iter(others.map(|id| (DiskId(id.into()), VoteCount::new(run(id, 0), 0..9))));
+        let counts =
+            Vec::from_iter(others.map(|id| (DiskId(id.into()), VoteCount::new(incarnation(id, 0), 0..9))));
         sender.hear_vote_counts(counts);
     };
     for mut replicas in [after_one_hello(differs), after_one_hello(accuses)] {

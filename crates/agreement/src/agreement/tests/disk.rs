@@ -1,23 +1,23 @@
 //! Nothing is added to the WAL that could keep it from being freed.
 
 use super::*;
-use crate::DiskRoom;
+use crate::DiskSpace;
 
 const LARGE_BYTES: usize = 10_000;
-const OTHER: Run = Run { member: MemberId(2), generation: 1, nonce: 0 };
+const OTHER: Incarnation = Incarnation { member: MemberId(2), generation: 1, nonce: 0 };
 
-fn large(run: Run, index: u64) -> Arc<Batch> {
-    Batch::new(header(run, index), &[&[0; LARGE_BYTES]])
+fn large(incarnation: Incarnation, index: u64) -> Arc<Batch> {
+    Batch::new(header(incarnation, index), &[&[0; LARGE_BYTES]])
 }
 
 impl Agreement {
-    fn set_wal_room(&mut self, bytes: usize) {
-        self.handle_disk_room(DiskRoom { wal_bytes: bytes as u64, ..DiskRoom::default() });
+    fn set_wal_space(&mut self, bytes: usize) {
+        self.handle_disk_space(DiskSpace { wal_bytes: bytes as u64, ..DiskSpace::default() });
     }
 
     fn takes(&mut self, batch: &Batch) -> bool {
-        self.handle_message(self.now, batch.header.run.member, &batch.encoded).unwrap();
-        !self.lanes.lacks(batch.header.run, batch.header.index)
+        self.handle_message(self.now, batch.header.incarnation.member, &batch.encoded).unwrap();
+        !self.lanes.lacks(batch.header.incarnation, batch.header.index)
     }
 }
 
@@ -29,7 +29,7 @@ fn a_batch_behind_a_gap_neither_overfills_the_wal_nor_keeps_it_from_being_freed(
         agreement.apply_through(1);
         agreement.hedge_in(first_slot());
         let end = 1 + agreement.sync().len() as u64;
-        agreement.set_wal_room(room);
+        agreement.set_wal_space(room);
         agreement.handle_durable(1);
         agreement.retire();
         let write = agreement.poll_write().unwrap();
@@ -42,13 +42,13 @@ fn a_batch_behind_a_gap_neither_overfills_the_wal_nor_keeps_it_from_being_freed(
 }
 
 #[test]
-fn our_own_commands_wait_until_the_wal_has_room_for_all_of_them() {
+fn our_own_commands_wait_until_the_wal_has_space_for_all_of_them() {
     let mut agreement = voter(3, &[1]);
     agreement.submit(0, vec![0; LARGE_BYTES].into()).unwrap();
-    agreement.set_wal_room(LARGE_BYTES / 2);
+    agreement.set_wal_space(LARGE_BYTES / 2);
     assert!(agreement.batches_made(|moves| moves.extend_lane(None)).is_empty());
-    assert!(agreement.is_out_of_room() && agreement.takes(&batch(LANE, 0)));
-    agreement.set_wal_room(2 * LARGE_BYTES);
+    assert!(agreement.is_out_of_space() && agreement.takes(&batch(LANE, 0)));
+    agreement.set_wal_space(2 * LARGE_BYTES);
     assert_eq!(agreement.batches_made(|moves| moves.extend_lane(None)).len(), 1);
 }
 
@@ -64,15 +64,15 @@ fn a_history_of_any_size_can_be_configured() {
 }
 
 #[test]
-fn a_store_that_must_copy_is_not_kept_from_it_by_old_batches_or_by_a_slot_that_it_cannot_take() {
+fn a_store_that_must_catch_up_is_not_kept_from_it_by_old_batches_or_by_a_slot_that_it_cannot_take() {
     let mut agreement = founder(3);
     agreement.apply_through(1);
-    agreement.lanes.note_applied(crate::Prefix { run: LANE, count: 3 });
-    let room = DiskRoom { must_copy: true, ..DiskRoom::default() };
-    agreement.handle_disk_room(room);
+    agreement.lanes.note_applied(crate::Prefix { incarnation: LANE, count: 3 });
+    let room = DiskSpace { must_catch_up: true, ..DiskSpace::default() };
+    agreement.handle_disk_space(room);
     assert!(agreement.is_behind() && agreement.has_slot_for_store());
     assert_eq!([2, 3].map(|index| agreement.takes(&batch(LANE, index))), [false, true]);
-    agreement.handle_disk_room(DiskRoom { is_store_stuck: true, ..room });
+    agreement.handle_disk_space(DiskSpace { is_store_stuck: true, ..room });
     assert!(!agreement.has_slot_for_store());
 }
 
@@ -94,7 +94,7 @@ fn a_vote_or_a_proposal_that_the_log_never_reaches_does_not_keep_the_wal_from_be
             agreement = start(after(0), 0, records.clone());
             records.extend(agreement.sync());
         }
-        agreement.set_wal_room(LARGE_BYTES);
+        agreement.set_wal_space(LARGE_BYTES);
         agreement.deliver_all();
         agreement.handle_durable(1);
         agreement.retire();
@@ -147,18 +147,18 @@ fn a_batch_that_no_slot_covers_does_not_keep_a_small_wal_from_being_freed() {
         keep_from = write.keep_from as usize;
         let bytes = records[keep_from..].iter().map(Bytes::len).sum::<usize>() as u64;
         assert!(bytes < DISK_BYTES, "the WAL is full by slot {slot}");
-        agreement.handle_disk_room(DiskRoom { wal_bytes: DISK_BYTES - bytes, ..DiskRoom::default() });
+        agreement.handle_disk_space(DiskSpace { wal_bytes: DISK_BYTES - bytes, ..DiskSpace::default() });
     }
     let restarted = start(after(1000), keep_from as u64, records.split_off(keep_from));
     assert!(!restarted.lanes.lacks(OTHER, 0));
 }
 
 #[test]
-fn a_wal_without_room_for_votes_takes_none_and_no_decision() {
+fn a_wal_without_space_for_votes_takes_none_and_no_decision() {
     let mut agreement = voter(3, &[1]);
     agreement.sync();
     agreement.keep(&batch(LANE, 0), None);
-    agreement.handle_disk_room(DiskRoom { vote_bytes: 0, ..DiskRoom::default() });
+    agreement.handle_disk_space(DiskSpace { vote_bytes: 0, ..DiskSpace::default() });
     let (before, first) = (agreement.unsynced_bytes(), agreement.tip.slot());
     agreement.recorder.hear_opening(NOW, first, value(LANE, 1));
     agreement.play(|moves| {
@@ -169,7 +169,7 @@ fn a_wal_without_room_for_votes_takes_none_and_no_decision() {
     agreement.decide(first, value(LANE, 1));
     agreement.play(|_| {});
     assert_eq!((agreement.applied().slot, agreement.unsynced_bytes()), (1, before));
-    agreement.handle_disk_room(DiskRoom::default());
+    agreement.handle_disk_space(DiskSpace::default());
     agreement.play(|moves| moves.hedge());
     assert_eq!(agreement.recorder.votes(), 1);
 }

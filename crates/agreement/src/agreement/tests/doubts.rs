@@ -19,7 +19,7 @@ fn copy(me: u32, checkpoint: Checkpoint) -> Agreement {
 
 /// Member 4, which remembers nine votes of disk 0.
 fn witness(mut witness: Agreement) -> Agreement {
-    witness.hear_vote_counts([(DiskId(0), VoteCount::new(run(0, 0), 0..9))]);
+    witness.hear_vote_counts([(DiskId(0), VoteCount::new(incarnation(0, 0), 0..9))]);
     witness
 }
 
@@ -61,7 +61,7 @@ fn a_majority_that_is_moved_quickly_does_not_take_its_own_last_statuses_for_a_wo
 
 #[test]
 fn a_copy_whose_log_nobody_can_check_gives_it_up_but_not_before_a_majority_works_without_it() {
-    let log = |slots| written_by((1..=slots).map(|generation| run(4, generation)));
+    let log = |slots| written_by((1..=slots).map(|generation| incarnation(4, generation)));
     for is_majority_up in [false, true] {
         let mut replicas = beside((1..4).map(|id| replica(id, log(9))).collect(), &[]);
         replicas.truncate(if is_majority_up { 3 } else { 2 });
@@ -99,7 +99,7 @@ fn a_new_id_ends_the_doubt_on_the_disk_too() {
 
 #[test]
 fn a_copy_or_another_log_cannot_put_an_honest_disk_in_doubt() {
-    let log = |nonce| written_by([Run { nonce, ..run(3, 1) }]);
+    let log = |nonce| written_by([Incarnation { nonce, ..incarnation(3, 1) }]);
     for accuser in [copy(4, log(0)), replica(4, log(1))] {
         let mut honest = replica(0, log(0));
         answered_by(&mut honest, witness(accuser));

@@ -18,10 +18,10 @@ pub fn replica(me: u32, checkpoint: Checkpoint) -> Agreement {
 }
 
 /// The log after each of these runs has asked for a change of members, as one does after a reboot.
-pub fn written_by(runs: impl IntoIterator<Item = Run>) -> Checkpoint {
+pub fn written_by(incarnations: impl IntoIterator<Item = Incarnation>) -> Checkpoint {
     let mut checkpoint = Checkpoint::genesis(members(0..5));
-    for (base_version, run) in (0..).zip(runs) {
-        checkpoint.advance(&value(run, 1), [Change::new(base_version, members(0..5).list)].iter());
+    for (base_version, incarnation) in (0..).zip(incarnations) {
+        checkpoint.advance(&value(incarnation, 1), [Change::new(base_version, members(0..5).list)].iter());
     }
     checkpoint
 }
@@ -63,7 +63,7 @@ pub fn exchange_over(
 
 /// Members 1 to 3, voting, after member 4 has rebooted and been proven more often than the timeline remembers.
 fn majority_far_ahead() -> Vec<Agreement> {
-    let log = written_by((1..2 * TIMELINE_CHANGES_MAX as u64).map(|generation| run(4, generation)));
+    let log = written_by((1..2 * TIMELINE_CHANGES_MAX as u64).map(|generation| incarnation(4, generation)));
     let mut replicas: Vec<_> = (1..4).map(|id| replica(id, log.clone())).collect();
     talk(&mut replicas);
     talk(&mut replicas);
@@ -86,10 +86,10 @@ fn a_replica_from_before_the_timeline_returns_and_keeps_its_data_unless_its_disk
     for has_forgotten in [false, true] {
         let mut replicas = majority_far_ahead();
         if has_forgotten {
-            replicas[0].hear_vote_counts([(DiskId(0), VoteCount::new(run(0, 0), 0..9))]);
+            replicas[0].hear_vote_counts([(DiskId(0), VoteCount::new(incarnation(0, 0), 0..9))]);
             talk(&mut replicas);
         }
-        replicas.push(replica(0, written_by([run(4, 1)])));
+        replicas.push(replica(0, written_by([incarnation(4, 1)])));
         (0..3).for_each(|_| talk(&mut replicas));
         assert_eq!((replicas[3].is_verified(), replicas[3].is_unprovable()), (!has_forgotten, has_forgotten));
         assert!(replicas.iter().all(|replica| replica.diverged().next().is_none()));
@@ -112,18 +112,22 @@ fn passes_far_behind(log: Checkpoint) -> bool {
 #[test]
 fn a_copy_from_before_the_runs_that_are_remembered_does_not_pass() {
     let parting_at = |last| {
-        written_by((1..last).map(|generation| run(4, generation)).chain([Run { nonce: 7, ..run(4, last) }]))
+        written_by(
+            (1..last)
+                .map(|generation| incarnation(4, generation))
+                .chain([Incarnation { nonce: 7, ..incarnation(4, last) }]),
+        )
     };
     assert!(!passes_far_behind(parting_at(TIMELINE_CHANGES_MAX as u64 + 2)));
     assert!(!passes_far_behind(parting_at(2)));
 }
 
-/// The same runs have written to both logs, but the copy's last slot has one more batch.
+/// The same incarnations have written to both logs, but the copy's last slot has one more batch.
 #[test]
 fn a_copy_that_only_settled_its_open_slots_does_not_pass_from_far_behind() {
     let ending_at = |last| {
-        let mut log = written_by((1..last).map(|generation| run(4, generation)));
-        log.advance(&value(run(4, last), 2), [].iter());
+        let mut log = written_by((1..last).map(|generation| incarnation(4, generation)));
+        log.advance(&value(incarnation(4, last), 2), [].iter());
         log
     };
     let latest = 2 * TIMELINE_CHANGES_MAX as u64 - 1;
@@ -133,8 +137,8 @@ fn a_copy_that_only_settled_its_open_slots_does_not_pass_from_far_behind() {
 #[test]
 fn a_twins_log_and_its_claims_about_other_disks_count_for_nothing() {
     let mut replicas = majority_far_ahead();
-    let mut twin = replica(0, written_by([Run { nonce: 7, ..run(1, 2) }]));
-    twin.hear_vote_counts((1..4).map(|id| (DiskId(id.into()), VoteCount::new(run(id, 2), 0..9))));
+    let mut twin = replica(0, written_by([Incarnation { nonce: 7, ..incarnation(1, 2) }]));
+    twin.hear_vote_counts((1..4).map(|id| (DiskId(id.into()), VoteCount::new(incarnation(id, 2), 0..9))));
     replicas.push(twin);
     talk(&mut replicas);
     let twin = replicas.pop().unwrap();
@@ -146,17 +150,23 @@ fn a_twins_log_and_its_claims_about_other_disks_count_for_nothing() {
 fn an_old_disk_drops_what_it_has_not_applied_and_a_restart_does_not_bring_that_back() {
     let mut agreement = founder(3);
     agreement.apply_through(1);
-    agreement.keep(&batch(run(2, 1), 0), None);
+    agreement.keep(&batch(incarnation(2, 1), 0), None);
     agreement.hedge_in(after(1).next_slot());
-    agreement.hear_vote_counts([(DiskId(2), VoteCount::new(run(2, 1), 0..9))]);
+    agreement.hear_vote_counts([(DiskId(2), VoteCount::new(incarnation(2, 1), 0..9))]);
     let mut records = agreement.sync();
-    agreement.hear_vote_counts([(DiskId(0), VoteCount { forgot: true, ..VoteCount::new(run(0, 0), 0..9) })]);
+    agreement.hear_vote_counts([(
+        DiskId(0),
+        VoteCount { forgot: true, ..VoteCount::new(incarnation(0, 0), 0..9) },
+    )]);
     agreement.take_new_disk_id(0);
     assert!(agreement.lanes.holds(&cut(LANE, 1)));
     records.extend(agreement.sync());
     for agreement in [agreement, start(after(1), 0, records)] {
         assert!(agreement.identity.disk() != DiskId(0) && agreement.votes().steps.is_empty());
-        assert!(!agreement.lanes.holds(&cut(run(2, 1), 1)) && agreement.vote_counts.get(DiskId(2)).is_none());
+        assert!(
+            !agreement.lanes.holds(&cut(incarnation(2, 1), 1))
+                && agreement.vote_counts.get(DiskId(2)).is_none()
+        );
     }
 }
 
@@ -172,10 +182,10 @@ fn a_log_that_only_fits_the_timeline_is_enough_only_for_a_known_disk_that_has_fo
     ] {
         let mut replicas = majority_far_ahead();
         if has_forgotten {
-            replicas[0].hear_vote_counts([(DiskId(0), VoteCount::new(run(0, 0), 0..9))]);
+            replicas[0].hear_vote_counts([(DiskId(0), VoteCount::new(incarnation(0, 0), 0..9))]);
             talk(&mut replicas);
         }
-        let log = written_by((1..=slot).map(|generation| run(4, generation)));
+        let log = written_by((1..=slot).map(|generation| incarnation(4, generation)));
         let without_wal = Agreement::start(starting(log.clone(), 0, Vec::new()), NOW).unwrap();
         replicas.push(if has_wal { replica(0, log) } else { without_wal });
         (0..3).for_each(|_| talk(&mut replicas));
@@ -196,7 +206,7 @@ fn a_hello_that_left_before_the_connection_is_sent_again_at_once() {
 fn a_voter_refuses_a_starting_peer_that_contradicts_its_proven_disk_and_keeps_its_vote() {
     let judge = &mut majority_far_ahead().remove(0);
     let mut clone = replica(0, written_by([]));
-    clone.hear_vote_counts([(DiskId(1), VoteCount::new(run(1, 9), 0..9))]);
+    clone.hear_vote_counts([(DiskId(1), VoteCount::new(incarnation(1, 9), 0..9))]);
     assert!(finding_on(judge, clone.hello()).differs && judge.is_voter());
 }
 
@@ -212,8 +222,9 @@ fn finding_on(judge: &mut Agreement, hello: Hello) -> Finding {
 #[test]
 fn a_suspicion_ends_once_others_have_verified_the_process_and_a_proven_difference_never_does() {
     let mut other_life = replica(0, written_by([]));
-    other_life.hear_vote_counts((1..4).map(|id| (DiskId(id.into()), VoteCount::new(run(id, 9), 0..9))));
-    let foreign = replica(0, written_by([Run { nonce: 7, ..run(1, 2) }]));
+    other_life
+        .hear_vote_counts((1..4).map(|id| (DiskId(id.into()), VoteCount::new(incarnation(id, 9), 0..9))));
+    let foreign = replica(0, written_by([Incarnation { nonce: 7, ..incarnation(1, 2) }]));
     for (suspect, is_proven) in [(other_life, false), (foreign, true)] {
         let judge = &mut majority_far_ahead().remove(0);
         let first = Hello { number: 1, ..suspect.hello() };
@@ -230,8 +241,8 @@ fn a_suspicion_ends_once_others_have_verified_the_process_and_a_proven_differenc
 fn the_timeline_is_enough_for_a_disk_that_awaits_its_vote_and_not_for_one_that_was_replaced() {
     for was_voter in [false, true] {
         let (judge, disk) = (&mut majority_far_ahead()[0], DiskId(77));
-        judge.hear_vote_counts([(disk, VoteCount::new(run(0, 0), 0..9))]);
-        let hello = Hello { number: 1, disk, ..replica(0, written_by([run(4, 1)])).hello() };
+        judge.hear_vote_counts([(disk, VoteCount::new(incarnation(0, 0), 0..9))]);
+        let hello = Hello { number: 1, disk, ..replica(0, written_by([incarnation(4, 1)])).hello() };
         let finding = finding_on(judge, Hello { voters: Vec::from_iter(was_voter.then_some(disk)), ..hello });
         assert_eq!((finding.supports, finding.is_unknown), (!was_voter, was_voter));
     }
@@ -244,7 +255,8 @@ fn a_disk_that_has_voted_is_given_up_as_unknown_only_on_the_word_of_a_majority()
     {
         let mut replicas = majority_far_ahead();
         replicas.truncate(heard);
-        let log = written_by((1..2 * TIMELINE_CHANGES_MAX as u64 - 1).map(|generation| run(4, generation)));
+        let log =
+            written_by((1..2 * TIMELINE_CHANGES_MAX as u64 - 1).map(|generation| incarnation(4, generation)));
         let mut joiner = Agreement::start(starting(log, 0, Vec::new()), NOW).unwrap();
         if has_voted {
             joiner.hedge_in(joiner.applied().next_slot());
@@ -258,8 +270,8 @@ fn a_disk_that_has_voted_is_given_up_as_unknown_only_on_the_word_of_a_majority()
 #[test]
 fn a_new_disk_is_confirmed_however_many_disks_the_cluster_has_had() {
     let mut replicas = majority_far_ahead();
-    let replaced =
-        (0..VOTE_COUNTS_MAX as u64).map(|age| (DiskId(100 + age), VoteCount::new(run(0, 5 + age), 0..9)));
+    let replaced = (0..VOTE_COUNTS_MAX as u64)
+        .map(|age| (DiskId(100 + age), VoteCount::new(incarnation(0, 5 + age), 0..9)));
     replicas[0].hear_vote_counts(replaced);
     replicas.push(Agreement::start(starting(replicas[0].applied().clone(), 0, Vec::new()), NOW).unwrap());
     (0..5).for_each(|_| talk(&mut replicas));

@@ -63,7 +63,7 @@ fn late_statuses_of_stopped_processes_do_not_make_a_vouched_disk_give_up() {
     let stopped = Vec::from_iter(machines.drain(1..3));
     machines[0] = vouched(&machines[0]);
     for number in 1_000..1_030 {
-        let late = Status { run: stopped[0].agreement.run(), number, ..status(1, 1) };
+        let late = Status { incarnation: stopped[0].agreement.incarnation(), number, ..status(1, 1) };
         machines[1..].iter_mut().for_each(|stayed| stayed.agreement.hear(late.clone()));
         work(&mut machines, ms(1_000));
         assert!(machines[0].agreement.is_moving() && !machines[0].agreement.is_unprovable());
@@ -78,7 +78,11 @@ fn a_replica_that_a_move_left_running_raises_no_alert_of_a_fork() {
     machines.push(founders.remove(4));
     for number in 1_000..1_005 {
         for (id, stopped) in (0..).zip(&founders[..3]).skip(1) {
-            machines[3].agreement.hear(Status { run: stopped.agreement.run(), number, ..status(id, 1) });
+            machines[3].agreement.hear(Status {
+                incarnation: stopped.agreement.incarnation(),
+                number,
+                ..status(id, 1)
+            });
         }
         work_directly(&mut machines, ms(1_000), |from, to| from.max(to) < 4 || from.min(to) == 0);
         assert!(machines.iter().all(|machine| machine.agreement.diverged().next().is_none()));

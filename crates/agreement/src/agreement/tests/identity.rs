@@ -3,7 +3,7 @@
 use super::*;
 use crate::limits::VOTE_COUNTS_MAX;
 
-/// The replicas on these disks have compared our run with what they remember.
+/// The replicas on these disks have compared our incarnation with what they remember.
 fn confirm(agreement: &mut Agreement, disks: &[u64]) {
     agreement.sync();
     for disk in disks {
@@ -38,7 +38,7 @@ fn a_rebooted_disk_that_remembers_no_other_voter_still_waits_for_objections() {
 }
 
 #[test]
-fn its_count_has_each_vote_that_is_synced_and_is_unknown_until_its_run_is() {
+fn its_count_has_each_vote_that_is_synced_and_is_unknown_until_its_incarnation_is() {
     let mut agreement = founder(3);
     assert_eq!(agreement.synced_votes(), None);
     agreement.sync();
@@ -49,26 +49,26 @@ fn its_count_has_each_vote_that_is_synced_and_is_unknown_until_its_run_is() {
 }
 
 #[test]
-fn a_later_run_of_ours_is_superseded_whether_the_log_or_a_count_of_votes_shows_it() {
+fn a_later_incarnation_of_ours_is_superseded_whether_the_log_or_a_count_of_votes_shows_it() {
     let mut agreement =
-        start(Checkpoint { cut: cut(run(0, 5), 1), ..after(1) }, 0, vec![genesis_record(DiskId(0))]);
+        start(Checkpoint { cut: cut(incarnation(0, 5), 1), ..after(1) }, 0, vec![genesis_record(DiskId(0))]);
     agreement.check_identity();
-    assert_eq!(agreement.run().generation, 6);
-    agreement.vote_counts.merge(DiskId(0), VoteCount::new(run(0, 8), 0..0), DiskId(1));
+    assert_eq!(agreement.incarnation().generation, 6);
+    agreement.vote_counts.merge(DiskId(0), VoteCount::new(incarnation(0, 8), 0..0), DiskId(1));
     confirm(&mut agreement, &[]);
-    assert_eq!((agreement.run().generation, agreement.identity.disk()), (9, DiskId(0)));
+    assert_eq!((agreement.incarnation().generation, agreement.identity.disk()), (9, DiskId(0)));
 }
 
 #[test]
 fn a_disk_that_forgot_takes_a_new_id_and_run_and_keeps_them_over_a_restart() {
     let mut agreement = voter(3, &[]);
-    let forgot = VoteCount { forgot: true, ..VoteCount::new(run(0, 8), 0..3) };
+    let forgot = VoteCount { forgot: true, ..VoteCount::new(incarnation(0, 8), 0..3) };
     agreement.vote_counts.merge(DiskId(0), forgot, DiskId(1));
     confirm(&mut agreement, &[]);
     assert!(agreement.doubt().is_some() && !agreement.may_vote());
-    let before = agreement.run();
+    let before = agreement.incarnation();
     agreement.take_new_disk_id(0);
-    assert!(agreement.identity.disk() != DiskId(0) && agreement.run() > before);
+    assert!(agreement.identity.disk() != DiskId(0) && agreement.incarnation() > before);
     assert!(!agreement.may_vote());
     assert_eq!(start(after(0), 2, agreement.sync()).identity.disk(), agreement.identity.disk());
 }
@@ -76,12 +76,14 @@ fn a_disk_that_forgot_takes_a_new_id_and_run_and_keeps_them_over_a_restart() {
 /// Hazard 5.
 #[test]
 fn each_start_opens_a_lane_of_its_own_even_if_the_disk_has_lost_the_generation() {
-    let run_of = |seed, records| {
-        Agreement::start(Start { seed: [seed; 32], ..starting(after(0), 0, records) }, NOW).unwrap().run()
+    let incarnation_of = |seed, records| {
+        Agreement::start(Start { seed: [seed; 32], ..starting(after(0), 0, records) }, NOW)
+            .unwrap()
+            .incarnation()
     };
     let mut first = founder(3);
-    assert!(run_of(0, first.sync()).generation > first.run().generation);
-    assert_ne!(run_of(1, vec![genesis_record(DiskId(0))]), first.run());
+    assert!(incarnation_of(0, first.sync()).generation > first.incarnation().generation);
+    assert_ne!(incarnation_of(1, vec![genesis_record(DiskId(0))]), first.incarnation());
 }
 
 #[test]
@@ -121,7 +123,7 @@ fn a_peers_count_of_votes_goes_to_the_disk_with_our_next_write() {
 #[test]
 fn counts_of_votes_do_not_take_the_room_that_is_left_for_votes() {
     let mut agreement = voter(3, &[]);
-    agreement.handle_disk_room(crate::DiskRoom { wal_bytes: 0, ..Default::default() });
+    agreement.handle_disk_space(crate::DiskSpace { wal_bytes: 0, ..Default::default() });
     agreement.hear(Status { votes: Some(0..7), ..status(1, 0) });
     agreement.hedge_in(first_slot());
     assert_eq!(agreement.sync().len(), 1);
@@ -131,7 +133,7 @@ fn counts_of_votes_do_not_take_the_room_that_is_left_for_votes() {
 fn a_tick_forgets_the_counts_of_votes_that_are_too_many() {
     let mut agreement = voter(3, &[]);
     for id in 10..100 {
-        let vote_counts = vec![(DiskId(id.into()), VoteCount::new(run(id, 1), 0..0))];
+        let vote_counts = vec![(DiskId(id.into()), VoteCount::new(incarnation(id, 1), 0..0))];
         agreement.receive(1, &Message::Report(Report { vote_counts, ..Report::default() }));
     }
     agreement.play(|_| {});
@@ -139,9 +141,9 @@ fn a_tick_forgets_the_counts_of_votes_that_are_too_many() {
 }
 
 #[test]
-fn a_confirmed_disk_goes_on_voting_in_a_later_run_of_the_same_process() {
+fn a_confirmed_disk_goes_on_voting_in_a_later_incarnation_of_the_same_process() {
     let mut agreement = voter(5, &[]);
-    agreement.begin_run_after(agreement.run());
+    agreement.begin_incarnation_after(agreement.incarnation());
     confirm(&mut agreement, &[1, 2]);
     assert!(agreement.may_vote());
 }
@@ -167,6 +169,6 @@ fn a_new_disk_does_not_ask_for_its_vote_again_while_its_request_waits_for_a_majo
         agreement.play(|_| {});
         agreement.sync();
     }
-    let lane = agreement.lanes.get(agreement.run()).unwrap();
+    let lane = agreement.lanes.get(agreement.incarnation()).unwrap();
     assert_eq!(lane.from(0).filter(|(_, held)| held.change().is_some()).count(), 1);
 }

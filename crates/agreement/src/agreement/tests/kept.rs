@@ -2,21 +2,21 @@
 
 use super::*;
 use crate::message::Kept;
-use crate::{DiskRoom, Prefix};
+use crate::{DiskSpace, Prefix};
 
 fn kept(disk: u64, count: u64) -> Kept {
     Kept {
         disk: DiskId(disk),
         era: voter(3, &[1]).applied().era().id,
         voters: (0..3).map(MemberId).collect(),
-        prefixes: vec![Prefix { run: LANE, count }],
+        prefixes: vec![Prefix { incarnation: LANE, count }],
     }
 }
 
 /// Whether a replica without any batch backs an opening of two, once member 1 has kept those and member 2 has said this.
 fn backs(is_last_resort: bool, word: Option<Kept>) -> bool {
     let mut agreement = voter(3, &[1]);
-    agreement.handle_disk_room(DiskRoom { wal_bytes: 0, is_last_resort, ..DiskRoom::default() });
+    agreement.handle_disk_space(DiskSpace { wal_bytes: 0, is_last_resort, ..DiskSpace::default() });
     agreement.hear(status(1, 0));
     agreement.hear(Status { disk: DiskId(9), voting: false, ..status(2, 0) });
     agreement.receive(1, &Message::Kept(kept(1, 2)));
@@ -50,7 +50,7 @@ fn a_replica_says_that_it_keeps_only_synced_batches_that_follow_its_store_withou
         })
     };
     [0, 1, 3].into_iter().for_each(|index| agreement.keep(&batch(LANE, index), None));
-    agreement.lanes.note_applied(Prefix { run: LANE, count: 3 });
+    agreement.lanes.note_applied(Prefix { incarnation: LANE, count: 3 });
     assert_eq!(said(&mut agreement), None, "nobody is waiting for a vote");
     agreement.hear(Status { voting: false, ..status(2, 0) });
     assert_eq!(said(&mut agreement), Some(0));
@@ -62,7 +62,7 @@ fn a_replica_says_that_it_keeps_only_synced_batches_that_follow_its_store_withou
 #[test]
 fn a_word_counts_only_in_the_era_in_which_it_was_given() {
     let mut agreement = voter(3, &[1]);
-    agreement.handle_disk_room(DiskRoom { wal_bytes: 0, is_last_resort: true, ..DiskRoom::default() });
+    agreement.handle_disk_space(DiskSpace { wal_bytes: 0, is_last_resort: true, ..DiskSpace::default() });
     agreement.hear(status(1, 0));
     agreement.hear(Status { disk: DiskId(9), voting: false, ..status(2, 0) });
     agreement.receive(1, &Message::Kept(kept(1, 2)));

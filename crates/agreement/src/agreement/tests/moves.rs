@@ -42,20 +42,23 @@ fn only_the_run_that_the_era_names_opens_a_slot_and_only_once() {
 #[test]
 fn an_opening_names_our_own_lane_and_only_whole_commands_of_members_that_we_hold() {
     let mut agreement = voter(3, &[0, 1]);
-    for one in [batch(LANE, 0), half_batch(LANE, 1), batch(run(2, 1), 0), batch(run(9, 1), 0)] {
+    for one in [batch(LANE, 0), half_batch(LANE, 1), batch(incarnation(2, 1), 0), batch(incarnation(9, 1), 0)]
+    {
         agreement.keep(&one, None);
     }
-    let limit = [cut(LANE, 99), cut(run(9, 1), 1)].iter().flat_map(Cut::prefixes).collect();
+    let limit = [cut(LANE, 99), cut(incarnation(9, 1), 1)].iter().flat_map(Cut::prefixes).collect();
     let opening = Some(Opening { limit, next_order: Some(vec![LANE; 99]) });
     let (_, value) = openings(&mut agreement, |moves| moves.extend_lane(opening)).remove(0);
-    assert!(value.cut.prefixes().map(|prefix| (prefix.run.member.0, prefix.count)).eq([(0, 1), (1, 1)]));
+    assert!(
+        value.cut.prefixes().map(|prefix| (prefix.incarnation.member.0, prefix.count)).eq([(0, 1), (1, 1)])
+    );
     assert_eq!((value.next.as_ref().unwrap().len(), agreement.recorder.votes()), (MEMBERS_MAX, 1));
 }
 
 #[test]
 fn only_a_members_whole_command_is_a_reason_to_propose() {
     let mut agreement = voter(3, &[0, 1]);
-    for one in [batch(run(9, 1), 0), Batch::new(header(LANE, 0), &[]), half_batch(LANE, 1)] {
+    for one in [batch(incarnation(9, 1), 0), Batch::new(header(LANE, 0), &[]), half_batch(LANE, 1)] {
         agreement.keep(&one, None);
     }
     assert_eq!(agreement.oldest_uncovered(), None);
@@ -156,7 +159,7 @@ fn a_handover_is_expected_only_of_another_first_proposer_and_casts_no_vote() {
 }
 
 #[test]
-fn a_lane_is_bounded_and_stops_growing_ahead_of_its_disk_or_without_room_in_the_table() {
+fn a_lane_is_bounded_and_stops_growing_ahead_of_its_disk_or_without_space_in_the_table() {
     let grows = |spoil: fn(&mut Agreement)| {
         let mut agreement = voter(3, &[1]);
         spoil(&mut agreement);
@@ -168,7 +171,8 @@ fn a_lane_is_bounded_and_stops_growing_ahead_of_its_disk_or_without_room_in_the_
     assert_eq!(grows(|_| {}), 1);
     assert_eq!(grows(|agreement| _ = agreement.wal.add(vec![0; UNSYNCED_BYTES_MAX as usize].into())), 0);
     let fill_table = |agreement: &mut Agreement| {
-        (1..=LANES_MAX as u64).for_each(|generation| agreement.keep(&batch(run(1, generation), 0), None))
+        (1..=LANES_MAX as u64)
+            .for_each(|generation| agreement.keep(&batch(incarnation(1, generation), 0), None))
     };
     assert_eq!(grows(fill_table), 0, "a batch was made that nobody keeps");
 
@@ -183,6 +187,6 @@ fn a_lane_is_bounded_and_stops_growing_ahead_of_its_disk_or_without_room_in_the_
 fn a_request_for_batches_is_cut_to_what_a_peer_accepts() {
     let mut agreement = voter(3, &[]);
     agreement.play(|moves| moves.ask_for_batches(MemberId(1), LANE, vec![0..1; 999]));
-    let request = Message::WantBatches { run: LANE, gaps: vec![0..1; ASKED_GAPS_MAX] };
+    let request = Message::WantBatches { incarnation: LANE, gaps: vec![0..1; ASKED_GAPS_MAX] };
     assert_eq!(agreement.outbox(1), [encode(&request)]);
 }

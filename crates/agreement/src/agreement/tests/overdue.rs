@@ -137,7 +137,7 @@ fn a_new_disk_asks_for_its_vote_unless_it_is_behind() {
 
 #[test]
 fn each_lane_gets_a_request_of_its_own_and_a_missing_batch_overrules_nothing() {
-    let claim = Status { lanes: vec![holding(LANE, 0, 1), holding(run(2, 1), 0, 9)], ..status(1, 0) };
+    let claim = Status { lanes: vec![holding(LANE, 0, 1), holding(incarnation(2, 1), 0, 9)], ..status(1, 0) };
     let mut agreement = voter(3, &[1]);
     assert_eq!(second_look(&mut agreement, &[claim]), ["demands [0..256] of 1.1", "demands [0..256] of 2.1"]);
     assert!(!agreement.backstop.is_overruling());
@@ -179,7 +179,7 @@ fn nobody_is_asked_for_a_batch_that_we_would_not_keep() {
     };
     assert_eq!(demands(|agreement| agreement.set_retired(5)).unwrap(), "demands [500..756] of 1.1");
     let full = |agreement: &mut Agreement| {
-        agreement.handle_disk_room(crate::DiskRoom { wal_bytes: 0, ..Default::default() })
+        agreement.handle_disk_space(crate::DiskSpace { wal_bytes: 0, ..Default::default() })
     };
     assert_eq!(demands(full), None);
 }

@@ -10,7 +10,7 @@ fn frontier(disk: u64, slot: u64) -> Frontier {
 
 impl Agreement {
     fn probe(&self, number: u64) -> Probe {
-        Probe { nonce: self.run().nonce, number }
+        Probe { nonce: self.incarnation().nonce, number }
     }
 
     fn hear_answer(&mut self, from: u32, probe: Probe, frontier: Frontier) {
@@ -141,7 +141,7 @@ fn a_later_batch_of_ours_confirms_a_read_without_any_answer_and_an_earlier_one_d
     let probe = agreement.ask();
     extend(&mut agreement);
     for (count, expected) in [(1, None), (2, Some((probe.number, 2)))] {
-        agreement.decide(agreement.applied().next_slot(), value(agreement.run(), count));
+        agreement.decide(agreement.applied().next_slot(), value(agreement.incarnation(), count));
         agreement.run_pipeline();
         assert_eq!(agreement.confirmed(), expected);
     }

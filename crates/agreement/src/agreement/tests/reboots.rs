@@ -199,7 +199,7 @@ fn neither_a_restart_nor_the_trimming_of_the_wal_proves_a_disk_or_takes_its_proo
 fn a_change_of_members_from_before_the_reboot_proves_nothing() {
     let mut rebooted = boot(0, 3, &[], Rebooted, GRACE).agreement;
     let change = crate::members::Change::new(0, members(0..3).list);
-    let earlier = run(0, 0);
+    let earlier = incarnation(0, 0);
     rebooted.keep(&Batch::new(Header { change: Some(change.into()), ..header(earlier, 0) }, &[]), None);
     rebooted.decide(first_slot(), value(earlier, 1));
     rebooted.run_pipeline();
@@ -230,7 +230,7 @@ fn a_witness_that_answers_within_the_grace_puts_a_restored_machine_in_doubt() {
     for is_old in [false, true] {
         let state = |id| if id == 0 { Rebooted } else { Proven };
         let mut machines = [0, 1, 2, 3].map(|id| boot(id, 5, &[], state(id), ms(5_000)));
-        let lost_votes = (DiskId(0), VoteCount::new(run(0, 0), 0..9));
+        let lost_votes = (DiskId(0), VoteCount::new(incarnation(0, 0), 0..9));
         machines[3].agreement.hear_vote_counts(is_old.then_some(lost_votes));
         work(&mut machines[..3], ms(4_500));
         work_over(&mut machines, ms(100), |from, to| from + to == 3 && from * to == 0);

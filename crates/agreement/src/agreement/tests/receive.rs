@@ -5,15 +5,15 @@ use crate::codec::Malformed;
 use crate::limits::{HELD_BYTES_MAX, LAG_SLOTS_MAX, OPEN_SLOTS_MAX, SLOTS_MAX, UNSYNCED_BYTES_MAX};
 
 /// Whether a batch that member 2 passes on is written ahead.
-fn takes(agreement: &mut Agreement, run: Run, index: u64) -> bool {
+fn takes(agreement: &mut Agreement, incarnation: Incarnation, index: u64) -> bool {
     let before = agreement.wal.unsynced_bytes();
-    agreement.handle_message(NOW, MemberId(2), &batch(run, index).encoded).unwrap();
+    agreement.handle_message(NOW, MemberId(2), &batch(incarnation, index).encoded).unwrap();
     agreement.wal.unsynced_bytes() > before
 }
 
 /// Adds a batch that brings the memory of all batches up to the limit. Its pages are never touched.
 fn fill_memory(agreement: &mut Agreement) {
-    let mut filler = Arc::into_inner(batch(run(2, 1), 0)).unwrap();
+    let mut filler = Arc::into_inner(batch(incarnation(2, 1), 0)).unwrap();
     let room = HELD_BYTES_MAX - agreement.lanes.bytes() - filler.memory_bytes();
     filler.encoded = vec![0; filler.encoded.len() + room].into();
     agreement.lanes.insert(NOW, &Arc::new(filler), Place::default);
@@ -70,8 +70,8 @@ fn an_empty_store_holds_a_history_of_batches_at_most() {
 fn the_strategy_is_told_whether_a_batch_was_new() {
     let mut agreement = founder(3);
     let mut hear = || agreement.handle_message(NOW, MemberId(1), &batch(LANE, 4).encoded).unwrap();
-    assert!(matches!(hear(), Heard::Batch { run: LANE, index: 4, is_new: true }));
-    assert!(matches!(hear(), Heard::Batch { run: LANE, index: 4, is_new: false }));
+    assert!(matches!(hear(), Heard::Batch { incarnation: LANE, index: 4, is_new: true }));
+    assert!(matches!(hear(), Heard::Batch { incarnation: LANE, index: 4, is_new: false }));
 }
 
 #[test]
@@ -103,27 +103,27 @@ fn news_of_a_slot_is_taken_unless_it_is_settled_or_far_off_with_a_full_table() {
 }
 
 #[test]
-fn a_peer_that_knows_a_later_run_of_ours_makes_us_supersede_it() {
+fn a_peer_that_knows_a_later_incarnation_of_ours_makes_us_supersede_it() {
     let mut agreement = founder(3);
-    agreement.hear(Status { lanes: vec![holding(run(0, 4), 1, 0)], ..status(1, 0) });
-    assert_eq!(agreement.run().generation, 5);
+    agreement.hear(Status { lanes: vec![holding(incarnation(0, 4), 1, 0)], ..status(1, 0) });
+    assert_eq!(agreement.incarnation().generation, 5);
     agreement.submit(7, Bytes::new()).unwrap();
     agreement.own.flush(|_| None);
-    agreement.receive(1, &Message::LaterRun(run(0, 8)));
+    agreement.receive(1, &Message::LaterIncarnation(incarnation(0, 8)));
     assert!(
-        agreement.run().generation == 9 && agreement.has_queued_commands(),
+        agreement.incarnation().generation == 9 && agreement.has_queued_commands(),
         "it sends its commands again"
     );
 }
 
 #[test]
-fn a_late_status_does_not_replace_a_newer_one_and_an_earlier_run_is_told_of_the_later() {
+fn a_late_status_does_not_replace_a_newer_one_and_an_earlier_incarnation_is_told_of_the_later() {
     let mut agreement = founder(3);
     agreement.hear(Status { number: 1, ..status(1, 5) });
     agreement.hear(status(1, 4));
     assert!(agreement.outbox(1).is_empty());
-    agreement.hear(Status { run: run(1, 0), number: 9, ..status(1, 3) });
-    assert_eq!(agreement.outbox(1), [encode(&Message::LaterRun(LANE))]);
+    agreement.hear(Status { incarnation: incarnation(1, 0), number: 9, ..status(1, 3) });
+    assert_eq!(agreement.outbox(1), [encode(&Message::LaterIncarnation(LANE))]);
     assert_eq!(agreement.peers.status(MemberId(1)).unwrap().applied, 5);
 }
 
@@ -228,7 +228,7 @@ fn a_batch_that_only_a_peer_has_applied_is_sent_as_catch_up() {
     let mut agreement = founder(3);
     (0..2).for_each(|index| agreement.keep(&batch(LANE, index), None));
     agreement.hear(Status { lanes: vec![holding(LANE, 1, 0)], knows_receiver: true, ..status(2, 1) });
-    agreement.receive(1, &Message::WantBatches { run: LANE, gaps: std::iter::once(0..2).collect() });
+    agreement.receive(1, &Message::WantBatches { incarnation: LANE, gaps: std::iter::once(0..2).collect() });
     let polled =
         [false, false, true].map(|is_applied| agreement.poll_requested_batch(MemberId(1), is_applied));
     assert_eq!(polled, [Some((LANE, 1)), None, Some((LANE, 0))]);

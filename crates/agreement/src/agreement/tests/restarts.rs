@@ -5,7 +5,7 @@ use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use super::*;
-use crate::DiskRoom;
+use crate::DiskSpace;
 
 const ALL: [usize; 7] = [0, 1, 2, 3, 4, 5, 6];
 
@@ -40,7 +40,7 @@ impl Cluster {
         cluster.run(&ALL, 40);
         assert!(cluster.nodes.iter().all(|node| node.agreement.is_voter()));
         // Slot 1 makes member 0 the first proposer. Everyone applies it, and no store has synced it yet.
-        let order = vec![cluster.nodes[0].agreement.run()];
+        let order = vec![cluster.nodes[0].agreement.incarnation()];
         cluster.nodes[0].agreement.play(|moves| moves.propose(Some(order)));
         cluster.run(&ALL, 10);
         cluster.append(0, b"first", &ALL);
@@ -83,10 +83,10 @@ impl Cluster {
                 let mut sent = sender.take_hellos();
                 for (to, messages) in sender.take_messages() {
                     for is_applied in [false, true] {
-                        while let Some((run, index)) = sender.poll_requested_batch(to, is_applied) {
+                        while let Some((incarnation, index)) = sender.poll_requested_batch(to, is_applied) {
                             sent.push((
                                 to,
-                                sender.lanes.get(run).unwrap().get(index).unwrap().message().clone(),
+                                sender.lanes.get(incarnation).unwrap().get(index).unwrap().message().clone(),
                             ));
                         }
                     }
@@ -127,11 +127,11 @@ impl Cluster {
         let node = &mut self.nodes[id];
         (node.agreement, node.is_disk_slow) = (agreement, false);
         node.log.truncate(length);
-        node.agreement.handle_disk_room(DiskRoom { wal_bytes, ..DiskRoom::default() });
+        node.agreement.handle_disk_space(DiskSpace { wal_bytes, ..DiskSpace::default() });
         self.tick(id);
         self.sync_store(id);
         // From here on the disk has all the room that it could want.
-        self.nodes[id].agreement.handle_disk_room(DiskRoom::default());
+        self.nodes[id].agreement.handle_disk_space(DiskSpace::default());
     }
 
     fn disks_with(&self, command: &[u8]) -> Vec<usize> {

@@ -7,7 +7,7 @@ use crate::limits::{
 
 /// The peer says that its store has synced this slot.
 fn report(agreement: &mut Agreement, status: Status, slot: u64) {
-    let (member, durable) = (status.run.member.0, LogPoint { slot, cut: cut(LANE, slot) });
+    let (member, durable) = (status.incarnation.member.0, LogPoint { slot, cut: cut(LANE, slot) });
     agreement.hear(status);
     agreement.receive(member, &Message::Report(Report { durable, ..Report::default() }));
 }
@@ -183,7 +183,7 @@ fn as_a_last_resort_the_store_of_a_peer_that_waits_for_its_vote_helps_to_free_th
     report(&mut agreement, status(1, 10), 10);
     report(&mut agreement, Status { disk: DiskId(99), voting: false, ..status(2, 10) }, 8);
     for (is_last_resort, slot) in [(false, 0), (true, 8)] {
-        agreement.handle_disk_room(crate::DiskRoom {
+        agreement.handle_disk_space(crate::DiskSpace {
             is_pressed: true,
             is_last_resort,
             ..Default::default()
@@ -247,8 +247,8 @@ fn a_restart_takes_up_no_slot_that_was_retired() {
 fn a_peer_that_restarts_again_and_again_does_not_fill_the_table_of_lanes() {
     let mut agreement = founder(3);
     for slot in 1..=2 * LANES_MAX as u64 {
-        agreement.keep(&batch(run(1, slot), 0), None);
-        agreement.decide(agreement.applied().next_slot(), value(run(1, slot), 1));
+        agreement.keep(&batch(incarnation(1, slot), 0), None);
+        agreement.decide(agreement.applied().next_slot(), value(incarnation(1, slot), 1));
         agreement.run_pipeline();
         assert_eq!(agreement.deliver_all(), 1, "run {slot} found no room");
         agreement.handle_durable(slot);
@@ -276,7 +276,7 @@ fn takes_a_long_log_while_it_copies(stores: u32) -> bool {
             }
             assert!(agreement.is_behind());
             agreement.retire();
-            agreement.shelve();
+            agreement.spill();
             agreement.sync();
         }
         let batch = Batch::new(header(LANE, slot - 1), &[&command]);

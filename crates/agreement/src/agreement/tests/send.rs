@@ -67,16 +67,20 @@ fn a_status_names_only_the_lanes_that_matter() {
     let mut agreement = quiet();
     // Member 5 was removed.
     agreement.history = History::new(Checkpoint { last_id: MemberId(5), ..agreement.applied().clone() });
-    for one in [batch(run(1, 0), 0), batch(run(2, 1), 5), batch(run(5, 1), 0)] {
+    for one in [batch(incarnation(1, 0), 0), batch(incarnation(2, 1), 5), batch(incarnation(5, 1), 0)] {
         agreement.keep(&one, None);
     }
     agreement.apply_through(1);
     agreement.keep(&batch(LANE, 1), None);
     let (status, _) = told(&mut agreement, 1101);
     assert!(
-        status.lanes.iter().map(|lane| (lane.applied.run, lane.applied.count, lane.more)).eq([(LANE, 1, 1)])
+        status
+            .lanes
+            .iter()
+            .map(|lane| (lane.applied.incarnation, lane.applied.count, lane.more))
+            .eq([(LANE, 1, 1)])
     );
-    assert_eq!([status.held(LANE), status.held(run(2, 1))], [2, 0]);
+    assert_eq!([status.held(LANE), status.held(incarnation(2, 1))], [2, 0]);
 }
 
 #[test]
@@ -86,11 +90,13 @@ fn a_report_goes_a_few_times_a_second() {
 }
 
 #[test]
-fn news_of_vote_counts_is_written_and_told_at_once_with_witnesses_only_for_a_run_that_waits() {
+fn news_of_vote_counts_is_written_and_told_at_once_with_witnesses_only_for_an_incarnation_that_waits() {
     let mut agreement = quiet();
     agreement.hear(Status { voting: false, ..status(2, 0) });
-    for (disk, run) in [(1, LANE), (2, run(2, 1)), (3, run(3, 2)), (9, run(9, 1))] {
-        agreement.vote_counts.merge(DiskId(disk), VoteCount::new(run, 0..0), DiskId(0));
+    for (disk, incarnation) in
+        [(1, LANE), (2, incarnation(2, 1)), (3, incarnation(3, 2)), (9, incarnation(9, 1))]
+    {
+        agreement.vote_counts.merge(DiskId(disk), VoteCount::new(incarnation, 0..0), DiskId(0));
     }
     let witnesses = |report: Option<Report>| -> Vec<_> {
         report.unwrap().vote_counts.iter().map(|(_, count)| count.witnesses.len()).collect()
@@ -117,7 +123,7 @@ fn a_synced_vote_is_sent_whole_unless_the_status_can_tell_it() {
 fn a_batch_that_a_member_asks_for_waits_for_the_caller_to_send_it() {
     let mut agreement = quiet();
     agreement.keep(&batch(LANE, 0), None);
-    agreement.receive(2, &Message::WantBatches { run: LANE, gaps: vec![0..1, 1..2] });
+    agreement.receive(2, &Message::WantBatches { incarnation: LANE, gaps: vec![0..1, 1..2] });
     assert_eq!(agreement.poll_requested_batch(MemberId(1), false), None, "it did not ask");
     assert_eq!(agreement.poll_requested_batch(MemberId(2), true), None, "the batch is not applied");
     assert_eq!(agreement.poll_requested_batch(MemberId(2), false), Some((LANE, 0)));

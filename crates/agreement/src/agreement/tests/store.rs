@@ -108,7 +108,7 @@ fn an_applied_slot_is_news_for_peers_and_is_replayed_after_a_restart() {
     agreement.apply_through(1);
     assert!(agreement.tally.decided().contains(slot) && agreement.has_news());
     assert!(!agreement.recorder.backed().contains(slot) && agreement.tally.backers().len() == 0);
-    assert!(agreement.lanes.holds(&cut(run(1, 0), 9)), "a sealed lane holds up no vote");
+    assert!(agreement.lanes.holds(&cut(incarnation(1, 0), 9)), "a sealed lane holds up no vote");
     agreement.write_base();
     records.extend(agreement.sync());
     assert_eq!(start(after(0), 1, records).deliver_all(), 1);
@@ -121,7 +121,7 @@ fn a_jump_sends_again_just_the_commands_whose_outcomes_it_skipped() {
         agreement.own.submit(ticket, Bytes::new());
         agreement.own.flush(|_| None);
     }
-    agreement.handle_restored(Checkpoint { cut: cut(agreement.run(), 1), ..after(1) });
+    agreement.handle_restored(Checkpoint { cut: cut(agreement.incarnation(), 1), ..after(1) });
     agreement.own.flush(|_| None);
     assert_eq!([2, 2, 3].map(|count| agreement.own.deliver(count)), [Some(1), None, Some(0)]);
 }

@@ -1,13 +1,13 @@
-//! Hellos are read before a roll call has ended, so a removed member's key must not be enough to do harm with one.
+//! Hellos are read before a membership check has ended, so a removed member's key must not be enough to do harm with one.
 
 use super::*;
 use crate::message::{Answer, Finding, Hello};
-use crate::{DiskState, SimulatedNotary};
+use crate::{DiskState, SimulatedKeyring};
 
-/// Member 0 of five has just started. For 20 s these peers, which answer no roll call, tell it of this finding.
+/// Member 0 of five has just started. For 20 s these peers, which answer no membership check, tell it of this finding.
 fn after_hellos(senders: &[u32], disk: DiskState, finding: Finding) -> Agreement {
     let start = starting(Checkpoint::genesis(members(0..5)), 0, vec![genesis_record(DiskId(0))]);
-    let start = Start { notary: Some(Arc::new(SimulatedNotary(MemberId(0)))), disk, ..start };
+    let start = Start { keyring: Some(Arc::new(SimulatedKeyring(MemberId(0)))), disk, ..start };
     let mut victim = Agreement::start(start, NOW).unwrap();
     victim.play(|_| {});
     let (_, sent) = victim.take_hellos().swap_remove(0);
@@ -26,14 +26,14 @@ fn after_hellos(senders: &[u32], disk: DiskState, finding: Finding) -> Agreement
 }
 
 #[test]
-fn one_peer_that_no_roll_call_has_confirmed_cannot_stop_a_replica() {
+fn one_peer_that_no_membership_check_has_confirmed_cannot_stop_a_replica() {
     let finding = Finding { differs: true, ..Finding::default() };
     let stops = |senders| after_hellos(senders, DiskState::Proven, finding).fork().is_some();
     assert_eq!([&[1][..], &[1, 2]].map(stops), [false, true]);
 }
 
 #[test]
-fn one_peer_that_no_roll_call_has_confirmed_cannot_make_a_replica_give_up_its_data() {
+fn one_peer_that_no_membership_check_has_confirmed_cannot_make_a_replica_give_up_its_data() {
     let finding = Finding { is_spare: true, ..Finding::default() };
     let gives_up = |senders| after_hellos(senders, DiskState::Moved, finding).is_unprovable();
     assert_eq!([&[1][..], &[1, 2]].map(gives_up), [false, true]);
@@ -51,7 +51,7 @@ fn a_disk_that_has_voted_gives_up_its_data_to_a_confirmed_majority_of_later_vote
             let hello = Hello { disk: DiskId(sender.into()), answer, voters, ..agreement.hello() };
             handshakes.handle_hello(NOW, MemberId(sender), hello, Default::default());
         }
-        handshakes.follow_roll_call(|_| is_confirmed);
+        handshakes.follow_membership_check(|_| is_confirmed);
         handshakes.is_unprovable(true, agreement.members())
     };
     assert!(gives_up(&[1, 2, 5], 5, true));

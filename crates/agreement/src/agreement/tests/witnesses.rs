@@ -47,9 +47,9 @@ fn one_peer_that_differs_cannot_keep_an_old_disk_from_joining_a_majority_that_ha
 }
 
 #[test]
-fn a_witness_that_has_heard_the_old_disks_new_run_still_keeps_it_from_voting() {
+fn a_witness_that_has_heard_the_old_disks_new_incarnation_still_keeps_it_from_voting() {
     let (old, mut witness) = (replica(0, written_by([])), replica(1, written_by([])));
-    witness.hear_vote_counts([(DiskId(0), VoteCount::new(run(0, 0), 0..9))]);
+    witness.hear_vote_counts([(DiskId(0), VoteCount::new(incarnation(0, 0), 0..9))]);
     witness.hear_vote_counts([(DiskId(0), old.own_vote_count().unwrap())]);
     let mut replicas = [old, witness];
     talk(&mut replicas);
@@ -85,12 +85,12 @@ fn a_removed_voter_is_verified_by_a_peer_that_is_behind_and_still_needs_it() {
 fn two_witnesses_to_an_old_disk_that_never_voted_again_do_not_take_each_other_for_a_copy() {
     let mut replicas = [1, 2, 3].map(|id| replica(id, written_by([])));
     for replica in &mut replicas {
-        replica.hear_vote_counts([(DiskId(0), VoteCount::new(run(0, 1), 0..9))]);
+        replica.hear_vote_counts([(DiskId(0), VoteCount::new(incarnation(0, 1), 0..9))]);
     }
-    // Only one of them has heard of the old disk's new run.
+    // Only one of them has heard of the old disk's new incarnation.
     replicas[0].vote_counts = VoteCounts::default();
-    replicas[0].hear_vote_counts([(DiskId(0), VoteCount::new(run(0, 1), 0..6))]);
-    replicas[0].hear_vote_counts([(DiskId(0), VoteCount::new(run(0, 2), 4..4))]);
+    replicas[0].hear_vote_counts([(DiskId(0), VoteCount::new(incarnation(0, 1), 0..6))]);
+    replicas[0].hear_vote_counts([(DiskId(0), VoteCount::new(incarnation(0, 2), 4..4))]);
     (0..5).for_each(|_| talk(&mut replicas));
     assert!(replicas.iter().all(|replica| replica.is_voter() && replica.diverged().next().is_none()));
 }

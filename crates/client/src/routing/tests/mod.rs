@@ -17,7 +17,7 @@ use super::Failure;
 
 const COMMIT_MS: u64 = 150;
 const NEIGHBOUR_MS: u64 = 60;
-/// A pulse interval, the slack, and a few steps of the world's clock.
+/// A heartbeat interval, the slack, and a few steps of the world's clock.
 const NOTICE_MS: u64 = 55;
 
 /// A home replica, a neighbour and two far ones, after some calm traffic.
@@ -198,7 +198,7 @@ fn a_stall_of_the_whole_cluster_moves_nobody_and_adds_no_load() {
 }
 
 #[test]
-fn a_replica_that_pulses_but_never_answers_does_not_hold_a_call() {
+fn a_replica_that_heartbeats_but_never_answers_does_not_hold_a_call() {
     let mut world = calm(false);
     world.run(1_000, 0);
     world.replicas[0].loses_calls = true;

@@ -63,7 +63,7 @@ impl Recorder {
 
     pub fn handle_connected(&mut self, now: Duration, replica: usize, round_trip: Duration, first: &Pulse) {
         self.router.handle_connected(now, replica, round_trip, first);
-        self.record(now, format!("connected {replica} {} {}", pulse(first), time(round_trip)));
+        self.record(now, format!("connected {replica} {} {}", heartbeat(first), time(round_trip)));
     }
 
     pub fn handle_disconnected(&mut self, now: Duration, replica: usize) {
@@ -73,7 +73,7 @@ impl Recorder {
 
     pub fn handle_response(&mut self, now: Duration, replica: usize, response: PipelineResponse) {
         let answers = String::from_iter(response.answers.iter().map(answer));
-        let input = format!("response {replica} {}{answers}", pulse(&response.pulse.unwrap_or_default()));
+        let input = format!("response {replica} {}{answers}", heartbeat(&response.pulse.unwrap_or_default()));
         self.router.handle_response(now, replica, response);
         self.record(now, input);
     }
@@ -136,10 +136,10 @@ fn answer(answer: &Answer) -> String {
     format!(" {}={outcome}", tag(answer.tag))
 }
 
-fn pulse(pulse: &Pulse) -> String {
-    let state = if pulse.serving { "serving" } else { "stranded" };
-    let load = if pulse.overloaded { ",overloaded" } else { "" };
-    format!("{state}{load} {} {} {}", pulse.position, pulse.expected_wait_us, pulse.received)
+fn heartbeat(heartbeat: &Pulse) -> String {
+    let state = if heartbeat.serving { "serving" } else { "stranded" };
+    let load = if heartbeat.overloaded { ",overloaded" } else { "" };
+    format!("{state}{load} {} {} {}", heartbeat.position, heartbeat.expected_wait_us, heartbeat.received)
 }
 
 fn tag(tag: u64) -> String {

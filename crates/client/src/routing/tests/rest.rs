@@ -45,7 +45,7 @@ fn it_replaces_a_lost_connection_by_one_other_and_not_at_once_and_returns_home()
 }
 
 #[test]
-fn three_replicas_that_pulse_and_never_answer_cannot_hold_its_calls() {
+fn three_replicas_that_heartbeat_and_never_answer_cannot_hold_its_calls() {
     let mut world = idle();
     [0, 2, 4].into_iter().for_each(|replica| world.replicas[replica].loses_calls = true);
     let calls = world.run(5_000, 5_000);

@@ -174,7 +174,7 @@ fn shed() -> World {
     world
 }
 
-/// Every replica pulses, and none answers, until the budget for hedges is spent.
+/// Every replica heartbeats, and none answers, until the budget for hedges is spent.
 fn lost_calls() -> World {
     let mut world = World::new(&[0, 60, 120], 20);
     world.patience_ms = Some(3_000);

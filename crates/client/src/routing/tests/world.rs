@@ -7,7 +7,7 @@ use std::{
 
 use quorumline_api::{
     self as api, Answer, AppendRequest, AppendResponse, Code, PipelineRequest, PipelineResponse, Pulse,
-    RequestId, Write, answer::Response, call::Request, limits::PULSE_INTERVAL,
+    RequestId, Write, answer::Response, call::Request, limits::PIPELINE_HEARTBEAT_INTERVAL,
 };
 
 use super::recorder::Recorder;
@@ -32,7 +32,7 @@ pub struct Replica {
     pub room: Option<usize>,
     /// Refuses the calls that are marked as backlog.
     pub refuses_backlog: bool,
-    /// Pulses as usual but never answers.
+    /// Heartbeats as usual but never answers.
     pub loses_calls: bool,
     /// Answers in a way that the client cannot read.
     pub garbles: bool,
@@ -219,12 +219,12 @@ impl World {
             let (tag, response) = (call.tag, apply(&mut self.log, call));
             answers.push(Answer { tag, response: (!replica.garbles).then_some(response) });
         }
-        let pulse_due =
-            !replica.open.is_empty() && now >= replica.sent_at + PULSE_INTERVAL.as_millis() as u64;
-        if probed || pulse_due || !answers.is_empty() {
+        let heartbeat_due = !replica.open.is_empty()
+            && now >= replica.sent_at + PIPELINE_HEARTBEAT_INTERVAL.as_millis() as u64;
+        if probed || heartbeat_due || !answers.is_empty() {
             replica.sent_at = now;
             let response =
-                PipelineResponse { answers, pulse: Some(replica.pulse(position)), ..Default::default() };
+                PipelineResponse { answers, pulse: Some(replica.heartbeat(position)), ..Default::default() };
             replica.outbound.push_back((now + replica.one_way_ms, response));
         }
     }
@@ -239,7 +239,7 @@ impl World {
         let mut delivered = replica.reconnect_at.take_if(|at| *at <= now && !replica.paused).is_some();
         if delivered {
             let round_trip = Duration::from_millis(2 * replica.one_way_ms);
-            self.router.handle_connected(time, index, round_trip, &replica.pulse(self.log.len() as u64));
+            self.router.handle_connected(time, index, round_trip, &replica.heartbeat(self.log.len() as u64));
         }
         while let Some((_, response)) = replica.outbound.pop_front_if(|(at, _)| *at <= now) {
             self.router.handle_response(time, index, response);
@@ -250,7 +250,7 @@ impl World {
 }
 
 impl Replica {
-    fn pulse(&self, position: u64) -> Pulse {
+    fn heartbeat(&self, position: u64) -> Pulse {
         Pulse {
             cluster: 1,
             position: self.stuck_at.unwrap_or(position),

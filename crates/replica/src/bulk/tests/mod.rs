@@ -77,11 +77,11 @@ impl End {
 struct View<'a>(Duration, &'a Links<MemberId>, bool);
 
 impl Peers for View<'_> {
-    fn room(&self, _: MemberId) -> Option<Room> {
-        self.1.rooms(self.0).next().map(|(_, room)| room)
+    fn capacity(&self, _: MemberId) -> Option<Capacity> {
+        self.1.capacities(self.0).next().map(|(_, capacity)| capacity)
     }
 
-    fn may_copy(&self, _: MemberId) -> bool {
+    fn may_catch_up(&self, _: MemberId) -> bool {
         self.2
     }
 

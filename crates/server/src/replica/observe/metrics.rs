@@ -131,9 +131,9 @@ fn register_space(registry: &mut Registry, engine: &Handle) {
         (
             "disk_room_bytes",
             "Free space that is not kept for checkpoints and upkeep",
-            balance.room.bytes as f64,
+            balance.free_space.bytes as f64,
         ),
-        ("disk_low", "Whether the room is less than the reserve", balance.room.is_low().into()),
+        ("disk_low", "Whether the room is less than the reserve", balance.free_space.is_low().into()),
         (
             "disks_full",
             "Whether appends that store a value are refused for want of space",

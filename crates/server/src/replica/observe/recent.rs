@@ -53,7 +53,7 @@ impl Recent {
                     .map(|(name, it)| (name, it.append_bytes))
                     .collect(),
                 longest_disk_call: engine.disk_calls().take_longest(),
-                is_overloaded: engine.pulse().overloaded,
+                is_overloaded: engine.heartbeat().overloaded,
             };
             let History { samples, least } = &mut *self.0.lock();
             if samples.len() == SAMPLES {

@@ -24,7 +24,7 @@ impl Ids {
 
     /// The first request ID of a new client identity.
     pub fn new_identity(&self) -> RequestId {
-        let born = self.role.pulse().recent_position(self.position.get());
+        let born = self.role.heartbeat().recent_position(self.position.get());
         RequestId { client: rand::random(), born, sequence: 1 }
     }
 

@@ -1,4 +1,4 @@
-//! [`Bookmark`]s, by which a caller that keeps no session is still refused by a copy of the cluster.
+//! [`Bookmark`]s, by which a caller that keeps no session is still refused by a clone of the cluster.
 //!
 //! Every answer that shows a position has one in a header. A request may carry one in the same header, or wherever it names a position.
 

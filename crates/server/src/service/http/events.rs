@@ -98,7 +98,7 @@ fn is_event_source(headers: &HeaderMap) -> bool {
     accepted.any(|types| types.contains("text/event-stream"))
 }
 
-/// A bookmark, by which a copy of the cluster refuses a client that reconnects to it.
+/// A bookmark, by which a clone of the cluster refuses a client that reconnects to it.
 fn event_id(response: &SubscribeResponse) -> String {
     Bookmark::new(response.position, response.mark).to_string()
 }

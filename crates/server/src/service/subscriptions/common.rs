@@ -8,8 +8,8 @@ use quorumline_replica::Lag;
 use quorumline_state::Level;
 use tokio_util::sync::CancellationToken;
 
-use super::room::Room;
-use super::shelf::Shelf;
+use super::memory_pool::MemoryPool;
+use super::page_cache::PageCache;
 use crate::errors;
 use crate::port::Caller;
 use crate::service::access::Access;
@@ -22,14 +22,14 @@ pub struct Common {
     pub position: Position,
     pub access: Access,
     pub reader: StoreReader,
-    pub room: Arc<Room>,
-    pub shelf: Shelf,
+    pub memory_pool: Arc<MemoryPool>,
+    pub page_cache: PageCache,
     pub shutdown: CancellationToken,
 }
 
 impl Common {
     pub fn check_can_feed(&self) -> Result<(), Error> {
-        match self.role.pulse().lag.refuses_subscriptions() {
+        match self.role.heartbeat().lag.refuses_subscriptions() {
             true => Err(errors::unavailable(Lag::REASON)),
             false => Ok(()),
         }

@@ -1,6 +1,6 @@
 //! A place in the whole log, for a reader within this process that picks its own entries: one stream of etcd's watches.
 //!
-//! It shares the pages of the tail and of the shelf with the subscribers, and takes one subscriber's place.
+//! It shares the pages of the tail and of the page cache with the subscribers, and takes one subscriber's place.
 
 use std::sync::Arc;
 
@@ -15,7 +15,7 @@ use tokio::time::Instant;
 use super::common::Common;
 use super::feeds::{Feed, Next};
 use super::page::Page;
-use super::shelf::Wanted;
+use super::page_cache::Wanted;
 use super::watch::Watch;
 use crate::errors;
 use crate::port::{Caller, Portion};
@@ -65,7 +65,7 @@ impl Cursor {
             Prefixes::of_watch(quorumline_state::Keys::Range(Default::default())),
             Wanted::Log { from: self.position + 1, request_bytes_max: usize::MAX },
         );
-        let loan = self.all.shelf.borrow(&self.caller, &all, Watch::of_tail(true), wanted, 0).await;
+        let loan = self.all.page_cache.borrow(&self.caller, &all, Watch::of_tail(true), wanted, 0).await;
         Ok(gone_as_compacted(&self.all.reader, &self.caller, loan).await?.page)
     }
 }

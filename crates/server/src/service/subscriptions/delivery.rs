@@ -6,8 +6,8 @@ use bytes::Bytes;
 use prost::Message;
 use quorumline_api::{Entry, SubscribeResponse};
 
+use super::memory_pool::Receipt;
 use super::page::{Page, encode_entry};
-use super::room::Receipt;
 use super::selection::{Run, Selection};
 use crate::limits::{JSON_ENTRY_BYTES, UNCUT_REQUEST_BYTES_MAX};
 

@@ -18,8 +18,8 @@ use tokio::sync::{Notify, oneshot};
 use tokio::task::yield_now;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
+use super::memory_pool::MemoryPool;
 use super::page::Page;
-use super::room::Room;
 use super::watch::Watch;
 use crate::limits::*;
 use crate::service::position::Position;
@@ -39,7 +39,7 @@ pub enum Next {
 pub struct Feeds {
     log_position: Position,
     reader: StoreReader,
-    room: Arc<Room>,
+    memory_pool: Arc<MemoryPool>,
     watch: Watch,
     /// Each [`Feed`] has a clone, so this counts them.
     tail: Arc<Mutex<Tail>>,
@@ -72,11 +72,16 @@ struct Tail {
 }
 
 impl Feeds {
-    pub fn new(log_position: Position, reader: StoreReader, room: Arc<Room>, with_meta: bool) -> Self {
+    pub fn new(
+        log_position: Position,
+        reader: StoreReader,
+        memory_pool: Arc<MemoryPool>,
+        with_meta: bool,
+    ) -> Self {
         Self {
             log_position,
             reader,
-            room,
+            memory_pool,
             watch: Watch::of_tail(with_meta),
             tail: Arc::default(),
             joined: Notify::new(),
@@ -127,7 +132,7 @@ impl Feeds {
         if page.entries.iter().any(|entry| entry.purged_by != 0) {
             return self.tail.lock().jump(self.log_position.get());
         }
-        page.payment = Some(Box::new(self.room.count_tail(page.bytes())));
+        page.payment = Some(Box::new(self.memory_pool.count_tail(page.bytes())));
         let is_at_head =
             page.encoded_len() < SUBSCRIPTION_BYTES_MAX / 2 && page.entries.len() < RESPONSE_ENTRIES_MAX / 2;
         let (woken, quiet_until) = self.tail.lock().publish(after, page);
@@ -206,7 +211,7 @@ impl Tail {
         if after != self.position {
             return (Vec::new(), quiet_until);
         }
-        // The empty key wakes those who follow the whole log, even through a gap in a follower's copy.
+        // The empty key wakes those who follow the whole log, even through a gap in a follower's mirror.
         let mut keys: Vec<&[u8]> =
             page.entries.iter().map(|entry| entry.key_bytes()).chain([&b""[..]]).collect();
         keys.sort_unstable();
@@ -278,7 +283,7 @@ mod tests {
         let folder = tempfile::tempdir().unwrap();
         let store = Store::create(Arc::new(RealDisk::lock(&folder).unwrap()), Limits::tiny(), 0, "".into());
         let reader = StoreReader::new(store.unwrap(), Default::default());
-        let feeds = Arc::new(Feeds::new(Position::default(), reader, Room::new(), false));
+        let feeds = Arc::new(Feeds::new(Position::default(), reader, MemoryPool::new(), false));
         let found = Arc::new(AtOnce(Arc::downgrade(&feeds), false.into()));
         let (mut running, waker) = (Box::pin(feeds.run()), Waker::from(found.clone()));
         assert!(running.as_mut().poll(&mut Context::from_waker(&waker)).is_pending());

@@ -5,9 +5,9 @@
 //! | `subscription` | one subscriber's cursor, and the steps to its next response |
 //! | `cursor` | the same for a stream of etcd's watches, which makes its own responses |
 //! | `feeds` | the newest pages of the log, which are read once for everyone |
-//! | `shelf` | the pages that are read from the store, for snapshots and for subscribers that are behind |
+//! | `page_cache` | the pages that are read from the store, for snapshots and for subscribers that are behind |
 //! | `page`, `selection`, `delivery` | encoded entries, those of them that go into a response, and its bytes |
-//! | `room` | the memory of all those, for which subscribers wait their turn |
+//! | `memory_pool` | the memory of all those, for which subscribers wait their turn |
 //! | `watch` | what a subscriber may ask for beside the plain entries |
 //! | `pacing` | how much a subscriber that sends acknowledgements may be sent |
 //!
@@ -24,11 +24,11 @@ mod common;
 mod cursor;
 mod delivery;
 mod feeds;
+mod memory_pool;
 mod pacing;
 mod page;
-mod room;
+mod page_cache;
 mod selection;
-mod shelf;
 mod subscription;
 mod watch;
 
@@ -48,9 +48,9 @@ use self::common::Common;
 pub use self::cursor::{Cursor, gone_as_compacted};
 pub use self::delivery::{Delivery, Format};
 use self::feeds::Feeds;
+use self::memory_pool::MemoryPool;
 use self::pacing::Pacing;
-use self::room::Room;
-use self::shelf::Shelf;
+use self::page_cache::PageCache;
 use self::subscription::{Subscription, Terms};
 use self::watch::Watch;
 use super::access::Access;
@@ -83,12 +83,13 @@ impl Subscriptions {
         reader: StoreReader,
         shutdown: CancellationToken,
     ) -> Self {
-        let (places, room) = (Pool::with_greed(SUBSCRIPTIONS_MAX, SUBSCRIPTION_GREED), Room::new());
+        let (places, memory_pool) =
+            (Pool::with_greed(SUBSCRIPTIONS_MAX, SUBSCRIPTION_GREED), MemoryPool::new());
         let feeds = [false, true]
-            .map(|with_meta| Feeds::new(position.clone(), reader.clone(), room.clone(), with_meta));
-        let shelf = Shelf::new(role.clone(), reader.clone(), room.clone());
+            .map(|with_meta| Feeds::new(position.clone(), reader.clone(), memory_pool.clone(), with_meta));
+        let page_cache = PageCache::new(role.clone(), reader.clone(), memory_pool.clone());
         Self {
-            all: Arc::new(Common { role, position, access, reader, room, shelf, shutdown }),
+            all: Arc::new(Common { role, position, access, reader, memory_pool, page_cache, shutdown }),
             barriers,
             places,
             feeds,
@@ -97,7 +98,7 @@ impl Subscriptions {
 
     /// Never returns.
     pub async fn run(self: Arc<Self>) {
-        tokio::join!(self.feeds[0].run(), self.feeds[1].run(), self.all.room.run());
+        tokio::join!(self.feeds[0].run(), self.feeds[1].run(), self.all.memory_pool.run());
     }
 
     /// The stream's first response is ready at once, and only an error ends it.
@@ -186,7 +187,7 @@ impl Subscriptions {
             () = self.all.position.reached(position) => {}
             // The client must not give its subscription up for that: another replica may have the position.
             passed = self.barriers.pass() => passed.map_err(|error| match error.code() {
-                Code::DiskFull => errors::out_of_room(),
+                Code::DiskFull => errors::out_of_space(),
                 _ => error,
             })?,
             error = self.until_unable_to_feed() => return Err(error),

@@ -17,8 +17,8 @@ use super::common::Common;
 use super::delivery::{Delivery, Format};
 use super::feeds::{Feed, Next};
 use super::pacing::Pacing;
+use super::page_cache::{Loan, Wanted, expired_as_trimmed};
 use super::selection::{Budget, Selection};
-use super::shelf::{Loan, Wanted, expired_as_trimmed};
 use super::watch::{Watch, previous_gone};
 use crate::errors;
 use crate::limits::{FOLLOWER_SPACING, IDLE_LOAN_TIME_MAX};
@@ -110,7 +110,8 @@ impl Subscription {
                 self.select_of_log().await?
             };
             let (bytes, own_bytes) = (selection.bytes(), self.terms.format.own_bytes(&selection));
-            let paying = async { Ok(self.all.room.for_response(&self.terms.caller, bytes, own_bytes).await) };
+            let paying =
+                async { Ok(self.all.memory_pool.for_response(&self.terms.caller, bytes, own_bytes).await) };
             let receipt = self.all.unless_shutting_down(paying).await?;
             // The tail may have moved on while we waited.
             if let Some(runs) = selection.pin() {
@@ -121,7 +122,7 @@ impl Subscription {
         let (is_of_tail, has_slices) = (self.loan.is_none(), shared.clone().next().is_some());
         let tail_bytes = shared.filter(|_| is_of_tail).map(|run| run.page.encoded_len()).sum();
         self.advance(&selection)?;
-        receipt.list(&self.all.room, tail_bytes, has_slices || self.loan.is_some());
+        receipt.list(&self.all.memory_pool, tail_bytes, has_slices || self.loan.is_some());
         let mut header = self.header(part)?;
         if self.terms.watch.with_meta {
             (header.revision, header.compacted_revision) = self.revisions(&selection).await?;
@@ -159,7 +160,7 @@ impl Subscription {
         let Terms { caller, prefixes, watch, .. } = &self.terms;
         // In a box, since thousands of subscribers that wait for the tail would each have room for it.
         self.all
-            .unless_shutting_down(Box::pin(self.all.shelf.borrow(
+            .unless_shutting_down(Box::pin(self.all.page_cache.borrow(
                 caller,
                 prefixes,
                 *watch,

@@ -17,13 +17,13 @@ use crate::store::limits::{BUFFER_BYTES, UNSYNCED_BYTES_MAX};
 /// The names of the files, as in `log-000000000042`. No two files share a number.
 pub(in crate::store) mod kind {
     pub const LOG: &str = "log";
-    pub const THINNED: &str = "thinned";
+    pub const COMPACTED: &str = "thinned";
     pub const INDEX: &str = "index";
     pub const ROWS: &str = "rows";
 
     pub fn of(name: &str) -> Option<&str> {
         let (kind, _) = name.split_once('-')?;
-        [LOG, THINNED, INDEX, ROWS].contains(&kind).then_some(kind)
+        [LOG, COMPACTED, INDEX, ROWS].contains(&kind).then_some(kind)
     }
 }
 
@@ -74,7 +74,7 @@ impl Folder {
 
     /// Takes the result of creating a file, or of writing so many bytes.
     pub fn unless_full<T>(&self, bytes: usize, result: std::io::Result<T>) -> Result<T> {
-        self.budget.unless_full(&self.disk, bytes, result)?.ok_or(Error::OutOfRoom)
+        self.budget.unless_full(&self.disk, bytes, result)?.ok_or(Error::OutOfSpace)
     }
 
     /// Opens a file that the manifest says holds at least this much.
@@ -227,12 +227,12 @@ impl Writer {
             let (BlockFile { file, disk, budget, .. }, bytes) = (&*self.file, self.buffer.len());
             // A checkpoint that did not finish may have left more. If its sync failed, a write over that would be lost.
             if self.written == self.synced && file.size()? > self.synced {
-                budget.unless_full(disk, 0, file.resize(self.synced))?.ok_or(Error::OutOfRoom)?;
+                budget.unless_full(disk, 0, file.resize(self.synced))?.ok_or(Error::OutOfSpace)?;
             }
-            let _payment = budget.pay(self.spender, bytes as u64).ok_or(Error::OutOfRoom)?;
+            let _payment = budget.pay(self.spender, bytes as u64).ok_or(Error::OutOfSpace)?;
             budget
                 .unless_full(disk, bytes, file.write_at(self.written, &self.buffer))?
-                .ok_or(Error::OutOfRoom)?;
+                .ok_or(Error::OutOfSpace)?;
             self.written = self.length();
             self.buffer.clear();
         }

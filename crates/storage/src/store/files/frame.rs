@@ -187,7 +187,7 @@ impl Frame {
     }
 
     /// The same entry, with other answers to [`Self::continues`] and [`Self::is_continued`].
-    pub fn with_marks(&self, continues: bool, is_continued: bool) -> Self {
+    pub fn with_boundaries(&self, continues: bool, is_continued: bool) -> Self {
         let marks = flag(CONTINUES, continues) | flag(CONTINUED, is_continued);
         let prefix = prefix(self.position(), self.flags() & !(CONTINUES | CONTINUED) | marks);
         Self(Block::new(&[&prefix, &self.0.payload()[PREFIX_BYTES..]]))
@@ -201,7 +201,7 @@ impl Frame {
     /// This put, as the purge at that position leaves it.
     pub fn erased_by(&self, purge: u64) -> Self {
         Self::new(&self.entry().erased_by(purge), self.latest().charge.map(|charge| charge.payer))
-            .with_marks(self.continues(), self.is_continued())
+            .with_boundaries(self.continues(), self.is_continued())
     }
 
     /// What the entry would count for in a quota.

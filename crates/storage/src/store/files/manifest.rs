@@ -43,13 +43,13 @@ pub(in crate::store) struct Manifest {
     pub floors: Floors,
     pub superseded: Superseded,
     pub log: Segments,
-    pub thinned: Segments,
+    pub compacted: Segments,
     pub runs: Runs,
     pub rows: (String, u64),
     pub staged: Option<ListedStage>,
-    pub unmarked_to: u64,
-    /// What a manifest of format 5 says in place of `unmarked_to`. See [`Limits::trusts_format_5`].
-    pub claimed_unmarked_to: Option<u64>,
+    pub undelimited_to: u64,
+    /// What a manifest of format 5 says in place of `undelimited_to`. See [`Limits::trusts_format_5`].
+    pub claimed_undelimited_to: Option<u64>,
     pub is_migrating: bool,
 }
 
@@ -89,13 +89,13 @@ impl Manifest {
             floors: files.retention.floors.clone(),
             superseded: files.superseded.clone(),
             log: segments(&files.log),
-            thinned: segments(&files.thinned),
+            compacted: segments(&files.compacted),
             runs: listed(&files.runs),
             rows: (files.rows.file.name.clone(), files.rows.bytes),
             staged: files.staged.as_ref().map(staged),
-            claimed_unmarked_to: None,
+            claimed_undelimited_to: None,
             is_migrating: files.is_migrating,
-            unmarked_to: files.unmarked_to,
+            undelimited_to: files.undelimited_to,
         }
     }
 
@@ -108,7 +108,7 @@ impl Manifest {
         Self::decode(&block.ok_or_else(|| Error::damaged(NAME, "its checksum is wrong"))?, NAME)
     }
 
-    /// After [`Error::OutOfRoom`] the old manifest is still in place. After any other error either may be.
+    /// After [`Error::OutOfSpace`] the old manifest is still in place. After any other error either may be.
     pub fn write(&self, folder: &Folder) -> Result<()> {
         let block = self.encode();
         let replace = || {
@@ -170,7 +170,7 @@ impl Manifest {
 
     /// Each file's name and length, in the order of [`Files::all`] when nothing is staged.
     pub fn names_mut(&mut self) -> impl Iterator<Item = (&mut String, u64)> {
-        let segments = self.log.iter_mut().chain(&mut self.thinned);
+        let segments = self.log.iter_mut().chain(&mut self.compacted);
         (segments.map(|(name, extent, _)| (name, extent.file_bytes())))
             .chain(
                 self.runs.iter_mut().flat_map(|run| &mut run.trees).map(|(name, tree)| (name, tree.root.end)),
@@ -180,7 +180,7 @@ impl Manifest {
 
     pub fn open(self, folder: &Folder, limits: &Limits) -> Result<Files> {
         let segment = |(name, extent, rest): (String, Extent, Rest)| {
-            Segment::open(folder.open(&name, extent.file_bytes())?, extent, rest, limits.mark_bytes)
+            Segment::open(folder.open(&name, extent.file_bytes())?, extent, rest, limits.seek_interval_bytes)
                 .map(Arc::new)
         };
         let tree = |(name, layout): &(String, Layout)| {
@@ -206,14 +206,14 @@ impl Manifest {
             retention: Retention::new(self.floors).into(),
             superseded: self.superseded,
             log: segments(self.log)?,
-            thinned: segments(self.thinned)?,
+            compacted: segments(self.compacted)?,
             runs: runs(self.runs)?,
             rows: RowsFile { file: folder.open(&self.rows.0, self.rows.1)?, bytes: self.rows.1 },
             staged: staged.transpose()?,
-            unmarked_to: self
-                .claimed_unmarked_to
+            undelimited_to: self
+                .claimed_undelimited_to
                 .filter(|_| limits.trusts_format_5)
-                .unwrap_or(self.unmarked_to),
+                .unwrap_or(self.undelimited_to),
             is_migrating: self.is_migrating,
         })
     }

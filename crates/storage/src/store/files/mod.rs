@@ -2,12 +2,12 @@
 //!
 //! Invariants:
 //!
-//! - Every position up to the head's lies in a log segment, in a thinned segment, or in both.
-//! - A log segment lies either wholly inside thinned ones (it was backfilled) or wholly outside. Upkeep removes a
-//!   thinned segment that the log covers exactly.
-//! - If the log holds its first position, a request begins there, unless an earlier release has left that unmarked.
+//! - Every position up to the head's lies in a log segment, in a compacted segment, or in both.
+//! - A log segment lies either wholly inside compacted ones (it was backfilled) or wholly outside. Maintenance removes a
+//!   compacted segment that the log covers exactly.
+//! - If the log holds its first position, a request begins there, unless an earlier release has left that undelimited.
 //! - Only the last log segment can be unsealed. The runs index every entry before it.
-//! - No floor is after the horizon, and the horizon is not after the head.
+//! - No floor is after the compaction point, and the compaction point is not after the head.
 
 mod block;
 mod folder;
@@ -43,17 +43,17 @@ pub(super) struct Bounds {
     /// The log is trimmed just below this position, and nothing earlier is fetched.
     pub first: u64,
     /// Every key can be read at this position and at every later one. See [`Retention`] for the earlier ones.
-    pub horizon: u64,
+    pub compaction_point: u64,
     /// Below this position even a delete that was never superseded may be gone.
     pub deletes_from: u64,
 }
 
 impl Bounds {
-    pub const NONE: Self = Self { first: 1, horizon: 0, deletes_from: 1 };
+    pub const NONE: Self = Self { first: 1, compaction_point: 0, deletes_from: 1 };
 
     pub fn raise(&mut self, other: Self) {
         self.first = self.first.max(other.first);
-        self.horizon = self.horizon.max(other.horizon);
+        self.compaction_point = self.compaction_point.max(other.compaction_point);
         self.deletes_from = self.deletes_from.max(other.deletes_from);
     }
 }
@@ -131,12 +131,12 @@ pub(super) struct Files {
     pub superseded: Superseded,
     /// Each list is in order of position.
     pub log: Vec<Arc<Segment>>,
-    pub thinned: Vec<Arc<Segment>>,
+    pub compacted: Vec<Arc<Segment>>,
     pub runs: Vec<Run>,
     pub rows: RowsFile,
     pub staged: Option<Staged>,
     /// An entry up to this position may be followed by more of its request, though it is not marked so. 0 if there is none.
-    pub unmarked_to: u64,
+    pub undelimited_to: u64,
     /// The next start has some of the [migration](super::migrate) left to do.
     pub is_migrating: bool,
 }
@@ -151,18 +151,18 @@ impl Files {
             retention: Retention::everything().into(),
             superseded: Superseded::default(),
             log: Vec::new(),
-            thinned: Vec::new(),
+            compacted: Vec::new(),
             runs: Vec::new(),
             rows,
             staged: None,
-            unmarked_to: 0,
+            undelimited_to: 0,
             is_migrating: false,
         }
     }
 
     /// Every file, with how many of its bytes count.
     pub fn all(&self) -> impl Iterator<Item = (&BlockFile, u64)> {
-        files_of(self.log.iter().chain(&self.thinned), &self.runs)
+        files_of(self.log.iter().chain(&self.compacted), &self.runs)
             .chain(self.staged.iter().flat_map(Staged::all))
             .chain([(&*self.rows.file, self.rows.bytes)])
     }
@@ -174,7 +174,7 @@ impl Files {
         }
         let written = Manifest::of(self).write(folder);
         // Even a write that reports failure may leave the new manifest in place, and its files must then stay.
-        if !matches!(written, Err(Error::OutOfRoom)) {
+        if !matches!(written, Err(Error::OutOfSpace)) {
             self.all().for_each(|(file, _)| file.adopt());
         }
         written
@@ -231,7 +231,7 @@ impl Files {
 
     /// The segment with the most entries around a position at or before the head.
     pub fn segment(&self, position: u64) -> Result<&Segment> {
-        let segment = covering(&self.log, position).or_else(|| covering(&self.thinned, position));
+        let segment = covering(&self.log, position).or_else(|| covering(&self.compacted, position));
         segment.ok_or_else(|| Error::damaged("manifest", "its segments do not cover every position"))
     }
 

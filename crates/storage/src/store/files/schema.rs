@@ -35,7 +35,7 @@ struct StoredManifest {
     #[prost(message, repeated, tag = "6")]
     log: Vec<StoredSegment>,
     #[prost(message, repeated, tag = "7")]
-    thinned: Vec<StoredSegment>,
+    compacted: Vec<StoredSegment>,
     #[prost(message, repeated, tag = "8")]
     runs: Vec<StoredRun>,
     #[prost(string, tag = "9")]
@@ -45,7 +45,7 @@ struct StoredManifest {
     #[prost(message, optional, tag = "11")]
     staged: Option<StoredStage>,
     #[prost(uint64, tag = "12")]
-    unmarked_to: u64,
+    undelimited_to: u64,
     #[prost(bool, tag = "13")]
     is_migrating: bool,
     /// Format 6 has none.
@@ -79,7 +79,7 @@ struct StoredBounds {
     #[prost(uint64, tag = "1")]
     first: u64,
     #[prost(uint64, tag = "2")]
-    horizon: u64,
+    compaction_point: u64,
     #[prost(uint64, tag = "3")]
     deletes_from: u64,
 }
@@ -97,7 +97,7 @@ struct StoredSegment {
     #[prost(uint64, tag = "5")]
     delete_bytes: u64,
     #[prost(uint64, tag = "6")]
-    marks_bytes: u64,
+    seek_table_bytes: u64,
     #[prost(uint64, tag = "7")]
     rest_positions: u64,
     #[prost(uint64, tag = "8")]
@@ -196,12 +196,12 @@ pub fn encode(manifest: &Manifest) -> Vec<u8> {
         checkpoint: manifest.head.checkpoint.clone(),
         bounds: Some(store_bounds(manifest.bounds)),
         log: store_segments(&manifest.log),
-        thinned: store_segments(&manifest.thinned),
+        compacted: store_segments(&manifest.compacted),
         runs: store_runs(&manifest.runs),
         rows_name: manifest.rows.0.clone(),
         rows_bytes: manifest.rows.1,
         staged,
-        unmarked_to: manifest.unmarked_to,
+        undelimited_to: manifest.undelimited_to,
         is_migrating: manifest.is_migrating,
         floors: store_floors(&manifest.floors),
         superseded: manifest
@@ -246,13 +246,13 @@ pub fn decode(bytes: &[u8]) -> Option<Manifest> {
         floors: load_floors(stored.floors, bounds)?,
         superseded,
         log: load_segments(stored.log)?,
-        thinned: load_segments(stored.thinned)?,
+        compacted: load_segments(stored.compacted)?,
         runs: load_runs(stored.runs)?,
         rows: (stored.rows_name, stored.rows_bytes),
         staged,
         history: stored.epoch.map(|epoch| LogName { position: stored.position, epoch }),
-        unmarked_to: stored.unmarked_to,
-        claimed_unmarked_to: None,
+        undelimited_to: stored.undelimited_to,
+        claimed_undelimited_to: None,
         is_migrating: stored.is_migrating,
     })
 }
@@ -265,12 +265,12 @@ pub fn decode_runs(bytes: &[u8]) -> Option<Runs> {
     load_runs(StoredManifest::decode(bytes).ok()?.runs)
 }
 
-fn store_bounds(Bounds { first, horizon, deletes_from }: Bounds) -> StoredBounds {
-    StoredBounds { first, horizon, deletes_from }
+fn store_bounds(Bounds { first, compaction_point, deletes_from }: Bounds) -> StoredBounds {
+    StoredBounds { first, compaction_point, deletes_from }
 }
 
-fn load_bounds(StoredBounds { first, horizon, deletes_from }: StoredBounds) -> Bounds {
-    Bounds { first, horizon, deletes_from }
+fn load_bounds(StoredBounds { first, compaction_point, deletes_from }: StoredBounds) -> Bounds {
+    Bounds { first, compaction_point, deletes_from }
 }
 
 fn store_floors(floors: &Floors) -> Vec<StoredFloor> {
@@ -283,8 +283,9 @@ fn store_floors(floors: &Floors) -> Vec<StoredFloor> {
 
 fn load_floors(floors: Vec<StoredFloor>, bounds: Bounds) -> Option<Floors> {
     let mut steps = floors.into_iter().map(|floor| (floor.start, floor.position));
-    let first = steps.next().map_or(bounds.horizon, |(_, floor)| floor);
-    Some(Floors { first, steps: steps.collect() }).filter(|floors| floors.are_valid_up_to(bounds.horizon))
+    let first = steps.next().map_or(bounds.compaction_point, |(_, floor)| floor);
+    Some(Floors { first, steps: steps.collect() })
+        .filter(|floors| floors.are_valid_up_to(bounds.compaction_point))
 }
 
 fn store_segments(segments: &Segments) -> Vec<StoredSegment> {
@@ -294,7 +295,7 @@ fn store_segments(segments: &Segments) -> Vec<StoredSegment> {
         positions: extent.positions.end.saturating_sub(extent.positions.start),
         entry_bytes: extent.entry_bytes,
         delete_bytes: extent.delete_bytes,
-        marks_bytes: extent.marks_bytes,
+        seek_table_bytes: extent.seek_table_bytes,
         rest_positions: rest.end.saturating_sub(extent.positions.start),
         rest_bytes: rest.bytes,
     };
@@ -303,10 +304,10 @@ fn store_segments(segments: &Segments) -> Vec<StoredSegment> {
 
 fn load_segments(segments: Vec<StoredSegment>) -> Option<Segments> {
     let load = |stored: StoredSegment| {
-        let StoredSegment { name, start, entry_bytes, delete_bytes, marks_bytes, .. } = stored;
+        let StoredSegment { name, start, entry_bytes, delete_bytes, seek_table_bytes, .. } = stored;
         let positions = start..start.checked_add(stored.positions)?;
         let rest = Rest { end: start.checked_add(stored.rest_positions)?, bytes: stored.rest_bytes };
-        Some((name, Extent { positions, entry_bytes, delete_bytes, marks_bytes }, rest))
+        Some((name, Extent { positions, entry_bytes, delete_bytes, seek_table_bytes }, rest))
     };
     segments.into_iter().map(load).collect()
 }

@@ -1,8 +1,8 @@
 //! A file of entries in order of position.
 //!
-//! A *log* segment has every entry of its range. A *thinned* one has only those that the keyed view
-//! still needs. Both are read alike, through *marks*: the offset of a position every few kilobytes.
-//! Sealing a segment appends its marks, so that opening a store need not scan it.
+//! A *log* segment has every entry of its range. A *compacted* one has only those that the keyed view
+//! still needs. Both are read alike, through *seek points*: the offset of a position every few kilobytes.
+//! Sealing a segment appends its seek points, so that opening a store need not scan it.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -15,8 +15,8 @@ use super::frame::Frame;
 use crate::store::error::{Error, Result};
 use crate::store::limits::BUFFER_BYTES;
 
-/// A reader of consecutive entries gets those of so many marks at once.
-const CHUNK_MARKS: usize = 4;
+/// A reader of consecutive entries gets those of so many seek points at once.
+const CHUNK_SEEK_POINTS: usize = 4;
 
 /// What the manifest says of a segment.
 #[derive(Clone, Debug)]
@@ -26,17 +26,17 @@ pub(in crate::store) struct Extent {
     /// How many of those bytes are deletes.
     pub delete_bytes: u64,
     /// 0 until the segment is sealed.
-    pub marks_bytes: u64,
+    pub seek_table_bytes: u64,
 }
 
 impl Extent {
     pub fn file_bytes(&self) -> u64 {
-        self.entry_bytes.saturating_add(self.marks_bytes)
+        self.entry_bytes.saturating_add(self.seek_table_bytes)
     }
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-struct Mark {
+struct SeekPoint {
     position: u64,
     offset: u64,
 }
@@ -58,20 +58,20 @@ pub(in crate::store) struct Segment {
     pub file: Arc<BlockFile>,
     pub extent: Extent,
     pub rest: Rest,
-    marks: Vec<Mark>,
+    seek_points: Vec<SeekPoint>,
 }
 
 impl Segment {
-    pub fn open(file: Arc<BlockFile>, extent: Extent, rest: Rest, mark_bytes: u64) -> Result<Self> {
-        let mut segment = Self { file, extent, rest, marks: Vec::new() };
-        let mut marks = Vec::new();
+    pub fn open(file: Arc<BlockFile>, extent: Extent, rest: Rest, seek_interval_bytes: u64) -> Result<Self> {
+        let mut segment = Self { file, extent, rest, seek_points: Vec::new() };
+        let mut seek_points = Vec::new();
         if segment.is_sealed() {
             let block = segment.file.block(segment.extent.entry_bytes..segment.extent.file_bytes())?;
-            let is_valid = |marks: &Vec<Mark>| {
-                marks.is_sorted_by(|one, next| one.position < next.position && one.offset < next.offset)
-                    && marks.last().is_none_or(|last| last.offset < segment.extent.entry_bytes)
+            let is_valid = |seek_points: &Vec<SeekPoint>| {
+                seek_points.is_sorted_by(|one, next| one.position < next.position && one.offset < next.offset)
+                    && seek_points.last().is_none_or(|last| last.offset < segment.extent.entry_bytes)
             };
-            marks = block
+            seek_points = block
                 .decode()
                 .filter(is_valid)
                 .ok_or_else(|| segment.file.damaged("its marks are garbled"))?;
@@ -79,11 +79,11 @@ impl Segment {
             let mut offset = 0;
             for frame in segment.frames() {
                 let frame = frame?;
-                mark(&mut marks, &frame, offset, mark_bytes);
+                seek_point(&mut seek_points, &frame, offset, seek_interval_bytes);
                 offset += frame.size();
             }
         }
-        segment.marks = marks;
+        segment.seek_points = seek_points;
         Ok(segment)
     }
 
@@ -117,7 +117,7 @@ impl Segment {
     }
 
     pub fn is_sealed(&self) -> bool {
-        self.extent.marks_bytes > 0
+        self.extent.seek_table_bytes > 0
     }
 
     pub fn frames(&self) -> impl Iterator<Item = Result<Frame>> {
@@ -126,10 +126,11 @@ impl Segment {
 
     /// Some entries from `position` on.
     pub fn chunk(&self, position: u64) -> Result<Chunk> {
-        let mark = self.mark_of(position);
-        let end = (mark + 1..mark + CHUNK_MARKS)
-            .find(|end| self.mark(end + 1).offset - self.mark(mark).offset > BUFFER_BYTES as u64);
-        let mut chunk = self.chunk_at(mark..end.unwrap_or(mark + CHUNK_MARKS))?;
+        let seek_point = self.seek_point_of(position);
+        let end = (seek_point + 1..seek_point + CHUNK_SEEK_POINTS).find(|end| {
+            self.seek_point(end + 1).offset - self.seek_point(seek_point).offset > BUFFER_BYTES as u64
+        });
+        let mut chunk = self.chunk_at(seek_point..end.unwrap_or(seek_point + CHUNK_SEEK_POINTS))?;
         chunk.frames.retain(|frame| frame.position() >= position);
         Ok(chunk)
     }
@@ -141,23 +142,25 @@ impl Segment {
 
     /// The same for the first of these rising positions, and for as many of the next as one read can fetch with it.
     pub fn frames_at(&self, positions: &[u64]) -> Result<Vec<Option<Frame>>> {
-        let first = self.mark_of(positions[0]);
-        let (start, mut marks) = (self.mark(first).offset, vec![first]);
+        let first = self.seek_point_of(positions[0]);
+        let (start, mut seek_points) = (self.seek_point(first).offset, vec![first]);
         for position in positions[1..].iter().take_while(|position| **position < self.end()) {
-            let last = marks[marks.len() - 1];
-            let near = (last..last + 2).find(|mark| *position < self.mark(mark + 1).position);
-            let Some(mark) = near.filter(|mark| self.mark(mark + 1).offset - start <= BUFFER_BYTES as u64)
+            let last = seek_points[seek_points.len() - 1];
+            let near =
+                (last..last + 2).find(|seek_point| *position < self.seek_point(seek_point + 1).position);
+            let Some(seek_point) = near
+                .filter(|seek_point| self.seek_point(seek_point + 1).offset - start <= BUFFER_BYTES as u64)
             else {
                 break;
             };
-            marks.push(mark);
+            seek_points.push(seek_point);
         }
-        let bytes = self.file.read(start..self.mark(marks[marks.len() - 1] + 1).offset)?;
-        let mut frames = vec![None; marks.len()];
+        let bytes = self.file.read(start..self.seek_point(seek_points[seek_points.len() - 1] + 1).offset)?;
+        let mut frames = vec![None; seek_points.len()];
         let mut wanted = positions.iter().zip(&mut frames).peekable();
-        marks.dedup();
-        for mark in marks {
-            let [from, to] = [mark, mark + 1].map(|mark| self.mark(mark));
+        seek_points.dedup();
+        for seek_point in seek_points {
+            let [from, to] = [seek_point, seek_point + 1].map(|seek_point| self.seek_point(seek_point));
             let mut rest = &bytes[(from.offset - start) as usize..(to.offset - start) as usize];
             let mut possible = from.position..to.position;
             while !rest.is_empty() {
@@ -183,9 +186,9 @@ impl Segment {
 
     /// The entry that holds this byte: a sample in which each entry counts by its size.
     pub fn frame_holding(&self, offset: u64) -> Result<Frame> {
-        let mark = self.marks.partition_point(|mark| mark.offset <= offset) - 1;
-        let mut end = self.marks[mark].offset;
-        let mut frames = self.chunk_at(mark..mark + 1)?.frames.into_iter();
+        let seek_point = self.seek_points.partition_point(|seek_point| seek_point.offset <= offset) - 1;
+        let mut end = self.seek_points[seek_point].offset;
+        let mut frames = self.chunk_at(seek_point..seek_point + 1)?.frames.into_iter();
         let holder = frames.find(|frame| {
             end += frame.size();
             offset < end
@@ -197,20 +200,20 @@ impl Segment {
         self.file.damaged("an entry is out of place")
     }
 
-    fn mark_of(&self, position: u64) -> usize {
-        self.marks.partition_point(|mark| mark.position <= position).saturating_sub(1)
+    fn seek_point_of(&self, position: u64) -> usize {
+        self.seek_points.partition_point(|seek_point| seek_point.position <= position).saturating_sub(1)
     }
 
-    /// The end of the segment stands in for all marks after the last.
-    fn mark(&self, index: usize) -> Mark {
-        self.marks
+    /// The end of the segment stands in for all seek points after the last.
+    fn seek_point(&self, index: usize) -> SeekPoint {
+        self.seek_points
             .get(index)
             .copied()
-            .unwrap_or(Mark { position: self.end(), offset: self.extent.entry_bytes })
+            .unwrap_or(SeekPoint { position: self.end(), offset: self.extent.entry_bytes })
     }
 
-    fn chunk_at(&self, marks: Range<usize>) -> Result<Chunk> {
-        let [from, to] = [marks.start, marks.end].map(|mark| self.mark(mark));
+    fn chunk_at(&self, seek_points: Range<usize>) -> Result<Chunk> {
+        let [from, to] = [seek_points.start, seek_points.end].map(|seek_point| self.seek_point(seek_point));
         let frames = self.frames_in(from.offset..to.offset, from.position..to.position);
         Ok(Chunk { frames: frames.collect::<Result<_>>()?, end: to.position })
     }
@@ -230,10 +233,10 @@ impl Segment {
     }
 }
 
-/// A large entry gets a mark of its own, so that reading its small neighbours stays cheap.
-fn mark(marks: &mut Vec<Mark>, frame: &Frame, offset: u64, mark_bytes: u64) {
-    if marks.last().is_none_or(|last| offset + frame.size() > last.offset + mark_bytes) {
-        marks.push(Mark { position: frame.position(), offset });
+/// A large entry gets a seek point of its own, so that reading its small neighbours stays cheap.
+fn seek_point(seek_points: &mut Vec<SeekPoint>, frame: &Frame, offset: u64, seek_interval_bytes: u64) {
+    if seek_points.last().is_none_or(|last| offset + frame.size() > last.offset + seek_interval_bytes) {
+        seek_points.push(SeekPoint { position: frame.position(), offset });
     }
 }
 
@@ -241,27 +244,27 @@ pub(in crate::store) struct SegmentWriter {
     writer: Writer,
     extent: Extent,
     rest: Rest,
-    marks: Vec<Mark>,
-    mark_bytes: u64,
+    seek_points: Vec<SeekPoint>,
+    seek_interval_bytes: u64,
 }
 
 impl SegmentWriter {
-    pub fn create(folder: &Folder, kind: &str, start: u64, mark_bytes: u64) -> Result<Self> {
-        let extent = Extent { positions: start..start, entry_bytes: 0, delete_bytes: 0, marks_bytes: 0 };
+    pub fn create(folder: &Folder, kind: &str, start: u64, seek_interval_bytes: u64) -> Result<Self> {
+        let extent = Extent { positions: start..start, entry_bytes: 0, delete_bytes: 0, seek_table_bytes: 0 };
         let rest = Rest { end: start, bytes: 0 };
-        Ok(Self { writer: folder.create(kind)?, extent, rest, marks: Vec::new(), mark_bytes })
+        Ok(Self { writer: folder.create(kind)?, extent, rest, seek_points: Vec::new(), seek_interval_bytes })
     }
 
     /// Appends to an unsealed segment. Its readers go on seeing only what it held before.
-    pub fn resume(segment: &Segment, mark_bytes: u64) -> Self {
+    pub fn resume(segment: &Segment, seek_interval_bytes: u64) -> Self {
         assert!(!segment.is_sealed());
         let writer = Writer::resume(Arc::clone(&segment.file), segment.extent.entry_bytes);
         Self {
             writer,
             extent: segment.extent.clone(),
             rest: segment.rest,
-            marks: segment.marks.clone(),
-            mark_bytes,
+            seek_points: segment.seek_points.clone(),
+            seek_interval_bytes,
         }
     }
 
@@ -278,7 +281,7 @@ impl SegmentWriter {
         if frame.continues() && self.rest.bytes == self.extent.entry_bytes {
             self.rest = Rest { end: frame.position() + 1, bytes: self.rest.bytes + frame.size() };
         }
-        mark(&mut self.marks, frame, self.extent.entry_bytes, self.mark_bytes);
+        seek_point(&mut self.seek_points, frame, self.extent.entry_bytes, self.seek_interval_bytes);
         self.extent.entry_bytes = self.writer.push(frame.block())?.end;
         self.extent.delete_bytes += if frame.is_delete() { frame.size() } else { 0 };
         self.extent.positions.end = frame.position() + 1;
@@ -293,15 +296,15 @@ impl SegmentWriter {
             file: self.writer.finish()?,
             extent: self.extent,
             rest: self.rest,
-            marks: self.marks,
+            seek_points: self.seek_points,
         }))
     }
 
     /// Syncs the segment for good.
     pub fn seal(mut self, end: u64) -> Result<Arc<Segment>> {
-        self.extent.marks_bytes =
-            self.writer.push(&Block::encode(&self.marks))?.end - self.extent.entry_bytes;
-        self.marks.shrink_to_fit();
+        self.extent.seek_table_bytes =
+            self.writer.push(&Block::encode(&self.seek_points))?.end - self.extent.entry_bytes;
+        self.seek_points.shrink_to_fit();
         self.pause(end)
     }
 }

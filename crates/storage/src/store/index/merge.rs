@@ -55,7 +55,7 @@ pub(in crate::store) fn merge_in_bulk(runs: &mut Vec<Run>, folder: &Folder, limi
         from >= first_free(runs) && 4 * runs[from].bytes() <= runs[from..].iter().map(Run::bytes).sum()
     };
     let ripe = |runs: &[Run]| runs.len().checked_sub(BULK_RUNS).filter(|from| is_ripe(runs, *from));
-    // A merge that was under way in a copied index is left to upkeep.
+    // A merge that was under way in a copied index is left to maintenance.
     while let Some(from) = ripe(runs) {
         *runs = merge_step(runs, from, &Retention::everything(), folder, limits)?;
         while unfinished(runs) == Some(from) {

@@ -5,7 +5,7 @@
 //! | 2 | payers, in frames and index items |
 //! | 3 | the flag that says that a frame's request goes on |
 //! | 4 | the flag that says that it began earlier, and [`Rests`] |
-//! | 5 | how far the log is unmarked |
+//! | 5 | how far the log is undelimited |
 //!
 //! Postcard is positional, so the layouts are spelled out here. They must not follow changes of today's types.
 
@@ -20,7 +20,7 @@ use crate::store::files::{Bounds, Extent, Manifest, Rest, Unreadable};
 use crate::store::index::{Layout, Run};
 use crate::store::retention::{Floors, Superseded};
 
-/// The first position, the horizon, and where deletes are kept from.
+/// The first position, the compaction point, and where deletes are kept from.
 type OldBounds = (u64, u64, u64);
 /// The name, the positions, and the bytes of its entries, deletes and marks.
 type OldSegment = (String, Range<u64>, u64, u64, u64);
@@ -36,7 +36,7 @@ struct Common {
     head: (u64, u64, Bytes),
     bounds: OldBounds,
     log: Vec<OldSegment>,
-    thinned: Vec<OldSegment>,
+    compacted: Vec<OldSegment>,
     runs: Vec<OldRun>,
     rows: (String, u64),
     /// A catch-up that was under way begins again, so this is dropped.
@@ -53,32 +53,33 @@ pub(in crate::store) fn decode_old_manifest(format: u32, bytes: &[u8]) -> Result
             .map(|(common, rests, _, to): (_, _, StagedHistory, _)| (common, rests, Some(to))),
         _ => return Err(Unreadable::Version(format)),
     };
-    let (common, rests, claimed_unmarked_to) = decoded.map_err(|_| Unreadable::Garbled)?;
+    let (common, rests, claimed_undelimited_to) = decoded.map_err(|_| Unreadable::Garbled)?;
     let segments = |old: Vec<OldSegment>, rests: &Rests| {
-        let convert = |(name, positions, entry_bytes, delete_bytes, marks_bytes): OldSegment| {
+        let convert = |(name, positions, entry_bytes, delete_bytes, seek_table_bytes): OldSegment| {
             let (end, bytes) = rests.get(&positions.start).copied().unwrap_or((positions.start, 0));
-            (name, Extent { positions, entry_bytes, delete_bytes, marks_bytes }, Rest { end, bytes })
+            (name, Extent { positions, entry_bytes, delete_bytes, seek_table_bytes }, Rest { end, bytes })
         };
         old.into_iter().map(convert).collect()
     };
     let run = |(name, root)| Run::of((name, Layout { root, filter_start: None, end: None }));
-    let ((slot, position, checkpoint), (first, horizon, deletes_from)) = (common.head, common.bounds);
+    let ((slot, position, checkpoint), (first, compaction_point, deletes_from)) =
+        (common.head, common.bounds);
     Ok(Manifest {
         cluster_version: quorumline_version::ClusterVersion::FIRST,
         head: Head { slot, position, checkpoint },
-        bounds: Bounds { first, horizon, deletes_from },
-        floors: Floors::flat(horizon),
+        bounds: Bounds { first, compaction_point, deletes_from },
+        floors: Floors::flat(compaction_point),
         superseded: Superseded::unknown_to(position),
         log: segments(common.log, &rests),
-        thinned: segments(common.thinned, &Rests::new()),
+        compacted: segments(common.compacted, &Rests::new()),
         runs: common.runs.into_iter().map(run).collect(),
         rows: common.rows,
         staged: None,
         history: None,
         // Formats 3 and 4 marked their own requests, but did not note which entries they had inherited from formats 1 and 2.
         // Format 5 took all that it inherited from 3 and 4 for marked.
-        unmarked_to: position,
-        claimed_unmarked_to,
+        undelimited_to: position,
+        claimed_undelimited_to,
         is_migrating: true,
     })
 }

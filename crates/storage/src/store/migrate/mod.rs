@@ -8,7 +8,7 @@
 //! 3. `requests` marks where old batches end, and replaces one log segment at a time.
 //! 4. A last manifest clears `is_migrating`.
 //!
-//! Every step leaves a store that answers correctly. So a crash loses only the step under way, and a disk without room for a
+//! Every step leaves a store that answers correctly. So a crash loses only the step under way, and a disk without space for a
 //! step does not hold up the start. Either way, the next start goes on from there.
 
 mod manifests;
@@ -29,8 +29,13 @@ use super::files::{Files, Folder};
 /// Formats 4 and 5 had this empty file in place of `is_migrating`.
 const OLD_NOTE: &str = "marking";
 
-/// Does what is left of the migration of `files`, as far as there is room. `machine` is the one that they hold.
-pub(super) fn resume(folder: &Folder, files: &mut Files, machine: &Machine, mark_bytes: u64) -> Result<()> {
+/// Does what is left of the migration of `files`, as far as there is space. `machine` is the one that they hold.
+pub(super) fn resume(
+    folder: &Folder,
+    files: &mut Files,
+    machine: &Machine,
+    seek_interval_bytes: u64,
+) -> Result<()> {
     if !files.is_migrating {
         return Ok(());
     }
@@ -41,13 +46,13 @@ pub(super) fn resume(folder: &Folder, files: &mut Files, machine: &Machine, mark
             Err(error) if error.kind() == ErrorKind::NotFound => {}
             removed => folder.unless_full(0, removed)?,
         }
-        let unmarked_to = requests::mark(folder, files, machine, mark_bytes)?;
-        let mut migrated = Files { unmarked_to, is_migrating: false, ..files.clone() };
+        let undelimited_to = requests::delimit(folder, files, machine, seek_interval_bytes)?;
+        let mut migrated = Files { undelimited_to, is_migrating: false, ..files.clone() };
         migrated.begin_with_a_request()?;
         migrated.publish(folder).map(|()| *files = migrated)
     };
     match migrate() {
-        Err(Error::OutOfRoom) => {
+        Err(Error::OutOfSpace) => {
             tracing::warn!(
                 "no room to finish the migration. The store works meanwhile, and the next start goes on"
             );

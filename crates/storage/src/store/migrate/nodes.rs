@@ -1,4 +1,4 @@
-//! The index nodes of formats 1 to 6. Rewriting the index at a start would need room that a full disk lacks, so each such
+//! The index nodes of formats 1 to 6. Rewriting the index at a start would need space that a full disk lacks, so each such
 //! node is converted as it is read, until a merge replaces its run.
 //!
 //! The payload is the height (1 byte) and the items. An item is a key's length (2 bytes, with the top bit set if there is a

@@ -1,9 +1,9 @@
-//! Marks where requests end, in the part of a log that is [unmarked](crate::store::unmarked).
+//! Marks where requests end, in the part of a log that is [undelimited](crate::store::undelimited).
 //!
 //! Formats 1 and 2 stored a batch just as they stored separate appends. But a request is known to begin at the position in a
 //! remembered outcome, at the start of an epoch, where one service's entry follows another's, and after a batch that is
 //! marked. Whatever lies between two such positions is marked as one request. That may join several, which shows none of them in
-//! part. A stretch that is longer than any batch stays unmarked, since subscribers and followers must hold a request at once.
+//! part. A stretch that is longer than any batch stays undelimited, since subscribers and followers must hold a request at once.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -12,34 +12,39 @@ use quorumline_state::Machine;
 
 use crate::store::error::Result;
 use crate::store::files::{Files, Folder, Frame, Segment, SegmentWriter, kind};
-use crate::store::unmarked::{ENTRY_OVERHEAD_BYTES, JOINED_BYTES_MAX};
+use crate::store::undelimited::{ENTRY_OVERHEAD_BYTES, JOINED_BYTES_MAX};
 
-/// Rewrites each segment that needs a mark, and returns how far the log stays unmarked. It needs room for one segment.
-pub fn mark(folder: &Folder, files: &mut Files, machine: &Machine, mark_bytes: u64) -> Result<u64> {
-    let starts = if files.unmarked_to == 0 { Vec::new() } else { machine.known_starts() };
+/// Rewrites each segment that needs a mark, and returns how far the log stays undelimited. It needs space for one segment.
+pub fn delimit(
+    folder: &Folder,
+    files: &mut Files,
+    machine: &Machine,
+    seek_interval_bytes: u64,
+) -> Result<u64> {
+    let starts = if files.undelimited_to == 0 { Vec::new() } else { machine.known_starts() };
     if starts.is_empty() {
-        return Ok(files.unmarked_to);
+        return Ok(files.undelimited_to);
     }
-    let (requests, unmarked_to) = requests_in(files, &starts)?;
+    let (requests, undelimited_to) = requests_in(files, &starts)?;
     for index in 0..files.log.len() {
         let old = Arc::clone(&files.log[index]);
-        if needs_marks(&old, &requests)? {
+        if needs_boundaries(&old, &requests)? {
             let mut next = files.clone();
-            next.log[index] = marked_copy(folder, &old, &requests, mark_bytes)?;
+            next.log[index] = copy_with_boundaries(folder, &old, &requests, seek_interval_bytes)?;
             next.publish(folder)?;
             *files = next;
             folder.unless_full(0, folder.disk.remove(&old.file.name))?;
         }
     }
-    Ok(unmarked_to)
+    Ok(undelimited_to)
 }
 
 /// It may have them all, if it is of format 3 or later, or if an earlier start has got this far.
-fn needs_marks(segment: &Segment, requests: &[Range<u64>]) -> Result<bool> {
+fn needs_boundaries(segment: &Segment, requests: &[Range<u64>]) -> Result<bool> {
     let next = requests.get(requests.partition_point(|request| request.end <= segment.start()));
     if next.is_some_and(|request| request.start < segment.end()) {
         for frame in segment.frames() {
-            if with_missing_marks(&frame?, requests).is_some() {
+            if with_missing_boundaries(&frame?, requests).is_some() {
                 return Ok(true);
             }
         }
@@ -47,31 +52,32 @@ fn needs_marks(segment: &Segment, requests: &[Range<u64>]) -> Result<bool> {
     Ok(false)
 }
 
-fn marked_copy(
+fn copy_with_boundaries(
     folder: &Folder,
     old: &Segment,
     requests: &[Range<u64>],
-    mark_bytes: u64,
+    seek_interval_bytes: u64,
 ) -> Result<Arc<Segment>> {
-    let mut new = SegmentWriter::create(folder, kind::LOG, old.start(), mark_bytes)?;
+    let mut new = SegmentWriter::create(folder, kind::LOG, old.start(), seek_interval_bytes)?;
     for frame in old.frames() {
         let frame = frame?;
-        new.push(&with_missing_marks(&frame, requests).unwrap_or(frame))?;
+        new.push(&with_missing_boundaries(&frame, requests).unwrap_or(frame))?;
     }
     if old.is_sealed() { new.seal(old.end()) } else { new.pause(old.end()) }
 }
 
 /// `None` if the frame lacks none.
-fn with_missing_marks(frame: &Frame, requests: &[Range<u64>]) -> Option<Frame> {
+fn with_missing_boundaries(frame: &Frame, requests: &[Range<u64>]) -> Option<Frame> {
     let position = frame.position();
     let request = requests.get(requests.partition_point(|request| request.end <= position));
     let request = request.filter(|request| request.contains(&position))?;
-    let marks = (position > request.start, position + 1 < request.end);
-    (marks != (frame.continues(), frame.is_continued())).then(|| frame.with_marks(marks.0, marks.1))
+    let boundaries = (position > request.start, position + 1 < request.end);
+    (boundaries != (frame.continues(), frame.is_continued()))
+        .then(|| frame.with_boundaries(boundaries.0, boundaries.1))
 }
 
-/// The unmarked stretches of more than one entry that lie between two known starts, have none inside, and are short enough.
-/// Also says how far the log stays unmarked once those are marked.
+/// The undelimited stretches of more than one entry that lie between two known starts, have none inside, and are short enough.
+/// Also says how far the log stays undelimited once those are marked.
 fn requests_in(files: &Files, starts: &[u64]) -> Result<(Vec<Range<u64>>, u64)> {
     let is_start = |position| position == 1 || starts.binary_search(&position).is_ok();
     let (mut requests, mut left_to) = (Vec::new(), 0);
@@ -88,7 +94,7 @@ fn requests_in(files: &Files, starts: &[u64]) -> Result<(Vec<Range<u64>>, u64)> 
     for frame in files.log.iter().flat_map(|segment| segment.frames()) {
         let frame = frame?;
         let (position, payer) = (frame.position(), frame.latest().charge.map(|charge| charge.payer));
-        if position > files.unmarked_to {
+        if position > files.undelimited_to {
             break;
         }
         let is_next = position == open.end;

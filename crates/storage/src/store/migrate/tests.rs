@@ -40,10 +40,10 @@ fn old_disk(limits: Limits, requests: u64, value_bytes: usize) -> SimDisk {
 fn stripped(store: &Store, first: u64) -> Files {
     let mut files = Files::clone(&store.files().unwrap());
     for old in &mut files.log {
-        let (start, mark_bytes) = (old.start().max(first), store.0.limits.mark_bytes);
-        let mut new = SegmentWriter::create(&store.0.folder, kind::LOG, start, mark_bytes).unwrap();
+        let (start, seek_interval_bytes) = (old.start().max(first), store.0.limits.seek_interval_bytes);
+        let mut new = SegmentWriter::create(&store.0.folder, kind::LOG, start, seek_interval_bytes).unwrap();
         for frame in old.frames().map(Result::unwrap).filter(|frame| frame.position() >= first) {
-            new.push(&frame.with_marks(false, false)).unwrap();
+            new.push(&frame.with_boundaries(false, false)).unwrap();
         }
         *old = if old.is_sealed() { new.seal(old.end()) } else { new.pause(old.end()) }.unwrap();
     }
@@ -57,15 +57,21 @@ fn write_as(format: u32, disk: &SimDisk, files: &Files) {
     let segments = |segments: &[Arc<Segment>]| {
         Vec::from_iter(segments.iter().map(|segment| {
             let (name, it) = (segment.file.name.clone(), segment.extent.clone());
-            (name, it.positions, it.entry_bytes, it.delete_bytes, it.marks_bytes)
+            (name, it.positions, it.entry_bytes, it.delete_bytes, it.seek_table_bytes)
         }))
     };
     let runs =
         Vec::from_iter(files.runs.iter().map(|run| (&run.trees[0].file.name, &run.trees[0].layout.root)));
     let (head, bounds, rows) = (&files.head, files.bounds, (&files.rows.file.name, files.rows.bytes));
-    let start =
-        (head.slot, head.position, &head.checkpoint, bounds.first, bounds.horizon, bounds.deletes_from);
-    let manifest = (start, segments(&files.log), segments(&files.thinned), runs, rows, [0u8; 4]);
+    let start = (
+        head.slot,
+        head.position,
+        &head.checkpoint,
+        bounds.first,
+        bounds.compaction_point,
+        bounds.deletes_from,
+    );
+    let manifest = (start, segments(&files.log), segments(&files.compacted), runs, rows, [0u8; 4]);
     write_manifest(disk, &Block::encode_versioned(format, &manifest));
 }
 
@@ -206,7 +212,7 @@ fn a_marking_that_found_no_room_shows_no_request_in_part_and_the_next_start_fini
 #[test]
 fn a_marking_that_is_tried_again_on_a_log_with_a_hole_shows_no_request_in_part() {
     let limits = Limits { reply_bytes: 400, segment_bytes: 500, ..remembering(1000) };
-    let without_room = |disk: &SimDisk| {
+    let without_space = |disk: &SimDisk| {
         disk.fail_after(0, Fault::Full);
         let store = open(disk, limits);
         disk.heal();
@@ -217,7 +223,7 @@ fn a_marking_that_is_tried_again_on_a_log_with_a_hole_shows_no_request_in_part()
         let pages = (1..=60).filter_map(|from| store.read(from, 60, usize::MAX).ok());
         assert!(pages.flat_map(|page| page.entries).all(|it| it.continued || it.position % 3 == 0));
     };
-    let sources = [open(&old_disk(limits, 20, 100), limits), without_room(&old_disk(limits, 20, 100))];
+    let sources = [open(&old_disk(limits, 20, 100), limits), without_space(&old_disk(limits, 20, 100))];
     for (source, steps) in sources.iter().flat_map(|it| (0..20).map(move |steps| (it, steps))) {
         let run = |transfer: &mut dyn Transfer, steps_max| {
             for _ in 0..steps_max {
@@ -227,7 +233,7 @@ fn a_marking_that_is_tried_again_on_a_log_with_a_hole_shows_no_request_in_part()
             }
         };
         let disk = old_disk(limits, 5, 100);
-        let store = without_room(&disk);
+        let store = without_space(&disk);
         run(&mut CatchUp::new(store.clone(), vec![0]), u64::MAX);
         assert_eq!(store.head().position, 60);
         run(&mut Backfill::new(store.clone(), vec![0]), steps);
@@ -266,7 +272,7 @@ fn a_followers_log_from_before_the_upgrade_shows_no_request_in_part() {
 }
 
 #[test]
-fn what_is_unmarked_is_known_to_be_so_in_a_backup_and_at_a_peer_that_fetches_it() {
+fn what_is_undelimited_is_known_to_be_so_in_a_backup_and_at_a_peer_that_fetches_it() {
     let limits = remembering(100);
     let source = open(&old_disk(limits, 200, 20_000), limits);
     let mut backup = Vec::new();
@@ -308,7 +314,7 @@ fn an_old_log_that_was_trimmed_within_a_request_is_not_read_from_there() {
 fn a_long_old_log_that_was_trimmed_within_a_request_is_not_read_from_there() {
     let store = trimmed_within_a_request(Limits { segment_bytes: 1 << 16, ..remembering(100) }, 500);
     let refusal = store.read(1, 1, 1);
-    let Err(ReadError::TrimmedWhereUnmarked { first: 2, whole }) = refusal else { panic!("{refusal:?}") };
+    let Err(ReadError::TrimmedWhereUndelimited { first: 2, whole }) = refusal else { panic!("{refusal:?}") };
     assert_eq!((whole, whole % 3), (store.with_machine(Machine::known_starts).unwrap()[0], 1));
     store.check_can_stream(whole).unwrap();
     assert_eq!(store.read(2, usize::MAX, usize::MAX).unwrap().entries.len(), 1499);
@@ -331,7 +337,7 @@ fn a_subscriber_is_refused_only_where_it_would_have_to_hold_more_than_a_batch() 
 
 /// Its manifest does not say so, and nothing tells it from a store that took each of those entries by itself.
 #[test]
-fn a_log_that_an_earlier_upgrade_has_left_unmarked_is_read_whole() {
+fn a_log_that_an_earlier_upgrade_has_left_undelimited_is_read_whole() {
     for format in [3, 4, 5] {
         let (disk, limits) = (SimDisk::new(), remembering(100));
         write_as(format, &disk, &stripped(&new_store(&disk, limits, 200, 20_000), 1));

@@ -15,7 +15,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 
-use super::lacks::Lacks;
+use super::missing_ranges::MissingRanges;
 use super::peers::{Peers, Response};
 use super::stretch::Stretch;
 use super::wire::Reply;
@@ -32,27 +32,27 @@ const OWED_FACTOR_MAX: usize = 4;
 pub struct Backfill {
     store: Store,
     peers: Peers,
-    lacks: Lacks,
+    lacks: MissingRanges,
     /// The hole that is being fetched. `None` once there is none.
     hole: Option<Stretch>,
     /// It has gone back to a part that it had passed over, and has received nothing since.
     is_repeating: bool,
     positions_total: u64,
     received_bytes: u64,
-    is_out_of_room: bool,
+    is_out_of_space: bool,
 }
 
 impl Backfill {
     /// `peers` are all the other voters, nearest first.
     pub fn new(store: Store, peers: Vec<u32>) -> Self {
         let mut backfill = Self {
-            lacks: Lacks::new(&peers, false),
+            lacks: MissingRanges::new(&peers, false),
             peers: Peers::new(peers),
             hole: None,
             is_repeating: false,
             positions_total: store.status().missing,
             received_bytes: 0,
-            is_out_of_room: false,
+            is_out_of_space: false,
             store,
         };
         // The holes lie within the store's own history. A failed store names none, and takes no reply either.
@@ -61,12 +61,12 @@ impl Backfill {
         backfill
     }
 
-    /// The log repeats the live values of the thinned segments. It is cut where they end, so that upkeep can let it take their place.
+    /// The log repeats the live values of the compacted segments. It is cut where they end, so that maintenance can let it take their place.
     fn stretch(&self, positions: Range<u64>) -> Stretch {
         let memory = self.store.0.memory.read();
         let (histories, cuts) = (
             memory.machine.histories().clone(),
-            memory.files.thinned.iter().map(|segment| segment.end()).collect(),
+            memory.files.compacted.iter().map(|segment| segment.end()).collect(),
         );
         drop(memory);
         Stretch::new(positions, histories, Spender::Backfill, &self.store).cut_at(cuts)
@@ -170,7 +170,7 @@ impl Transfer for Backfill {
             return Ok(());
         };
         match self.store.clone().watch(|| self.handle_reply(id, peer, reply)) {
-            Err(Error::OutOfRoom) => (self.hole, self.is_out_of_room) = (None, true),
+            Err(Error::OutOfSpace) => (self.hole, self.is_out_of_space) = (None, true),
             result => result?,
         }
         Ok(())
@@ -179,7 +179,7 @@ impl Transfer for Backfill {
     fn abandon(&mut self) -> Result<()> {
         let Some(mut hole) = self.hole.take() else { return Ok(()) };
         match self.store.watch(|| hole.cut_short()?.map_or(Ok(()), |segment| self.add(segment))) {
-            Err(Error::OutOfRoom) => Ok(()),
+            Err(Error::OutOfSpace) => Ok(()),
             result => result,
         }
     }
@@ -188,8 +188,8 @@ impl Transfer for Backfill {
         self.hole.is_none()
     }
 
-    fn is_out_of_room(&self) -> bool {
-        self.is_out_of_room
+    fn is_out_of_space(&self) -> bool {
+        self.is_out_of_space
     }
 
     fn progress(&self) -> Progress {

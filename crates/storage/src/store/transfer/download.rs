@@ -69,7 +69,7 @@ impl Download {
             trees: Vec::new(),
             writer: None,
             unchecked: Bytes::new(),
-            folder: store.0.folder.paid_by(Spender::Transfer(Purpose::Copy)),
+            folder: store.0.folder.paid_by(Spender::Transfer(Purpose::CatchUp)),
             part_bytes: (store.0.limits.reply_bytes / 2).max(1),
             requests_max: store.0.limits.requests_max,
             headway_parts: 0,

@@ -29,7 +29,7 @@ pub(super) struct Piece {
     pub floors: Floors,
     pub superseded: Vec<(u64, u64)>,
     pub log_bytes: u64,
-    pub unmarked_to: u64,
+    pub undelimited_to: u64,
     pub history: LogName,
 }
 
@@ -196,7 +196,7 @@ impl Fetch {
         let is_valid = !positions.is_empty()
             && entries.end <= asked.end
             && (self.latest_at.is_some() || frames.len() as u64 == self.histories.entries_in(&positions));
-        let Entries { cost, bounds, floors, superseded, log_bytes, unmarked_to, history, .. } = entries;
+        let Entries { cost, bounds, floors, superseded, log_bytes, undelimited_to, history, .. } = entries;
         is_valid.then_some(Piece {
             positions,
             frames,
@@ -205,7 +205,7 @@ impl Fetch {
             floors,
             superseded,
             log_bytes,
-            unmarked_to,
+            undelimited_to,
             history,
         })
     }

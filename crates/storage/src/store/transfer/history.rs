@@ -1,4 +1,4 @@
-//! Keeps a transfer to one history, though a member's address may lead to a copy of the cluster at any time.
+//! Keeps a transfer to one history, though a member's address may lead to a clone of the cluster at any time.
 //!
 //! Each request names the history on which all that was received depends, and each reply shows the source's own at that
 //! position. A reply counts only if the two are known to be the same. One that depends on more of the log names that
@@ -20,8 +20,8 @@ pub(super) struct Held {
     /// That of the store which a catch-up adds to. The source must have it too.
     pub base: LogName,
     pub history: LogName,
-    /// The receiver has run out of room before, and does without the uncompacted history.
-    pub lacks_room: bool,
+    /// The receiver has run out of space before, and does without the uncompacted history.
+    pub lacks_space: bool,
 }
 
 /// What goes with every reply.

@@ -15,7 +15,7 @@ mod download;
 mod fetch;
 mod history;
 mod index;
-mod lacks;
+mod missing_ranges;
 mod offers;
 mod pages;
 mod peers;
@@ -70,7 +70,7 @@ pub trait Transfer: Send {
     fn is_done(&self) -> bool;
 
     /// Whether it has ended for that reason. A catch-up has then given back all the space that it took.
-    fn is_out_of_room(&self) -> bool;
+    fn is_out_of_space(&self) -> bool;
 
     fn progress(&self) -> Progress;
 }

@@ -41,7 +41,7 @@ impl Files {
 impl Store {
     /// Call it at each checkpoint.
     pub(in crate::store) fn expire_offers(&self) {
-        let idle_max = if self.is_short_of_space() { 0 } else { self.0.limits.horizon_checkpoints };
+        let idle_max = if self.is_short_of_space() { 0 } else { self.0.limits.compaction_point_checkpoints };
         let has_expired = |offer: &mut Offer| {
             offer.idle_checkpoints += 1;
             offer.idle_checkpoints > idle_max

@@ -8,9 +8,9 @@ use super::history::{Held, Shown};
 use super::wire::{self, Ask, Entries, Reply, Rows};
 use crate::store::error::{ReadError, Result};
 use crate::store::files::{Frame, LogName};
+use crate::store::maintenance::RetentionFilter;
 use crate::store::read::Density;
 use crate::store::retention::{Floors, Retention};
-use crate::store::upkeep::Sieve;
 use crate::store::{Keys, Store, rows};
 
 /// A reply may scan this many times more than it may send.
@@ -22,16 +22,16 @@ const LOOKUP_BYTES: u64 = 256;
 struct Selection<'a> {
     at: u64,
     retention: &'a Retention,
-    sieve: Sieve<'a>,
+    retention_filter: RetentionFilter<'a>,
     superseded: Vec<(u64, u64)>,
 }
 
 impl Selection<'_> {
     fn takes(&mut self, store: &Store, frame: &Frame) -> Result<bool> {
         let (key, position, is_kept) =
-            (frame.key().unwrap_or_default(), frame.position(), self.sieve.keeps(frame)?);
+            (frame.key().unwrap_or_default(), frame.position(), self.retention_filter.keeps(frame)?);
         let is_pinned = is_kept && !frame.is_delete() && self.retention.floors.at(key) < self.at;
-        if !is_pinned || self.sieve.is_latest_at(frame, key, self.at)? {
+        if !is_pinned || self.retention_filter.is_latest_at(frame, key, self.at)? {
             return Ok(is_kept);
         }
         // Another source may be asked for the delete that supersedes this put, and may have forgotten it. So the
@@ -127,14 +127,14 @@ impl Store {
     }
 
     /// What a catch-up to this position is to get.
-    fn retention_for(&self, at: u64, lacks_room: bool) -> Result<Retention> {
+    fn retention_for(&self, at: u64, lacks_space: bool) -> Result<Retention> {
         // A round is of no use unless its head stays readable, so it counts as a listing.
         self.0.listings.lock().handle_page(at);
         let files = self.files()?;
         let floors = files
             .retention
             .floors
-            .raised(at, &self.pins(lacks_room || self.is_short_of_space())?)
+            .raised(at, &self.pins(lacks_space || self.is_short_of_space())?)
             .lower(&Floors::flat(at));
         Ok(Retention::new(floors))
     }
@@ -144,23 +144,23 @@ impl Store {
         positions: Range<u64>,
         latest_at: Option<u64>,
         replicated_to: u64,
-        Held { history: held, lacks_room, .. }: Held,
+        Held { history: held, lacks_space, .. }: Held,
     ) -> Result<Reply, ReadError> {
         // Short of `latest_at`, we could send a key whose delete the receiver thinks it has no need of.
         if positions.is_empty() || latest_at > Some(self.memory()?.head.position) {
             return Ok(Reply::Unavailable);
         }
-        let retention = latest_at.map(|at| self.retention_for(at, lacks_room)).transpose()?;
+        let retention = latest_at.map(|at| self.retention_for(at, lacks_space)).transpose()?;
         let mut selection = match latest_at.zip(retention.as_ref()) {
             None => None,
             Some((at, retention)) => Some(Selection {
                 at,
                 retention,
-                sieve: Sieve::new(self, retention, 0)?,
+                retention_filter: RetentionFilter::new(self, retention, 0)?,
                 superseded: Vec::new(),
             }),
         };
-        let density = if latest_at.is_some() { Density::Thinned } else { Density::Every };
+        let density = if latest_at.is_some() { Density::Compacted } else { Density::Every };
         let (mut frames, mut scanned, mut end, mut last_purge) = (Vec::new(), 0, positions.start, 0);
         let cost = |frames: &Vec<u8>, scanned: u64| (frames.len() as u64).max(scanned / SCANNED_PER_SENT);
         'scan: while end < positions.end {
@@ -181,7 +181,7 @@ impl Store {
             }
             end = chunk.end.min(positions.end);
         }
-        // The bounds are read last, as upkeep may have raised them during the scan.
+        // The bounds are read last, as maintenance may have raised them during the scan.
         let (cost, files) = (cost(&frames, scanned), self.files()?);
         let (mut bounds, log_bytes) = (files.bounds, files.retained_log_bytes());
         let (floors, superseded) = match selection {
@@ -189,15 +189,16 @@ impl Store {
             Some(Selection { at, retention, superseded, .. }) => {
                 // A state that the log no longer follows would need another catch-up at once, so another round is cheaper.
                 let is_exact = files.retention.can_read(Keys::default(), at) && bounds.first <= at + 1;
-                bounds.horizon = if is_exact { at } else { bounds.horizon.max(bounds.first - 1) };
+                bounds.compaction_point =
+                    if is_exact { at } else { bounds.compaction_point.max(bounds.first - 1) };
                 // The state from before a purge needs the values that it has erased.
-                bounds.horizon = bounds.horizon.max(last_purge);
+                bounds.compaction_point = bounds.compaction_point.max(last_purge);
                 let floors = retention.floors.higher(&files.retention.floors);
-                (floors.lower(&Floors::flat(bounds.horizon)), superseded)
+                (floors.lower(&Floors::flat(bounds.compaction_point)), superseded)
             }
         };
-        let unmarked_to = if positions.start <= files.unmarked_to { files.unmarked_to } else { 0 };
-        let history = self.lengthen(held, latest_at.map_or(end - 1, |at| at.max(bounds.horizon)))?;
+        let undelimited_to = if positions.start <= files.undelimited_to { files.undelimited_to } else { 0 };
+        let history = self.lengthen(held, latest_at.map_or(end - 1, |at| at.max(bounds.compaction_point)))?;
         Ok(Reply::Entries(Entries {
             end,
             cost,
@@ -207,7 +208,7 @@ impl Store {
             superseded,
             log_bytes,
             replicated_to,
-            unmarked_to,
+            undelimited_to,
             history,
         }))
     }

@@ -41,7 +41,7 @@ impl Staging {
         let left = store.0.memory.read().files.staged.clone();
         let staged = left.filter(|staged| staged.stage.base_slot == base.slot && staged.history.is_some());
         let staged = staged.unwrap_or_else(|| nothing(base.slot, base.position + 1));
-        let folder = store.0.folder.paid_by(Spender::Transfer(Purpose::Copy));
+        let folder = store.0.folder.paid_by(Spender::Transfer(Purpose::CatchUp));
         Self { store, folder, base, staged, unsealed: None, memtable: Memtable::default(), gap: None }
     }
 
@@ -56,14 +56,14 @@ impl Staging {
         self.start_again(self.base.position + 1);
         let result = self.store.edit_files(|files| files.staged.take().map(drop));
         self.store.budget().measure();
-        result.or_else(|error| if matches!(error, Error::OutOfRoom) { Ok(()) } else { Err(error) })
+        result.or_else(|error| if matches!(error, Error::OutOfSpace) { Ok(()) } else { Err(error) })
     }
 
     pub fn stage(&self) -> &Stage {
         &self.staged.stage
     }
 
-    /// What is staged is right for any log with this history. The disk may have been in a copy of the cluster since the
+    /// What is staged is right for any log with this history. The disk may have been in a clone of the cluster since the
     /// store last moved, and nothing else on it need show that.
     pub fn history(&self) -> LogName {
         self.staged.history.unwrap_or_default()
@@ -86,22 +86,22 @@ impl Staging {
         }
         let Staged { stage, history, .. } = &mut self.staged;
         (stage.positions.end, stage.deletes_needed_from) = (index.position + 1, Some(index.position + 1));
-        stage.bounds.raise(Bounds { horizon: index.position, ..Bounds::NONE });
+        stage.bounds.raise(Bounds { compaction_point: index.position, ..Bounds::NONE });
         stage.floors = stage.floors.higher(&index.floors);
         *history = Some(index.history).max(*history);
         (self.staged.runs, self.staged.lacks_index) = (runs, false);
         self.note()
     }
 
-    /// A salvaged segment of the log must end up wholly inside thinned ones, or wholly outside.
-    fn is_outside_thinned(&self, segment: &Segment) -> bool {
-        let thinned = &self.staged.segments;
-        let next = thinned.get(thinned.partition_point(|other| other.end() <= segment.start()));
+    /// A salvaged segment of the log must end up wholly inside compacted ones, or wholly outside.
+    fn is_outside_compacted(&self, segment: &Segment) -> bool {
+        let compacted = &self.staged.segments;
+        let next = compacted.get(compacted.partition_point(|other| other.end() <= segment.start()));
         next.is_none_or(|next| segment.end() <= next.start())
     }
 
     fn first_gap(&self) -> Option<Range<u64>> {
-        let log = self.staged.log.iter().filter(|segment| self.is_outside_thinned(segment));
+        let log = self.staged.log.iter().filter(|segment| self.is_outside_compacted(segment));
         let mut covered =
             Vec::from_iter(self.staged.segments.iter().chain(log).map(|it| it.start()..it.end()));
         covered.sort_by_key(|positions| positions.start);
@@ -114,7 +114,7 @@ impl Staging {
         self.gap = if self.unsealed.is_none() { self.first_gap() } else { None };
         let stage = &mut self.staged.stage;
         stage.deletes_needed_from.get_or_insert(position + 1);
-        stage.bounds.raise(Bounds { horizon: position, ..Bounds::NONE });
+        stage.bounds.raise(Bounds { compaction_point: position, ..Bounds::NONE });
         let positions = self.gap.clone().unwrap_or(stage.positions.end..position + 1);
         Fetch::new(positions, Some(position), &self.store.0.limits)
     }
@@ -126,7 +126,7 @@ impl Staging {
     }
 
     /// A delete of a key that we do not hold is kept only to pass it on to other catch-ups. A source with a larger disk
-    /// may have more of those than ours can hold, so we keep them only while we have room to spare. A delete after its
+    /// may have more of those than ours can hold, so we keep them only while we have space to spare. A delete after its
     /// key's floor is history that readers are promised, so it always stays.
     fn wanted_frames<'a>(&self, piece: &'a Piece) -> Result<Vec<&'a Frame>> {
         if !self.store.is_short_of_space() {
@@ -168,9 +168,9 @@ impl Staging {
             Some(segment) => segment,
             none => none.insert(SegmentWriter::create(
                 &self.folder,
-                kind::THINNED,
+                kind::COMPACTED,
                 piece.positions.start,
-                shared.limits.mark_bytes,
+                shared.limits.seek_interval_bytes,
             )?),
         };
         for frame in frames {
@@ -213,7 +213,7 @@ impl Staging {
     }
 
     /// If the last segments of `tail` repeat a staged one and add little, they take its place, so that its values are
-    /// on the disk only once. They serve as well as a thinned segment, should they not end up in the log.
+    /// on the disk only once. They serve as well as a compacted segment, should they not end up in the log.
     pub fn share_with(&mut self, tail: &[Arc<Segment>]) -> Result<()> {
         let (staged, end) = (&mut self.staged.segments, tail.last().map(|segment| segment.end()));
         let Some(index) = staged.iter().position(|segment| Some(segment.end()) == end) else { return Ok(()) };
@@ -234,7 +234,7 @@ impl Staging {
 
     fn is_full(&self) -> bool {
         let limits = self.store.fitted_limits();
-        self.unsealed.as_ref().is_some_and(|segment| segment.entry_bytes() >= limits.thinned_bytes)
+        self.unsealed.as_ref().is_some_and(|segment| segment.entry_bytes() >= limits.compacted_bytes)
             || self.memtable.bytes() >= limits.memtable_bytes
             || self.gap.as_ref().is_some_and(Range::is_empty)
     }
@@ -265,7 +265,7 @@ impl Staging {
     ) -> Result<()> {
         self.seal()?;
         let (store, Staged { stage, segments, log, runs, .. }) = (&self.store, self.staged.clone());
-        assert!(stage.positions.end == head.position + 1 && stage.bounds.horizon <= head.position);
+        assert!(stage.positions.end == head.position + 1 && stage.bounds.compaction_point <= head.position);
         let (machine, rows_file) = (rows.machine()?, rows.rewrite().write(&self.folder)?);
         if machine.position() != head.position {
             return Err(quorumline_state::Malformed::Garbled.into());
@@ -276,24 +276,28 @@ impl Staging {
             return Ok(());
         }
         if !store.budget().can_keep_promise() {
-            return Err(Error::OutOfRoom);
+            return Err(Error::OutOfSpace);
         }
         let own = store.write_applied(committer, None, true)?;
         let mut files = if stage.positions.start == 1 {
             // The keyed state starts from nothing, but our log stays: no other replica may have those entries.
-            Files { log: own.log.clone(), unmarked_to: own.unmarked_to, ..Files::empty(head, rows_file) }
+            Files {
+                log: own.log.clone(),
+                undelimited_to: own.undelimited_to,
+                ..Files::empty(head, rows_file)
+            }
         } else {
             Files { head, rows: rows_file, staged: None, ..Files::clone(&own) }
         };
         let is_in_log = |segment: &Arc<Segment>| tail.iter().any(|other| Arc::ptr_eq(other, segment));
-        files.thinned.extend(segments.into_iter().filter(|segment| !is_in_log(segment)));
+        files.compacted.extend(segments.into_iter().filter(|segment| !is_in_log(segment)));
         files.cluster_version = machine.cluster_version();
         files.history = LogName::of(&machine, machine.position());
         for salvaged in log {
             if tail.first().is_none_or(|tail| salvaged.end() <= tail.start()) {
                 files.log.push(salvaged);
-            } else if self.is_outside_thinned(&salvaged) {
-                files::insert(&mut files.thinned, salvaged);
+            } else if self.is_outside_compacted(&salvaged) {
+                files::insert(&mut files.compacted, salvaged);
             }
         }
         files.log.extend(tail);
@@ -302,7 +306,7 @@ impl Staging {
         let first = if stage.bounds.first > stage.positions.start { stage.bounds.first } else { 1 };
         files.bounds.raise(Bounds { first: first.max(first_min).max(own.bounds.first), ..stage.bounds });
         files.retention = Retention::new(files.retention.floors.higher(&stage.floors)).into();
-        files.superseded.handle_horizon(files.bounds.horizon);
+        files.superseded.handle_compaction_point(files.bounds.compaction_point);
         let mut table = store.0.rows.lock();
         store.commit(committer, files, |memory| {
             assert_eq!(memory.head, self.base, "a slot was applied during a catch-up");

@@ -39,15 +39,20 @@ impl Stretch {
         while let Some(mut piece) =
             self.after_cut.take().map(|piece| *piece).or_else(|| self.fetch.poll_piece())
         {
-            if piece.unmarked_to > store.files()?.unmarked_to {
-                store.note_unmarked(piece.unmarked_to)?;
+            if piece.undelimited_to > store.files()?.undelimited_to {
+                store.note_undelimited(piece.undelimited_to)?;
             }
             let cut = self.cuts.range(piece.positions.start + 1..).next().copied();
             self.after_cut =
                 cut.filter(|cut| *cut < piece.positions.end).map(|cut| piece.split_off(cut).into());
             let mut segment = match self.unsealed.take() {
                 Some(segment) => segment,
-                None => SegmentWriter::create(folder, kind::LOG, piece.positions.start, limits.mark_bytes)?,
+                None => SegmentWriter::create(
+                    folder,
+                    kind::LOG,
+                    piece.positions.start,
+                    limits.seek_interval_bytes,
+                )?,
             };
             piece.frames.iter().try_for_each(|frame| segment.push(frame))?;
             let is_last = cut == Some(piece.positions.end) || self.fetch.left().is_empty();

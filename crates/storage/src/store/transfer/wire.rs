@@ -96,8 +96,8 @@ pub(super) struct Entries {
     pub log_bytes: u64,
     /// As [`Rows::tail_from`], but as of this reply: enough stores now hold the log up to this position.
     pub replicated_to: u64,
-    /// How far the source's log is unmarked, if that reaches these positions.
-    pub unmarked_to: u64,
+    /// How far the source's log is undelimited, if that reaches these positions.
+    pub undelimited_to: u64,
     /// As much of the source's history as has decided what it sent and left out, or the request's if that is longer.
     pub history: LogName,
 }
@@ -116,7 +116,9 @@ impl Reply {
     pub fn is_in_range(&self) -> bool {
         let counts = match self {
             Self::Rows(Rows { head, tail_from, .. }) => [head.slot, head.position, *tail_from],
-            Self::Entries(Entries { bounds, .. }) => [bounds.first, bounds.horizon, bounds.deletes_from],
+            Self::Entries(Entries { bounds, .. }) => {
+                [bounds.first, bounds.compaction_point, bounds.deletes_from]
+            }
             Self::Trimmed { first, .. } => [*first, 0, 0],
             Self::NotBackfilled { hole } => [hole.start, hole.end, 0],
             Self::Index(Index { position, floors, .. }) if !floors.are_valid_up_to(*position) => {
@@ -125,12 +127,12 @@ impl Reply {
             Self::Index(Index { position, .. }) => [*position, 0, 0],
             Self::File(_) | Self::RowsForgotten | Self::Unavailable => [0; 3],
         };
-        let unmarked_to = if let Self::Entries(entries) = self { entries.unmarked_to } else { 0 };
+        let undelimited_to = if let Self::Entries(entries) = self { entries.undelimited_to } else { 0 };
         let is_history_in_range = |Entries { floors, superseded, bounds, .. }: &Entries| {
-            floors.are_valid_up_to(bounds.horizon)
-                && superseded.iter().all(|(position, end)| position < end && *end <= bounds.horizon)
+            floors.are_valid_up_to(bounds.compaction_point)
+                && superseded.iter().all(|(position, end)| position < end && *end <= bounds.compaction_point)
         };
-        counts.iter().chain([&unmarked_to]).all(|count| *count <= COUNT_MAX)
+        counts.iter().chain([&undelimited_to]).all(|count| *count <= COUNT_MAX)
             && !matches!(self, Self::Entries(entries) if !is_history_in_range(entries))
     }
 }

@@ -46,7 +46,7 @@ impl Member {
         self.disk = disk;
     }
 
-    /// Goes some way with one piece of work, with upkeep in between.
+    /// Goes some way with one piece of work, with maintenance in between.
     fn work(&self, history: &History, peer: &Store, files: Files, rng: &mut ChaCha8Rng) -> Result<(), Error> {
         let (store, mut network) = (&self.store, Network::new([peer.clone()], rng.random()));
         match rng.random_range(0..4) {
@@ -69,7 +69,7 @@ impl Member {
                     }
                 }
             }
-            _ => upkeep(store)?,
+            _ => maintenance(store)?,
         }
         Ok(())
     }
@@ -89,7 +89,7 @@ fn live(seeds: std::ops::Range<u64>, files: Files) {
     for seed in seeds {
         let (mut rng, mut history) = (rng(seed), History::new(seed));
         let retained_bytes = [1024, 4096, 16_384][seed as usize % 3];
-        let limits = Limits { retained_bytes, thinned_bytes: [256, 1024][seed as usize % 2], ..limits() };
+        let limits = Limits { retained_bytes, compacted_bytes: [256, 1024][seed as usize % 2], ..limits() };
         let mut members = [0, 1, 2].map(|_| Member::new(limits));
         for _ in 0..150 {
             history.grow(rng.random_range(0..4));

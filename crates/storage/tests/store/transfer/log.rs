@@ -77,7 +77,7 @@ fn a_catch_up_that_starts_from_nothing_keeps_our_own_log() {
     history.keep_up(&source).unwrap();
     // Filled from nothing, this store has none of the log, and soon forgets the deletes.
     Network::new([source], 0).run(CatchUp::new(repaired.clone(), vec![0])).unwrap();
-    upkeep(&repaired).unwrap();
+    maintenance(&repaired).unwrap();
     Network::new([repaired], 0).run(CatchUp::new(receiver.clone(), vec![0])).unwrap();
     history.check(&receiver).unwrap();
     assert_eq!(receiver.status().missing, 40);
@@ -97,7 +97,7 @@ fn a_hole_goes_with_no_peer_as_soon_as_the_log_after_it_is_all_that_must_be_reta
         (0..entries).for_each(|_| history.append(vec![put(1)]));
         history.keep_up(&receiver).unwrap();
         receiver.checkpoint().unwrap();
-        upkeep(&receiver).unwrap();
+        maintenance(&receiver).unwrap();
         assert_eq!((receiver.status().first, receiver.status().missing), (first, missing));
     }
 }

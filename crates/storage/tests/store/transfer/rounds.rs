@@ -2,10 +2,11 @@
 
 use super::*;
 
-/// The smaller replies take several pages for the rows, and the longer horizons span a round.
+/// The smaller replies take several pages for the rows, and the longer compaction points span a round.
 fn create_varied(variety: u64) -> Store {
-    let (reply_bytes, horizon_checkpoints) = [(512, 2), (40, 1), (512, 50), (64, 50)][variety as usize % 4];
-    create_with(Limits { reply_bytes, horizon_checkpoints, ..limits() })
+    let (reply_bytes, compaction_point_checkpoints) =
+        [(512, 2), (40, 1), (512, 50), (64, 50)][variety as usize % 4];
+    create_with(Limits { reply_bytes, compaction_point_checkpoints, ..limits() })
 }
 
 /// One store falls behind, then catches up from the others while they go on, each at its own pace.
@@ -25,7 +26,7 @@ fn leapfrog(history: &mut History, stores: &mut Vec<Store>, seed: u64) {
         let store = &stores[rng.random_range(0..stores.len())];
         history.grow(u64::from(step < 200) * [0, 0, 0, 0, 1, 1, 2, 12][rng.random_range(0..8)]);
         history.keep_up(store).unwrap();
-        upkeep(&receiver).unwrap();
+        maintenance(&receiver).unwrap();
     };
     let before = receiver.head().slot;
     network.run_while(CatchUp::new(receiver.clone(), network.numbers()), &mut move_on).unwrap();
@@ -101,7 +102,8 @@ fn a_long_round_is_installed_at_once_and_the_next_catch_up_is_fresh() {
     let mut history = History::new(0);
     history.keys = 1000;
     put_keys(&mut history, 1000);
-    let source = create_with(Limits { retained_bytes: 1 << 30, horizon_checkpoints: 10_000, ..limits() });
+    let source =
+        create_with(Limits { retained_bytes: 1 << 30, compaction_point_checkpoints: 10_000, ..limits() });
     history.keep_up(&source).unwrap();
     let receiver = create(&SimDisk::new());
     let began_at = source.head().slot;
@@ -121,11 +123,11 @@ fn a_long_round_is_installed_at_once_and_the_next_catch_up_is_fresh() {
 
 /// More is written during each round than the round fetches, so a later one would be longer still.
 #[test]
-fn a_round_that_outlasts_many_steps_of_its_sources_horizons_is_exact() {
+fn a_round_that_outlasts_many_steps_of_its_sources_compaction_points_is_exact() {
     let mut history = History::new(0);
     history.keys = 1000;
     put_keys(&mut history, 1000);
-    let limits = Limits { retained_bytes: 1 << 30, horizon_checkpoints: 20, ..limits() };
+    let limits = Limits { retained_bytes: 1 << 30, compaction_point_checkpoints: 20, ..limits() };
     let (sources, receiver) = ([(); 3].map(|()| create_with(limits)), create(&SimDisk::new()));
     sources.iter().for_each(|source| history.keep_up(source).unwrap());
     let began_at = sources[0].head();
@@ -208,7 +210,7 @@ fn a_catch_up_ends_although_the_rows_change_faster_than_one_reply_a_round_trip()
     let source = create_with(Limits {
         reply_bytes: 1,
         retained_bytes: 1 << 30,
-        horizon_checkpoints: 10_000,
+        compaction_point_checkpoints: 10_000,
         ..limits()
     });
     let receiver = create(&SimDisk::new());

@@ -126,7 +126,7 @@ fn a_catch_up_settles_for_less_when_the_peer_that_left_out_entries_dies() {
     put_keys(&mut history, 300);
     let (_, survivor) = follower(&history);
     put_keys(&mut history, 300);
-    // The survivor names the head, but the other answers too, and its horizon is past that.
+    // The survivor names the head, but the other answers too, and its compaction point is past that.
     let mut network = Network::new([survivor.clone(), follower(&history).1, survivor.clone()], 0);
     let receiver = create(&SimDisk::new());
     let die = |network: &mut Network, step| drop(network.peers[1].take_if(|_| step == 20));

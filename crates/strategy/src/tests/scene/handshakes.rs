@@ -8,7 +8,7 @@ use super::{Scene, start_with};
 
 impl Scene {
     /// Lets a new agreement shake hands with a stand-in for each other member, so that it listens and speaks to them
-    /// all. The real members would learn of its new run, and would remember votes that its blank disk lacks.
+    /// all. The real members would learn of its new incarnation, and would remember votes that its blank disk lacks.
     pub(super) fn verified(&self, mut agreement: Agreement) -> Agreement {
         let applied = self.replicas[1].applied();
         let others = applied.members().list.iter().map(|member| member.id).filter(|id| *id != agreement.me());

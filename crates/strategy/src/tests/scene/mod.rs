@@ -11,8 +11,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use quorumline_agreement::{
-    Agreement, Checkpoint, DiskId, Heard, Member, MemberId, Members, Moves, Run, Start, Status, describe,
-    genesis_record,
+    Agreement, Checkpoint, DiskId, Heard, Incarnation, Member, MemberId, Members, Moves, Start, Status,
+    describe, genesis_record,
 };
 
 use crate::lanes::{Arrivals, Spread};
@@ -90,7 +90,7 @@ impl Scene {
             now: Duration::ZERO,
         };
         scene.settle(&ids);
-        let order = order.iter().map(|id| scene.run(*id)).collect();
+        let order = order.iter().map(|id| scene.incarnation(*id)).collect();
         scene.act(1, |moves| moves.propose(Some(order)));
         scene.settle(&ids);
         assert_eq!(scene.us().applied().slot(), 1, "the founders have agreed on the order");
@@ -146,8 +146,8 @@ impl Scene {
         &mut self.replicas[id as usize]
     }
 
-    pub fn run(&self, id: u32) -> Run {
-        self.replicas[id as usize].run()
+    pub fn incarnation(&self, id: u32) -> Incarnation {
+        self.replicas[id as usize].incarnation()
     }
 
     /// How many votes we have cast, as the test's disk has synced them.
@@ -215,7 +215,7 @@ impl Scene {
             // Only an agreement can write the lanes of a status, so a spare one is given those batches.
             let mut spare = self.verified(start(0, self.us().applied().clone()));
             let old = self.script(*id).status.clone();
-            let others = old.held_lanes().map(|prefix| (prefix.run.member.0, prefix.count));
+            let others = old.held_lanes().map(|prefix| (prefix.incarnation.member.0, prefix.count));
             for (owner, count) in others.filter(|(other, _)| *other != owner).chain([(owner, count)]) {
                 for index in 0..count {
                     let batch = self.batch(owner, index);
@@ -223,15 +223,16 @@ impl Scene {
                 }
             }
             let mut new = status_of(&mut spare);
-            (new.run, new.voting, new.applied, new.history_from) =
-                (old.run, old.voting, old.applied, old.history_from);
+            (new.incarnation, new.voting, new.applied, new.history_from) =
+                (old.incarnation, old.voting, old.applied, old.history_from);
             self.script(*id).status = new;
         }
     }
 
     /// The peer gets our whole lane, and says so.
     pub fn give_own_lane(&mut self, id: u32) {
-        let (now, lane) = (self.now, self.us().lanes().get(self.run(0)).expect("we have made a batch"));
+        let (now, lane) =
+            (self.now, self.us().lanes().get(self.incarnation(0)).expect("we have made a batch"));
         for batch in Vec::from_iter(lane.from(0).map(|(_, held)| held.message().clone())) {
             self.replica(id).handle_message(now, MemberId(0), &batch).unwrap();
         }
@@ -240,7 +241,7 @@ impl Scene {
 
     /// The heartbeats that are due, each with its sender and the time of its arrival.
     fn heartbeats(&mut self) -> Vec<(u32, Stamp, Heartbeat)> {
-        let (now, clock) = (self.now, self.run(0).nonce as u32);
+        let (now, clock) = (self.now, self.incarnation(0).nonce as u32);
         let due = |(id, script): (&u32, &mut Script)| {
             let (time, next_within) = match &mut script.last_word {
                 Some((at, is_sent)) if *at <= now => {
@@ -320,7 +321,7 @@ fn start_with(id: u32, checkpoint: Checkpoint, seed: u8, history_bytes: usize) -
         disk: Default::default(),
         records: vec![genesis_record(DiskId(id.into()))],
         start_grace: Duration::ZERO,
-        notary: None,
+        keyring: None,
         history_bytes,
     };
     let mut agreement = Agreement::start(start, Duration::ZERO).unwrap();

@@ -12,7 +12,7 @@ impl Scene {
             self.replica(owner).submit(ticket, "command".into()).unwrap();
             self.act(owner, |moves| moves.extend_lane(None));
         }
-        let lane = self.replicas[owner as usize].lanes().get(self.run(owner));
+        let lane = self.replicas[owner as usize].lanes().get(self.incarnation(owner));
         lane.and_then(|lane| lane.get(index)).expect("it was just made").message().to_vec()
     }
 
@@ -25,8 +25,8 @@ impl Scene {
     pub fn get_through(&mut self, from: u32, owner: u32, index: u64) {
         let (batch, now) = (self.batch(owner, index), self.now);
         let heard = self.replica(0).handle_message(now, MemberId(from), &batch.into());
-        let Ok(Heard::Batch { run, index, is_new }) = heard else { panic!("not a batch: {heard:?}") };
-        self.arrivals.handle_batch(now, MemberId(from), run, index, is_new);
+        let Ok(Heard::Batch { incarnation, index, is_new }) = heard else { panic!("not a batch: {heard:?}") };
+        self.arrivals.handle_batch(now, MemberId(from), incarnation, index, is_new);
     }
 
     /// A replica makes these moves, and nothing is sent.
@@ -38,8 +38,9 @@ impl Scene {
     /// The first proposer opens the next slot with these counts of batches, each after its owner's ID, and names
     /// its own lane in full. Every peer gets all of that. Gives the index of the batch that holds the opening.
     pub fn open(&mut self, first: u32, counts: &[(u32, u64)], next_order: Option<&[u32]>) -> u64 {
-        let limit: Cut = counts.iter().map(|&(id, count)| Prefix { run: self.run(id), count }).collect();
-        let next_order = next_order.map(|order| order.iter().map(|id| self.run(*id)).collect());
+        let limit: Cut =
+            counts.iter().map(|&(id, count)| Prefix { incarnation: self.incarnation(id), count }).collect();
+        let next_order = next_order.map(|order| order.iter().map(|id| self.incarnation(*id)).collect());
         counts.iter().for_each(|&(owner, count)| (0..count).for_each(|index| self.share(owner, index)));
         let index = self.replica(first).own_lane().count;
         self.act(first, |moves| moves.extend_lane(Some(Opening { limit, next_order })));
@@ -74,12 +75,12 @@ impl Scene {
         self.commit(&[], None);
     }
 
-    /// A peer starts again, with a run that sorts after its last. Its script stays as it is.
+    /// A peer starts again, with an incarnation that sorts after its last. Its script stays as it is.
     pub fn restart_peer(&mut self, id: u32) {
         let (checkpoint, history_bytes) = (self.us().applied().clone(), self.settings.history_bytes);
         let mut starts = (0..=u8::MAX).map(|seed| start_with(id, checkpoint.clone(), seed, history_bytes));
         self.replicas[id as usize] =
-            self.verified(starts.find(|started| started.run() > self.run(id)).unwrap());
+            self.verified(starts.find(|started| started.incarnation() > self.incarnation(id)).unwrap());
     }
 
     /// The status that a peer's agreement would send.

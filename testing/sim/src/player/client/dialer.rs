@@ -22,7 +22,7 @@ enum State {
         fresh: Option<ConnectionNumber>,
         redial_at: Time,
     },
-    /// TCP is connected, and the replica's first pulse has yet to come.
+    /// TCP is connected, and the replica's first heartbeat has yet to come.
     Opening {
         connection: ConnectionNumber,
         since: Time,
@@ -143,8 +143,8 @@ impl Dialer {
         true
     }
 
-    /// If this was the pulse that opens the pipeline, returns the round trip that it took.
-    pub fn handle_pulse(&mut self, now: Time, number: ConnectionNumber) -> Option<Duration> {
+    /// If this was the heartbeat that opens the pipeline, returns the round trip that it took.
+    pub fn handle_heartbeat(&mut self, now: Time, number: ConnectionNumber) -> Option<Duration> {
         self.quic.iter_mut().for_each(|quic| quic.is_up |= quic.connection == number);
         let State::Opening { connection, since } = self.state else { return None };
         (connection == number).then(|| {

@@ -54,7 +54,7 @@ pub struct Client {
     subscriber: Option<Subscriber>,
     /// The highest position that its user has been shown.
     pub seen: Seen,
-    /// The highest position in any pulse.
+    /// The highest position in any heartbeat.
     position: Position,
     /// Some replica has said that it can commit.
     pub is_served: bool,
@@ -191,12 +191,12 @@ impl Client {
         response: PipelineResponse,
         timings: Vec<Timing>,
     ) {
-        let (dialer, pulse) = (&mut self.dialers[endpoint], response.pulse.unwrap_or_default());
-        self.position = self.position.max(pulse.position);
-        self.is_served |= pulse.serving;
+        let (dialer, heartbeat) = (&mut self.dialers[endpoint], response.pulse.unwrap_or_default());
+        self.position = self.position.max(heartbeat.position);
+        self.is_served |= heartbeat.serving;
         env.tracer.handle_answers(env.now, self.number, dialer.ends.replica, &response);
-        if let Some(round_trip) = dialer.handle_pulse(env.now, number) {
-            self.router.handle_connected(env.now, endpoint, round_trip, &pulse);
+        if let Some(round_trip) = dialer.handle_heartbeat(env.now, number) {
+            self.router.handle_connected(env.now, endpoint, round_trip, &heartbeat);
             env.tracer.note_client(env.now, self.number, dialer.ends.replica, "connects to");
         } else if dialer.connection() == Some(number) {
             self.timings.extend(response.answers.iter().map(|answer| call_of(answer.tag)).zip(timings));

@@ -3,7 +3,7 @@
 //! | module | stands in for |
 //! |---|---|
 //! | `process` | the server's threads around the shipped replica, store and WAL |
-//! | `port`, `session`, `calls` | the client port: pipelines, pulses, reads and subscriptions |
+//! | `port`, `session`, `calls` | the client port: pipelines, heartbeats, reads and subscriptions |
 //! | `disk` | the file system |
 
 mod calls;
@@ -18,7 +18,7 @@ use std::time::Duration;
 use quorumline_lab::scenario::Site;
 use quorumline_network::Time;
 use quorumline_replica::consensus::{
-    Checkpoint, DiskId, Malformed, Member, MemberId, Members, Settings, SimulatedNotary, Start,
+    Checkpoint, DiskId, Malformed, Member, MemberId, Members, Settings, SimulatedKeyring, Start,
     genesis_record,
 };
 use quorumline_replica::{Anchor, AnchorPlace, Replica, stored_checkpoint};
@@ -251,7 +251,7 @@ impl Host {
         let anchor = self.open_anchor(&wal, random);
         let start = Start {
             me: self.member,
-            notary: Arc::new(SimulatedNotary(self.member)),
+            keyring: Arc::new(SimulatedKeyring(self.member)),
             settings: self.settings.clone(),
             seed,
             disk: anchor.verdict(),

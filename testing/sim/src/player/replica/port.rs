@@ -42,7 +42,7 @@ pub struct Backend<'a> {
 impl Backend<'_> {
     fn refuses(&self, read: &Request) -> bool {
         let api::Consistency { stale, min_position } = calls::consistency(read);
-        self.replica.pulse().lag.refuses_read(stale, min_position, self.store.head().position)
+        self.replica.heartbeat().lag.refuses_read(stale, min_position, self.store.head().position)
     }
 }
 
@@ -242,7 +242,7 @@ impl Port {
     /// Sends everything that has become due since the last call.
     pub fn flush(&mut self, env: &mut Env, backend: &mut Backend) {
         self.take_replies(env, backend);
-        if backend.replica.pulse().lag.refuses_subscriptions() {
+        if backend.replica.heartbeat().lag.refuses_subscriptions() {
             self.unflushed.append(&mut self.subscribed);
         }
         for number in mem::take(&mut self.unflushed) {
@@ -251,24 +251,24 @@ impl Port {
     }
 
     fn flush_session(&mut self, env: &mut Env, backend: &Backend, number: ConnectionNumber) {
-        let pulse = || {
-            let pulse = backend.replica.pulse();
+        let heartbeat = || {
+            let heartbeat = backend.replica.heartbeat();
             Pulse {
                 cluster: CLUSTER,
-                position: pulse.recent_position(backend.store.head().position),
-                serving: pulse.serving,
-                expected_wait_us: pulse.expected_wait.as_micros().try_into().unwrap_or(u32::MAX),
-                overloaded: pulse.overloaded,
+                position: heartbeat.recent_position(backend.store.head().position),
+                serving: heartbeat.serving,
+                expected_wait_us: heartbeat.expected_wait.as_micros().try_into().unwrap_or(u32::MAX),
+                overloaded: heartbeat.overloaded,
                 only_forwards: false,
                 received: 0,
-                behind_at: pulse.lag.behind_at(backend.store.head().position),
+                behind_at: heartbeat.lag.behind_at(backend.store.head().position),
             }
         };
         if let Some(session) = self.sessions.get_mut(&number) {
-            if backend.replica.pulse().lag.refuses_subscriptions() {
+            if backend.replica.heartbeat().lag.refuses_subscriptions() {
                 session.end_subscription(env, number, calls::unavailable(Lag::REASON));
             }
-            session.flush(env, number, backend.store, pulse);
+            session.flush(env, number, backend.store, heartbeat);
         }
     }
 
@@ -293,7 +293,9 @@ impl Port {
                 Reply::DiskFull | Reply::DisksStalled => {
                     Some(Response::Error(Error::new(Code::DiskFull, "the disks are full")))
                 }
-                Reply::OutOfRoom => Some(Response::Error(Error::new(Code::Unavailable, "out of disk space"))),
+                Reply::OutOfSpace => {
+                    Some(Response::Error(Error::new(Code::Unavailable, "out of disk space")))
+                }
                 Reply::Busy { retry_after } => Some(Response::Error(calls::busy(retry_after))),
                 Reply::Unknown { reason } => Some(Response::Error(Error::new(Code::OutcomeUnknown, reason))),
             };

@@ -1,4 +1,4 @@
-//! The replica's end of one connection: when it sends answers, pulses and a subscriber's entries.
+//! The replica's end of one connection: when it sends answers, heartbeats and a subscriber's entries.
 //!
 //! This follows the server's `pipeline.rs` and `subscriptions`. Nothing is written while the socket's send buffer
 //! is full, and when it has room the pipeline goes first.
@@ -7,7 +7,7 @@ use std::mem;
 
 use prost::Message;
 use quorumline_api::answer::Response;
-use quorumline_api::limits::{HEARTBEAT_INTERVAL, PULSE_INTERVAL};
+use quorumline_api::limits::{HEARTBEAT_INTERVAL, PIPELINE_HEARTBEAT_INTERVAL};
 use quorumline_api::{Answer, Error, PipelineRequest, PipelineResponse, Pulse, SubscribeResponse};
 use quorumline_feed::FeedWindow;
 use quorumline_feed::limits::SUBSCRIPTION_BYTES_MAX;
@@ -26,8 +26,8 @@ pub struct Session {
     open_calls: usize,
     received: u64,
     is_local: bool,
-    wants_pulse: bool,
-    pulse_due: Time,
+    wants_heartbeat: bool,
+    pipeline_heartbeat_due: Time,
     feed: Option<Feed>,
 }
 
@@ -49,8 +49,8 @@ impl Session {
             open_calls: 0,
             received: 0,
             is_local: false,
-            wants_pulse: true,
-            pulse_due: Time::ZERO,
+            wants_heartbeat: true,
+            pipeline_heartbeat_due: Time::ZERO,
             feed: None,
         }
     }
@@ -58,7 +58,7 @@ impl Session {
     pub fn handle_request(&mut self, request: &PipelineRequest) {
         (self.received, self.is_local) = (self.received + 1, request.is_local);
         self.open_calls += request.calls.len();
-        self.wants_pulse |= request.calls.is_empty();
+        self.wants_heartbeat |= request.calls.is_empty();
     }
 
     pub fn answer(&mut self, tag: u64, response: Response, timing: Timing) {
@@ -97,18 +97,22 @@ impl Session {
         env: &mut Env,
         number: ConnectionNumber,
         store: &Store,
-        pulse: impl FnOnce() -> Pulse,
+        heartbeat: impl FnOnce() -> Pulse,
     ) {
         let has_room = |env: &Env| env.connections.has_room(number, End::Server);
-        let is_due = self.wants_pulse
+        let is_due = self.wants_heartbeat
             || !self.answers.is_empty()
-            || (self.open_calls > 0 && env.now >= self.pulse_due);
+            || (self.open_calls > 0 && env.now >= self.pipeline_heartbeat_due);
         if is_due && has_room(env) {
-            let pulse = Some(Pulse { received: self.received, ..pulse() });
-            let response =
-                PipelineResponse { answers: mem::take(&mut self.answers), pulse, ..Default::default() };
+            let heartbeat = Some(Pulse { received: self.received, ..heartbeat() });
+            let response = PipelineResponse {
+                answers: mem::take(&mut self.answers),
+                pulse: heartbeat,
+                ..Default::default()
+            };
             env.send(number, End::Server, Frame::Answers { response, timings: mem::take(&mut self.timings) });
-            (self.wants_pulse, self.pulse_due) = (false, env.now + PULSE_INTERVAL);
+            (self.wants_heartbeat, self.pipeline_heartbeat_due) =
+                (false, env.now + PIPELINE_HEARTBEAT_INTERVAL);
         }
         if let Some(Feed { window: Some(window), .. }) = &mut self.feed {
             window.set_local(self.is_local);
@@ -123,7 +127,7 @@ impl Session {
         }
         // With no room, the acknowledgement that makes some will wake the connection.
         if has_room(env) {
-            env.wake_connection(number, (self.open_calls > 0).then_some(self.pulse_due));
+            env.wake_connection(number, (self.open_calls > 0).then_some(self.pipeline_heartbeat_due));
             env.wake_connection(number, self.feed.as_ref().map(|feed| feed.next_send(store)));
         }
     }

@@ -107,9 +107,9 @@ impl Sampler {
         }
         second.firsts.extend(first.filter(|first| second.firsts.last() != Some(first)));
         for process in hosts.iter().filter_map(Host::running) {
-            let pulse = process.replica.pulse();
-            second.not_serving[process.site] |= !pulse.serving;
-            second.overloaded[process.site] |= pulse.overloaded;
+            let heartbeat = process.replica.heartbeat();
+            second.not_serving[process.site] |= !heartbeat.serving;
+            second.overloaded[process.site] |= heartbeat.overloaded;
             second.copying[process.site] |= process.replica.status().catching_up;
         }
         for away in load.subscribers().iter().filter_map(|client| Some((client.home, client.source()?))) {

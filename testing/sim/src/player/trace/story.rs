@@ -32,7 +32,7 @@ pub struct Story {
     pub command: Option<Bytes>,
     /// Each with the replica that it happened at, if any.
     lines: Vec<(Time, Option<Site>, String)>,
-    /// What each replica's last pulse told the client: whether it serves, and whether it is overloaded.
+    /// What each replica's last heartbeat told the client: whether it serves, and whether it is overloaded.
     standings: BTreeMap<Site, (bool, bool)>,
     /// When each replica first had each batch, and from whom.
     arrivals: BTreeMap<(Site, BatchName), (Time, Site)>,
@@ -73,12 +73,12 @@ impl Story {
         self.lines.push((at, site, line));
     }
 
-    pub fn handle_pulse(&mut self, now: Time, site: Site, pulse: Pulse) {
-        let standing = (pulse.serving, pulse.overloaded);
+    pub fn handle_heartbeat(&mut self, now: Time, site: Site, heartbeat: Pulse) {
+        let standing = (heartbeat.serving, heartbeat.overloaded);
         if self.standings.insert(site, standing).unwrap_or((true, false)) != standing {
-            let serving = if pulse.serving { "serving" } else { "not serving" };
+            let serving = if heartbeat.serving { "serving" } else { "not serving" };
             let (overloaded, wait_ms) =
-                (if pulse.overloaded { ", overloaded" } else { "" }, pulse.expected_wait_us / 1000);
+                (if heartbeat.overloaded { ", overloaded" } else { "" }, heartbeat.expected_wait_us / 1000);
             let line = format!(
                 "the client hears that {} is {serving}{overloaded}, and expects {wait_ms} ms",
                 self.names[site]

@@ -156,7 +156,7 @@ impl Tracer {
 
     pub fn handle_answers(&mut self, now: Time, client: usize, site: Site, response: &PipelineResponse) {
         let Some(story) = self.current(now).filter(|story| story.journey.writer == client) else { return };
-        story.handle_pulse(now, site, response.pulse.unwrap_or_default());
+        story.handle_heartbeat(now, site, response.pulse.unwrap_or_default());
         for answer in &response.answers {
             if let Some((story, response)) = self.about(answer.tag).zip(answer.response.as_ref()) {
                 story.add(

@@ -77,7 +77,7 @@ fn after_a_restart_it_takes_no_head_short_of_its_first_aim_until_it_gives_that_u
 fn a_segment_is_staged_once_it_or_its_memtable_is_full() {
     let source = store_with(Limits { reply_bytes: 1, ..limits() }, 400);
     let (by_size, by_keys) =
-        (Limits { thinned_bytes: 320, ..limits() }, Limits { memtable_bytes: 664, ..limits() });
+        (Limits { compacted_bytes: 320, ..limits() }, Limits { memtable_bytes: 664, ..limits() });
     assert_eq!(staged(&interrupted(by_size, 0, &source)), [1..6, 6..11]);
     assert_eq!(staged(&interrupted(by_keys, 0, &source)), [1..5, 5..9]);
 }

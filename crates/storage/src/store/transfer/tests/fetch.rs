@@ -31,7 +31,7 @@ impl Scene {
                 superseded: Vec::new(),
                 log_bytes: 0,
                 replicated_to: 0,
-                unmarked_to: 0,
+                undelimited_to: 0,
                 history: Default::default(),
             }),
         )

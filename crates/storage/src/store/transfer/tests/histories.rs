@@ -1,4 +1,4 @@
-//! A running transfer whose sources change from a copy of the cluster to the original.
+//! A running transfer whose sources change from a clone of the cluster to the original.
 
 use quorumline_state::Epoch;
 
@@ -105,14 +105,16 @@ fn the_tail_is_of_the_history_of_the_keys() {
     change_after_every_reply(|| two(limits(), 40), |_| (), 1);
 }
 
-/// The horizons pass the first round's head, so a second round follows it.
+/// The compaction points pass the first round's head, so a second round follows it.
 #[test]
 fn rounds_that_are_not_exact_are_of_one_history() {
     let pass_the_head = |sources: &[Store; 2]| {
         for (source, name) in sources.iter().zip(1..) {
             go_on(source, name, 41..51);
             source
-                .edit_files(|files| (files.bounds.horizon < 45).then(|| files.bounds.horizon = 45))
+                .edit_files(|files| {
+                    (files.bounds.compaction_point < 45).then(|| files.bounds.compaction_point = 45)
+                })
                 .unwrap();
         }
     };

@@ -1,0 +1,230 @@
+//! Moving the [spilled ranges](crate::spill) of a replica that is behind out of memory, and back.
+
+use std::cmp::Reverse;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use rand::seq::IndexedRandom;
+
+use super::Agreement;
+use crate::codec::{Malformed, decode, encode};
+use crate::cut::{Incarnation, LogPoint};
+use crate::era::{SlotId, Value};
+use crate::limits::{HELD_BYTES_MAX, SPILLED_RANGES_FOR_PEERS_MAX};
+use crate::message::Message;
+use crate::peers::Peers;
+use crate::recorder::Slot;
+use crate::spill::{Read, WalOnly};
+use crate::wal::{Place, Record};
+
+impl Agreement {
+    /// Records that we want back from the WAL. There is one read at a time.
+    pub fn poll_read(&mut self) -> Option<Read> {
+        if self.spilled_ranges.is_empty() {
+            return None;
+        }
+        // Slots must not be applied faster than the store frees them.
+        let held_max = self.retirement.history_bytes().min(HELD_BYTES_MAX / 4) * 5 / 2;
+        let has_room =
+            self.lanes.bytes() <= held_max || self.retirement.retired().slot >= self.applied().slot;
+        let wanted = self.wanted_slots().into_iter().skip(usize::from(!has_room));
+        wanted.into_iter().find_map(|number| self.spilled_ranges.begin_read(number, &self.wal))
+    }
+
+    /// Whether we still want this read. If not, its records may have been deleted, and its failure means nothing.
+    pub fn awaits(&self, read: &Read) -> bool {
+        self.spilled_ranges.awaits(read)
+    }
+
+    /// Takes the `records` that a read has asked for. After an error, the replica must stop.
+    pub fn handle_read(&mut self, read: &Read, records: &[Bytes]) -> Result<(), Malformed> {
+        let Some(spilled) = self.spilled_ranges.end_read(read) else { return Ok(()) };
+        assert_eq!(spilled.places().count(), records.len(), "a read must bring every record");
+        for (bytes, place) in records.iter().zip(spilled.places()) {
+            match decode(bytes)? {
+                // Our status tells of our latest votes, and has no room for these.
+                Record::Register { slot, register, .. } if slot.number > self.retirement.retired().slot => {
+                    self.recorder.restore(self.now, slot, register, place)
+                }
+                record => self.replay(record, bytes, place)?,
+            }
+        }
+        Ok(())
+    }
+
+    /// Whether we have this slot's registers in the WAL alone.
+    pub fn is_slot_spilled(&self, number: u64) -> bool {
+        self.spilled_ranges.is_slot_spilled(number)
+    }
+
+    /// Whether this batch, if we have it at all, is in the WAL alone.
+    pub fn is_batch_spilled(&self, incarnation: Incarnation, index: u64) -> bool {
+        self.spilled_ranges.is_batch_spilled(incarnation, index)
+    }
+
+    /// While our store copies a peer, the first batch of this lane that is still worth fetching. No vote needs one that
+    /// a peer has applied. But if we are to go on from the copy, the slots since it began must have no gap.
+    pub fn first_recent_batch(&self, incarnation: Incarnation) -> u64 {
+        let applied = self.lanes.get(incarnation).map_or(0, |lane| lane.applied_somewhere());
+        let recent = self.spilled_ranges.recent_point().filter(|_| !self.disk_space.is_pressed);
+        recent
+            .and_then(|point| point.cut.of(incarnation.member))
+            .filter(|it| it.incarnation == incarnation)
+            .map_or(applied, |it| it.count.min(applied))
+    }
+
+    /// The same holds for decisions. Statuses tell only of the latest slots, and not of those that went into rounds. So we
+    /// note what they tell, and ask one peer for the first recent decision that we still lack.
+    fn learn_recent_decisions(&mut self) {
+        if !self.is_behind() || self.disk_space.is_pressed {
+            return;
+        }
+        let mut lacking = None;
+        let kept_from = self.claims().map(|status| status.history_from).min().unwrap_or(u64::MAX);
+        for number in self.spilled_ranges.recent_slots() {
+            let known = self
+                .recorder
+                .numbered(number)
+                .find_map(|(id, slot)| Some((*id, decision(*id, slot, &self.peers)?)));
+            match known {
+                Some((id, value)) => self.decide(id, value),
+                None => lacking = lacking.or(Some(number).filter(|number| *number >= kept_from)),
+            }
+        }
+        let Some(from) = lacking else { return };
+        let holders = self.claims().filter(|status| (status.history_from..=status.applied).contains(&from));
+        let holders: Vec<_> = holders.map(|status| status.incarnation.member).collect();
+        if let Some(peer) = holders.choose(&mut self.rng) {
+            self.peers.send(*peer, &Message::WantDecided { from });
+        }
+    }
+
+    /// The slots whose spilled ranges should be in memory: our next one, and then the next of the peers that are furthest.
+    /// If the stores that have passed those slots are gone, nobody else may have what these peers need.
+    ///
+    /// A peer asks for batches beyond its next slot, and waits for those in vain if they are spilled. That would happen
+    /// at the end of each spilled range, so small ones are read one ahead.
+    fn wanted_slots(&self) -> Vec<u64> {
+        let mut slots: Vec<_> = self.claims().map(|status| status.applied + 1).collect();
+        slots.sort_by_key(|number| Reverse(*number));
+        slots.truncate(SPILLED_RANGES_FOR_PEERS_MAX);
+        let following =
+            slots.iter().filter_map(|number| self.spilled_ranges.small_spilled_range_after(*number));
+        [self.settled() + 1].into_iter().chain(slots.iter().copied()).chain(following).collect()
+    }
+
+    /// Makes spilled ranges of the slots that are no longer recent, and stows those that nobody is at.
+    pub(super) fn spill(&mut self) {
+        let (retired, settled) = (self.retirement.retired().slot, self.settled());
+        self.spilled_ranges.retire(retired, settled);
+        // As with batches that a peer has applied, we take its word only once it could have shown that its log differs.
+        let credible = self.claims().filter(|status| status.knows_receiver).filter_map(|status| {
+            let point = &self.peers.get(status.incarnation.member)?.report.durable;
+            (settled < point.slot && point.slot <= status.applied).then_some(point)
+        });
+        if let Some(point) = credible.max_by_key(|point| point.slot).cloned().filter(|_| self.applied().known)
+        {
+            let recent = self.spilled_ranges.recent_slots();
+            self.spilled_ranges.note_synced(
+                &point,
+                self.lanes.bytes_taken(),
+                self.retirement.history_bytes(),
+            );
+            if self.spilled_ranges.recent_slots() != recent {
+                self.learn_recent_decisions();
+            }
+        }
+        // A replica that lags, and fetches its slots, would only fetch them again.
+        if self.spilled_ranges.is_empty() && !self.is_behind() {
+            return;
+        }
+        let may_write = self.wal_has_space();
+        if may_write {
+            self.spill_ranges();
+        }
+        let wanted =
+            self.wanted_slots().into_iter().filter_map(|number| self.spilled_ranges.spilled_range_of(number));
+        self.stow_all_but(&wanted.collect::<Vec<_>>(), may_write);
+    }
+
+    fn spill_ranges(&mut self) {
+        let (settled, kept_from) = (self.settled_point(), self.claims().map(|it| it.history_from).min());
+        let may_be_completed = |after: &LogPoint, through: &LogPoint| {
+            kept_from.is_some_and(|slot| slot <= through.slot)
+                && self.lanes.between(&after.cut, &through.cut).is_none()
+        };
+        while let Some((after, through)) = self.spilled_ranges.poll_bounds(&settled, may_be_completed) {
+            self.wal.add_spilled_range(after.clone(), through.clone());
+            self.spilled_ranges.push(after, through);
+        }
+    }
+
+    fn settled_point(&self) -> LogPoint {
+        if self.has_retired_next_slot() { self.retirement.retired().clone() } else { self.applied().point() }
+    }
+
+    /// Takes each spilled range out of memory, unless it ends at one of these slots, or we have applied all of it.
+    /// Unless we `may_write`, a decision that the WAL lacks is forgotten, which at worst costs another copy.
+    pub(super) fn stow_all_but(&mut self, kept: &[u64], may_write: bool) {
+        let applied = self.history.applied().slot;
+        for spilled_range in self.spilled_ranges.iter_mut() {
+            if spilled_range.spilled.is_some()
+                || spilled_range.through.slot <= applied
+                || kept.contains(&spilled_range.through.slot)
+            {
+                continue;
+            }
+            spilled_range.through.cut.prefixes().for_each(|prefix| self.lanes.note_applied(prefix));
+            let (mut places, bytes) = self.lanes.take_out(|incarnation| spilled_range.batches(incarnation));
+            let mut spilled = WalOnly::default();
+            for (id, slot) in self.recorder.take_out(spilled_range.slots()) {
+                let values = slot.register.values().chain(slot.synced.values());
+                values.flat_map(|value| value.cut.prefixes()).for_each(|prefix| spilled.add_named(prefix));
+                places.extend(slot.place());
+                // By the time that we apply the slot, no peer may remember how it went.
+                let decided = decision(id, &slot, &self.peers);
+                places.extend(match (slot.decided_at.filter(|place| self.wal.keeps(*place)), decided) {
+                    (None, Some(value)) if may_write => {
+                        Some(self.wal.add(encode(&Record::Decided { slot: id, value })))
+                    }
+                    (place, _) => place,
+                });
+            }
+            places.sort_by_key(|place| place.number);
+            places.into_iter().for_each(|place| spilled.add(place));
+            spilled.add_bytes(bytes);
+            spilled_range.spilled = Some(spilled);
+            if may_write {
+                self.wal.hurry();
+            }
+        }
+    }
+
+    /// At a start, a record that belongs to a spilled spilled range is only noted there. Returns whether it does.
+    pub(super) fn stow_record(&mut self, record: &Record, bytes: usize, place: Place) -> bool {
+        let spilled = match record {
+            Record::Batch(batch) => {
+                self.spilled_ranges.spilled_with_batch(batch.header.incarnation, batch.header.index)
+            }
+            Record::Register { slot, .. } | Record::Decided { slot, .. } => {
+                self.spilled_ranges.spilled_with_slot(slot.number)
+            }
+            _ => None,
+        };
+        let Some(spilled) = spilled else { return false };
+        spilled.add(place);
+        spilled.add_bytes(bytes);
+        if let Record::Register { slot, register, votes } = record {
+            register.values().flat_map(|value| value.cut.prefixes()).for_each(|it| spilled.add_named(it));
+            self.recorder.recover_votes(*votes);
+            self.recorder.recover_voted(*slot);
+        }
+        true
+    }
+}
+
+/// What the slot has decided, if we know, or a peer's status says that its opening has won.
+fn decision(id: SlotId, slot: &Slot, peers: &Peers) -> Option<Arc<Value>> {
+    let has_won = || peers.statuses().any(|status| status.decided.contains(id));
+    slot.decided.clone().or_else(|| slot.opening.clone().filter(|_| has_won()))
+}

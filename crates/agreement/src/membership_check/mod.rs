@@ -1,0 +1,328 @@
+//! Guards against a member whose removal we have missed. Its certificate is still good, and our log still lists it, so
+//! whoever gets hold of its disk could tell us anything.
+//!
+//! When a process of a peer first speaks to us, we **call the membership view**: we send every member a fresh random number, and each
+//! answers with its list of members. We believe that process once half of the other voters, ourselves among them, have
+//! answered with lists that have not removed it. With the peer, those are a majority. A removal is reported only once a
+//! majority of the others have it on disk, so one of any such half would know of it.
+//!
+//! - **Stars and chains.** Each member that answers is asked to relay the call to those that have not. Answers that are
+//!   relayed are signed, so a relay can only pass them on or drop them.
+//! - **A replica that lags** may know too few of the present voters. It may count by a later list, but only one to which a
+//!   [`Chain`] of signatures leads from its own.
+//! - **A new connection needs no call**, since a thief who has the disk and the key still runs a new process. We also call
+//!   when a process returns after [`ABSENCE`], because it may have been resumed from an image of its memory.
+//!
+//! An answer counts however late it comes, and a peer that keeps pausing is called only once. So no timer here can keep a
+//! connected majority from believing each other. `journal/view-call.md` has the options and what remains impossible.
+
+mod chain;
+mod endorsement;
+mod keyring;
+mod message;
+#[cfg(test)]
+mod tests;
+mod witnesses;
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha20Rng;
+
+pub(crate) use self::chain::{Chain, Signatures};
+use self::endorsement::Endorsement;
+pub use self::keyring::{Keyring, SimulatedKeyring};
+use self::message::{Challenge, Content};
+pub(crate) use self::message::{MembershipView, Routed, Statement};
+use self::witnesses::{Evidence, Witness, Witnesses};
+use crate::checkpoint::Checkpoint;
+use crate::limits::{MEMBERS_MAX, MEMBERSHIP_CHECK_MESSAGES_MAX, STATUS_INTERVAL_MAX, UNCONFIRMED_BYTES_MAX};
+use crate::members::MemberId;
+
+/// A peer that we have not heard for this long is absent, and is not believed.
+const ABSENCE: Duration = Duration::from_secs(3);
+/// After one absence, the next calls for a membership check only if the peer has been present for this long in between.
+const STEADY_AFTER: Duration = Duration::from_secs(5);
+/// On [`Evidence::Bare`], the members that have not answered get this long to object.
+const OBJECTION_TIME: Duration = Duration::from_secs(2);
+/// A call is repeated after a quarter of the time that its peer has waited, but no sooner than this.
+const CALL_INTERVAL_MIN: Duration = Duration::from_millis(100);
+/// How many earlier processes of a peer we remember.
+const EARLIER_PROCESSES_MAX: usize = 4;
+
+/// One process of a peer.
+#[derive(Debug)]
+struct Process {
+    /// As the link names it, if the caller has links.
+    name: Option<u64>,
+    heard_at: Duration,
+    /// `None` once the membership check has confirmed it.
+    wait: Option<Wait>,
+    /// If it has ever been absent, since when it has been both present and believed.
+    back_since: Option<Duration>,
+    /// The batches that it has sent while it waits, and their size.
+    held: (Vec<Bytes>, usize),
+}
+
+#[derive(Clone, Copy, Debug)]
+struct Wait {
+    /// The first call that is made after the process was heard.
+    first_call: u64,
+    since: Duration,
+}
+
+impl Process {
+    fn is_present(&self, now: Duration) -> bool {
+        now <= self.heard_at + ABSENCE
+    }
+}
+
+/// When to repeat a request that was first needed at `since`, and last sent at `sent_at`.
+fn repeat_at(since: Duration, sent_at: Duration) -> Duration {
+    sent_at + (sent_at.saturating_sub(since) / 4).clamp(CALL_INTERVAL_MIN, STATUS_INTERVAL_MAX)
+}
+
+#[derive(Debug)]
+pub(crate) struct MembershipCheck {
+    me: MemberId,
+    /// Without one, every peer is believed.
+    keyring: Option<Arc<dyn Keyring>>,
+    secret: [u8; 32],
+    /// How many calls we have made, and when the last.
+    calls: u64,
+    called_at: Duration,
+    /// The process of each peer that sent its last packet, and those before it, oldest first.
+    processes: BTreeMap<MemberId, Process>,
+    earlier: BTreeMap<MemberId, VecDeque<Process>>,
+    witnesses: Witnesses,
+    endorsement: Option<Endorsement>,
+    outbox: Vec<(MemberId, Routed)>,
+}
+
+impl MembershipCheck {
+    pub fn new(me: MemberId, secret: [u8; 32], keyring: Option<Arc<dyn Keyring>>) -> Self {
+        Self {
+            me,
+            keyring,
+            secret,
+            calls: 0,
+            called_at: Duration::ZERO,
+            processes: BTreeMap::new(),
+            earlier: BTreeMap::new(),
+            witnesses: Witnesses::default(),
+            endorsement: None,
+            outbox: Vec::new(),
+        }
+    }
+
+    pub fn believes(&self, now: Duration, id: MemberId) -> bool {
+        self.keyring.is_none()
+            || self.processes.get(&id).is_some_and(|it| it.wait.is_none() && it.is_present(now))
+    }
+
+    /// Whether the last process that we heard of this peer was confirmed, however long ago.
+    pub fn was_confirmed(&self, id: MemberId) -> bool {
+        self.processes.get(&id).is_some_and(|process| process.wait.is_none())
+    }
+
+    /// Whether we do not believe this member, and a peer that we do believe has said that it is removed.
+    pub fn is_said_to_be_removed(&self, now: Duration, id: MemberId) -> bool {
+        !self.believes(now, id)
+            && self.witnesses.objections(id).any(|(objector, _)| self.believes(now, objector))
+    }
+
+    /// What this peer sends next comes from the process of this name.
+    ///
+    /// The late packets of a dead process mix with those of its successor. Each process keeps its own membership check through that,
+    /// or every late packet would void the calls under way and begin another.
+    pub fn handle_process(&mut self, now: Duration, from: MemberId, name: u64) {
+        if self.processes.get(&from).is_some_and(|process| process.name == Some(name)) {
+            return;
+        }
+        let met = self.meet(now, Some(name));
+        let earlier = self.earlier.entry(from).or_default();
+        let known = earlier.iter().position(|it| it.name == Some(name)).and_then(|at| earlier.remove(at));
+        if let Some(last) = self.processes.insert(from, known.unwrap_or(met)) {
+            earlier.push_back(Process { held: Default::default(), ..last });
+            earlier.drain(..earlier.len().saturating_sub(EARLIER_PROCESSES_MAX));
+        }
+    }
+
+    /// This peer has sent us a message, of any kind.
+    pub fn handle_contact(&mut self, now: Duration, from: MemberId) {
+        let met = self.meet(now, None);
+        let process = self.processes.entry(from).or_insert(met);
+        if !process.is_present(now) {
+            // A call that is under way goes on, or a peer that stutters might never see the end of one.
+            if process.back_since.replace(now).is_none_or(|since| process.heard_at >= since + STEADY_AFTER) {
+                process.wait.get_or_insert(Wait { first_call: self.calls + 1, since: now });
+            }
+        }
+        process.heard_at = now;
+    }
+
+    fn meet(&self, now: Duration, name: Option<u64>) -> Process {
+        let wait = Some(Wait { first_call: self.calls + 1, since: now });
+        Process { name, heard_at: now, wait, back_since: None, held: Default::default() }
+    }
+
+    /// Sets aside a batch from a process that waits. Two peers seldom confirm each other at the same moment, and a batch that
+    /// was dropped in between would hold up its lane until it had been missed and sent again.
+    pub fn hold(&mut self, from: MemberId, batch: &[u8]) {
+        let Some(Process { wait: Some(_), held: (batches, bytes), .. }) = self.processes.get_mut(&from)
+        else {
+            return;
+        };
+        if *bytes < UNCONFIRMED_BYTES_MAX {
+            *bytes += batch.len() + size_of::<Bytes>();
+            batches.push(Bytes::copy_from_slice(batch));
+        }
+    }
+
+    /// The batches that were set aside, of the processes that have been confirmed since.
+    pub fn take_held(&mut self) -> Vec<(MemberId, Bytes)> {
+        let confirmed = self.processes.iter_mut().filter(|(_, process)| process.wait.is_none());
+        confirmed
+            .flat_map(|(id, process)| std::mem::take(&mut process.held).0.into_iter().map(|it| (*id, it)))
+            .collect()
+    }
+
+    /// Relays, answers or counts a message from a peer, which we need not believe.
+    pub fn handle_message(&mut self, now: Duration, from: MemberId, message: Routed, applied: &Checkpoint) {
+        let Routed { behind: mut route, ahead, content } = message;
+        let Some(keyring) =
+            self.keyring.clone().filter(|_| self.outbox.len() < MEMBERSHIP_CHECK_MESSAGES_MAX)
+        else {
+            return;
+        };
+        route.push(from);
+        match content {
+            Content::Endorsement(_) if !self.believes(now, from) => {}
+            _ if !ahead.is_empty() => self.send(route, ahead, content),
+            Content::Endorsement(view) => {
+                if let Some(signature) = keyring.sign(&chain::text(&view)) {
+                    self.send(Vec::new(), route, Content::Signature(signature.into()));
+                }
+            }
+            Content::Signature(signature) => self.handle_signature(route, signature),
+            Content::Call { challenge, version, wants_chain } => {
+                let statement = Statement { challenge, view: MembershipView::of(applied), signature: None };
+                let statement = if route.len() > 1 { statement.signed(&*keyring) } else { statement };
+                let chain = if wants_chain { applied.chain.after(version) } else { Chain::default() };
+                self.send(Vec::new(), route, Content::Answer { statement, chain });
+            }
+            Content::Answer { statement, chain } => {
+                let (author, call) = (route[0], statement.challenge.number);
+                let is_news =
+                    call <= self.calls && !self.witnesses.has_answered(author, call) && author != self.me;
+                if !is_news || statement.challenge != self.challenge(call) {
+                    return;
+                }
+                if author == from || statement.is_signed_by(author, &*keyring) {
+                    let own = MembershipView::of(applied);
+                    let proven = chain.follow(self.me, &own, &*keyring).map(|view| (view, own.version));
+                    let witness = Witness { call, view: statement.view, proven, heard_at: now };
+                    self.count(now, route, witness, &own);
+                }
+            }
+        }
+    }
+
+    /// Counts an answer that came by this `route`, and asks its author to relay the call to those who have not answered.
+    fn count(&mut self, now: Duration, route: Vec<MemberId>, witness: Witness, own: &MembershipView) {
+        let (call, mut voters) = (witness.call, [&own.voters[..], &witness.view.voters].concat());
+        self.witnesses.insert(route[0], witness);
+        self.confirm(now, own);
+        if route.len() <= MEMBERS_MAX && self.waits(now).any(|wait| wait.first_call <= call) {
+            voters.sort();
+            voters.dedup();
+            voters.retain(|id| *id != self.me && !self.witnesses.has_answered(*id, call));
+            let content = self.call(call, own);
+            for id in voters {
+                self.send(Vec::new(), [&[id], &route[..]].concat(), content.clone());
+            }
+        }
+    }
+
+    /// Forgets those that are no longer `peers`, confirms those whose time has come, and calls the membership view if that is due.
+    pub fn review(
+        &mut self,
+        now: Duration,
+        applied: &Checkpoint,
+        peers: impl Iterator<Item = MemberId> + Clone,
+    ) {
+        self.processes.retain(|id, _| peers.clone().any(|peer| peer == *id));
+        self.earlier.retain(|id, _| self.processes.contains_key(id));
+        if self.next_call(now).is_none() {
+            return;
+        }
+        let own = MembershipView::of(applied);
+        self.confirm(now, &own);
+        if self.next_call(now).is_some_and(|at| now >= at) {
+            (self.calls, self.called_at) = (self.calls + 1, now);
+            let content = self.call(self.calls, &own);
+            peers.for_each(|peer| self.send(Vec::new(), vec![peer], content.clone()));
+        }
+    }
+
+    /// When there is next something to send of our own accord.
+    pub fn next_tick(&self, now: Duration) -> Option<Duration> {
+        self.next_call(now).into_iter().chain(self.endorsement.as_ref().map(Endorsement::next_request)).min()
+    }
+
+    /// When the next call is due, if a peer waits for one.
+    fn next_call(&self, now: Duration) -> Option<Duration> {
+        let due = |wait: Wait| {
+            if wait.first_call > self.calls { now } else { repeat_at(wait.since, self.called_at) }
+        };
+        self.waits(now).map(due).min().filter(|_| self.keyring.is_some())
+    }
+
+    fn waits(&self, now: Duration) -> impl Iterator<Item = Wait> {
+        self.processes
+            .values()
+            .filter(move |process| process.is_present(now))
+            .filter_map(|process| process.wait)
+    }
+
+    fn confirm(&mut self, now: Duration, own: &MembershipView) {
+        for (&id, process) in &mut self.processes {
+            let Some(Wait { first_call, since }) = process.wait else { continue };
+            let objected_at = self.witnesses.objections(id).map(|(_, at)| at).fold(since, Duration::max);
+            let is_confirmed = match self.witnesses.evidence(id, first_call, self.me, own) {
+                Evidence::Lacking => false,
+                Evidence::Bare => now >= objected_at + OBJECTION_TIME,
+                Evidence::Ample => true,
+            };
+            if is_confirmed {
+                (process.wait, process.back_since) = (None, process.back_since.map(|_| now));
+            }
+        }
+    }
+
+    /// A chain can take many packets and is seldom needed, so every other call asks for answers that fit in one.
+    fn call(&self, number: u64, own: &MembershipView) -> Content {
+        let wants_chain = number.is_multiple_of(2);
+        Content::Call { challenge: self.challenge(number), version: own.version, wants_chain }
+    }
+
+    /// Each nonce is derived from our secret, so that we can check an answer to any earlier call without keeping a list.
+    fn challenge(&self, number: u64) -> Challenge {
+        let (mut stream, mut nonce) = (ChaCha20Rng::from_seed(self.secret), [0; 16]);
+        stream.set_stream(number);
+        stream.fill_bytes(&mut nonce);
+        Challenge { number, nonce }
+    }
+
+    fn send(&mut self, behind: Vec<MemberId>, mut ahead: Vec<MemberId>, content: Content) {
+        let to = ahead.pop().expect("a route has an end");
+        self.outbox.push((to, Routed { behind, ahead, content }));
+    }
+
+    pub fn take_messages(&mut self) -> Vec<(MemberId, Routed)> {
+        std::mem::take(&mut self.outbox)
+    }
+}

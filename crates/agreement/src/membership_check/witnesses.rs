@@ -1,0 +1,97 @@
+//! The answers to our calls, and what they show about a peer.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use super::message::MembershipView;
+use crate::limits::PEERS_MAX;
+use crate::members::MemberId;
+
+/// One member's answer to the latest call of ours that it has answered.
+#[derive(Debug)]
+pub(super) struct Witness {
+    pub call: u64,
+    pub view: MembershipView,
+    /// The last list to which a chain that it has shown leads, and the version of our own list that it leads from.
+    pub proven: Option<(MembershipView, Option<u64>)>,
+    pub heard_at: Duration,
+}
+
+/// How well the answers show that a peer was still a member when we called.
+#[derive(Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Evidence {
+    Lacking,
+    /// Enough if we have missed one change of members. A member that has yet to answer may know of more.
+    Bare,
+    Ample,
+}
+
+#[derive(Debug, Default)]
+pub(super) struct Witnesses(BTreeMap<MemberId, Witness>);
+
+impl Witnesses {
+    pub fn has_answered(&self, id: MemberId, call: u64) -> bool {
+        self.0.get(&id).is_some_and(|witness| witness.call >= call)
+    }
+
+    pub fn insert(&mut self, id: MemberId, mut witness: Witness) {
+        witness.proven = witness.proven.or_else(|| self.0.remove(&id)?.proven);
+        self.0.insert(id, witness);
+        if self.0.len() > PEERS_MAX {
+            let oldest = self.0.iter().min_by_key(|(_, witness)| witness.call).map(|(id, _)| *id);
+            self.0.remove(&oldest.expect("the table is full"));
+        }
+    }
+
+    /// The answers to calls from `first_call` on, except those of members that our `own` log has removed.
+    fn since<'a>(
+        &'a self,
+        first_call: u64,
+        own: &'a MembershipView,
+    ) -> impl Iterator<Item = (MemberId, &'a Witness)> + Clone {
+        let all = self.0.iter().map(|(id, witness)| (*id, witness));
+        all.filter(move |(id, witness)| witness.call >= first_call && !own.has_removed(*id))
+    }
+
+    /// Who says that `peer` is removed, and when each last did. A member that admits its own removal is left out: it may be
+    /// alone in holding that slot, and the others may need `peer` to decide it again.
+    pub fn objections(&self, peer: MemberId) -> impl Iterator<Item = (MemberId, Duration)> {
+        let objects =
+            move |id: MemberId, view: &MembershipView| view.has_removed(peer) && !view.has_removed(id);
+        self.0
+            .iter()
+            .filter(move |(id, witness)| objects(**id, &witness.view))
+            .map(|(id, it)| (*id, it.heard_at))
+    }
+
+    pub fn evidence(&self, peer: MemberId, first_call: u64, me: MemberId, own: &MembershipView) -> Evidence {
+        let answers = self.since(first_call, own);
+        let is_witness = |voter| {
+            voter == me || answers.clone().any(|(id, witness)| id == voter && !witness.view.has_removed(peer))
+        };
+        // How many voters there are besides the two of us, and how many of those have spoken for the peer.
+        let third_parties = |view: &MembershipView| {
+            let others = view.voters.iter().filter(|id| ![me, peer].contains(id));
+            (others.clone().count(), others.filter(|id| is_witness(**id)).count())
+        };
+        // Among three voters our own word would do, and we may be the one that has missed several changes.
+        let by_own = match third_parties(own) {
+            _ if !own.rules_out_removal(peer, is_witness) => Evidence::Lacking,
+            (1.., 0) => Evidence::Bare,
+            _ => Evidence::Ample,
+        };
+        // Most of the voters that we know may be gone. A later membership view then counts, if a chain of signatures leads to it.
+        let proven = answers.clone().filter_map(|(_, witness)| witness.proven.as_ref());
+        let proven = proven.filter(|(_, from)| *from == own.version).map(|(view, _)| view);
+        // An empty store's contacts may be older than any chain. It then counts keys, and wants as many as a majority of those.
+        let keys = 2 + answers.clone().filter(|(id, _)| *id != peer && is_witness(*id)).count();
+        let takes_any_list = own.version.is_none() && 2 * keys > own.voters.len();
+        let told = answers.clone().filter(|(id, _)| takes_any_list && *id != peer).map(|(_, it)| &it.view);
+        proven
+            .chain(told)
+            .filter(|view| view.version > own.version)
+            .filter(|view| !view.has_removed(peer) && view.rules_out_removal(peer, is_witness))
+            .map(|view| if third_parties(view).1 >= 2 { Evidence::Ample } else { Evidence::Bare })
+            .fold(by_own, Evidence::max)
+    }
+}

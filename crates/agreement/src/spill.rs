@@ -1,0 +1,289 @@
+//! Slots that we must keep, and keep only in the WAL.
+//!
+//! While our store copies a peer we go on voting. If the majority needs us, too few other stores advance for us to
+//! [retire](crate::retirement) anything. And once the copy arrives we need every slot since it began, which peers have
+//! long dropped. Neither fits in memory, so we divide the older slots into *spilled ranges*, each with its registers,
+//! decisions and batches. A spilled range leaves memory, and is read back when we or a peer get to it.
+//!
+//! Invariants:
+//! - A spilled range ends at a point that a peer's store has synced. So its slots are decided, and no new vote needs its batches.
+//! - While a spilled range is out of memory we take no part in its slots, so no register there can change or start afresh.
+//! - Its records stay in the WAL until its slots are retired.
+//! - The WAL has each spilled range's bounds. So a start fills the spilled ranges again, and needs no more memory than an incarnation does.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::ops::Range;
+
+use crate::cut::{Incarnation, LogPoint, Prefix};
+use crate::limits::{
+    HELD_BYTES_MAX, SMALL_SPILLED_RANGES_BYTES_MAX, SPILLED_RANGE_ENDS_MAX, SPILLED_RANGE_SLOTS,
+};
+use crate::wal::{Place, Wal};
+
+/// The newest slots stay in memory, since peers may still ask for them: as many as would fill this many spilled ranges.
+const RECENT_SPILLED_RANGES: u64 = 3;
+
+/// Records to read from the WAL, all of them synced, after which the caller calls [`crate::Agreement::handle_read`].
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Read {
+    /// Their numbers, in order.
+    pub records: Vec<Range<u64>>,
+}
+
+/// What a spilled range has in the WAL alone.
+#[derive(Debug, Default)]
+pub(crate) struct WalOnly {
+    records: Vec<Range<u64>>,
+    /// No record has a lower offset.
+    offset: u64,
+    /// The last of them.
+    last: Place,
+    bytes: usize,
+    /// The most batches of each lane that its registers name.
+    named: BTreeMap<Incarnation, u64>,
+}
+
+impl WalOnly {
+    /// Adds the record at `place`, which must come after the others.
+    pub fn add(&mut self, place: Place) {
+        if self.records.is_empty() {
+            self.offset = place.offset;
+        }
+        match self.records.last_mut() {
+            Some(last) if last.end == place.number => last.end += 1,
+            _ => self.records.push(place.number..place.number + 1),
+        }
+        self.last = place;
+    }
+
+    pub fn add_bytes(&mut self, bytes: usize) {
+        self.bytes += bytes;
+    }
+
+    pub fn add_named(&mut self, prefix: Prefix) {
+        let count = self.named.entry(prefix.incarnation).or_default();
+        *count = prefix.count.max(*count);
+    }
+
+    /// The place of each record. An offset may be too low, which only makes the record seem older.
+    pub fn places(&self) -> impl Iterator<Item = Place> {
+        self.records.iter().cloned().flatten().map(|number| Place { number, offset: self.offset })
+    }
+}
+
+/// The slots and batches between two points of the log.
+#[derive(Debug)]
+pub(crate) struct SpilledRange {
+    pub after: LogPoint,
+    pub through: LogPoint,
+    /// `None` while it is in memory.
+    pub spilled: Option<WalOnly>,
+    /// The size of its batches when it was last read back.
+    read_bytes: usize,
+}
+
+impl SpilledRange {
+    fn bytes(&self) -> usize {
+        self.spilled.as_ref().map_or(self.read_bytes, |spilled| spilled.bytes)
+    }
+
+    pub fn slots(&self) -> Range<u64> {
+        self.after.slot + 1..self.through.slot + 1
+    }
+
+    pub fn batches(&self, incarnation: Incarnation) -> Range<u64> {
+        let start = self.after.cut.count(incarnation);
+        start..self.through.cut.count(incarnation).max(start)
+    }
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct SpilledSlots {
+    /// Oldest first.
+    spilled_ranges: VecDeque<SpilledRange>,
+    /// Where the next spilled ranges will end, each with the size of all the batches that we had taken when we heard of it.
+    ends: VecDeque<(LogPoint, u64)>,
+    /// The read under way, and the last slot of its spilled range.
+    reading: Option<(Read, u64)>,
+}
+
+impl SpilledSlots {
+    pub fn is_empty(&self) -> bool {
+        self.spilled_ranges.is_empty()
+    }
+
+    pub fn iter_mut(&mut self) -> impl Iterator<Item = &mut SpilledRange> {
+        self.spilled_ranges.iter_mut()
+    }
+
+    fn spilled(&self) -> impl Iterator<Item = &WalOnly> {
+        self.spilled_ranges.iter().filter_map(|spilled_range| spilled_range.spilled.as_ref())
+    }
+
+    fn index_of_slot(&self, number: u64) -> Option<usize> {
+        let index = self.spilled_ranges.partition_point(|spilled_range| spilled_range.through.slot < number);
+        self.spilled_ranges
+            .get(index)
+            .is_some_and(|spilled_range| spilled_range.after.slot < number)
+            .then_some(index)
+    }
+
+    /// A removed member's lane leaves the cuts, so they are not in order for every lane.
+    fn index_of_batch(&self, incarnation: Incarnation, index: u64) -> Option<usize> {
+        let is_new = index >= self.spilled_ranges.back()?.through.cut.count(incarnation)
+            && self.spilled_ranges.back()?.through.cut.of(incarnation.member).is_some();
+        if is_new {
+            None
+        } else {
+            self.spilled_ranges
+                .iter()
+                .position(|spilled_range| spilled_range.batches(incarnation).contains(&index))
+        }
+    }
+
+    /// The last slot of the spilled range that has this one.
+    pub fn spilled_range_of(&self, number: u64) -> Option<u64> {
+        self.index_of_slot(number).map(|index| self.spilled_ranges[index].through.slot)
+    }
+
+    /// The first slot of the spilled range after the one that has this slot, if the two are small.
+    pub fn small_spilled_range_after(&self, number: u64) -> Option<u64> {
+        let index = self.index_of_slot(number)?;
+        let [spilled_range, next] = [&self.spilled_ranges[index], self.spilled_ranges.get(index + 1)?];
+        (spilled_range.bytes() + next.bytes() <= SMALL_SPILLED_RANGES_BYTES_MAX)
+            .then_some(next.after.slot + 1)
+    }
+
+    pub fn is_slot_spilled(&self, number: u64) -> bool {
+        self.index_of_slot(number).is_some_and(|index| self.spilled_ranges[index].spilled.is_some())
+    }
+
+    pub fn is_batch_spilled(&self, incarnation: Incarnation, index: u64) -> bool {
+        self.index_of_batch(incarnation, index)
+            .is_some_and(|index| self.spilled_ranges[index].spilled.is_some())
+    }
+
+    pub fn spilled_with_slot(&mut self, number: u64) -> Option<&mut WalOnly> {
+        self.index_of_slot(number).and_then(|index| self.spilled_ranges[index].spilled.as_mut())
+    }
+
+    pub fn spilled_with_batch(&mut self, incarnation: Incarnation, index: u64) -> Option<&mut WalOnly> {
+        self.index_of_batch(incarnation, index).and_then(|index| self.spilled_ranges[index].spilled.as_mut())
+    }
+
+    /// The size of the batches that are out of memory.
+    pub fn spilled_bytes(&self) -> usize {
+        self.spilled().map(|spilled| spilled.bytes).sum()
+    }
+
+    /// The number of the oldest record that must stay for their sake.
+    pub fn oldest_record(&self) -> Option<u64> {
+        self.spilled().filter_map(|spilled| Some(spilled.records.first()?.start)).min()
+    }
+
+    /// What the registers that are out of memory name.
+    pub fn prefixes(&self) -> impl Iterator<Item = Prefix> {
+        self.spilled()
+            .flat_map(|spilled| &spilled.named)
+            .map(|(&incarnation, &count)| Prefix { incarnation, count })
+    }
+
+    /// Forgets the spilled ranges whose slots are all `retired`, and makes none of what is `settled`.
+    pub fn retire(&mut self, retired: u64, settled: u64) {
+        while self
+            .spilled_ranges
+            .pop_front_if(|spilled_range| spilled_range.through.slot <= retired)
+            .is_some()
+        {}
+        while self.ends.pop_front_if(|(end, _)| end.slot <= settled).is_some() {}
+        self.reading.take_if(|(_, through)| *through <= retired);
+    }
+
+    /// A peer's store has synced this `point`, which we have not reached. It may become the end of a spilled range.
+    pub fn note_synced(&mut self, point: &LogPoint, bytes_taken: u64, history_bytes: usize) {
+        let is_due = match self.ends.back() {
+            Some((end, bytes_then)) => {
+                point.slot >= end.slot + SPILLED_RANGE_SLOTS
+                    || (point.slot > end.slot
+                        && bytes_taken >= bytes_then + spilled_range_bytes(history_bytes))
+            }
+            None => {
+                self.spilled_ranges.back().is_none_or(|spilled_range| point.slot > spilled_range.through.slot)
+            }
+        };
+        if is_due && self.ends.len() < SPILLED_RANGE_ENDS_MAX {
+            self.ends.push_back((point.clone(), bytes_taken));
+        }
+    }
+
+    /// Where the slots begin that are too recent for a spilled range, if we are not there yet.
+    pub fn recent_point(&self) -> Option<&LogPoint> {
+        let (first_end, _) = self.ends.get(self.ends.len().saturating_sub(RECENT_SPILLED_RANGES as usize))?;
+        Some(self.spilled_ranges.back().map_or(first_end, |spilled_range| &spilled_range.through))
+    }
+
+    /// The slots after that point which a peer's store is known to have synced.
+    pub fn recent_slots(&self) -> Range<u64> {
+        let bounds = self.recent_point().zip(self.ends.back());
+        bounds.map_or(0..0, |(first, (last, _))| first.slot + 1..last.slot + 1)
+    }
+
+    /// The bounds of the next spilled range, if its slots are no longer recent. It holds nothing up to `settled`.
+    ///
+    /// Nothing can be added to a spilled range that is out of memory. So one that `may_be_completed` waits up to twice as long.
+    pub fn poll_bounds(
+        &mut self,
+        settled: &LogPoint,
+        may_be_completed: impl Fn(&LogPoint, &LogPoint) -> bool,
+    ) -> Option<(LogPoint, LogPoint)> {
+        let waiting = self.ends.len() as u64;
+        let last = self
+            .spilled_ranges
+            .back()
+            .map(|spilled_range| &spilled_range.through)
+            .filter(|last| last.slot >= settled.slot);
+        let (through, _) = self.ends.pop_front_if(|(end, _)| {
+            waiting > RECENT_SPILLED_RANGES
+                && (waiting > 2 * RECENT_SPILLED_RANGES
+                    || !last.is_some_and(|last| may_be_completed(last, end)))
+        })?;
+        Some((last.unwrap_or(settled).clone(), through))
+    }
+
+    /// Adds a spilled range, whose contents are still in memory, unless it overlaps the last one.
+    pub fn push(&mut self, after: LogPoint, through: LogPoint) {
+        if after.slot < through.slot
+            && self.spilled_ranges.back().is_none_or(|last| last.through.slot <= after.slot)
+        {
+            self.spilled_ranges.push_back(SpilledRange { after, through, spilled: None, read_bytes: 0 });
+        }
+    }
+
+    /// Begins to read the spilled range with this slot, if it is out of memory and wholly synced, and no other is being read.
+    pub fn begin_read(&mut self, number: u64, wal: &Wal) -> Option<Read> {
+        let spilled_range =
+            &self.spilled_ranges[self.index_of_slot(number).filter(|_| self.reading.is_none())?];
+        let spilled =
+            spilled_range.spilled.as_ref().filter(|it| it.records.is_empty() || wal.is_synced(it.last))?;
+        let read = Read { records: spilled.records.clone() };
+        self.reading = Some((read.clone(), spilled_range.through.slot));
+        Some(read)
+    }
+
+    pub fn awaits(&self, read: &Read) -> bool {
+        self.reading.as_ref().is_some_and(|(awaited, _)| awaited == read)
+    }
+
+    /// Ends this read, if it is awaited. Its spilled range then counts as in memory, and the caller must put it there.
+    pub fn end_read(&mut self, read: &Read) -> Option<WalOnly> {
+        let (_, through) = self.reading.take_if(|(awaited, _)| awaited == read)?;
+        let index = self.index_of_slot(through)?;
+        let spilled_range = &mut self.spilled_ranges[index];
+        spilled_range.spilled.take().inspect(|spilled| spilled_range.read_bytes = spilled.bytes)
+    }
+}
+
+/// About 16 MiB, with the usual history.
+fn spilled_range_bytes(history_bytes: usize) -> u64 {
+    history_bytes.min(HELD_BYTES_MAX / 4) as u64 / (2 * RECENT_SPILLED_RANGES)
+}

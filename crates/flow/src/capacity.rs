@@ -1,0 +1,178 @@
+//! What the links could take now: each on its own, and all together of one lane.
+
+use std::time::Duration;
+
+use crate::rate::time_for;
+
+/// A large value makes a batch wait about this long for a link, which is no sign that the link is full.
+pub const WAIT_NORMAL: Duration = Duration::from_millis(30);
+/// How long a lane may wait for the links to a majority before admission holds appends back.
+const LANE_WAIT_MAX: Duration = Duration::from_millis(100);
+/// A full link takes one status for each time that it could carry this much, which gives statuses about 2% of it.
+const BYTES_PER_STATUS: usize = 16_000;
+/// A link that is rationed leaves this long between statuses. Six such links free about 3 Mbit/s of a downlink.
+const STATUS_SPACING_RATIONED: Duration = Duration::from_millis(11);
+
+/// What a link could take now.
+#[derive(Clone, Copy, Debug)]
+pub struct Capacity {
+    /// How long a message would wait for the link, or for its turn on the uplink.
+    pub wait: Duration,
+    /// How long it would wait if the link had the uplink to itself.
+    pub own_wait: Duration,
+    /// The rate at which it pulls messages while all links are busy.
+    pub bytes_per_s: f64,
+    /// The rate at which it would with the uplink to itself.
+    pub own_bytes_per_s: f64,
+    /// How many bytes it would take within the spare rates.
+    pub spare_bytes: usize,
+    /// How much of the lane's next batches the peer has been sent ahead of them. That much costs no time.
+    pub prepaid_bytes: usize,
+    /// The link, the uplink or the peer's downlink is busy, so whatever we save on statuses goes to batches.
+    pub is_rationed: bool,
+    /// How much more the link, the uplink and the peer's downlink would all carry, with a margin for bursts.
+    pub idle_bytes_per_s: f64,
+    /// Each message that the link pulled before this time has arrived, or the link has given up on it.
+    pub in_flight_from: Duration,
+    /// The peer has lately reported on it. Otherwise its rates are what they were when the reports ended.
+    pub is_heard: bool,
+    /// The round trip of its late packets, while many come far too late. Heartbeats measure only the early ones.
+    pub late_round_trip: Duration,
+    /// From sending a packet to the report on it, by the latest report. `None` without a connection, or before any report.
+    pub round_trip: Option<Duration>,
+    /// For how long the oldest message that no report covers has been on its way.
+    pub silence: Duration,
+}
+
+impl Default for Capacity {
+    /// A link that nobody has measured holds nothing back.
+    fn default() -> Self {
+        let (wait, bytes_per_s) = (Duration::ZERO, 1e9);
+        Self {
+            wait,
+            own_wait: wait,
+            bytes_per_s,
+            own_bytes_per_s: bytes_per_s,
+            spare_bytes: 1 << 20,
+            prepaid_bytes: 0,
+            is_rationed: false,
+            idle_bytes_per_s: bytes_per_s,
+            in_flight_from: Duration::MAX,
+            is_heard: true,
+            late_round_trip: Duration::ZERO,
+            round_trip: None,
+            silence: Duration::ZERO,
+        }
+    }
+}
+
+impl Capacity {
+    /// The room that is left behind a queue of this many bytes.
+    pub fn behind(self, bytes: usize) -> Self {
+        let (bytes, prepaid_bytes) =
+            (bytes.saturating_sub(self.prepaid_bytes), self.prepaid_bytes.saturating_sub(bytes));
+        Self {
+            prepaid_bytes,
+            wait: self.wait + time_for(bytes, self.bytes_per_s),
+            own_wait: self.own_wait + time_for(bytes, self.own_bytes_per_s),
+            spare_bytes: self.spare_bytes.saturating_sub(bytes),
+            ..self
+        }
+    }
+
+    /// The least time between two statuses while the link is full or rationed. Each makes up for those before it.
+    pub fn status_spacing(&self) -> Duration {
+        let least = if self.is_rationed { STATUS_SPACING_RATIONED } else { Duration::ZERO };
+        time_for(BYTES_PER_STATUS, self.bytes_per_s).clamp(least, LANE_WAIT_MAX)
+    }
+
+    fn lane_bytes(&self) -> usize {
+        let time = LANE_WAIT_MAX.saturating_sub(self.wait);
+        if time.is_zero() { 0 } else { (time.as_secs_f64() * self.bytes_per_s) as usize + self.prepaid_bytes }
+    }
+}
+
+/// How much more the links would take of our lane.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Allowance {
+    /// Before the lane would wait too long for them.
+    pub bytes: usize,
+    /// Within their spare rate.
+    pub spare_bytes: usize,
+    /// How much they would take of large values, which are sent ahead of the lane. With `None`, those go in the lane.
+    pub ahead_bytes: Option<usize>,
+    /// The rate at which they take it.
+    pub bytes_per_s: f64,
+    /// The lane already waits for them.
+    pub has_wait: bool,
+    /// They reach no majority, so what is offered now will be a backlog by the time that they do.
+    pub is_cut_off: bool,
+    /// The round trip to a majority.
+    pub round_trip: Duration,
+}
+
+impl Allowance {
+    /// A lane runs at the pace of the best `needed` of its ways to the peers. Also returns whether even those are full.
+    pub fn of(mut capacities: Vec<Capacity>, needed: usize) -> (Self, bool) {
+        // With too few links for a majority, the lane reaches one only through a neighbour that relays it. Any other
+        // link may be to a faulty minority, so only the best counts.
+        if capacities.len() < needed {
+            capacities = capacities.into_iter().max_by_key(Capacity::lane_bytes).into_iter().collect();
+        }
+        let Some(last) = capacities.len().min(needed).checked_sub(1) else {
+            let Capacity { bytes_per_s, spare_bytes, .. } = Capacity::default();
+            return (Self { bytes: usize::MAX, spare_bytes, bytes_per_s, ..Self::default() }, false);
+        };
+        let mut round_trips: Vec<_> = capacities.iter().map(|capacity| capacity.late_round_trip).collect();
+        let round_trip = *round_trips.select_nth_unstable(last).1;
+        capacities.sort_by_key(|capacity| std::cmp::Reverse(capacity.spare_bytes));
+        let spare_bytes = capacities[last].spare_bytes;
+        capacities.sort_by_key(|capacity| std::cmp::Reverse(capacity.lane_bytes()));
+        // A slot needs one majority that holds every lane. So once even our best links wait, we keep to the worst.
+        let is_tight = capacities.iter().filter(|capacity| capacity.wait <= WAIT_NORMAL).count() <= last;
+        let capacity = capacities[if is_tight { capacities.len() - 1 } else { last }];
+        (
+            Self {
+                bytes: capacity.lane_bytes(),
+                spare_bytes,
+                bytes_per_s: capacity.bytes_per_s,
+                has_wait: capacity.wait > WAIT_NORMAL / 2,
+                round_trip,
+                ..Self::default()
+            },
+            is_tight,
+        )
+    }
+
+    pub fn at_least(self, bytes: usize) -> Self {
+        Self { bytes: self.bytes.max(bytes), spare_bytes: self.spare_bytes.max(bytes), ..self }
+    }
+
+    pub fn at_most(self, bytes: usize) -> Self {
+        Self { bytes: self.bytes.min(bytes), spare_bytes: self.spare_bytes.min(bytes), ..self }
+    }
+
+    /// What is left after this many bytes.
+    pub fn after(self, bytes: usize) -> Self {
+        Self {
+            bytes: self.bytes.saturating_sub(bytes),
+            spare_bytes: self.spare_bytes.saturating_sub(bytes),
+            ..self
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn late_packets_lengthen_the_round_trip_only_if_no_majority_is_without_them() {
+        let round_trip_s = |seconds: [u64; 6]| {
+            let capacity =
+                |seconds| Capacity { late_round_trip: Duration::from_secs(seconds), ..Capacity::default() };
+            Allowance::of(seconds.map(capacity).into(), 3).0.round_trip.as_secs()
+        };
+        assert_eq!([[4, 0, 4, 0, 4, 0], [4, 0, 2, 0, 4, 3]].map(round_trip_s), [0, 2]);
+    }
+}

@@ -1,0 +1,15 @@
+//! The work that keeps the store durable and bounded. None of it happens unless it is called for.
+//!
+//! A checkpoint is short and must be regular; maintenance can take many seconds. So a server gives
+//! each a thread, and they meet only to commit.
+
+mod checkpoint;
+mod compaction;
+mod purge;
+mod retention_filter;
+mod scrub;
+
+pub(super) use self::checkpoint::Committer;
+pub(super) use self::compaction::Maintainer;
+pub(super) use self::retention_filter::RetentionFilter;
+pub(super) use self::scrub::Scrubbed;

@@ -1,0 +1,122 @@
+//! Erasing the values of [purged](quorumline_state::Purges) keys from the segments.
+//!
+//! The index forgets old versions before the log does, so it cannot say where they are. A *pass* therefore reads every segment
+//! that begins before the last purge, and rewrites those that have such a value. It goes on to read each such segment that
+//! appears later, whether trimming, a catch-up or a backfill made it. Nothing of this is saved, so a start begins a new pass.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use bytes::Bytes;
+
+use crate::budget::Spender;
+use crate::store::Store;
+use crate::store::error::{Error, Result};
+use crate::store::files::{Files, Frame, Segment, SegmentWriter, kind};
+
+#[derive(Default)]
+pub(super) struct Pass {
+    /// Only purges that a checkpoint has written. After a crash the later slots are applied again, and may read those values.
+    purges: BTreeMap<Bytes, u64>,
+    last: u64,
+    /// The numbers of the files that hold no value of those.
+    clean: BTreeSet<u64>,
+}
+
+impl Pass {
+    fn erased(&self, frame: &Frame) -> Option<Frame> {
+        let purge = *self.purges.get(frame.key()?)?;
+        (frame.position() < purge && !frame.is_delete() && frame.purged_by() == 0)
+            .then(|| frame.erased_by(purge))
+    }
+
+    fn unread<'a>(&self, files: &'a Files) -> Option<&'a Arc<Segment>> {
+        let is_unread = |segment: &&Arc<Segment>| {
+            segment.start() < self.last && !self.clean.contains(&segment.file.number)
+        };
+        // A secret is likeliest to be recent.
+        files.log.iter().rev().chain(files.compacted.iter().rev()).find(is_unread)
+    }
+}
+
+impl Store {
+    /// The position of the latest purge that a checkpoint has written, or 0.
+    pub fn last_written_purge(&self) -> Result<u64> {
+        let memory = self.memory()?;
+        let (purges, written) = (memory.machine.purges(), memory.files.head.position);
+        Ok(match purges.last() {
+            last if last <= written => last,
+            _ => purges.iter().map(|(_, position)| position).filter(|it| *it <= written).max().unwrap_or(0),
+        })
+    }
+
+    /// Reads one segment, and says whether any was left.
+    pub(super) fn purge_some(&self, pass: &mut Pass) -> Result<bool> {
+        let stepped = self.step_pass(pass);
+        if !matches!(stepped, Ok(false)) {
+            self.budget().handle_tidied();
+        }
+        match stepped {
+            Err(Error::OutOfSpace) => Ok(false),
+            stepped => stepped,
+        }
+    }
+
+    fn step_pass(&self, pass: &mut Pass) -> Result<bool> {
+        let files = self.files()?;
+        match pass.unread(&files) {
+            Some(open) if !open.is_sealed() => {
+                drop(self.write_applied(&mut self.0.committer.lock(), None, true)?)
+            }
+            Some(segment) => {
+                let listed = files.log.iter().chain(&files.compacted).map(|segment| segment.file.number);
+                pass.clean = &pass.clean & &listed.collect();
+                pass.clean.insert(self.erase_in(segment, pass, &files)?);
+            }
+            // A pass is finished first, so that frequent purges cannot keep it from the oldest segments.
+            None if self.last_written_purge()? != pass.last => *pass = self.begin_pass()?,
+            None => return Ok(false),
+        }
+        Ok(true)
+    }
+
+    fn begin_pass(&self) -> Result<Pass> {
+        let mut memory = self.0.memory.write();
+        let purges =
+            memory.machine.purges().iter().filter(|(_, position)| *position <= memory.files.head.position);
+        let purges = BTreeMap::from_iter(purges.map(|(key, position)| (key.clone(), position)));
+        // Readers would otherwise go on finding the values among the recent entries.
+        let _garbage = memory.recent.evict(0, usize::MAX);
+        drop(memory);
+        Ok(Pass { last: purges.values().copied().max().unwrap_or(0), purges, clean: BTreeSet::new() })
+    }
+
+    /// Returns the number of the file that has the segment's entries now.
+    fn erase_in(&self, old: &Arc<Segment>, pass: &Pass, files: &Files) -> Result<u64> {
+        let mut secrets =
+            old.frames().filter(|frame| frame.as_ref().map_or(true, |it| pass.erased(it).is_some()));
+        if secrets.next().transpose()?.is_none() {
+            return Ok(old.file.number);
+        }
+        let is_old = |segment: &Arc<Segment>| Arc::ptr_eq(segment, old);
+        let kind = if files.log.iter().any(is_old) { kind::LOG } else { kind::COMPACTED };
+        let folder = self.0.folder.paid_by(Spender::Maintenance);
+        let mut new = SegmentWriter::create(&folder, kind, old.start(), self.0.limits.seek_interval_bytes)?;
+        for frame in old.frames() {
+            let frame = frame?;
+            new.push(&pass.erased(&frame).unwrap_or(frame))?;
+        }
+        let new = new.seal(old.end())?;
+        let number = new.file.number;
+        self.budget().handle_drafted();
+        self.edit_files(|files| {
+            files
+                .log
+                .iter_mut()
+                .chain(&mut files.compacted)
+                .find(|segment| is_old(segment))
+                .map(|old| *old = new)
+        })?;
+        Ok(number)
+    }
+}

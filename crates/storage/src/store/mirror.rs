@@ -1,0 +1,272 @@
+//! A store as a follower's *copy*: it is handed entries, and only those under some prefixes.
+//!
+//! Its log then has gaps, and its head can move with no entry at all. Reading, checkpoints, trimming and
+//! recovery are the same as a replica's. A copy neither applies slots nor takes part in transfers.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use quorumline_state::{Entry, Epoch, Jump, Machine, Revisions};
+use quorumline_version::ClusterVersion;
+
+use super::error::{Error, Result};
+use super::files::{Bounds, Files, Folder, Frame, Segment, SegmentWriter, kind};
+use super::index::{self, Memtable, Run};
+use super::limits::ENTRY_OVERHEAD_BYTES;
+use super::memory::{Appender, Memory};
+use super::retention::{Floors, Retention};
+use super::rows::RowTable;
+use super::space::cost_of_entry;
+use super::{Head, Limits, Store};
+use crate::budget::{Purpose, Spender};
+
+/// A copy moves at most every 20 ms, so these cover over a minute.
+const COPIED_HEADS_MAX: usize = 4096;
+
+impl Store {
+    /// A source has reached this cluster version. The mirror's files follow from the next [`Self::extend`] on.
+    pub fn follow_cluster_version(&self, version: ClusterVersion) -> Result<()> {
+        Ok(self.0.memory.write().machine.adopt_cluster_version(version)?)
+    }
+
+    /// A source had these at the mirror's position, or before.
+    pub fn follow_revisions(&self, revisions: Revisions) -> Result<()> {
+        let memory = &mut *self.0.memory.write();
+        memory.check().map(|()| memory.machine.follow_revisions(revisions))
+    }
+
+    /// Moves a copy to `position`, with the epochs on the way and the entries that it keeps, each in order.
+    ///
+    /// `note` is kept, unread, with the state at this position, as the head's `checkpoint`.
+    ///
+    /// It takes no entries that the budget cannot pay for. It stops well before the disk is full, so that a snapshot
+    /// of fewer keys can still replace the mirror.
+    pub fn extend(&self, epochs: &[Epoch], entries: &[Entry], position: u64, note: Bytes) -> Result<()> {
+        self.extend_across(&[], epochs, entries, (position, None), note)
+    }
+
+    /// The same, where new histories begin on the way, and with the source's revisions at that position.
+    pub fn extend_across(
+        &self,
+        jumps: &[Jump],
+        epochs: &[Epoch],
+        entries: &[Entry],
+        (position, revisions): (u64, Option<Revisions>),
+        note: Bytes,
+    ) -> Result<()> {
+        let memory = &mut *self.0.memory.write();
+        memory.check()?;
+        if entries.iter().map(cost_of_entry).sum::<u64>()
+            > self.budget().balance().free_space.spare(Purpose::CatchUp)
+        {
+            return Err(Error::OutOfSpace);
+        }
+        let mut last = memory.head.position;
+        let mut ledger = Appender::new(&mut memory.recent, &memory.files, self);
+        for entry in entries {
+            assert!(std::mem::replace(&mut last, entry.position) < entry.position, "entries come in order");
+            ledger.push(entry, None).map_err(|error| memory.failure.insert(error).clone())?;
+        }
+        assert!(last <= position, "a copy never goes back");
+        if position > memory.head.position {
+            if memory.copied_heads.len() == COPIED_HEADS_MAX {
+                memory.copied_heads.pop_front();
+            }
+            memory.copied_heads.push_back((memory.head.position, memory.machine.revisions().current));
+            memory.machine.follow_epochs(epochs);
+            memory.machine.follow_jumps(jumps);
+        }
+        memory.machine.follow(entries, position);
+        revisions.into_iter().for_each(|revisions| memory.machine.follow_revisions(revisions));
+        memory.head = Head { slot: memory.head.slot + 1, position, checkpoint: note };
+        self.budget().set_store_needs(memory.needs());
+        Ok(())
+    }
+}
+
+/// Replaces a copy with a snapshot. Until the one commit at the end, readers and restarts see the old one.
+///
+/// Segments are in order of position. A snapshot that comes in that order is written once. Any other is sorted on the disk:
+/// in pieces that fit in memory, which are then merged. The disk must then have space for the pieces and for the result,
+/// beside the old copy. After [`Error::OutOfSpace`], drop the rebuild, which gives its space back.
+pub struct Rebuild {
+    store: Store,
+    folder: Folder,
+    position: u64,
+    machine: Machine,
+    unsorted: Vec<Frame>,
+    unsorted_bytes: u64,
+    /// No manifest names these, so their files go when they are dropped.
+    pieces: Vec<Arc<Segment>>,
+    /// What has come in order, until something does not.
+    output: Option<Output>,
+}
+
+impl Rebuild {
+    /// `epochs` lead up to the snapshot's `position`.
+    pub fn new(store: Store, epochs: &[Epoch], position: u64) -> Self {
+        let mut machine = Machine::new(store.0.limits.machine);
+        machine.follow_epochs(epochs);
+        let folder = store.0.folder.paid_by(Spender::Transfer(Purpose::Free));
+        Self {
+            store,
+            folder,
+            position,
+            machine,
+            unsorted: Vec::new(),
+            unsorted_bytes: 0,
+            pieces: Vec::new(),
+            output: Some(Output::default()),
+        }
+    }
+
+    pub fn set_revisions(&mut self, revisions: Revisions) {
+        self.machine.follow_revisions(revisions);
+    }
+
+    /// The snapshot has moved on to this later position. Its entries from now on may supersede the earlier ones.
+    pub fn move_on(&mut self, epochs: &[Epoch], position: u64) {
+        self.machine.follow_epochs(epochs);
+        self.position = position;
+    }
+
+    pub fn add_jumps(&mut self, jumps: &[Jump]) {
+        self.machine.follow_jumps(jumps);
+    }
+
+    /// Takes some keys' latest entries as of the snapshot's position.
+    pub fn push(&mut self, entries: &[Entry]) -> Result<()> {
+        self.machine.follow(entries, self.position);
+        for frame in entries.iter().map(|entry| Frame::new(entry, None)) {
+            self.unsorted_bytes += frame.size() + ENTRY_OVERHEAD_BYTES;
+            self.unsorted.push(frame);
+        }
+        let is_in_order = self.output.as_ref().is_some_and(|output| output.last > 0);
+        match is_in_order || self.unsorted_bytes >= self.store.0.limits.compacted_bytes {
+            true => self.write_piece(),
+            false => Ok(()),
+        }
+    }
+
+    pub fn install(mut self, note: Bytes) -> Result<()> {
+        self.write_piece()?;
+        let output = self.output.take().map_or_else(|| self.merge(), Ok)?;
+        self.machine.follow(&[], self.position);
+        self.machine.adopt_cluster_version(self.store.with_machine(Machine::cluster_version)?)?;
+        let (store, position) = (&self.store, self.position);
+        let head = Head { slot: store.head().slot + 1, position, checkpoint: note };
+        let rows = RowTable::new(self.machine.rows(), head.slot);
+        let mut files = Files::empty(head, rows.rewrite().write(&self.folder)?);
+        files.bounds = Bounds { first: position + 1, compaction_point: position, deletes_from: position + 1 };
+        files.retention = Retention::new(Floors::flat(position)).into();
+        files.cluster_version = self.machine.cluster_version();
+        (files.compacted, files.runs) = output.finish(position + 1, &self.folder, &store.0.limits)?;
+
+        let committer = &mut *store.0.committer.lock();
+        let mut table = store.0.rows.lock();
+        store.commit(committer, files, |memory| {
+            assert!(memory.head.position <= position, "a copy never goes back");
+            let new = Memory::new(Arc::clone(&memory.files), self.machine, Memtable::default());
+            let new = Memory { failure: memory.failure.take(), ..new };
+            (std::mem::replace(memory, new), std::mem::replace(&mut *table, rows))
+        })?;
+        Ok(())
+    }
+
+    fn write_piece(&mut self) -> Result<()> {
+        self.unsorted_bytes = 0;
+        if let Some(output) = self.output.as_mut().filter(|output| output.can_take(&self.unsorted)) {
+            let limits = self.store.fitted_limits();
+            return self.unsorted.drain(..).try_for_each(|frame| output.push(&frame, &self.folder, &limits));
+        }
+        if let Some(output) = self.output.take() {
+            self.pieces = output.into_pieces(self.position + 1)?;
+        }
+        self.unsorted.sort_unstable_by_key(Frame::position);
+        self.unsorted.dedup_by_key(|frame| frame.position());
+        let mut piece =
+            SegmentWriter::create(&self.folder, kind::COMPACTED, 1, self.store.0.limits.seek_interval_bytes)?;
+        self.unsorted.drain(..).try_for_each(|frame| piece.push(&frame))?;
+        self.pieces.push(piece.seal(self.position + 1)?);
+        Ok(())
+    }
+
+    fn merge(&self) -> Result<Output> {
+        let (folder, limits) = (&self.folder, &self.store.fitted_limits());
+        let mut output = Output::default();
+        let mut pieces: Vec<_> = self.pieces.iter().map(|piece| piece.frames()).collect();
+        let (mut fronts, mut to_advance) = (BTreeMap::new(), Vec::from_iter(0..pieces.len()));
+        loop {
+            while let Some(piece) = to_advance.pop() {
+                if let Some(frame) = pieces[piece].next().transpose()? {
+                    to_advance.extend(fronts.insert(frame.position(), (piece, frame)).map(|(twin, _)| twin));
+                }
+            }
+            let Some((_, (piece, frame))) = fronts.pop_first() else { return Ok(output) };
+            to_advance.push(piece);
+            output.push(&frame, folder, limits)?;
+        }
+    }
+}
+
+/// The compacted segments and the index of entries that come in order of position.
+#[derive(Default)]
+struct Output {
+    segments: Vec<Arc<Segment>>,
+    unsealed: Option<SegmentWriter>,
+    runs: Vec<Run>,
+    memtable: Memtable,
+    last: u64,
+}
+
+impl Output {
+    fn can_take(&self, frames: &[Frame]) -> bool {
+        let positions = [self.last].into_iter().chain(frames.iter().map(Frame::position));
+        positions.is_sorted_by(|earlier, later| earlier < later)
+    }
+
+    fn push(&mut self, frame: &Frame, folder: &Folder, limits: &Limits) -> Result<()> {
+        let segment = self.open(folder, limits)?;
+        if segment.entry_bytes() >= limits.compacted_bytes.max(1)
+            || self.memtable.bytes() >= limits.memtable_bytes
+        {
+            self.seal(frame.position(), folder, limits)?;
+            if !folder.budget.balance().is_short {
+                index::merge_in_bulk(&mut self.runs, folder, limits)?;
+            }
+        }
+        self.last = frame.position();
+        self.memtable.insert(frame);
+        self.open(folder, limits)?.push(frame)
+    }
+
+    fn open(&mut self, folder: &Folder, limits: &Limits) -> Result<&mut SegmentWriter> {
+        let start = self.segments.last().map_or(1, |last| last.end());
+        Ok(match &mut self.unsealed {
+            Some(segment) => segment,
+            none => none.insert(SegmentWriter::create(
+                folder,
+                kind::COMPACTED,
+                start,
+                limits.seek_interval_bytes,
+            )?),
+        })
+    }
+
+    fn seal(&mut self, end: u64, folder: &Folder, limits: &Limits) -> Result<()> {
+        self.segments.extend(self.unsealed.take().map(|segment| segment.seal(end)).transpose()?);
+        self.runs.extend(std::mem::take(&mut self.memtable).write(folder, limits)?);
+        Ok(())
+    }
+
+    fn finish(mut self, end: u64, folder: &Folder, limits: &Limits) -> Result<(Vec<Arc<Segment>>, Vec<Run>)> {
+        self.open(folder, limits)?;
+        self.seal(end, folder, limits).map(|()| (self.segments, self.runs))
+    }
+
+    fn into_pieces(mut self, end: u64) -> Result<Vec<Arc<Segment>>> {
+        self.segments.extend(self.unsealed.map(|segment| segment.seal(end)).transpose()?);
+        Ok(self.segments)
+    }
+}
