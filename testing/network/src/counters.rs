@@ -3,7 +3,7 @@
 use std::ops::AddAssign;
 use std::time::Duration;
 
-use crate::{Dropped, Kind};
+use crate::Kind;
 
 /// The traffic of one kind on one link. Bytes include headers.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -89,4 +89,12 @@ impl Counters {
             Err(Dropped::TooLarge) => count.too_large += 1,
         }
     }
+}
+
+/// Why a packet will not arrive.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Dropped {
+    Lost,
+    QueueFull,
+    TooLarge,
 }

@@ -19,10 +19,10 @@ mod loss_bursts;
 mod queue;
 pub mod tcp;
 
-pub use counters::{Count, Counters};
+pub use counters::{Count, Counters, Dropped};
 pub use in_flight::InFlight;
 pub use inbound::Inbound;
-pub use link::{Conditions, Dropped, Link, Reordering};
+pub use link::{Conditions, Link, Reordering};
 pub use links::{Carrier, Links};
 pub use loss_bursts::LossBursts;
 pub use queue::{QUEUE_TIME_MAX, Queue};

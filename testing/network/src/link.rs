@@ -14,6 +14,7 @@ use std::time::Duration;
 use rand::RngExt;
 use rand_chacha::ChaCha8Rng;
 
+use crate::counters::Dropped;
 use crate::loss_bursts::BurstSchedule;
 use crate::{Counters, Kind, LossBursts, PACKET_BYTES_MAX, Queue, Time};
 
@@ -41,14 +42,6 @@ impl Conditions {
 pub struct Reordering {
     pub share: f64,
     pub delay: Duration,
-}
-
-/// Why a packet will not arrive.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Dropped {
-    Lost,
-    QueueFull,
-    TooLarge,
 }
 
 #[derive(Clone, Debug)]
