@@ -32,8 +32,8 @@ pub(crate) struct Header {
 mod tagged_change {
     use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
+    use crate::members::Signatures;
     use crate::members::{Change, Move};
-    use crate::membership_check::Signatures;
 
     #[derive(Serialize, Deserialize)]
     enum Tagged<C> {

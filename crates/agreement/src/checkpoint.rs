@@ -11,7 +11,8 @@ use crate::codec::{self, Malformed, counter};
 use crate::cut::{Cut, LogPoint};
 use crate::era::{Era, SlotId, Value};
 use crate::members::{Change, MemberId, Members, Move};
-use crate::membership_check::{Chain, MembershipView};
+use crate::membership_view::MembershipView;
+use crate::signed_views::Chain;
 use crate::timeline::{RetiredLineage, Timeline};
 
 /// Where agreement stood after a slot. The store keeps it with the state at that slot.
@@ -163,6 +164,18 @@ impl Checkpoint {
         }
         self.cut.retain(|id| self.era.members.get(id).is_some());
         moved
+    }
+}
+
+impl MembershipView {
+    pub fn of(applied: &Checkpoint) -> Self {
+        let view = Self::new(applied.members(), applied.last_id);
+        let contacts = || applied.members().list.iter().map(|it| it.id).collect();
+        if applied.known {
+            view
+        } else {
+            Self { version: None, voters: contacts(), joining: Vec::new(), ..view }
+        }
     }
 }
 

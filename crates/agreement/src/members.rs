@@ -2,11 +2,11 @@
 
 use std::fmt;
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::codec::counter;
 use crate::limits::MEMBERS_MAX;
-use crate::membership_check::Signatures;
 
 /// Names a member for good: an ID is never given out twice.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -178,6 +178,9 @@ pub enum ChangeRefused {
         id: MemberId,
     },
 }
+
+/// Signatures on one list, each with its signer.
+pub(crate) type Signatures = Vec<(MemberId, Bytes)>;
 
 #[cfg(test)]
 mod tests {

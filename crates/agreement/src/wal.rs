@@ -12,11 +12,11 @@ use crate::batch::EncodedBatch;
 use crate::codec::{counter, decode, encode, encode_at};
 use crate::cut::{Incarnation, LogPoint};
 use crate::era::{SlotId, Value};
-use crate::identity::{Doubt, Standing};
 use crate::limits::UNWRITTEN_BYTES_MAX;
 use crate::members::{DiskId, MemberId};
 use crate::membership_check::Statement;
 use crate::slot::{Register, Step};
+use crate::standing::{Doubt, Standing};
 use crate::vote_counts::VoteCount;
 
 /// What the disk adds to each record. For a vote or a barrier that is a tenth more.

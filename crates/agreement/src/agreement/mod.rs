@@ -20,6 +20,7 @@
 //! | `overdue` | what we do ourselves when the strategy has not |
 
 mod ahead;
+mod announcer;
 mod disk;
 mod hello;
 mod kept;
@@ -35,6 +36,8 @@ mod spilling;
 mod start;
 #[cfg(test)]
 mod tests;
+mod tick;
+mod tip;
 mod trust;
 mod view;
 
@@ -42,17 +45,18 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
+pub use self::tip::Tip;
+pub use crate::disk_space::DiskSpace;
 use bytes::Bytes;
-pub use disk::DiskSpace;
 pub use moves::{Moves, Opening};
 pub use own_disk::Proof;
-pub use pipeline::Tip;
 use rand_chacha::ChaCha8Rng;
 pub use receive::Heard;
 use serde::{Deserialize, Serialize};
 pub use start::Start;
 pub use view::{VotedBatches, Votes};
 
+use self::announcer::Announcer;
 use crate::backstop::Backstop;
 use crate::batch::{self, Batch, Header};
 use crate::checkpoint::Checkpoint;
@@ -155,7 +159,7 @@ pub struct Agreement {
     membership_check: MembershipCheck,
     peers: Peers,
     handshakes: Handshakes,
-    announcer: send::Announcer,
+    announcer: Announcer,
     backstop: Backstop,
 }
 
@@ -169,32 +173,6 @@ impl Agreement {
         }
         self.own.submit(ticket, command);
         Ok(())
-    }
-
-    /// Votes, decides and applies as far as the inputs allow, and then lets the `strategy` make its moves.
-    pub fn tick(&mut self, now: Duration, strategy: impl FnOnce(&mut Moves)) {
-        self.handle_time(now);
-        let quorum = self.identity.trust().quorum;
-        self.check_identity();
-        self.lanes.set_kept_elsewhere(self.kept_by_majority());
-        self.deliver();
-        self.run_pipeline();
-        self.follow_moves();
-        // This comes before anything is sent, so that nothing from after a removal reaches its subject.
-        self.review_peers();
-        if self.identity.trust().quorum < quorum && self.identity.standing.proven_from.is_none() {
-            self.repeat_votes();
-        }
-        strategy(&mut Moves::new(self));
-        self.do_what_is_overdue();
-        self.retire();
-        self.spill();
-    }
-
-    /// The latest time at which to call [`Self::tick`], whatever the strategy thinks.
-    pub fn next_tick(&self) -> Duration {
-        let next_call = self.membership_check.next_tick(self.now).unwrap_or(Duration::MAX);
-        self.backstop.next_look().min(self.announcer.deadline()).min(next_call)
     }
 
     /// The next records for the WAL.

@@ -4,9 +4,10 @@ use rand::Rng;
 
 use super::Agreement;
 use crate::cut::Incarnation;
-use crate::identity::{Doubt, Standing, Trust, Verdict};
+use crate::identity::{Trust, Verdict};
 use crate::members::{Change, DiskId, MemberId, Members, Move};
 use crate::retirement::Retirement;
+use crate::standing::{Doubt, Standing};
 use crate::timeline::Side;
 use crate::vote_counts::VoteCount;
 use crate::wal::Record;

@@ -9,44 +9,14 @@ use std::sync::Arc;
 use rand::Rng;
 
 use super::Agreement;
-use crate::checkpoint::Checkpoint;
+use super::tip::Tip;
 use crate::codec::encode;
-use crate::cut::Cut;
-use crate::era::{Era, SlotId, Value};
+use crate::era::{SlotId, Value};
 use crate::limits::{HELD_BYTES_MAX, OPEN_ERAS_MAX, OPEN_SLOTS_MAX};
 use crate::message::Message;
 use crate::slot::{Move, ROUND_ONE};
 use crate::tally::Ballot;
 use crate::wal::Record;
-
-/// The first slot of which we know nothing, and the slots before it.
-#[derive(Debug)]
-pub struct Tip {
-    /// Its era, if the slots before it go as we guess.
-    pub era: Arc<Era>,
-    /// Its number.
-    pub number: u64,
-    /// What the slots before it cover, if they go as we guess.
-    pub covered: Cut,
-    /// The slots before it that are not decided, oldest first.
-    pub undecided: Vec<SlotId>,
-    /// How many of those end an era.
-    pub handovers: usize,
-    /// Whether we may propose in it: we know our place in the log, and it is not too far ahead of that.
-    pub is_open: bool,
-}
-
-impl Tip {
-    pub(super) fn after(applied: &Checkpoint) -> Self {
-        let (era, number, covered) = (applied.era.clone(), applied.slot + 1, applied.cut.clone());
-        Self { era, number, covered, undecided: Vec::new(), handovers: 0, is_open: false }
-    }
-
-    /// The slot itself.
-    pub fn slot(&self) -> SlotId {
-        self.era.slot(self.number)
-    }
-}
 
 impl Agreement {
     /// Slots up to here are decided. We never vote in them, since we may have dropped their registers.

@@ -1,55 +1,13 @@
 //! Messages for peers. The caller takes them when a link has room, so a status is always fresh.
 
-use std::time::Duration;
-
 use bytes::Bytes;
 
 use super::Agreement;
+use super::announcer::SETTLED_REPORT_INTERVAL;
 use crate::codec::{encode, encode_at};
 use crate::cut::{Incarnation, Prefix};
-use crate::limits::STATUS_INTERVAL_MAX;
 use crate::members::MemberId;
 use crate::message::{Holding, Message, Report, Status};
-
-const REPORT_INTERVAL: Duration = Duration::from_millis(100);
-/// The same, if work has ended since the last report.
-const SETTLED_REPORT_INTERVAL: Duration = Duration::from_millis(8);
-
-/// When our status and our report were last sent, and whether peers are waiting for the next.
-#[derive(Debug, Default)]
-pub(super) struct Announcer {
-    has_news: bool,
-    statuses: u64,
-    status_at: Option<Duration>,
-    report_at: Duration,
-    /// The last report's `synced_slot`.
-    reported_slot: u64,
-}
-
-impl Announcer {
-    pub fn note_news(&mut self) {
-        self.has_news = true;
-    }
-
-    pub fn deadline(&self) -> Duration {
-        self.status_at.map_or(Duration::ZERO, |at| at + STATUS_INTERVAL_MAX)
-    }
-
-    /// Returns the number of the status that is being sent.
-    fn next_status(&mut self, now: Duration) -> u64 {
-        (self.has_news, self.status_at) = (false, Some(now));
-        self.statuses += 1;
-        self.statuses
-    }
-
-    fn take_report_turn(&mut self, now: Duration, is_urgent: bool) -> bool {
-        let is_due = is_urgent || now >= self.report_at + REPORT_INTERVAL;
-        if is_due {
-            self.report_at = now;
-        }
-        is_due
-    }
-}
 
 impl Agreement {
     /// Whether peers are waiting for something that we have not sent.

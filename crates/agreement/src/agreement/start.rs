@@ -17,11 +17,13 @@ use crate::cut::Incarnation;
 use crate::gate::Gate;
 use crate::handshake::Handshakes;
 use crate::history::History;
-use crate::identity::{DiskState, Identity, Standing};
+use crate::identity::Identity;
+use crate::keyring::Keyring;
 use crate::lane::OwnLane;
 use crate::members::{DiskId, MemberId};
-use crate::membership_check::{Keyring, MembershipCheck};
+use crate::membership_check::MembershipCheck;
 use crate::retirement::Retirement;
+use crate::standing::{DiskState, Standing};
 use crate::store::StoreProgress;
 use crate::wal::{Base, Place, Record, Wal};
 

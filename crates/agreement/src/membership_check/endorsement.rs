@@ -3,36 +3,18 @@
 //! The request travels as a call does, so it reaches any majority that is connected. But a member signs or relays it only if it
 //! believes the peer that brought it, who could have put the change in the log anyway.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use bytes::Bytes;
 
-use super::chain::{self, Signatures};
-use super::message::{Content, MembershipView};
-use super::{MembershipCheck, repeat_at};
+use super::message::Content;
+use super::{Endorsement, MembershipCheck};
 use crate::checkpoint::Checkpoint;
 use crate::limits::{CHAIN_BYTES_MAX, MEMBERS_MAX};
-use crate::members::{Change, MemberId};
-
-#[derive(Debug)]
-pub(super) struct Endorsement {
-    change: Change,
-    /// The present members, and those after the change.
-    base: MembershipView,
-    next: MembershipView,
-    signatures: BTreeMap<MemberId, Bytes>,
-    since: Duration,
-    /// When we last asked everyone, and who has answered since.
-    asked_at: Option<Duration>,
-    answered: BTreeSet<MemberId>,
-}
-
-impl Endorsement {
-    pub fn next_request(&self) -> Duration {
-        self.asked_at.map_or(self.since, |at| repeat_at(self.since, at))
-    }
-}
+use crate::members::{Change, MemberId, Signatures};
+use crate::membership_view::MembershipView;
+use crate::signed_views;
 
 impl MembershipCheck {
     /// Returns the change if it needs no signatures. Otherwise it comes from [`Self::poll_signed_change`], unless another takes
@@ -49,7 +31,8 @@ impl MembershipCheck {
         match &mut self.endorsement {
             Some(endorsement) if endorsement.next == next => endorsement.change = change,
             endorsement => {
-                let own = keyring.sign(&chain::text(&next)).map(|signature| (self.me, signature.into()));
+                let own =
+                    keyring.sign(&signed_views::text(&next)).map(|signature| (self.me, signature.into()));
                 let (signatures, answered) = (own.into_iter().collect(), BTreeSet::new());
                 *endorsement = Some(Endorsement {
                     change,
@@ -78,7 +61,7 @@ impl MembershipCheck {
                 endorsement.signatures.into_iter().filter(|(id, _)| endorsement.base.voters.contains(id));
             let signatures: Signatures = of_voters.take(applied.members().quorum()).collect();
             // Very long certificates would make the batch too large to send. The chain then has a gap, which is safe.
-            let fits = chain::size(&signatures) <= CHAIN_BYTES_MAX;
+            let fits = signed_views::size(&signatures) <= CHAIN_BYTES_MAX;
             return Some(Change {
                 signatures: if fits { signatures } else { Vec::new() },
                 ..endorsement.change
@@ -101,7 +84,7 @@ impl MembershipCheck {
             return;
         };
         if endorsement.answered.contains(&author)
-            || !keyring.verify(author, &chain::text(&endorsement.next), &signature)
+            || !keyring.verify(author, &signed_views::text(&endorsement.next), &signature)
         {
             return;
         }

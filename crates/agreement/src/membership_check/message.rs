@@ -3,67 +3,14 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use super::chain::Chain;
-use super::keyring::Keyring;
-use crate::checkpoint::Checkpoint;
+use crate::keyring::Keyring;
 use crate::limits::{MEMBERS_MAX, SIGNATURE_BYTES_MAX};
-use crate::members::{MemberId, Members};
+use crate::members::MemberId;
+use crate::membership_view::MembershipView;
+use crate::signed_views::Chain;
 
 /// Begins all that we sign. The same keys sign TLS handshakes, which begin with 64 spaces.
 const DOMAIN: &[u8] = b"quorumline roll call 1\0";
-
-/// Who the members are, by one replica's log.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct MembershipView {
-    /// The version of the members. An empty store has none, and its contacts stand in for the voters.
-    pub version: Option<u64>,
-    pub voters: Vec<MemberId>,
-    /// The members that have no vote yet.
-    pub joining: Vec<MemberId>,
-    /// The highest ID that the log has used.
-    pub last_id: MemberId,
-}
-
-impl MembershipView {
-    pub fn of(applied: &Checkpoint) -> Self {
-        let view = Self::new(applied.members(), applied.last_id);
-        let contacts = || applied.members().list.iter().map(|it| it.id).collect();
-        if applied.known {
-            view
-        } else {
-            Self { version: None, voters: contacts(), joining: Vec::new(), ..view }
-        }
-    }
-
-    /// The membership view of these `members`, in a log that has used IDs up to `last_id` before them.
-    pub fn new(members: &Members, last_id: MemberId) -> Self {
-        let ids = |votes| members.list.iter().filter(move |it| it.disk.is_some() == votes).map(|it| it.id);
-        let last_id = members.list.iter().fold(last_id, |last, member| last.max(member.id));
-        let (voters, joining) = (ids(true).collect(), ids(false).collect());
-        Self { version: Some(members.version), voters, joining, last_id }
-    }
-
-    pub fn has_majority(&self, counts: impl Fn(MemberId) -> bool) -> bool {
-        2 * self.voters.iter().filter(|id| counts(**id)).count() > self.voters.len()
-    }
-
-    pub fn has_removed(&self, id: MemberId) -> bool {
-        self.version.is_some()
-            && id <= self.last_id
-            && !self.voters.contains(&id)
-            && !self.joining.contains(&id)
-    }
-
-    /// Whether every majority of the voters that would stay if `peer` were removed includes one who `is_witness`.
-    pub fn rules_out_removal(&self, peer: MemberId, is_witness: impl Fn(MemberId) -> bool) -> bool {
-        let others = self.voters.iter().filter(|id| **id != peer);
-        2 * others.clone().filter(|id| is_witness(**id)).count() >= others.count()
-    }
-
-    pub(super) fn is_in_range(&self) -> bool {
-        self.voters.len() + self.joining.len() <= MEMBERS_MAX
-    }
-}
 
 /// Shows that an answer was made after a call. Only the caller can tell the nonce from the number.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -16,15 +16,13 @@
 //! An answer counts however late it comes, and a peer that keeps pausing is called only once. So no timer here can keep a
 //! connected majority from believing each other. `journal/view-call.md` has the options and what remains impossible.
 
-mod chain;
 mod endorsement;
-mod keyring;
 mod message;
 #[cfg(test)]
 mod tests;
 mod witnesses;
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -32,15 +30,16 @@ use bytes::Bytes;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha20Rng;
 
-pub(crate) use self::chain::{Chain, Signatures};
-use self::endorsement::Endorsement;
-pub use self::keyring::{Keyring, SimulatedKeyring};
 use self::message::{Challenge, Content};
-pub(crate) use self::message::{MembershipView, Routed, Statement};
+pub(crate) use self::message::{Routed, Statement};
 use self::witnesses::{Evidence, Witness, Witnesses};
 use crate::checkpoint::Checkpoint;
+use crate::keyring::Keyring;
 use crate::limits::{MEMBERS_MAX, MEMBERSHIP_CHECK_MESSAGES_MAX, STATUS_INTERVAL_MAX, UNCONFIRMED_BYTES_MAX};
-use crate::members::MemberId;
+use crate::members::{Change, MemberId};
+use crate::membership_view::MembershipView;
+use crate::signed_views;
+use crate::signed_views::Chain;
 
 /// A peer that we have not heard for this long is absent, and is not believed.
 const ABSENCE: Duration = Duration::from_secs(3);
@@ -203,7 +202,7 @@ impl MembershipCheck {
             Content::Endorsement(_) if !self.believes(now, from) => {}
             _ if !ahead.is_empty() => self.send(route, ahead, content),
             Content::Endorsement(view) => {
-                if let Some(signature) = keyring.sign(&chain::text(&view)) {
+                if let Some(signature) = keyring.sign(&signed_views::text(&view)) {
                     self.send(Vec::new(), route, Content::Signature(signature.into()));
                 }
             }
@@ -324,5 +323,24 @@ impl MembershipCheck {
 
     pub fn take_messages(&mut self) -> Vec<(MemberId, Routed)> {
         std::mem::take(&mut self.outbox)
+    }
+}
+
+#[derive(Debug)]
+pub(super) struct Endorsement {
+    change: Change,
+    /// The present members, and those after the change.
+    base: MembershipView,
+    next: MembershipView,
+    signatures: BTreeMap<MemberId, Bytes>,
+    since: Duration,
+    /// When we last asked everyone, and who has answered since.
+    asked_at: Option<Duration>,
+    answered: BTreeSet<MemberId>,
+}
+
+impl Endorsement {
+    pub fn next_request(&self) -> Duration {
+        self.asked_at.map_or(self.since, |at| repeat_at(self.since, at))
     }
 }

@@ -3,9 +3,9 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use super::message::MembershipView;
 use crate::limits::PEERS_MAX;
 use crate::members::MemberId;
+use crate::membership_view::MembershipView;
 
 /// One member's answer to the latest call of ours that it has answered.
 #[derive(Debug)]

@@ -2,7 +2,7 @@
 
 use super::handshake::{replica, talk, written_by};
 use super::*;
-use crate::identity::Doubt;
+use crate::standing::Doubt;
 use crate::wal::doubt_after;
 
 fn on_records(me: u32, checkpoint: Checkpoint, records: Vec<Bytes>) -> Agreement {

@@ -2,7 +2,7 @@
 
 use super::reboots::{Machine, boot, work, work_directly};
 use super::*;
-use crate::identity::DiskState::{Moved, Proven};
+use crate::standing::DiskState::{Moved, Proven};
 use crate::wal::vouch_record;
 
 fn founders() -> Vec<Machine> {

@@ -3,7 +3,8 @@
 use super::handshake::exchange_over;
 use super::*;
 use crate::Proof;
-use crate::identity::DiskState::{self, Proven, Rebooted};
+use crate::standing::DiskState;
+use crate::standing::DiskState::{Proven, Rebooted};
 
 /// A replica, and all the records that its WAL has synced.
 pub struct Machine {

@@ -10,7 +10,7 @@ fn view(version: u64, voters: &[u32]) -> MembershipView {
 }
 
 fn signatures(view: &MembershipView, signers: &[u32]) -> Signatures {
-    let sign = |id| (id, SimulatedKeyring(id).sign(&chain::text(view)).unwrap().into());
+    let sign = |id| (id, SimulatedKeyring(id).sign(&crate::signed_views::text(view)).unwrap().into());
     signers.iter().map(|id| sign(MemberId(*id))).collect()
 }
 

@@ -4,7 +4,8 @@ mod guards;
 mod lists;
 
 use super::*;
-use crate::members::Members;
+use crate::keyring::SimulatedKeyring;
+use crate::members::{Members, Signatures};
 use crate::testing::{members, ms};
 
 const ME: MemberId = MemberId(0);

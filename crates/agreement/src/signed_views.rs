@@ -1,30 +1,26 @@
 //! The proof that a later list of voters is the cluster's, for a replica that has missed the changes in between.
 //!
-//! A majority of the voters [signs](super::endorsement) each new list before the change enters the log. The signatures ride in
+//! A majority of the voters signs each new list before the change enters the log. The signatures ride in
 //! the change and stay in the checkpoint, so whoever has applied it, or has copied a state that has, can show them.
 
 use std::sync::Arc;
 
-use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use super::keyring::Keyring;
-use super::message::MembershipView;
+use crate::keyring::Keyring;
 use crate::limits::{CHAIN_BYTES_MAX, CHAIN_LISTS_MAX, MEMBERS_MAX};
-use crate::members::MemberId;
+use crate::members::{MemberId, Signatures};
+use crate::membership_view::MembershipView;
 
 /// Differs from the beginning of a membership check's answers, which anyone can have a member sign.
 const DOMAIN: &[u8] = b"quorumline next members 1\0";
 
-/// Signatures on one list, each with its signer.
-pub(crate) type Signatures = Vec<(MemberId, Bytes)>;
-
 /// What the voters sign. It outlives upgrades, so it leaves out the version of the wire's format.
-pub(super) fn text(view: &MembershipView) -> Vec<u8> {
+pub fn text(view: &MembershipView) -> Vec<u8> {
     postcard::to_extend(view, DOMAIN.to_vec()).expect("writing to memory")
 }
 
-pub(super) fn size(signatures: &Signatures) -> usize {
+pub fn size(signatures: &Signatures) -> usize {
     signatures.iter().map(|(_, signature)| signature.len()).sum()
 }
 
@@ -52,14 +48,14 @@ impl Chain {
     }
 
     /// The part that a replica with this `version` of the members has missed.
-    pub(super) fn after(&self, version: Option<u64>) -> Self {
+    pub fn after(&self, version: Option<u64>) -> Self {
         Self(Arc::new(self.0.iter().filter(|it| it.view.version > version).cloned().collect()))
     }
 
     /// The last list to which the signatures lead from our `own`. Each step takes a majority of the last list that was accepted.
     ///
     /// We count as a signer of each, since keys that make a majority with us could pass the membership check anyway.
-    pub(super) fn follow(
+    pub fn follow(
         &self,
         me: MemberId,
         own: &MembershipView,
@@ -79,7 +75,7 @@ impl Chain {
         last.cloned()
     }
 
-    pub(super) fn is_in_range(&self) -> bool {
+    pub fn is_in_range(&self) -> bool {
         self.0.len() <= CHAIN_LISTS_MAX
             && self.0.iter().map(|it| size(&it.signatures)).sum::<usize>() <= CHAIN_BYTES_MAX
             && self.0.iter().all(|it| it.view.is_in_range() && it.signatures.len() <= MEMBERS_MAX)

@@ -1,0 +1,34 @@
+//! One step of agreement, and when the next is due.
+
+use std::time::Duration;
+
+use super::Agreement;
+use super::moves::Moves;
+
+impl Agreement {
+    /// Votes, decides and applies as far as the inputs allow, and then lets the `strategy` make its moves.
+    pub fn tick(&mut self, now: Duration, strategy: impl FnOnce(&mut Moves)) {
+        self.handle_time(now);
+        let quorum = self.identity.trust().quorum;
+        self.check_identity();
+        self.lanes.set_kept_elsewhere(self.kept_by_majority());
+        self.deliver();
+        self.run_pipeline();
+        self.follow_moves();
+        // This comes before anything is sent, so that nothing from after a removal reaches its subject.
+        self.review_peers();
+        if self.identity.trust().quorum < quorum && self.identity.standing.proven_from.is_none() {
+            self.repeat_votes();
+        }
+        strategy(&mut Moves::new(self));
+        self.do_what_is_overdue();
+        self.retire();
+        self.spill();
+    }
+
+    /// The latest time at which to call [`Self::tick`], whatever the strategy thinks.
+    pub fn next_tick(&self) -> Duration {
+        let next_call = self.membership_check.next_tick(self.now).unwrap_or(Duration::MAX);
+        self.backstop.next_look().min(self.announcer.deadline()).min(next_call)
+    }
+}

@@ -1,0 +1,75 @@
+//! How far a replica can trust its own disk, as its WAL records it.
+
+use serde::{Deserialize, Serialize};
+
+use crate::checkpoint::Checkpoint;
+use crate::codec::counter;
+
+/// What the anchor says of the disk that a replica starts from.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum DiskState {
+    /// It holds all that this host has seen it sync, and the host has not rebooted since.
+    #[default]
+    Proven,
+    /// Nothing speaks against it, but the whole machine could have been restored from an image. A first start counts as this.
+    Rebooted,
+    /// It has last incarnation on another host, or in another folder.
+    Moved,
+    /// It lacks something that this host has seen it sync.
+    Old,
+}
+
+/// Why a disk must not vote under its ID. No time and no restart ends that.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Doubt {
+    /// It may have forgotten votes, and only an operator can know.
+    Moved,
+    /// Its anchor or a peer has shown that it has.
+    Old,
+}
+
+/// What the WAL remembers of how far its own disk can be trusted.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Standing {
+    pub doubt: Option<Doubt>,
+    /// It has forgotten no vote in this slot or any later one. After a reboot no such slot is known.
+    pub proven_from: Option<u64>,
+    /// It belongs to the history after this many moves.
+    #[serde(deserialize_with = "counter::deserialize")]
+    pub moves: u64,
+    /// When an operator vouched for the last of those, if our log has yet to apply it.
+    pub vouched_at_micros: Option<u64>,
+    /// It began empty and has never had a place in a log, so it belongs to no history yet.
+    pub is_blank: bool,
+}
+
+impl Standing {
+    /// That of a new disk ID, which has had no vote to forget.
+    pub fn fresh(moves: u64) -> Self {
+        Self { doubt: None, proven_from: Some(0), moves, vouched_at_micros: None, is_blank: false }
+    }
+
+    pub fn after_start(self, disk: DiskState) -> Self {
+        match disk {
+            DiskState::Proven => self,
+            DiskState::Rebooted => Self { proven_from: None, ..self },
+            DiskState::Moved => Self { doubt: self.doubt.max(Some(Doubt::Moved)), ..self },
+            DiskState::Old => Self { doubt: Some(Doubt::Old), ..self },
+        }
+    }
+
+    pub fn after_vouch(self, at_micros: u64) -> Self {
+        let moves = self.moves + u64::from(self.vouched_at_micros.is_none());
+        Self { vouched_at_micros: Some(at_micros), ..Self::fresh(moves) }
+    }
+
+    /// Follows the moves that the log has `applied`.
+    pub fn after_applying(self, applied: &Checkpoint) -> Self {
+        match applied.timeline.moves() {
+            moves if applied.known && moves >= self.moves => {
+                Self { moves, vouched_at_micros: None, is_blank: false, ..self }
+            }
+            _ => self,
+        }
+    }
+}
