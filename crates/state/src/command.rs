@@ -2,10 +2,13 @@
 
 use bytes::Bytes;
 
+use crate::invalid::{Invalid, at_most, require, validate_key};
 use crate::limits::*;
-use crate::quotas::{self, Quota, Scope};
+use crate::payer::Scope;
+use crate::quotas::{self, Quota};
 use crate::rights::{self, Rights};
 use crate::versions::VersionCommand;
+use crate::write::{Write, validate_leased_key};
 use crate::{LeaseId, RequestId, Retention, ServiceName, Txn, is_control_key};
 
 /// What a lane carries. Applying any command twice is the same as applying it once.
@@ -142,56 +145,10 @@ pub struct Batch {
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Write {
-    pub key: Option<Bytes>,
-    /// `None` deletes the key.
-    pub value: Option<Bytes>,
-    /// The lease whose end deletes the key, unless it has been written again.
-    pub lease: Option<Tie>,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Tie {
-    Token(u64),
-    Granted(u64),
-    /// A new lease for this entry alone, which lasts so many milliseconds. Its token is the entry's position.
-    Ttl(u64),
-}
-
-impl Tie {
-    /// The lease that it names, unless it starts one.
-    pub fn lease(self) -> Option<LeaseId> {
-        match self {
-            Self::Token(token) => Some(LeaseId::Token(token)),
-            Self::Granted(id) => Some(LeaseId::Granted(id)),
-            Self::Ttl(_) => None,
-        }
-    }
-}
-
-impl From<LeaseId> for Tie {
-    fn from(lease: LeaseId) -> Self {
-        match lease {
-            LeaseId::Token(token) => Self::Token(token),
-            LeaseId::Granted(id) => Self::Granted(id),
-        }
-    }
-}
-
-#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Condition {
     pub key: Bytes,
     /// Where the key's latest entry must be. 0 requires that the key is absent.
     pub position: u64,
-}
-
-/// Why a request can never be applied.
-#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-pub enum Invalid {
-    #[error("{what} is {found}, and the limit is {limit}")]
-    TooLarge { what: &'static str, found: usize, limit: usize },
-    #[error("{0}")]
-    Malformed(&'static str),
 }
 
 impl Command {
@@ -325,52 +282,6 @@ impl Batch {
     }
 }
 
-impl Write {
-    pub fn put(key: Option<Bytes>, value: Bytes) -> Self {
-        Self { key, value: Some(value), lease: None }
-    }
-
-    pub fn delete(key: Bytes) -> Self {
-        Self { key: Some(key), value: None, lease: None }
-    }
-
-    /// The existing lease that it names.
-    pub fn named_lease(&self) -> Option<LeaseId> {
-        self.lease?.lease()
-    }
-
-    pub(crate) fn validate(&self, value_bytes_max: usize) -> Result<(), Invalid> {
-        at_most("a value's size in bytes", self.value.as_ref().map_or(0, Bytes::len), value_bytes_max)?;
-        if let Some(Tie::Ttl(ttl_ms)) = self.lease {
-            validate_long_ttl(ttl_ms)?;
-        }
-        let leasable = self.key.as_ref().is_some_and(|key| !is_control_key(key)) && self.value.is_some();
-        require(
-            self.lease.is_none() || leasable,
-            "only an ordinary key with a value can be tied to a lease",
-        )?;
-        let Some(key) = &self.key else {
-            return require(self.value.is_some(), "a delete needs a key");
-        };
-        if self.lease.is_some() { validate_leased_key(key) } else { validate_key(key) }?;
-        if key == crate::REQUEST_IDS_KEY {
-            return crate::RequestIdLimits::parse(self.value.as_deref().unwrap_or_default()).map(drop);
-        }
-        if key == crate::REVOKED_KEY {
-            crate::revoked_in(self.value.as_deref().unwrap_or_default())?;
-        } else if rights::is_rights_key(key) {
-            rights::subject(key).ok_or(Invalid::Malformed(ServiceName::RULE))?;
-            Rights::parse(self.value.as_deref().unwrap_or_default())?;
-        }
-        if let Some(text) = self.value.as_deref().filter(|_| quotas::is_quota_key(key)) {
-            let scope = Scope::of_key(key).ok_or(Invalid::Malformed(Scope::RULE))?;
-            at_most("the size of a quota in bytes", text.len(), QUOTA_BYTES_MAX)?;
-            Quota::parse(text)?.validate(&scope)?;
-        }
-        Ok(())
-    }
-}
-
 fn validate_lock(key: &[u8], value: &[u8], ttl_ms: u64) -> Result<(), Invalid> {
     require(
         (LEASE_TTL_MS_MIN..=LEASE_TTL_MS_MAX).contains(&ttl_ms),
@@ -379,29 +290,4 @@ fn validate_lock(key: &[u8], value: &[u8], ttl_ms: u64) -> Result<(), Invalid> {
     require(!is_control_key(key), "rights and quotas cannot be leased")?;
     validate_leased_key(key)?;
     at_most("a value's size in bytes", value.len(), VALUE_BYTES_MAX)
-}
-
-fn validate_long_ttl(ttl_ms: u64) -> Result<(), Invalid> {
-    require(
-        (LEASE_TTL_MS_MIN..=LONG_TTL_MS_MAX).contains(&ttl_ms),
-        "a time to live must be between one second and 366 days",
-    )
-}
-
-fn validate_leased_key(key: &[u8]) -> Result<(), Invalid> {
-    validate_key(key)?;
-    at_most("a leased key's size in bytes", key.len(), LEASED_KEY_BYTES_MAX)
-}
-
-pub(crate) fn validate_key(key: &[u8]) -> Result<(), Invalid> {
-    require(!key.is_empty(), "a key cannot be empty")?;
-    at_most("a key's size in bytes", key.len(), KEY_BYTES_MAX)
-}
-
-pub(crate) fn require(holds: bool, rule: &'static str) -> Result<(), Invalid> {
-    if holds { Ok(()) } else { Err(Invalid::Malformed(rule)) }
-}
-
-pub(crate) fn at_most(what: &'static str, found: usize, limit: usize) -> Result<(), Invalid> {
-    if found <= limit { Ok(()) } else { Err(Invalid::TooLarge { what, found, limit }) }
 }

@@ -5,7 +5,7 @@
 
 use bytes::Bytes;
 
-use crate::command::{at_most, validate_key};
+use crate::invalid::{at_most, validate_key};
 use crate::limits::KEY_BYTES_MAX;
 use crate::{Invalid, QUOTAS_PREFIX, RIGHTS_PREFIX};
 

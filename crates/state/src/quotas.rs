@@ -17,11 +17,10 @@ use std::ops::{Index, IndexMut};
 
 use serde::{Deserialize, Serialize};
 
-use crate::command::{at_most, require};
+use crate::invalid::{at_most, require};
+use crate::payer::{QUOTAS_PREFIX, Scope};
 use crate::rows::{Dirty, Row};
 use crate::{Invalid, Limits, ServiceName};
-
-pub const QUOTAS_PREFIX: &str = ".quotas/";
 
 /// Twice the 8 GB of live state that a cluster is designed for.
 const CLUSTER_LIVE_BYTES_DEFAULT: u64 =
@@ -103,36 +102,6 @@ impl Index<Resource> for Amounts {
 impl IndexMut<Resource> for Amounts {
     fn index_mut(&mut self, resource: Resource) -> &mut u64 {
         &mut self.0[resource as usize]
-    }
-}
-
-/// Whom a quota limits.
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub enum Scope {
-    Cluster,
-    /// Each service other than root, unless it has a quota of its own.
-    Default,
-    Service(ServiceName),
-}
-
-impl Scope {
-    pub(crate) const RULE: &str = "the keys under .quotas/ are .quotas/cluster, .quotas/default, .quotas/services/NAME and .quotas/request_ids";
-
-    /// The key that holds this scope's quota.
-    pub fn key(&self) -> String {
-        match self {
-            Self::Cluster => format!("{QUOTAS_PREFIX}cluster"),
-            Self::Default => format!("{QUOTAS_PREFIX}default"),
-            Self::Service(service) => format!("{QUOTAS_PREFIX}services/{service}"),
-        }
-    }
-
-    pub(crate) fn of_key(key: &[u8]) -> Option<Self> {
-        match key.strip_prefix(QUOTAS_PREFIX.as_bytes())? {
-            b"cluster" => Some(Self::Cluster),
-            b"default" => Some(Self::Default),
-            rest => ServiceName::parse(rest.strip_prefix(b"services/")?).map(Self::Service),
-        }
     }
 }
 

@@ -5,13 +5,14 @@
 //! write is judged by the rights in force at its own position. An entry without a key counts as
 //! having the empty key: only a rule without a prefix covers it.
 
+use std::collections::BTreeMap;
 use std::fmt;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
 use crate::Invalid;
-use crate::command::at_most;
+use crate::invalid::at_most;
 use crate::limits::{RIGHTS_BYTES_MAX, SERVICE_NAME_BYTES_MAX};
 
 pub const RIGHTS_PREFIX: &str = ".rights/";
@@ -212,4 +213,32 @@ pub(crate) fn is_rights_key(key: &[u8]) -> bool {
 /// The service whose rights this key holds.
 pub(crate) fn subject(key: &[u8]) -> Option<ServiceName> {
     ServiceName::parse(key.strip_prefix(RIGHTS_PREFIX.as_bytes())?)
+}
+
+/// Every service's rights. Clones share the table until one of them changes it.
+#[derive(Clone, Debug)]
+pub(crate) struct AllRights {
+    pub granted: Arc<BTreeMap<ServiceName, Rights>>,
+    root: Rights,
+}
+
+impl Default for AllRights {
+    fn default() -> Self {
+        Self { granted: Arc::default(), root: Rights::all() }
+    }
+}
+
+impl AllRights {
+    pub fn of(&self, service: &ServiceName) -> Rights {
+        if service.is_root() {
+            self.root.clone()
+        } else {
+            self.granted.get(service).cloned().unwrap_or_default()
+        }
+    }
+}
+
+/// The rights that a rights key's new value grants. Text that slipped past validation grants none.
+pub(crate) fn rights_in(value: Option<&[u8]>) -> Rights {
+    Rights::parse(value.unwrap_or_default()).unwrap_or_default()
 }

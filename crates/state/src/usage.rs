@@ -11,18 +11,14 @@ use std::collections::BTreeMap;
 use std::num::NonZeroU32;
 
 use bytes::Bytes;
-use serde::{Deserialize, Serialize};
 
+use crate::Write;
+use crate::payer::Payer;
 use crate::rows::{self, Dirty, Row};
 use crate::{Amounts, ServiceName, rights};
 
 /// Roughly what a key takes on disk beyond its name and value, so that empty values are not free.
 const KEY_OVERHEAD_BYTES: usize = quorumline_version::same_at_every_version!(constants.key_overhead_bytes);
-
-/// A service's number, which is shorter to store than its name. Once no key is charged to a number,
-/// another service may get it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct Payer(pub NonZeroU32);
 
 /// Who pays for a key's latest entry, and for how many bytes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -110,5 +106,13 @@ impl Usage {
         self.total.add(held);
         self.payers.insert(service.clone(), payer);
         self.held.insert(payer, (service, held));
+    }
+}
+
+/// Deletes and entries without a key leave nothing live, and cost nothing.
+pub(crate) fn cost_of(write: &Write) -> Amounts {
+    match (&write.key, &write.value) {
+        (Some(key), Some(value)) => cost(key, Charge::bytes_of(key, value), write.lease.is_some()),
+        _ => Amounts::default(),
     }
 }

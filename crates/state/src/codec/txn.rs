@@ -7,7 +7,8 @@
 //! keys         ONE, key  |  RANGE, start, end?
 //! ```
 
-use super::{Malformed, Reader, Rules, Writer};
+use super::{Reader, Writer};
+use crate::format::{Malformed, Rules};
 use crate::limits::TXN_DEPTH_MAX;
 use crate::{Compare, Field, KeyRange, Keys, Op, Operand, Relation, Txn};
 

@@ -3,7 +3,8 @@
 use std::collections::BTreeMap;
 
 use super::Machine;
-use crate::codec::Rules;
+use crate::format::Rules;
+use crate::rights::rights_in;
 use crate::{
     Batch, Claim, LeaseId, Ledger, Level, Operation, Outcome, Request, Rights, ServiceName, Tie, Write,
     quotas, rights,
@@ -190,9 +191,4 @@ fn judge_conditions<L: Ledger>(batch: &Batch, ledger: &mut L) -> Result<Option<O
     let hold =
         batch.conditions.iter().zip(&current).all(|(condition, current)| condition.position == *current);
     Ok((!hold).then_some(Outcome::ConditionFailed { current }))
-}
-
-/// The rights that a rights key's new value grants. Text that slipped past validation grants none.
-pub(super) fn rights_in(value: Option<&[u8]>) -> Rights {
-    Rights::parse(value.unwrap_or_default()).unwrap_or_default()
 }

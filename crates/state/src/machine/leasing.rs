@@ -20,7 +20,7 @@ use bytes::Bytes;
 
 use super::{Machine, Terms};
 use crate::LeaseId::{self, Granted, Token};
-use crate::codec::Rules;
+use crate::format::Rules;
 use crate::leases::{Renewal, State};
 use crate::limits::{LEASE_HOLD_BACK_MS_MIN, LEASE_TICK_MS, LEASE_TTL_MS_MAX};
 use crate::rows::Row;

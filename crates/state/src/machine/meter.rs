@@ -16,10 +16,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::Machine;
-use crate::codec::Rules;
+use crate::format::Rules;
 use crate::limits::LONGEST_LEASED_KEYS_MAX;
-use crate::usage::{RESERVATION, cost};
-use crate::{Amounts, Charge, Ledger, Level, Outcome, Resource, Scope, ServiceName, Write, is_control_key};
+use crate::usage::{RESERVATION, cost, cost_of};
+use crate::{Amounts, Ledger, Level, Outcome, Resource, Scope, ServiceName, Write, is_control_key};
 
 /// What writes would give back, as the keys that they replace go.
 #[derive(Default)]
@@ -153,13 +153,5 @@ impl Machine {
         over_quota(&own)
             .or_else(|| over_quota(&cluster))
             .or_else(|| [Resource::LiveBytes, Resource::LeasedKeys].into_iter().find_map(over_share))
-    }
-}
-
-/// Deletes and entries without a key leave nothing live, and cost nothing.
-pub(super) fn cost_of(write: &Write) -> Amounts {
-    match (&write.key, &write.value) {
-        (Some(key), Some(value)) => cost(key, Charge::bytes_of(key, value), write.lease.is_some()),
-        _ => Amounts::default(),
     }
 }

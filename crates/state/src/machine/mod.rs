@@ -21,17 +21,18 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 
-pub use self::revisions::Revisions;
-use self::summary::AllRights;
 pub use self::summary::Summary;
 pub use self::waiting::Turn;
 use crate::chain::Chain;
-use crate::codec::{self, Rules};
+use crate::codec;
+use crate::format::Rules;
 use crate::leases::Leases;
 use crate::quotas::Quotas;
 use crate::requests::Requests;
+pub use crate::revisions::Revisions;
+use crate::rights::{AllRights, rights_in};
 use crate::rows::{Dirty, Row};
-use crate::usage::Usage;
+use crate::usage::{Usage, cost_of};
 use crate::versions::Versions;
 use crate::{
     Answer, Charge, Command, Entry, Histories, Lease, LeaseEnd, LeaseId, Ledger, Limits, Malformed,
@@ -289,9 +290,7 @@ impl Machine {
             && match &request.operation {
                 Operation::Append(batch) => steps.is_none() || !batch.writes.is_empty(),
                 Operation::Acquire { .. } | Operation::Purge { .. } => true,
-                Operation::Claim(claim) => {
-                    self.step_of(&request.service, claim, ledger)? == waiting::Step::Acquire
-                }
+                Operation::Claim(claim) => self.step_of(&request.service, claim, ledger)? == Step::Acquire,
                 Operation::Release { token, .. } => self.leases.held(LeaseId::Token(*token)).is_some(),
                 _ => false,
             };
@@ -416,8 +415,7 @@ impl Machine {
                 self.append(Entry { continued: true, ..entry }, payer, ledger)?;
             }
             let charged = writer.filter(|_| write.key.is_some() && write.value.is_some());
-            let payer =
-                charged.map(|writer| self.usage.charge(writer, meter::cost_of(&write), &mut self.dirty));
+            let payer = charged.map(|writer| self.usage.charge(writer, cost_of(&write), &mut self.dirty));
             let (lease, mut replaced) = (self.lease_for(&write, terms), None);
             if let Some(key) = &write.key {
                 replaced = ledger.latest(key)?;
@@ -463,9 +461,19 @@ impl Machine {
 
     fn set_rights(&mut self, service: ServiceName, text: Option<&[u8]>) {
         self.dirty.insert(Row::Rights(service.clone()));
-        match judge::rights_in(text) {
+        match rights_in(text) {
             rights if rights.is_empty() => Arc::make_mut(&mut self.rights.granted).remove(&service),
             rights => Arc::make_mut(&mut self.rights.granted).insert(service, rights),
         };
     }
+}
+
+/// What a claim does.
+#[derive(PartialEq)]
+pub(super) enum Step {
+    /// The waiter has the lock already, and may not have heard.
+    Renew(u64),
+    Acquire,
+    Stay,
+    Join,
 }

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 
 use super::Machine;
-use crate::codec::Rules;
+use crate::format::Rules;
 use crate::rows::Row;
 use crate::{Answer, Cause, Entry, Epoch, Latest, Ledger, Parting, Payer, Verdict, View, chain};
 

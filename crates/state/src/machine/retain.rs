@@ -1,7 +1,7 @@
 //! Setting a prefix's [retention](crate::retention).
 
 use super::Machine;
-use crate::codec::Rules;
+use crate::format::Rules;
 use crate::limits::{STREAMS_MAX, STREAMS_PER_OWNER_MAX};
 use crate::{Amounts, Floors, Level, Outcome, Retention, Rights, ServiceName, Stream, Streams};
 

@@ -1,29 +1,10 @@
 //! The log's revision, its compaction point and its time, and the metadata that entries get from them.
 
-use serde::{Deserialize, Serialize};
-
 use super::{Machine, Terms};
 use crate::limits::LONGEST_LEASED_KEYS_MAX;
+use crate::revisions::Revisions;
 use crate::rows::Row;
 use crate::{Latest, LeaseId, Limits, Meta, Outcome, Resource, Scope, Trace, Uncompacted, Write};
-
-/// It is one row, which is saved whenever the header is.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Revisions {
-    /// Each request that changes a user's key raises it by one. An empty log has 1, as in etcd.
-    pub current: u64,
-    /// The keys cannot be read as of an earlier revision than this.
-    pub compacted: u64,
-    /// Milliseconds since 1970, or 0 before the first [`crate::Command::Time`].
-    pub time_ms: u64,
-}
-
-impl Revisions {
-    /// What a follower's source has said, unless it named no revision. Its compaction point may be from further on.
-    pub fn of_source(current: u64, compacted: u64) -> Option<Self> {
-        (current > 0).then_some(Self { current, compacted: compacted.min(current), time_ms: 0 })
-    }
-}
 
 impl Machine {
     /// Until a log has revisions of its own, each position counts as one.

@@ -1,9 +1,9 @@
 //! The few facts about a machine that every call needs. They are cheap to copy, so callers can have them while it applies.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use super::{Machine, Revisions};
+use crate::rights::AllRights;
 use crate::{
     Epoch, Histories, Keys, Level, Operation, Request, Rights, ServiceName, Versions, Write, is_control_key,
 };
@@ -18,29 +18,6 @@ pub struct Summary {
     pub histories: Histories,
     pub versions: Arc<Versions>,
     rights: AllRights,
-}
-
-/// Every service's rights. Clones share the table until one of them changes it.
-#[derive(Clone, Debug)]
-pub(super) struct AllRights {
-    pub granted: Arc<BTreeMap<ServiceName, Rights>>,
-    root: Rights,
-}
-
-impl Default for AllRights {
-    fn default() -> Self {
-        Self { granted: Arc::default(), root: Rights::all() }
-    }
-}
-
-impl AllRights {
-    pub fn of(&self, service: &ServiceName) -> Rights {
-        if service.is_root() {
-            self.root.clone()
-        } else {
-            self.granted.get(service).cloned().unwrap_or_default()
-        }
-    }
 }
 
 impl Machine {

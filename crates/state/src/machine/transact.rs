@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use super::Machine;
-use crate::codec::Rules;
+use crate::format::Rules;
 use crate::limits::ALLOWANCE_MAX;
 use crate::txn::plan;
 use crate::{

@@ -6,7 +6,8 @@ use bytes::Bytes;
 use quorumline_version::{ClusterVersion, TooOld};
 
 use super::Machine;
-use crate::codec::{self, Rules};
+use crate::codec;
+use crate::format::Rules;
 use crate::rows::Row;
 use crate::versions::{VersionCommand, Versions};
 use crate::{Command, Malformed};

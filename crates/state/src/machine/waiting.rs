@@ -13,9 +13,9 @@
 
 use bytes::Bytes;
 
-use super::{Machine, Terms};
+use super::{Machine, Step, Terms};
 use crate::LeaseId::{Granted, Token};
-use crate::codec::Rules;
+use crate::format::Rules;
 use crate::leases::State;
 use crate::limits::{HANDOVER_AGE_MS_MAX, LEASED_KEY_BYTES_MAX};
 use crate::queues::Place;
@@ -30,16 +30,6 @@ pub struct Turn {
     pub ticket: u64,
     /// Of the lock that has been handed to it. Without one, it should claim again.
     pub fence: Option<Fence>,
-}
-
-/// What a claim does.
-#[derive(PartialEq)]
-pub(super) enum Step {
-    /// The waiter has the lock already, and may not have heard.
-    Renew(u64),
-    Acquire,
-    Stay,
-    Join,
 }
 
 impl Claim {

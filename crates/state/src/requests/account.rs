@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use super::by_source::{BySource, Source, decode_row, encode_row};
 use super::page::{PAGE_WEIGHT, Page, Record};
-use super::{ClientId, RequestId, RequestKey};
+use crate::request_id::{ClientId, RequestId, RequestKey};
 use crate::rows::{self, Dirty, Row};
 use crate::{Malformed, Outcome, ServiceName};
 

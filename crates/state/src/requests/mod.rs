@@ -23,38 +23,13 @@ mod page;
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use serde::{Deserialize, Serialize};
 
 use self::account::Account;
 use self::by_source::Source;
-use crate::codec::Rules;
+use crate::format::Rules;
+use crate::request_id::{RequestId, RequestKey};
 use crate::rows::{Dirty, Row};
 use crate::{Limits, Malformed, Outcome, Rights, ServiceName};
-
-/// A client makes up its own identity, without a write.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct ClientId {
-    /// A position that the log had reached: the more recent, the longer the identity can wait
-    /// before its first request.
-    pub issued_at: u64,
-    pub nonce: u64,
-}
-
-/// A client's requests may be applied in any order, and need not use every sequence number.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct RequestId {
-    pub client: ClientId,
-    pub sequence: u64,
-}
-
-/// Equal for two commands just when they are copies of one request.
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct RequestKey {
-    pub service: ServiceName,
-    pub id: RequestId,
-    /// A hash of the content.
-    pub fingerprint: u64,
-}
 
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Requests {

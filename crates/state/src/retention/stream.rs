@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::command::{at_most, require};
+use crate::invalid::{at_most, require};
 use crate::limits::*;
 use crate::rows::{self, Dirty, Row};
 use crate::{Charge, Entry, Invalid, Malformed, QUOTAS_PREFIX, RIGHTS_PREFIX, ServiceName, is_control_key};

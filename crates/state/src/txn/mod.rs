@@ -7,14 +7,12 @@
 
 mod choose;
 mod plan;
-mod trace;
 
 use bytes::Bytes;
 
 pub use self::choose::{Allowance, Halt};
 pub(crate) use self::plan::plan;
-pub use self::trace::{Step, Trace};
-use crate::command::{at_most, require};
+use crate::invalid::{at_most, require};
 use crate::limits::*;
 use crate::{Invalid, Keys, Write, is_control_key};
 

@@ -5,9 +5,10 @@ use std::ops::Bound;
 
 use bytes::Bytes;
 
-use super::{Allowance, Halt, Op, Step, Txn};
+use super::{Allowance, Halt, Op, Txn};
 use crate::leases::Leases;
 use crate::limits::ALLOWANCE_PER_KEY;
+use crate::txn_trace::Step;
 use crate::{Keys, Outcome, Tie, View, Write};
 
 #[derive(Default)]

@@ -1,0 +1,21 @@
+//! The log's revision, its compacted revision and its time.
+
+use serde::{Deserialize, Serialize};
+
+/// It is one row, which is saved whenever the header is.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Revisions {
+    /// Each request that changes a user's key raises it by one. An empty log has 1, as in etcd.
+    pub current: u64,
+    /// The keys cannot be read as of an earlier revision than this.
+    pub compacted: u64,
+    /// Milliseconds since 1970, or 0 before the first [`crate::Command::Time`].
+    pub time_ms: u64,
+}
+
+impl Revisions {
+    /// What a follower's source has said, unless it named no revision. Its compaction point may be from further on.
+    pub fn of_source(current: u64, compacted: u64) -> Option<Self> {
+        (current > 0).then_some(Self { current, compacted: compacted.min(current), time_ms: 0 })
+    }
+}
