@@ -20,6 +20,7 @@
 
 mod certificates;
 mod endpoint;
+mod event;
 mod handshakes;
 mod limits;
 mod link;
@@ -36,12 +37,13 @@ pub use certificates::{
     unix_time,
 };
 pub use endpoint::is_panic_contained;
+pub use event::Event;
 pub use limits::{HANDSHAKE_BURST, HANDSHAKE_SPACING, STREAM_UPSTREAM_BYTES_MAX};
 pub use link::LinkStats;
 pub use short_chains::ShortChains;
 pub use signatures::Signatures;
 pub use streams::{QuicStream, StreamHandshake, StreamListener, window_time};
-pub use transport::{Event, StartError, Transport};
+pub use transport::{StartError, Transport};
 
 /// A member's ID, as its certificate states it.
 pub type PeerId = u32;

@@ -238,3 +238,9 @@ impl ControllerFactory for NoWindow {
         self.clone_box()
     }
 }
+
+impl Signatures {
+    pub fn new(credentials: &Credentials) -> Result<Self, CertificateError> {
+        Ok(Tls::new(credentials)?.signatures)
+    }
+}

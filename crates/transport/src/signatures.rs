@@ -14,8 +14,7 @@ use rustls::sign::CertifiedKey;
 use webpki::EndEntityCert;
 
 use crate::certificates::fingerprint;
-use crate::quic::Tls;
-use crate::{CertificateError, Credentials, Identity, PeerId};
+use crate::{Identity, PeerId};
 
 /// As it is sent: the scheme's number in TLS, the signature, and the certificates with the signer's first.
 type Encoded<'a> = (u16, &'a [u8], Vec<&'a [u8]>);
@@ -30,10 +29,6 @@ pub struct Signatures {
 }
 
 impl Signatures {
-    pub fn new(credentials: &Credentials) -> Result<Self, CertificateError> {
-        Ok(Tls::new(credentials)?.signatures)
-    }
-
     /// The same key signs TLS 1.3 handshakes, so a statement must not begin with spaces, as those do.
     pub fn sign(&self, statement: &[u8]) -> Option<Vec<u8>> {
         let signer = self.key.key.choose_scheme(&self.algorithms.supported_schemes())?;
@@ -77,6 +72,7 @@ impl fmt::Debug for Signatures {
 mod tests {
     use super::*;
     use crate::Authority;
+    use crate::Credentials;
 
     #[test]
     fn a_signature_holds_only_for_its_member_its_statement_and_its_authority() {

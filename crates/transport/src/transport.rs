@@ -4,7 +4,7 @@ use std::io;
 use std::net::SocketAddr;
 use std::sync::{Arc, Weak};
 use std::thread::{self, JoinHandle};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -12,8 +12,10 @@ use quorumline_version::{ClusterVersion, TooOld};
 use tokio::runtime::Runtime;
 use tokio::sync::{mpsc, oneshot};
 
+use crate::event::Event;
 use crate::limits::FORWARDED_PACKETS_MAX;
-use crate::node::{Node, hang_up};
+use crate::link::hang_up;
+use crate::node::Node;
 use crate::quic::{self, Purpose, Tls};
 use crate::{CertificateError, Credentials, Identity, LinkStats, PeerId, versions};
 
@@ -28,22 +30,6 @@ pub enum StartError {
     Listen(SocketAddr, io::Error),
     #[error("cannot start the transport's thread: {0}")]
     Thread(#[from] io::Error),
-}
-
-/// News of the live link to one peer, or of the tunnel to it.
-#[derive(Debug)]
-pub enum Event {
-    /// There is a connection, which takes datagrams of this size. It comes again when the size changes,
-    /// but not when one connection replaces another.
-    Connected { datagram_bytes: usize },
-    /// The last connection has closed.
-    Disconnected,
-    /// Datagrams that were read together, and when.
-    Datagrams { datagrams: Vec<Bytes>, arrived_at: Instant },
-    /// Packets of the tunnel, which neighbours should forward to the peer.
-    Encrypted(Vec<Bytes>),
-    /// Datagrams that the peer has sent through the tunnel.
-    Decrypted(Vec<Bytes>),
 }
 
 /// A replica's links to its peers. They run on a thread of their own until the last clone is dropped.
@@ -105,7 +91,7 @@ impl Transport {
         if let Some(node) = self.node.upgrade()
             && let Some(link) = node.link(to)
         {
-            link.send(&node, datagrams);
+            link.send(&node.deliver, datagrams);
         }
     }
 
@@ -115,7 +101,7 @@ impl Transport {
         if let Some(node) = self.node.upgrade()
             && let Some(tunnel) = node.tunnel(to)
         {
-            tunnel.send(&node, datagrams);
+            tunnel.send(&node.deliver, datagrams);
         }
     }
 

@@ -7,9 +7,8 @@
 //!
 //! A tunnel is a second link to the same peer, whose packets neighbours forward. It is dialled only while it is in use.
 
-mod dial;
-mod path;
-mod pump;
+mod outbox;
+pub mod path;
 mod stats;
 
 use std::net::SocketAddr;
@@ -18,14 +17,16 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
+use quinn_proto::VarInt;
 use tokio::sync::Notify;
-use tracing::info;
 
+use self::outbox::Outbox;
+use self::path::{Path, is_suspect};
 pub use self::stats::LinkStats;
-use self::{path::Path, pump::Outbox, stats::Tally};
+use self::stats::Tally;
 use crate::endpoint::Connection;
-use crate::limits::{CONNECTION_BYTES_MAX, CONNECTIONS_MAX, UNLISTED_CONNECTION_BYTES_MAX};
-use crate::node::{Node, hang_up};
+use crate::event::Deliver;
+use crate::limits::{CONNECTION_BYTES_MAX, UNLISTED_CONNECTION_BYTES_MAX};
 use crate::quic::Purpose;
 use crate::{Event, PeerId};
 
@@ -36,23 +37,22 @@ pub struct Link {
     pub peer: PeerId,
     pub purpose: Purpose,
     /// When it last carried a datagram of the caller's.
-    used_at: Mutex<Instant>,
-    address: Mutex<Option<String>>,
+    pub used_at: Mutex<Instant>,
+    pub address: Mutex<Option<String>>,
     /// What `address` last resolved to.
-    resolved: Mutex<Vec<SocketAddr>>,
+    pub resolved: Mutex<Vec<SocketAddr>>,
     /// The current one first.
-    paths: Mutex<Vec<Arc<Path>>>,
+    pub paths: Mutex<Vec<Arc<Path>>>,
     /// The size of datagram that the caller was last told of.
     announced: Mutex<Option<usize>>,
-    outbox: Mutex<Outbox>,
-    has_mail: Notify,
-    tally: Mutex<Tally>,
+    pub outbox: Mutex<Outbox>,
+    pub has_mail: Notify,
+    pub tally: Mutex<Tally>,
 }
 
 impl Link {
-    /// Starts the link's tasks, which run until the node forgets it.
-    pub fn open(node: &Arc<Node>, peer: PeerId, purpose: Purpose) -> Arc<Link> {
-        let link = Arc::new(Link {
+    pub fn new(peer: PeerId, purpose: Purpose) -> Link {
+        Link {
             peer,
             purpose,
             used_at: Mutex::new(Instant::now()),
@@ -63,14 +63,7 @@ impl Link {
             outbox: Mutex::default(),
             has_mail: Notify::new(),
             tally: Mutex::default(),
-        });
-        let writer = node.runtime.spawn(pump::write(node.clone(), link.clone()));
-        let dialler = dial::keep_connected(node.clone(), link.clone());
-        node.runtime.spawn(async move {
-            dialler.await;
-            writer.abort();
-        });
-        link
+        }
     }
 
     pub fn set_address(&self, address: Option<String>) {
@@ -92,7 +85,7 @@ impl Link {
                 || self.paths.lock().iter().any(|path| is_same(path.connection.remote_address())))
     }
 
-    pub fn send(&self, node: &Node, datagrams: Vec<Bytes>) {
+    pub fn send(&self, deliver: &Deliver, datagrams: Vec<Bytes>) {
         *self.used_at.lock() = Instant::now();
         let mut outbox = self.outbox.lock();
         if !outbox.may_pass(&datagrams) {
@@ -103,49 +96,17 @@ impl Link {
         if let Some(path) = self.current() {
             path.handle_sent();
             path.connection.send_datagrams_now(datagrams);
-            self.announce(node);
+            self.announce(deliver);
         }
-    }
-
-    /// Takes a connection into use, whichever end dialled it.
-    pub fn adopt(self: &Arc<Self>, node: &Arc<Node>, connection: Connection) {
-        self.tally.lock().add(connection.clone());
-        let path = Arc::new(Path::new(connection));
-        let mut paths = self.paths.lock();
-        if paths.is_empty() {
-            match self.purpose {
-                Purpose::Tunnel => info!(peer = self.peer, "linked through other replicas"),
-                _ => info!(peer = self.peer, address = %path.connection.remote_address(), "linked"),
-            }
-        }
-        if paths.len() == CONNECTIONS_MAX
-            && let Some(stalest) = (1..paths.len()).min_by_key(|index| *paths[*index].heard.lock())
-        {
-            hang_up(&paths.remove(stalest).connection, "replaced by a newer connection");
-        }
-        paths.push(path.clone());
-        drop(paths);
-        self.review(node);
-        let (node, link) = (node.clone(), self.clone());
-        tokio::spawn(async move {
-            let reason = pump::read(&node, &link, &path).await;
-            let mut paths = link.paths.lock();
-            paths.retain(|other| !Arc::ptr_eq(other, &path));
-            if paths.is_empty() && link.purpose == Purpose::Live {
-                info!(peer = link.peer, %reason, "link lost");
-            }
-            drop(paths);
-            link.review(&node);
-        });
     }
 
     /// The connection to write to.
-    fn current(&self) -> Option<Arc<Path>> {
+    pub fn current(&self) -> Option<Arc<Path>> {
         self.paths.lock().first().cloned()
     }
 
     /// Chooses the connection to write to. Call it now and then, and whenever one comes or goes.
-    fn review(&self, node: &Node) {
+    pub fn review(&self, deliver: &Deliver) {
         let bytes_max = if self.is_listed() { CONNECTION_BYTES_MAX } else { UNLISTED_CONNECTION_BYTES_MAX };
         let mut paths = self.paths.lock();
         paths.iter().for_each(|path| path.connection.set_bytes_max(bytes_max));
@@ -155,18 +116,18 @@ impl Link {
             paths.swap(0, freshest);
         }
         drop(paths);
-        self.announce(node);
+        self.announce(deliver);
     }
 
     /// Tells the caller if the link has come or gone, or if QUIC has found that the path takes another size.
-    fn announce(&self, node: &Node) {
+    pub fn announce(&self, deliver: &Deliver) {
         // Held to the end, so that the news of two threads keeps its order.
         let mut announced = self.announced.lock();
         let size = self.current().and_then(|path| path.connection.max_datagram_size());
         if std::mem::replace(&mut *announced, size) != size && self.purpose == Purpose::Live {
             let event =
                 size.map_or(Event::Disconnected, |datagram_bytes| Event::Connected { datagram_bytes });
-            (node.deliver)(self.peer, event);
+            deliver(self.peer, event);
         }
     }
 
@@ -182,9 +143,14 @@ impl Link {
     pub fn stats(&self) -> LinkStats {
         let mut stats = LinkStats { peer: self.peer, ..self.tally.lock().sum() };
         if let Some(path) = self.current() {
-            stats.connected = !dial::is_suspect(&path, Instant::now());
+            stats.connected = !is_suspect(&path, Instant::now());
             stats.round_trip = Some(path.connection.rtt());
         }
         stats
     }
+}
+
+/// Closes a connection, with a reason for the peer's log.
+pub fn hang_up(connection: &Connection, reason: &str) {
+    connection.close(VarInt::from_u32(0), reason.as_bytes());
 }

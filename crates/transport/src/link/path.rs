@@ -40,3 +40,9 @@ impl Path {
         asked.map_or(Duration::ZERO, |asked| now - asked)
     }
 }
+
+const SUSPECT_AFTER: Duration = Duration::from_secs(1);
+
+pub fn is_suspect(path: &Path, now: Instant) -> bool {
+    path.silence(now) > SUSPECT_AFTER + 2 * path.connection.rtt()
+}

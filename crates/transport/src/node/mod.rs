@@ -1,32 +1,29 @@
 //! The endpoint, who may pass it, and the table of links.
 
+mod linking;
+mod tasks;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use bytes::Bytes;
 use parking_lot::{Mutex, RwLock};
 use quinn_proto::{ConnectionError, TransportErrorCode, VarInt};
 use quorumline_version::ClusterVersion;
 use rustls::AlertDescription;
 use tokio::runtime::Handle;
-use tokio::sync::mpsc;
-use tokio::task::JoinHandle;
 use tracing::{debug, warn};
 
 use crate::certificates::peer_name;
-use crate::endpoint::{Connection, Endpoint, Incoming, forwarded};
-use crate::handshakes::Handshakes;
-use crate::limits::LINKS_MAX;
-use crate::link::Link;
+use crate::endpoint::{Connection, Endpoint, forwarded};
+use crate::event::Deliver;
+use crate::link::{Link, hang_up};
 use crate::quic::{Purpose, Tls};
 use crate::versions::Versions;
 use crate::{CertificateError, Credentials, Event, Identity, PeerId};
 
 const WARNING_SPACING: Duration = Duration::from_secs(5);
-
-pub type Deliver = Arc<dyn Fn(PeerId, Event) + Send + Sync>;
 
 pub struct Node {
     pub runtime: Handle,
@@ -38,11 +35,6 @@ pub struct Node {
     tls: RwLock<Tls>,
     links: RwLock<BTreeMap<(Purpose, PeerId), Arc<Link>>>,
     next_warning: Mutex<Instant>,
-}
-
-/// Closes a connection, with a reason for the peer's log.
-pub fn hang_up(connection: &Connection, reason: &str) {
-    connection.close(VarInt::from_u32(0), reason.as_bytes());
 }
 
 impl Node {
@@ -66,35 +58,9 @@ impl Node {
         self.links.read().get(&(Purpose::Live, peer)).cloned()
     }
 
-    /// Our tunnel to this peer. We open one to any member, and another peer must have opened it.
-    pub fn tunnel(self: &Arc<Self>, peer: PeerId) -> Option<Arc<Link>> {
-        let (mut links, key) = (self.links.write(), (Purpose::Tunnel, peer));
-        if links.get(&(Purpose::Live, peer)).is_some_and(|link| link.is_listed()) {
-            let tunnel = links.entry(key).or_insert_with(|| Link::open(self, peer, Purpose::Tunnel));
-            if !tunnel.is_listed() {
-                tunnel.set_address(Some(forwarded::address_of(peer).to_string()));
-            }
-        }
-        links.get(&key).cloned()
-    }
-
     /// The tunnels are among them.
     pub fn links(&self) -> Vec<Arc<Link>> {
         self.links.read().values().cloned().collect()
-    }
-
-    pub fn set_peers(self: &Arc<Self>, mut addresses: BTreeMap<PeerId, String>) {
-        addresses.remove(&self.member);
-        self.versions.retain_peers(|peer| addresses.contains_key(&peer));
-        let mut links = self.links.write();
-        for &peer in addresses.keys() {
-            links.entry((Purpose::Live, peer)).or_insert_with(|| Link::open(self, peer, Purpose::Live));
-        }
-        for link in
-            links.values().filter(|link| link.purpose == Purpose::Live || !addresses.contains_key(&link.peer))
-        {
-            link.set_address(addresses.get(&link.peer).cloned());
-        }
     }
 
     /// Forgets a link that has no address and no connection, and says whether it did.
@@ -160,75 +126,6 @@ impl Node {
             tokio::spawn(self.versions.clone().watch(peer, connection.clone()));
         }
         Some(connection)
-    }
-
-    /// Reads the port and takes connections. Never returns.
-    pub async fn accept(self: Arc<Self>) {
-        let mut handshakes = Handshakes::default();
-        let answer = |incoming: Incoming<'_>| {
-            let address = incoming.remote_address();
-            let member =
-                self.links.read().values().find(|link| link.is_member_at(address)).map(|link| link.peer);
-            handshakes.handle_incoming(incoming, member, |incoming| self.greet(incoming));
-        };
-        self.endpoint.receive(answer).await;
-    }
-
-    /// Takes the packets that neighbours have forwarded. Their handshakes have budgets of their own, which no stranger reaches.
-    pub async fn accept_forwarded(self: Arc<Self>, mut packets: mpsc::Receiver<(PeerId, Bytes)>) {
-        let mut handshakes = Handshakes::default();
-        while let Some((from, packet)) = packets.recv().await {
-            if let Some(incoming) = self.endpoint.handle_forwarded(from, &packet) {
-                let member = self.link(from).is_some_and(|link| link.is_listed()).then_some(from);
-                handshakes.handle_incoming(incoming, member, |incoming| self.greet(incoming));
-            }
-        }
-    }
-
-    fn greet(self: &Arc<Self>, incoming: Incoming<'_>) -> JoinHandle<()> {
-        let (address, purpose) = (incoming.remote_address(), Purpose::of(&incoming));
-        let config = self.tls.read().server(purpose);
-        tokio::spawn(self.clone().finish_handshake(address, purpose, incoming.accept(Some(config))))
-    }
-
-    async fn finish_handshake(
-        self: Arc<Self>,
-        address: SocketAddr,
-        purpose: Purpose,
-        begun: Result<Connection, ConnectionError>,
-    ) {
-        match async { begun?.established().await }.await {
-            Err(error) => self.explain(address, &error),
-            Ok(connection) => {
-                if let Err(reason) = self.admit(&connection, purpose) {
-                    self.warn(address, &reason);
-                    hang_up(&connection, &reason);
-                }
-            }
-        }
-    }
-
-    fn admit(self: &Arc<Self>, connection: &Connection, purpose: Purpose) -> Result<(), String> {
-        let peer = match self.tls.read().identify(connection) {
-            Some(Identity::Peer { cluster, member }) if cluster == self.cluster && member != self.member => {
-                member
-            }
-            Some(other) => {
-                return Err(format!("{other} is no peer of member {} of {}", self.member, self.cluster));
-            }
-            None => return Err("the certificate is not a peer's, or is revoked".into()),
-        };
-        if forwarded::peer_at(connection.remote_address()).is_some_and(|origin| origin != peer) {
-            return Err(format!("member {peer} has had its packets forwarded in another's name"));
-        }
-        let key = (purpose, peer);
-        let mut links = self.links.write();
-        self.versions.enforce(connection)?;
-        if links.len() >= LINKS_MAX && !links.contains_key(&key) {
-            return Err(format!("already linked to {LINKS_MAX} peers"));
-        }
-        links.entry(key).or_insert_with(|| Link::open(self, peer, purpose)).adopt(self, connection.clone());
-        Ok(())
     }
 
     /// Logs a failed handshake: loudly if TLS refused it, since that will not heal by itself.

@@ -1,6 +1,5 @@
 //! The tasks that move datagrams between a link and QUIC.
 
-use std::collections::VecDeque;
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -9,54 +8,20 @@ use bytes::Bytes;
 use futures::FutureExt;
 use quinn_proto::ConnectionError;
 use tokio::time::{sleep, timeout};
+use tracing::info;
 
-use super::{Link, Path};
 use crate::Event;
 use crate::endpoint::Connection;
-use crate::limits::{OUTBOX_BYTES_MAX, UNLISTED_DATAGRAM_SPACING};
+use crate::limits::{CONNECTIONS_MAX, UNLISTED_DATAGRAM_SPACING};
+use crate::link::path::Path;
+use crate::link::{Link, hang_up};
 use crate::node::Node;
 use crate::quic::Purpose;
 
 /// A connection that takes no datagram for this long loses the rest of its batch.
 const STUCK_AFTER: Duration = Duration::from_millis(100);
-/// More than these are sent by the transport's thread, so that under load it shares the caller's work.
-const DIRECT_DATAGRAMS_MAX: usize = 10;
 /// Datagrams read before they are delivered and other tasks get a turn.
 const BURST_DATAGRAMS_MAX: usize = 256;
-
-/// Batches of datagrams on their way from the caller's thread to the transport's.
-#[derive(Default)]
-pub struct Outbox {
-    batches: VecDeque<Vec<Bytes>>,
-    bytes: usize,
-    /// The link's task has passed on every batch that it took.
-    is_idle: bool,
-}
-
-fn weight(datagrams: &[Bytes]) -> usize {
-    size_of::<Vec<Bytes>>()
-        + datagrams.iter().map(|datagram| datagram.len() + size_of::<Bytes>()).sum::<usize>()
-}
-
-impl Outbox {
-    /// Drops a batch that does not fit, as a full network would.
-    pub fn push(&mut self, datagrams: Vec<Bytes>) {
-        if self.bytes < OUTBOX_BYTES_MAX {
-            self.bytes += weight(&datagrams);
-            self.batches.push_back(datagrams);
-        }
-    }
-
-    /// Whether these are few enough for the caller's thread to send, and would overtake nothing that waits here.
-    pub fn may_pass(&self, datagrams: &[Bytes]) -> bool {
-        self.batches.is_empty() && datagrams.len() <= DIRECT_DATAGRAMS_MAX && self.is_idle
-    }
-
-    fn pop(&mut self) -> Option<Vec<Bytes>> {
-        self.is_idle = self.batches.is_empty();
-        self.batches.pop_front().inspect(|datagrams| self.bytes -= weight(datagrams))
-    }
-}
 
 /// Empties the link's outbox into its current connection.
 pub async fn write(node: Arc<Node>, link: Arc<Link>) {
@@ -69,14 +34,14 @@ pub async fn write(node: Arc<Node>, link: Arc<Link>) {
         if let Some(path) = link.current() {
             path.handle_sent();
             transmit(&path.connection, datagrams).await;
-            link.announce(&node);
+            link.announce(&node.deliver);
         }
         tokio::task::yield_now().await;
     }
 }
 
 /// Delivers a connection's datagrams until it closes.
-pub async fn read(node: &Node, link: &Link, path: &Path) -> ConnectionError {
+async fn read(node: &Node, link: &Link, path: &Path) -> ConnectionError {
     loop {
         let first = match path.connection.read_datagram().await {
             Ok(first) => first,
@@ -113,4 +78,36 @@ async fn transmit(connection: &Connection, datagrams: Vec<Bytes>) {
             return;
         }
     }
+}
+
+/// Takes a connection into use, whichever end dialled it.
+pub fn adopt(node: &Arc<Node>, link: &Arc<Link>, connection: Connection) {
+    link.tally.lock().add(connection.clone());
+    let path = Arc::new(Path::new(connection));
+    let mut paths = link.paths.lock();
+    if paths.is_empty() {
+        match link.purpose {
+            Purpose::Tunnel => info!(peer = link.peer, "linked through other replicas"),
+            _ => info!(peer = link.peer, address = %path.connection.remote_address(), "linked"),
+        }
+    }
+    if paths.len() == CONNECTIONS_MAX
+        && let Some(stalest) = (1..paths.len()).min_by_key(|index| *paths[*index].heard.lock())
+    {
+        hang_up(&paths.remove(stalest).connection, "replaced by a newer connection");
+    }
+    paths.push(path.clone());
+    drop(paths);
+    link.review(&node.deliver);
+    let (node, link) = (node.clone(), link.clone());
+    tokio::spawn(async move {
+        let reason = read(&node, &link, &path).await;
+        let mut paths = link.paths.lock();
+        paths.retain(|other| !Arc::ptr_eq(other, &path));
+        if paths.is_empty() && link.purpose == Purpose::Live {
+            info!(peer = link.peer, %reason, "link lost");
+        }
+        drop(paths);
+        link.review(&node.deliver);
+    });
 }

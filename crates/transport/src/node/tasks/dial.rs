@@ -12,8 +12,10 @@ use bytes::Bytes;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
-use super::{Link, Path};
-use crate::node::{Node, hang_up};
+use super::pump::adopt;
+use crate::link::path::{Path, is_suspect};
+use crate::link::{Link, hang_up};
+use crate::node::Node;
 use crate::quic::{IDLE_TIMEOUT, Purpose};
 
 const TICK: Duration = Duration::from_millis(250);
@@ -22,16 +24,11 @@ const REDIAL_SPACING: Duration = Duration::from_secs(1);
 const ATTEMPT_LIFETIME_MIN: Duration = Duration::from_secs(1);
 /// Silence, beyond two round trips, after which we probe, and after which we also dial.
 const PROBE_AFTER: Duration = Duration::from_millis(250);
-const SUSPECT_AFTER: Duration = Duration::from_secs(1);
 /// An idle link is probed this often, which also keeps address translators open.
 const KEEP_ALIVE: Duration = Duration::from_secs(10);
 const LOOKUP_SPACING: Duration = Duration::from_secs(2);
 /// A tunnel that has carried nothing for this long is closed.
 const TUNNEL_IDLE_MAX: Duration = Duration::from_secs(10);
-
-pub fn is_suspect(path: &Path, now: Instant) -> bool {
-    path.silence(now) > SUSPECT_AFTER + 2 * path.connection.rtt()
-}
 
 /// Returns once the link is no longer needed.
 pub async fn keep_connected(node: Arc<Node>, link: Arc<Link>) {
@@ -42,7 +39,7 @@ pub async fn keep_connected(node: Arc<Node>, link: Arc<Link>) {
             link.set_address(None);
             link.connections().iter().for_each(|connection| hang_up(connection, "no longer needed"));
         }
-        link.review(&node);
+        link.review(&node.deliver);
         let (now, path, address) = (Instant::now(), link.current(), link.address.lock().clone());
         if let Some(path) = &path {
             probe(path, now);
@@ -106,7 +103,7 @@ impl Dialler {
             if let Ok(Some(connection)) =
                 timeout(lifetime, node.connect(link.peer, address, link.purpose)).await
             {
-                link.adopt(&node, connection);
+                adopt(&node, &link, connection);
             }
         });
     }
