@@ -26,12 +26,12 @@ mod refusal;
 mod tests;
 
 use std::fmt;
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, OnceLock, Weak};
 
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
-use self::refusal::Refusal;
+use crate::disk::Disk;
 
 /// The default reserve, below which a disk is low, is this many units.
 pub const RESERVE_UNITS: u64 = 16;
@@ -389,4 +389,11 @@ impl Drop for Payment<'_> {
     fn drop(&mut self) {
         self.budget.0.accounts.lock().settled += self.bytes;
     }
+}
+
+#[derive(Clone, Debug)]
+struct Refusal {
+    /// A disk holds its folder's lock, which a budget must not keep from the replica's next start.
+    disk: Weak<dyn Disk>,
+    bytes: usize,
 }

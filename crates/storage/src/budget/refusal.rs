@@ -5,21 +5,14 @@
 //! undoes its work and waits, exactly as if the budget had refused it.
 
 use std::io;
-use std::sync::{Arc, Weak};
+use std::sync::Arc;
 
-use super::Budget;
+use super::{Budget, Refusal};
 use crate::disk::{self, Disk};
 
 /// A trial also holds this many files open, which is what a checkpoint and a new WAL segment usually make together.
 const TRIAL_FILES: usize = 6;
 const TRIAL_NAME: &str = "trial";
-
-#[derive(Clone, Debug)]
-pub(super) struct Refusal {
-    /// A disk holds its folder's lock, which a budget must not keep from the replica's next start.
-    disk: Weak<dyn Disk>,
-    bytes: usize,
-}
 
 impl Refusal {
     fn try_again(&self, disk: &dyn Disk) -> io::Result<()> {

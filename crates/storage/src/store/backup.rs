@@ -10,12 +10,14 @@ use std::sync::{Arc, Weak};
 
 use bytes::{Bytes, BytesMut};
 
+use super::blocks::{Block, Folder, HEADER_BYTES, SegmentWriter, kind};
 use super::error::{Error, Result};
-use super::files::{Block, Files, Folder, HEADER_BYTES, Manifest, SegmentWriter, kind};
+use super::files::{Files, Manifest};
+use super::head::Head;
 use super::index::Memtable;
 use super::memory::Memory;
 use super::rows::RowTable;
-use super::{Head, Limits, Store};
+use super::{Limits, Store};
 use crate::disk::Disk;
 
 const MAGIC: &[u8; 8] = b"QLBACKUP";
@@ -236,5 +238,17 @@ impl<R: Read> Reader<R> {
             ErrorKind::UnexpectedEof => Error::damaged(NAME, "it has been cut short"),
             _ => error.into(),
         })
+    }
+}
+
+impl Manifest {
+    /// What a restore from these files would hold.
+    pub fn contents(&self) -> BackupContents {
+        let retained = self.bounds.first..self.head.position.saturating_add(1);
+        let log = self.log.iter().map(|(_, extent, _)| extent.positions.clone());
+        let first = super::files::holes(retained, log).last().map_or(self.bounds.first, |hole| hole.end);
+        let oldest = self.log.iter().find(|(_, extent, _)| extent.positions.start == first);
+        let first = oldest.map_or(first, |(.., rest)| rest.end);
+        BackupContents { retained_from: self.bounds.first, first, position: self.head.position }
     }
 }

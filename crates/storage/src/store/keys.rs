@@ -7,9 +7,11 @@ use std::sync::Arc;
 use bytes::Bytes;
 use quorumline_state::{Entry, Latest, Meta};
 
+use super::blocks::Frame;
 use super::error::{ReadError, Result};
-use super::files::{Files, Frame};
-use super::index::{self, Excerpt, Keys, Version};
+use super::files::Files;
+use super::index::{self, Excerpt, Version};
+use super::key_range::Keys;
 use super::limits::{COUNTED_KEYS_MAX, EXCERPT_KEYS_MAX, LISTED_KEYS_MAX, ORDERED_KEYS_MAX};
 use super::memory::Memory;
 use super::read::Filling;

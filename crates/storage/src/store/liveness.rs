@@ -8,11 +8,7 @@ use std::ops::Range;
 
 use roaring::RoaringTreemap;
 
-use super::Store;
-use super::error::{ReadError, Result};
-use super::files::Frame;
-use super::index::Keys;
-use super::limits::EXCERPT_KEYS_MAX;
+use super::blocks::Frame;
 use super::retention::Superseded;
 
 /// The puts that were superseded after position `after`, and by position `by`.
@@ -25,13 +21,13 @@ struct Generation {
 pub(super) struct Liveness {
     /// The puts that are their key's latest as of `position`.
     latest: RoaringTreemap,
-    position: u64,
+    pub position: u64,
     /// Oldest first. They end where the compaction point will stop, and are dropped once it has.
     generations: Vec<Generation>,
     /// A put that is in none of those sets had been superseded by this position, unless its key is unscanned.
     settled: u64,
     /// The first key that has yet to be looked for in the index.
-    unscanned: Option<Vec<u8>>,
+    pub unscanned: Option<Vec<u8>>,
 }
 
 impl Liveness {
@@ -109,7 +105,7 @@ impl Liveness {
     }
 
     /// The index has named these puts as of position `at`, and has more keys from `rest` on.
-    fn handle_scanned(&mut self, puts: &[u64], at: u64, rest: Option<Vec<u8>>) {
+    pub fn handle_scanned(&mut self, puts: &[u64], at: u64, rest: Option<Vec<u8>>) {
         // Otherwise it has forgotten which of them were superseded meanwhile, and they are scanned again.
         if self.settled <= at {
             let mut puts = set_of(puts.iter().copied());
@@ -123,34 +119,4 @@ impl Liveness {
 /// It is several times quicker if the positions rise.
 fn set_of(positions: impl Iterator<Item = u64> + Clone) -> RoaringTreemap {
     RoaringTreemap::from_sorted_iter(positions.clone()).unwrap_or_else(|_| positions.collect())
-}
-
-impl Store {
-    /// Scans some more of the index, and says whether any was left.
-    pub(super) fn learn_liveness(&self) -> Result<bool> {
-        let liveness = self.memory()?.liveness.clone();
-        let (unscanned, at) = {
-            let liveness = liveness.lock();
-            (liveness.unscanned.clone(), liveness.position)
-        };
-        let Some(start) = unscanned else { return Ok(false) };
-        let keys = Keys { start: &start, end: None };
-        let (excerpt, files) = match self.excerpt(keys, at, EXCERPT_KEYS_MAX, usize::MAX) {
-            Err(ReadError::Failed(error)) => return Err(error),
-            Err(_) => return Ok(true),
-            Ok(excerpt) => excerpt,
-        };
-        let (mut puts, mut left, mut rest) = (Vec::new(), self.0.limits.keys_per_scan(), None);
-        excerpt.scan(&files.runs, &self.0.cache, keys, |key, version| {
-            match left.checked_sub(1) {
-                None => rest = Some(key.to_vec()),
-                Some(less) => left = less,
-            }
-            puts.extend(version.filter(|it| !it.is_delete).map(|version| version.position()));
-            rest.is_none()
-        })?;
-        puts.sort_unstable();
-        liveness.lock().handle_scanned(&puts, at, rest.or(excerpt.rest.map(|rest| rest.to_vec())));
-        Ok(true)
-    }
 }

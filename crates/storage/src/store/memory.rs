@@ -8,16 +8,18 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use quorumline_state::{Answer, ApplyError, Entry, Latest, Ledger, Machine, Parting, Payer, View};
+use quorumline_state::{Answer, Entry, Latest, Ledger, Machine, Payer, View};
 
+use super::blocks::{Chunk, Frame};
+use super::cost::{CONDITION_ROW_BYTES, REQUEST_ROW_BYTES, cost_of_entry, index_cost, log_cost};
 use super::error::{Error, Result};
-use super::files::{Chunk, Files, Frame};
-use super::index::{self, Excerpt, Key, Keys, LatestVersions, Memtable, NodeCache, Version};
-use super::limits::{ENTRY_OVERHEAD_BYTES, EXCERPT_KEYS_MAX};
+use super::file_sizes::FileSizes;
+use super::files::Files;
+use super::head::Head;
+use super::index::{self, Excerpt, Key, LatestVersions, Memtable, NodeCache, Version};
+use super::key_range::Keys;
+use super::limits::{ENTRY_OVERHEAD_BYTES, EXCERPT_KEYS_MAX, Limits};
 use super::liveness::Liveness;
-use super::space::{CONDITION_ROW_BYTES, FileSizes, REQUEST_ROW_BYTES, cost_of_entry, index_cost, log_cost};
-use super::{Head, Store};
-use crate::budget::Purpose;
 
 /// How many entries a reader takes from the tail at once, while apply waits.
 const CHUNK_ENTRIES: usize = 64;
@@ -74,7 +76,7 @@ pub(super) struct Recent {
     pub unwritten_bytes: u64,
     /// What a checkpoint will write to the log and the tables for all that is unwritten.
     pub unwritten_cost: u64,
-    /// See [`Store::spent_bytes`].
+    /// See [`super::Store::spent_bytes`].
     pub spent_bytes: u64,
     /// What the unwritten entries have [superseded](super::retention::Superseded).
     pub superseded_bytes: u64,
@@ -116,7 +118,7 @@ impl Recent {
         self.spent_bytes += cost_of_entry(entry);
     }
 
-    fn spend(&mut self, bytes: u64) {
+    pub fn spend(&mut self, bytes: u64) {
         self.unwritten_cost += bytes;
         self.spent_bytes += bytes;
     }
@@ -189,14 +191,8 @@ pub(super) struct Appender<'a> {
 }
 
 impl<'a> Appender<'a> {
-    pub fn new(recent: &'a mut Recent, files: &'a Files, store: &'a Store) -> Self {
-        Self {
-            recent,
-            files,
-            cache: &store.0.cache,
-            latest_bytes: store.0.limits.latest_bytes(),
-            absent: Key::new(),
-        }
+    pub fn new(recent: &'a mut Recent, files: &'a Files, cache: &'a NodeCache, limits: &Limits) -> Self {
+        Self { recent, files, cache, latest_bytes: limits.latest_bytes(), absent: Key::new() }
     }
 
     fn version(&mut self, key: &[u8]) -> Result<Option<Version>> {
@@ -282,49 +278,6 @@ impl Ledger for Appender<'_> {
     }
 }
 
-fn row_cost(answer: &Answer) -> u64 {
+pub(super) fn row_cost(answer: &Answer) -> u64 {
     REQUEST_ROW_BYTES + CONDITION_ROW_BYTES * answer.outcome.words() as u64
-}
-
-impl Store {
-    /// Whether to apply another slot now. If not, [`Store::checkpoint`] and [`Store::maintain`] make space.
-    pub fn has_room(&self) -> bool {
-        let (memory, limits) = (self.0.memory.read(), &self.fitted_limits());
-        // They may have no space to do so. The budget then pays for no further slot, and those that it has paid for must
-        // not hold up the catch-up or the discard that waits behind them.
-        if self.budget().balance().free_space.spare(Purpose::Apply) == 0 {
-            return memory.recent.unwritten_bytes < self.0.limits.unwritten_bytes_max;
-        }
-        memory.recent.unwritten_bytes < limits.unwritten_bytes_max.max(1)
-            && (memory.files.log_bytes() < limits.log_bytes_max() || !memory.files.can_trim(limits))
-    }
-
-    /// Applies the next slot, which readers see whole or not at all. Returns each command's answer.
-    ///
-    /// `checkpoint` is kept, unread, with the state at this slot.
-    pub fn apply<'a>(
-        &self,
-        slot: u64,
-        parting: Option<Parting>,
-        checkpoint: Bytes,
-        commands: impl IntoIterator<Item = &'a Bytes>,
-    ) -> Result<Vec<Option<Answer>>> {
-        let commands = commands.into_iter();
-        let memory = &mut *self.0.memory.write_slot(commands.size_hint().0);
-        memory.check()?;
-        assert!(slot > memory.head.slot, "slot {slot} was applied after slot {}", memory.head.slot);
-        memory.machine.begin_slot(parting);
-        let mut ledger = Appender::new(&mut memory.recent, &memory.files, self);
-        match memory.machine.apply_all(commands, &mut ledger) {
-            Ok(answers) => {
-                memory.machine.end_slot(parting);
-                memory.recent.spend(answers.iter().flatten().map(row_cost).sum());
-                self.budget().set_store_needs(memory.needs());
-                memory.head = Head { slot, position: memory.machine.position(), checkpoint };
-                Ok(answers)
-            }
-            Err(ApplyError::Ledger(error)) => Err(memory.failure.insert(error).clone()),
-            Err(ApplyError::Malformed(error)) => Err(memory.failure.insert(error.into()).clone()),
-        }
-    }
 }

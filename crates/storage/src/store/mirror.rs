@@ -10,15 +10,17 @@ use bytes::Bytes;
 use quorumline_state::{Entry, Epoch, Jump, Machine, Revisions};
 use quorumline_version::ClusterVersion;
 
+use super::blocks::{Folder, Frame, Segment, SegmentWriter, kind};
+use super::cost::cost_of_entry;
 use super::error::{Error, Result};
-use super::files::{Bounds, Files, Folder, Frame, Segment, SegmentWriter, kind};
+use super::files::{Bounds, Files};
+use super::head::Head;
 use super::index::{self, Memtable, Run};
 use super::limits::ENTRY_OVERHEAD_BYTES;
 use super::memory::{Appender, Memory};
 use super::retention::{Floors, Retention};
 use super::rows::RowTable;
-use super::space::cost_of_entry;
-use super::{Head, Limits, Store};
+use super::{Limits, Store};
 use crate::budget::{Purpose, Spender};
 
 /// A copy moves at most every 20 ms, so these cover over a minute.
@@ -63,7 +65,7 @@ impl Store {
             return Err(Error::OutOfSpace);
         }
         let mut last = memory.head.position;
-        let mut ledger = Appender::new(&mut memory.recent, &memory.files, self);
+        let mut ledger = Appender::new(&mut memory.recent, &memory.files, &self.0.cache, &self.0.limits);
         for entry in entries {
             assert!(std::mem::replace(&mut last, entry.position) < entry.position, "entries come in order");
             ledger.push(entry, None).map_err(|error| memory.failure.insert(error).clone())?;

@@ -24,18 +24,26 @@
 //! never writes to the disk or waits for a call that does. After a crash the store stands at its last
 //! checkpoint, and the consensus hands it the later slots again.
 
+mod apply;
 mod backup;
+mod blocks;
 mod cached;
+mod cost;
 mod error;
+mod file_sizes;
 mod files;
+mod head;
 mod index;
+mod key_range;
 mod keys;
 mod limits;
 mod liveness;
 mod maintenance;
 mod memory;
+mod memory_lock;
 mod migrate;
 mod mirror;
+mod open;
 mod overview;
 mod read;
 mod retention;
@@ -49,51 +57,38 @@ mod undelimited;
 mod unordered;
 mod whole;
 
-use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, OnceLock, Weak};
 
-use bytes::Bytes;
 use parking_lot::{Mutex, MutexGuard, RwLockReadGuard};
 use quorumline_state::Machine;
 use quorumline_version::ClusterVersion;
-use serde::{Deserialize, Serialize};
 
 pub use self::backup::{BackupContents, Export, verify_backup};
+use self::blocks::Folder;
+pub use self::blocks::is_numbered_file;
 use self::error::Result;
 pub use self::error::{Error, ReadError};
-use self::files::{Files, Folder, Manifest};
-pub use self::files::{MANIFEST_NAME, is_numbered_file};
-pub use self::index::Keys;
-use self::index::{Memtable, NodeCache};
+use self::files::Files;
+pub use self::files::MANIFEST_NAME;
+pub use self::head::Head;
+use self::index::NodeCache;
+pub use self::key_range::Keys;
 pub use self::keys::{Found, Query};
 pub use self::limits::Limits;
 use self::maintenance::{Committer, Maintainer, Scrubbed};
 use self::memory::Memory;
+use self::memory_lock::MemoryLock;
 pub use self::mirror::Rebuild;
-use self::overview::MemoryLock;
 pub use self::read::Page;
 use self::retention::{Floors, Listings};
 use self::rows::RowTable;
-use self::salvage::Salvaged;
 pub use self::space::{cost_of, cost_of_allowance};
 pub use self::transfer::{Backfill, CatchUp, Progress, Request, Transfer};
 use self::transfer::{Offers, Snapshots};
 pub use self::unordered::Scan;
-use crate::disk::Disk;
 pub use cached::if_cached;
-
-/// Where a store stands.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Head {
-    /// The last slot applied.
-    pub slot: u64,
-    /// The last entry's position, or 0.
-    pub position: u64,
-    /// What the consensus needs to go on from this slot.
-    pub checkpoint: Bytes,
-}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Status {
@@ -154,94 +149,6 @@ struct Shared {
 }
 
 impl Store {
-    /// Makes an empty store that stands at `slot`, in place of any that the disk holds. That one goes first if there is no space for both.
-    pub fn create(disk: Arc<dyn Disk>, limits: Limits, slot: u64, checkpoint: Bytes) -> Result<Self> {
-        Self::create_with(Machine::new(limits.machine), None, Folder::new(disk)?, limits, slot, checkpoint)
-    }
-
-    /// The same for a founder of a new cluster, which begins at the newest cluster version that this release supports.
-    pub fn found(disk: Arc<dyn Disk>, limits: Limits, slot: u64, checkpoint: Bytes) -> Result<Self> {
-        let mut machine = Machine::new(limits.machine);
-        machine.adopt_cluster_version(quorumline_version::supported().newest)?;
-        Self::create_with(machine, None, Folder::new(disk)?, limits, slot, checkpoint)
-    }
-
-    fn create_with(
-        machine: Machine,
-        salvaged: Option<Salvaged>,
-        folder: Folder,
-        limits: Limits,
-        slot: u64,
-        checkpoint: Bytes,
-    ) -> Result<Self> {
-        whole::forget(&*folder.disk)?;
-        let publish = |salvaged: Option<Salvaged>| {
-            let rows = RowTable::new(machine.rows(), slot).rewrite().write(&folder)?;
-            let mut files = Files::empty(Head { slot, position: 0, checkpoint: checkpoint.clone() }, rows);
-            files.cluster_version = machine.cluster_version();
-            if let Some(Salvaged { mut staged, undelimited_to }) = salvaged {
-                staged.stage.base_slot = slot;
-                (files.staged, files.undelimited_to) = (Some(staged), undelimited_to);
-            }
-            files.publish(&folder).map(|()| files)
-        };
-        let files = match publish(salvaged) {
-            Err(Error::OutOfSpace) => {
-                Manifest::remove(&folder)?;
-                folder.remove_all_but(|_| false)?;
-                publish(None)?
-            }
-            published => published?,
-        };
-        Self::load(folder, limits, files)
-    }
-
-    /// Opens the store at its last checkpoint. This reads only a small part of it: damage elsewhere is
-    /// found by whoever reads that first. A store of an earlier release is migrated, which may read and rewrite its log.
-    pub fn open(disk: Arc<dyn Disk>, limits: Limits) -> Result<Self> {
-        let folder = Folder::new(disk)?;
-        let files = Manifest::read(&folder)?.open(&folder, &limits)?;
-        // A killed process may have renamed the manifest and not synced that.
-        folder.disk.sync()?;
-        Self::load(folder, limits, files)
-    }
-
-    fn load(folder: Folder, limits: Limits, mut files: Files) -> Result<Self> {
-        let listed: BTreeSet<u64> = files.all().map(|(file, _)| file.number).collect();
-        folder.remove_all_but(|number| listed.contains(&number))?;
-        let rows = files.rows.read(files.head.slot)?;
-        let machine = rows.machine()?;
-        if machine.position() != files.head.position {
-            return Err(files.rows.file.damaged("it does not belong with this log"));
-        }
-        migrate::resume(&folder, &mut files, &machine, limits.seek_interval_bytes)?;
-        let mut memtable = Memtable::default();
-        for frame in files.unsealed().iter().flat_map(|segment| segment.frames()) {
-            memtable.insert(&frame?);
-        }
-        let memory = Memory::new(Arc::new(files), machine, memtable);
-        folder.budget.handle_committed(memory.needs());
-        Ok(Self(Arc::new(Shared {
-            maintainer: Mutex::default(),
-            scrubbed: Mutex::default(),
-            committer: Mutex::default(),
-            rows: Mutex::new(rows),
-            snapshots: Mutex::default(),
-            offers: Mutex::default(),
-            is_accepted: AtomicBool::new(false),
-            has_lacked_space: AtomicBool::new(false),
-            memory: MemoryLock::new(memory),
-            exports: Mutex::default(),
-            lost: Mutex::default(),
-            cache: NodeCache::new(&limits),
-            listings: Mutex::default(),
-            pins: Mutex::new(Floors::flat(u64::MAX)),
-            folder,
-            limits,
-            fitting_log_bytes: OnceLock::new(),
-        })))
-    }
-
     pub fn head(&self) -> Head {
         self.overview(|head, _, _, _| head.clone())
     }

@@ -3,102 +3,16 @@
 //! Applying holds the memory's lock for a whole slot, and looks keys up in the files meanwhile. Under load it has the lock most
 //! of the time, and if the disk hangs, for good. So whoever changes the memory leaves a [`Overview`] of it outside the lock.
 
-use std::ops::{Deref, DerefMut};
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::Duration;
 
-use parking_lot::{RwLock, RwLockReadGuard, RwLockWriteGuard};
 use quorumline_state::{Machine, Summary, Versions};
 
+use super::Store;
 use super::error::Result;
 use super::files::Files;
-use super::limits::{LOCK_TRIES_MAX, LOCK_TRY, SHORT_SLOT_COMMANDS_MAX};
-use super::memory::Memory;
-use super::{Head, Store};
-
-/// How the memory stood after its last change.
-struct Overview {
-    head: Head,
-    files: Arc<Files>,
-    unwritten_bytes: u64,
-    summary: Summary,
-    health: Result<()>,
-    /// Somebody has waited in vain for the next change to end, so nobody else need.
-    has_hung: Arc<AtomicBool>,
-}
-
-impl Overview {
-    fn of(memory: &Memory) -> Self {
-        Self {
-            head: memory.head.clone(),
-            files: memory.files.clone(),
-            unwritten_bytes: memory.recent.unwritten_bytes,
-            summary: memory.machine.summary(),
-            health: memory.check(),
-            has_hung: Arc::default(),
-        }
-    }
-}
-
-pub(super) struct MemoryLock {
-    memory: RwLock<Memory>,
-    overview: RwLock<Overview>,
-    has_long_slot: AtomicBool,
-}
-
-impl MemoryLock {
-    pub fn new(memory: Memory) -> Self {
-        Self { overview: Overview::of(&memory).into(), memory: memory.into(), has_long_slot: false.into() }
-    }
-
-    pub fn read(&self) -> RwLockReadGuard<'_, Memory> {
-        self.memory.read()
-    }
-
-    pub fn try_read_for(&self, patience: Duration) -> Option<RwLockReadGuard<'_, Memory>> {
-        self.memory.try_read_for(patience)
-    }
-
-    pub fn write(&self) -> Changing<'_> {
-        Changing { lock: self, memory: self.memory.write() }
-    }
-
-    /// For applying a slot with so many commands.
-    pub fn write_slot(&self, commands: usize) -> Changing<'_> {
-        self.has_long_slot.store(commands > SHORT_SLOT_COMMANDS_MAX, Relaxed);
-        self.write()
-    }
-}
-
-/// It renews the overview before it unlocks, so no overview is behind what a reader has seen.
-pub(super) struct Changing<'a> {
-    lock: &'a MemoryLock,
-    memory: RwLockWriteGuard<'a, Memory>,
-}
-
-impl Drop for Changing<'_> {
-    fn drop(&mut self) {
-        // Dropping the old one may close files, which nobody should wait for.
-        let _old = std::mem::replace(&mut *self.lock.overview.write(), Overview::of(&self.memory));
-        self.lock.has_long_slot.store(false, Relaxed);
-    }
-}
-
-impl Deref for Changing<'_> {
-    type Target = Memory;
-
-    fn deref(&self) -> &Memory {
-        &self.memory
-    }
-}
-
-impl DerefMut for Changing<'_> {
-    fn deref_mut(&mut self) -> &mut Memory {
-        &mut self.memory
-    }
-}
+use super::head::Head;
+use super::limits::{LOCK_TRIES_MAX, LOCK_TRY};
 
 impl Store {
     /// The cluster version and the members' releases. A slot that is being applied is not waited for.

@@ -9,8 +9,9 @@ use bytes::Bytes;
 use quorumline_state::Entry;
 
 use super::Store;
+use super::blocks::Chunk;
 use super::error::ReadError;
-use super::files::{self, Chunk};
+use super::files;
 
 /// Entries as of `position`.
 #[derive(Clone, Debug, PartialEq, Eq)]

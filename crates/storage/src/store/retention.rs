@@ -16,7 +16,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use super::error::Result;
-use super::index::Keys;
+use super::key_range::Keys;
 
 /// Each may keep a copy of the state as it was, so there are few.
 const SNAPSHOTS_MAX: usize = 4;

@@ -11,8 +11,8 @@ use bytes::Bytes;
 use quorumline_state::{Change, Machine};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
+use super::blocks::{Block, BlockFile, Folder, Writer, kind};
 use super::error::Result;
-use super::files::{Block, BlockFile, Folder, Writer, kind};
 use super::limits::BUFFER_BYTES;
 
 struct Row {

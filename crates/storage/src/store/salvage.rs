@@ -15,8 +15,9 @@ use std::sync::Arc;
 use bytes::Bytes;
 use quorumline_state::Machine;
 
+use super::blocks::{Folder, Segment};
 use super::error::{Error, Result};
-use super::files::{Bounds, Folder, ListedStage, Manifest, Segment, Segments, Stage, Staged};
+use super::files::{Bounds, ListedStage, Manifest, Segments, Stage, Staged};
 use super::index::{Layout, Tree};
 use super::{Limits, Store};
 use crate::disk::Disk;

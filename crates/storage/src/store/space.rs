@@ -1,58 +1,21 @@
 //! What the store needs of the [`Budget`], and how it shrinks to fit it.
 
 use quorumline_state::limits::ALLOWANCE_PER_KEY;
-use quorumline_state::{Entry, Keys, Op, Operation, Resource, Scope, Tie, Write};
+use quorumline_state::{Keys, Op, Operation, Resource, Scope, Tie, Write};
 
-use super::files::Files;
-use super::index::{self, Run};
+use super::cost::{
+    CONDITION_ROW_BYTES, FENCE_BYTES, FRAME_OVERHEAD_BYTES, ITEM_OVERHEAD_BYTES, META_BYTES,
+    REQUEST_ROW_BYTES, entry_cost, index_cost,
+};
 use super::memory::Memory;
 use super::{Limits, Store};
 use crate::budget::{self, Budget, StoreNeeds};
-
-/// A frame's bytes beyond its key and value, and a share of its segment's marks.
-const FRAME_OVERHEAD_BYTES: u64 = 24;
-/// An index item's bytes beyond its key, and a share of the nodes above it.
-const ITEM_OVERHEAD_BYTES: u64 = 32;
-/// What one request may add to the tables: its outcome, and a row for its client.
-pub(super) const REQUEST_ROW_BYTES: u64 = 128;
 /// What a transaction's outcome adds to that before any operation.
 const TRACE_ROW_BYTES: u64 = 7 * CONDITION_ROW_BYTES;
-/// What each number in a request's outcome adds, such as a failed condition's.
-pub(super) const CONDITION_ROW_BYTES: u64 = 10;
-/// What a lease's fence adds to an entry of its key.
-const FENCE_BYTES: u64 = size_of::<quorumline_state::Fence>() as u64;
 /// What a lease's row holds beyond its key, which is mostly its service's name.
 const LEASE_ROW_BYTES: u64 = 100;
-/// What an entry's metadata adds to its frame, beyond its author's name, while positions and times are below 2^53.
-const META_BYTES: u64 = 46;
 /// The same with the longest name.
 const META_BYTES_MAX: u64 = META_BYTES + quorumline_state::limits::SERVICE_NAME_BYTES_MAX as u64;
-/// What the manifest says of one file.
-const MANIFEST_BYTES_PER_FILE: u64 = 64;
-
-/// What a key's version adds to the index. Nodes above the leaves repeat up to a half of the keys.
-pub(super) fn index_cost(key_bytes: usize) -> u64 {
-    key_bytes as u64 * 3 / 2 + ITEM_OVERHEAD_BYTES
-}
-
-/// What an entry takes in the log, and in the tables if it sets rights or a quota.
-fn entry_cost(key: Option<&[u8]>, value: Option<&[u8]>) -> u64 {
-    let bytes = [key, value].into_iter().flatten().map(<[u8]>::len).sum::<usize>() as u64;
-    let copies = if key.is_some_and(quorumline_state::is_control_key) { 2 } else { 1 };
-    copies * (bytes + FRAME_OVERHEAD_BYTES)
-}
-
-/// The same, with its fence and its metadata.
-pub(super) fn log_cost(Entry { key, value, fence, meta, .. }: &Entry) -> u64 {
-    fence.map_or(0, |_| FENCE_BYTES)
-        + meta.as_ref().map_or(0, |meta| META_BYTES + meta.author.len() as u64)
-        + entry_cost(key.as_deref(), value.as_deref())
-}
-
-/// What an entry takes from the space. The index counts twice, since it is workspace too.
-pub(super) fn cost_of_entry(entry: &Entry) -> u64 {
-    log_cost(entry) + entry.key.as_ref().map_or(0, |key| 2 * index_cost(key.len()))
-}
 
 /// The most that applying an operation takes from the space. The index counts twice, since it is workspace too.
 ///
@@ -115,47 +78,6 @@ fn deletes_cost(keys: usize, key_bytes: usize) -> u64 {
 /// advance, so a release that hands a lock over costs nothing more.
 fn handovers_cost(waiters: usize, bytes: usize) -> u64 {
     3 * deletes_cost(waiters, bytes) + waiters as u64 * (FENCE_BYTES + LEASE_ROW_BYTES)
-}
-
-/// The sizes of a set of files that the budget depends on. They change only with the manifest.
-#[derive(Clone, Copy, Default)]
-pub(super) struct FileSizes {
-    all: u64,
-    log: u64,
-    index: u64,
-    /// The part of the index that unfinished merges have added.
-    merging: u64,
-    largest_segment: u64,
-    /// A checkpoint may write the tables afresh, and writes a manifest beside the old one.
-    rewritten: u64,
-}
-
-impl FileSizes {
-    pub fn of(files: &Files) -> Self {
-        let staged = files.staged.iter();
-        let runs = files.runs.iter().chain(staged.clone().flat_map(|staged| &staged.runs));
-        let segments = files
-            .log
-            .iter()
-            .chain(&files.compacted)
-            .chain(staged.flat_map(|it| it.log.iter().chain(&it.segments)));
-        let manifest =
-            MANIFEST_BYTES_PER_FILE * (files.all().count() as u64 + 4) + files.head.checkpoint.len() as u64;
-        let floors = files.retention.floors.steps.iter().map(|(key, _)| key.len() as u64);
-        let manifest =
-            manifest + floors.chain(files.superseded.0.iter().map(|_| 0)).map(|key| key + 16).sum::<u64>();
-        let ends = files.runs.iter().flat_map(|run| &run.trees).flat_map(|tree| &tree.layout.end);
-        let borders = ends.chain(files.runs.iter().map(|run| &run.start));
-        let manifest = manifest + borders.map(|key| key.len() as u64).sum::<u64>();
-        Self {
-            all: files.all().map(|(_, bytes)| bytes).sum(),
-            log: files.log_bytes(),
-            index: runs.map(Run::bytes).sum(),
-            merging: index::bytes_in_progress(&files.runs),
-            largest_segment: segments.map(|segment| segment.extent.file_bytes()).max().unwrap_or(0),
-            rewritten: files.rows.bytes + 2 * manifest,
-        }
-    }
 }
 
 impl Memory {

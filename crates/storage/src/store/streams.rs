@@ -3,7 +3,7 @@
 use quorumline_state::{Entry, Machine};
 
 use super::error::ReadError;
-use super::index::Keys;
+use super::key_range::Keys;
 use super::read::Filling;
 use super::{Page, Store};
 

@@ -4,9 +4,10 @@
 
 use quorumline_state::{Entry, Machine, Stream};
 
+use super::blocks::Frame;
 use super::error::ReadError;
-use super::files::{Frame, covering};
-use super::index::Keys;
+use super::files::covering;
+use super::key_range::Keys;
 use super::limits::CHANGES_SCANNED_BYTES_MAX;
 use super::read::{Density, Filling};
 use super::{Page, Store};

@@ -7,9 +7,9 @@
 //! present. That is sound as in a [catch-up](super::CatchUp): an entry that it then leaves out has been superseded by one that it has
 //! yet to reach, and from its first position on it gives the deletes too.
 
+use super::blocks::Frame;
 use super::error::{ReadError, Result};
-use super::files::Frame;
-use super::index::Keys;
+use super::key_range::Keys;
 use super::maintenance::RetentionFilter;
 use super::memory::Memory;
 use super::read::{Density, Filling};

@@ -28,7 +28,6 @@ use bytes::Bytes;
 use crate::budget::{Budget, Spender};
 use crate::disk::Disk;
 pub use reader::Reader;
-use recovery::Unsettled;
 pub use recovery::{OpenError, Recovered};
 use segment::{Segment, SyncPoint};
 
@@ -215,4 +214,15 @@ impl Wal {
         self.sync_point = sync_point;
         Ok(true)
     }
+}
+
+/// What recovery must write before the records count as synced.
+#[derive(Debug)]
+struct Unsettled {
+    /// The records beyond the sync point.
+    frames: Vec<u8>,
+    /// The number of the first of them.
+    start: u64,
+    /// A crash may have come before this segment got the sync point that would reveal the loss of the newest.
+    closed: Option<Segment>,
 }

@@ -23,6 +23,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 
+use super::Unsettled;
 use super::segment::{self, Segment, SyncPoint};
 use super::{FAILED_EARLIER, Wal};
 use crate::budget::Budget;
@@ -41,17 +42,6 @@ pub struct Recovered {
     /// The number of `records[0]`, or of the next record if there are none.
     pub first_record: u64,
     pub records: Vec<Bytes>,
-}
-
-/// What recovery must write before the records count as synced.
-#[derive(Debug)]
-pub(super) struct Unsettled {
-    /// The records beyond the sync point.
-    frames: Vec<u8>,
-    /// The number of the first of them.
-    start: u64,
-    /// A crash may have come before this segment got the sync point that would reveal the loss of the newest.
-    closed: Option<Segment>,
 }
 
 impl Unsettled {

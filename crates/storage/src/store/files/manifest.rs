@@ -4,31 +4,20 @@
 //! whatever it names must read back, or is damaged, and whatever else is there is litter.
 
 use std::convert::Infallible;
-use std::io::ErrorKind;
 use std::sync::Arc;
 
-use bytes::Bytes;
 use quorumline_version::ClusterVersion;
 
-use super::block::{Block, Unreadable};
-use super::folder::Folder;
-use super::segment::{Extent, Rest, Segment};
-use super::{Bounds, Files, LogName, Staged, schema};
-use crate::store::error::{Error, Result};
+use super::{Bounds, Files, LogName, Staged};
+use crate::store::Limits;
+use crate::store::blocks::{Extent, Folder, Rest, Segment};
+use crate::store::error::Result;
+use crate::store::head::Head;
 use crate::store::index::{Layout, Run, Tree};
-use crate::store::migrate::decode_old_manifest;
 use crate::store::retention::{Floors, Retention, Superseded};
 use crate::store::rows::RowsFile;
-use crate::store::{BackupContents, Head, Limits};
-
-pub const NAME: &str = "manifest";
-const DRAFT_NAME: &str = "manifest.new";
 /// Covers the formats of all of the store's files. A new layout belongs to a new cluster version, and leaves this number alone.
-const FORMAT: u32 = quorumline_version::same_at_every_version!(store);
-/// The first whose manifest is a protobuf message.
-const PROTOBUF_FORMAT: u32 = 6;
-/// With a number after it, the [required feature](schema) that stands for every layout of that cluster version.
-const VERSION_FEATURE: &str = "cluster version ";
+pub(super) const FORMAT: u32 = quorumline_version::same_at_every_version!(store);
 
 pub(in crate::store) type Segments = Vec<(String, Extent, Rest)>;
 pub(super) type Runs = Vec<Run<(String, Layout)>>;
@@ -53,19 +42,9 @@ pub(in crate::store) struct Manifest {
     pub is_migrating: bool,
 }
 
-fn listed(runs: &[Run]) -> Runs {
+pub(super) fn listed(runs: &[Run]) -> Runs {
     let tree = |tree: &Arc<Tree>| Ok::<_, Infallible>((tree.file.name.clone(), tree.layout.clone()));
     runs.iter().flat_map(|run| run.try_map(tree)).collect()
-}
-
-/// What a manifest says of these runs, for a peer that copies their files.
-pub(in crate::store) fn encode_runs(runs: &[Run]) -> Bytes {
-    schema::encode_runs(&listed(runs)).into()
-}
-
-/// `None` means that the bytes are garbled.
-pub(in crate::store) fn decode_runs(bytes: &[u8]) -> Option<Runs> {
-    schema::decode_runs(bytes)
 }
 
 impl Manifest {
@@ -97,75 +76,6 @@ impl Manifest {
             is_migrating: files.is_migrating,
             undelimited_to: files.undelimited_to,
         }
-    }
-
-    pub fn read(folder: &Folder) -> Result<Self> {
-        let file = folder.disk.open(NAME).map_err(|error| match error.kind() {
-            ErrorKind::NotFound => Error::Missing,
-            _ => error.into(),
-        })?;
-        let block = Block::split_from(&mut file.read_all()?.into());
-        Self::decode(&block.ok_or_else(|| Error::damaged(NAME, "its checksum is wrong"))?, NAME)
-    }
-
-    /// After [`Error::OutOfSpace`] the old manifest is still in place. After any other error either may be.
-    pub fn write(&self, folder: &Folder) -> Result<()> {
-        let block = self.encode();
-        let replace = || {
-            let file = folder.disk.create(DRAFT_NAME)?;
-            file.write_at(0, block.bytes())?;
-            file.sync()?;
-            folder.disk.rename(DRAFT_NAME, NAME)
-        };
-        folder.unless_full(block.bytes().len(), replace())?;
-        Ok(folder.disk.sync()?)
-    }
-
-    /// The folder then holds no store, whichever other files are left.
-    pub fn remove(folder: &Folder) -> Result<()> {
-        match folder.disk.remove(NAME) {
-            Err(error) if error.kind() != ErrorKind::NotFound => Err(error.into()),
-            _ => Ok(folder.disk.sync()?),
-        }
-    }
-
-    pub fn encode(&self) -> Block {
-        let version = self.cluster_version;
-        let feature = (version > ClusterVersion::FIRST).then(|| format!("{VERSION_FEATURE}{version}"));
-        Block::new(&[&FORMAT.to_le_bytes(), &schema::encode_required(feature), &schema::encode(self)])
-    }
-
-    /// Every format begins with its number, under the checksum. So no release takes a later format for damage.
-    pub fn decode(block: &Block, file: &str) -> Result<Self> {
-        let decoded = match block.payload().split_first_chunk() {
-            Some((format, bytes)) if (PROTOBUF_FORMAT..=FORMAT).contains(&u32::from_le_bytes(*format)) => {
-                let mut cluster_version = ClusterVersion::FIRST;
-                for feature in schema::required_features(bytes).into_iter().flatten() {
-                    match feature.strip_prefix(VERSION_FEATURE).and_then(|number| number.parse().ok()) {
-                        Some(number) => cluster_version = cluster_version.max(ClusterVersion(number)),
-                        None => return Err(Error::UnknownFeature { file: file.to_owned(), feature }),
-                    }
-                }
-                cluster_version.check()?;
-                schema::decode(bytes).map(|it| Self { cluster_version, ..it }).ok_or(Unreadable::Garbled)
-            }
-            Some((format, bytes)) => decode_old_manifest(u32::from_le_bytes(*format), bytes),
-            None => Err(Unreadable::Garbled),
-        };
-        decoded.map_err(|unreadable| match unreadable {
-            Unreadable::Version(found) => Error::UnknownVersion { file: file.to_owned(), found },
-            Unreadable::Garbled => Error::damaged(file, "it is garbled"),
-        })
-    }
-
-    /// What a restore from these files would hold.
-    pub fn contents(&self) -> BackupContents {
-        let retained = self.bounds.first..self.head.position.saturating_add(1);
-        let log = self.log.iter().map(|(_, extent, _)| extent.positions.clone());
-        let first = super::holes(retained, log).last().map_or(self.bounds.first, |hole| hole.end);
-        let oldest = self.log.iter().find(|(_, extent, _)| extent.positions.start == first);
-        let first = oldest.map_or(first, |(.., rest)| rest.end);
-        BackupContents { retained_from: self.bounds.first, first, position: self.head.position }
     }
 
     /// Each file's name and length, in the order of [`Files::all`] when nothing is staged.

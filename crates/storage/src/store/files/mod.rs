@@ -9,13 +9,10 @@
 //! - Only the last log segment can be unsealed. The runs index every entry before it.
 //! - No floor is after the compaction point, and the compaction point is not after the head.
 
-mod block;
-mod folder;
-mod frame;
 mod manifest;
+mod manifest_file;
+mod old_manifests;
 mod schema;
-mod segment;
-pub(super) mod varint;
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -24,15 +21,12 @@ use quorumline_state::Machine;
 use quorumline_version::ClusterVersion;
 use serde::{Deserialize, Serialize};
 
-pub(super) use self::block::{Block, HEADER_BYTES, Unreadable};
-pub use self::folder::is_numbered_file;
-pub(super) use self::folder::{BlockFile, Folder, Writer, kind};
-pub(super) use self::frame::Frame;
-pub use self::manifest::NAME as MANIFEST_NAME;
-pub(super) use self::manifest::{ListedStage, Manifest, Segments, decode_runs, encode_runs};
-pub(super) use self::segment::{Chunk, Extent, Rest, Segment, SegmentWriter};
-use super::Head;
+pub(super) use self::manifest::{ListedStage, Manifest, Segments};
+pub use self::manifest_file::NAME as MANIFEST_NAME;
+pub(super) use self::manifest_file::{decode_runs, encode_runs};
+use super::blocks::{BlockFile, Frame, Segment};
 use super::error::{Error, Result};
+use super::head::Head;
 use super::index::{Run, Tree};
 use super::retention::{Floors, Retention, Superseded};
 use super::rows::RowsFile;
@@ -165,19 +159,6 @@ impl Files {
         files_of(self.log.iter().chain(&self.compacted), &self.runs)
             .chain(self.staged.iter().flat_map(Staged::all))
             .chain([(&*self.rows.file, self.rows.bytes)])
-    }
-
-    /// Makes these the files that the next open will find.
-    pub fn publish(&self, folder: &Folder) -> Result<()> {
-        if self.all().any(|(file, _)| file.is_draft()) {
-            folder.disk.sync()?;
-        }
-        let written = Manifest::of(self).write(folder);
-        // Even a write that reports failure may leave the new manifest in place, and its files must then stay.
-        if !matches!(written, Err(Error::OutOfSpace)) {
-            self.all().for_each(|(file, _)| file.adopt());
-        }
-        written
     }
 
     pub fn unsealed(&self) -> Option<&Arc<Segment>> {

@@ -9,9 +9,9 @@ use bytes::Bytes;
 use prost::Message;
 
 use super::manifest::{Manifest, Runs, Segments};
-use super::segment::{Extent, Rest};
 use super::{Bounds, LogName, Stage, Staged};
-use crate::store::Head;
+use crate::store::blocks::{Extent, Rest};
+use crate::store::head::Head;
 use crate::store::index::{Layout, Merge, Run};
 use crate::store::retention::{Floors, Superseded};
 

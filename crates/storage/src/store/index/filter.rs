@@ -4,7 +4,7 @@
 
 use bytes::Buf;
 
-use crate::store::files::Block;
+use crate::store::blocks::Block;
 use crate::store::limits::BLOCK_BYTES_MAX;
 
 /// About one absent key in 180 then passes.

@@ -10,13 +10,13 @@ use parking_lot::Mutex;
 use smallvec::SmallVec;
 
 use super::Version;
-use super::node::shared_bytes;
+use super::draft::shared_bytes;
 use super::run::Run;
 use super::tree::TreeWriter;
+use crate::store::blocks::{Folder, Frame};
+use crate::store::cost::index_cost;
 use crate::store::error::Result;
-use crate::store::files::{Folder, Frame};
 use crate::store::limits::{ENTRY_OVERHEAD_BYTES, Limits};
-use crate::store::space::index_cost;
 
 /// Most keys lie in place, so that comparing them follows no pointer.
 pub(in crate::store) type Key = SmallVec<[u8; 40]>;

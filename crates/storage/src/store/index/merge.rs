@@ -6,12 +6,12 @@
 use bytes::Bytes;
 
 use super::cursor::Merged;
-use super::node::shared_bytes;
+use super::draft::shared_bytes;
 use super::run::{Merge, Run};
 use super::tree::TreeWriter;
 use crate::store::Limits;
+use crate::store::blocks::Folder;
 use crate::store::error::Result;
-use crate::store::files::Folder;
 use crate::store::retention::Retention;
 
 /// Each run is kept this many times larger than all newer ones together, so a lookup visits few.

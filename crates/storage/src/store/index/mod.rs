@@ -5,11 +5,13 @@
 //! A key's versions in one run are no earlier than those in the run before it, and runs are merged in the background.
 
 mod cursor;
+mod draft;
 mod filter;
 mod latest;
 mod memtable;
 mod merge;
 mod node;
+mod old_nodes;
 mod run;
 mod scan;
 mod tree;
@@ -17,13 +19,13 @@ mod version;
 
 use std::hint::black_box;
 
+pub(super) use self::draft::Draft;
 pub(super) use self::latest::LatestVersions;
 pub(super) use self::memtable::{Key, Memtable};
 pub(super) use self::merge::{bytes_in_progress, merge_in_bulk, merge_step, ripe, unfinished};
-pub(super) use self::node::{Draft, NodeCache};
+pub(super) use self::node::NodeCache;
 pub(super) use self::run::{Merge, Run};
 pub(super) use self::scan::Excerpt;
-pub use self::scan::Keys;
 pub(super) use self::tree::{Layout, Tree};
 pub(super) use self::version::Version;
 use super::error::Result;

@@ -3,30 +3,7 @@
 use super::cursor::Merged;
 use super::{Key, Memtable, NodeCache, Run, Version};
 use crate::store::error::Result;
-
-/// The keys from `start` on, and before `end` if there is one.
-#[derive(Clone, Copy, Debug, Default)]
-pub struct Keys<'a> {
-    pub start: &'a [u8],
-    pub end: Option<&'a [u8]>,
-}
-
-impl<'a> Keys<'a> {
-    /// Stands for one key where only a range's history matters. It contains none.
-    pub fn only(key: &'a [u8]) -> Self {
-        Self { start: key, end: Some(key) }
-    }
-
-    pub fn contain(&self, key: &[u8]) -> bool {
-        self.start <= key && self.end.is_none_or(|end| key < end)
-    }
-
-    /// The least key after all that begin with this prefix. `None` if there is none.
-    pub fn end_of_prefix(prefix: &[u8]) -> Option<Vec<u8>> {
-        let last = prefix.iter().rposition(|byte| *byte < u8::MAX)?;
-        Some([&prefix[..last], &[prefix[last] + 1]].concat())
-    }
-}
+use crate::store::key_range::Keys;
 
 /// What the memtables say of the first keys of a range. It is a copy, so that nobody holds their lock while the runs are read.
 pub(in crate::store) struct Excerpt {

@@ -8,11 +8,12 @@ use std::sync::Arc;
 use bytes::Bytes;
 
 use super::Version;
+use super::draft::{Draft, shared_bytes};
 use super::filter::{self, Filter};
-use super::node::{Draft, NODE_BYTES_MAX, Node, NodeCache, shared_bytes};
+use super::node::{NODE_BYTES_MAX, Node, NodeCache};
 use crate::store::Limits;
+use crate::store::blocks::{BlockFile, Folder, Writer, kind};
 use crate::store::error::{Error, Result};
-use crate::store::files::{BlockFile, Folder, Writer, kind};
 
 /// The position of a separator that comes before every version of its key.
 const BEFORE_ALL: u64 = u64::MAX;

@@ -8,7 +8,7 @@ use std::num::NonZeroU32;
 use bytes::Buf;
 use quorumline_state::{Charge, Latest, LeaseId, Payer};
 
-use crate::store::files::{Frame, varint};
+use crate::store::blocks::{Frame, varint};
 
 const DELETE: u8 = 1 << 0;
 const HAS_PAYER: u8 = 1 << 1;

@@ -6,28 +6,21 @@ use std::sync::Arc;
 use quorumline_state::Machine;
 use quorumline_version::ClusterVersion;
 
+use super::state::Committer;
+use crate::store::Store;
+use crate::store::blocks::{Frame, SegmentWriter, kind};
 use crate::store::error::{Error, Result};
-use crate::store::files::{Files, Frame, LogName, SegmentWriter, kind};
+use crate::store::file_sizes::FileSizes;
+use crate::store::files::{Files, LogName};
+use crate::store::head::Head;
 use crate::store::index::Memtable;
 use crate::store::limits::CHECKPOINT_STEP_ENTRIES;
 use crate::store::memory::{Memory, weight};
 use crate::store::retention::{Floors, Retention};
 use crate::store::rows::RowsUpdate;
-use crate::store::space::FileSizes;
-use crate::store::{Head, Store};
 
 /// While the disk is short of space, the compaction point takes this many steps in the time for which a listing may be idle.
 const SHORT_COMPACTION_POINT_DIVISOR: u32 = 6;
-
-/// The right to replace the files, and the pace at which the compaction point follows the head while the disk is short of space.
-///
-/// It then moves in steps, each time to where the head stood one step earlier, since it keeps deleted values on disk.
-/// Steps are counted in checkpoints, as the store has no clock.
-#[derive(Default)]
-pub(in crate::store) struct Committer {
-    next_compaction_point: u64,
-    checkpoints_since_step: u32,
-}
 
 /// How much of the past a checkpoint gives up.
 pub(in crate::store) struct Expiry {

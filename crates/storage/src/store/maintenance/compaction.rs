@@ -10,9 +10,11 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use super::RetentionFilter;
+use super::state::{Maintainer, Surveys};
 use crate::budget::Spender;
+use crate::store::blocks::{Folder, Frame, Segment, SegmentWriter, kind};
 use crate::store::error::{Error, Result};
-use crate::store::files::{self, Bounds, Files, Folder, Frame, Segment, SegmentWriter, kind};
+use crate::store::files::{self, Bounds, Files};
 use crate::store::retention::Retention;
 use crate::store::{Limits, Store, index};
 
@@ -32,23 +34,6 @@ const SCANS_PER_JOB: usize = 32;
 
 /// Merging goes on beside the other jobs, by up to this many steps for each.
 const MERGE_STEPS_PER_JOB: usize = 2;
-
-/// The compacted segments that have been found worth keeping, by their files' numbers, and by what standard.
-#[derive(Default)]
-struct Surveys {
-    kept: BTreeSet<u64>,
-    /// The retention, and the percentage of garbage that was allowed.
-    standard: Option<(Arc<Retention>, u64)>,
-}
-
-#[derive(Default)]
-pub(in crate::store) struct Maintainer {
-    surveys: Surveys,
-    turns_owed: u32,
-    purging: super::purge::Pass,
-    /// The retention by which the index was last merged for its garbage alone.
-    index_swept_by: Option<Arc<Retention>>,
-}
 
 impl Files {
     pub(in crate::store) fn can_trim(&self, limits: &Limits) -> bool {

@@ -8,8 +8,7 @@ mod compaction;
 mod purge;
 mod retention_filter;
 mod scrub;
+mod state;
 
-pub(super) use self::checkpoint::Committer;
-pub(super) use self::compaction::Maintainer;
 pub(super) use self::retention_filter::RetentionFilter;
-pub(super) use self::scrub::Scrubbed;
+pub(super) use self::state::{Committer, Maintainer, Scrubbed};

@@ -7,21 +7,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use bytes::Bytes;
-
+use super::state::Pass;
 use crate::budget::Spender;
 use crate::store::Store;
+use crate::store::blocks::{Frame, Segment, SegmentWriter, kind};
 use crate::store::error::{Error, Result};
-use crate::store::files::{Files, Frame, Segment, SegmentWriter, kind};
-
-#[derive(Default)]
-pub(super) struct Pass {
-    /// Only purges that a checkpoint has written. After a crash the later slots are applied again, and may read those values.
-    purges: BTreeMap<Bytes, u64>,
-    last: u64,
-    /// The numbers of the files that hold no value of those.
-    clean: BTreeSet<u64>,
-}
+use crate::store::files::Files;
 
 impl Pass {
     fn erased(&self, frame: &Frame) -> Option<Frame> {

@@ -5,8 +5,10 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 
 use crate::store::Store;
-use crate::store::error::Result;
-use crate::store::files::{Frame, Segment};
+use crate::store::blocks::{Frame, Segment};
+use crate::store::error::{ReadError, Result};
+use crate::store::key_range::Keys;
+use crate::store::limits::EXCERPT_KEYS_MAX;
 use crate::store::liveness::Liveness;
 use crate::store::retention::Retention;
 
@@ -46,5 +48,35 @@ impl<'a> RetentionFilter<'a> {
         let (positions, oldest) = (segment.extent.positions.clone(), self.retention.oldest());
         (segment.extent.delete_bytes == 0)
             .then(|| self.liveness.lock().candidates(positions, oldest, count_max))?
+    }
+}
+
+impl Store {
+    /// Scans some more of the index, and says whether any was left.
+    pub(super) fn learn_liveness(&self) -> Result<bool> {
+        let liveness = self.memory()?.liveness.clone();
+        let (unscanned, at) = {
+            let liveness = liveness.lock();
+            (liveness.unscanned.clone(), liveness.position)
+        };
+        let Some(start) = unscanned else { return Ok(false) };
+        let keys = Keys { start: &start, end: None };
+        let (excerpt, files) = match self.excerpt(keys, at, EXCERPT_KEYS_MAX, usize::MAX) {
+            Err(ReadError::Failed(error)) => return Err(error),
+            Err(_) => return Ok(true),
+            Ok(excerpt) => excerpt,
+        };
+        let (mut puts, mut left, mut rest) = (Vec::new(), self.0.limits.keys_per_scan(), None);
+        excerpt.scan(&files.runs, &self.0.cache, keys, |key, version| {
+            match left.checked_sub(1) {
+                None => rest = Some(key.to_vec()),
+                Some(less) => left = less,
+            }
+            puts.extend(version.filter(|it| !it.is_delete).map(|version| version.position()));
+            rest.is_none()
+        })?;
+        puts.sort_unstable();
+        liveness.lock().handle_scanned(&puts, at, rest.or(excerpt.rest.map(|rest| rest.to_vec())));
+        Ok(true)
     }
 }

@@ -1,15 +1,9 @@
 //! Reading every file in turn, so that damage is found while peers can still repair it.
 
+use super::state::Scrubbed;
 use crate::store::Store;
 use crate::store::error::Result;
 use crate::store::limits::SCRUB_BYTES;
-
-/// How far the present pass has come, in order of the files' numbers.
-#[derive(Default)]
-pub(in crate::store) struct Scrubbed {
-    number: u64,
-    offset: u64,
-}
 
 impl Store {
     /// Verifies about another mebibyte, and says whether that completed a pass over the whole store.

@@ -11,8 +11,6 @@
 //! Every step leaves a store that answers correctly. So a crash loses only the step under way, and a disk without space for a
 //! step does not hold up the start. Either way, the next start goes on from there.
 
-mod manifests;
-mod nodes;
 mod requests;
 #[cfg(test)]
 mod tests;
@@ -21,10 +19,9 @@ use std::io::ErrorKind;
 
 use quorumline_state::Machine;
 
-pub(super) use self::manifests::decode_old_manifest;
-pub(super) use self::nodes::convert_old_node;
+use super::blocks::Folder;
 use super::error::{Error, Result};
-use super::files::{Files, Folder};
+use super::files::Files;
 
 /// Formats 4 and 5 had this empty file in place of `is_migrating`.
 const OLD_NOTE: &str = "marking";

@@ -10,8 +10,9 @@ use std::sync::Arc;
 
 use quorumline_state::Machine;
 
+use crate::store::blocks::{Folder, Frame, Segment, SegmentWriter, kind};
 use crate::store::error::Result;
-use crate::store::files::{Files, Folder, Frame, Segment, SegmentWriter, kind};
+use crate::store::files::Files;
 use crate::store::undelimited::{ENTRY_OVERHEAD_BYTES, JOINED_BYTES_MAX};
 
 /// Rewrites each segment that needs a mark, and returns how far the log stays undelimited. It needs space for one segment.

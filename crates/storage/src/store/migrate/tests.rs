@@ -7,7 +7,7 @@ use quorumline_state::{ClientId, Entry, Request, RequestId, ServiceName, Write};
 
 use super::*;
 use crate::disk::{Disk, Fault, SimDisk};
-use crate::store::files::{Block, Segment, SegmentWriter, kind};
+use crate::store::blocks::{Block, Segment, SegmentWriter, kind};
 use crate::store::{Backfill, CatchUp, Limits, ReadError, Store, Transfer};
 
 fn open(disk: &SimDisk, limits: Limits) -> Store {

@@ -21,8 +21,9 @@ use super::stretch::Stretch;
 use super::wire::Reply;
 use super::{Progress, Request, Transfer};
 use crate::budget::Spender;
+use crate::store::blocks::Segment;
 use crate::store::error::{Error, Result};
-use crate::store::files::{LogName, Segment};
+use crate::store::files::LogName;
 use crate::store::{Store, files};
 
 /// Going to another hole leaves requests behind. It waits while this many times the usual number are open.

@@ -11,8 +11,9 @@ use super::peers::Peers;
 use super::wire::{Ask, Index, Reply};
 use crate::budget::{Purpose, Spender};
 use crate::store::Store;
+use crate::store::blocks::{Block, Folder, HEADER_BYTES, Writer, kind};
 use crate::store::error::{Error, Result};
-use crate::store::files::{self, Block, Folder, HEADER_BYTES, Writer, kind};
+use crate::store::files;
 use crate::store::index::{Layout, Run, Tree};
 
 /// Some bytes of one file.

@@ -17,7 +17,8 @@ use super::Request;
 use super::peers::Peers;
 use super::wire::{Ask, Entries, Reply};
 use crate::store::Limits;
-use crate::store::files::{Block, Bounds, Frame, LogName};
+use crate::store::blocks::{Block, Frame};
+use crate::store::files::{Bounds, LogName};
 use crate::store::retention::Floors;
 
 /// One reply's worth of entries.

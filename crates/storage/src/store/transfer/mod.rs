@@ -16,6 +16,7 @@ mod fetch;
 mod history;
 mod index;
 mod missing_ranges;
+mod offer;
 mod offers;
 mod pages;
 mod peers;
@@ -31,7 +32,7 @@ use bytes::Bytes;
 
 pub use self::backfill::Backfill;
 pub use self::catch_up::CatchUp;
-pub(super) use self::offers::Offers;
+pub(super) use self::offer::Offers;
 pub(super) use self::snapshots::Snapshots;
 use super::Error;
 

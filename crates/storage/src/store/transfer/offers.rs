@@ -10,26 +10,15 @@ use std::sync::Arc;
 use bytes::Bytes;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
+use super::offer::{Offer, Offers};
 use super::wire::{self, Index, Reply};
 use crate::store::Store;
 use crate::store::error::Result;
-use crate::store::files::{self, BlockFile, Files, LogName};
+use crate::store::files::{self, Files, LogName};
 use crate::store::retention::Floors;
 
 /// Each may come to take as much disk as the index. Further receivers share one.
 const OFFERS_MAX: usize = 2;
-
-struct Offer {
-    index: Index,
-    /// Each with its length, in the order of the runs.
-    files: Vec<(Arc<BlockFile>, u64)>,
-    /// Some files' numbers, each with an offset at which a block begins. Checking a range starts from the nearest.
-    block_starts: BTreeSet<(usize, u64)>,
-    idle_checkpoints: u32,
-}
-
-#[derive(Default)]
-pub(in crate::store) struct Offers(Vec<Offer>);
 
 impl Files {
     /// The runs index every entry up to this position, and no later one.

@@ -6,7 +6,8 @@
 use bytes::Bytes;
 use quorumline_state::Change;
 
-use crate::store::{Head, rows};
+use crate::store::head::Head;
+use crate::store::rows;
 
 /// A snapshot shares its rows with the table, but keeps them after they change. So each may cost as much as the table.
 const SNAPSHOTS_MAX: usize = 2;

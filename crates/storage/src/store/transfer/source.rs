@@ -6,8 +6,9 @@ use bytes::Bytes;
 
 use super::history::{Held, Shown};
 use super::wire::{self, Ask, Entries, Reply, Rows};
+use crate::store::blocks::Frame;
 use crate::store::error::{ReadError, Result};
-use crate::store::files::{Frame, LogName};
+use crate::store::files::LogName;
 use crate::store::maintenance::RetentionFilter;
 use crate::store::read::Density;
 use crate::store::retention::{Floors, Retention};

@@ -13,15 +13,15 @@ use std::sync::Arc;
 use super::fetch::{Fetch, Piece};
 use super::wire::Index;
 use crate::budget::{Purpose, Spender};
+use crate::store::Store;
+use crate::store::blocks::{Folder, Frame, Segment, SegmentWriter, kind};
 use crate::store::error::{Error, Result};
-use crate::store::files::{
-    self, Bounds, Files, Folder, Frame, LogName, Segment, SegmentWriter, Stage, Staged, kind,
-};
+use crate::store::files::{self, Bounds, Files, LogName, Stage, Staged};
+use crate::store::head::Head;
 use crate::store::index::{self, Memtable, Run, Version};
 use crate::store::memory::Memory;
 use crate::store::retention::{Floors, Retention};
 use crate::store::rows::RowTable;
-use crate::store::{Head, Store};
 
 pub(super) struct Staging {
     store: Store,

@@ -9,8 +9,8 @@ use quorumline_state::Histories;
 use super::fetch::{Fetch, Piece};
 use crate::budget::Spender;
 use crate::store::Store;
+use crate::store::blocks::{Segment, SegmentWriter, kind};
 use crate::store::error::Result;
-use crate::store::files::{Segment, SegmentWriter, kind};
 
 pub(super) struct Stretch {
     pub fetch: Fetch,

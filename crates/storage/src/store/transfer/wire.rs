@@ -8,8 +8,9 @@ use quorumline_state::Change;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use crate::store::Head;
-use crate::store::files::{Block, Bounds, LogName, Unreadable};
+use crate::store::blocks::{Block, Unreadable};
+use crate::store::files::{Bounds, LogName};
+use crate::store::head::Head;
 use crate::store::retention::Floors;
 
 const VERSION: u32 = quorumline_version::same_at_every_version!(transfer);

@@ -1,7 +1,8 @@
 use std::collections::VecDeque;
 
 use super::*;
-use crate::store::{Error, Head};
+use crate::store::Error;
+use crate::store::head::Head;
 
 /// What a request for rows asks: the changes since which slot, from a store that has reached which.
 fn rows_of(request: &Request) -> (Option<u64>, u64) {

@@ -17,7 +17,8 @@ use super::history::{Held, Shown};
 use super::wire::{self, Ask, Entries, Reply, Rows};
 use super::{Backfill, CatchUp, Request, Transfer};
 use crate::disk::SimDisk;
-use crate::store::files::{Bounds, Frame};
+use crate::store::blocks::Frame;
+use crate::store::files::Bounds;
 use crate::store::{Limits, Store};
 
 /// A reply holds eight entries.

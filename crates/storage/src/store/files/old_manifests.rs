@@ -15,8 +15,9 @@ use std::ops::Range;
 use bytes::Bytes;
 use serde::Deserialize;
 
-use crate::store::Head;
-use crate::store::files::{Bounds, Extent, Manifest, Rest, Unreadable};
+use super::{Bounds, Manifest};
+use crate::store::blocks::{Extent, Rest, Unreadable};
+use crate::store::head::Head;
 use crate::store::index::{Layout, Run};
 use crate::store::retention::{Floors, Superseded};
 

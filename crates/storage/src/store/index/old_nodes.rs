@@ -10,8 +10,8 @@ use std::num::NonZeroU32;
 use bytes::Buf;
 use quorumline_state::{Charge, Latest, Payer};
 
-use crate::store::files::Block;
-use crate::store::index::{Draft, Version};
+use super::{Draft, Version};
+use crate::store::blocks::Block;
 
 const HAS_CHARGE: u16 = 1 << 15;
 

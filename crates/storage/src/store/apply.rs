@@ -1,0 +1,53 @@
+//! Applies a decided slot to the store in memory.
+
+use bytes::Bytes;
+use quorumline_state::{Answer, ApplyError, Parting};
+
+use super::Store;
+use super::error::Result;
+use super::head::Head;
+use super::memory::{Appender, row_cost};
+use crate::budget::Purpose;
+
+impl Store {
+    /// Whether to apply another slot now. If not, [`Store::checkpoint`] and [`Store::maintain`] make space.
+    pub fn has_room(&self) -> bool {
+        let (memory, limits) = (self.0.memory.read(), &self.fitted_limits());
+        // They may have no space to do so. The budget then pays for no further slot, and those that it has paid for must
+        // not hold up the catch-up or the discard that waits behind them.
+        if self.budget().balance().free_space.spare(Purpose::Apply) == 0 {
+            return memory.recent.unwritten_bytes < self.0.limits.unwritten_bytes_max;
+        }
+        memory.recent.unwritten_bytes < limits.unwritten_bytes_max.max(1)
+            && (memory.files.log_bytes() < limits.log_bytes_max() || !memory.files.can_trim(limits))
+    }
+
+    /// Applies the next slot, which readers see whole or not at all. Returns each command's answer.
+    ///
+    /// `checkpoint` is kept, unread, with the state at this slot.
+    pub fn apply<'a>(
+        &self,
+        slot: u64,
+        parting: Option<Parting>,
+        checkpoint: Bytes,
+        commands: impl IntoIterator<Item = &'a Bytes>,
+    ) -> Result<Vec<Option<Answer>>> {
+        let commands = commands.into_iter();
+        let memory = &mut *self.0.memory.write_slot(commands.size_hint().0);
+        memory.check()?;
+        assert!(slot > memory.head.slot, "slot {slot} was applied after slot {}", memory.head.slot);
+        memory.machine.begin_slot(parting);
+        let mut ledger = Appender::new(&mut memory.recent, &memory.files, &self.0.cache, &self.0.limits);
+        match memory.machine.apply_all(commands, &mut ledger) {
+            Ok(answers) => {
+                memory.machine.end_slot(parting);
+                memory.recent.spend(answers.iter().flatten().map(row_cost).sum());
+                self.budget().set_store_needs(memory.needs());
+                memory.head = Head { slot, position: memory.machine.position(), checkpoint };
+                Ok(answers)
+            }
+            Err(ApplyError::Ledger(error)) => Err(memory.failure.insert(error).clone()),
+            Err(ApplyError::Malformed(error)) => Err(memory.failure.insert(error.into()).clone()),
+        }
+    }
+}

@@ -1,0 +1,51 @@
+//! What each maintenance job remembers from one call to the next.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use bytes::Bytes;
+
+use crate::store::retention::Retention;
+
+/// The right to replace the files, and the pace at which the compaction point follows the head while the disk is short of space.
+///
+/// It then moves in steps, each time to where the head stood one step earlier, since it keeps deleted values on disk.
+/// Steps are counted in checkpoints, as the store has no clock.
+#[derive(Default)]
+pub(in crate::store) struct Committer {
+    pub next_compaction_point: u64,
+    pub checkpoints_since_step: u32,
+}
+
+/// The compacted segments that have been found worth keeping, by their files' numbers, and by what standard.
+#[derive(Default)]
+pub(in crate::store) struct Surveys {
+    pub kept: BTreeSet<u64>,
+    /// The retention, and the percentage of garbage that was allowed.
+    pub standard: Option<(Arc<Retention>, u64)>,
+}
+
+#[derive(Default)]
+pub(in crate::store) struct Maintainer {
+    pub surveys: Surveys,
+    pub turns_owed: u32,
+    pub purging: Pass,
+    /// The retention by which the index was last merged for its garbage alone.
+    pub index_swept_by: Option<Arc<Retention>>,
+}
+
+#[derive(Default)]
+pub(in crate::store) struct Pass {
+    /// Only purges that a checkpoint has written. After a crash the later slots are applied again, and may read those values.
+    pub purges: BTreeMap<Bytes, u64>,
+    pub last: u64,
+    /// The numbers of the files that hold no value of those.
+    pub clean: BTreeSet<u64>,
+}
+
+/// How far the present pass has come, in order of the files' numbers.
+#[derive(Default)]
+pub(in crate::store) struct Scrubbed {
+    pub number: u64,
+    pub offset: u64,
+}

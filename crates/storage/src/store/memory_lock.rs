@@ -1,0 +1,98 @@
+//! The lock on the store's memory. It publishes an overview that can be read without taking it.
+
+use std::ops::{Deref, DerefMut};
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use parking_lot::{RwLock, RwLockReadGuard, RwLockWriteGuard};
+use quorumline_state::Summary;
+
+use super::error::Result;
+use super::files::Files;
+use super::head::Head;
+use super::limits::SHORT_SLOT_COMMANDS_MAX;
+use super::memory::Memory;
+
+/// How the memory stood after its last change.
+pub(super) struct Overview {
+    pub head: Head,
+    pub files: Arc<Files>,
+    pub unwritten_bytes: u64,
+    pub summary: Summary,
+    pub health: Result<()>,
+    /// Somebody has waited in vain for the next change to end, so nobody else need.
+    pub has_hung: Arc<AtomicBool>,
+}
+
+impl Overview {
+    fn of(memory: &Memory) -> Self {
+        Self {
+            head: memory.head.clone(),
+            files: memory.files.clone(),
+            unwritten_bytes: memory.recent.unwritten_bytes,
+            summary: memory.machine.summary(),
+            health: memory.check(),
+            has_hung: Arc::default(),
+        }
+    }
+}
+
+pub(super) struct MemoryLock {
+    pub memory: RwLock<Memory>,
+    pub overview: RwLock<Overview>,
+    pub has_long_slot: AtomicBool,
+}
+
+impl MemoryLock {
+    pub fn new(memory: Memory) -> Self {
+        Self { overview: Overview::of(&memory).into(), memory: memory.into(), has_long_slot: false.into() }
+    }
+
+    pub fn read(&self) -> RwLockReadGuard<'_, Memory> {
+        self.memory.read()
+    }
+
+    pub fn try_read_for(&self, patience: Duration) -> Option<RwLockReadGuard<'_, Memory>> {
+        self.memory.try_read_for(patience)
+    }
+
+    pub fn write(&self) -> Changing<'_> {
+        Changing { lock: self, memory: self.memory.write() }
+    }
+
+    /// For applying a slot with so many commands.
+    pub fn write_slot(&self, commands: usize) -> Changing<'_> {
+        self.has_long_slot.store(commands > SHORT_SLOT_COMMANDS_MAX, Relaxed);
+        self.write()
+    }
+}
+
+/// It renews the overview before it unlocks, so no overview is behind what a reader has seen.
+pub(super) struct Changing<'a> {
+    lock: &'a MemoryLock,
+    memory: RwLockWriteGuard<'a, Memory>,
+}
+
+impl Drop for Changing<'_> {
+    fn drop(&mut self) {
+        // Dropping the old one may close files, which nobody should wait for.
+        let _old = std::mem::replace(&mut *self.lock.overview.write(), Overview::of(&self.memory));
+        self.lock.has_long_slot.store(false, Relaxed);
+    }
+}
+
+impl Deref for Changing<'_> {
+    type Target = Memory;
+
+    fn deref(&self) -> &Memory {
+        &self.memory
+    }
+}
+
+impl DerefMut for Changing<'_> {
+    fn deref_mut(&mut self) -> &mut Memory {
+        &mut self.memory
+    }
+}
