@@ -13,29 +13,18 @@ use tokio::{
 };
 use tonic::transport::Channel;
 
-use crate::{
-    Config, Error, RequestId, Session,
-    limits::{CALL_OVERHEAD_BYTES, IDENTITY_IDLE, OPEN_BYTES_MAX},
-    net::driver::{self, Input, LinkState, Reply, View},
-    routing::{CallId, Failure, Order, Origin, Seen, is_settled},
-};
+use crate::limits::{CALL_OVERHEAD_BYTES, IDENTITY_IDLE, OPEN_BYTES_MAX};
+use crate::net::driver::{self, LinkState, View};
+use crate::net::input::{Input, Reply};
+use crate::routing::{CallId, Failure, Order, Origin, Seen, is_settled};
+use crate::shared::Shared;
+use crate::{Config, Error, RequestId, Session};
 
 /// One session with a cluster. Clones are cheap, and share the session and the connections.
 #[derive(Clone)]
 pub struct Client {
     pub(crate) shared: Arc<Shared>,
     pub(crate) pinned: Option<usize>,
-}
-
-pub(crate) struct Shared {
-    pub config: Config,
-    /// With the addresses and credentials that are in use now.
-    pub current: Mutex<Config>,
-    pub driver: driver::Handle,
-    pub seen: Seen,
-    pub calls: AtomicU64,
-    pub room: Arc<Semaphore>,
-    last_id: Mutex<Option<(RequestId, Instant)>>,
 }
 
 /// A call that the router has.

@@ -1,5 +1,7 @@
 //! What can go wrong, sorted by what the caller should do about it.
 
+use std::str::FromStr;
+
 use quorumline_api::{self as api, Code, Condition};
 
 use crate::RequestId;
@@ -95,5 +97,25 @@ impl From<api::Error> for Error {
             Code::Denied => Self::Denied(error.message),
             Code::Invalid | Code::WrongCluster => Self::Invalid(error.message),
         }
+    }
+}
+
+pub(crate) fn is_transient(error: &Error) -> bool {
+    matches!(error, Error::OutcomeUnknown { .. } | Error::Unavailable(_) | Error::IdTooOld)
+}
+
+impl FromStr for RequestId {
+    type Err = Error;
+
+    fn from_str(text: &str) -> Result<Self, Error> {
+        let parse = || {
+            let (client, rest) = text.split_once('-')?;
+            let (born, sequence) = rest.split_once('-')?;
+            let client = u64::from_str_radix(client, 16).ok()?;
+            Some(Self { client, born: born.parse().ok()?, sequence: sequence.parse().ok()? })
+        };
+        parse().ok_or_else(|| {
+            Error::Invalid(format!("{text:?} is not a request ID such as 9f3c61d2a07b44e8-120-1"))
+        })
     }
 }

@@ -9,12 +9,11 @@ use quorumline_api::{
 };
 use tokio::time::{Instant, sleep, sleep_until};
 
+use crate::error::is_transient;
+use crate::id::LeaseId;
 use crate::limits::{LOCK_RENEWALS_PER_TTL, backoff};
-use crate::{Append, Client, Consistency, Error, lock::is_transient, read::mismatch};
-
-/// Names a granted lease. It is never 0.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct LeaseId(pub i64);
+use crate::read::mismatch;
+use crate::{Append, Client, Consistency, Error};
 
 impl Client {
     /// Starts a lease of one second to 285 years. The keys that are tied to it are deleted when it ends.

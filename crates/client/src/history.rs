@@ -9,7 +9,8 @@ use quorumline_api::{
     StreamsRequest, Txn, answer::Response, call::Request, roll_back::To,
 };
 
-use crate::{Append, Client, Consistency, Error, Range, read::mismatch};
+use crate::read::{mismatch, unix_ms};
+use crate::{Append, Client, Consistency, Error, Range};
 
 /// A moment of the log.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -32,12 +33,6 @@ pub struct RolledBack {
     pub changed_keys: u64,
     /// A position that includes those changes.
     pub as_of: u64,
-}
-
-/// Never 0, which on the wire means that there is no time.
-pub(crate) fn unix_ms(time: SystemTime) -> u64 {
-    let since = time.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default();
-    since.as_millis().clamp(1, u64::MAX.into()) as u64
 }
 
 impl Append {

@@ -1,10 +1,8 @@
 //! Request IDs, which make an append safe to send any number of times.
 
-use std::{fmt, str::FromStr};
+use std::fmt;
 
 use quorumline_api as api;
-
-use crate::Error;
 
 /// Names one append. Store its text before sending, and a restarted service can retry safely.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -41,18 +39,12 @@ impl fmt::Display for RequestId {
     }
 }
 
-impl FromStr for RequestId {
-    type Err = Error;
-
-    fn from_str(text: &str) -> Result<Self, Error> {
-        let parse = || {
-            let (client, rest) = text.split_once('-')?;
-            let (born, sequence) = rest.split_once('-')?;
-            let client = u64::from_str_radix(client, 16).ok()?;
-            Some(Self { client, born: born.parse().ok()?, sequence: sequence.parse().ok()? })
-        };
-        parse().ok_or_else(|| {
-            Error::Invalid(format!("{text:?} is not a request ID such as 9f3c61d2a07b44e8-120-1"))
-        })
-    }
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Lease {
+    /// The fencing token: the position at which it was acquired, so a later holder always has a higher one.
+    pub token: u64,
 }
+
+/// Names a granted lease. It is never 0.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct LeaseId(pub i64);

@@ -9,13 +9,8 @@ use bytes::Bytes;
 use quorumline_api::{Acquire, append_request};
 use tokio::time::{Instant, sleep};
 
+use crate::id::Lease;
 use crate::{Append, Client, Error, limits::BACKOFF_MAX};
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub struct Lease {
-    /// The fencing token: the position at which it was acquired, so a later holder always has a higher one.
-    pub token: u64,
-}
 
 impl Client {
     /// Writes an absent key and holds it until it is released or goes `ttl` without a renewal.

@@ -24,6 +24,7 @@ mod config;
 mod consumer;
 mod election;
 mod error;
+mod event;
 mod granted;
 mod history;
 mod id;
@@ -35,6 +36,7 @@ mod net;
 mod object;
 mod read;
 mod renewal;
+mod shared;
 mod subscription;
 mod turn;
 mod txn;
@@ -54,22 +56,19 @@ pub use quorumline_api::{
     TxnResult,
 };
 
-pub use self::{
-    append::{Append, OrderedStream},
-    client::Client,
-    config::{Config, Credentials, DEV_ADDRESSES, Session},
-    consumer::Consumer,
-    election::{Election, Leader, Observer},
-    error::Error,
-    granted::LeaseId,
-    history::{Past, Retention, RolledBack},
-    id::RequestId,
-    lease::Lease,
-    lock::Lock,
-    object::{Object, PutObject},
-    read::{Consistency, Range},
-    routing::ConnectionId,
-    subscription::{Event, Start, Subscription, Watch},
-    txn::Committed,
-    upstream::{FedBy, Source, Upstream},
-};
+pub use self::append::{Append, OrderedStream};
+pub use self::client::Client;
+pub use self::config::{Config, Credentials, DEV_ADDRESSES, Session};
+pub use self::consumer::Consumer;
+pub use self::election::{Election, Leader, Observer};
+pub use self::error::Error;
+pub use self::event::{Event, Start};
+pub use self::history::{Past, Retention, RolledBack};
+pub use self::id::{Lease, LeaseId, RequestId};
+pub use self::lock::Lock;
+pub use self::object::{Object, PutObject};
+pub use self::read::{Consistency, Range};
+pub use self::routing::{ConnectionId, Source};
+pub use self::subscription::{FedBy, Subscription, Watch};
+pub use self::txn::Committed;
+pub use self::upstream::Upstream;

@@ -19,6 +19,7 @@ use tokio::{
     time::{Instant, sleep, timeout},
 };
 
+use crate::error::is_transient;
 use crate::{
     Append, Client, Error, Lease, RequestId,
     lease::{acquisition, millis, operation},
@@ -317,8 +318,4 @@ fn trusted_until(sent_at: Moment, ttl: Duration) -> Moment {
 
 fn unexpired(validity: &Validity) -> Result<Instant, Error> {
     validity.clone().and_then(|until| until.ahead().ok_or(Error::LeaseInDoubt))
-}
-
-pub(crate) fn is_transient(error: &Error) -> bool {
-    matches!(error, Error::OutcomeUnknown { .. } | Error::Unavailable(_) | Error::IdTooOld)
 }

@@ -5,7 +5,7 @@ use std::sync::Weak;
 use quorumline_api::MemberAddresses;
 use tokio::sync::watch;
 
-use crate::client::Shared;
+use crate::shared::Shared;
 
 /// A member that the caller left out is never used, and an address that was no member's, such as a proxy's, is never given up.
 #[derive(Default)]

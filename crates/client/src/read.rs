@@ -1,5 +1,7 @@
 //! Reading keys and ranges. Every answer says at which position it was true.
 
+use std::time::SystemTime;
+
 use bytes::Bytes;
 use quorumline_api::{
     self as api, GetRequest, GetResponse, ListRequest, ListResponse, ReadRequest, ReadResponse,
@@ -32,7 +34,7 @@ impl From<u64> for Range {
 impl Range {
     /// From the first entry of this time or later.
     pub fn since(time: std::time::SystemTime) -> Self {
-        Self(ReadRequest { from_time_ms: crate::history::unix_ms(time), ..ReadRequest::default() })
+        Self(ReadRequest { from_time_ms: crate::read::unix_ms(time), ..ReadRequest::default() })
     }
 
     pub fn limit(self, limit: u32) -> Self {
@@ -125,4 +127,10 @@ impl Client {
 
 pub(crate) fn mismatch() -> Error {
     Error::Unavailable("the answer was of another kind".into())
+}
+
+/// Never 0, which on the wire means that there is no time.
+pub(crate) fn unix_ms(time: SystemTime) -> u64 {
+    let since = time.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default();
+    since.as_millis().clamp(1, u64::MAX.into()) as u64
 }

@@ -4,7 +4,9 @@ use std::sync::Weak;
 
 use tokio::{task::spawn_blocking, time::sleep};
 
-use crate::{Config, Credentials, Error, client::Shared, limits::CREDENTIALS_INTERVAL};
+use crate::limits::CREDENTIALS_INTERVAL;
+use crate::shared::Shared;
+use crate::{Config, Credentials, Error};
 
 /// Each connection lasts until one with the new credentials has been opened.
 pub(crate) fn renew(shared: &Shared, credentials: Credentials) -> Result<(), Error> {

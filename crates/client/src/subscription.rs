@@ -2,42 +2,17 @@
 
 use std::time::Duration;
 
-use quorumline_api::{self as api, Entry, Mark, SubscribeResponse};
+use quorumline_api as api;
+use quorumline_api::{Mark, SubscribeResponse};
 use tokio::{sync::watch, time::sleep_until};
 
-use crate::{
-    Client, Error, FedBy,
-    moment::Moment,
-    net::{
-        driver::{Input, LinkState, View},
-        feed::Feed,
-    },
-    routing::{ConnectionId, Cursor, Prospect, Routes},
-};
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Start {
-    /// Every entry from this position on.
-    Position(u64),
-    /// From wherever the replica is when [`Subscription::next`] is first called.
-    Now,
-    /// The latest entry of every key, then everything after that. If the subscriber falls behind the
-    /// retained log it gets a new snapshot, where the other two end with [`Error::Trimmed`].
-    Snapshot,
-}
-
-#[derive(Clone, Debug, PartialEq)]
-pub enum Event {
-    /// The next entries of the log. They never end within a request. Never empty, except after
-    /// [`Subscription::with_progress`] and from [`crate::Upstream::follow`].
-    Entries(Vec<Entry>),
-    /// Forget every key, and any snapshot that had not ended.
-    SnapshotBegin,
-    /// Some of the keys, as of `position`.
-    Snapshot { entries: Vec<Entry>, position: u64 },
-    /// Those were all the keys. The log goes on after `position`.
-    SnapshotEnd { position: u64 },
-}
+use crate::event::{Event, Start};
+use crate::moment::Moment;
+use crate::net::driver::{LinkState, View};
+use crate::net::feed::Feed;
+use crate::net::input::Input;
+use crate::routing::{ConnectionId, Cursor, Prospect, Routes};
+use crate::{Client, Error};
 
 /// What [`Client::watch`] is to follow. Its entries have their metadata, which tells an expiry from a delete.
 #[derive(Clone, Debug)]
@@ -327,6 +302,14 @@ impl Routes for View {
         let is_tcp = matches!(self.links[connection.replica], LinkState::Up { generation, .. } if generation == connection.generation);
         is_tcp || self.connection(connection.replica) == Some(connection)
     }
+}
+
+/// Where a subscription's entries come from.
+#[derive(Clone, Copy, Debug)]
+pub struct FedBy {
+    /// An index into [`Config::addresses`].
+    pub address: usize,
+    pub is_quic: bool,
 }
 
 #[cfg(test)]

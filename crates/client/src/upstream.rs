@@ -15,32 +15,12 @@ use quorumline_api::{
 };
 use tokio::{sync::oneshot, time::Instant};
 
-use crate::{
-    Client, Config, Credentials, Error, Subscription,
-    limits::{BACKOFF_MAX, CALL_OVERHEAD_BYTES},
-    net::driver::{Input, Reply},
-    read::mismatch,
-    routing::{ConnectionId, Failure, Order, Origin, is_settled},
-};
-
-/// Where calls go at the moment.
-#[derive(Clone, Copy, Debug)]
-pub struct Source {
-    /// An index into [`Config::addresses`].
-    pub address: usize,
-    /// It answers promptly, and says that it can commit.
-    pub serving: bool,
-    /// Of an append, with the way there and back.
-    pub expected_wait: Duration,
-}
-
-/// Where a subscription's entries come from.
-#[derive(Clone, Copy, Debug)]
-pub struct FedBy {
-    /// An index into [`Config::addresses`].
-    pub address: usize,
-    pub is_quic: bool,
-}
+use crate::limits::{BACKOFF_MAX, CALL_OVERHEAD_BYTES};
+use crate::net::input::{Input, Reply};
+use crate::read::mismatch;
+use crate::routing::Source;
+use crate::routing::{ConnectionId, Failure, Order, Origin, is_settled};
+use crate::{Client, Config, Credentials, Error, Subscription};
 
 #[derive(Clone)]
 pub struct Upstream(Client);

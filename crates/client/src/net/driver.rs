@@ -11,64 +11,20 @@ use std::{
 
 use parking_lot::Mutex;
 use quorumline_api::{MemberAddresses, PipelineRequest, PipelineResponse, Pulse, answer::Response};
-use tokio::{
-    sync::{OwnedSemaphorePermit, mpsc, oneshot, watch},
-    task::JoinSet,
-    time::{Instant, sleep_until},
-};
+use tokio::sync::{mpsc, watch};
+use tokio::task::JoinSet;
+use tokio::time::{Instant, sleep_until};
 use tonic::transport::{Channel, Endpoint};
 
 use super::history::History;
-use super::link::{Connection, Link};
+use super::input::{Connection, Input, Reply};
+use super::link::Link;
 use crate::limits::HEAVY_MEMORY;
-use crate::routing::{CallId, ConnectionId, Failure, Order, Output, Prospect, Router, call_of, is_settled};
+use crate::routing::{CallId, ConnectionId, Output, Prospect, Router, call_of, is_settled};
 use crate::{Session, Source};
 
 const INPUTS_MAX: usize = 1024;
 const SHUNNED: &str = "its log differs from this follower's";
-
-pub enum Input {
-    Order {
-        id: CallId,
-        order: Order,
-        reply: Reply,
-    },
-    /// A subscription wants the favourite probed, and its source if it has one.
-    Doubt(Option<usize>),
-    /// The replica has another history than a follower's mirror. `left` is told how many are not shunned.
-    Shun {
-        replica: usize,
-        time: Duration,
-        left: oneshot::Sender<usize>,
-    },
-    /// This connection leads to a follower's own history.
-    Checked(ConnectionId),
-    Connected {
-        replica: usize,
-        connection: Connection,
-    },
-    /// The replica's second connection has opened, or has broken.
-    Quic {
-        replica: usize,
-        channel: Option<Channel>,
-    },
-    Response {
-        replica: usize,
-        response: PipelineResponse,
-    },
-    Disconnected {
-        replica: usize,
-        reason: String,
-    },
-}
-
-pub struct Reply {
-    pub to: oneshot::Sender<Result<Response, Failure>>,
-    /// The call's share of `OPEN_BYTES_MAX`.
-    pub _room: OwnedSemaphorePermit,
-    /// Of a forwarded append: takes the connections over which an outcome came.
-    pub answered_over: Option<Arc<Mutex<Vec<ConnectionId>>>>,
-}
 
 /// What the driver shows the rest of the client. It changes seldom.
 #[derive(Default)]

@@ -13,10 +13,9 @@ use std::{convert::Infallible, error::Error, io, net::SocketAddr, time::Duration
 use hyper_util::rt::TokioIo;
 use parking_lot::Mutex;
 use prost::Message;
-use quorumline_api::{
-    Mark, MemberAddresses, PipelineRequest, PipelineResponse, Pulse, limits::MESSAGE_BYTES_MAX,
-    log_client::LogClient,
-};
+use quorumline_api::limits::MESSAGE_BYTES_MAX;
+use quorumline_api::log_client::LogClient;
+use quorumline_api::{Mark, PipelineResponse};
 use quorumline_transport::QuicStream;
 use rand::seq::SliceRandom;
 use tokio::{
@@ -32,8 +31,8 @@ use tonic::{
     transport::{Channel, Endpoint},
 };
 
-use super::driver::Input;
 use super::history::History;
+use super::input::{Connection, Input};
 use crate::Source;
 use crate::limits::{CONNECTION_PATIENCE, REDIAL, STRANDED_PAUSE_MAX, backoff};
 
@@ -44,17 +43,6 @@ type Opened = (Connection, Streaming<PipelineResponse>, mpsc::Sender<()>);
 /// A reliable byte stream.
 trait Socket: AsyncRead + AsyncWrite + Send + Unpin + 'static {}
 impl<S: AsyncRead + AsyncWrite + Send + Unpin + 'static> Socket for S {}
-
-/// The sending half of an open pipeline. Dropping it hangs up.
-pub struct Connection {
-    /// Bounded by the router, which hangs up on a replica that does not confirm what it was sent.
-    pub messages: mpsc::UnboundedSender<PipelineRequest>,
-    pub channel: Channel,
-    pub round_trip: Duration,
-    pub heartbeat: Pulse,
-    pub members: Option<MemberAddresses>,
-    _held: mpsc::Receiver<()>,
-}
 
 pub struct Link {
     pub replica: usize,

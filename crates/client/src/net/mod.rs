@@ -3,4 +3,5 @@
 pub mod driver;
 pub mod feed;
 pub mod history;
+pub mod input;
 pub mod link;

@@ -392,3 +392,21 @@ impl Call {
         self.refusal = Some(refusal);
     }
 }
+
+/// Whether a refusal speaks for every attempt. The others are not recorded under the request's ID.
+pub(crate) fn is_settled(error: &api::Error) -> bool {
+    matches!(
+        error.code(),
+        Code::ConditionFailed
+            | Code::IdReused
+            | Code::IdTooOld
+            | Code::LeaseGone
+            | Code::TableFull
+            | Code::QuotaExceeded
+            | Code::Compacted
+            | Code::FutureRevision
+            | Code::KeyAbsent
+            | Code::LeaseExists
+            | Code::TooManyKeys
+    )
+}

@@ -28,7 +28,7 @@ use std::{collections::BTreeMap, time::Duration};
 
 use quorumline_api::{self as api, Code, PipelineResponse, Pulse, answer::Response, call::Request};
 
-pub(crate) use self::errors::is_settled;
+pub(crate) use self::call::is_settled;
 use self::{
     backlog::Backlog,
     budget::Budget,
@@ -44,7 +44,6 @@ pub use self::{
     outbox::{Failure, Output},
     seen::Seen,
 };
-use crate::Source;
 use crate::limits::{
     BACKOFF_MAX, OVERDUE, OWN_STALL, PROBE_EAGER, PROBE_IDLE, PROMOTIONS_MAX, REVIEW_GAP_PER_CALL,
 };
@@ -359,4 +358,15 @@ impl Router {
     pub fn poll_output(&mut self) -> Option<Output> {
         self.outbox.poll()
     }
+}
+
+/// Where calls go at the moment.
+#[derive(Clone, Copy, Debug)]
+pub struct Source {
+    /// An index into [`Config::addresses`].
+    pub address: usize,
+    /// It answers promptly, and says that it can commit.
+    pub serving: bool,
+    /// Of an append, with the way there and back.
+    pub expected_wait: Duration,
 }

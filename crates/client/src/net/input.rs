@@ -1,0 +1,66 @@
+//! The messages that callers and links send to the driver's task.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use quorumline_api::answer::Response;
+use quorumline_api::{MemberAddresses, PipelineRequest, PipelineResponse, Pulse};
+use tokio::sync::{OwnedSemaphorePermit, mpsc, oneshot};
+use tonic::transport::Channel;
+
+use crate::routing::{CallId, ConnectionId, Failure, Order};
+
+pub enum Input {
+    Order {
+        id: CallId,
+        order: Order,
+        reply: Reply,
+    },
+    /// A subscription wants the favourite probed, and its source if it has one.
+    Doubt(Option<usize>),
+    /// The replica has another history than a follower's mirror. `left` is told how many are not shunned.
+    Shun {
+        replica: usize,
+        time: Duration,
+        left: oneshot::Sender<usize>,
+    },
+    /// This connection leads to a follower's own history.
+    Checked(ConnectionId),
+    Connected {
+        replica: usize,
+        connection: Connection,
+    },
+    /// The replica's second connection has opened, or has broken.
+    Quic {
+        replica: usize,
+        channel: Option<Channel>,
+    },
+    Response {
+        replica: usize,
+        response: PipelineResponse,
+    },
+    Disconnected {
+        replica: usize,
+        reason: String,
+    },
+}
+
+pub struct Reply {
+    pub to: oneshot::Sender<Result<Response, Failure>>,
+    /// The call's share of `OPEN_BYTES_MAX`.
+    pub _room: OwnedSemaphorePermit,
+    /// Of a forwarded append: takes the connections over which an outcome came.
+    pub answered_over: Option<Arc<Mutex<Vec<ConnectionId>>>>,
+}
+
+/// The sending half of an open pipeline. Dropping it hangs up.
+pub struct Connection {
+    /// Bounded by the router, which hangs up on a replica that does not confirm what it was sent.
+    pub messages: mpsc::UnboundedSender<PipelineRequest>,
+    pub channel: Channel,
+    pub round_trip: Duration,
+    pub heartbeat: Pulse,
+    pub members: Option<MemberAddresses>,
+    pub _held: mpsc::Receiver<()>,
+}

@@ -1,0 +1,23 @@
+//! The state that all clones of a client share with its background tasks.
+
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+
+use parking_lot::Mutex;
+use tokio::sync::Semaphore;
+use tokio::time::Instant;
+
+use crate::net::driver;
+use crate::routing::Seen;
+use crate::{Config, RequestId};
+
+pub(crate) struct Shared {
+    pub config: Config,
+    /// With the addresses and credentials that are in use now.
+    pub current: Mutex<Config>,
+    pub driver: driver::Handle,
+    pub seen: Seen,
+    pub calls: AtomicU64,
+    pub room: Arc<Semaphore>,
+    pub last_id: Mutex<Option<(RequestId, Instant)>>,
+}
