@@ -15,6 +15,7 @@
 pub mod check;
 pub mod cluster;
 pub mod disk;
+mod disks;
 pub mod field;
 pub mod history;
 pub mod host;

@@ -36,7 +36,7 @@ pub const BURST_BYTES_MAX: usize = 65_507;
 pub const SOCKET_BUFFER_BYTES: usize = 16 << 20;
 
 /// Clients give up after this. An answer that comes later than this after its request was due is none.
-pub const PATIENCE: Duration = Duration::from_micros(crate::history::PATIENCE as u64);
+pub const PATIENCE: Duration = Duration::from_secs(20);
 /// The lab waits this much longer, to hear from a client library that gives up whether the outcome is open.
 pub const PATIENCE_SLACK: Duration = Duration::from_millis(250);
 pub const WARM_UP_MAX: Duration = Duration::from_secs(10);

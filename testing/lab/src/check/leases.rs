@@ -3,16 +3,9 @@
 
 use std::collections::HashMap;
 
-use super::log::Log;
+use super::log::{Log, expiries};
 use super::{Findings, Promise};
-use crate::history::{Digest, History, LeaseUse, Position};
-use crate::system::lease_name;
-
-/// The entries that nobody sends: each deletes the key of a lease that has run out.
-pub fn expiries(history: &History) -> HashMap<Digest, usize> {
-    let leases = 0..history.run.scenario.load.leases;
-    leases.map(|lease| (Digest::of(lease_name(lease).as_bytes(), b""), lease)).collect()
-}
+use crate::history::{History, LeaseUse, Position};
 
 /// The last entry known to have changed a lease.
 #[derive(Clone, Copy, Default)]

@@ -6,8 +6,9 @@
 use std::collections::{HashMap, HashSet, VecDeque};
 
 use super::requests::Request;
-use super::{Findings, Promise, leases};
+use super::{Findings, Promise};
 use crate::history::{Digest, Entry, History, Key, Outcome, Position, Seen};
+use crate::system::lease_name;
 
 #[derive(Clone, Copy)]
 pub struct Slot {
@@ -155,7 +156,7 @@ impl<'h> Log<'h> {
         }
         // Without request IDs, a resend may be refused or mismatch after its first attempt was written.
         let answers_are_final = Promise::AtMostOnce.is_made_by(history.run.system);
-        let expiries = leases::expiries(history);
+        let expiries = expiries(history);
         for &position in &self.positions {
             let slot = self.slots.get_mut(&position).expect("the position is known");
             let (mut was_sent, mut is_repeat) = (true, false);
@@ -181,4 +182,10 @@ impl<'h> Log<'h> {
             findings.require(Promise::AtMostOnce, !is_repeat, || holds() + " and which is also elsewhere");
         }
     }
+}
+
+/// The entries that nobody sends: each deletes the key of a lease that has run out.
+pub fn expiries(history: &History) -> HashMap<Digest, usize> {
+    let leases = 0..history.run.scenario.load.leases;
+    leases.map(|lease| (Digest::of(lease_name(lease).as_bytes(), b""), lease)).collect()
 }

@@ -2,8 +2,7 @@
 
 use std::collections::HashMap;
 
-use super::leases;
-use super::log::Log;
+use super::log::{Log, expiries};
 use crate::history::{History, LeaseUse, Position};
 use crate::system::{key_name, lease_name};
 
@@ -18,7 +17,7 @@ const AUTHOR: &str = "root";
 
 /// The size of the log from position `first` on.
 pub fn bytes_from(history: &History, log: &Log, first: Position) -> u64 {
-    let expiries = leases::expiries(history);
+    let expiries = expiries(history);
     // For each key that exists, the revision that created it and its version.
     let mut keys: HashMap<String, (u64, u64)> = HashMap::new();
     let (mut revision, mut revised_by, mut total) = (1, None, 0);

@@ -3,7 +3,6 @@
 //! Everything is done to the replicas from outside: signals, files and packets. Dropping the cluster
 //! kills them, then unmounts and deletes their disks.
 
-mod disks;
 mod faults;
 mod followers;
 mod process;
@@ -17,11 +16,11 @@ use anyhow::{Context, Result, bail};
 use futures::future::join_all;
 use tokio::time::{Duration, sleep, timeout};
 
-pub use self::disks::Disks;
 pub use self::faults::Snapshots;
 pub use self::process::Usage;
 use self::replica::Replica;
 use crate::disk::Disk;
+pub use crate::disks::Disks;
 use crate::limits::START_TIME_MAX;
 use crate::network::{Network, Port};
 use crate::scenario::{Scenario, Site, Strike};

@@ -26,7 +26,7 @@ pub type Micros = i64;
 pub const SECOND: Micros = 1_000_000;
 
 /// How long after a request was due its client gives up.
-pub const PATIENCE: Micros = 20 * SECOND;
+pub const PATIENCE: Micros = crate::limits::PATIENCE.as_micros() as Micros;
 
 /// A place in the log. The first entry is at 1; 0 is "before anything", or "no such key".
 pub type Position = u64;

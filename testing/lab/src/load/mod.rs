@@ -7,6 +7,7 @@
 mod appends;
 mod draws;
 mod leases;
+mod play;
 mod reads;
 pub mod script;
 mod subscribers;
@@ -93,21 +94,6 @@ impl<C: Client> Load<C> {
 
     pub fn head(&self) -> Position {
         self.knowledge.head()
-    }
-
-    /// Sends requests from now to the scenario's end. Returns once each is answered or given up.
-    pub async fn play(self: &Arc<Self>) -> Result<()> {
-        let stopped = CancellationToken::new();
-        let _stop_if_dropped = stopped.clone().drop_guard();
-        for (name, script) in script::scripts(&self.scenario, C::IS_LOG) {
-            self.clone().pace(name, script, stopped.clone())?;
-        }
-        for rival in 0..self.clients.rivals.len() {
-            self.open.spawn(stopped.clone().run_until_cancelled_owned(leases::contend(self.clone(), rival)));
-        }
-        self.open.close();
-        self.open.wait().await;
-        Ok(())
     }
 
     /// Starts each request of a script at its time, unless another process plays its client.

@@ -4,7 +4,9 @@ use std::collections::HashMap;
 
 use serde::{Deserialize, Serialize};
 
-use super::{Figure, Subscribers, milliseconds, percentile};
+use super::subscribers::Subscribers;
+use super::units::milliseconds;
+use super::{Figure, percentile};
 use crate::history::{History, Micros, Outcome, Position};
 use crate::system::key_name;
 

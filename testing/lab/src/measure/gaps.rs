@@ -1,6 +1,7 @@
 //! Gaps: times with no first acknowledgement, while a majority was connected and appends were waiting.
 
-use super::{Figure, Floors, milliseconds};
+use super::units::milliseconds;
+use super::{Figure, Floors};
 use crate::history::{Append, History, Micros};
 use crate::scenario::Site;
 

@@ -11,13 +11,15 @@ mod floor;
 mod followers;
 mod gaps;
 mod slowest;
+mod subscribers;
 #[cfg(test)]
 mod tests;
 mod timeline;
+mod units;
 mod waits;
 mod wires;
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
@@ -27,11 +29,14 @@ pub use self::floor::{Floors, absence};
 pub use self::followers::Followers;
 use self::gaps::Gaps;
 pub use self::slowest::{SlowSecond, Slowest};
-pub use self::timeline::{Phase, PlayedFault, Window};
+pub use self::subscribers::Subscribers;
+pub use self::timeline::{Appends, Phase, PlayedFault, Window};
+use self::units::milliseconds;
+pub use self::units::seconds;
 use self::waits::Timed;
 pub use self::waits::Waits;
 pub use self::wires::Wires;
-use crate::history::{self, End, History, Micros, Outcome, Position, SECOND};
+use crate::history::{self, End, History, Micros, Outcome, SECOND};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Measures {
@@ -52,22 +57,6 @@ pub struct Measures {
     pub faults: Vec<PlayedFault>,
     pub slowest: Slowest,
     pub timeline: Vec<Window>,
-}
-
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Appends {
-    #[serde(flatten)]
-    pub waits: Waits,
-    pub longest_gap_ms: Figure,
-}
-
-/// From an acknowledged append's due time to its delivery, for each subscriber.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Subscribers {
-    pub delivered: usize,
-    pub undelivered: usize,
-    pub p50_ms: Figure,
-    pub p99_ms: Figure,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -138,33 +127,6 @@ impl Measures {
     }
 }
 
-impl Subscribers {
-    fn of(history: &History, floors: &Floors) -> Subscribers {
-        let mut due: HashMap<Position, Micros> = HashMap::new();
-        for append in history.appends.iter().filter(|append| append.is_timed() && append.call.due >= 0) {
-            if let Outcome::Written(first) = append.outcome
-                && floors.of_request_ms(append.call.site, append.call.due).is_some()
-            {
-                due.extend((first..).zip(append.entries.iter().map(|_| append.call.due)));
-            }
-        }
-        let mut waits = Vec::new();
-        for delivery in history.feeds.iter().flat_map(|feed| &feed.deliveries) {
-            let times = delivery.entries.iter().filter_map(|(position, _)| due.get(&position));
-            waits.extend(times.map(|due| milliseconds(delivery.at - due)));
-        }
-        Subscribers::from_waits(waits, due.len() * history.run.scenario.load.subscribers)
-    }
-
-    fn from_waits(mut waits: Vec<f64>, owed: usize) -> Subscribers {
-        let delivered = waits.len();
-        let undelivered = owed.saturating_sub(delivered);
-        waits.resize(delivered + undelivered, f64::INFINITY);
-        let (p50_ms, p99_ms) = (percentile(&mut waits, 500), percentile(&mut waits, 990));
-        Subscribers { delivered, undelivered, p50_ms, p99_ms }
-    }
-}
-
 impl Replicas {
     fn of(history: &History, end: &End) -> Replicas {
         let written = history
@@ -230,12 +192,4 @@ impl Lateness {
             p99_packet_lateness_ms: Figure(end.p99_packet_lateness_ms),
         }
     }
-}
-
-fn milliseconds(time: Micros) -> f64 {
-    time as f64 / 1e3
-}
-
-pub fn seconds(time: Micros) -> f64 {
-    time as f64 / SECOND as f64
 }

@@ -2,7 +2,8 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::{Appends, Figure, Gaps, Timed, Waits, seconds};
+use super::units::seconds;
+use super::{Figure, Gaps, Timed, Waits};
 use crate::history::{History, Micros, SECOND};
 use crate::scenario::Effect;
 
@@ -111,4 +112,11 @@ pub fn windows(history: &History, appends: &[Timed]) -> Vec<Window> {
         }
     };
     (0..end).step_by(width as usize).map(window).collect()
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Appends {
+    #[serde(flatten)]
+    pub waits: Waits,
+    pub longest_gap_ms: Figure,
 }

@@ -2,7 +2,8 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::{Figure, Floors, milliseconds, percentile};
+use super::units::milliseconds;
+use super::{Figure, Floors, percentile};
 use crate::history::{Call, History, Micros, Outcome, PATIENCE};
 use crate::scenario::Site;
 

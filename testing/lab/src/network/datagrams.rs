@@ -12,15 +12,14 @@ use std::time::Duration;
 use anyhow::Result;
 use bytes::Bytes;
 use nix::poll::{PollFd, PollFlags, ppoll};
-use quorumline_network::{Carrier, Inbound, Kind, Time, UDP_HEADER_BYTES};
+use quorumline_network::{Carrier, Inbound, Time, UDP_HEADER_BYTES};
 
 use super::socket::Socket;
+use super::traffic::KIND;
 use super::{Port, Subnet, Wires};
 use crate::host;
 use crate::limits::LINK_PACKETS_MAX;
 use crate::scenario::Site;
-
-pub const KIND: Kind = "datagrams";
 
 /// How long an idle thread takes to notice that the lab has stopped.
 const IDLE_WAIT: Duration = Duration::from_millis(100);

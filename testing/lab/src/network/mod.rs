@@ -14,6 +14,7 @@ mod subnet;
 mod tally;
 #[cfg(test)]
 mod tests;
+mod traffic;
 mod wires;
 
 use std::collections::BTreeMap;
@@ -30,10 +31,11 @@ use tokio_util::sync::DropGuard;
 
 use self::alarm::Timer;
 use self::socket::Socket;
-use self::streams::{Route, Traffic};
+use self::streams::Route;
 use self::subnet::Subnet;
 pub use self::subnet::{Port, listen};
 pub use self::tally::{Lateness, Tally};
+use self::traffic::Traffic;
 use self::wires::Wires;
 use crate::scenario::{self, Follower, Scenario, Site, Strike};
 

@@ -10,33 +10,16 @@ use std::time::Duration;
 
 use bytes::{Buf, BufMut, BytesMut};
 use futures::future::OptionFuture;
+use quorumline_network::Time;
 use quorumline_network::tcp::{Connection, End, Status};
-use quorumline_network::{Kind, Time};
 use tokio::io::{AsyncWriteExt, Interest};
 use tokio::net::{TcpListener, TcpStream};
 
 use super::Wires;
 use super::alarm::Timer;
+use super::traffic::Traffic;
 use crate::limits::BURST_BYTES_MAX;
 use crate::scenario::Site;
-
-/// Who calls whom through a relay. Only a replica loses power; clients and followers stay up.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Traffic {
-    ClientToReplica,
-    ClientToFollower,
-    ReplicaToReplica,
-}
-
-impl Traffic {
-    pub fn kind(self) -> Kind {
-        if self == Traffic::ReplicaToReplica { "peer streams" } else { "clients" }
-    }
-
-    fn is_replica(self, end: End) -> bool {
-        self == Traffic::ReplicaToReplica || (self, end) == (Traffic::ClientToReplica, End::Server)
-    }
-}
 
 /// The way that the connections of one relay take.
 #[derive(Clone)]

@@ -5,8 +5,7 @@ use std::time::Duration;
 use hdrhistogram::Histogram;
 use quorumline_network::Counters;
 
-use super::datagrams;
-use super::streams::Traffic;
+use super::traffic::{KIND, Traffic};
 
 #[derive(Clone, Default)]
 pub struct Tally {
@@ -29,7 +28,7 @@ impl Tally {
     pub(super) fn add(&mut self, link: &Counters, relays: &Tally) {
         let total = link.total();
         self.packets += total.packets;
-        self.peer_bytes += link.of(datagrams::KIND).bytes + link.of(Traffic::ReplicaToReplica.kind()).bytes;
+        self.peer_bytes += link.of(KIND).bytes + link.of(Traffic::ReplicaToReplica.kind()).bytes;
         self.bytes += total.bytes;
         self.dropped_bytes += total.dropped_bytes;
         self.lost += total.lost + relays.lost;

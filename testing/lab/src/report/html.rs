@@ -1,16 +1,13 @@
 //! `report.html`: one page, with no scripts and nothing to fetch.
 
 use super::Report;
+use super::escape::escape;
 use super::plot::{Plot, Scale, Series};
 use super::table::{self, count};
 use crate::measure::Wires;
 
 const STYLE: &str = include_str!("page.css");
 const SLOWEST_SECONDS: usize = 8;
-
-pub fn escape(text: &str) -> String {
-    text.replace('&', "&amp;").replace('<', "&lt;").replace('>', "&gt;").replace('"', "&quot;")
-}
 
 pub fn page(report: &Report) -> String {
     let title = escape(&format!("{} on {}", report.system, report.scenario));

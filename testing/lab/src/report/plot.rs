@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use super::Report;
-use super::html::escape;
+use super::escape::escape;
 use super::table::count;
 use crate::measure::{Figure, PlayedFault, Window};
 use crate::scenario::Effect;

@@ -1,7 +1,7 @@
 //! The tables of a report, for a terminal or a page.
 
 use super::Report;
-use super::html::escape;
+use super::escape::escape;
 use crate::measure::{Appends, Followers, SlowSecond};
 
 pub struct Table {

@@ -1,3 +1,4 @@
+use std::path::Path;
 use std::process::ExitCode;
 
 use super::*;

@@ -6,7 +6,7 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
-use super::{Network, Site};
+use super::network::{Network, Site};
 
 /// Stands for the replica that matters most when the fault begins.
 pub const FIRST: &str = "@first";

@@ -1,33 +1,10 @@
 //! Followers, in tiers: each tier's processes are dealt in turn to the sites, and keep the same prefix.
 
 use anyhow::{Result, ensure};
-use serde::{Deserialize, Serialize};
 
-use super::{Scenario, Site};
+use super::network::Site;
+use super::{Scenario, Tier};
 use crate::limits::FOLLOWERS_MAX;
-
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct Tier {
-    pub name: String,
-    pub count: usize,
-    /// Keys are called `key/0`, `key/1` and so on. Left out, it is the whole log.
-    #[serde(default)]
-    pub prefix: String,
-    /// The earlier tier that feeds it. Left out, the replicas do.
-    pub source: Option<String>,
-    /// In all, each on one of the hundred prefixes that are two digits longer than the tier's.
-    #[serde(default)]
-    pub subscribers: usize,
-    /// The load's writers, readers and subscribers use this tier, and know of no replica.
-    #[serde(default)]
-    pub serves_load: bool,
-    /// Each follower is given every source, as an application's client would be. Left out, it is given a few at other sites.
-    #[serde(default)]
-    pub all_sources: bool,
-    /// How often one of the tier is killed, to be started again a moment later.
-    pub kill_every_s: Option<f64>,
-}
 
 /// One process.
 #[derive(Clone, Copy)]

@@ -4,35 +4,9 @@ use std::time::Duration;
 
 use quorumline_network::tcp::LongFlow;
 use quorumline_network::{self as model, Conditions, Links, Time};
-use serde::{Deserialize, Serialize};
 
-use super::{Effect, Network, Scenario, Site, Strike};
-
-/// Each directed link alternates between gaps and bursts of random lengths, independently of the others.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct LossBursts {
-    pub mean_gap_ms: f64,
-    pub mean_length_ms: f64,
-    /// The packets lost during a burst.
-    pub loss_percent: f64,
-}
-
-/// On each link, `percent` of the packets take `delay_ms` longer, and those behind them overtake them.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct Reordering {
-    pub percent: f64,
-    pub delay_ms: f64,
-}
-
-/// Someone else's bulk transfer over TCP, from second 0 to the end of the scenario.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct CompetingFlow {
-    pub from: String,
-    pub to: String,
-}
+use super::network::{Network, Site};
+use super::{Effect, Scenario, Strike};
 
 impl Network {
     /// One directed link with `strikes` in force. A fault replaces the scenario's figure. Where faults of one

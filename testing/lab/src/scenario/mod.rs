@@ -7,6 +7,7 @@ mod changes;
 mod fault;
 mod followers;
 mod links;
+mod network;
 mod validate;
 
 use std::path::Path;
@@ -15,14 +16,11 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
 
+pub use self::network::{CompetingFlow, LossBursts, Network, Reordering, Site};
 use crate::limits::WARM_UP_MAX;
 pub use changes::Changes;
 pub use fault::{Effect, FIRST, Fault, FaultKind, Strike};
-pub use followers::{Follower, Tier};
-pub use links::{CompetingFlow, LossBursts, Reordering};
-
-/// A site's place in [`Network::sites`], which also numbers its replica.
-pub type Site = usize;
+pub use followers::Follower;
 
 /// How long a replica has to answer the roll call, and how long it has had since the last fault at least.
 const ROLL_CALL_S: f64 = 10.0;
@@ -41,32 +39,6 @@ pub struct Scenario {
     pub faults: Vec<Fault>,
     #[serde(default, rename = "followers", skip_serializing_if = "Vec::is_empty")]
     pub tiers: Vec<Tier>,
-}
-
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct Network {
-    pub sites: Vec<String>,
-    /// A packet from `a` to `b` takes half of `rtt_ms[a][b]`.
-    pub rtt_ms: Vec<Vec<f64>>,
-    #[serde(default)]
-    pub jitter_ms: f64,
-    #[serde(default)]
-    pub loss_percent: f64,
-    #[serde(default)]
-    pub link_mbit_s: Option<f64>,
-    /// A cap on all that each site sends to the others together, ahead of the caps of its links.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub uplink_mbit_s: Option<f64>,
-    /// A cap on all that each site receives from the others together, after the caps and delays of its links.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub downlink_mbit_s: Option<f64>,
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub loss_bursts: Option<LossBursts>,
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub reordering: Option<Reordering>,
-    #[serde(default, rename = "competing_flow", skip_serializing_if = "Vec::is_empty")]
-    pub competing_flows: Vec<CompetingFlow>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -149,24 +121,6 @@ impl Scenario {
     }
 }
 
-impl Network {
-    pub fn site(&self, name: &str) -> Option<Site> {
-        self.sites.iter().position(|site| site == name)
-    }
-
-    /// Every site, with `home` first and then the nearest.
-    pub fn nearest(&self, home: Site) -> Vec<Site> {
-        let distance = |site: Site| if site == home { -1.0 } else { self.rtt_ms[home][site] };
-        let mut sites: Vec<Site> = (0..self.sites.len()).collect();
-        sites.sort_by(|&a, &b| distance(a).total_cmp(&distance(b)));
-        sites
-    }
-
-    pub fn majority(&self) -> usize {
-        self.sites.len() / 2 + 1
-    }
-}
-
 impl Load {
     /// The bytes of values written each second, if every writer were at its peak at once.
     pub fn peak_bytes_per_s(&self) -> f64 {
@@ -177,4 +131,27 @@ impl Load {
         let extras: f64 = self.extras.iter().map(|extra| peak(&extra.rate) * extra.value_bytes as f64).sum();
         peak(&self.rate) * mean_bytes + extras
     }
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Tier {
+    pub name: String,
+    pub count: usize,
+    /// Keys are called `key/0`, `key/1` and so on. Left out, it is the whole log.
+    #[serde(default)]
+    pub prefix: String,
+    /// The earlier tier that feeds it. Left out, the replicas do.
+    pub source: Option<String>,
+    /// In all, each on one of the hundred prefixes that are two digits longer than the tier's.
+    #[serde(default)]
+    pub subscribers: usize,
+    /// The load's writers, readers and subscribers use this tier, and know of no replica.
+    #[serde(default)]
+    pub serves_load: bool,
+    /// Each follower is given every source, as an application's client would be. Left out, it is given a few at other sites.
+    #[serde(default)]
+    pub all_sources: bool,
+    /// How often one of the tier is killed, to be started again a moment later.
+    pub kill_every_s: Option<f64>,
 }

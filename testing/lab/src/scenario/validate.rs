@@ -3,7 +3,8 @@
 use anyhow::{Context, Result, ensure};
 
 use super::fault::OTHERS;
-use super::{FIRST, Fault, FaultKind, Load, Network, Scenario};
+use super::network::Network;
+use super::{FIRST, Fault, FaultKind, Load, Scenario};
 
 const VALUE_BYTES_MAX: usize = 1 << 20;
 /// Keeps every time far from overflowing when counted in nanoseconds.

@@ -12,7 +12,7 @@ use std::sync::Arc;
 use anyhow::{Result, bail};
 use bytes::Bytes;
 
-use crate::cluster::Disks;
+use crate::disks::Disks;
 use crate::history::{self, Answer, Condition, Excerpt, Key, LeaseUse, Outcome, Position, ReadBack};
 use crate::limits::FOLLOWER_SOURCES;
 use crate::network::{Network, Port};

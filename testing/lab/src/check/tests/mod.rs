@@ -7,6 +7,7 @@ mod reads;
 mod stalls;
 
 use super::Promise::*;
+use super::log::expiries;
 use super::*;
 use crate::history::example::{self, MS};
 use crate::history::*;
@@ -93,7 +94,7 @@ fn trim(history: &mut History, first: Position) {
 /// acquisition's token.
 fn play_lease(history: &mut History, steps: &str) {
     history.run.scenario.load.leases = 1;
-    let expiry = *leases::expiries(history).keys().next().unwrap();
+    let expiry = *expiries(history).keys().next().unwrap();
     let mut tokens = Vec::new();
     for (step, digest) in steps.chars().zip(7..) {
         let position = extend_logs(history, &[if step == 'x' { expiry.0 } else { digest }]);

@@ -1,0 +1,26 @@
+//! Starts each kind of client that a scenario's load asks for.
+
+use std::sync::Arc;
+
+use anyhow::Result;
+use tokio_util::sync::CancellationToken;
+
+use super::{Load, leases, script};
+use crate::system::Client;
+
+impl<C: Client> Load<C> {
+    /// Sends requests from now to the scenario's end. Returns once each is answered or given up.
+    pub async fn play(self: &Arc<Self>) -> Result<()> {
+        let stopped = CancellationToken::new();
+        let _stop_if_dropped = stopped.clone().drop_guard();
+        for (name, script) in script::scripts(&self.scenario, C::IS_LOG) {
+            self.clone().pace(name, script, stopped.clone())?;
+        }
+        for rival in 0..self.clients.rivals.len() {
+            self.open.spawn(stopped.clone().run_until_cancelled_owned(leases::contend(self.clone(), rival)));
+        }
+        self.open.close();
+        self.open.wait().await;
+        Ok(())
+    }
+}
