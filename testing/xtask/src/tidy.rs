@@ -34,16 +34,7 @@ const MEASUREMENTS: [(&str, &str); 4] = [
 ];
 
 /// Crates whose modules still depend on each other in a cycle. This list may only get shorter.
-const WITH_CYCLES: [&str; 8] = [
-    "crates/agreement",
-    "crates/client",
-    "crates/state",
-    "crates/storage",
-    "crates/transport",
-    "testing/lab",
-    "testing/network",
-    "testing/sim",
-];
+const WITH_CYCLES: [&str; 1] = ["testing/sim"];
 
 struct Source {
     path: PathBuf,
