@@ -20,6 +20,26 @@ An ID can be granted again, and a late expiry must not end the second lease. So 
 
 A lease that has ended, or is another's, answers 0 and does not fail the others.
 
+## Keep-alives that need no commit
+
+Joining helps a crowd. A lone caller still paid a commit for each keep-alive, and ran at a twentieth of etcd's rate. Two things must hold: a lease never ends before the time that its holder was told,
+and a lease whose revocation was acknowledged is never reported alive.
+
+| option | verdict |
+|---|---|
+| Answer first, and commit afterwards | If the replica dies in between, the lease ends a third of its time early. |
+| Answer with the time that is really left | Safe, and the API allows it. But etcd always answers with the whole, and programs compare. |
+| Renew in a majority's memory, by a probe | An expiry would need a majority's consent, and a replica that restarts could not give it for a whole time to live. Replicas that restart in turn would again [keep a lease for ever](lease-clock.md). |
+| Each renewal buys 100 ms of slack, and keep-alives within it are answered from the store | It rests on a clock that a paused virtual machine may stop, and every lease ends later. |
+| The same with no read of a majority, which is the only way to etcd's rate | A replica that has missed a revocation says that the lease is alive. Making revocations wait for that replica would be a pause whenever it stops. |
+| **Answer by a linearizable read while no replica has begun to time the last renewal** | No clock, no new command and no stored state. |
+
+Every replica already commits an empty command before each step of its timers, five times a second. A granted lease's timer now starts only at a step whose command was submitted after the renewal was applied.
+So if a linearizable read finds no empty command and no tick after the lease's last renewal, every timer will start later than the keep-alive did, and committing it would change nothing.
+A lease thus costs at most one renewal for each step of any replica, however often it is kept alive. The price is that a renewal which lands during a step's commit is timed from the next step, 0.2 s and a commit later.
+
+This bounds what an eager client costs. It does not speed up an ordinary one, which renews after a third of the time to live.
+
 ## Expiry without a scan
 
 The machine keeps leases in the order of their last renewal, so a step reads only those that were renewed since the last one. That order is replicated, so a cursor survives a catch-up.

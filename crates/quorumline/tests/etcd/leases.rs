@@ -2,6 +2,20 @@ use futures::{StreamExt, TryStreamExt, stream};
 
 use super::*;
 
+fn applied_slot(cluster: &Cluster) -> u64 {
+    let metrics =
+        cluster.shell(&format!("curl --silent --noproxy '*' http://{}/metrics", cluster.address(0)));
+    let slot =
+        metrics.lines().find_map(|line| line.strip_prefix("quorumline_applied_slot ")?.parse::<f64>().ok());
+    slot.unwrap() as u64
+}
+
+/// Returns the time to live, which is 0 for a lease that has ended.
+async fn keep_alive_once(etcd: &Etcd, id: i64) -> i64 {
+    let responses = etcd.leases().lease_keep_alive(stream::iter([LeaseKeepAliveRequest { id }])).await;
+    next(responses.unwrap().get_mut()).await.unwrap().ttl
+}
+
 #[tokio::test]
 async fn a_lease_shows_its_keys_and_deletes_them_when_it_ends() {
     let cluster = Cluster::start(1).await;
@@ -57,17 +71,52 @@ async fn keep_alives_are_answered_in_order_and_share_their_commits() {
     let etcd = Etcd::at(&cluster, 0).await;
     let expected =
         [(etcd.grant(600).await, 600), (0, 0), (etcd.grant(900).await, 900), (7, 0)].repeat(KEEP_ALIVES / 4);
-    let slot = || {
-        let metrics =
-            cluster.shell(&format!("curl --silent --noproxy '*' http://{}/metrics", cluster.address(0)));
-        metrics
-            .lines()
-            .find_map(|line| line.strip_prefix("quorumline_applied_slot ")?.parse::<f64>().ok())
-            .unwrap() as u64
-    };
+    let slot = || applied_slot(&cluster);
     let before = slot();
     let requests = stream::iter(expected.clone()).map(|(id, _)| LeaseKeepAliveRequest { id });
     let responses = etcd.leases().lease_keep_alive(requests).await.unwrap().into_inner();
     assert!(responses.map_ok(|it| (it.id, it.ttl)).try_collect::<Vec<_>>().await.unwrap() == expected);
     assert!(slot() - before < KEEP_ALIVES as u64 / 10);
+}
+
+#[tokio::test]
+async fn keep_alives_in_a_row_need_fewer_commits_and_the_last_is_good_for_a_whole_ttl() {
+    const KEEP_ALIVES: u64 = 300;
+    let cluster = Cluster::start(1).await;
+    let etcd = Etcd::at(&cluster, 0).await;
+    let id = etcd.grant(600).await;
+    eventually("most keep-alives take no commit", async || {
+        let before = applied_slot(&cluster);
+        for _ in 0..KEEP_ALIVES {
+            keep_alive_once(&etcd, id).await;
+        }
+        (applied_slot(&cluster) - before < KEEP_ALIVES / 2).then_some(())
+    })
+    .await;
+
+    let id = etcd.grant(2).await;
+    let asked_at = std::time::Instant::now();
+    let ttl = keep_alive_once(&etcd, id).await;
+    let look_up = async || etcd.leases().lease_time_to_live(LeaseTimeToLiveRequest { id, keys: false }).await;
+    eventually("the lease runs out", async || look_up().await.ok().filter(|it| it.get_ref().ttl == -1)).await;
+    assert!(asked_at.elapsed().as_secs().cast_signed() >= ttl);
+}
+
+/// The paused replica wakes with the keep-alive in its socket, and with a store in which the lease has just been renewed.
+#[tokio::test]
+async fn a_replica_that_has_missed_a_revocation_does_not_report_the_lease_alive() {
+    let cluster = Cluster::start(3).await;
+    let (near, far) = (Etcd::at(&cluster, 0).await, Etcd::at(&cluster, 2).await);
+    near.grant(600).await;
+    for _ in 0..30 {
+        let id = far.grant(600).await;
+        assert_eq!(keep_alive_once(&far, id).await, 600);
+        cluster.pause(2);
+        near.leases().lease_revoke(LeaseRevokeRequest { id }).await.unwrap();
+        let resume = async {
+            near.put("a", "").await;
+            cluster.resume(2);
+        };
+        assert_eq!(tokio::join!(keep_alive_once(&far, id), resume).0, 0);
+    }
 }

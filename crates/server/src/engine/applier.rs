@@ -3,11 +3,13 @@
 //! Both arrive through one queue, so a catch-up starts after the last slot before it and the Store
 //! never has two writers. Applying waits for no sync; only for room, if checkpoints fall far behind.
 
+use std::sync::atomic::Ordering::SeqCst;
 use std::sync::mpsc::Receiver;
 use std::time::Duration;
 
 use quorumline_replica::consensus::Malformed;
 use quorumline_replica::{CatchUpPlan, Job, SlotAnswers, stored_checkpoint};
+use quorumline_state::Machine;
 use quorumline_storage::store::Transfer;
 
 use super::progress::Phase;
@@ -45,7 +47,12 @@ pub fn run(shared: &Shared, jobs: &Receiver<Job>, listener: &Listener) -> Result
             break;
         }
         match job {
-            Job::Apply(slot) => applied.push(quorumline_replica::apply(&shared.store, &slot)?),
+            Job::Apply(slot) => {
+                applied.push(quorumline_replica::apply(&shared.store, &slot)?);
+                if slot.commands.iter().any(|command| command.bytes.is_empty()) {
+                    shared.barrier_cursor.store(shared.store.with_machine(Machine::renewal_cursor)?, SeqCst);
+                }
+            }
             Job::CatchUp(copying) => catch_up(shared, &copying, listener)?,
             Job::DiscardStore => {
                 return Err(Failure::StoreInTheWay { whole_under: shared.status().whole_under });
@@ -69,6 +76,7 @@ fn report(shared: &Shared, applied: impl Iterator<Item = SlotAnswers>, listener:
 }
 
 fn catch_up(shared: &Shared, copying: &CatchUpPlan, listener: &Listener) -> Result<(), Failure> {
+    shared.barrier_cursor.store(u64::MAX, SeqCst);
     let mut catch_up = quorumline_replica::catch_up(&shared.store, copying).map_err(unreadable)?;
     transfer::drive(shared, Phase::State, &mut catch_up)?;
     let is_out_of_space = catch_up.is_out_of_space();

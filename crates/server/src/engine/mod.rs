@@ -99,6 +99,11 @@ impl Handle {
         replied.await == Ok(Reply::Applied)
     }
 
+    /// No replica's barrier follows the renewals from this cursor on, in the slots that reads have been told of.
+    pub fn barrier_cursor(&self) -> u64 {
+        self.0.barrier_cursor.load(std::sync::atomic::Ordering::SeqCst)
+    }
+
     /// Has the WAL begin a new segment with its next write.
     pub fn close_wal_segment(&self) {
         self.0.is_wal_closing.store(true, std::sync::atomic::Ordering::SeqCst);
@@ -257,6 +262,7 @@ impl Engine {
             heartbeat: Mutex::new(replica.heartbeat()),
             replica: Mutex::new(replica),
             metrics,
+            barrier_cursor: u64::MAX.into(),
             is_wal_closing: Default::default(),
             is_wal_settled: is_settled.into(),
             runtime: tokio::runtime::Handle::current(),

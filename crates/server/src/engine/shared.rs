@@ -1,7 +1,7 @@
 //! What the engine's threads have in common.
 
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
+use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::time::{Duration, Instant};
 
 use parking_lot::{Mutex, MutexGuard};
@@ -44,6 +44,8 @@ pub struct Shared {
     pub metrics: Metrics,
     /// Until the WAL is settled no peer may hear of our votes, so the replica runs as if it were cut off.
     pub is_wal_settled: AtomicBool,
+    /// The store's renewal cursor after the last slot that may have held a barrier. It is `u64::MAX` until one is applied.
+    pub barrier_cursor: AtomicU64,
     pub is_wal_closing: AtomicBool,
     pub runtime: tokio::runtime::Handle,
     pub draining: CancellationToken,

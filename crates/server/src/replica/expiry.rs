@@ -9,6 +9,9 @@
 //! never end. So while any lease exists, replicas also put a [`Command::Tick`] in the log for each second that passes,
 //! and a replica that meets a lease for the first time takes the ticks since its last renewal off it, as if they were steps.
 //!
+//! A granted lease's time starts only once a step's barrier has followed its renewal in the log. Until then another renewal would
+//! change no replica's timer, so a keep-alive is answered without one.
+//!
 //! A step reads only the leases that were renewed since the last, and those that are due.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -41,6 +44,8 @@ struct Timer {
     renewals: u64,
     class: usize,
     due: Duration,
+    /// The renewal may have come after the step's barrier, so the next step starts the timer again.
+    is_provisional: bool,
 }
 
 #[derive(Default)]
@@ -50,6 +55,8 @@ pub struct Timers {
     classes: [Class; CLASSES],
     /// See [`Machine::renewal_cursor`].
     cursor: u64,
+    /// The same, from before this step's barrier was submitted.
+    barrier_cursor: Option<u64>,
     /// The count of ticks at the last step, and the time since we first saw that count. `None` while there is no lease.
     tick: Option<(u64, Duration)>,
 }
@@ -79,18 +86,26 @@ impl Timers {
         }
     }
 
+    /// Call this before the step's barrier is submitted.
+    fn begin_step(&mut self, machine: &Machine) {
+        self.barrier_cursor = Some(machine.renewal_cursor());
+    }
+
     /// Returns the commands to propose. The barrier before a step follows the previous step's commands, so one that
     /// is due again was refused, and is proposed again.
     fn step(&mut self, elapsed: Duration, machine: &Machine) -> Vec<Command> {
         for (number, class) in self.classes.iter_mut().enumerate() {
             class.elapsed += credit(number, elapsed);
         }
+        let barrier_cursor = self.barrier_cursor.take().unwrap_or(machine.renewal_cursor());
         for (id, lease) in machine.leases_renewed_since(self.cursor) {
-            if self.by_lease.get(&id).is_none_or(|timer| timer.renewals != lease.renewals) {
-                self.start(id, lease, left_by_log(machine, lease));
+            let timer = self.by_lease.get(&id).filter(|timer| timer.renewals == lease.renewals);
+            if timer.is_none_or(|timer| timer.is_provisional) {
+                let is_provisional = matches!(id, LeaseId::Granted(_)) && lease.renewals >= barrier_cursor;
+                self.start(id, lease, left_by_log(machine, lease), is_provisional);
             }
         }
-        self.cursor = machine.renewal_cursor();
+        self.cursor = barrier_cursor;
 
         let due = self
             .classes
@@ -110,7 +125,7 @@ impl Timers {
         commands
     }
 
-    fn start(&mut self, id: LeaseId, lease: &Lease, left: Duration) {
+    fn start(&mut self, id: LeaseId, lease: &Lease, left: Duration, is_provisional: bool) {
         if id == LeaseId::Token(HOLD_BACK_TOKEN) && !self.by_lease.contains_key(&id) {
             tracing::warn!(
                 "the cluster was restored or moved, and holds new leases back for {} s or more, so that the old \
@@ -122,7 +137,7 @@ impl Timers {
         let class = class_of(lease);
         let due = self.classes[class].elapsed + left;
         self.classes[class].due.insert((due, id));
-        self.by_lease.insert(id, Timer { renewals: lease.renewals, class, due });
+        self.by_lease.insert(id, Timer { renewals: lease.renewals, class, due, is_provisional });
     }
 
     fn stop(&mut self, id: LeaseId) {
@@ -145,9 +160,11 @@ pub async fn run(engine: Handle, barriers: Arc<Barriers>, timers: Arc<Mutex<Time
     let mut last_step_at = Instant::now();
     loop {
         tokio::time::sleep(LEASE_STEP).await;
-        let Ok(had_leases) = with_machine(engine.store(), |machine| machine.lease_count() > 0) else {
-            continue;
-        };
+        let had_leases = with_machine(engine.store(), |machine| {
+            timers.lock().begin_step(machine);
+            machine.lease_count() > 0
+        });
+        let Ok(had_leases) = had_leases else { continue };
         // A failed barrier only makes the step longer. If it reset the timers, regular failures would keep leases for ever.
         // It also follows the last step's expiries, so few of them are ever in the lane.
         if had_leases && !(barriers.check_can_pass().is_ok() && engine.commit_barrier().await) {
@@ -244,6 +261,22 @@ mod tests {
         }
         for _ in 0..2 {
             assert_eq!(step(&mut timers, SECOND, 1), [Command::Expire { token: 1, renewals: 1 }]);
+        }
+    }
+
+    /// A keep-alive may be answered without a commit for as long as no barrier follows the renewal, which here is a second.
+    #[test]
+    fn a_renewal_that_follows_a_steps_barrier_is_timed_from_the_next_step() {
+        for (follows_barrier, expected) in [(false, 5), (true, 6)] {
+            let (mut log, mut timers) = (Log::default(), Timers::default());
+            timers.begin_step(&log.machine);
+            log.ask(Operation::Grant { id: Some(1), ttl_ms: TTL.as_millis() as u64 });
+            if !follows_barrier {
+                timers.begin_step(&log.machine);
+            }
+            let is_expiry = |command: &Command| !matches!(command, Command::Tick { .. });
+            let ended = (0..10).find(|_| timers.step(SECOND, &log.machine).iter().any(is_expiry));
+            assert_eq!(ended, Some(expected));
         }
     }
 

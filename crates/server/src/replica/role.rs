@@ -285,6 +285,10 @@ impl Role for ReplicaRole {
         self.timers.lock().left(machine, id, lease)
     }
 
+    fn is_lease_untimed(&self, machine: &Machine, lease: &Lease) -> bool {
+        lease.renewals >= self.engine.barrier_cursor() && machine.is_unaged(lease)
+    }
+
     fn append(&self, caller: &Caller, append: AppendRequest, urgency: Urgency, reply: Reply) {
         match self.check(caller, append) {
             Ok((path, request, question, version)) => {

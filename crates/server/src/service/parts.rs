@@ -49,7 +49,7 @@ impl Service {
             access.clone(),
             reader.clone(),
         ));
-        let appends = Arc::new(Appends::new(role.clone(), position.clone(), reads.clone()));
+        let appends = Arc::new(Appends::new(role.clone(), position.clone(), barriers.clone(), reads.clone()));
         let subscriptions = Arc::new(Subscriptions::new(
             role.clone(),
             position.clone(),

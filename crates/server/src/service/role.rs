@@ -145,6 +145,11 @@ pub trait Role: Send + Sync {
         Duration::from_millis(lease.ttl_ms)
     }
 
+    /// Whether no replica has begun to count this granted lease's time, as far as the store shows.
+    fn is_lease_untimed(&self, _: &Machine, _: &Lease) -> bool {
+        false
+    }
+
     /// Starts an append that has a request ID. Appends of one caller are submitted in the order of these calls.
     fn append(&self, caller: &Caller, append: AppendRequest, urgency: Urgency, reply: Reply);
 

@@ -89,6 +89,11 @@ impl Machine {
         self.leases.age_in_ticks(lease)
     }
 
+    /// Whether the log would show the lease to be no younger if it were renewed again now.
+    pub fn is_unaged(&self, lease: &Lease) -> bool {
+        lease.renewed_at_tick == self.ticks() && lease.ttl_ms <= LEASE_TTL_MS_MAX
+    }
+
     /// How old a lease that outlasts a day is by the log's time, and 0 for any other.
     ///
     /// Ticks come a little less often than they stand for, which over a year adds up to months. But a clock must not end

@@ -2,27 +2,32 @@
 //!
 //! The first goes at once. Those that come while it is under way gather until it is answered, or for [`KEEP_ALIVE_GATHERING`].
 //! A keep-alive joins only a command that has yet to be submitted, so each lease's time starts after its caller asked.
+//!
+//! Leases whose time has not started since their last renewal need no command. A linearizable read shows that, with no clock.
 
 use std::collections::hash_map::{Entry, HashMap};
 use std::sync::Arc;
 
 use parking_lot::Mutex;
 use quorumline_api::append_request::Operation;
-use quorumline_api::{AppendRequest, AppendResponse, KeepAlive};
+use quorumline_api::{AppendRequest, AppendResponse, Error, KeepAlive};
 use quorumline_replica::Urgency;
-use quorumline_state::ServiceName;
 use quorumline_state::limits::KEEP_ALIVE_LEASES_MAX;
+use quorumline_state::{LeaseId, Machine, ServiceName};
 use tokio::sync::oneshot;
 use tokio::time::timeout;
 
 use super::ids::Ids;
+use super::path::Path;
 use crate::limits::KEEP_ALIVE_GATHERING;
 use crate::port::Caller;
-use crate::service::role::{Reply, Role};
+use crate::service::barrier::Barriers;
+use crate::service::role::{Reply, Role, with_machine};
 
 pub struct KeepAlives {
     role: Arc<dyn Role>,
     ids: Arc<Ids>,
+    barriers: Arc<Barriers>,
     /// By the caller's service, and whom it forwards for. A key is present while a task serves it.
     groups: Mutex<HashMap<(ServiceName, String), Option<Gathered>>>,
 }
@@ -58,8 +63,8 @@ pub fn take_ids(append: &mut AppendRequest) -> Option<Vec<i64>> {
 }
 
 impl KeepAlives {
-    pub fn new(role: Arc<dyn Role>, ids: Arc<Ids>) -> Self {
-        Self { role, ids, groups: Mutex::default() }
+    pub fn new(role: Arc<dyn Role>, ids: Arc<Ids>, barriers: Arc<Barriers>) -> Self {
+        Self { role, ids, barriers, groups: Mutex::default() }
     }
 
     pub fn add(self: &Arc<Self>, caller: &Caller, forwarded_for: String, ids: Vec<i64>, reply: Reply) {
@@ -94,8 +99,44 @@ impl KeepAlives {
                 };
                 gathered
             };
-            _ = timeout(KEEP_ALIVE_GATHERING, self.submit(&key.1, gathered)).await;
+            match self.confirm_untimed(&key.1, &gathered.caller, &gathered.ids).await {
+                Some(response) => share_out(gathered.replies, &Ok(response)),
+                None => _ = timeout(KEEP_ALIVE_GATHERING, self.submit(&key.1, gathered)).await,
+            }
         }
+    }
+
+    /// The answer, if a renewal would change nothing. The first look only avoids a barrier that is bound to be wasted.
+    async fn confirm_untimed(
+        &self,
+        forwarded_for: &str,
+        caller: &Caller,
+        ids: &[i64],
+    ) -> Option<AppendResponse> {
+        if self.role.forwards() || self.role.store().is_applying_long_slot() {
+            return None;
+        }
+        let path = Path::of(caller, forwarded_for).ok()?;
+        let look =
+            || with_machine(self.role.store(), |machine| self.answer_if_untimed(machine, &path, ids)).ok()?;
+        look()?;
+        timeout(KEEP_ALIVE_GATHERING, self.barriers.pass()).await.ok()?.ok()?;
+        look()
+    }
+
+    fn answer_if_untimed(&self, machine: &Machine, path: &Path, ids: &[i64]) -> Option<AppendResponse> {
+        path.authorize(machine, &quorumline_state::Operation::KeepAlive { ids: Vec::new() }).ok()?;
+        let rights = machine.rights(&path.author);
+        let ttls_ms = ids.iter().map(|id| {
+            let id = LeaseId::Granted(id.cast_unsigned());
+            let lease = machine.lease(id).filter(|_| machine.may_use_lease(&path.author, &rights, id))?;
+            self.role.is_lease_untimed(machine, lease).then_some(lease.ttl_ms)
+        });
+        Some(AppendResponse {
+            as_of: machine.position(),
+            ttls_ms: ttls_ms.collect::<Option<_>>()?,
+            ..Default::default()
+        })
     }
 
     /// The receiver ends when it has been answered.
@@ -105,14 +146,8 @@ impl KeepAlives {
         Gathered { caller, ids, replies }: Gathered,
     ) -> oneshot::Receiver<()> {
         let (answered, receiver) = oneshot::channel();
-        let share_out: Reply = Box::new(move |result| {
-            let mut ttls_ms = result.iter().flat_map(|response| &response.ttls_ms).copied();
-            for (count, reply) in replies {
-                let ttls_ms = ttls_ms.by_ref().take(count).collect();
-                let own =
-                    |all: &AppendResponse| AppendResponse { as_of: all.as_of, ttls_ms, ..Default::default() };
-                reply(result.as_ref().map(own).map_err(Clone::clone));
-            }
+        let reply: Reply = Box::new(move |result| {
+            share_out(replies, &result);
             drop(answered);
         });
         let append = AppendRequest {
@@ -121,7 +156,17 @@ impl KeepAlives {
             operation: Some(Operation::KeepAlive(KeepAlive { ids })),
             ..AppendRequest::default()
         };
-        self.role.append(&caller, append, Urgency::Fresh, share_out);
+        self.role.append(&caller, append, Urgency::Fresh, reply);
         receiver
+    }
+}
+
+/// Gives each caller its part of the answer.
+fn share_out(replies: Vec<(usize, Reply)>, result: &Result<AppendResponse, Error>) {
+    let mut ttls_ms = result.iter().flat_map(|response| &response.ttls_ms).copied();
+    for (count, reply) in replies {
+        let ttls_ms = ttls_ms.by_ref().take(count).collect();
+        let own = |all: &AppendResponse| AppendResponse { as_of: all.as_of, ttls_ms, ..Default::default() };
+        reply(result.as_ref().map(own).map_err(Clone::clone));
     }
 }

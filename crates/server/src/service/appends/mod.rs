@@ -26,6 +26,7 @@ use self::ids::Ids;
 use self::keep_alives::KeepAlives;
 pub use self::path::Path;
 use self::results::Results;
+use super::barrier::Barriers;
 use super::position::Position;
 use super::reads::Reads;
 use super::role::{Reply, Role};
@@ -41,9 +42,9 @@ pub struct Appends {
 }
 
 impl Appends {
-    pub fn new(role: Arc<dyn Role>, position: Position, reads: Arc<Reads>) -> Self {
+    pub fn new(role: Arc<dyn Role>, position: Position, barriers: Arc<Barriers>, reads: Arc<Reads>) -> Self {
         let ids = Arc::new(Ids::new(role.clone(), position.clone()));
-        let keep_alives = Arc::new(KeepAlives::new(role.clone(), ids.clone()));
+        let keep_alives = Arc::new(KeepAlives::new(role.clone(), ids.clone(), barriers));
         let results = Arc::new(Results { role: role.clone(), position, reader: reads.reader.clone() });
         Self { role, ids, keep_alives, results, reads }
     }
