@@ -10,7 +10,7 @@ etcd's do none of that, and a closed connection fails every write that was on it
 | 1 MiB to 300 watch streams, with a Rust client | The connection was closed. | All get it. |
 | 30,000 calls that time out within 8 ms | 13 writes failed. | None fails. |
 | 130,000 keep-alives on one stream | The connection was closed. | All are answered. |
-| 300 puts of 1 MiB | The connection is closed. 100 work. | The same. |
+| 300 puts of 1 MiB | The connection is closed. 100 work. | Those that do not fit fail with `too many requests`, and the connection stays. |
 
 ## Responses
 
@@ -32,6 +32,8 @@ The HTTP/2 library has guards against floods: 20 calls that were cancelled befor
 So a short stall of the server turned an ordinary client into a flood. Raising the first limit to 4,096 still lost a connection in three runs of four, and hyper does not offer the second.
 Now one poll reads 64 KiB at most, which keeps both counts under their limits however long the stall was.
 
-## Left open
+## Large requests
 
 Large requests cannot wait their turn. A client interleaves them, so each is partly received, and not reading some would fill the connection's window for the rest.
+So once the port is half full, a request of 16 KiB or more on a connection that holds much is read to its end, discarded and refused. That connection's watches and keep-alives go on, and the caller knows that nothing was written.
+Resetting the stream would save the transfer, but HTTP/2 closes a connection after about a thousand frames for streams that it has forgotten.

@@ -83,6 +83,11 @@ impl Failure {
     }
 }
 
+/// For a request that the node has discarded unread.
+pub fn too_much_under_way() -> Status {
+    TOO_MANY_REQUESTS.because("not written: too many large requests are under way at this node").into()
+}
+
 impl From<Error> for Failure {
     fn from(error: Error) -> Self {
         let failure = match error.code() {

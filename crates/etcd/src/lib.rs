@@ -21,6 +21,7 @@ mod routes;
 mod watch;
 mod wire;
 
+pub use errors::too_much_under_way;
 pub use generated::{etcdserverpb as pb, mvccpb, v3electionpb, v3lockpb};
 pub use node::{Batch, Cluster, Connect, Cursor, Entries, Held, Member, Node};
 pub use routes::{GRPC_PACKAGES, methods, router};

@@ -262,6 +262,8 @@ pub const CANCELLED_STREAMS_MAX: usize = 4096;
 pub const READ_BYTES_PER_POLL: usize = 64 * KIB;
 /// What may be reserved for the large responses of etcd's API. A reservation lapses after [`UNSENT_TIME_MAX`].
 pub const RESERVED_BYTES_MAX: usize = 96 * MIB;
+/// From this size on, a request of etcd's API is refused if the port is nearly full.
+pub const SHED_REQUEST_BYTES_MIN: usize = 16 * KIB;
 /// So many new streams of a connection are first polled in its own task.
 pub const STARTED_IN_PLACE_MAX: usize = 16;
 /// Enough for one client to send 40 MB/s over a round trip of 200 ms.

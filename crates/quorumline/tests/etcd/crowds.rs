@@ -17,6 +17,29 @@ async fn many_large_reads_wait_their_turn_and_keep_their_connection() {
     assert_eq!(join_all((0..300).map(|_| count("k/0"))).await, [1; 300]);
 }
 
+/// Nothing commits until a put has been refused, so the puts are sure to fill the port.
+#[tokio::test]
+async fn large_writes_beyond_the_ports_memory_fail_alone_and_are_not_applied() {
+    let cluster = Cluster::start(3).await;
+    let etcd = Etcd::at(&cluster, 0).await;
+    let mut watches = etcd.watches().await;
+    watches.create(watch("a", 0)).await;
+    [1, 2].into_iter().for_each(|index| cluster.pause(index));
+    let (value, refused) = (Bytes::from(vec![0; MIB]), std::cell::Cell::new(0));
+    let write = async |index| {
+        let answer = etcd.kv().put(put(&format!("k/{index}"), value.clone())).await;
+        if answer.is_err() {
+            assert_eq!(refusal(answer), "ResourceExhausted etcdserver: too many requests");
+            refused.update(|refused| refused + 1);
+            [1, 2].into_iter().for_each(|index| cluster.resume(index));
+        }
+    };
+    tokio::time::timeout(PATIENCE, join_all((0..300).map(write))).await.expect("every put is answered");
+    assert_eq!(etcd.range(RangeRequest { count_only: true, ..range("k/") }).await.count, 300 - refused.get());
+    eventually("a put is taken", async || etcd.kv().put(put("a", "")).await.ok()).await;
+    assert_eq!(watches.next().await.events.len(), 1);
+}
+
 #[tokio::test]
 async fn a_large_value_reaches_hundreds_of_streams_that_stay_open() {
     let cluster = Cluster::start(1).await;

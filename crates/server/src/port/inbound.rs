@@ -23,12 +23,43 @@ use tokio::time::timeout;
 use super::connections::Charge;
 use super::executor::Executor;
 use super::meter::Meter;
-use crate::limits::{CHUNK_OVERHEAD_BYTES, CONNECTION_UNREAD_BYTES_MAX, SILENCE_MAX};
+use crate::limits::{CHUNK_OVERHEAD_BYTES, CONNECTION_UNREAD_BYTES_MAX, SHED_REQUEST_BYTES_MIN, SILENCE_MAX};
+
+/// Each of its calls has one request.
+const ETCD_KV_SERVICE: &str = "/etcdserverpb.KV/";
 
 /// The path picks the handler, and so says how the body will be read. A content type can lie.
 pub fn is_grpc(uri: &Uri) -> bool {
     let mut packages = ["/quorumline.", "/grpc."].iter().chain(&quorumline_etcd::GRPC_PACKAGES);
     packages.any(|package| uri.path().starts_with(package))
+}
+
+/// Discards a large request that could cost its connection, and fails only that call. etcd's clients set no limit on what they
+/// have under way, and do not resend the calls of a connection that is closed.
+///
+/// The error comes after the body's end, since HTTP/2 closes a connection that goes on sending to many streams that were reset.
+fn shed_if_large(
+    chunks: impl Stream<Item = Result<Bytes, axum::Error>>,
+    meter: Arc<Meter>,
+) -> impl Stream<Item = Result<Bytes, axum::Error>> {
+    let (mut chunks, mut framing, mut is_shed) = (Box::pin(chunks.fuse()), Framing::default(), None);
+    futures::stream::poll_fn(move |context| {
+        loop {
+            let next = std::task::ready!(chunks.poll_next_unpin(context));
+            if let (Some(Ok(data)), None) = (&next, is_shed)
+                && framing.handle_data(data) >= SHED_REQUEST_BYTES_MIN
+            {
+                is_shed = Some(meter.connection.is_near_eviction());
+            }
+            match (next, is_shed) {
+                (Some(Ok(_)), Some(true)) => {}
+                (None, Some(true)) => {
+                    return Some(Err(axum::Error::new(quorumline_etcd::too_much_under_way()))).into();
+                }
+                (next, _) => return next.into(),
+            }
+        }
+    })
 }
 
 /// The request bodies of one connection.
@@ -89,6 +120,10 @@ impl Inbound {
         let chunks = match head.version {
             Version::HTTP_2 => self.read_ahead(chunks, meter.clone()).left_stream(),
             _ => chunks.right_stream(),
+        };
+        let chunks = match head.uri.path().starts_with(ETCD_KV_SERVICE) {
+            true => shed_if_large(chunks, meter.clone()).left_stream(),
+            false => chunks.right_stream(),
         };
         // A body that is not gRPC is one message, but an object's is passed on piece by piece.
         let is_object = head.uri.path().starts_with("/v1/objects/");

@@ -291,6 +291,13 @@ impl Connection {
         self.subscriptions.fetch_add(more, Relaxed);
     }
 
+    /// Whether the port is half full, and this connection holds enough to be the one that is closed. The limit falls as memory
+    /// is used, so half full is nearly full.
+    pub fn is_near_eviction(&self) -> bool {
+        let bytes_max = self.all.bytes_max.load(Relaxed);
+        self.all.bytes.load(Relaxed) > bytes_max / 2 && self.bytes.load(Relaxed) > bytes_max / 64
+    }
+
     pub fn scarcity(&self) -> usize {
         (CONNECTIONS_BYTES_MAX / self.all.bytes_max.load(Relaxed).max(1)).max(1)
     }
