@@ -12,7 +12,7 @@ answered stayed the favourite for good, and the hedging budget let only a fifth 
 
 Each call has a deadline that rests on the fourth-lowest cost of seven, which three replicas cannot raise. At the deadline it goes to a replica that it has not tried, and
 the replica that held it is distrusted. The hedge does not wait for budget if the new replica has answered a later call, since that shows that the cluster commits.
-The timers' round trip follows Karn's rule. [The rules](../docs/clients.md#overdue-calls) replace three constants: the Rust client has 36, and had 39.
+The timers' round trip follows Karn's rule. [The rules](../clients/PORTING.md#overdue-calls) replace three constants: the Rust client has 36, and had 39.
 
 A majority's round trip would not have cured `seesaw`, where the replica that changes sides is one of the majority. So these are two mechanisms, though we had hoped for one.
 

@@ -64,7 +64,7 @@ On loopback, on a busy machine, the median of 21 starts until ready and voting f
 **Not covered.** The disk of a replica that has been down since the copy is still judged by its counts of votes, which are evidence and not proof. Proof would take a catch-up that replaces the whole store
 and keeps the old one until then. The draw also always lets the original commit first, so only the real processes test an idle one.
 
-Other cases are the same, bit for bit, as honest ones. [The guarantees](../docs/guarantees.md#a-copy-of-the-cluster) list them.
+Other cases are the same, bit for bit, as honest ones. [The guarantees](../docs/guarantees.md#cloned-clusters) list them.
 
 ## A follower's folder
 

@@ -40,4 +40,4 @@ With epochs begun only in slots that hold a run's first batch, which is close to
 because a restarted copy soon reaches a symmetric slot. So a unit test holds that rule.
 
 **Not covered.** Sessions and plain subscribers still know only the cluster's ID and a position. Guarding them would take the same check in three client libraries, and a longer token for
-every caller that stores a position. [The followers' page](../docs/followers.md#a-copy-of-the-cluster) has the other limits.
+every caller that stores a position. [The followers' page](../docs/followers.md#cloned-clusters) has the other limits.

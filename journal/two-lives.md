@@ -35,6 +35,6 @@ A disk that has made no vote of its own since the two accounts part now never be
 `agreement/tests/copies.rs` draws the order of the messages, for each combination of disks that voted in the copy. It failed before the change. It also found a sibling: a copy's disk that had been verified made its
 one witness stop as forked, and voted once that had fallen silent. A replica that may be on an old disk no longer claims to have a majority behind it.
 
-One of its first cases we could not make pass, and it is now part of [the stated window](../docs/guarantees.md#a-copy-of-the-cluster). If X is verified before Y reaches it, and X accuses Y too, then Y takes itself for the copy and drops its counts.
+One of its first cases we could not make pass, and it is now part of [the stated window](../docs/guarantees.md#cloned-clusters). If X is verified before Y reaches it, and X accuses Y too, then Y takes itself for the copy and drops its counts.
 
 The seeds' draw can still produce a case inside the window, as it did here, since it does not know in which order the hellos will arrive.

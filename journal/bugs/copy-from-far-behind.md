@@ -2,7 +2,7 @@
 
 **Fixed.** [A copy now begins a history](../moves-begin-a-history.md), which shows at any distance. The rest is as it stood in release 0.1.0.
 
-**How it showed.** These are the last two rows of [the guarantees' table](../../docs/guarantees.md#a-copy-of-the-cluster). A replica starts on a copy's volume or store, has forgotten no vote, and is too far behind for a peer to compare checksums.
+**How it showed.** These are the last two rows of [the guarantees' table](../../docs/guarantees.md#cloned-clusters). A replica starts on a copy's volume or store, has forgotten no vote, and is too far behind for a peer to compare checksums.
 It is verified and votes. What follows depends on the [epoch](../epochs.md) at its store's head.
 
 | the peers | then | seen |

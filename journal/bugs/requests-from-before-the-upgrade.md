@@ -40,7 +40,7 @@ At a follower that is all of its log from before the upgrade. A replica reads it
 
 **What is open.** A store that a build from `f0e09e4` to `9ee8435` has upgraded does not say where its old entries end. It holds the same bytes as one that such a build began, and in which each of those entries was a request.
 So the only cure is to treat both as unmarked, and send the subscribers of every such cluster to a snapshot, though nothing is wrong with most. We judged that worse, and did not build it. It ends when retention has trimmed them.
-`a_log_that_an_earlier_upgrade_has_left_undelimited_is_read_whole` is expected to fail. A follower that is upgraded before its sources takes their unmarked entries for whole requests too, so keep to [the order](../../docs/operations.md#upgrading-from-4bda1e4).
+`a_log_that_an_earlier_upgrade_has_left_undelimited_is_read_whole` is expected to fail. A follower that is upgraded before its sources takes their unmarked entries for whole requests too, so keep to [the order](../../journal/upgrading-to-0.1.0.md).
 
 **Attacked.** Three real replicas of `4bda1e4`, one of them far behind, held 200,000 entries in batches of 1 to 1,000. Each was killed six or seven times while it marked them. Then they, a replica that had lost its store
 and a new follower all had exactly the entries and the ends that were sent. `no_power_loss_or_full_disk_during_the_marking_changes_an_entry` adds four kinds of fault at each step.

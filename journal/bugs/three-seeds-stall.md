@@ -1,6 +1,6 @@
 # Three seeds stall for reasons that are not traced (open)
 
-[The last sweep](../../docs/simulator.md#the-last-long-run) found them. None failed a check of safety, and commits went on in each. Each may be a fault of the simulator. No fix was tried.
+[The last sweep](../../journal/runs-up-to-0.2.0.md#seeds-of-the-simulator) found them. None failed a check of safety, and commits went on in each. Each may be a fault of the simulator. No fix was tried.
 
 | seed | how it ends | test |
 |---|---|---|

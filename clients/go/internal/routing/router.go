@@ -1,5 +1,5 @@
 // Package routing decides where each call goes and when it goes somewhere else too, by the rules in
-// docs/clients.md. It has no I/O, clock or randomness: a time is a duration since the client began.
+// clients/PORTING.md. It has no I/O, clock or randomness: a time is a duration since the client began.
 //
 // Sending a call twice is always safe, so everything here is about time. The first answer wins.
 package routing
