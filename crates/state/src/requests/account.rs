@@ -3,12 +3,15 @@
 //! Outcomes are kept in pages of neighbouring sequence numbers. A page is the unit of eviction and
 //! of checkpointing, so both cost a fraction of a row for each request of a busy client.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::mem;
+use std::ops::RangeInclusive;
 
 use bytes::Bytes;
+use indexmap::IndexMap;
 use serde::{Deserialize, Serialize};
 
-use super::by_source::{BySource, Source, decode_row, encode_row};
+use super::by_source::{Age, BySource, Source, decode_row, encode_row};
 use super::page::{PAGE_WEIGHT, Page, Record};
 use crate::request_id::{ClientId, RequestId, RequestKey};
 use crate::rows::{self, Dirty, Row};
@@ -24,16 +27,19 @@ pub(super) struct Account {
     /// Unknown identities issued before this position may have been forgotten.
     watermark: u64,
     clients: BTreeMap<ClientId, Client>,
-    pages: BTreeMap<PageId, Page>,
+    /// The hash is keyed at random, so that no client can make its pages collide.
+    pages: IndexMap<PageId, Page, foldhash::fast::RandomState>,
+    /// The same pages in order, to find all those of one client.
+    page_ids: BTreeSet<PageId>,
     clients_by_age: BySource<ClientId>,
     pages_by_age: BySource<PageId>,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 struct Client {
     /// The highest sequence number whose outcome has been forgotten.
     floor: Option<u64>,
-    written_at: u64,
+    age: Age,
     /// Of its first request.
     #[serde(skip)]
     source: Source,
@@ -110,39 +116,50 @@ impl Account {
         }
     }
 
+    /// `unsealed` has the clock values of the requests since the last checkpoint, and ends with this one's.
     pub fn record(
         &mut self,
         request: &RequestKey,
         source: &Source,
         outcome: Outcome,
-        clock: u64,
+        unsealed: RangeInclusive<u64>,
         dirty: &mut Dirty,
     ) {
         let RequestKey { ref service, id, fingerprint } = *request;
         if self.clients.is_empty() {
             dirty.insert(Row::Watermark(service.clone()));
         }
+        let now = *unsealed.end();
+        // Returns whether the row needs marking. One that an earlier unsealed request wrote is dirty already.
+        let touch =
+            |age: &mut Age| !(*unsealed.start()..now).contains(&mem::replace(&mut age.written_at, now));
+
         let client = self.clients.entry(id.client).or_insert_with(|| {
-            self.clients_by_age.insert(source, clock, id.client, 1);
-            Client { floor: None, written_at: clock, source: source.clone() }
+            self.clients_by_age.insert(source, now.into(), id.client, 1);
+            Client { floor: None, age: now.into(), source: source.clone() }
         });
-        self.clients_by_age.touch(&client.source, &mut client.written_at, clock, id.client, 0);
-        dirty.insert(Row::Client(service.clone(), id.client));
+        if touch(&mut client.age) {
+            dirty.insert(Row::Client(service.clone(), id.client));
+        }
 
         let page_id = page_of(id);
         let page = self.pages.entry(page_id).or_insert_with(|| {
-            self.pages_by_age.insert(source, clock, page_id, PAGE_WEIGHT);
-            Page::new(clock, source.clone())
+            self.page_ids.insert(page_id);
+            self.pages_by_age.insert(source, now.into(), page_id, PAGE_WEIGHT);
+            Page::new(now, source.clone())
         });
         let record = Record { sequence: id.sequence, fingerprint, outcome };
-        self.pages_by_age.touch(&page.source, &mut page.written_at, clock, page_id, record.weight());
+        self.pages_by_age.add_weight(&page.source, record.weight());
         page.push(&record);
-        dirty.insert(Row::Page(service.clone(), page_id.0, page_id.1));
+        if touch(&mut page.age) {
+            dirty.insert(Row::Page(service.clone(), page_id.0, page_id.1));
+        }
     }
 
     /// Forgets the page that was written longest ago, of the source whose pages weigh the most.
     pub fn forget_page(&mut self, service: &ServiceName, dirty: &mut Dirty) {
-        let page_id = self.pages_by_age.next_to_evict().expect("an account with weight has a page");
+        let oldest = self.pages_by_age.next_to_evict(|page| self.pages[page].age.relist());
+        let page_id = oldest.expect("an account with weight has a page");
         let page = self.remove_page(service, page_id, dirty);
         let client = self.clients.get_mut(&page_id.0).expect("a page has a client");
         client.floor = client.floor.max(page.records().map(|record| record.sequence).max());
@@ -152,12 +169,11 @@ impl Account {
     /// Forgets the client that wrote longest ago, of the source that has the most, unless the watermark would then
     /// pass `position`.
     pub fn forget_client(&mut self, service: &ServiceName, position: u64, dirty: &mut Dirty) -> bool {
-        let oldest = self.clients_by_age.next_to_evict().filter(|client| client.issued_at < position);
-        let Some(client) = oldest else { return false };
-        let Client { written_at, source, .. } =
-            self.clients.remove(&client).expect("an indexed client exists");
-        self.clients_by_age.remove(&source, written_at, client, 1);
-        while let Some((&page_id, _)) = self.pages.range((client, 0)..=(client, u64::MAX)).next() {
+        let oldest = self.clients_by_age.next_to_evict(|client| self.clients.get_mut(client)?.age.relist());
+        let Some(client) = oldest.filter(|client| client.issued_at < position) else { return false };
+        let Client { age, source, .. } = self.clients.remove(&client).expect("an indexed client exists");
+        self.clients_by_age.remove(&source, age, client, 1);
+        while let Some(&page_id) = self.page_ids.range((client, 0)..=(client, u64::MAX)).next() {
             self.remove_page(service, page_id, dirty);
         }
         self.watermark = self.watermark.max(client.issued_at + 1);
@@ -166,15 +182,16 @@ impl Account {
     }
 
     fn remove_page(&mut self, service: &ServiceName, page_id: PageId, dirty: &mut Dirty) -> Page {
-        let page = self.pages.remove(&page_id).expect("an indexed page exists");
-        self.pages_by_age.remove(&page.source, page.written_at, page_id, page.weight());
+        self.page_ids.remove(&page_id);
+        let page = self.pages.swap_remove(&page_id).expect("an indexed page exists");
+        self.pages_by_age.remove(&page.source, page.age, page_id, page.weight());
         dirty.insert(Row::Page(service.clone(), page_id.0, page_id.1));
         page
     }
 
     pub fn rows(&self, service: &ServiceName) -> impl Iterator<Item = Row> {
         let clients = self.clients.keys().map(|client| Row::Client(service.clone(), *client));
-        let pages = self.pages.keys().map(|(client, page)| Row::Page(service.clone(), *client, *page));
+        let pages = self.page_ids.iter().map(|(client, page)| Row::Page(service.clone(), *client, *page));
         [Row::Watermark(service.clone())].into_iter().chain(clients).chain(pages)
     }
 
@@ -192,12 +209,13 @@ impl Account {
         match *row {
             Row::Client(_, id) => {
                 let (client, source) = decode_row::<Client>(value)?;
-                self.clients_by_age.insert(&source, client.written_at, id, 1);
+                self.clients_by_age.insert(&source, client.age, id, 1);
                 self.clients.insert(id, Client { source, ..client });
             }
             Row::Page(_, client, number) => {
                 let page = Page::load(value)?;
-                self.pages_by_age.insert(&page.source, page.written_at, (client, number), page.weight());
+                self.pages_by_age.insert(&page.source, page.age, (client, number), page.weight());
+                self.page_ids.insert((client, number));
                 self.pages.insert((client, number), page);
             }
             _ => self.watermark = rows::decode(value)?,

@@ -3,13 +3,39 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
-use serde::Serialize;
 use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
 
 use crate::{Malformed, ServiceName, rows};
 
 /// The follower that forwarded a request, or `None` if its author called a replica directly.
 pub(crate) type Source = Option<ServiceName>;
+
+/// When an item was last written, by the table's clock.
+///
+/// A write does not move the item in its list, since that would cost two B-tree operations for each request.
+/// The item is moved only when it comes up for eviction, which gives the same order of evictions.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[serde(from = "u64")]
+pub(super) struct Age {
+    pub written_at: u64,
+    #[serde(skip)]
+    listed_at: u64,
+}
+
+impl From<u64> for Age {
+    fn from(written_at: u64) -> Self {
+        Self { written_at, listed_at: written_at }
+    }
+}
+
+impl Age {
+    /// The item's new place in its list, if it has been written since it was listed.
+    pub fn relist(&mut self) -> Option<u64> {
+        (std::mem::replace(&mut self.listed_at, self.written_at) != self.written_at)
+            .then_some(self.written_at)
+    }
+}
 
 /// One least-recently-written list for each source that has any item.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -39,28 +65,33 @@ impl<T: Ord + Copy> BySource<T> {
         self.lists.get(source).map_or(0, |list| list.weight)
     }
 
-    /// The oldest item of the heaviest source.
-    pub fn next_to_evict(&self) -> Option<T> {
-        Some(self.lists.values().max_by_key(|list| list.weight)?.by_age.first()?.1)
+    /// The least recently written item of the heaviest source. `relist` is given each candidate, and calls
+    /// [`Age::relist`] on its age.
+    pub fn next_to_evict(&mut self, mut relist: impl FnMut(&T) -> Option<u64>) -> Option<T> {
+        let by_age = &mut self.lists.values_mut().max_by_key(|list| list.weight)?.by_age;
+        loop {
+            let (_, item) = *by_age.first()?;
+            let Some(listed_at) = relist(&item) else { return Some(item) };
+            by_age.pop_first();
+            by_age.insert((listed_at, item));
+        }
     }
 
-    pub fn insert(&mut self, source: &Source, written_at: u64, item: T, weight: usize) {
+    pub fn insert(&mut self, source: &Source, age: Age, item: T, weight: usize) {
         let list = self.lists.entry(source.clone()).or_insert(List { by_age: BTreeSet::new(), weight: 0 });
-        list.by_age.insert((written_at, item));
+        list.by_age.insert((age.listed_at, item));
         list.weight += weight;
         self.weight += weight;
     }
 
-    /// Moves an item to the young end of its list, and adds to its weight.
-    pub fn touch(&mut self, source: &Source, written_at: &mut u64, clock: u64, item: T, added: usize) {
-        self.lists.get_mut(source).expect("the item is listed").by_age.remove(&(*written_at, item));
-        self.insert(source, clock, item, added);
-        *written_at = clock;
+    pub fn add_weight(&mut self, source: &Source, added: usize) {
+        self.lists.get_mut(source).expect("the item is listed").weight += added;
+        self.weight += added;
     }
 
-    pub fn remove(&mut self, source: &Source, written_at: u64, item: T, weight: usize) {
+    pub fn remove(&mut self, source: &Source, age: Age, item: T, weight: usize) {
         let list = self.lists.get_mut(source).expect("the item is listed");
-        list.by_age.remove(&(written_at, item));
+        list.by_age.remove(&(age.listed_at, item));
         list.weight -= weight;
         self.weight -= weight;
         if list.by_age.is_empty() {

@@ -38,6 +38,8 @@ pub(crate) struct Requests {
     pub shared_watermark: u64,
     /// Counts recorded outcomes, to tell which was written last.
     pub clock: u64,
+    /// How many of them were recorded since the last checkpoint.
+    unsealed_count: u64,
     /// The sums over all accounts.
     weight: usize,
     client_count: usize,
@@ -71,8 +73,9 @@ impl Requests {
 
     pub fn record(&mut self, request: &RequestKey, source: &Source, outcome: Outcome, dirty: &mut Dirty) {
         self.clock += 1;
-        let clock = self.clock;
-        self.update(&request.service, |account| account.record(request, source, outcome, clock, dirty));
+        let unsealed = self.clock - self.unsealed_count..=self.clock;
+        self.unsealed_count += 1;
+        self.update(&request.service, |account| account.record(request, source, outcome, unsealed, dirty));
     }
 
     /// Whether there is room for a request that will write nothing.
@@ -152,6 +155,7 @@ impl Requests {
 
     /// Call it before these rows are stored.
     pub fn seal_pages(&mut self, dirty: &Dirty) {
+        self.unsealed_count = 0;
         for row in dirty {
             if let Row::Page(service, client, page) = row
                 && let Some(account) = self.accounts.get_mut(service)

@@ -6,7 +6,7 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use super::by_source::{Source, decode_row, encode_row};
+use super::by_source::{Age, Source, decode_row, encode_row};
 use crate::{Malformed, Outcome, rows};
 
 /// The memory of an empty page and its index entries, counted in outcomes.
@@ -18,7 +18,7 @@ pub struct Page {
     /// A bit for each record's sequence number.
     recorded: u64,
     weight: usize,
-    pub written_at: u64,
+    pub(super) age: Age,
     /// Of its first request.
     pub source: Source,
 }
@@ -53,7 +53,13 @@ fn bit_of(sequence: u64) -> u64 {
 
 impl Page {
     pub fn new(written_at: u64, source: Source) -> Self {
-        Self { encoded: Encoded::Records(Vec::new()), recorded: 0, weight: PAGE_WEIGHT, written_at, source }
+        Self {
+            encoded: Encoded::Records(Vec::new()),
+            recorded: 0,
+            weight: PAGE_WEIGHT,
+            age: written_at.into(),
+            source,
+        }
     }
 
     pub fn load(row: &[u8]) -> Result<Self, Malformed> {
@@ -103,7 +109,7 @@ impl Page {
             Encoded::Row { row, .. } => row.clone(),
             Encoded::Records(records) => {
                 let count = [self.recorded.count_ones() as u8];
-                [&count[..], records, &encode_row(&self.written_at, &self.source)].concat().into()
+                [&count[..], records, &encode_row(&self.age, &self.source)].concat().into()
             }
         }
     }
