@@ -10,7 +10,6 @@ mod leases;
 mod play;
 mod reads;
 pub mod script;
-mod shards;
 mod subscribers;
 mod watchers;
 
@@ -19,12 +18,10 @@ use std::time::Instant;
 
 use anyhow::{Result, ensure};
 use futures::future::try_join_all;
-use tokio::runtime::Handle;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 
 use self::script::{Homes, Knowledge, Planned, Script};
-use self::shards::Shards;
 pub use self::subscribers::Subscribers;
 pub use self::watchers::Watchers;
 use crate::history::{Call, Clock, Micros, Position, Recorder};
@@ -40,7 +37,6 @@ pub struct Clients<C> {
     stale_sessions: Vec<(Site, Option<C>)>,
     subscribers: Vec<(Site, Option<C>)>,
     rivals: Vec<(Site, Option<C>)>,
-    shards: Shards,
 }
 
 impl<C: Client> Clients<C> {
@@ -59,32 +55,25 @@ impl<C: Client> Clients<C> {
         );
 
         let connect = |homes: Vec<Site>| homes.into_iter().map(|home| (home, client(home))).collect();
-        let shards = Shards::start()?;
-        let in_shard = |(index, home)| {
-            let _entered = shards.of(index).enter();
-            (home, client(home))
-        };
         let clients = Clients {
-            writers: writers.into_iter().enumerate().map(in_shard).collect(),
-            stale_sessions: stale_sessions.into_iter().enumerate().map(in_shard).collect(),
+            writers: connect(writers),
+            stale_sessions: connect(stale_sessions),
             subscribers: connect(subscribers),
             rivals: connect(rivals),
-            shards,
         };
         let all = clients.writers.iter().chain(&clients.stale_sessions).chain(&clients.subscribers);
         try_join_all(all.flat_map(|(_, client)| client).map(C::request_id)).await?;
         Ok(clients)
     }
 
-    fn sender_of(&self, planned: &Planned) -> (&(Site, Option<C>), &Handle) {
-        let (clients, index) = match planned {
-            Planned::Append(append) => (&self.writers, append.writer),
+    fn sender_of(&self, planned: &Planned) -> &(Site, Option<C>) {
+        match planned {
+            Planned::Append(append) => &self.writers[append.writer],
             Planned::Read(read) if read.consistency == Consistency::Stale => {
-                (&self.stale_sessions, read.client)
+                &self.stale_sessions[read.client]
             }
-            Planned::Read(read) => (&self.writers, read.client),
-        };
-        (&clients[index], self.shards.of(index))
+            Planned::Read(read) => &self.writers[read.client],
+        }
     }
 }
 
@@ -109,11 +98,10 @@ impl<C: Client> Load<C> {
 
     /// Starts each request of a script at its time, unless another process plays its client.
     fn pace(self: Arc<Self>, name: &str, script: Script, stopped: CancellationToken) -> Result<()> {
-        let pacing = self.open.token();
+        let (runtime, pacing) = (tokio::runtime::Handle::current(), self.open.token());
         let pace = move || {
             for planned in script.take_while(|_| !stopped.is_cancelled()) {
-                let (sender, runtime) = self.clients.sender_of(&planned);
-                let (site, Some(client)) = sender.clone() else { continue };
+                let (site, Some(client)) = self.clients.sender_of(&planned).clone() else { continue };
                 std::thread::sleep(
                     self.clock.instant(planned.due()).saturating_duration_since(Instant::now()),
                 );
@@ -125,7 +113,7 @@ impl<C: Client> Load<C> {
                         Planned::Read(read) => Box::pin(load.read(site, &client, read)).await,
                     }
                 };
-                self.open.spawn_on(request, runtime);
+                self.open.spawn_on(request, &runtime);
             }
             drop(pacing);
         };
