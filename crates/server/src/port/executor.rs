@@ -20,7 +20,9 @@ use crate::limits::STARTED_IN_PLACE_MAX;
 pub struct Executor {
     connection: Arc<Connection>,
     unstarted: Arc<Mutex<Vec<BoxFuture<'static, ()>>>>,
+    /// For the protocol, and for the readers of request bodies.
     gate: Arc<Gate>,
+    readers_gate: Arc<Gate>,
 }
 
 /// Wakes the connection's task, unless that is about to poll again anyway. A task that wakes itself also wakes an idle thread.
@@ -40,7 +42,7 @@ impl Wake for Gate {
 
 impl Executor {
     pub fn new(connection: Arc<Connection>) -> Self {
-        Self { connection, unstarted: Arc::default(), gate: Arc::default() }
+        Self { connection, unstarted: Arc::default(), gate: Arc::default(), readers_gate: Arc::default() }
     }
 
     /// Polls the protocol, and then the readers of its request bodies. If there are new streams it starts them, and polls
@@ -52,9 +54,11 @@ impl Executor {
         read_bodies: impl Fn(&mut Context<'_>),
     ) -> Poll<T> {
         self.gate.task.register(context.waker());
-        let waker = Waker::from(self.gate.clone());
+        self.readers_gate.task.register(context.waker());
+        let [waker, readers_waker] = [&self.gate, &self.readers_gate].map(|gate| Waker::from(gate.clone()));
         let context = &mut Context::from_waker(&waker);
         for may_repeat in [true, false] {
+            self.readers_gate.is_shut.store(true, SeqCst);
             let polled = protocol.as_mut().poll(context);
             // Each has a clone of the executor, so none may be left here.
             let streams = std::mem::take(&mut *self.unstarted.lock());
@@ -63,7 +67,8 @@ impl Executor {
             }
             let repeats = may_repeat && !streams.is_empty();
             self.gate.is_shut.store(repeats, SeqCst);
-            read_bodies(context);
+            self.readers_gate.is_shut.store(repeats, SeqCst);
+            read_bodies(&mut Context::from_waker(&readers_waker));
             for mut stream in streams {
                 if stream.poll_unpin(context).is_pending() {
                     tokio::spawn(self.connection.run(stream));

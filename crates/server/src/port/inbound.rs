@@ -67,7 +67,6 @@ fn shed_if_large(
 /// HTTP/2 accepts a whole flow-control window from each connection whether or not a handler reads it, and
 /// does not say how much it holds. So we take everything from it at once and queue it ourselves, where it is
 /// charged. When the handlers fall behind we stop reading the socket, and TCP slows the client down.
-#[derive(Default)]
 pub struct Inbound {
     readers: Mutex<FuturesUnordered<BoxFuture<'static, ()>>>,
     backlog: Arc<Backlog>,
@@ -84,6 +83,15 @@ struct Chunk {
     data: Bytes,
     backlog: Arc<Backlog>,
     _charge: Charge,
+}
+
+impl Default for Inbound {
+    fn default() -> Self {
+        // `FuturesUnordered` yields whenever it has polled all of its futures, and a yield wakes an idle thread. With one
+        // body, that would happen for every message. A future that is never woken prevents it.
+        let readers = FuturesUnordered::from_iter([std::future::pending().boxed()]);
+        Self { readers: Mutex::new(readers), backlog: Arc::default() }
+    }
 }
 
 impl Inbound {
