@@ -71,6 +71,7 @@ type node struct {
 	paused  bool
 	unfit   bool // Its disk was lost, replaced or filled, and it has not been ready since.
 	guest   bool
+	veteran bool     // A kill only pauses it, and a start wakes it.
 	away    bool     // No healing starts it.
 	onNext  bool     // Its new processes run the next release.
 	gained  []string // The follower of k/ keeps these prefixes too.
@@ -304,6 +305,9 @@ func (w *world) start(set ...int) { w.launch(false, set) }
 
 func (w *world) launch(mayExit bool, set []int) {
 	for _, i := range set {
+		if w.node(i).veteran {
+			w.signal(syscall.SIGCONT, i)
+		}
 		if w.node(i).process.running() || w.node(i).away {
 			continue
 		}
@@ -329,7 +333,9 @@ func (w *world) signal(sig syscall.Signal, set ...int) {
 	})
 }
 
-func (w *world) kill(set ...int) {
+func (w *world) kill(all ...int) {
+	set := slices.DeleteFunc(slices.Clone(all), func(i int) bool { return w.node(i).veteran })
+	w.signal(syscall.SIGSTOP, without(all, set...)...)
 	for _, i := range set {
 		if p := w.node(i).process; p.running() {
 			w.measure(i, p)
@@ -344,12 +350,18 @@ func (w *world) kill(set ...int) {
 	}
 }
 
-func (w *world) measure(i int, p *process) {
+// memory gives a size in the process's status, in bytes, or 0 if it has ended.
+func (p *process) memory(field string) int {
 	status, _ := os.ReadFile(fmt.Sprintf("/proc/%d/status", p.Process.Pid))
-	if _, rest, ok := strings.Cut(string(status), "VmHWM:"); ok {
-		var peak int
-		fmt.Sscan(rest, &peak)
-		w.probe("D57", peak < 1<<20, "%s stays under 1 GiB (peak %d MiB)", name(i), peak>>10)
+	_, rest, _ := strings.Cut(string(status), field)
+	var kibibytes int
+	fmt.Sscan(rest, &kibibytes)
+	return kibibytes << 10
+}
+
+func (w *world) measure(i int, p *process) {
+	if peak := p.memory("VmHWM:"); peak > 0 {
+		w.probe("D57", peak < 1<<30, "%s stays under 1 GiB (peak %d MiB)", name(i), peak>>20)
 	}
 }
 

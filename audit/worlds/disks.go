@@ -18,7 +18,10 @@ import (
 
 func badDisks(w *world) {
 	w.settle("D30")
-	some, rest := w.split(1, 3)
+	w.spoilDisks(w.split(1, 3))
+}
+
+func (w *world) spoilDisks(some, rest []int) {
 	old := w.snapshot("old", some...)
 	w.hold(1, 4)
 	w.kill(some...)

@@ -59,6 +59,9 @@ func (w *world) commandOn(ctx context.Context, label string, args []string) *exe
 	command := exec.CommandContext(ctx, binary, args...)
 	h := w.host(label)
 	command.Env = append(os.Environ(), "QUORUMLINE_ANCHOR_DIR="+w.anchors(label), fmt.Sprint("QUORUMLINE_BOOT=", label, "-", h.machine, "-", h.boot))
+	if w.previous && !w.unmarked {
+		command.Env = append(command.Env, "QUORUMLINE_FOUNDED_BY=0.1.0")
+	}
 	return command
 }
 

@@ -20,21 +20,22 @@ import (
 )
 
 var (
-	binaryPath = flag.String("binary", "", "the quorumline binary (set by `run`)")
-	previous   = flag.String("previous", "", "the binary of release 0.1.0, without which the upgrade worlds are left out")
-	next       = flag.String("next", "", "a binary of the next release, without which the world rolling-upgrade is left out")
-	episodes   = flag.String("episodes", "", "in torn-disks, play only the episodes whose names match this")
-	lyingDisks = flag.Bool("lying-disks", false, "in the torn worlds, make syncs do nothing, to see the check fail")
-	scratch    = flag.String("scratch", "", "an empty folder (set by `run`)")
-	seed       = flag.Uint64("seed", 1, "fixes the faults, but not the timing")
-	minutes    = flag.Float64("minutes", 0, "begin worlds for so long, going round with further seeds; by default each is played once")
-	only       = flag.String("worlds", "", "play only the worlds whose names match this")
-	outDir     = flag.String("out", filepath.Join(os.Getenv("CHECK_PROJECT"), "audit/out"), "where the records and logs of worlds with a breach are kept")
-	rejudge    = flag.String("judge", "", "judge this record.json.gz again, and play nothing")
-	keepAll    = flag.Bool("keep", false, "keep the records and logs of all worlds")
-	jobs       = flag.Int("jobs", 1, "play so many worlds at once")
-	part       = flag.String("part", "", "write the summary to this file (set by --jobs)")
-	verbose    = flag.Bool("verbose", false, "print each fault")
+	binaryPath  = flag.String("binary", "", "the quorumline binary (set by `run`)")
+	previous    = flag.String("previous", "", "the binary of release 0.1.0, without which the upgrade worlds are left out")
+	next        = flag.String("next", "", "a binary of the next release, without which the world rolling-upgrade is left out")
+	episodes    = flag.String("episodes", "", "in torn-disks, play only the episodes whose names match this")
+	lyingDisks  = flag.Bool("lying-disks", false, "in the torn worlds, make syncs do nothing, to see the check fail")
+	scratch     = flag.String("scratch", "", "an empty folder (set by `run`)")
+	seed        = flag.Uint64("seed", 1, "fixes the faults, but not the timing")
+	minutes     = flag.Float64("minutes", 0, "begin worlds for so long, going round with further seeds; by default each is played once")
+	soakMinutes = flag.Float64("soak", 0, "play the world soak for so many minutes; without this it is left out")
+	only        = flag.String("worlds", "", "play only the worlds whose names match this")
+	outDir      = flag.String("out", filepath.Join(os.Getenv("CHECK_PROJECT"), "audit/out"), "where the records and logs of worlds with a breach are kept")
+	rejudge     = flag.String("judge", "", "judge this record.json.gz again, and play nothing")
+	keepAll     = flag.Bool("keep", false, "keep the records and logs of all worlds")
+	jobs        = flag.Int("jobs", 1, "play so many worlds at once")
+	part        = flag.String("part", "", "write the summary to this file (set by --jobs)")
+	verbose     = flag.Bool("verbose", false, "print each fault")
 )
 
 // plan describes a world: a fresh cluster, its load and its faults.
@@ -60,6 +61,7 @@ type plan struct {
 	torn       bool    // Package torn plays it.
 	rolls      bool    // It needs the next release.
 	previous   bool    // It begins on the previous release.
+	unmarked   bool    // With previous: the operator does not say which release founded the cluster.
 	unborn     []int   // These founders do not start until an episode says so.
 	tls        bool
 	retained   int
@@ -83,6 +85,7 @@ func onMachines(p plan) plan {
 
 // The longest come first, so that a run of several at once ends soon.
 var plans = []plan{
+	{name: "soak", dataModel: true, etcd: true, queues: true, rate: 300, retained: 64e6, first: soak},
 	{name: "torn-disks", torn: true},
 	{name: "long-symmetric", rate: 200, retained: 16e6, consensus: shortHistory + "\nmode = \"symmetric\"", first: longAbsence},
 	onMachines(plan{name: "old-volumes", episodes: oldVolumes("rolled-back", "rebooted", "new-host", "renamed", "overlaid")}),
@@ -116,7 +119,7 @@ var plans = []plan{
 	{name: "guarded-locks", allClients: true, honest: true, rate: 150, episodes: []episode{minorityFails, minorityFails, minorityFails, killAllSeven, soundFourRestart, majorityShifts, noMajority, partialLinks, rollingRestart, briefsFaults}},
 	{name: "histories", allClients: true, rate: 100, episodes: []episode{bookmarksAtACopy, lockCommands}},
 	{name: "upgrade", previous: true, rate: 300, retained: 16e6, consensus: shortHistory, first: upgrade(false), episodes: []episode{killAllSeven, majorityShifts, badDisks}},
-	{name: "upgrade-in-repair", previous: true, rate: 300, first: upgrade(true), episodes: []episode{soundFourRestart, takeBackup}},
+	{name: "upgrade-in-repair", previous: true, unmarked: true, rate: 300, first: upgrade(true), episodes: []episode{soundFourRestart, takeBackup}},
 	{name: "upgrade-old-copy", previous: true, thin: true, rate: 150, first: oldCopyAtTheUpgrade},
 	{name: "upgrade-old-volume", previous: true, volumes: true, rate: 150, first: snapshotFromBeforeTheUpgrade},
 	{name: "power-loss", ext4: true, thin: true, rate: 300, retained: 16e6, diskMB: 400, fits: true, consensus: shortHistory, episodes: []episode{blackout, blackout, blackout, blackout,
@@ -164,6 +167,7 @@ var plans = []plan{
 	{name: "peak", thin: true, rate: 5000, retained: 64e6, first: peak},
 	{name: "slow-everything", thin: true, rate: 10, first: slowEverything},
 	{name: "tools", thin: true, rate: 100, episodes: []episode{badRequests, alertsMetrics, starts, locks, commandsUnderFaults, documents, tenants}},
+	{name: "rights-and-expiry", thin: true, rate: 20, episodes: []episode{rightsInNewCalls, expiry}},
 	// `cargo xtask test` plays these two.
 	{name: tornShort, torn: true},
 	{name: "short", rate: 100, retained: 16e6, consensus: shortHistory, episodes: []episode{minorityFails, killAllSeven, badDisks, takeBackup}},
@@ -298,6 +302,7 @@ func (s *summary) add(r *Record) (clean bool) {
 	if r.Late > 50*time.Millisecond {
 		fmt.Println("    the machine was overloaded: a breach of progress may be its doing, and a wrong answer is not")
 	}
+	r.printUsage()
 	if m.holes > 0 {
 		s.Unsure = append(s.Unsure, fmt.Sprintf("%s: no replica showed %d of the entries", label, m.holes))
 	}
@@ -319,6 +324,9 @@ func (s *summary) add(r *Record) (clean bool) {
 		}
 	}
 	for _, rule := range rules {
+		if len(r.Usage) > 0 && rule.promise != "A57" {
+			continue // Each forgery rebuilds the model, which takes too long for a soak's record.
+		}
 		if !s.Proved[rule.title] && m.holes == 0 && verdict["B2"].breaches == 0 {
 			tried, noticed := rule.objects(m)
 			if s.Proved[rule.title] = noticed; tried && !noticed {
@@ -350,7 +358,7 @@ func (s *summary) add(r *Record) (clean bool) {
 }
 
 // additions are the promises of ADDITIONS.md that have a rule.
-var additions = strings.Fields("A1 A3 A14 A15 A16 A17 A18 A19 A20 A21 A22 A23 A24 A25 A26 A27 A28 A29 A30 A31 A32 A33 A34 A35 A36 A37 A39 A40 A41 A42 A43 A44 A45 A46 A47 A48 A49 A50 A51 A52 A53 A54 A55 A56")
+var additions = strings.Fields("A1 A3 A14 A15 A16 A17 A18 A19 A20 A21 A22 A23 A24 A25 A26 A27 A28 A29 A30 A31 A32 A33 A34 A35 A36 A37 A38 A39 A40 A41 A42 A43 A44 A45 A46 A47 A48 A49 A50 A51 A52 A53 A54 A55 A56 A57 A58 A59")
 
 func promises() (all []string) {
 	for i := 1; i <= 17; i++ {
@@ -426,7 +434,7 @@ func main() {
 		os.Exit(s.print())
 	}
 	chosen := slices.DeleteFunc(plans, func(p plan) bool {
-		return !regexp.MustCompile(*only).MatchString(p.name) || p.previous && *previous == "" || p.rolls && *next == ""
+		return !regexp.MustCompile(*only).MatchString(p.name) || p.previous && *previous == "" || p.rolls && *next == "" || p.name == "soak" && *soakMinutes == 0
 	})
 	var group sync.WaitGroup
 	var mu sync.Mutex

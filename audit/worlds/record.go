@@ -40,6 +40,7 @@ type Record struct {
 	EtcdEvents   []EtcdEvents
 	Waits        []Wait
 	Objects      []ObjectCall
+	Usage        []Usage
 	Torn         *check.Record // In a torn world, this has all the calls.
 	StreamsSince uint64        // The position from which the streams keep their entries.
 	Gaps         []Gap         // What closeGaps took out of all the positions in this record.

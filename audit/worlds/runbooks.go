@@ -41,6 +41,18 @@ func rollingUpgrade(w *world) {
 	w.settle("A27")
 	w.roll(true, append(append(rest, some[1]), followers...)...)
 	w.probe("A27", w.within(patience, raise), "the version is raised")
+
+	w.settle("A27")
+	w.hold(3, 3) // For a checkpoint.
+	i := some[1]
+	w.note("roll", "%v back, after the raise", i)
+	w.kill(i)
+	w.change([]int{i}, func(n *node) { n.onNext, n.unfit = false, true })
+	w.launch(true, []int{i})
+	code := w.node(i).process.exits(patience)
+	w.probe("A27", code > 0, "the old release refuses a folder from after the raise (%d)", code)
+	w.roll(true, i)
+	w.settle("A27")
 }
 
 // upAndReady also waits for the replicas, since a command gives up at once on a closed port.

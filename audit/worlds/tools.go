@@ -166,19 +166,12 @@ func badRequests(w *world) {
 func alertsMetrics(w *world) {
 	s := w.aside("metrics", false)
 	defer s.end()
-	folder, root := filepath.Join(s.home, "edge"), credentials(filepath.Join(s.home, "root"))
-	w.mustCLI("certify", "edge", "--host", "127.0.0.1", "--cluster", s.home, "--out", folder)
-	s.command("rights", "set", "edge", "--all", "read")
-	follower := w.spawn("metrics-follower", true, "follow", "--credentials", folder, "--data", filepath.Join(s.home, "copy"), "--listen", sideFollower, "--sources", strings.Join(s.addresses, ","))
-	defer follower.Process.Kill()
-	w.expect(w.within(patience, func() bool {
-		got, _ := web(root, "GET", "https://"+sideFollower+"/v1/keys/first", "")
-		return got == 200
-	}), "a follower with TLS serves")
-	_, metrics := web(root, "GET", "https://"+sideFollower+"/metrics", "")
-	_, text := web(root, "GET", "https://"+s.addresses[0]+"/metrics", "")
+	defer s.followWithTLS()()
+	_, follower := web(s.root(), "GET", "https://"+sideFollower+"/metrics", "")
+	_, replica := web(s.root(), "GET", "https://"+s.addresses[0]+"/metrics", "")
 	for _, metric := range regexp.MustCompile(`quorumline_\w+`).FindAllString(project("deploy/alerts.yml"), -1) {
-		w.probe("D62", strings.Contains(metrics+text, metric), "the alerts' %s exists", metric)
+		page := map[bool]string{true: follower, false: replica}[strings.HasPrefix(metric, "quorumline_follower_")]
+		w.probe("D62", regexp.MustCompile(`(?m)^(# TYPE )?`+metric+`\b`).MatchString(page), "the alerts' %s exists", metric)
 	}
 }
 

@@ -70,13 +70,14 @@ func (w *world) request(q Request) *Request {
 }
 
 func (w *world) ask(limit Time, site, node int, q *Request) Answer {
+	had := q.Kind == "query" && q.AtPosition != nil && w.hasEntry(50*time.Millisecond, node, *q.AtPosition)
 	a := Answer{Node: node, Start: w.now()}
 	call, request := q.encode()
 	a.decode(q.Kind, w.clients[site][node].call(w.briefly(limit), call, request, false))
-	if a.End = w.now(); q.Kind == "query" && a.Code == "OK" && a.Rev == 0 && w.hasEntry(node, a.Pos) { // It may have been backfilled since.
+	if a.End = w.now(); q.Kind == "query" && a.Code == "OK" && a.Rev == 0 && w.hasEntry(2*time.Second, node, a.Pos) { // It may have been backfilled since.
 		var again Answer
 		again.decode(q.Kind, w.clients[node][node].call(w.briefly(limit), call, request, false))
-		a.StillKept = again.Code == "OK" && again.Rev == 0 && again.Pos == a.Pos && w.hasEntry(node, a.Pos)
+		a.StillKept = had || again.Code == "OK" && again.Rev == 0 && again.Pos == a.Pos && w.hasEntry(2*time.Second, node, a.Pos)
 	}
 	if a.Code != "UNSENT" {
 		w.locked(func() { q.Answers = append(q.Answers, a) })
@@ -93,9 +94,9 @@ func (w *world) ask(limit Time, site, node int, q *Request) Answer {
 	return a
 }
 
-func (w *world) hasEntry(node int, pos uint64) bool {
+func (w *world) hasEntry(limit Time, node int, pos uint64) bool {
 	request := out{}.num(1, pos).num(2, 1).text(3, map[int]string{prefixFollower: "k/"}[node]).bytes(4, out{}.flag(1, true))
-	r := w.clients[node][node].call(w.briefly(2*time.Second), callRange, request, false)
+	r := w.clients[node][node].call(w.briefly(limit), callRange, request, false)
 	return r.code == "OK" && r.body.sub(1).num(1) == pos
 }
 
