@@ -174,6 +174,11 @@ func (m *model) isTrue(v *View) bool {
 			}
 		}
 	}
+	if v.Kind == "list" && v.Prefix == "" && v.Via != "subscription" { // Rights and quotas are listed only by their prefix (data-model.md).
+		want = slices.DeleteFunc(want, func(e Entry) bool {
+			return strings.HasPrefix(e.Key, ".rights/") || strings.HasPrefix(e.Key, ".quotas/")
+		})
+	}
 	if v.Kind == "list" && len(m.Requests) > 0 {
 		return slices.Equal(want, slices.DeleteFunc(slices.Clone(v.Entries), isSecret))
 	}
