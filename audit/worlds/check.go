@@ -150,13 +150,7 @@ var rules = []rule{
 		}
 	}},
 	{"D7", "no ID is forgotten among fewer than 50,000 identities", false, func(m *model, t *tally) {
-		identities := map[uint64]bool{}
-		crowded := forever
-		for _, a := range m.Appends {
-			if identities[a.ID.Client] = true; len(identities) >= 49000 {
-				crowded = min(crowded, a.Start)
-			}
-		}
+		crowded := cmp.Or(m.Crowded, forever)
 		for _, a := range m.Appends {
 			for _, try := range a.Tries[min(1, len(a.Tries)):] {
 				t.require(try.Code != "ID_TOO_OLD" || try.End > crowded, "%v was too old at %.1f s", a, try.End.Seconds())

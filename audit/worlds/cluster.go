@@ -91,6 +91,7 @@ type world struct {
 	clients    [sites][sites]*client
 	sources    [sites][]int
 	acked      atomic.Uint64
+	identities atomic.Int64
 	hints      hints
 	tight      atomic.Bool // The disks have been filled, so DISK_FULL is a fair answer.
 	forked     atomic.Bool // A replica has exited with 65, and should not have.
@@ -194,9 +195,6 @@ func (w *world) found() {
 			ensure(syscall.Mount("host", hostDisk(i), "tmpfs", 0, ""))
 		}
 		for j := range sites {
-			if i < j && j <= spare {
-				w.net.joinPeers(i, j)
-			}
 			w.clients[i][j] = newClient(w.ctx, address(j), func() (net.Conn, error) { return w.net.dial(i, j) })
 		}
 		w.clients[i][i] = direct(w.ctx, address(i))

@@ -20,6 +20,17 @@ const (
 
 var siteShare = [founders]float64{0.30, 0.18, 0.14, 0.12, 0.10, 0.09, 0.07}
 
+// crowd is a little under the number of identities that a cluster remembers.
+const crowd = 49000
+
+// newID begins an identity.
+func (w *world) newID(seq uint64) ID {
+	if w.identities.Add(1) == crowd {
+		w.locked(func() { w.record.Crowded = w.now() })
+	}
+	return ID{rand.Uint64(), w.acked.Load(), seq}
+}
+
 // identity hands out request IDs.
 type identity struct {
 	mu sync.Mutex
@@ -30,7 +41,7 @@ func (s *identity) next(w *world) ID {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.id.Seq%1000 == 0 {
-		s.id = ID{rand.Uint64(), w.acked.Load(), 0}
+		s.id = w.newID(0)
 	}
 	s.id.Seq++
 	return s.id
@@ -43,7 +54,7 @@ func someKey() string                { return "k/" + strconv.Itoa(rand.N(300)) }
 // draft enters an append in the record.
 func (w *world) draft(a Append) *Append {
 	if a.ID == (ID{}) {
-		a.ID = ID{rand.Uint64(), w.acked.Load(), 1}
+		a.ID = w.newID(1)
 	}
 	a.Start = w.now()
 	w.locked(func() { a.N = len(w.record.Appends); w.record.Appends = append(w.record.Appends, &a) })
@@ -234,7 +245,7 @@ func (w *world) lateRetry() {
 }
 
 func (w *world) orderedStream() {
-	site, id := rand.N(founders), ID{rand.Uint64(), w.acked.Load(), 0}
+	site, id := rand.N(founders), w.newID(0)
 	var group sync.WaitGroup
 	for range 5 {
 		id.Seq++

@@ -46,7 +46,7 @@ func (w *world) startFurtherClients() {
 
 // tell sends a renewal or a release. It writes nothing of its own, and stays out of the record.
 func (w *world) tell(a Append, limit Time) string {
-	a.ID, a.Start = ID{rand.Uint64(), w.acked.Load(), 1}, w.now()
+	a.ID, a.Start = w.newID(1), w.now()
 	return w.roam(&a, limit).Code
 }
 

@@ -198,7 +198,11 @@ func play(p plan, seed uint64, out string) *Record {
 	var end func()
 	w.ctx, end = context.WithCancel(context.Background())
 	w.loading, w.stopLoad = context.WithCancel(w.ctx)
-	w.net = newNetwork(w.ctx, w.rng)
+	shared, stopRelay := startPeerRelay()
+	defer stopRelay()
+	shared.placeSites(w.rng)
+	clientsLate := new(lateness)
+	w.net = newNetwork(w.ctx, shared, clientsLate)
 	ensure(os.MkdirAll(w.dir, 0o700))
 	ensure(syscall.Mount("world", w.dir, "tmpfs", 0, "size=4g"))
 	defer syscall.Unmount(w.dir, syscall.MNT_DETACH)
@@ -232,7 +236,7 @@ func play(p plan, seed uint64, out string) *Record {
 	w.finish()
 	end()
 	w.calls.Wait()
-	w.record.Late = w.net.lateness()
+	w.record.Late, w.record.RelayLate = clientsLate.p99(), shared.peersLate.p99()
 	w.record.closeGaps()
 	return &w.record
 }
@@ -297,9 +301,9 @@ func (s *summary) add(r *Record) (clean bool) {
 	}
 	m, label := newModel(r), fmt.Sprintf("%s (seed %d)", r.World, r.Seed)
 	verdict, clean := judge(m), m.holes == 0 && len(r.Unplayed) == 0
-	fmt.Printf("%s: %d appends, %d views, %d entries, %d faults; the relay's ticks were at most %v apart at p99\n",
-		label, len(r.Appends), len(r.Views), m.end, len(r.Faults), r.Late.Round(time.Millisecond))
-	if r.Late > 50*time.Millisecond {
+	fmt.Printf("%s: %d appends, %d views, %d entries, %d faults; at p99 the relay was %v late, and the clients %v\n",
+		label, len(r.Appends), len(r.Views), m.end, len(r.Faults), r.RelayLate, r.Late)
+	if r.RelayLate > 50*time.Millisecond {
 		fmt.Println("    the machine was overloaded: a breach of progress may be its doing, and a wrong answer is not")
 	}
 	r.printUsage()
@@ -426,6 +430,10 @@ func (s *summary) playHere(p plan, seed uint64) {
 func main() {
 	if len(os.Args) > 1 && os.Args[1] == meddleArgument {
 		execMeddled(os.Args[2:])
+	}
+	if len(os.Args) > 1 && os.Args[1] == relayArgument {
+		relayPeers()
+		return
 	}
 	flag.Parse()
 	s := &summary{map[string]int{}, map[string]int{}, map[string][]string{}, map[string]bool{}, map[string]int{}, map[string]int{}, nil}

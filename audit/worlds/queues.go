@@ -41,7 +41,7 @@ func (w *world) startWaiters() {
 
 // sendOnce tries an append at one node after another, under one ID, until it has an outcome.
 func (w *world) sendOnce(site int, fields out) (r reply, node int) {
-	request := append(out{}.bytes(1, ID{rand.Uint64(), w.acked.Load(), 1}.encode()), fields...)
+	request := append(out{}.bytes(1, w.newID(1).encode()), fields...)
 	for node = site; ; node = w.anyNode() {
 		r = w.clients[site][node].call(w.briefly(2*time.Second), callAppend, request, false)
 		if (Try{Code: r.code}).isOutcome() || !sleep(w.loading, 100*time.Millisecond) {

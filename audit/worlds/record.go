@@ -45,6 +45,8 @@ type Record struct {
 	StreamsSince uint64        // The position from which the streams keep their entries.
 	Gaps         []Gap         // What closeGaps took out of all the positions in this record.
 	Unplayed     []string      // Steps of the episodes that did not come about, so that the world proves less than it should.
+	Crowded      Time          // When the clients had used nearly as many identities as the cluster remembers; 0 if never.
+	RelayLate    Time          // The 99th percentile of how late the packets between replicas were.
 	Late         Time          // The 99th percentile of how late the harness's own timers fired.
 }
 

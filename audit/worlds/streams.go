@@ -113,7 +113,7 @@ func purgeSecret(w *world) {
 	key, secret, other := secrets+cryptorand.Text(), cryptorand.Text(), cryptorand.Text()
 	var first uint64
 	for range 4 {
-		request := out{}.bytes(1, ID{rand.Uint64(), w.acked.Load(), 1}.encode()).
+		request := out{}.bytes(1, w.newID(1).encode()).
 			bytes(2, out{}.text(1, key).text(2, cryptorand.Text()+secret+cryptorand.Text())).bytes(2, out{}.text(1, key+"-other").text(2, cryptorand.Text()+other+cryptorand.Text()))
 		w.expect(w.within(patience, func() bool {
 			r := w.clients[0][0].call(w.briefly(patience), callAppend, request, false)

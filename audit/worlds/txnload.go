@@ -7,6 +7,7 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"sync/atomic"
 	"time"
 )
@@ -64,7 +65,9 @@ func recent(latest, reach uint64) uint64 {
 }
 
 func (w *world) request(q Request) *Request {
-	q.ID, q.Start = ID{rand.Uint64(), w.acked.Load(), 1}, w.now()
+	if q.Start = w.now(); !slices.Contains([]string{"query", "lease", "history", "stream"}, q.Kind) {
+		q.ID = w.newID(1)
+	}
 	w.locked(func() { q.N = len(w.record.Requests); w.record.Requests = append(w.record.Requests, &q) })
 	return &q
 }
