@@ -46,6 +46,7 @@ type Record struct {
 	Gaps         []Gap         // What closeGaps took out of all the positions in this record.
 	Unplayed     []string      // Steps of the episodes that did not come about, so that the world proves less than it should.
 	Crowded      Time          // When the clients had used nearly as many identities as the cluster remembers; 0 if never.
+	SlowestSync  Time          // Of the check's own, in a world on ext4.
 	RelayLate    Time          // The 99th percentile of how late the packets between replicas were.
 	Late         Time          // The 99th percentile of how late the harness's own timers fired.
 }
