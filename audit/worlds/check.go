@@ -225,9 +225,9 @@ var rules = []rule{
 		for node, from := range first {
 			bytes := 0
 			for _, e := range m.log[min(from, m.end):] {
-				bytes += 22 + len(e.Key) + e.Size
+				bytes += e.storedSize()
 			}
-			t.require(node > spare || from == 1 || bytes >= m.Retained*95/100, "node %d keeps %d bytes, from %d", node, bytes, from)
+			t.require(node > spare || from == 1 || bytes >= m.Retained*97/100, "node %d keeps %d bytes, from %d", node, bytes, from)
 		}
 	}},
 	{"D21", "a lease has one holder, who writes only while it lasts", false, func(m *model, t *tally) {

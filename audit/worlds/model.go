@@ -225,13 +225,16 @@ func (m *model) mayHaveExceededQuota(a *Append) bool {
 	})
 }
 
+// storedSize is about what an entry of root's takes in a file of the log (storage.md).
+func (e Entry) storedSize() int { return 18 + len(e.Key) + e.Size + 4 + 10 + len("root") }
+
 // mustKeep says whether a position was well within the retention at some time.
 func (m *model) mustKeep(pos uint64, at Time) bool {
 	bytes := 0
 	for p := pos; p <= min(m.end, m.seen.before(at+time.Second)); p++ {
-		bytes += 22 + len(m.log[p].Key) + m.log[p].Size
+		bytes += m.log[p].storedSize()
 	}
-	return bytes < m.Retained*95/100
+	return bytes < m.Retained*97/100
 }
 
 // tally counts one rule's checks, and keeps its first few breaches.
