@@ -175,6 +175,8 @@ An entry is true as of its writing; [docs](../docs) describes the present.
 - [Quick tests](quick-tests.md): running the tests side by side, and what that costs.
 - [Races in the tests](races-in-tests.md): what an acknowledgement does not show, and how to make the rare order certain.
 - [Packages](packages.md): static glibc instead of musl, and where a container keeps its anchor and gets its first folder.
+- [A check that caused its own stalls](independent-check-relay.md): why its relay is now a process, and the rules that changed with it.
+- [Past runs of the independent check](independent-check-runs.md), and [the early ones in detail](independent-check-early-runs.md).
 - [Runs up to 0.1.0](runs-up-to-0.1.0.md): every long check of the first release.
 - [Suites written for etcd](etcd-suites.md): how they run against us unchanged, what they found, and what keeps their verdict steady.
 - [The baseline](baseline.md): the first version and etcd, measured.

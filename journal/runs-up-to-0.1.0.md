@@ -4,8 +4,8 @@ Each row speaks only for its commit.
 
 | commit | run | result |
 |---|---|---|
-| `a6c5ebe` | [The check of the promises](../audit/RESULTS.md): all 49 worlds of real processes, 1.6 million appends | 46 passed. Only a rolled-back volume lost data or gave a wrong answer. Deletes stalled beside a small disk. During a catch-up at peak load the others' p99 was 1.8 s, not 1.5, perhaps for want of cores. |
-| `a6c5ebe` | [The audit](../audit/EARLIER.md#the-audit), once: 202,672 appends, 170 faults | No breach. In a second run, which was stopped unjudged, a backfill had not ended after 100 s, so a lone founder could not be removed. The cause is not known. |
+| `a6c5ebe` | [The check of the promises](independent-check-runs.md): all 49 worlds of real processes, 1.6 million appends | 46 passed. Only a rolled-back volume lost data or gave a wrong answer. Deletes stalled beside a small disk. During a catch-up at peak load the others' p99 was 1.8 s, not 1.5, perhaps for want of cores. |
+| `a6c5ebe` | [The audit](independent-check-early-runs.md#the-audit), once: 202,672 appends, 170 faults | No breach. In a second run, which was stopped unjudged, a backfill had not ended after 100 s, so a lone founder could not be removed. The cause is not known. |
 | `a6c5ebe` | [The simulator](../journal/runs-up-to-0.2.0.md#seeds-of-the-simulator): 10,000 seeds with copied files | Four stalled. None lost data or gave a wrong answer. |
 | `f468917` | The simulator: 57,500 seeds | 30 failed: 29 stalled, and one let a rolled-back volume vote with no witness. |
 | `f468917` | [Nine scenarios in the lab](../docs/performance.md#the-latest-runs) | Eight kept every promise. `shared-uplink` refused 11% of its appends. |
@@ -18,7 +18,7 @@ Each row speaks only for its commit.
 | `d4c6884` | [The upgrade from `4bda1e4`](../journal/upgrading-to-0.1.0.md) of three replicas and a follower, after a stop and after a kill | Log, keys, leases, rights and request IDs were kept. |
 | `9ee8435` | [The check of the promises](../audit/README.md): 104 worlds of real processes, 4.3 million appends | 93 passed. Only a rolled-back volume lost data or gave a wrong answer. The other ten had stalls, refusals or a late status. |
 | `9ee8435` | [The audit](../audit/torn/README.md), twice: 396,711 appends, 349 faults | No breach. |
-| `88b654b` | [The audit](../audit/EARLIER.md#the-audit), seven times: 1.3 million appends, 1,132 faults | No breach. Three runs left one rule with nothing to check. |
+| `88b654b` | [The audit](independent-check-early-runs.md#the-audit), seven times: 1.3 million appends, 1,132 faults | No breach. Three runs left one rule with nothing to check. |
 | `88b654b` | [An hour on separate machines](../docs/real-machines.md): 16.7 million appends, 267 faults | No breach. Memory peaked at 733 MiB. |
 | `88b654b` | [The simulator](../journal/runs-up-to-0.2.0.md#seeds-of-the-simulator): 260,000 seeds, 2.5 million crashes | None failed. |
 | `a836830` | A second independent client and checker, through replicas that lag, also at `80f096a`: 1.37 million appends | No breach. |

@@ -1,6 +1,6 @@
 # Heavy loss under jitter cut good links to nothing
 
-**How it showed.** In [the check of the promises](../../audit/RESULTS.md), a replica whose links had been lossy for 7 s answered `BUSY` for 27 s more. In the player, 70% of loss alone does little. With 30 ms of jitter as well, a link
+**How it showed.** In [the check of the promises](../independent-check-runs.md), a replica whose links had been lossy for 7 s answered `BUSY` for 27 s more. In the player, 70% of loss alone does little. With 30 ms of jitter as well, a link
 of 1 Gbit/s took up to 10 s to carry 300 kB/s again, and appends were refused. That this is what the check met is an inference: its 27 s were not reproduced.
 
 **Cause.** A cut leaves the share of the rate that arrived. Loss without a queue may be random, so such cuts stop at 1 Mbit/s. But one sample with 15 ms of jitter passed for a queue, and the rate fell to 16 kB/s. There, the

@@ -1,6 +1,6 @@
 # A link to a peer that did not hear the replica shut its lane
 
-**How it showed.** In [the check of the promises](../../audit/RESULTS.md) (`crashes`, seed 63005), a replica's links crawled for 5 s, and then a third of all links were cut one way. It was current, and admitted 17 of
+**How it showed.** In [the check of the promises](../independent-check-runs.md) (`crashes`, seed 63005), a replica's links crawled for 5 s, and then a third of all links were cut one way. It was current, and admitted 17 of
 160 appends a second for 25 s, until the cuts ended.
 
 **Cause.** It heard three peers, so admission waited for the links to all three. One of them did not hear it. No report came on that link, so its estimate stayed where the crawl had left it, and it was always full.

@@ -1,7 +1,7 @@
 # M11: A short fault gets appends refused when each site has one wire
 
 **How it showed.** In 2 of 60 drawn worlds with a capped uplink and downlink at each site, appends were refused although a majority had been in reach
-for 10 s of their wait. On real processes, [5 s of overload from another site](../../audit/EARLIER.md#seeds-63000-to-63011) did the same.
+for 10 s of their wait. On real processes, [5 s of overload from another site](../independent-check-early-runs.md#seeds-63000-to-63011) did the same.
 
 **Cause.** Replicas that lag fill their downlinks with catching up. Appends that were refused once get only a small share beside that and
 fresh appends, so the backlog drains too slowly, and its calls give up.

@@ -1,6 +1,6 @@
 # A majority whose stores are all behind is slow to answer again
 
-**How it showed.** [The check of the promises](../../audit/RESULTS.md) saw nothing acknowledged for 18 and for 11.5 s. In the second, three of the sound four were copying the state slowly, the fourth was behind, and
+**How it showed.** [The check of the promises](../independent-check-runs.md) saw nothing acknowledged for 18 and for 11.5 s. In the second, three of the sound four were copying the state slowly, the fourth was behind, and
 the only current store was paused. The player was given that shape: three copy over links of 1 Mbit/s, and the fourth has missed 7 s of 30 appends a second.
 
 | `history_bytes` | the longest wait, once the current stores are paused |
@@ -24,5 +24,5 @@ gained little more. `a_small_spilled_range_is_read_back_before_a_peer_comes_to_i
 
 **Cost.** A few more reads of the WAL. The most that shelves can take in memory is the same. The first stalls on real processes were not played again, and may have had another cause.
 
-**Attacked.** A later stall of this shape, 11.4 s in the world `crashes` with seed 63009, did not recur in [one run](../../audit/RESULTS.md) of that seed. The sweeps under [the chain of laggers](chain-of-laggers.md) cover
+**Attacked.** A later stall of this shape, 11.4 s in the world `crashes` with seed 63009, did not recur in [one run](../independent-check-runs.md) of that seed. The sweeps under [the chain of laggers](chain-of-laggers.md) cover
 reading ahead too, with the witness looking in the WAL. Its memory was not measured.

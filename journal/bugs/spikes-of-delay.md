@@ -1,7 +1,7 @@
 # Spikes of delay stall a cluster whose wires are half full
 
-**How it showed.** [The check of the promises](../../audit/RESULTS.md) saw nothing commit for 35 and for 30 s in `shared-wires`, both times while its relay stuttered by a third to half a second.
-[A later run](../../audit/RESULTS.md#d4c6884) committed almost nothing for six minutes, until its load ended. Its relay shared a process with the retrying clients, so the stall may have kept the spikes going.
+**How it showed.** [The check of the promises](../independent-check-runs.md) saw nothing commit for 35 and for 30 s in `shared-wires`, both times while its relay stuttered by a third to half a second.
+[A later run](../independent-check-runs.md#d4c6884) committed almost nothing for six minutes, until its load ended. Its relay shared a process with the retrying clients, so the stall may have kept the spikes going.
 The player does the same when every link holds its packets for 0.4 s once a second. Seven sites, with the log at about half of each wire, answered nothing for 26 s.
 
 These runs have three sites, each of which needs 4.4 Mbit/s each way:

@@ -1,6 +1,6 @@
-# Earlier results in detail
+# Early runs of the independent check, in detail
 
-What broke in the runs before `d4c6884`, newest first. Each section is true of its own commit. [RESULTS.md](RESULTS.md) has the newest verdict, and lists every run.
+What broke in the runs before `d4c6884`, newest first. Each section is true of its own commit. [The list of runs](independent-check-runs.md) has the newest verdict, and lists every run.
 
 ## Seeds 63000 to 63011
 
@@ -65,13 +65,13 @@ that was 3 to 9 ms late. They replay some seeds that had failed, to tell load fr
 
 **The two stalls of seed 59205** did not recur with a punctual relay, and their records are gone, so this is inference. That of 35 s in `shared-wires` and this round's of 30 s both had
 a relay that stuttered by a third to half a second, on wires that were 70% full. That of 18 s in `crashes` has the shape of the 11.5 s above: a majority whose stores are all behind.
-The simulator has since shown a stall of each shape: [spikes of delay](../journal/bugs/spikes-of-delay.md), and [stores that are all behind](../journal/bugs/majority-whose-stores-are-all-behind.md).
+The simulator has since shown a stall of each shape: [spikes of delay](bugs/spikes-of-delay.md), and [stores that are all behind](bugs/majority-whose-stores-are-all-behind.md).
 
 ### The audit
 
 | commit | run | verdict |
 |---|---|---|
-| `f0e09e4` | `--seed 61001` | **NO VERDICT**, after 14 breaches. No answer was wrong, and no entry was lost. One came from [a rule that was wrong](../journal/relaxed-tests.md#the-audit). In the handovers, backfills ran at about 100 kB/s and outlasted its patience, which ended the run. |
+| `f0e09e4` | `--seed 61001` | **NO VERDICT**, after 14 breaches. No answer was wrong, and no entry was lost. One came from [a rule that was wrong](relaxed-tests.md#the-audit). In the handovers, backfills ran at about 100 kB/s and outlasted its patience, which ended the run. |
 | `f0e09e4` | `--seed 61002` | **FAIL**. A full replica closed its ports, as in `refused-writes`. Later, under 20% loss, three replicas that had fallen behind answered no linearizable read for 60 s, which ended the run. |
 | `f0e09e4` | `--seed 61003`, at real-time priority | **FAIL**. It played to its end. Two full replicas closed their ports (8 breaches), and the wait for them kept the disks full for four minutes. So 146 appends gave up after their three. Two of those were written later, from unanswered attempts, which "nothing is invented" and Porcupine each count once. Every other rule passed. |
 | `f0e09e4` | `--short`, two drafts | Both were stopped. In one a full replica closed its ports. The other had a disk on which deleting frees nothing, so its replica gave up its store in vain. |
@@ -146,7 +146,7 @@ Lost data and wrong answers stand. The new worlds were changed between these run
 | `limit-small-disk-and-rejoin` | 122 | D38: the wiped replica was still copying after 90 s. |
 | `long-catch-up`, `thin-inbound`, `shared-wires` | 158 to 2,009 | B7 in all; B13, B16, D13 and D30 in some. |
 
-Two rules were wrong, and [were replaced](../journal/relaxed-tests.md). In `whole-log`, the predecessors of two ordered appends had got `QUOTA_EXCEEDED`, which is an outcome.
+Two rules were wrong, and [were replaced](relaxed-tests.md). In `whole-log`, the predecessors of two ordered appends had got `QUOTA_EXCEEDED`, which is an outcome.
 In `crashes`, every subscriber had fallen behind the retention, so nobody saw 7,075 entries, and B1 took an unseen entry of a batch for a lost one.
 Those were paced subscriptions, on loopback, of 0.5 MB/s: on a busy host they lag although the link is idle. Half of the witnesses now use `Subscribe`.
 
@@ -171,7 +171,7 @@ Those were paced subscriptions, on loopback, of 0.5 MB/s: on a busy host they la
 
 ## The first runs, at `4bda1e4`
 
-Seven replicas and up to two followers as real processes on four cores, at 300 to 500 appends a second, judged by `run`. The numbers are those of [PROMISES.md](PROMISES.md).
+Seven replicas and up to two followers as real processes on four cores, at 300 to 500 appends a second, judged by `run`. The numbers are those of [PROMISES.md](../audit/PROMISES.md).
 
 The counts are from the 31 worlds of runs that ended with a summary: **1,570,086 appends** (1,556,870 acknowledgements), 146,799 linearizable and 192,006 stale reads, 1,603,673 responses to subscribers, and **405 faults**. The "N of M" figures also count 13 more worlds, most of them from runs that were cut short. Most runs shared the four cores with a second one. The breaches of progress in `shared-wires`, in one run of `long-catch-up` and in one of `crashes` had the cores to themselves.
 
@@ -288,7 +288,7 @@ of its backfill after 100 s. In seed 31559 the removal took 50 s. **The cause is
 
 ### Each attack, at `88b654b`
 
-[The audit](torn/README.md) was written without sight of the code. It attacks seven real replicas and two followers,
+[The audit](../audit/torn/README.md) was written without sight of the code. It attacks seven real replicas and two followers,
 at about 500 appends a second. These are the sums of every full run at `88b654b`, one each of seeds 14 to 20:
 1,291,192 appends, 393,186 reads and 1,132 faults, with no breach. Seeds 17 to 20 passed, so each rule also caught a doctored record.
 Seeds 14 to 16 gave no verdict, because one rule had nothing to check: they sent no first attempt under an ID that was too old.
@@ -320,7 +320,7 @@ entries in all four kinds of handover, and at `f26f795`, which answered `ID_TOO_
 
 It asserts no speed, and three or four runs shared twelve cores. Its probes for progress were slowest on thin links: up to 24 s
 for a small append at 5 Mbit/s with 20% loss, just after three replicas had been starved, and 21 s during another service's swarm.
-[What it leaves out](torn/README.md#promised-and-not-checked-here) also includes fair shares and wrong clocks.
+[What it leaves out](../audit/torn/README.md#promised-and-not-checked-here) also includes fair shares and wrong clocks.
 
 Seeds 9 to 12 passed at `767a8a5`, with fewer rules. Seed 13 **failed** one at `2682d6a`: a replica died of a SIGHUP, which neither the audit nor
 Quorumline sends, in the very second in which the shell that had started the audit ended. At `f26f795`, detached from its shell, it passed.
