@@ -62,6 +62,8 @@ type Subscription struct {
 	next          uint64 // The first position not yet delivered; 0 until we know where "now" is.
 	position      uint64 // It trails next while events wait.
 	head          uint64
+	peersHead     uint64 // Of the last response. It may be a guess, so it is not kept.
+	isFed         bool   // The stream of the last response has neither failed nor moved.
 	showsProgress bool
 	// The replicas that cannot feed us until next has reached a position: the first of their log, or for a
 	// follower that does not keep the prefix, the greatest.
@@ -170,11 +172,19 @@ func (s *Subscription) nextOrProgress(ctx context.Context) (Event, error) {
 // It also advances while Next waits on a quiet prefix. It is 0 until a snapshot has ended.
 func (s *Subscription) Position() uint64 { return s.position }
 
-// Head is where the log ended when a replica last sent us anything, or 0 before that.
-func (s *Subscription) Head() uint64 { return s.head }
+// Head is where the log ended when a replica last sent us anything, or 0 before that. A replica that cannot confirm where
+// the log ends names one position more than it has.
+func (s *Subscription) Head() uint64 { return max(s.head, s.peersHead) }
 
 // Lag is by how many positions the subscriber trails Head, as it does when its link or its user is slower than the log.
-func (s *Subscription) Lag() uint64 { return max(s.head, s.position) - s.position }
+// It is at least 1 while no replica is feeding the subscription.
+func (s *Subscription) Lag() uint64 {
+	lag := max(s.Head(), s.position) - s.position
+	if !s.isFed {
+		return max(lag, 1)
+	}
+	return lag
+}
 
 // Silence is how long ago Next last took a response, which is how old Lag is. A replica that is in touch with the
 // cluster sends one every second, so more than a few seconds means an outage.
@@ -209,6 +219,7 @@ func (s *Subscription) follow(view view) {
 	replica, connection := s.wanted(now, view, routes)
 	if s.stream != nil && s.stream.connection != connection {
 		s.Close()
+		s.isFed = false
 		s.follow(view)
 	} else if s.stream == nil && connection != nil {
 		s.placement.handleOpened(now, routes, replica)
@@ -318,7 +329,7 @@ func (s *Subscription) routineGap() time.Duration {
 func (s *Subscription) handleResponse(response *pb.SubscribeResponse) {
 	s.usualGap = (s.usualGap*7 + min(s.heardAt.age(), limits.HeartbeatInterval)) / 8
 	s.failures, s.heardAt, s.staleness = 0, thisMoment(), stalenessOf(response.StalenessMs)
-	s.head = max(s.head, response.Head, response.PeersHead)
+	s.head, s.peersHead, s.isFed = max(s.head, response.Head), response.PeersHead, true
 	entries, position := entriesOf(response.Entries...), response.Position
 	if s.wantsSnapshot && s.snapshotAt == nil {
 		s.events, s.snapshotAt = append(s.events, Event{Kind: SnapshotBegin}), &Event{SnapshotEnd, nil, position, response.Revision}
@@ -337,7 +348,7 @@ func (s *Subscription) handleResponse(response *pb.SubscribeResponse) {
 func (s *Subscription) handleRefusal(view view, refusal *pb.Error) error {
 	last := s.stream.replica
 	s.Close()
-	s.placement.source = none
+	s.placement.source, s.isFed = none, false
 	s.failures++
 	switch code := refusal.Code; {
 	case (code == pb.Error_UNAVAILABLE || code == pb.Error_BUSY) && s.failures > 2:

@@ -39,6 +39,8 @@ pub struct Subscription {
     reports_progress: bool,
     with_meta: bool,
     heard_at: Moment,
+    /// The connection of the last response, unless that stream has ended.
+    heard_on: Option<ConnectionId>,
     stream: Option<(Feed, ConnectionId)>,
     fed_by: Option<FedBy>,
     /// Of the last response. The session's may lie too far ahead for a replica to check.
@@ -77,6 +79,7 @@ impl Subscription {
             position: cursor.position(),
             reports_progress: false,
             heard_at: Moment::now(),
+            heard_on: None,
             cursor: cursor.with_progress(),
             stream: None,
             fed_by: None,
@@ -116,14 +119,17 @@ impl Subscription {
         self.position
     }
 
-    /// Where the log ended when a replica last sent us anything, or 0 before that.
+    /// Where the log ended when a replica last sent us anything, or 0 before that. A replica that cannot confirm where
+    /// the log ends names one position more than it has.
     pub fn head(&self) -> u64 {
         self.cursor.head()
     }
 
     /// By how many positions the subscriber trails [`Self::head`], as it does when its link or its user is slower than the log.
+    /// It is at least 1 while no replica is feeding the subscription.
     pub fn lag(&self) -> u64 {
-        self.head().saturating_sub(self.position)
+        let is_fed = self.stream.as_ref().is_some_and(|(_, connection)| self.heard_on == Some(*connection));
+        self.head().saturating_sub(self.position).max(u64::from(!is_fed))
     }
 
     /// How long ago [`Self::next`] last took a response, which is how old [`Self::lag`] is. A replica that is in touch
@@ -170,7 +176,7 @@ impl Subscription {
 
     /// For a follower: drops what has not been delivered, and goes on with a snapshot.
     pub fn start_over(&mut self) {
-        self.stream = None;
+        (self.stream, self.heard_on) = (None, None);
         self.cursor.start_over();
     }
 
@@ -199,7 +205,7 @@ impl Subscription {
             match received {
                 Ok(response) => self.handle_response(response),
                 Err(error) => {
-                    self.stream = None;
+                    (self.stream, self.heard_on) = (None, None);
                     let (now, seen) = (self.client.clock(), self.client.seen());
                     self.cursor.handle_error(now, &*self.view.borrow(), seen, error)?;
                 }
@@ -221,6 +227,7 @@ impl Subscription {
 
     fn handle_response(&mut self, response: SubscribeResponse) {
         (self.staleness, self.heard_at) = (response.staleness_ms.map(Duration::from_millis), Moment::now());
+        self.heard_on = self.stream.as_ref().map(|(_, connection)| *connection);
         self.cursor.handle_response(self.client.clock(), self.client.seen(), response);
     }
 

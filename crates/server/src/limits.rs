@@ -50,7 +50,9 @@ pub const BACKUPS_MAX: usize = 2;
 pub const BACKUP_POLL_INTERVAL: Duration = Duration::from_millis(5);
 /// A replica loop that has not turned for this long is stuck, and the liveness probe says so.
 pub const TURN_AGE_MAX: Duration = Duration::from_secs(10);
-/// A replica that has not heard a majority for this long no longer tells subscribers that they are up to date.
+/// A subscriber is told that its lag is 0 only if its node has passed a barrier that began no longer ago than this.
+pub const CURRENT_STALENESS_MAX: Duration = Duration::from_secs(5);
+/// A replica that has not heard a majority for this long ends its subscriptions, so that they go elsewhere.
 /// It is longer than the usual spikes of delay, since a subscription that moves has to grow its window again.
 pub const CUT_OFF_FEED_MAX: Duration = Duration::from_secs(5);
 /// While a read of the store or a write to the WAL has taken this long, the process is not ready. A read makes all others fail too.

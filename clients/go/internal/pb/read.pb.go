@@ -1457,7 +1457,7 @@ func (x *SubscribePacedRequest) GetSubscribe() *SubscribeRequest {
 	return nil
 }
 
-// The first is sent at once, and one at least every second, with no entries if there are none. On
+// The first may wait for a round trip to a majority. Then one is sent at least every second, with no entries if there are none. On
 // `SubscribePaced`, the replica may also wait for an acknowledgement that it has asked for, and any response for its
 // turn at the replica's memory.
 // A subscriber that falls behind the retained log gets `TRIMMED`, and can start again with a snapshot.
@@ -1476,8 +1476,9 @@ type SubscribeResponse struct {
 	StalenessMs *uint64 `protobuf:"varint,4,opt,name=staleness_ms,json=stalenessMs,proto3,oneof" json:"staleness_ms,omitempty"`
 	// The last position that the replica had when it sent this. The subscriber lags by `head - position`.
 	Head uint64 `protobuf:"varint,5,opt,name=head,proto3" json:"head,omitempty"`
-	// Set by a replica that is behind its peers: a position that they have reached. The lag is then
-	// `max(head, peers_head) - position`. Unlike `head`, it does not count as seen by the session.
+	// Set by a node that is behind its peers or sources: a position that they have reached. The lag is then
+	// `max(head, peers_head) - position`. A node that cannot confirm that it has every append that was acknowledged 5 s ago
+	// sends at least `head + 1`, so that the lag is not 0. Unlike `head`, it can fall, and does not count as seen by the session.
 	PeersHead uint64 `protobuf:"varint,20,opt,name=peers_head,json=peersHead,proto3" json:"peers_head,omitempty"`
 	// Only on `SubscribePaced`: answer this response with an acknowledgement.
 	WantsAck bool `protobuf:"varint,6,opt,name=wants_ack,json=wantsAck,proto3" json:"wants_ack,omitempty"`

@@ -74,6 +74,8 @@ class Subscription:
         self._now = self._driver.ask_position() if is_from_now and not self._driver.closed else None
         self._position = max(start - 1, 0)  # It trails `_next` while events wait.
         self._head = 0
+        self._peers_head = 0  # Of the last response. It may be a guess, so it is not kept.
+        self._is_fed = False  # The stream of the last response has neither failed nor moved.
         self._shows_progress = progress
         # The replicas that cannot feed us until `_next` has reached a position: the first of their log, or
         # for a follower that does not keep the prefix, infinity.
@@ -104,13 +106,19 @@ class Subscription:
 
     @property
     def head(self) -> int:
-        """Where the log ended when a replica last sent us anything, or 0 before that."""
-        return self._head
+        """Where the log ended when a replica last sent us anything, or 0 before that.
+
+        A replica that cannot confirm where the log ends names one position more than it has.
+        """
+        return max(self._head, self._peers_head)
 
     @property
     def lag(self) -> int:
-        """By how many positions the subscriber trails `head`, as when its link or its user is too slow."""
-        return max(self._head - self._position, 0)
+        """By how many positions the subscriber trails `head`, as when its link or its user is too slow.
+
+        It is at least 1 while no replica is feeding the subscription.
+        """
+        return max(self.head - self._position, 0 if self._is_fed else 1)
 
     @property
     def silence_ms(self) -> int:
@@ -198,6 +206,7 @@ class Subscription:
         connection = driver.quics[replica] or driver.connections[replica]
         if stream and stream.connection is not connection:
             self.close()
+            self._is_fed = False
         if not self._stream and connection:
             placement.handle_opened(now, routes, replica)
             request = SubscribeRequest(snapshot=self._wants_snapshot, cluster=self._driver.cluster)
@@ -265,7 +274,7 @@ class Subscription:
         self._usual_gap = (self._usual_gap * 7 + min(now - self._heard_at, limits.HEARTBEAT_INTERVAL)) / 8
         self._failures, self._heard_at, self._responded = 0, now, Moment.now()
         self._placement.handle_response(now, self._calls.seen.position, response, bytes_of(response))
-        self._head = max(self._head, response.head, response.peers_head)
+        self._head, self._peers_head, self._is_fed = max(self._head, response.head), response.peers_head, True
         self._staleness_ms = response.staleness_ms if response.HasField("staleness_ms") else None
         if self._wants_snapshot and self._snapshot_at is None:
             self._events.append(SnapshotBegin())
@@ -280,7 +289,7 @@ class Subscription:
 
     def _handle_refusal(self, refusal: Error, replica: int) -> None:
         self.close()
-        self._failures, self._placement.source = self._failures + 1, None
+        self._failures, self._placement.source, self._is_fed = self._failures + 1, None, False
         match refusal.code:
             case Error.UNAVAILABLE | Error.BUSY if self._failures > 2:
                 # The favourite may commit well and yet lack the part of the log that we need, or room.

@@ -90,6 +90,8 @@ pub struct Cursor {
     /// The first position not yet delivered; 0 until we know where "now" is.
     next: u64,
     head: u64,
+    /// That of the latest response. It may be a guess, so it is not kept.
+    peers_head: u64,
     /// Those of the latest response.
     epochs: Vec<api::Epoch>,
     /// The connection that the stream is open on, or is being opened on.
@@ -136,6 +138,7 @@ impl Cursor {
             phase: if start == Start::Snapshot { Phase::WantsSnapshot } else { Phase::Tail },
             next: if let Start::Position(position) = start { position.max(1) } else { 0 },
             head: 0,
+            peers_head: 0,
             epochs: Vec::new(),
             source: None,
             events: VecDeque::new(),
@@ -175,9 +178,9 @@ impl Cursor {
         self.next.saturating_sub(1)
     }
 
-    /// The highest position that any source has said that the log has reached.
+    /// The highest position that any source has had, or that the latest one says that it may lack.
     pub fn head(&self) -> u64 {
-        self.head
+        self.head.max(self.peers_head)
     }
 
     /// For a follower: the epochs that came with the events of the latest response.
@@ -452,7 +455,7 @@ impl Cursor {
         let gap = now.saturating_sub(self.heard_at).min(HEARTBEAT_INTERVAL);
         self.usual_gap = (self.usual_gap * 7 + gap) / 8;
         self.heard_at = now;
-        self.head = self.head.max(response.known_head());
+        (self.head, self.peers_head) = (self.head.max(response.position_shown()), response.peers_head);
         let caught_up_at = self.kept_up.map_or(response.head, |(_, goal)| goal.min(response.head));
         self.trial.take_if(|_| response.part() == Part::Tail && response.position >= caught_up_at);
         let (part, SubscribeResponse { entries, position, epochs, .. }) = (response.part(), response);

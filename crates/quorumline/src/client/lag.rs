@@ -23,8 +23,9 @@ impl Lag {
             return None;
         }
         self.checked = Some((now, head));
-        self.is_behind |= position < earlier_head;
-        (position < earlier_head).then(|| format!("behind the log by {} positions", head - position))
+        let is_behind = position < earlier_head.min(head);
+        self.is_behind |= is_behind;
+        is_behind.then(|| format!("behind the log by {} positions", head - position))
     }
 }
 

@@ -91,6 +91,7 @@ mod client {
         sessions::the_bounds_of_the_log_advance_the_session,
         sessions::a_stale_read_does_not_contradict_a_failed_condition,
         sources::a_quiet_subscription_makes_progress,
+        sources::a_lag_that_nobody_knows_is_not_zero,
         sources::spaces_around_an_address_do_not_matter,
         sources::what_a_follower_lacks_is_read_from_a_replica,
         remote::a_heavy_subscription_uses_quic_while_udp_gets_through,

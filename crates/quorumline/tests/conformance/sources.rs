@@ -39,6 +39,28 @@ pub async fn a_quiet_subscription_makes_progress(language: Language) {
     assert_eq!(event["entries"], json!([[position, "quiet/b", ""]]));
 }
 
+/// Before the first response, and at a follower that is cut off.
+pub async fn a_lag_that_nobody_knows_is_not_zero(language: Language) {
+    let mut cluster = Cluster::start(1).await;
+    let last = language.client(&cluster).await.put("a", "").await;
+    let follower = Follower::start(&cluster, "edge", &cluster.addresses(), &[]);
+    let mut client = language.connect(json!({ "addresses": [follower.address] })).await;
+    client.ok("subscribe", json!({ "from": 1, "progress": true })).await;
+    assert_eq!(client.ok("progress", json!({})).await["lag"], 1);
+    let mut until_lag_is = async |lag: u64| {
+        eventually(&format!("the lag is {lag}"), async || {
+            let (event, progress) = (client.next().await, client.ok("progress", json!({})).await);
+            (event["head"] == last + lag && progress["lag"] == lag).then_some(())
+        })
+        .await
+    };
+    until_lag_is(0).await;
+    cluster.kill(&[0]);
+    until_lag_is(1).await;
+    cluster.spawn(0);
+    until_lag_is(0).await;
+}
+
 pub async fn spaces_around_an_address_do_not_matter(language: Language) {
     let cluster = Cluster::start(1).await;
     let addresses = [fresh_address(), format!(" {} ", cluster.address(0))];

@@ -55,6 +55,31 @@ async fn a_peer_whose_vote_does_not_count_is_no_reason_to_say_that_there_is_no_m
     }
 }
 
+/// The two hear each other, and neither store need have the entry: it may be only in the votes of the one that has rebooted.
+#[tokio::test]
+async fn after_a_reboot_no_subscriber_is_told_that_it_is_current_before_a_majority_has_confirmed_it() {
+    let cluster = Cluster::found(3, &["init", "--open"]).with("consensus", "wait_for_all_voters", true);
+    let mut cluster = cluster.started().await;
+    cluster.kill(&[0]);
+    let append = quorumline_client::Append::new().put("a", "1");
+    let acknowledged = cluster.client_of(2).append(append).await.unwrap();
+    cluster.kill(&[1, 2]);
+    cluster.reboot(1);
+    (0..2).for_each(|index| cluster.spawn(index));
+    let says_current = |(_, data): (String, serde_json::Value)| {
+        let position = data["position"].as_u64().filter(|position| data["head"] == *position);
+        assert!(position.is_none_or(|position| position >= acknowledged), "a false lag of 0: {data}");
+        position.is_some()
+    };
+    let subscribe = || events(&cluster, "snapshot=true", "").take(2).map(says_current);
+    eventually("it feeds a subscriber", async || cluster.status(0).await.and_then(|_| subscribe().max()))
+        .await;
+
+    cluster.spawn(2);
+    let subscribe = || events(&cluster, "", "").take(3).any(says_current);
+    eventually("it says that the subscriber is current", async || subscribe().then_some(())).await;
+}
+
 #[tokio::test]
 async fn an_event_source_is_told_to_come_back_to_a_replica_that_is_starting() {
     let mut cluster = Cluster::found(3, &["init", "--open"]);

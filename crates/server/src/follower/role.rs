@@ -150,6 +150,10 @@ impl Role for FollowerRole {
         self.follower.staleness()
     }
 
+    fn peers_position(&self) -> u64 {
+        self.follower.admitted_position.load(Relaxed)
+    }
+
     fn forwards(&self) -> bool {
         true
     }

@@ -7,7 +7,7 @@
 //! the barrier travels: the read itself, and the rights that it is judged by, stay here.
 
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use quorumline_api::Error;
@@ -15,6 +15,7 @@ use tokio::sync::{Notify, Semaphore, watch};
 use tokio::time::timeout;
 
 use super::role::Role;
+use crate::clock::since_boot;
 use crate::errors;
 use crate::limits::{
     BARRIER_SPACING, BARRIERS_MAX, PROMPT_BARRIERS, READ_PATIENCE_MIN, UNHURRIED_BARRIER_DELAY,
@@ -27,11 +28,20 @@ pub struct Barriers {
     wanted: Notify,
     /// How long the most recent barrier took to pass.
     last_wait: Mutex<Duration>,
+    /// When the newest barrier that has passed was submitted, by the clock that counts suspensions.
+    current_at: Mutex<Option<Duration>>,
 }
 
 impl Barriers {
     pub(super) fn new(role: Arc<dyn Role>) -> Arc<Self> {
-        Arc::new(Self { role, next: Mutex::default(), wanted: Notify::new(), last_wait: Mutex::default() })
+        let (next, wanted, last_wait, current_at) = Default::default();
+        Arc::new(Self { role, next, wanted, last_wait, current_at })
+    }
+
+    /// Once a barrier has passed: the store holds every append that was acknowledged longer ago than this.
+    pub fn staleness(&self) -> Option<Duration> {
+        let current_at = (*self.current_at.lock())?;
+        Some(since_boot().saturating_sub(current_at))
     }
 
     /// How long a read waits for its barrier: 10 s + 4 × the last barrier's wait. A pipeline does not say when its
@@ -83,10 +93,12 @@ impl Barriers {
                     .await;
             let permit = in_flight.clone().acquire_owned().await;
             let Some(barrier) = self.next.lock().take() else { continue };
-            let (began, barriers) = (Instant::now(), Arc::downgrade(&self));
+            let (began, barriers) = (since_boot(), Arc::downgrade(&self));
             self.role.barrier(Box::new(move || {
                 if let Some(barriers) = barriers.upgrade() {
-                    *barriers.last_wait.lock() = began.elapsed();
+                    *barriers.last_wait.lock() = since_boot().saturating_sub(began);
+                    let mut current_at = barriers.current_at.lock();
+                    *current_at = current_at.max(Some(began));
                 }
                 barrier.send_replace(true);
                 drop(permit);

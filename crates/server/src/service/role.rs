@@ -110,7 +110,7 @@ pub trait Role: Send + Sync {
         None
     }
 
-    /// A position that some other replica's store has reached, or 0 if the role has no peers.
+    /// A position that the store of a peer or of a source has reached.
     fn peers_position(&self) -> u64 {
         0
     }

@@ -111,14 +111,18 @@ fn register_levels(registry: &mut Registry, engine: &Handle, view: &StatusRespon
 fn register_followers(registry: &mut Registry, service: &Service) {
     let mut followers = service.roster.list(std::time::Instant::now());
     followers.retain(|follower| !follower.silent);
-    let stalest_ms = followers.iter().filter_map(|follower| follower.staleness_ms).max().unwrap_or(0);
+    let seconds = followers.iter().map(|it| it.staleness_ms.map_or(f64::INFINITY, |ms| ms as f64 / 1e3));
     for (name, help, value) in [
         (
             "followers",
             "Followers that have reported to this replica in the last 30 s",
             followers.len() as f64,
         ),
-        ("followers_staleness_max_seconds", "The staleness of the stalest of them", stalest_ms as f64 / 1e3),
+        (
+            "followers_staleness_max_seconds",
+            "The staleness of the stalest of them, which is infinite if one has no copy yet",
+            seconds.fold(0.0, f64::max),
+        ),
     ] {
         registry.register(name, help, ConstGauge::<f64>::new(value));
     }

@@ -8,6 +8,7 @@ use quorumline_replica::Lag;
 use quorumline_state::Level;
 use tokio_util::sync::CancellationToken;
 
+use super::freshness::Freshness;
 use super::memory_pool::MemoryPool;
 use super::page_cache::PageCache;
 use crate::errors;
@@ -20,6 +21,7 @@ use crate::service::store_reader::StoreReader;
 pub struct Common {
     pub role: Arc<dyn Role>,
     pub position: Position,
+    pub freshness: Freshness,
     pub access: Access,
     pub reader: StoreReader,
     pub memory_pool: Arc<MemoryPool>,

@@ -9,12 +9,12 @@
 //! | `page`, `selection`, `delivery` | encoded entries, those of them that go into a response, and its bytes |
 //! | `memory_pool` | the memory of all those, for which subscribers wait their turn |
 //! | `watch` | what a subscriber may ask for beside the plain entries |
+//! | `freshness` | whether a subscriber may be told that its lag is 0 |
 //! | `pacing` | how much a subscriber that sends acknowledgements may be sent |
 //!
 //! Nothing is produced until the connection can take it. If the log is trimmed past a slow subscriber, it is told so.
 //!
-//! A response without entries tells the subscriber that it is up to date. A replica that is cut off cannot know that.
-//! It still sends a snapshot and the entries that it has, and then ends the stream in place of such a heartbeat.
+//! A replica that is cut off still sends a snapshot and the entries that it has, and then ends the stream in place of a heartbeat.
 //!
 //! A follower is a subscriber to several prefixes that also needs to hear at once how far the log has
 //! come, since its own readers wait for positions. So it filters the whole log's feed, and gets a message
@@ -24,6 +24,7 @@ mod common;
 mod cursor;
 mod delivery;
 mod feeds;
+mod freshness;
 mod memory_pool;
 mod pacing;
 mod page;
@@ -48,6 +49,7 @@ use self::common::Common;
 pub use self::cursor::{Cursor, gone_as_compacted};
 pub use self::delivery::{Delivery, Format};
 use self::feeds::Feeds;
+use self::freshness::Freshness;
 use self::memory_pool::MemoryPool;
 use self::pacing::Pacing;
 use self::page_cache::PageCache;
@@ -88,8 +90,18 @@ impl Subscriptions {
         let feeds = [false, true]
             .map(|with_meta| Feeds::new(position.clone(), reader.clone(), memory_pool.clone(), with_meta));
         let page_cache = PageCache::new(role.clone(), reader.clone(), memory_pool.clone());
+        let freshness = Freshness::new(role.clone(), barriers.clone());
         Self {
-            all: Arc::new(Common { role, position, access, reader, memory_pool, page_cache, shutdown }),
+            all: Arc::new(Common {
+                role,
+                position,
+                freshness,
+                access,
+                reader,
+                memory_pool,
+                page_cache,
+                shutdown,
+            }),
             barriers,
             places,
             feeds,
@@ -98,7 +110,12 @@ impl Subscriptions {
 
     /// Never returns.
     pub async fn run(self: Arc<Self>) {
-        tokio::join!(self.feeds[0].run(), self.feeds[1].run(), self.all.memory_pool.run());
+        tokio::join!(
+            self.feeds[0].run(),
+            self.feeds[1].run(),
+            self.all.memory_pool.run(),
+            self.all.freshness.run()
+        );
     }
 
     /// The stream's first response is ready at once, and only an error ends it.
@@ -202,9 +219,20 @@ impl Subscriptions {
             return Err(errors::unreadable(ReadError::Trimmed { first }));
         }
 
+        // A follower measures its own staleness, by barriers.
+        let _interest = if is_follower { None } else { self.all.freshness.join().await };
         let feed = self.feeds[usize::from(watch.with_meta)].join(&prefix);
-        let terms =
-            Terms { caller, prefixes, is_follower, snapshot_by_position, watch, marks, format, _place };
+        let terms = Terms {
+            caller,
+            prefixes,
+            is_follower,
+            snapshot_by_position,
+            watch,
+            marks,
+            format,
+            _place,
+            _interest,
+        };
         Ok(Box::new(Subscription::new(self.all.clone(), terms, feed, position, snapshot)))
     }
 

@@ -16,6 +16,7 @@ use tokio::time::{Instant, sleep_until, timeout};
 use super::common::Common;
 use super::delivery::{Delivery, Format};
 use super::feeds::{Feed, Next};
+use super::freshness::Interest;
 use super::pacing::Pacing;
 use super::page_cache::{Loan, Wanted, expired_as_trimmed};
 use super::selection::{Budget, Selection};
@@ -36,6 +37,7 @@ pub struct Terms {
     pub marks: Vec<Mark>,
     pub format: Format,
     pub _place: Portion,
+    pub _interest: Option<Interest>,
 }
 
 pub struct Subscription {
@@ -300,8 +302,11 @@ impl Subscription {
             header.mark = mark_at(store, position)?;
         }
         header.staleness_ms = staleness_ms(&*all.role)();
+        // In this order, since a barrier says nothing of a head that was read before it passed.
+        let may_lack_entries = !self.terms.is_follower && !all.freshness.is_confirmed();
         header.head = all.position.get().max(position);
-        header.peers_head = Some(all.role.peers_position()).filter(|it| *it > header.head).unwrap_or(0);
+        let peers_head = all.role.peers_position().max(header.head + u64::from(may_lack_entries));
+        header.peers_head = if peers_head > header.head { peers_head } else { 0 };
         Ok(header)
     }
 }
