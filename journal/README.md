@@ -211,6 +211,7 @@ or client, and T is a fault of the tests. Those without a letter were found whil
 - [M11: A short fault gets appends refused when each site has one wire](bugs/m11-backlog-refused.md)
 - [After a pause on full wires, a retry waits behind fresh appends](bugs/retries-wait-behind-fresh-appends.md)
 - [Spikes of delay stall a cluster whose wires are half full](bugs/spikes-of-delay.md)
+- [A revoked key could read what was written after its revocation](bugs/revoked-key-read-on.md)
 - [Entries' times were seconds too early](bugs/early-times.md)
 - [Reads of the past named wrong revisions](bugs/wrong-revisions.md)
 - [A follower answered a revision that had been compacted](bugs/follower-missed-a-compaction.md)

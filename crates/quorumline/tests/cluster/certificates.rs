@@ -178,6 +178,40 @@ async fn a_revoked_certificate_loses_its_connections_at_replicas_and_followers_f
     }
 }
 
+/// The thief reads without a pause: at a replica, at a follower, and at a replica that copies the state onto an empty disk.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_revoked_certificate_is_shown_nothing_that_was_written_after_its_revocation() {
+    let mut cluster = Cluster::start_secure(3).await;
+    cluster.shell(
+        "quorumline rights set edge --read .rights/ --read web/; quorumline rights set web --write web/
+         quorumline certify web --cluster . --out stolen; cp authority/issued/service-web.*.pem stolen.pem",
+    );
+    let follower = Follower::start(&cluster, "edge", &cluster.addresses(), &["web/"]);
+    let thieves = [cluster.address(0), &follower.address, cluster.address(2)]
+        .map(|it| client_with(&cluster, "stolen", it));
+    for thief in &thieves {
+        eventually("it may read", async || thief.get("web/secret", Stale).await.ok()).await;
+    }
+    cluster.kill(&[2]);
+    fs::remove_dir_all(cluster.data(2)).unwrap();
+    succeed(&mut cluster.command_for("rejoin", 2));
+
+    cluster.shell("quorumline certificate revoke stolen.pem; quorumline append --key web/secret new");
+    cluster.spawn(2);
+    let gets_the_secret = async |thief: &Client| {
+        let steal = async {
+            while !thief.get("web/secret", Stale).await.is_ok_and(|found| found.entry.is_some()) {
+                tokio::task::yield_now().await;
+            }
+        };
+        tokio::select! {
+            () = steal => true,
+            () = until_refused(thief, "revoked") => false,
+        }
+    };
+    assert_eq!(futures::future::join_all(thieves.iter().map(gets_the_secret)).await, [false; 3]);
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn root_can_be_revoked_but_not_with_its_own_certificate() {
     let cluster = Cluster::start_secure(1).await;

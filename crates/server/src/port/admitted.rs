@@ -122,11 +122,17 @@ impl Admitted {
 
 fn check(certificate: &Description, revoked: &BTreeSet<String>) -> Result<(), Unidentified> {
     if revoked.contains(&certificate.fingerprint) {
-        Err(Unidentified("the service's certificate has been revoked"))
+        Err(Unidentified::REVOKED)
     } else if !certificate.is_valid_at(unix_time()) {
         Err(Unidentified("the service's certificate has expired, or the server's clock is wrong"))
     } else {
         Ok(())
+    }
+}
+
+impl Admission {
+    pub fn fingerprint(&self) -> String {
+        self.table.lock().open[&self.id].description.fingerprint.clone()
     }
 }
 

@@ -30,6 +30,7 @@ pub(super) struct Unidentified(pub &'static str);
 impl Unidentified {
     pub const ANONYMOUS: Self =
         Self("this call needs a service's certificate: `quorumline certify NAME` makes one");
+    pub const REVOKED: Self = Self("the service's certificate has been revoked");
     pub const CROWDED: Self = Self(
         "this node has no room for another connection, and this service has the most: use another node or a follower, or \
          raise the node's memory limit and its limit on open files",
@@ -41,6 +42,11 @@ impl Caller {
         let Unidentified(reason) = extensions.get().unwrap_or(&Unidentified::ANONYMOUS);
         let code = if *reason == Unidentified::CROWDED.0 { Code::Unavailable } else { Code::Denied };
         extensions.get().cloned().ok_or_else(|| Error::new(code, *reason))
+    }
+
+    /// Fails if the store lists the caller's key as revoked. Call it after fetching what the caller is to be shown.
+    pub fn check_key(&self) -> Result<(), Error> {
+        self.meter.connection.key.get().map_or(Ok(()), |key| key.check())
     }
 
     /// Counts a read, and its error if it ends with one.

@@ -23,6 +23,7 @@ mod inbound;
 mod meter;
 mod outbound;
 mod quic;
+mod revoked;
 mod tls;
 mod turns;
 
@@ -212,7 +213,7 @@ impl Port {
                 self.serve_requests(socket, owner, service, connection, was_used).await
             }
             Some(tls) => {
-                let (stream, admission) = tls.accept(connection.id, socket).await?;
+                let (stream, admission) = tls.accept(connection, socket).await?;
                 let service = admission.as_ref().map(|it| it.service.clone()).map_err(|reason| *reason);
                 let shown = stream.get_ref().1.peer_certificates().and_then(<[_]>::first);
                 if let (Err(Unidentified(reason)), Some(shown)) = (&service, shown) {

@@ -19,15 +19,16 @@ use tokio_rustls::server::TlsStream;
 
 use super::admitted::{Admission, Admitted, Verifier};
 use super::caller::Unidentified;
+use super::connections::Connection;
+use super::revoked::{RevokedKeys, ShownKey};
 use crate::limits::TLS_RELOAD_INTERVAL;
-use crate::setup::{InUse, Renewal, Revocations, TlsFolder, date};
+use crate::setup::{InUse, Renewal, TlsFolder, date};
 
 pub struct Tls {
     renewal: Mutex<Renewal>,
     acceptor: Mutex<(TlsAcceptor, Verifier)>,
     admitted: Admitted,
-    store: Store,
-    revocations: Mutex<Revocations>,
+    revoked: Arc<RevokedKeys>,
     in_use: InUse,
 }
 
@@ -46,8 +47,7 @@ impl Tls {
             renewal: Renewal::new("server", folder, files, in_use.clone()).into(),
             acceptor: acceptor.into(),
             admitted: Admitted::new(cluster),
-            store,
-            revocations: Mutex::default(),
+            revoked: RevokedKeys::new(store),
             in_use,
         };
         tls.review_callers();
@@ -56,13 +56,18 @@ impl Tls {
 
     pub(super) async fn accept<S: AsyncRead + AsyncWrite + Unpin>(
         &self,
-        connection_id: u64,
+        connection: &Connection,
         socket: S,
     ) -> io::Result<(TlsStream<S>, Result<Admission, Unidentified>)> {
         let (acceptor, verifier) = self.acceptor.lock().clone();
         let stream = acceptor.accept(socket).await?;
         let chain = stream.get_ref().1.peer_certificates().unwrap_or_default();
-        let admission = self.admitted.admit(connection_id, chain, verifier);
+        let admission = self.admitted.admit(connection.id, chain, verifier);
+        if let Ok(admission) = &admission {
+            _ = connection
+                .key
+                .set(ShownKey { fingerprint: admission.fingerprint().into(), revoked: self.revoked.clone() });
+        }
         Ok((stream, admission))
     }
 
@@ -84,9 +89,7 @@ impl Tls {
     }
 
     fn review_callers(&self) {
-        if let Some(revoked) = self.revocations.lock().refresh(&self.store) {
-            self.admitted.set_revoked(revoked);
-        }
+        self.admitted.set_revoked(self.revoked.refresh());
         let verifier = self.acceptor.lock().1.clone();
         self.in_use.note("caller", self.admitted.review(&verifier));
     }

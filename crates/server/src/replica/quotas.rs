@@ -15,6 +15,7 @@ pub async fn show(engine: &Handle, barriers: &Barriers, caller: &Caller) -> Resu
         true => barriers.pass().await?,
         false => barriers.pass_unhurried().await?,
     }
+    caller.check_key()?;
     if !has_rights()? {
         return Err(errors::denied(format!("{} has no rights", caller.service)));
     }

@@ -29,6 +29,7 @@ impl Access {
     /// Judges by the rights that the store holds now. A removed member refuses everyone, as `UNAVAILABLE`, so that they go elsewhere.
     pub fn check(&self, caller: &Caller, level: Level, prefix: &str) -> Result<(), Error> {
         self.role.check_is_member()?;
+        caller.check_key()?;
         let service = &caller.service;
         if service.is_root()
             || with_summary(self.role.store(), |summary| summary.rights(service))?

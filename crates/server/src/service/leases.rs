@@ -40,6 +40,7 @@ impl Reads {
         self.role.check_is_member()?;
         let _place = self.prepare_all(caller, &[""; 0], None).await?;
         let response = with_machine(self.role.store(), |machine| self.look_up(machine, &path, &request))??;
+        caller.check_key()?;
         caller.meter.handle_outbound(prost::Message::encoded_len(&response));
         Ok(response)
     }

@@ -40,6 +40,7 @@ impl Reads {
                 response
             }
         };
+        caller.check_key()?;
         let rights = with_summary(self.role.store(), |summary| summary.rights(&caller.service))?;
         response.streams.retain(|stream| rights.allow(Level::Read, stream.prefix.as_bytes()));
         caller.meter.handle_outbound(prost::Message::encoded_len(&response));

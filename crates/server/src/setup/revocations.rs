@@ -6,7 +6,7 @@ use std::sync::Arc;
 use quorumline_state::{REVOKED_KEY, revoked_in};
 use quorumline_storage::store::Store;
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Revocations {
     /// The store's position when the list was last read.
     as_of: u64,
@@ -15,6 +15,10 @@ pub struct Revocations {
 }
 
 impl Revocations {
+    pub fn as_of(&self) -> u64 {
+        self.as_of
+    }
+
     /// Reads the store, and returns the list if it has changed. A store that cannot be read or has gone back, as during a
     /// repair, changes nothing.
     pub fn refresh(&mut self, store: &Store) -> Option<Arc<BTreeSet<String>>> {

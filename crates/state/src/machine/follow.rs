@@ -38,6 +38,9 @@ impl Machine {
             if let Some(service) = entry.key.as_deref().and_then(rights::subject) {
                 self.set_rights(service, entry.value.as_deref());
             }
+            if entry.key.as_deref() == Some(crate::REVOKED_KEY.as_bytes()) {
+                self.revocations_changed_by = entry.position;
+            }
         }
         self.position = position;
         self.dirty.insert(Row::Header);

@@ -75,6 +75,8 @@ pub struct Machine {
     requests: Requests,
     leases: Leases,
     rights: AllRights,
+    /// See [`Summary::revocations_changed_by`]. It has no row, and no outcome depends on it.
+    revocations_changed_by: u64,
     quotas: Quotas,
     usage: Usage,
     versions: Arc<Versions>,
@@ -130,6 +132,7 @@ impl Machine {
             requests: Requests::default(),
             leases: Leases::default(),
             rights: AllRights::default(),
+            revocations_changed_by: 0,
             quotas: Quotas::default(),
             usage: Usage::default(),
             versions: Arc::default(),
@@ -430,6 +433,9 @@ impl Machine {
                 }
                 if let Some(service) = rights::subject(key) {
                     self.set_rights(service, write.value.as_deref());
+                }
+                if key == crate::REVOKED_KEY {
+                    self.revocations_changed_by = self.position + 1;
                 }
                 if key == crate::REQUEST_IDS_KEY && terms.rules >= Rules::Revisions {
                     let sizes = crate::RequestIdLimits::parse(write.value.as_deref().unwrap_or_default());

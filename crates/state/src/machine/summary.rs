@@ -17,6 +17,8 @@ pub struct Summary {
     pub epoch: Option<Epoch>,
     pub histories: Histories,
     pub versions: Arc<Versions>,
+    /// The list of revoked certificates has not changed after this position.
+    pub revocations_changed_by: u64,
     rights: AllRights,
 }
 
@@ -28,6 +30,7 @@ impl Machine {
             epoch: self.epoch_at(self.position),
             histories: self.histories.clone(),
             versions: self.versions.clone(),
+            revocations_changed_by: self.revocations_changed_by,
             rights: self.rights.clone(),
         }
     }

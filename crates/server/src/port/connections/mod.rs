@@ -81,6 +81,7 @@ pub struct Connection {
     turns: Turns,
     pub is_local: AtomicBool,
     pub seen_position: AtomicU64,
+    pub key: std::sync::OnceLock<super::revoked::ShownKey>,
     subscriptions: AtomicIsize,
     heard_in_interval: AtomicU64,
 }
@@ -121,6 +122,7 @@ impl Connections {
             turns: Turns::new(TURN_BYTES_MAX / 4),
             is_local: false.into(),
             seen_position: 0.into(),
+            key: Default::default(),
             subscriptions: 0.into(),
             heard_in_interval: self.intervals.load(Relaxed).into(),
         });

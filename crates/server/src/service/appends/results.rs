@@ -83,7 +83,8 @@ impl Results {
             if any_expired(txn) && status().missing > status().lost {
                 return Err(errors::outcome_unknown(UNREAD));
             }
-            let rights = with_summary(self.role.store(), |summary| summary.rights(author));
+            let rights =
+                caller.check_key().and(with_summary(self.role.store(), |summary| summary.rights(author)));
             withhold_unreadable(outline, txn, &rights.map_err(|_| errors::outcome_unknown(UNREAD))?);
         }
         Ok(response)

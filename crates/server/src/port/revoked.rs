@@ -1,0 +1,67 @@
+//! Which services' keys are revoked.
+//!
+//! Their connections are closed once a second. A read must not wait for that, or a thief would see entries from after the
+//! revocation: a second's worth, or a whole store that has just been copied. So each read checks its caller's key too.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use parking_lot::RwLock;
+use quorumline_api::Error;
+use quorumline_storage::store::Store;
+
+use super::caller::Unidentified;
+use crate::errors;
+use crate::setup::Revocations;
+
+pub struct RevokedKeys {
+    store: Store,
+    /// The list as it was last read. No lock is held while the store is read.
+    known: RwLock<(Revocations, Arc<BTreeSet<String>>)>,
+}
+
+/// The key that a connection has shown.
+pub struct ShownKey {
+    pub fingerprint: Box<str>,
+    pub revoked: Arc<RevokedKeys>,
+}
+
+impl RevokedKeys {
+    pub fn new(store: Store) -> Arc<Self> {
+        Arc::new(Self { store, known: RwLock::default() })
+    }
+
+    /// Reads the store, and returns the fingerprints.
+    pub fn refresh(&self) -> Arc<BTreeSet<String>> {
+        let (mut revocations, before) = self.known.read().clone();
+        let fingerprints = revocations.refresh(&self.store).unwrap_or(before);
+        let mut known = self.known.write();
+        if revocations.as_of() > known.0.as_of() {
+            *known = (revocations, fingerprints);
+        }
+        known.1.clone()
+    }
+}
+
+impl ShownKey {
+    /// Judges by the list that the store holds now. It reads the store only just after a revocation or a catch-up.
+    pub fn check(&self) -> Result<(), Error> {
+        // A store that has failed or hangs shows no entry either.
+        let Some(Ok(changed_by)) = self.revoked.store.with_summary(|it| it.revocations_changed_by) else {
+            return Ok(());
+        };
+        let is_revoked = || {
+            let (revocations, fingerprints) = &*self.revoked.known.read();
+            (revocations.as_of() >= changed_by).then(|| fingerprints.contains(&*self.fingerprint))
+        };
+        let after_refresh = || {
+            self.revoked.refresh();
+            is_revoked()
+        };
+        match is_revoked().or_else(after_refresh) {
+            Some(false) => Ok(()),
+            Some(true) => Err(errors::denied(Unidentified::REVOKED.0.to_owned())),
+            None => Err(errors::unavailable("unable to read the list of revoked certificates")),
+        }
+    }
+}
