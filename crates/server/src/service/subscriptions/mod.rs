@@ -199,16 +199,7 @@ impl Subscriptions {
             }
             _ => from - 1,
         };
-        tokio::select! {
-            biased;
-            () = self.all.position.reached(position) => {}
-            // The client must not give its subscription up for that: another replica may have the position.
-            passed = self.barriers.pass() => passed.map_err(|error| match error.code() {
-                Code::DiskFull => errors::out_of_space(),
-                _ => error,
-            })?,
-            error = self.until_unable_to_feed() => return Err(error),
-        }
+        self.until_reached_or_current(position).await?;
         if position > self.all.position.get() {
             return Err(errors::future_position(from, self.all.position.get()));
         }
@@ -234,6 +225,19 @@ impl Subscriptions {
             _interest,
         };
         Ok(Box::new(Subscription::new(self.all.clone(), terms, feed, position, snapshot)))
+    }
+
+    async fn until_reached_or_current(&self, position: u64) -> Result<(), Error> {
+        tokio::select! {
+            biased;
+            () = self.all.position.reached(position) => Ok(()),
+            // The client must not give its subscription up for that: another replica may have the position.
+            passed = self.barriers.pass() => passed.map_err(|error| match error.code() {
+                Code::DiskFull => errors::out_of_space(),
+                _ => error,
+            }),
+            error = self.until_unable_to_feed() => Err(error),
+        }
     }
 
     async fn until_unable_to_feed(&self) -> Error {
