@@ -12,6 +12,7 @@ use tokio_util::sync::CancellationToken;
 use tracing::info;
 
 use super::caller::Unidentified;
+use super::revoked::REVOKED;
 
 pub type Verifier = Arc<dyn ClientCertVerifier>;
 
@@ -122,7 +123,7 @@ impl Admitted {
 
 fn check(certificate: &Description, revoked: &BTreeSet<String>) -> Result<(), Unidentified> {
     if revoked.contains(&certificate.fingerprint) {
-        Err(Unidentified::REVOKED)
+        Err(Unidentified(REVOKED))
     } else if !certificate.is_valid_at(unix_time()) {
         Err(Unidentified("the service's certificate has expired, or the server's clock is wrong"))
     } else {

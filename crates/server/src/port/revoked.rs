@@ -10,9 +10,10 @@ use parking_lot::RwLock;
 use quorumline_api::Error;
 use quorumline_storage::store::Store;
 
-use super::caller::Unidentified;
 use crate::errors;
 use crate::setup::Revocations;
+
+pub const REVOKED: &str = "the service's certificate has been revoked";
 
 pub struct RevokedKeys {
     store: Store,
@@ -60,7 +61,7 @@ impl ShownKey {
         };
         match is_revoked().or_else(after_refresh) {
             Some(false) => Ok(()),
-            Some(true) => Err(errors::denied(Unidentified::REVOKED.0.to_owned())),
+            Some(true) => Err(errors::denied(REVOKED.to_owned())),
             None => Err(errors::unavailable("unable to read the list of revoked certificates")),
         }
     }
