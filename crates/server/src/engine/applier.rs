@@ -48,7 +48,9 @@ pub fn run(shared: &Shared, jobs: &Receiver<Job>, listener: &Listener) -> Result
         }
         match job {
             Job::Apply(slot) => {
+                let began = shared.now();
                 applied.push(quorumline_replica::apply(&shared.store, &slot)?);
+                shared.metrics.applying_seconds.inc_by((shared.now() - began).as_secs_f64());
                 if slot.commands.iter().any(|command| command.bytes.is_empty()) {
                     shared.barrier_cursor.store(shared.store.with_machine(Machine::renewal_cursor)?, SeqCst);
                 }

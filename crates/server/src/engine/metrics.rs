@@ -1,5 +1,6 @@
 //! The events that the engine's threads count and time.
 
+use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -15,6 +16,7 @@ pub struct Metrics {
     pub turn_seconds: Histogram,
     pub wal_sync_seconds: Histogram,
     pub checkpoint_seconds: Histogram,
+    pub applying_seconds: Counter<f64, AtomicU64>,
     pub bursts_dropped: Counter,
     pub messages_malformed: Counter,
     pub messages_conflicting: Counter,
@@ -28,6 +30,7 @@ impl Default for Metrics {
             turn_seconds: Histogram::new(exponential_buckets(0.000_01, 4.0, 10)),
             wal_sync_seconds: Histogram::new(exponential_buckets(0.000_25, 2.0, 16)),
             checkpoint_seconds: Histogram::new(exponential_buckets(0.001, 2.0, 16)),
+            applying_seconds: Counter::default(),
             bursts_dropped: Counter::default(),
             messages_malformed: Counter::default(),
             messages_conflicting: Counter::default(),

@@ -46,6 +46,8 @@ fn register_events(registry: &mut Registry, metrics: &Metrics) {
     ] {
         registry.register(name, help, histogram.clone());
     }
+    let help = "Time that the one applying thread has been busy";
+    registry.register("applying_seconds", help, metrics.applying_seconds.clone());
     for (name, help, counter) in [
         (
             "bursts_dropped",

@@ -29,6 +29,8 @@ struct History {
 }
 
 struct Sample {
+    at: Instant,
+    applying_seconds: f64,
     waits: (u64, Duration),
     append_bytes: BTreeMap<Arc<str>, u64>,
     longest_disk_call: Duration,
@@ -44,6 +46,8 @@ impl Recent {
             let due = Instant::now() + SAMPLE_INTERVAL;
             tokio::time::sleep_until(due.into()).await;
             let sample = Sample {
+                at: Instant::now(),
+                applying_seconds: engine.metrics().applying_seconds.get(),
                 timer_delay: due.elapsed(),
                 waits: engine.metrics().waits(),
                 append_bytes: traffic
@@ -117,6 +121,9 @@ impl Recent {
             links: links.collect(),
             disks: disks.map(|(id, time)| (status.name_of(id), time)).collect(),
             timer_delay: longest(|sample| sample.timer_delay),
+            applying_share: span.filter(|(old, new)| old.at < new.at).map_or(0.0, |(old, new)| {
+                (new.applying_seconds - old.applying_seconds) / (new.at - old.at).as_secs_f64()
+            }),
             first_proposer: usual([me, first])
                 .filter(|_| first != me)
                 .map(|time| (status.name_of(first), time)),

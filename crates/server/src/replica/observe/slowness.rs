@@ -8,6 +8,7 @@ use std::time::Duration;
 
 const SLACK: Duration = Duration::from_millis(25);
 const LOSS_NOTABLE: f64 = 0.02;
+const APPLYING_SHARE_NOTABLE: f64 = 0.75;
 const SLOW_LINKS_MAX: usize = 3;
 const STALL_NOTABLE: Duration = Duration::from_secs(1);
 
@@ -31,6 +32,8 @@ pub struct Facts {
     pub disks: Vec<(String, Duration)>,
     /// How late this process's timers have fired.
     pub timer_delay: Duration,
+    /// The share of the time for which the applying thread was busy.
+    pub applying_share: f64,
     /// With the usual round trip to it, unless it is this replica.
     pub first_proposer: Option<(String, Duration)>,
     /// The service that has sent this replica the most bytes, and its share.
@@ -85,9 +88,9 @@ impl Facts {
             });
             reasons.extend(list("Silent voters", self.silent.iter().cloned()));
         }
-        if let Some((service, share)) =
-            self.top_writer.as_ref().filter(|_| self.is_overloaded || is_unexplained)
-        {
+        if let Some((service, share)) = self.top_writer.as_ref().filter(|_| {
+            self.is_overloaded || is_unexplained || is_slow && self.applying_share >= APPLYING_SHARE_NOTABLE
+        }) {
             reasons.push(format!(
                 "The service {service} sends {:.0}% of the bytes appended here.",
                 share * 100.0
@@ -130,6 +133,12 @@ impl Facts {
                 format!(
                     "This replica is short of processor time, or was paused: its timers ran {} late.",
                     ms(self.timer_delay)
+                )
+            }),
+            (self.applying_share >= APPLYING_SHARE_NOTABLE).then(|| {
+                format!(
+                    "Applying the log keeps its one thread {:.0}% busy.",
+                    self.applying_share.min(1.0) * 100.0
                 )
             }),
             far_proposer.map(|(name, time)| format!("The first proposer, {name}, is {} away.", ms(*time))),
@@ -188,6 +197,10 @@ mod tests {
             "A round trip to a majority takes 180 ms, and usually 90 ms. Silent voters: c."
         );
         assert!(reasons(500, |it| it.timer_delay = 200 * MS).contains("short of processor time"));
+        assert_eq!(
+            reasons(500, |it| it.applying_share = 0.98),
+            "The service billing sends 90% of the bytes appended here. Applying the log keeps its one thread 98% busy."
+        );
         assert!(reasons(500, |_| ()).starts_with("Appends take 500 ms, and no link or disk"));
         assert!(reasons(5000, |it| it.commit_stall = 5000 * MS).starts_with("Nothing has committed"));
     }
