@@ -31,3 +31,16 @@ It now does both in short steps, and **the figure did not move**. Printing each 
 | And the memtable's table used again | 0.5 to 1.2%; under 0.3% in the last half | |
 
 The first two memtables after a start still grow, which stalled a slot for up to 59 ms.
+
+## The table of request IDs
+
+[On separate machines](rate-on-separate-machines.md) the applying thread was the limit for small appends, and the table of request IDs was a quarter of its profile.
+Each request searched a B-tree of pages twice, moved its client and its page in two more, and hashed two rows into the dirty set.
+
+| option | verdict |
+|---|---|
+| Keep each client's pages in the client | A B-tree node for each of 100,000 idle clients takes 1 KiB, and a sorted vector lets one client cause long moves. |
+| Intrusive lists for the order of eviction | They need unsafe code or a slab, and must be sorted on loading. |
+| **Find pages by hash, and move an item in the eviction order only when it comes up for eviction** | Chosen. Rows and evictions are unchanged. The first eviction of a client after a long time may reorder the whole list at once. |
+
+A row that was written since the last checkpoint is also no longer marked again.
