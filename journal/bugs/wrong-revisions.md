@@ -37,3 +37,5 @@ The author of the fix played the check's two worlds again. No query named a wron
 
 In one of two runs of `model-streams`, the follower of prefixes again gave no page of its log from the oldest position. **That is not traced.** Such a read first asks the sources whether the prefix is a stream, and has no deadline.
 We guessed that a second attempt, still open at a slow source, turned the refusal into "outcome unknown", but a test with delayed links passed. Another guess is untried: the router waits for a source that is serving but unchecked, to which it never sends.
+
+**One more, at a follower.** It passed on its source's revision of 0, which means unknown, although it held the entry itself. It now fills that in: `a_follower_fills_in_a_revision_that_its_source_no_longer_knows`.

@@ -212,3 +212,37 @@ async fn a_chain_of_followers_refuses_a_revision_as_soon_as_it_is_compacted() {
         assert!(matches!(old, Err(Error::Compacted { .. })), "{old:?}");
     }
 }
+
+/// The source has the stream's keys as of the position, and only the follower has the entry there.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_follower_fills_in_a_revision_that_its_source_no_longer_knows() {
+    let cluster = Cluster::found(1, &["init", "--open"]).forgetful().started().await;
+    let mut follower = Follower::plan(&cluster, "edge", &cluster.addresses(), &[]);
+    follower.arguments.push("--retained-bytes=40000000".into());
+    follower.spawn();
+    let (client, near) = (cluster.client(), follower.client());
+    let query = async |node: &Client, key: &'static str, position| {
+        node.query(Txn::new().then(ReadOp::new(key)), position, Linearizable).await
+    };
+    query(&near, "ev/a", None).await.unwrap();
+    client.retain("ev/", KEEP).await.unwrap();
+    put(&client, "ev/a", "").await;
+    let then = Some(put(&client, "noise", "").await);
+    let revision = query(&near, "ev/a", None).await.unwrap().revision;
+    // Twice the history that the follower keeps, and a quarter of its log. It keeps pace, so it needs no snapshot.
+    for _ in 0..50 {
+        client.append(Append::new().put("noise", vec![0; 200_000])).await.unwrap();
+        query(&near, "ev/a", None).await.unwrap();
+    }
+    eventually("the follower has given up its history", async || {
+        put(&client, "x", "").await;
+        matches!(query(&near, "noise", then).await, Err(Error::Trimmed { .. })).then_some(())
+    })
+    .await;
+    eventually("the source has trimmed the entry", async || {
+        put(&client, "x", "").await;
+        (query(&client, "ev/a", then).await.unwrap().revision == 0).then_some(())
+    })
+    .await;
+    assert_eq!(query(&near, "ev/a", then).await.unwrap().revision, revision);
+}

@@ -72,7 +72,17 @@ impl Reads {
                 })
             };
             match ask_source(&*self.role, caller, forwards, ask).await {
-                Ok(Some(Response::Query(theirs))) if theirs.position <= head => response = Ok(theirs),
+                Ok(Some(Response::Query(mut theirs))) if theirs.position <= head => {
+                    // The source may have the keys and have trimmed the entry, while we have only the entry.
+                    if theirs.revision == 0 {
+                        let position = theirs.position;
+                        let ours = self
+                            .reader
+                            .read_in_turn(caller, move |store: &Store| store.revision_at(position));
+                        theirs.revision = Box::pin(ours).await?.unwrap_or(0);
+                    }
+                    response = Ok(theirs);
+                }
                 Ok(_) => {}
                 Err(error) => response = response.or(Err(error)),
             }
