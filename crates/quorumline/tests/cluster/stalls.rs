@@ -3,6 +3,7 @@
 use std::fs;
 use std::path::PathBuf;
 use std::process::Command;
+use std::time::Instant;
 
 use quorumline_client::{Append, Start};
 
@@ -24,19 +25,21 @@ ssize_t pwrite64(int file, const void *data, size_t size, off64_t at) {
 }
 "#;
 
-/// Makes each write to the store take 200 ms for as long as that file exists. The WAL stays quick.
+/// Makes each write to the store take as many milliseconds as that file has bytes. The WAL stays quick.
 const SLOW_STORE: &str = r#"
 #define _GNU_SOURCE
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
+#include <sys/stat.h>
 #include <sys/syscall.h>
 #include <unistd.h>
 ssize_t pwrite64(int file, const void *data, size_t size, off64_t at) {
     char link[64], path[4096] = "";
     sprintf(link, "/proc/self/fd/%d", file);
     readlink(link, path, sizeof path - 1);
-    if (strstr(path, "/data/store/") && !access(getenv("FROZEN"), F_OK)) usleep(200000);
+    struct stat fault;
+    if (strstr(path, "/data/store/") && !stat(getenv("FROZEN"), &fault)) usleep(1000 * fault.st_size);
     return syscall(SYS_pwrite64, file, data, size, at);
 }
 "#;
@@ -86,16 +89,21 @@ async fn no_replica_claims_to_serve_while_most_disks_are_frozen() {
 #[tokio::test(flavor = "multi_thread")]
 async fn a_subscribers_lag_includes_what_its_replica_has_yet_to_apply() {
     let (cluster, slow) = with_two_faulty_disks(SLOW_STORE).await;
-    fs::write(slow, "").unwrap();
+    let slow = fs::File::create(slow).unwrap();
+    slow.set_len(200).unwrap();
     let (writer, reader) = (cluster.client_of(0), cluster.client_of(1));
     let mut subscription = reader.subscribe(Start::Position(1), "quiet/").with_progress();
     eventually("the head is beyond all that the replica has shown", async || {
         // The store keeps up until its memory is full. 8 MB more is too little for it to count as catching up.
         while writer.session().position < cluster.status(1).await?.position + 8 {
+            let began = Instant::now();
             writer.append(Append::new().value(vec![7; 1_000_000])).await.unwrap();
+            // However slow the host is, the store must be slower than the writer, or it would never fall behind.
+            slow.set_len((4 * began.elapsed().as_millis() as u64).clamp(200, 3000)).unwrap();
         }
         subscription.next().await.unwrap();
-        (subscription.head() > reader.session().position).then_some(())
+        // A head that is one beyond would show only that the replica is unsure.
+        (subscription.head() > reader.session().position + 1).then_some(())
     })
     .await;
     assert!(subscription.lag() > 0);
