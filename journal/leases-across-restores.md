@@ -24,6 +24,10 @@ The request itself has the missing number: contenders for a key nearly always ru
 At first this held for plain leases too. But a script that ran `lease acquire --ttl 1h` straight after a restore, as it could with release 0.1.0, then waited for an hour.
 A plain lease is a token, whose holder is stopped by fencing. A lock promises that its holder stops by itself. So the stages apply to locks alone.
 
+We weighed that again for the last release, and kept it. Release 0.1.0 said that a plain lease can end early, and that only writes which name it are fenced. A restore is one more early end,
+and the fence holds. Holding plain leases back would break scripts that follow that manual, and would still leave the case below.
+`a_long_lease_that_the_backup_lacks_can_be_granted_again_and_its_old_holder_is_fenced` shows both cases, and that leases of the etcd API are not held back at all.
+
 What stays is a key whose old holder had a longer TTL than both the backup and the new holder know. Only a day without locks covers that.
 `a_new_history_holds_a_longer_lock_back_for_its_own_time_to_live` fails without the stages.
 

@@ -47,3 +47,14 @@ fault lasted. One full run refused 129 appends.
 Now each peer sends an outcome once more after a second, if the owner's status still lacks that slot. With 9 s of throttle and six seeds, the site's p99 in the sixth second of the fault
 was 951, 1,184, **4,338**, 1,045, **5,691** and 1,071 ms before, and 870, 1,278, 947, 1,156, 1,672 and 965 after. Two copies are still not a guarantee. An acknowledgement would be one, at the
 price of a field in every status; we have not built it. The owner now [asks for what it has missed](bugs/m15-missed-outcomes.md).
+
+## Not taken up: two peers that agree
+
+A sound replica passes on the first outcome that arrives, so one peer that miscomputes can reach that replica's clients too. These were weighed by reasoning, and not built.
+
+| option | verdict |
+|---|---|
+| Wait for two equal outcomes | A bare majority may have only one replica that can apply, as when one of three is down and another is catching up. Appends through the second would stop. |
+| Wait for two if two peers seem current | Every such append waits for the second-nearest peer, and for a timeout when one has just failed. That is the wait under faults which this design is for. The wrong answer stays possible. |
+
+Neither helps the faulty replica's own clients. That would take a second opinion on every append and every read, which is a Byzantine protocol.

@@ -285,6 +285,26 @@ fn a_new_history_holds_a_longer_lock_back_for_its_own_time_to_live() {
     assert!(matches!(acquire(&log, 86_400_000), Outcome::Held { .. }), "the operator has chosen the time");
 }
 
+/// The limit of the fault model: the backup is the same whether or not the old cluster granted a lease afterwards.
+#[test]
+fn a_long_lease_that_the_backup_lacks_can_be_granted_again_and_its_old_holder_is_fenced() {
+    let acquire =
+        |ttl_ms, guarded| Operation::Acquire { key: bytes("job"), value: bytes(""), ttl_ms, guarded };
+    let (mut old, mut restored) = (Log::default(), Log::default());
+    assert_eq!(old.ask("root", acquire(3_600_000, true)), held(1));
+    restored.machine.begin_history(History { id: 1, began_at_micros: 100 }, Cause::Move);
+    let granted = restored.clone().ask("root", Operation::Grant { id: None, ttl_ms: 60_000 });
+    assert!(matches!(granted, Outcome::Granted { .. }), "{granted:?}");
+    expire(&mut restored, HOLD_BACK_TOKEN, 99);
+    for successor in [acquire(3_600_000, false), acquire(30_000, true)] {
+        let mut restored = restored.clone();
+        let fence = Fence { began_at_micros: 100, token: 100 };
+        assert_eq!(restored.ask("root", successor), Outcome::Held { fence });
+        let fenced = Batch { holding: Some(1), ..batch([put("work", "")]) };
+        assert_eq!(restored.ask("root", Operation::Append(fenced)), Outcome::LeaseGone);
+    }
+}
+
 #[test]
 fn a_holder_that_deletes_its_key_and_puts_it_again_leaves_no_key_that_never_runs_out() {
     let mut log = Log::default();
