@@ -4,8 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use quorumline_replica::consensus::{
-    Checkpoint, DiskId, DiskState, Malformed, MemberId, Members, SimulatedKeyring, Start, genesis_record,
-    vouch_record,
+    Checkpoint, DiskId, DiskState, MemberId, Members, SimulatedKeyring, Start, vouch_record,
 };
 use quorumline_replica::{Anchor, AnchorPlace};
 use quorumline_storage::disk::{Disk, SimDisk};
@@ -13,8 +12,9 @@ use quorumline_storage::store::{self, Store};
 use quorumline_storage::wal::{OpenError, Wal};
 use rand::RngExt;
 
+use crate::driver::{self, Driver};
 use crate::env::{Env, ProcessId};
-use crate::process::{Exit, Process, Replica};
+use crate::process::{Exit, Process};
 use crate::reference::Reference;
 use crate::strategies;
 use crate::volume::Volume;
@@ -116,10 +116,8 @@ impl Host {
             volume: env.plan.disk_bytes(id).map(Volume::new),
             ..Self::new(id, genesis.members().clone())
         };
-        let (mut wal, _) = Wal::open(Arc::new(host.disks.wal.clone()), u64::MAX).expect("a new disk works");
-        wal.append(&[genesis_record(disk)]).expect("a new disk works");
-        Store::create(Arc::new(host.disks.store.clone()), env.plan.store, 0, genesis.encode())
-            .expect("a new disk works");
+        let [wal, store] = [&host.disks.wal, &host.disks.store].map(|it| Arc::new(it.clone()));
+        driver::found(wal, u64::MAX, disk, store, env.plan.store, genesis);
         host
     }
 
@@ -207,16 +205,12 @@ impl Host {
         witness::check_start_without_space(start.clone());
         // A server gets only the first part of a long WAL at once.
         start.records.truncate(start.records.len() / 2);
-        let read_from = |number| Ok::<_, Malformed>(wal.read_from(number).expect("it was just checked"));
-        let mut replica =
-            Replica::start_in_parts(start, store.budget().clone(), env.plan.age_at(env.now), read_from)
-                .expect("the WAL's records decode");
+        let mut driver = Driver::start(env.plan.age_at(env.now), start, wal, anchor, store);
         if let Some(stand_in) = strategies::draw(env, self.id) {
-            replica.consensus_mut().set_stand_in(stand_in);
+            driver.replica.consensus_mut().set_stand_in(stand_in);
         }
         self.starts += 1;
-        let process =
-            Process::new(env, ProcessId { host: self.id, start: self.starts }, replica, wal, store, anchor);
+        let process = Process::new(env, ProcessId { host: self.id, start: self.starts }, driver);
         self.process.insert(process).wal_contents = wal_contents;
         Ok(())
     }
@@ -241,8 +235,7 @@ impl Host {
     }
 
     fn anchor_place(&self) -> AnchorPlace {
-        let disk = Some(Arc::new(self.anchors.clone()) as _);
-        AnchorPlace { disk, is_lasting: true, boot: Some(self.boot), ..AnchorPlace::default() }
+        driver::anchor_place(Arc::new(self.anchors.clone()), self.boot)
     }
 
     /// Whether this stopped machine's anchor would show that such a WAL is old. After a power loss it may not.

@@ -25,6 +25,7 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 mod clients;
 mod clocks;
+mod driver;
 mod env;
 mod followers;
 mod holders;

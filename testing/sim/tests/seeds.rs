@@ -255,10 +255,10 @@ fn spilled_ranges_keep_every_promise() {
     let mut reads = 0;
     let has_read_enough = (0..10).any(|tens| {
         let tally = keeps_every_promise((10 * tens..10 * tens + 10).map(plan));
-        reads += tally.get("reads a shelf back").unwrap_or(&0);
+        reads += tally.get("reads spilled slots back").unwrap_or(&0);
         reads >= 100
     });
-    assert!(has_read_enough, "only {reads} shelves were read back");
+    assert!(has_read_enough, "only {reads} spilled ranges were read back");
 }
 
 #[test]

@@ -12,11 +12,10 @@ use quorumline_replica::consensus::{MemberId, Transmit, describe, votes_shown};
 use rand::RngExt;
 
 use super::Process;
+use crate::driver::DATAGRAM_BYTES;
 use crate::env::{Detail, Env, Event, ProcessId};
 use crate::promise::Progress;
 
-/// What QUIC takes on a path with packets of 1,500 bytes.
-const DATAGRAM_BYTES: usize = 1438;
 /// A paused process's socket holds this many packets.
 const INBOX_MAX: usize = 500;
 
@@ -146,9 +145,6 @@ impl Process {
         while let Some(transmit) = self.replica.poll_transmit() {
             env.send(self.id.host, Transmit { to: transmit.to, messages: transmit.datagrams }, progress);
         }
-        let now = self.clock(env);
-        while let Some(transmit) = self.replica.poll_unencrypted() {
-            transmit.datagrams.iter().for_each(|it| self.replica.send_encrypted(now, transmit.to, it));
-        }
+        self.driver.send_tunnelled(self.clock(env));
     }
 }

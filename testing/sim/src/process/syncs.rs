@@ -3,12 +3,12 @@
 use std::mem;
 use std::time::Duration;
 
-use bytes::Bytes;
 use quorumline_replica::consensus::Write;
 use quorumline_storage::disk::Fault;
 use rand::RngExt;
 
 use super::{Exit, Input, Process};
+use crate::driver::records;
 use crate::env::{Detail, Env, Event};
 use crate::host::Disks;
 use crate::plan::Moment;
@@ -26,22 +26,20 @@ impl Process {
     pub(super) fn finish_sync(&mut self, env: &mut Env) -> Result<(), Exit> {
         let group = mem::take(&mut self.syncing);
         let &Write { end, keep_from, .. } = group.last().expect("a sync was started");
-        let (first_number, records) = (self.wal.end(), records(&group));
-        if (first_number < end || records.is_empty()) && self.wal.try_append(&records)? {
-            assert_eq!(self.wal.end(), end, "the WAL and the consensus number records differently");
-            self.wal_contents.add(first_number, &records);
+        let first_number = self.wal.end();
+        let is_synced = self.driver.sync(&group);
+        // The records count as written even if the anchor has failed after them.
+        if self.wal.end() > first_number {
+            self.wal_contents.add(first_number, &records(&group));
         }
-        if self.wal.end() == end {
-            self.anchor.handle_synced(end)?;
-        }
-        if self.wal.end() < end || !self.anchor.allows_votes() {
+        if !is_synced? {
             env.note(self.id.host, "waits for room in its WAL", format_args!(""));
             self.syncing = group;
             env.schedule(env.plan.pace(), Event::Input(self.id, Input::Synced));
             return Ok(());
         }
         env.trace(Detail::Messages, self.id.host, format_args!("syncs its WAL: {keep_from}..{end}"));
-        self.replica.handle_synced(self.clock(env), end);
+        self.driver.replica.handle_synced(self.clock(env), end);
         self.wal_contents.trim(keep_from);
         self.wal.trim(keep_from)?;
         env.reach(self.id.host, Moment::Syncs);
@@ -65,10 +63,8 @@ impl Process {
         if self.syncing.is_empty() && !env.plan.disks.is_empty() {
             self.wal.trim_now()?;
         }
-        let durable = self.store.checkpoint()?;
-        self.anchor.handle_stored(durable, true)?;
+        let durable = self.driver.checkpoint()?;
         env.trace(Detail::Messages, self.id.host, format_args!("syncs its store at slot {durable}"));
-        self.tell_stored();
         while env.rng.random_ratio(7, 8) && self.store.maintain()? {}
         if env.rng.random_ratio(1, 8) {
             self.store.scrub()?;
@@ -76,10 +72,6 @@ impl Process {
         let next = env.up_to(2 * env.plan.checkpoint_interval);
         self.checkpoint_within(env, next);
         Ok(())
-    }
-
-    pub fn tell_stored(&mut self) {
-        self.replica.handle_stored(&self.store.status());
     }
 
     /// Takes what this process has heard of watched disks and has since synced.
@@ -94,15 +86,11 @@ impl Process {
     pub fn die_at_work(&mut self, env: &mut Env, disks: &Disks) {
         disks.wal.fail_after(env.rng.random_range(0..8), Fault::Dead);
         if self.syncing.last().is_none_or(|last| self.wal.end() < last.end) {
-            _ = self.wal.try_append(&records(&self.syncing));
+            _ = self.driver.wal.try_append(&records(&self.syncing));
         }
         disks.store.fail_after(env.rng.random_range(0..30), Fault::Dead);
         if env.rng.random() {
             _ = self.store.checkpoint().and_then(|_| self.store.maintain());
         }
     }
-}
-
-fn records(group: &[Write]) -> Vec<Bytes> {
-    group.iter().flat_map(|write| write.records.iter().cloned()).collect()
 }

@@ -18,10 +18,9 @@ use std::time::Duration;
 use quorumline_lab::scenario::Site;
 use quorumline_network::Time;
 use quorumline_replica::consensus::{
-    Checkpoint, DiskId, Malformed, Member, MemberId, Members, Settings, SimulatedKeyring, Start,
-    genesis_record,
+    Checkpoint, DiskId, Member, MemberId, Members, Settings, SimulatedKeyring, Start,
 };
-use quorumline_replica::{Anchor, AnchorPlace, Replica, stored_checkpoint};
+use quorumline_replica::{Anchor, stored_checkpoint};
 use quorumline_storage::store::{self, Limits, Store};
 use quorumline_storage::wal::{self, OpenError, Wal};
 use rand::RngExt;
@@ -30,6 +29,7 @@ use self::disk::SparseDisk;
 pub use self::process::Process;
 use super::connections::{ConnectionNumber, PortState};
 use super::env::Env;
+use crate::driver::{self, Driver};
 
 /// The ID of the simulated cluster.
 pub const CLUSTER: u64 = u64::MAX;
@@ -116,10 +116,8 @@ impl Host {
         let genesis = Checkpoint::genesis(members.clone());
         let host = |founder: &Member| {
             let disks = Disks::default();
-            let (mut wal, _) = Wal::open(disks.wal.clone(), wal::SEGMENT_BYTES).expect("a new disk works");
-            wal.append(&[genesis_record(founder.disk.expect("a founder votes"))]).expect("a new disk works");
-            Store::create(disks.store.clone(), Limits::new(RETAINED_BYTES), genesis.slot(), genesis.encode())
-                .expect("a new disk works");
+            let (disk, limits) = (founder.disk.expect("a founder votes"), Limits::new(RETAINED_BYTES));
+            driver::found(disks.wal.clone(), wal::SEGMENT_BYTES, disk, disks.store.clone(), limits, &genesis);
             let mut host = Host {
                 site: site_of(founder),
                 member: founder.id,
@@ -135,7 +133,7 @@ impl Host {
                 starts_at: None,
             };
             // A scenario is about a cluster in service, so its founders skip the proof that a first start needs.
-            host.open_anchor(&wal, 0).renew().expect("a new disk works");
+            host.open_anchor(1, 0).renew().expect("a new disk works");
             host.start(env);
             host
         };
@@ -166,10 +164,9 @@ impl Host {
         env.set_port(self.site, port);
     }
 
-    fn open_anchor(&self, wal: &Wal, random: u64) -> Anchor {
-        let disk = Some(self.anchors.clone() as _);
-        let place = AnchorPlace { disk, is_lasting: true, boot: Some(self.boot), ..AnchorPlace::default() };
-        Anchor::open(place, self.disks.wal.clone(), None, wal.end(), random).expect("the disk does not fail")
+    fn open_anchor(&self, wal_end: u64, random: u64) -> Anchor {
+        let place = driver::anchor_place(self.anchors.clone(), self.boot);
+        Anchor::open(place, self.disks.wal.clone(), None, wal_end, random).expect("the disk does not fail")
     }
 
     pub fn reboot(&mut self) {
@@ -248,7 +245,7 @@ impl Host {
         wal.pay_from(store.budget());
         let seed: [u8; 32] = env.rng.random();
         let random = u64::from_le_bytes(*seed.first_chunk().expect("a seed is longer"));
-        let anchor = self.open_anchor(&wal, random);
+        let anchor = self.open_anchor(wal.end(), random);
         let start = Start {
             me: self.member,
             keyring: Arc::new(SimulatedKeyring(self.member)),
@@ -259,9 +256,7 @@ impl Host {
             first_record: recovered.first_record,
             records: recovered.records,
         };
-        let read_from = |number| Ok::<_, Malformed>(wal.read_from(number).expect("it was just checked"));
-        let replica = Replica::start_in_parts(start, store.budget().clone(), Duration::ZERO, read_from)
-            .expect("the WAL's records decode");
-        Process::new(env.now, self.site, replica, wal, anchor, store, self.was_corrupted)
+        let driver = Driver::start(Duration::ZERO, start, wal, anchor, store);
+        Process::new(env.now, self.site, driver, self.was_corrupted)
     }
 }

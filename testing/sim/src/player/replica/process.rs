@@ -1,23 +1,22 @@
-//! A running replica. What the server does on several threads happens here in turns, which take no time.
+//! Schedules a [`Driver`] in the player. What the server does on several threads happens here in turns, which take no time.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::ops::{Deref, DerefMut};
 use std::time::Duration;
 
 use quorumline_lab::scenario::Site;
 use quorumline_network::Time;
 use quorumline_replica::consensus::{MemberId, Write};
-use quorumline_replica::{Anchor, Job, Replica, Transmit, Way, apply, backfill, catch_up, stored_checkpoint};
-use quorumline_storage::store::{self, Store, Transfer};
-use quorumline_storage::wal::Wal;
+use quorumline_replica::{Way, apply};
+use quorumline_storage::store;
 use rand::RngExt;
 
 use super::port::{Backend, Port, Token};
 use super::site_of;
+use crate::driver::{DATAGRAM_BYTES, Driver, StoreJob, TransferKind};
 use crate::player::connections::ConnectionNumber;
 use crate::player::env::{Datagram, Env};
 
-/// What QUIC takes in one datagram on a path of 1,500-byte packets.
-const DATAGRAM_BYTES: usize = 1438;
 /// A paused process's socket holds this much, as with `net.core.rmem_max` at 4 MiB. The kernel doubles that
 /// figure, and charges each packet some overhead.
 const SOCKET_BYTES_MAX: usize = 8 << 20;
@@ -36,19 +35,10 @@ struct Peer {
     connects_at: Option<Time>,
 }
 
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum Kind {
-    CatchUp,
-    Backfill,
-}
-
 pub struct Process {
     pub site: Site,
     pub started_at: Time,
-    pub replica: Replica<Token>,
-    pub store: Store,
-    wal: Wal,
-    anchor: Anchor,
+    driver: Driver<Token>,
     /// The group of writes that is being synced, and when that will end.
     syncing: Option<(Time, Vec<Write>)>,
     /// The writes that wait for a sync, each with the time at which the disk will have taken it.
@@ -64,27 +54,29 @@ pub struct Process {
     socket: Vec<(Site, Time, Datagram)>,
     socket_bytes: usize,
     port: Port,
-    transfer: Option<(Kind, Box<dyn Transfer>)>,
+}
+
+impl Deref for Process {
+    type Target = Driver<Token>;
+
+    fn deref(&self) -> &Self::Target {
+        &self.driver
+    }
+}
+
+impl DerefMut for Process {
+    fn deref_mut(&mut self) -> &mut Self::Target {
+        &mut self.driver
+    }
 }
 
 impl Process {
-    pub fn new(
-        now: Time,
-        site: Site,
-        mut replica: Replica<Token>,
-        wal: Wal,
-        anchor: Anchor,
-        store: Store,
-        scrubs: bool,
-    ) -> Process {
-        replica.handle_stored(&store.status());
+    pub fn new(now: Time, site: Site, mut driver: Driver<Token>, scrubs: bool) -> Process {
+        driver.tell_stored();
         Process {
             site,
             started_at: now,
-            replica,
-            store,
-            wal,
-            anchor,
+            driver,
             syncing: None,
             queued_writes: VecDeque::new(),
             disk_idle_at: now,
@@ -96,7 +88,6 @@ impl Process {
             socket: Vec::new(),
             socket_bytes: 0,
             port: Port::default(),
-            transfer: None,
         }
     }
 
@@ -108,7 +99,7 @@ impl Process {
 
     /// Whether it holds the whole retained log.
     pub fn is_whole(&self) -> bool {
-        self.transfer.is_none() && self.store.status().missing == 0
+        self.driver.transfer().is_none() && self.store.status().missing == 0
     }
 
     pub fn serve_connection(&mut self, env: &mut Env, number: ConnectionNumber) {
@@ -121,7 +112,7 @@ impl Process {
     }
 
     fn split(&mut self) -> (&mut Port, Backend<'_>) {
-        let Process { site, started_at, replica, store, port, .. } = self;
+        let Process { site, started_at, driver: Driver { replica, store, .. }, port, .. } = self;
         (port, Backend { site: *site, started_at: *started_at, replica, store })
     }
 
@@ -139,13 +130,14 @@ impl Process {
         let now = env.now - self.started_at;
         if self.syncing.as_ref().is_some_and(|(ends_at, _)| *ends_at <= env.now) {
             self.write_group();
-            self.replica.handle_synced(now, self.wal.end());
+            self.driver.replica.handle_synced(now, self.driver.wal.end());
         }
         if env.now >= self.chores_at {
             self.do_chores(env, sync_delay)?;
         }
         self.read_socket(env);
-        self.replica.handle_clocks(now, crate::clocks::wall(self.replica.status().me, env.now), env.now);
+        let wall = crate::clocks::wall(self.replica.status().me, env.now);
+        self.replica.handle_clocks(now, wall, env.now);
         self.replica.tick(now);
         let (port, backend) = self.split();
         port.note_admissions(&backend);
@@ -157,9 +149,7 @@ impl Process {
                 env.send_datagram(self.site, site, Datagram { from, to, bytes });
             }
         }
-        while let Some(Transmit { to, datagrams }) = self.replica.poll_unencrypted() {
-            datagrams.iter().for_each(|datagram| self.replica.send_encrypted(now, to, datagram));
-        }
+        self.driver.send_tunnelled(now);
         env.tracer.handle_turn(env.now, self.site, self.replica.consensus(), self.replica.ledger());
         self.run_jobs(env)?;
 
@@ -177,10 +167,7 @@ impl Process {
             self.disk_idle_at = self.disk_idle_at.max(env.now) + write_time;
             self.queued_writes.push_back((self.disk_idle_at, write));
         }
-        if let Some(read) = self.replica.poll_read() {
-            let records = self.wal.reader().read(&read.records).expect("the WAL is not damaged while in use");
-            self.replica.consensus_mut().handle_read(&read, &records).expect("the WAL's records decode");
-        }
+        self.driver.read_spilled().expect("the WAL is not damaged while in use");
         let taken = self.queued_writes.partition_point(|(at, _)| *at <= env.now);
         if self.syncing.is_none() && taken > 0 {
             let group = self.queued_writes.drain(..taken).map(|(_, write)| write).collect();
@@ -194,9 +181,8 @@ impl Process {
     pub fn write_group(&mut self) {
         let Some((_, group)) = self.syncing.take() else { return };
         let keep_from = group.last().expect("a group is never empty").keep_from;
-        let records: Vec<_> = group.into_iter().flat_map(|write| write.records).collect();
-        self.wal.append(&records).and_then(|_| self.wal.trim(keep_from)).expect("the disk does not fail");
-        self.anchor.handle_synced(self.wal.end()).expect("the disk does not fail");
+        assert!(self.driver.sync(&group).expect("the disk does not fail"), "no scenario fills a disk");
+        self.wal.trim(keep_from).expect("the disk does not fail");
     }
 
     fn read_socket(&mut self, env: &mut Env) {
@@ -209,10 +195,11 @@ impl Process {
             if peer.connects_at.is_some_and(|at| at > env.now) {
                 continue;
             } else if peer.connects_at.take().is_some() {
-                self.replica.handle_connected(now, from, DATAGRAM_BYTES);
+                self.driver.replica.handle_connected(now, from, DATAGRAM_BYTES);
             }
             let arrived_at = at.clamp(self.started_at, env.now) - self.started_at;
-            self.replica
+            self.driver
+                .replica
                 .unpack(now, from, arrived_at, bytes, &mut messages)
                 .expect("a peer's datagram is sound");
             if env.message_loss > 0.0 && losing.0 != site {
@@ -220,41 +207,35 @@ impl Process {
             }
             for message in messages.drain(..).filter(|_| !losing.1) {
                 env.tracer.handle_message(env.now, site, self.site, &message);
-                self.replica
+                self.driver
+                    .replica
                     .handle_message(now, from, Way::Link, message)
                     .expect("a peer's message is sound");
             }
         }
         // Tunnels are not encrypted here, and need no handshake.
-        while let Some((from, datagram)) = self.replica.poll_encrypted() {
-            self.replica.handle_decrypted(now, from, datagram).expect("a peer's message is sound");
+        while let Some((from, datagram)) = self.driver.replica.poll_encrypted() {
+            self.driver.replica.handle_decrypted(now, from, datagram).expect("a peer's message is sound");
         }
     }
 
     fn run_jobs(&mut self, env: &mut Env) -> Result<(), store::Error> {
         let now = env.now - self.started_at;
         self.run_transfers(env)?;
-        while self.store.has_room()
-            && let Some(job) = self.replica.poll_job(now)
-        {
+        while let Some(job) = self.driver.next_job(now) {
             match job {
-                Job::Apply(slot) => {
+                StoreJob::Apply(slot) => {
                     env.tracer.handle_applied(env.now, self.site, &slot);
                     let answers = apply(&self.store, &slot)?;
                     let (port, mut backend) = self.split();
                     port.handle_slot(env, &mut backend, answers);
                 }
-                Job::CatchUp(copying) => {
+                StoreJob::BeganCatchUp(_) => {
                     env.tracer.note_replica(env.now, self.site, "begins to copy a peer's state");
-                    let transfer = catch_up(&self.store, &copying).expect("a checkpoint decodes");
-                    self.transfer = Some((Kind::CatchUp, Box::new(transfer)));
                     env.wake_replica(self.site, env.now);
                 }
-                Job::Backfill(peers) => {
-                    self.transfer = Some((Kind::Backfill, Box::new(backfill(&self.store, &peers))));
-                    env.wake_replica(self.site, env.now);
-                }
-                Job::DiscardStore => unreachable!("no scenario fills a disk"),
+                StoreJob::BeganBackfill => env.wake_replica(self.site, env.now),
+                StoreJob::Discard => unreachable!("no scenario fills a disk"),
             }
         }
         let (port, mut backend) = self.split();
@@ -272,8 +253,7 @@ impl Process {
             self.checkpoint_ends_at = Some(env.now + sync_delay * CHECKPOINT_SYNCS);
         }
         if self.checkpoint_ends_at.take_if(|at| *at <= env.now).is_some() {
-            self.store.checkpoint()?;
-            self.replica.handle_stored(&self.store.status());
+            self.driver.checkpoint()?;
             while self.store.maintain()? {}
         }
         if self.scrubs {
@@ -285,8 +265,8 @@ impl Process {
 
     /// A handshake takes a round trip. After that a peer stays connected, since a link notices restarts by itself.
     fn dial_members(&mut self, env: &Env) {
-        let (me, now) = (self.replica.status().me, env.now - self.started_at);
-        for member in self.replica.members().list.iter().filter(|member| member.id != me) {
+        let (me, now) = (self.driver.replica.status().me, env.now - self.started_at);
+        for member in self.driver.replica.members().list.iter().filter(|member| member.id != me) {
             self.peers.entry(member.id).or_insert_with(|| {
                 let site = site_of(member);
                 Peer { site, connects_at: Some(env.now + env.round_trip(self.site, site)) }
@@ -294,7 +274,7 @@ impl Process {
         }
         for (&id, peer) in &mut self.peers {
             if peer.connects_at.take_if(|at| *at <= env.now).is_some() {
-                self.replica.handle_connected(now, id, DATAGRAM_BYTES);
+                self.driver.replica.handle_connected(now, id, DATAGRAM_BYTES);
             }
         }
     }
@@ -302,33 +282,27 @@ impl Process {
     /// Serves the peers' transfers, and moves our own on.
     fn run_transfers(&mut self, env: &mut Env) -> Result<(), store::Error> {
         let now = env.now - self.started_at;
-        while let Some(question) = self.replica.poll_question(now) {
-            let answer = self.store.serve(&question.body, self.replica.status().consensus.replicated_to);
-            self.replica.handle_answer(question.ticket, answer);
+        while self.driver.serve_peer(now) {}
+        if self.driver.transfer().is_none() {
+            return Ok(());
         }
-        let Some((kind, transfer)) = &mut self.transfer else { return Ok(()) };
-        let is_abandoned = self.replica.should_abandon_transfer();
-        while !is_abandoned && !transfer.is_done() {
-            std::iter::from_fn(|| transfer.poll_request()).for_each(|request| self.replica.ask(now, request));
-            let Some(response) = self.replica.poll_response() else { return Ok(()) };
-            transfer.handle_response(response.id, response.into_body())?;
+        if self.replica.should_abandon_transfer() {
+            self.driver.abandon_transfer()?;
+        } else {
+            while !self.driver.is_transfer_done() {
+                self.driver.send_requests(now);
+                let Some(taken) = self.driver.take_response() else { return Ok(()) };
+                taken?;
+            }
         }
-        if is_abandoned {
-            transfer.abandon()?;
+        if self.driver.end_transfer(now) == TransferKind::CatchUp {
+            self.handle_caught_up(env);
         }
-        let kind = *kind;
-        self.transfer = None;
-        self.end_transfer(env, kind);
         Ok(())
     }
 
-    fn end_transfer(&mut self, env: &mut Env, kind: Kind) {
-        if kind == Kind::Backfill {
-            return self.replica.handle_backfilled(env.now - self.started_at);
-        }
+    fn handle_caught_up(&mut self, env: &mut Env) {
         env.tracer.note_replica(env.now, self.site, "stops copying a peer's state");
-        let checkpoint = stored_checkpoint(&self.store).expect("a checkpoint decodes");
-        self.replica.handle_restored(env.now - self.started_at, checkpoint, false);
         let (port, mut backend) = self.split();
         port.handle_moved(env, &mut backend);
         env.wake_replica(self.site, env.now);
