@@ -8,7 +8,8 @@ use quorumline_state::{
 use quorumline_storage::store;
 use rand::RngExt;
 
-use crate::env::{Env, Pick};
+use crate::env::Env;
+use crate::pick::Pick;
 use crate::process::Process;
 use crate::reference::Reference;
 
@@ -41,9 +42,9 @@ impl Clients {
             0 => return reference.check_key(&process.store, &key(env)),
             1 => {
                 crate::past::check_store(env, reference, &process.store)?;
-                STREAMS
-                    .iter()
-                    .try_for_each(|prefix| crate::streams::check_store(reference, &process.store, prefix))?;
+                STREAMS.iter().try_for_each(|prefix| {
+                    crate::reference::check_store(reference, &process.store, prefix)
+                })?;
                 return reference
                     .check_log(&process.store, env.rng.random_range(1..=reference.machine.position() + 1));
             }

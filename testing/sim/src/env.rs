@@ -5,17 +5,15 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::time::Duration;
 
-use bytes::Bytes;
 use quorumline_replica::consensus::MemberId;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use crate::followers;
+use crate::event::{Event, ProcessId};
 use crate::network::Network;
+use crate::pick::Pick;
 use crate::plan::{Moment, Plan};
-use crate::process::Input;
-use crate::promise::Progress;
 
 /// A run that needs more work than this fails, so that a sweep always ends. An event, a message and a
 /// look at an open slot are one unit each, and this many take about a minute.
@@ -35,38 +33,6 @@ pub enum Detail {
 
 /// How often each notable thing happened, so that a test can insist that it did.
 pub type Tally = BTreeMap<&'static str, u64>;
-
-/// One run of one host's process.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct ProcessId {
-    pub host: MemberId,
-    pub start: u64,
-}
-
-pub enum Event {
-    Packet {
-        from: MemberId,
-        to: MemberId,
-        messages: Vec<Bytes>,
-        progress: Option<Progress>,
-    },
-    /// Messages that this host has had before.
-    Repeat {
-        from: MemberId,
-        to: MemberId,
-        messages: Vec<Bytes>,
-    },
-    /// Void if the process has ended since.
-    Input(ProcessId, Input),
-    Start(MemberId),
-    Follower(usize, followers::Input),
-    Request,
-    Fault,
-    /// The disks of some replicas begin to fail their syncs.
-    FailedSync,
-    /// A fault that was waiting for a [`Moment`], which this host has reached.
-    Ambush(MemberId),
-}
 
 pub struct Env {
     pub plan: Plan,
@@ -176,17 +142,3 @@ impl Env {
         }
     }
 }
-
-/// Choosing among a few things.
-pub trait Pick: RngExt {
-    fn pick<T: Clone>(&mut self, choices: &[T]) -> T {
-        choices[self.random_range(0..choices.len())].clone()
-    }
-
-    fn pick_from<T>(&mut self, choices: impl IntoIterator<Item = T>) -> Option<T> {
-        let mut choices: Vec<T> = choices.into_iter().collect();
-        (!choices.is_empty()).then(|| choices.swap_remove(self.random_range(0..choices.len())))
-    }
-}
-
-impl Pick for ChaCha8Rng {}

@@ -1,6 +1,5 @@
 //! A replica's machine: two disks that outlive the processes that run on them.
 
-use std::ops::Range;
 use std::sync::Arc;
 
 use quorumline_replica::consensus::{
@@ -12,25 +11,16 @@ use quorumline_storage::store::{self, Store};
 use quorumline_storage::wal::{OpenError, Wal};
 use rand::RngExt;
 
+use crate::disks::{Disks, Log};
 use crate::driver::{self, Driver};
-use crate::env::{Env, ProcessId};
+use crate::env::Env;
+use crate::event::ProcessId;
 use crate::process::{Exit, Process};
 use crate::reference::Reference;
 use crate::strategies;
 use crate::volume::Volume;
+use crate::wal_contents::WalContents;
 use crate::witness;
-
-#[derive(Clone, Default)]
-pub struct Disks {
-    pub wal: SimDisk,
-    pub store: SimDisk,
-}
-
-impl Disks {
-    pub fn copy(&self) -> Self {
-        Self { wal: self.wal.copy(), store: self.store.copy() }
-    }
-}
 
 /// How a process ends.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -38,28 +28,6 @@ pub enum Stop {
     /// What it wrote is still readable, and still unsynced.
     Kill,
     PowerLoss,
-}
-
-/// How much of the log a store has synced.
-#[derive(Clone, Default)]
-pub struct Log {
-    pub first: u64,
-    pub durable_slot: u64,
-    pub holes: Vec<Range<u64>>,
-    pub is_catching_up: bool,
-}
-
-impl Log {
-    pub fn lacks(&self, position: u64, reference: &Reference) -> bool {
-        position > reference.position_at(self.durable_slot)
-            || self.holes.iter().any(|hole| hole.contains(&position))
-    }
-
-    /// Whether it has jumped, or is about to jump, over this position.
-    pub fn skips(&self, position: u64, reference: &Reference) -> bool {
-        self.lacks(position, reference)
-            && (self.is_catching_up || position <= reference.position_at(self.durable_slot))
-    }
 }
 
 pub struct Host {
@@ -190,7 +158,7 @@ impl Host {
                 anchor.verdict()
             ),
         );
-        let mut wal_contents = witness::WalContents::default();
+        let mut wal_contents = WalContents::default();
         wal_contents.add(recovered.first_record, &recovered.records);
         let mut start = Start {
             me: self.id,

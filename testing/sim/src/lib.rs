@@ -6,7 +6,8 @@
 //! | `plan` | what a seed picks: the cluster, its settings, the load and the mix of faults |
 //! | `world` | the phases of a run: chaos, then only a majority, then everyone |
 //! | `env`, `network` | the clock, the queue of events, the trace; links that lose and delay |
-//! | `host`, `process` | a replica's disks; the code that runs on them, driven as the server drives it |
+//! | `driver` | connects the shipped replica to its WAL and store, here and in the player |
+//! | `host`, `process` | a replica's machine; when its driver takes each step, and what is checked then |
 //! | `strategies` | idle, random and spiteful strategies, which some seeds play in place of the shipped one |
 //! | `followers` | copies of the log, fed by replicas and by each other |
 //! | `clients`, `nemesis` | the load and the faults |
@@ -25,8 +26,11 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 mod clients;
 mod clocks;
+mod disks;
 mod driver;
 mod env;
+mod event;
+mod follower_events;
 mod followers;
 mod holders;
 mod host;
@@ -34,21 +38,23 @@ mod keyspace;
 mod nemesis;
 mod network;
 mod past;
+mod pick;
 mod plan;
 pub mod player;
 mod process;
 mod promise;
 mod reference;
+mod sending;
 mod strategies;
 mod streams;
 mod sweep;
 mod tenants;
 mod volume;
+mod wal_contents;
 mod witness;
 mod world;
 
 pub use env::{Detail, Tally};
-pub use plan::{Fault, Plan, Shape};
-pub use strategies::Strategy;
+pub use plan::{Fault, Plan, Shape, Strategy};
 pub use sweep::{Sweep, sweep};
 pub use world::{Run, simulate};

@@ -3,23 +3,19 @@
 use std::time::Duration;
 
 use quorumline_replica::AnchorPlace;
-use quorumline_replica::consensus::{ChangeRefused, ChangeTerms, DiskId, Member, MemberId};
+use quorumline_replica::consensus::{ChangeRefused, ChangeTerms, DiskId, MemberId};
 use quorumline_storage::disk::{self, Disk, SimDisk};
 use rand::RngExt;
 
-use crate::env::Pick;
-use crate::host::{Disks, Stop};
+use crate::disks::Disks;
+use crate::host::Stop;
+use crate::pick::Pick;
 use crate::plan::{Fault, MOMENTS};
 use crate::promise::Backup;
-use crate::world::World;
+use crate::world::{World, member};
 
 /// The nemesis adds no member beyond this, or the cluster's first size.
 const MEMBERS_MAX: usize = 7;
-
-pub fn member(id: MemberId) -> Member {
-    let name = format!("replica-{id}");
-    Member { id, peer_address: name.clone(), client_address: name.clone(), name, disk: None }
-}
 
 impl World {
     /// Strikes now, or lies in wait.

@@ -19,6 +19,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::holders::Holders;
 use crate::keyspace::Keyspace;
+use crate::streams::has_prefix;
 
 /// What a store adds to an entry's key and value.
 const FRAME_BYTES: usize = 18;
@@ -430,4 +431,30 @@ fn hash(machine: &Machine) -> u64 {
         .rows()
         .flat_map(|(key, value)| [key, value])
         .fold(0, |hash, bytes| xxh3_64_with_seed(&bytes, hash))
+}
+
+/// A store must have all of a stream that its own machine says is retained, however it has trimmed or caught up.
+pub fn check_store(reference: &Reference, store: &Store, prefix: &str) -> Result<(), store::Error> {
+    let prefix = prefix.as_bytes();
+    let Some(floor) = store.with_machine(|machine| Some(machine.streams().get(prefix)?.floor()))? else {
+        return Ok(());
+    };
+    let page = match store.read_prefix(prefix, floor + 1, usize::MAX, usize::MAX) {
+        Err(ReadError::Failed(error)) => return Err(error),
+        // Its source had come further, and had given these up, when the store caught up.
+        Err(ReadError::Trimmed { first })
+            if reference.machine.streams().get(prefix).is_none_or(|stream| first <= stream.floor() + 1) =>
+        {
+            return Ok(());
+        }
+        page => page.unwrap_or_else(|error| panic!("a store has lost a stream after {floor}: {error}")),
+    };
+    let all = reference.entries(floor + 1..=page.position).iter().filter(|entry| has_prefix(entry, prefix));
+    let all = Vec::from_iter(all);
+    assert!(page.more || page.entries.len() == all.len(), "a stream lacks entries after {floor}");
+    for (index, entry) in page.entries.iter().enumerate() {
+        let continued = all.get(index + 1).is_some_and(|next| next.revision() == entry.revision());
+        assert!(reference.is_mirror(entry, &Entry { continued, ..all[index].clone() }), "a stream is wrong");
+    }
+    Ok(())
 }

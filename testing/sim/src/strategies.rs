@@ -12,19 +12,9 @@ use quorumline_replica::consensus::StandIn;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-use crate::env::{Env, Pick};
-
-/// How a process chooses its moves.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Strategy {
-    Shipped,
-    /// It makes no move and never asks to send, so agreement's backstop must do everything.
-    Idle,
-    /// It makes any move at any time, with arguments that are right, nearly right or nonsense.
-    Random,
-    /// It makes only the moves that get in the way.
-    Spiteful,
-}
+use crate::env::Env;
+use crate::pick::Pick;
+use crate::plan::Strategy;
 
 /// The stand-in for a process that is starting, unless it is to play the shipped strategy.
 pub fn draw(env: &mut Env, host: MemberId) -> Option<Box<dyn StandIn>> {

@@ -4,9 +4,6 @@ use std::collections::{BTreeMap, VecDeque};
 
 use bytes::Bytes;
 use quorumline_state::{Entry, Machine, Outcome, Retention};
-use quorumline_storage::store::{self, ReadError, Store};
-
-use crate::reference::Reference;
 
 /// Each stream's retention, and the position, time and size of each entry that the machine has not given up.
 #[derive(Default)]
@@ -56,32 +53,6 @@ impl Streams {
     }
 }
 
-fn has_prefix(entry: &Entry, prefix: &[u8]) -> bool {
+pub fn has_prefix(entry: &Entry, prefix: &[u8]) -> bool {
     entry.key.as_ref().is_some_and(|key| key.starts_with(prefix))
-}
-
-/// A store must have all of a stream that its own machine says is retained, however it has trimmed or caught up.
-pub fn check_store(reference: &Reference, store: &Store, prefix: &str) -> Result<(), store::Error> {
-    let prefix = prefix.as_bytes();
-    let Some(floor) = store.with_machine(|machine| Some(machine.streams().get(prefix)?.floor()))? else {
-        return Ok(());
-    };
-    let page = match store.read_prefix(prefix, floor + 1, usize::MAX, usize::MAX) {
-        Err(ReadError::Failed(error)) => return Err(error),
-        // Its source had come further, and had given these up, when the store caught up.
-        Err(ReadError::Trimmed { first })
-            if reference.machine.streams().get(prefix).is_none_or(|stream| first <= stream.floor() + 1) =>
-        {
-            return Ok(());
-        }
-        page => page.unwrap_or_else(|error| panic!("a store has lost a stream after {floor}: {error}")),
-    };
-    let all = reference.entries(floor + 1..=page.position).iter().filter(|entry| has_prefix(entry, prefix));
-    let all = Vec::from_iter(all);
-    assert!(page.more || page.entries.len() == all.len(), "a stream lacks entries after {floor}");
-    for (index, entry) in page.entries.iter().enumerate() {
-        let continued = all.get(index + 1).is_some_and(|next| next.revision() == entry.revision());
-        assert!(reference.is_mirror(entry, &Entry { continued, ..all[index].clone() }), "a stream is wrong");
-    }
-    Ok(())
 }

@@ -9,7 +9,8 @@ use quorumline_state::{
 };
 use rand::RngExt;
 
-use crate::env::{Env, Pick};
+use crate::env::Env;
+use crate::pick::Pick;
 use crate::reference::Reference;
 
 #[derive(Clone, Copy, Debug)]

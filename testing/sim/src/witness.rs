@@ -1,10 +1,9 @@
 //! Checks what agreement rests on, and not only agreement. A forgotten vote forks the log only if a slot
 //! hung on that very vote, which hardly any incarnation brings about; the forgetting itself is easy to see.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use bytes::Bytes;
 use quorumline_replica::consensus::{
     Consensus, DiskId, DiskSpace, MemberId, Members, Recorded, Start, VotedBatches, Votes,
 };
@@ -44,41 +43,6 @@ pub struct Witness {
 struct Synced {
     slot: u64,
     whole_to: u64,
-}
-
-/// The votes and batches in the records that a WAL has synced and must not delete yet, each with its record's number.
-#[derive(Default)]
-pub struct WalContents {
-    records: VecDeque<(u64, Recorded)>,
-    /// The disk ID that the records were written under.
-    disk: Option<DiskId>,
-}
-
-impl WalContents {
-    pub fn add(&mut self, first_number: u64, records: &[Bytes]) {
-        for (number, record) in (first_number..).zip(records) {
-            match Recorded::by(record) {
-                Some(Recorded::FreshStart(disk)) => {
-                    *self = Self { records: VecDeque::new(), disk: Some(disk) }
-                }
-                Some(Recorded::Disk(disk)) => self.disk = Some(disk),
-                recorded => self.records.extend(recorded.map(|recorded| (number, recorded))),
-            }
-        }
-    }
-
-    pub fn trim(&mut self, keep_from: u64) {
-        while self.records.pop_front_if(|(number, _)| *number < keep_from).is_some() {}
-    }
-
-    fn iter(&self) -> impl Iterator<Item = Recorded> {
-        self.records.iter().map(|(_, recorded)| *recorded)
-    }
-
-    /// A replica that takes a new ID gives up its votes at once, and its WAL keeps them until the next sync.
-    fn of_disk(&self, disk: DiskId) -> impl Iterator<Item = Recorded> {
-        self.iter().filter(move |_| self.disk.is_none_or(|own| own == disk))
-    }
 }
 
 impl Witness {

@@ -33,9 +33,6 @@ const MEASUREMENTS: [(&str, &str); 4] = [
     ("crates/quorumline/tests/fairness/latency.rs", "in_a_wide_area"),
 ];
 
-/// Crates whose modules still depend on each other in a cycle. This list may only get shorter.
-const WITH_CYCLES: [&str; 1] = ["testing/sim"];
-
 struct Source {
     path: PathBuf,
     text: String,
@@ -125,7 +122,7 @@ fn is_test(path: &Path) -> bool {
 
 fn cycle_problems(path: &Path) -> Result<Vec<String>> {
     let is_root = path.ends_with("src/lib.rs") || path.ends_with("src/main.rs");
-    if !is_root || WITH_CYCLES.iter().any(|excused| path.starts_with(excused)) {
+    if !is_root {
         return Ok(Vec::new());
     }
     let describe = |cycle| format!("has modules that depend on each other: {cycle}");

@@ -17,9 +17,11 @@ use quorumline_storage::disk::{Disk, Fault, SimDisk};
 use quorumline_storage::store::{self, Store};
 use rand::RngExt;
 
-use self::source::{Cursor, Message};
-use crate::env::{Env, Event, Pick};
+use crate::env::Env;
+use crate::event::Event;
+use crate::follower_events::{Cursor, Input, Message};
 use crate::host::Host;
+use crate::pick::Pick;
 use crate::reference::Reference;
 
 const SHARES: [&[&str]; 4] = [&[""], &["key-1", "key-3", "key-7"], &["key-1"], &["key-11"]];
@@ -30,20 +32,6 @@ pub struct Around<'a> {
     pub hosts: &'a BTreeMap<MemberId, Host>,
     pub reference: &'a Reference,
     pub chaotic: bool,
-}
-
-pub enum Input {
-    Turn,
-    /// Void if the connection has changed since.
-    Message {
-        connection: u64,
-        message: Message,
-    },
-    Barrier {
-        connection: u64,
-        asked_at: Duration,
-        barrier: Barrier,
-    },
 }
 
 pub struct Followers(Vec<Site>);

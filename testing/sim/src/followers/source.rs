@@ -1,35 +1,13 @@
 //! A follower's subscription, one message at a time, read from the source's store as the server reads it.
 
-use bytes::Bytes;
 use quorumline_follower::{Error, Follower, Prefixes};
 use quorumline_replica::consensus::MemberId;
-use quorumline_state::{Entry, Epoch, Jump};
+use quorumline_state::Epoch;
 use quorumline_storage::store::{Page, ReadError, Scan, Store};
 
-use crate::env::{Env, Pick};
-
-/// What the follower will ask for next.
-pub enum Cursor {
-    Tail,
-    Snapshot { position: u64, after: Bytes },
-    SnapshotByPosition(Scan),
-}
-
-pub struct Message {
-    /// All of the source's.
-    jumps: Vec<Jump>,
-    body: Body,
-}
-
-enum Body {
-    Tail {
-        epochs: Vec<Epoch>,
-        entries: Vec<Entry>,
-        position: u64,
-    },
-    /// With what to ask for next.
-    Snapshot(Vec<Epoch>, Page, Cursor),
-}
+use crate::env::Env;
+use crate::follower_events::{Body, Cursor, Message};
+use crate::pick::Pick;
 
 impl Message {
     /// `None` if this source cannot help.

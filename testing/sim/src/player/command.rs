@@ -10,7 +10,8 @@ use quorumline_lab::report::Report;
 use quorumline_lab::scenario::{Changes, Scenario, Site};
 use quorumline_replica::consensus::Mode;
 
-use super::{Options, play, search, trace, trace_append, worlds};
+use super::options::Options;
+use super::{play, search, trace, trace_append, worlds};
 
 #[derive(clap::Subcommand)]
 pub enum Command {

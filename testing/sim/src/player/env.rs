@@ -6,22 +6,24 @@ use bytes::Bytes;
 use quorumline_flow::limits::OVERTAKING_PACKETS_MAX;
 use quorumline_lab::history::Micros;
 use quorumline_lab::scenario::{Scenario, Site};
-use quorumline_network::{Carrier, Inbound, Kind, Links, Time};
+use quorumline_network::{Carrier, Inbound, Links, Time};
 use quorumline_replica::consensus::MemberId;
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 
-use super::Options;
 use super::agenda::{Actor, Agenda};
 use super::connections::Connections;
-use super::trace::Tracer;
+use super::options::Options;
+use super::tracer::Tracer;
 
 /// The kinds of traffic that a link counts apart.
 pub mod traffic {
-    pub const REPLICAS: super::Kind = "replicas";
-    pub const CALLS: super::Kind = "calls";
-    pub const STALE_READS: super::Kind = "stale reads";
-    pub const SUBSCRIBERS: super::Kind = "subscribers";
+    use quorumline_network::Kind;
+
+    pub const REPLICAS: Kind = "replicas";
+    pub const CALLS: Kind = "calls";
+    pub const STALE_READS: Kind = "stale reads";
+    pub const SUBSCRIBERS: Kind = "subscribers";
 }
 
 /// A replica takes its turns at multiples of this. It stands for the time that a thread takes to wake and to
@@ -156,3 +158,6 @@ fn next_step(time: Time) -> Time {
     let into_step = Duration::from_nanos((time.subsec_nanos() % step).into());
     (time - into_step).saturating_add(TURN_STEP)
 }
+
+/// The ID of the simulated cluster.
+pub const CLUSTER: u64 = u64::MAX;

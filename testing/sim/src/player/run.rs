@@ -9,15 +9,17 @@ use quorumline_lab::scenario::Scenario;
 use quorumline_network::Time;
 use quorumline_network::tcp::LongFlow;
 
+use super::Played;
 use super::agenda::Actor;
 use super::env::{Env, traffic};
 use super::faults::{self, Faults};
+use super::journey::Journey;
 use super::load::Load;
+use super::options::Options;
 use super::read_back::read_back;
-use super::record::{Journey, Record};
+use super::record::Record;
 use super::replica::{Host, Process, RETAINED_BYTES};
 use super::trace::Sampler;
-use super::{Options, Played};
 
 /// How often the end of a phase is looked for.
 const PHASE_STEP: Duration = Duration::from_millis(100);

@@ -11,7 +11,7 @@ use quorumline_lab::report::Report;
 use quorumline_lab::scenario::Scenario;
 
 use super::Played;
-use super::trace::table;
+use super::table::table;
 
 /// The lab's worlds are drawn by this same script, so a seed gives the same world in both.
 const DRAW: &str = include_str!("../../../../scenarios/worlds/draw.py");

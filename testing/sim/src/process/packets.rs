@@ -11,18 +11,13 @@ use quorumline_replica::Way;
 use quorumline_replica::consensus::{MemberId, Transmit, describe, votes_shown};
 use rand::RngExt;
 
-use super::Process;
+use super::{Arrival, Process};
 use crate::driver::DATAGRAM_BYTES;
-use crate::env::{Detail, Env, Event, ProcessId};
-use crate::promise::Progress;
+use crate::env::{Detail, Env};
+use crate::event::{Event, ProcessId, Progress};
 
 /// A paused process's socket holds this many packets.
 const INBOX_MAX: usize = 500;
-
-pub enum Arrival {
-    Packet { datagrams: Vec<Bytes>, at: Duration, progress: Option<Progress> },
-    Repeat(Vec<Bytes>),
-}
 
 impl Process {
     pub fn handle_packet(

@@ -7,12 +7,12 @@ use quorumline_replica::consensus::Write;
 use quorumline_storage::disk::Fault;
 use rand::RngExt;
 
-use super::{Exit, Input, Process};
+use super::{Exit, Process};
+use crate::disks::Disks;
 use crate::driver::records;
-use crate::env::{Detail, Env, Event};
-use crate::host::Disks;
+use crate::env::{Detail, Env};
+use crate::event::{Event, Input, Progress};
 use crate::plan::Moment;
-use crate::promise::Progress;
 
 impl Process {
     pub(super) fn start_sync(&mut self, env: &mut Env) {

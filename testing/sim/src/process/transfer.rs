@@ -3,9 +3,9 @@
 use quorumline_replica::consensus::MemberId;
 
 use super::{Exit, Process};
+use crate::disks::Log;
 use crate::driver::TransferKind;
 use crate::env::Env;
-use crate::host::Log;
 use crate::plan::Moment;
 use crate::reference::Reference;
 

@@ -5,8 +5,8 @@ use rand::RngExt;
 use rand::seq::SliceRandom;
 
 use super::World;
-use crate::env::Pick;
 use crate::host::Stop;
+use crate::pick::Pick;
 use crate::plan::Shape;
 
 /// Long enough for all replicas to have told each other what they remember, at any loss that the seeds draw.

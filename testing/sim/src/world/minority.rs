@@ -10,8 +10,9 @@ use quorumline_replica::consensus::MemberId;
 use rand::RngExt;
 
 use super::World;
-use crate::env::{Env, Pick};
+use crate::env::Env;
 use crate::host::Stop;
+use crate::pick::Pick;
 
 /// How one direction of a link behaves.
 #[derive(Clone, Copy, Debug)]

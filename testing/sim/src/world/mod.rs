@@ -4,11 +4,13 @@ mod cure;
 #[cfg(test)]
 mod full_disks;
 mod holes;
+mod intruders;
 #[cfg(test)]
 mod lossy;
 mod machines;
 mod minority;
 mod phases;
+mod releases;
 mod retention;
 mod shifts;
 mod thief;
@@ -23,14 +25,17 @@ use quorumline_state::Command;
 use quorumline_storage::disk::{Disk, Fault, SimDisk};
 use rand::RngExt;
 
+use self::intruders::{Intruders, handle_honest_doubt, holds_twins_wal};
 pub use self::phases::{Run, simulate};
+use self::releases::Upgrade;
 use crate::clients::{Clients, submit};
-use crate::env::{Detail, Env, Event, Pick, ProcessId};
+use crate::env::{Detail, Env};
+use crate::event::{Event, Input, ProcessId};
 use crate::followers::{Around, Followers};
 use crate::host::{Host, Stop};
-use crate::nemesis::member;
+use crate::pick::Pick;
 use crate::plan::Plan;
-use crate::process::{Exit, Input, Process};
+use crate::process::{Exit, Process};
 use crate::promise::Promise;
 use crate::reference::Reference;
 use crate::tenants::Tenants;
@@ -45,8 +50,8 @@ pub struct World {
     clients: Clients,
     tenants: Tenants,
     followers: Followers,
-    upgrade: upgrade::Upgrade,
-    intruders: Option<twin::Intruders>,
+    upgrade: Upgrade,
+    intruders: Option<Intruders>,
     /// Whether faults still strike, and whether clients still send.
     chaotic: bool,
     loaded: bool,
@@ -180,10 +185,10 @@ impl World {
         assert!(self.env.plan.has_twin || !has_alert, "replica {} raises a false alert of a fork", id.host);
         let agreement = process.replica.consensus().agreement();
         if agreement.doubt().is_some() && self.promise.is_whole(id.host) {
-            twin::handle_honest_doubt(&mut self.intruders, &mut self.witness, &mut self.env, process);
+            handle_honest_doubt(&mut self.intruders, &mut self.witness, &mut self.env, process);
         }
         self.witness.handle_members(process.replica.members());
-        if is_checkpoint && !twin::holds_twins_wal(&self.intruders, process) {
+        if is_checkpoint && !holds_twins_wal(&self.intruders, process) {
             self.witness.check_synced(process);
         }
         if !self.promise.is_whole(id.host) {
@@ -260,7 +265,7 @@ impl World {
             process.watched = self.env.plan.has_twin;
             process.tell_stored();
             self.witness.check_start(process);
-            if !twin::holds_twins_wal(&self.intruders, process) {
+            if !holds_twins_wal(&self.intruders, process) {
                 self.witness.check_synced(process);
             }
         }
@@ -349,4 +354,9 @@ impl World {
         });
         self.promise.settle(&self.reference, durable_slot);
     }
+}
+
+pub fn member(id: MemberId) -> Member {
+    let name = format!("replica-{id}");
+    Member { id, peer_address: name.clone(), client_address: name.clone(), name, disk: None }
 }

@@ -3,7 +3,7 @@
 use quorumline_replica::consensus::MemberId;
 
 use super::World;
-use crate::host::Log;
+use crate::disks::Log;
 
 impl World {
     /// However the disks are crowded in turn, a majority still has each entry of a store that is discarded, or has trimmed it.

@@ -11,8 +11,8 @@ use rand::seq::SliceRandom;
 use super::World;
 use super::minority::Minority;
 use super::phases::Probes;
-use crate::env::Pick;
 use crate::host::Stop;
+use crate::pick::Pick;
 use crate::plan::Shape;
 
 /// How many entries the majority must commit while its laggers copy nothing.

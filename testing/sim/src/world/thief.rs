@@ -9,8 +9,8 @@ use quorumline_replica::consensus::{MemberId, Members};
 use rand::RngExt;
 
 use super::World;
-use crate::env::Pick;
 use crate::host::Stop;
+use crate::pick::Pick;
 
 impl World {
     /// Now and then, restarts a removed member, and leaves it as the only peer that such a replica can reach.

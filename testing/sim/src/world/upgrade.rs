@@ -7,34 +7,18 @@
 //! - Only a raise stops an old replica, and the new release then goes on from the same disks.
 //! - A mixed cluster keeps every other promise, and can always finish its upgrade.
 
-use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use quorumline_replica::consensus::MemberId;
-use quorumline_version::rehearsal::{NEXT, Playing};
+use quorumline_version::rehearsal::NEXT;
 use rand::RngExt;
 
 use super::World;
 use crate::clients::submit;
-use crate::env::{Event, Pick, ProcessId};
+use crate::event::Event;
 use crate::host::Stop;
+use crate::pick::Pick;
 use crate::plan::Shape;
-
-#[derive(Default)]
-pub struct Upgrade {
-    /// The hosts that have the next release installed.
-    upgraded: BTreeSet<MemberId>,
-    next_restart_at: Duration,
-    /// Each host's latest advertisement or raise. As in the server, it submits no other until that is answered.
-    submitted: BTreeMap<MemberId, (ProcessId, u64)>,
-}
-
-impl Upgrade {
-    /// Makes this thread the release that the host has installed.
-    pub fn play(&self, host: MemberId) -> Playing {
-        Playing::next_if(self.upgraded.contains(&host))
-    }
-}
 
 impl World {
     /// Does what the servers' background tasks and the operator would do by now.

@@ -8,8 +8,9 @@ use quorumline_network::tcp::{End, Status};
 use quorumline_network::{Kind, Time};
 use rand::RngExt;
 
-use crate::player::connections::{ConnectionNumber, Ends, Frame};
+use crate::player::connections::{ConnectionNumber, Ends};
 use crate::player::env::Env;
+use crate::player::frame::Frame;
 
 #[derive(Clone, Copy)]
 enum State {

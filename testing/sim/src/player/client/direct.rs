@@ -10,13 +10,7 @@ use quorumline_api::{Answer, Call, Code, PipelineRequest};
 use quorumline_client::routing::{CallId, Failure, Order, Output, call_of};
 use quorumline_network::Time;
 
-/// How a direct writer marks its appends.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Marking {
-    Fresh,
-    /// As the client library marks an append that was refused before.
-    Backlog,
-}
+use crate::player::options::Marking;
 
 pub struct Direct {
     marking: Marking,

@@ -21,12 +21,13 @@ use rand::RngExt;
 
 use self::dialer::Dialer;
 use self::direct::Direct;
-pub use self::direct::Marking;
 pub use self::subscriber::News;
 use self::subscriber::Subscriber;
 use super::agenda::Actor;
-use super::connections::{ConnectionNumber, Ends, Frame, Timing};
+use super::connections::{ConnectionNumber, Ends};
 use super::env::Env;
+use super::frame::{Frame, Timing};
+use super::options::Marking;
 
 /// The real client's timers ring up to this much late, and so never in the turn that set them.
 const TIMER_GRAIN: Duration = Duration::from_millis(1);

@@ -8,9 +8,9 @@ use quorumline_lab::system::quorumline::digested;
 use quorumline_network::Time;
 use quorumline_network::tcp::End;
 
-use crate::player::connections::{ConnectionNumber, Frame};
-use crate::player::env::Env;
-use crate::player::replica::CLUSTER;
+use crate::player::connections::ConnectionNumber;
+use crate::player::env::{CLUSTER, Env};
+use crate::player::frame::Frame;
 
 pub enum News {
     Delivered(Excerpt),

@@ -26,13 +26,10 @@ use quorumline_storage::wal::{self, OpenError, Wal};
 use rand::RngExt;
 
 use self::disk::SparseDisk;
-pub use self::process::Process;
+pub use self::process::{Process, site_of};
 use super::connections::{ConnectionNumber, PortState};
 use super::env::Env;
 use crate::driver::{self, Driver};
-
-/// The ID of the simulated cluster.
-pub const CLUSTER: u64 = u64::MAX;
 /// The server's default.
 pub const RETAINED_BYTES: u64 = 2_000_000_000;
 /// From the command that starts a replica until it listens.
@@ -80,10 +77,6 @@ pub fn member(id: MemberId, site: Site, name: &str) -> Member {
         client_address: String::new(),
         disk: None,
     }
-}
-
-pub fn site_of(member: &Member) -> Site {
-    member.peer_address.parse().expect("an address is a site's number")
 }
 
 pub struct Host {

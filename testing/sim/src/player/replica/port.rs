@@ -13,10 +13,11 @@ use quorumline_network::tcp::End;
 use quorumline_replica::{Append, Lag, Replica, Reply, Screened, SlotAnswers, Urgency, Writer, screen};
 use quorumline_storage::store::Store;
 
+use super::calls;
 use super::session::Session;
-use super::{CLUSTER, calls};
-use crate::player::connections::{ConnectionNumber, Frame, Timing};
-use crate::player::env::Env;
+use crate::player::connections::ConnectionNumber;
+use crate::player::env::{CLUSTER, Env};
+use crate::player::frame::{Frame, Timing};
 
 /// How long a linearizable read waits for its barrier, beyond four times what the last barrier took.
 const READ_PATIENCE_MIN: Duration = Duration::from_secs(10);

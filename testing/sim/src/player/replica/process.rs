@@ -6,13 +6,12 @@ use std::time::Duration;
 
 use quorumline_lab::scenario::Site;
 use quorumline_network::Time;
-use quorumline_replica::consensus::{MemberId, Write};
+use quorumline_replica::consensus::{Member, MemberId, Write};
 use quorumline_replica::{Way, apply};
 use quorumline_storage::store;
 use rand::RngExt;
 
 use super::port::{Backend, Port, Token};
-use super::site_of;
 use crate::driver::{DATAGRAM_BYTES, Driver, StoreJob, TransferKind};
 use crate::player::connections::ConnectionNumber;
 use crate::player::env::{Datagram, Env};
@@ -307,4 +306,8 @@ impl Process {
         port.handle_moved(env, &mut backend);
         env.wake_replica(self.site, env.now);
     }
+}
+
+pub fn site_of(member: &Member) -> Site {
+    member.peer_address.parse().expect("an address is a site's number")
 }

@@ -17,8 +17,9 @@ use quorumline_network::tcp::End;
 use quorumline_storage::store::Store;
 
 use super::calls::{RESPONSE_ENTRIES_MAX, read_log};
-use crate::player::connections::{ConnectionNumber, Frame, Timing};
+use crate::player::connections::ConnectionNumber;
 use crate::player::env::Env;
+use crate::player::frame::{Frame, Timing};
 
 pub struct Session {
     answers: Vec<Answer>,

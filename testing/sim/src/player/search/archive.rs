@@ -13,8 +13,8 @@ use rand::RngExt;
 use rand::seq::IndexedRandom;
 use rand_chacha::ChaCha8Rng;
 
-use super::Find;
 use super::schedule::{KINDS, Schedule};
+use super::trial::Trial;
 
 /// A wait must be longer by this factor to count as progress.
 const MARGIN: f64 = 1.1;
@@ -134,4 +134,10 @@ impl Archive {
         finds.sort_by(|a, b| b.trial.wait_s.total_cmp(&a.trial.wait_s));
         finds
     }
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct Find {
+    pub schedule: Schedule,
+    pub trial: Trial,
 }

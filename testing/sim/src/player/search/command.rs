@@ -12,10 +12,10 @@ use parking_lot::Mutex;
 use quorumline_lab::scenario::Scenario;
 use quorumline_replica::consensus::Mode;
 
-use super::archive::Niche;
-use super::{Arena, Find, Finds, Search, Trial};
-use crate::player::Options;
-use crate::player::trace::table;
+use super::archive::{Find, Niche};
+use super::{Arena, Finds, Search, Trial};
+use crate::player::options::Options;
+use crate::player::table::table;
 
 const REFERENCE: &str = include_str!("../../../../../scenarios/steady.toml");
 /// A find that is shrunk must keep this share of its wait.

@@ -28,6 +28,7 @@ use quorumline_lab::scenario::{Scenario, Site};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
+pub use self::archive::Find;
 use self::archive::{Archive, Pick};
 use self::breed::Breeder;
 pub use self::command::Arguments;
@@ -40,12 +41,6 @@ const FIRST_DRAWS: u64 = 100;
 /// After those, the shares of the schedules that are random and that have two parents. The rest are mutants.
 const DRAW_SHARE: f64 = 0.2;
 const CROSS_SHARE: f64 = 0.15;
-
-#[derive(Clone, Debug, PartialEq)]
-pub struct Find {
-    pub schedule: Schedule,
-    pub trial: Trial,
-}
 
 #[derive(Debug, PartialEq)]
 pub struct Finds {

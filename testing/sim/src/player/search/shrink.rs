@@ -1,7 +1,8 @@
 //! Takes out of a find whatever it does not need.
 
+use super::archive::Find;
 use super::schedule::{Direction, Gene, Schedule};
-use super::{Find, Search, Trial};
+use super::{Search, Trial};
 
 /// A way to simplify a gene. Each is repeated for as long as it changes the scenario and the find still holds.
 const SIMPLIFICATIONS: [fn(&mut Gene); 7] = [

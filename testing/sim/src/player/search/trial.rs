@@ -6,7 +6,8 @@ use quorumline_lab::check::check;
 use quorumline_lab::history::{Call, History, Micros, PATIENCE, SECOND};
 use quorumline_lab::scenario::{Scenario, Site};
 
-use crate::player::{Options, play};
+use crate::player::options::Options;
+use crate::player::play;
 
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct Trial {

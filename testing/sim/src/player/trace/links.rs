@@ -5,11 +5,11 @@ use std::cmp::Reverse;
 use quorumline_lab::scenario::Site;
 use quorumline_network::{Count, Kind};
 
-use super::messages::CONTENTS;
 use super::samples::{LinkSample, Samples};
-use super::table;
 use super::timeline::faults_in;
 use crate::player::Played;
+use crate::player::table::table;
+use crate::player::tracer::messages::CONTENTS;
 
 const BUSIEST_LINKS: usize = 8;
 

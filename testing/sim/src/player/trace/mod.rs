@@ -14,19 +14,13 @@
 
 mod ledger;
 mod links;
-mod messages;
 mod samples;
-mod story;
-mod table;
 mod tail;
 mod timeline;
-mod tracer;
 
 pub use self::ledger::ledger;
 pub use self::links::{busiest_links, link};
 pub(super) use self::samples::Sampler;
 pub use self::samples::Samples;
-pub(super) use self::table::table;
 pub use self::tail::tail;
 pub use self::timeline::{choose_append, stages, timeline};
-pub(super) use self::tracer::Tracer;

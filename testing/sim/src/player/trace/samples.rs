@@ -7,11 +7,11 @@ use quorumline_lab::limits::PATIENCE;
 use quorumline_lab::scenario::{Scenario, Site};
 use quorumline_network::Counters;
 
-use super::messages::CONTENTS;
 use crate::player::agenda::Actor;
 use crate::player::env::Env;
 use crate::player::load::Load;
 use crate::player::replica::Host;
+use crate::player::tracer::messages::CONTENTS;
 
 const SAMPLES_A_SECOND: u32 = 50;
 

@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use quorumline_lab::history::{Micros, SECOND};
 use quorumline_lab::measure::Floors;
 
-use super::table;
+use crate::player::table::table;
 use crate::player::{Journey, JourneyEnd, Played, STAGES};
 
 /// The rows of the table.

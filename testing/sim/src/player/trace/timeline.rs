@@ -3,7 +3,7 @@
 use anyhow::{Context, Result};
 use quorumline_lab::history::{History, Micros, SECOND};
 
-use super::table;
+use crate::player::table::table;
 use crate::player::{Journey, JourneyEnd, Played, STAGES};
 
 fn timed(played: &Played) -> impl Iterator<Item = &Journey> + Clone {

@@ -14,7 +14,7 @@ use quorumline_replica::consensus::slot::Step;
 use quorumline_replica::consensus::{Applied, describe};
 
 use super::messages::{Batch, BatchName, founder_of};
-use super::table;
+use crate::player::table::table;
 use crate::player::{Journey, JourneyEnd, STAGES};
 
 /// A command is recognised in a batch by this many of its first bytes, which hold its request ID.

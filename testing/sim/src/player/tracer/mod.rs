@@ -1,5 +1,9 @@
 //! The one object that the actors tell what they do. It keeps the ledger, and follows whatever is being traced.
 
+mod books;
+pub mod messages;
+mod story;
+
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -16,11 +20,11 @@ use quorumline_network::tcp::{Channel, End};
 use quorumline_replica::ReplicaStatus;
 use quorumline_replica::consensus::{Applied, Consensus};
 
-use super::ledger::Books;
-use super::messages::{CONTENTS, Sorter};
-use super::story::Story;
-use crate::player::Journey;
-use crate::player::connections::Frame;
+use self::books::Books;
+use self::messages::{CONTENTS, Sorter};
+use self::story::Story;
+use super::Journey;
+use super::frame::Frame;
 
 /// A story begins this long before its append is due, since what delays the append may have begun earlier.
 const LEAD_IN: Duration = Duration::from_secs(2);
