@@ -315,8 +315,8 @@ impl Consensus {
     }
 
     /// Says what the disk can still take.
-    pub fn handle_disk_space(&mut self, capacity: DiskSpace) {
-        self.agreement.handle_disk_space(capacity);
+    pub fn handle_disk_space(&mut self, limits: DiskSpace) {
+        self.agreement.handle_disk_space(limits);
     }
 
     /// Says which part of the retained log the store holds.

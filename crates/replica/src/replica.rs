@@ -513,14 +513,14 @@ impl<T> Replica<T> {
 
     /// Tells the consensus what our own disk can take, and admission what a majority of the disks can.
     fn review_space(&mut self, now: Duration) {
-        let mut capacity = self.space.disk_space(
+        let mut limits = self.space.disk_space(
             now,
             self.consensus.agreement(),
             &self.status.consensus.peers,
             self.unapplied.cost(),
         );
-        capacity.is_pressed |= self.is_short_of_memory;
-        self.consensus.handle_disk_space(capacity);
+        limits.is_pressed |= self.is_short_of_memory;
+        self.consensus.handle_disk_space(limits);
         self.space.review(
             now,
             self.consensus.agreement(),

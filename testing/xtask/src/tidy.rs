@@ -25,14 +25,6 @@ const NONDETERMINISTIC: [&str; 6] = ["Instant", "SystemTime", "HashMap", "HashSe
 /// Pages whose worth is that the tests they name exist.
 const CITING_TESTS: [&str; 2] = ["docs/guarantees.md", "journal/hazards.md"];
 
-/// The only ignored tests. They print figures for the journal and assert nothing, so they can hide no failure.
-const MEASUREMENTS: [(&str, &str); 4] = [
-    ("crates/feed/tests/followers.rs", "compare_the_windows"),
-    ("crates/feed/tests/paths/main.rs", "table"),
-    ("crates/quorumline/tests/fairness/latency.rs", "at_a_lone_replica"),
-    ("crates/quorumline/tests/fairness/latency.rs", "in_a_wide_area"),
-];
-
 struct Source {
     path: PathBuf,
     text: String,
@@ -93,9 +85,8 @@ fn code_problems(Source { path, text }: &Source) -> Vec<String> {
 fn hidden_failures(Source { path, text }: &Source, known_issues: &str) -> Vec<String> {
     let mut problems = Vec::new();
     for (attribute, name) in attributes(text) {
-        let is_measurement = MEASUREMENTS.iter().any(|it| (Path::new(it.0), it.1) == (path, name));
         let mut keywords = words(attribute.split('"').next().unwrap_or(""));
-        if keywords.any(|word| word == "ignore") && !is_measurement {
+        if keywords.any(|word| word == "ignore") {
             problems.push(format!("ignores {name}: fix it, or mark it as a known issue that should panic"));
         }
         if attribute.contains("\"known issue: ") && !known_issues.contains(&format!("`{name}`")) {

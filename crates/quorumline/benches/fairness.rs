@@ -1,4 +1,17 @@
 //! Measures how much each attack slows an honest service that uses the same replica.
+//!
+//!     cargo bench -p quorumline --bench fairness
+
+#![allow(dead_code, reason = "it shares its modules with the tests, which use more of them")]
+
+#[path = "../tests/fairness/attacks.rs"]
+mod attacks;
+#[path = "../tests/harness/mod.rs"]
+mod harness;
+#[path = "../tests/followers/process.rs"]
+mod process;
+#[path = "../tests/fairness/site.rs"]
+mod site;
 
 use std::time::{Duration, Instant};
 
@@ -9,7 +22,7 @@ use tonic::transport::Channel;
 
 use crate::attacks::Attack;
 use crate::harness::Cluster;
-use crate::{Site, get, peak_mib, put};
+use crate::site::{Site, get, peak_mib, put};
 
 /// The median and p99 in milliseconds of a 1 KB append, and of a stale get, each made 100 times a second for 10 s.
 async fn measure(honest: &LogClient<Channel>) -> String {
@@ -54,15 +67,15 @@ async fn measure_each_attack(found: impl Fn() -> Cluster) {
     }
 }
 
-#[tokio::test]
-#[ignore = "a measurement, which asserts nothing"]
-async fn at_a_lone_replica() {
+#[tokio::main(flavor = "current_thread")]
+async fn main() {
+    println!("One replica:");
     measure_each_attack(|| Cluster::found(1, &["init"])).await;
+    println!("Seven replicas in a wide area:");
+    in_a_wide_area().await;
 }
 
 /// Seven replicas on the network of `scenarios/steady.toml`. The attacker and the honest service are at `iad`.
-#[tokio::test]
-#[ignore = "a measurement, which asserts nothing"]
 async fn in_a_wide_area() {
     let layout = Scenario::parse(include_str!("../../../../scenarios/steady.toml")).unwrap().network;
     let (network, sites) = (Network::start(&layout, 1).unwrap(), 0..layout.sites.len());
