@@ -1,5 +1,5 @@
-//! Votes go around a slow link too. Each status passes on whom its sender knows to have backed the
-//! first proposer, so a vote reaches everyone by the quickest way, and nobody has to ask.
+//! Relays votes around slow links. Each status lists the voters that its sender knows to have backed the first
+//! proposer, so a vote reaches everyone by the quickest path without any request.
 
 use std::ops::Range;
 
@@ -31,7 +31,7 @@ impl Backers {
         self.era = next.era;
     }
 
-    /// The caller vouches that these votes are of the disk that `era` names for `member`.
+    /// Adds a member's votes. The caller must have checked that they are from the disk that `era` lists for `member`.
     pub fn add(&mut self, era: EraId, member: MemberId, span: Range<u64>) {
         if era != self.era {
             return;

@@ -1,10 +1,10 @@
-//! Notices work that the strategy has left undone, so that agreement can do it itself.
+//! Notices work that the strategy has left undone, so that agreement can do it instead.
 //!
-//! A strategy normally acts long before this does, and asks only the peer that it thinks best. But it may be
-//! wrong for ever: the one peer that claims to have what we lack may be unable to hear us. So every
-//! `8 × retry delay` we list our [`Awaited`]s. One that was on the last list too is overdue, and agreement then
-//! turns to every peer, whatever any of them has claimed. The strategy sets the retry delay within
-//! [`RETRY_DELAY`], so it can put the backstop off, but never cancel it.
+//! A strategy normally acts long before this does, and asks only the peer that it thinks best. But it may be wrong for
+//! ever: the one peer that claims to have what we lack may be unable to hear us. So every `8 × retry delay` the
+//! backstop lists what is [`Awaited`]. An item that was on the previous list too is overdue, and agreement then asks
+//! every peer for it. The retry delay is clamped to [`RETRY_DELAY`], so a strategy can postpone the backstop but never
+//! cancel it.
 
 use std::time::Duration;
 
@@ -13,7 +13,7 @@ use crate::limits::RETRY_DELAY;
 
 const DELAYS_BETWEEN_LOOKS: u32 = 8;
 
-/// Something that we are waiting for. It keeps its identity until it is settled.
+/// Something that this replica is waiting for. It compares equal from one check to the next until the wait ends.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Awaited {
     /// The command with this ticket is not in a batch yet.
@@ -61,7 +61,7 @@ impl Backstop {
         self.looked_at + DELAYS_BETWEEN_LOOKS * self.retry_delay
     }
 
-    /// Takes the present debts, and returns those that are overdue.
+    /// Takes the current list of awaited items, and returns those that were on the previous list too.
     pub fn look(&mut self, now: Duration, awaited_items: Vec<Awaited>) -> Vec<Awaited> {
         let overdue: Vec<_> =
             awaited_items.iter().copied().filter(|awaited| self.awaited_items.contains(awaited)).collect();
@@ -79,7 +79,8 @@ impl Backstop {
         self.withheld_slot == Some(slot)
     }
 
-    /// Until the next look, the strategy may neither leave batches out of a proposal nor hold out for a voter.
+    /// Whether a batch or slot is overdue. Until the next check, the strategy may then neither leave batches out of a
+    /// proposal nor wait for a particular voter.
     pub fn is_overruling(&self) -> bool {
         self.is_overruling
     }

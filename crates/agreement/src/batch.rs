@@ -1,4 +1,4 @@
-//! A batch: one step of a lane.
+//! A batch: the unit in which a lane's commands are numbered, sent and written.
 
 use std::sync::Arc;
 
@@ -98,7 +98,7 @@ impl Batch {
             header: header.clone(),
             pieces: pieces.iter().map(|piece| Piece(piece)).collect(),
         };
-        // The copy drops the buffer's spare room.
+        // Copying frees the buffer's unused capacity.
         let encoded = Bytes::copy_from_slice(&encode(&(BATCH_VARIANT, batch)));
         // The pieces come last, each after its length. Decoding would find them too, but it refuses a counter
         // that a lying peer or disk has pushed to its limit.
@@ -113,8 +113,8 @@ impl Batch {
         Arc::new(Self { header, pieces, encoded })
     }
 
-    /// Keeps `batch`, which was decoded from `buffer`, in `encoded`. That has the same bytes, and must not keep a larger
-    /// buffer alive.
+    /// Builds a batch that was decoded from `buffer`, with its pieces pointing into `encoded`. That must hold the same
+    /// bytes, and must not be a slice of a larger allocation.
     pub fn decoded(batch: EncodedBatch<'_>, buffer: &[u8], encoded: Bytes) -> Arc<Self> {
         let piece = |Piece(piece): &Piece| {
             let start = piece.as_ptr().addr() - buffer.as_ptr().addr();

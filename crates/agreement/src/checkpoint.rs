@@ -1,4 +1,4 @@
-//! Where agreement stands after a slot: all that is needed to go on from there.
+//! Agreement's state after a slot, which is enough to continue from there.
 
 use std::sync::Arc;
 
@@ -26,15 +26,15 @@ pub struct Checkpoint {
     pub(crate) cut: Cut,
     /// The highest member ID ever used.
     pub(crate) last_id: MemberId,
-    /// False if this is no point of the log, only a list of peers to ask for one.
+    /// False for an empty store. The checkpoint then only lists the peers from which to catch up.
     pub(crate) known: bool,
-    /// Encoded after the rest, where older releases wrote nothing.
+    /// Encoded after the other fields, so that older checkpoints without it still decode.
     #[serde(skip)]
     pub(crate) checksum: Checksum,
-    /// Likewise, after the checksum.
+    /// Encoded after the checksum, for the same reason.
     #[serde(skip)]
     pub(crate) timeline: Timeline,
-    /// Likewise, after the timeline, unless it is empty.
+    /// Encoded after the timeline, and omitted if empty.
     #[serde(skip)]
     pub(crate) chain: Chain,
 }
@@ -63,7 +63,7 @@ impl Checkpoint {
         &self.era.members
     }
 
-    /// Whether this is a place in the log, and not [`Self::unknown`].
+    /// Whether this checkpoint is at a slot of the log, rather than [`Self::unknown`].
     pub fn is_known(&self) -> bool {
         self.known
     }
@@ -142,7 +142,7 @@ impl Checkpoint {
         self.slot += 1;
         self.era = self.era.after(self.slot, value);
         self.cut.merge(&value.cut);
-        // Only one a slot: the others were made without knowing of it.
+        // Apply only the first valid change in a slot, since the others were proposed without knowing of it.
         let change =
             changes.find_map(|change| Some((self.members().after(change, self.last_id).ok()?, change)));
         let moved = change.as_ref().and_then(|(_, change)| change.moved);

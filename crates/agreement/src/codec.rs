@@ -24,7 +24,7 @@ pub enum Malformed {
     /// Cut short, or not ours at all.
     #[error("the bytes do not decode")]
     Garbled,
-    /// Well formed, but no replica would have said so.
+    /// Well formed, but with a value that no correct replica would send.
     #[error("the content is out of range")]
     OutOfRange,
     /// It gives a second decision or opening for a slot, or a second content for a batch. We keep the first.
@@ -61,7 +61,7 @@ fn buffer_after(first: u8) -> Vec<u8> {
     bytes
 }
 
-/// Decodes all of `bytes`. Bytes to spare are an error, since they may be a field that this release would ignore.
+/// Decodes all of `bytes`. Trailing bytes are an error, since they may be a field that this release would ignore.
 pub(crate) fn decode<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<T, Malformed> {
     let (format, rest) = bytes.split_first().ok_or(Malformed::Garbled)?;
     let version = match EARLIER_FORMATS.contains(format) {

@@ -1,12 +1,12 @@
-//! Runs, which name lanes, and cuts, which say how far each lane has come.
+//! Incarnations, which own lanes, and cuts, which count the batches of each lane.
 
 use serde::{Deserialize, Serialize};
 
 use crate::codec::counter;
 use crate::members::MemberId;
 
-/// One incarnation of one member's process. An incarnation owns a lane, and its place in a hedging order, so
-/// nothing that it sent before syncing can be contradicted after a restart.
+/// One process of one member, from its start to its end. Lanes and places in the hedging order belong to an
+/// incarnation, so nothing that it sent before syncing can be contradicted after a restart.
 ///
 /// A member's later incarnation compares greater. Applying one of its batches seals the earlier lanes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -16,7 +16,7 @@ pub struct Incarnation {
     /// Counts the member's starts.
     #[serde(deserialize_with = "counter::deserialize")]
     pub generation: u64,
-    /// Keeps runs apart even if a lost or old disk makes a generation come twice.
+    /// Keeps incarnations apart even if a lost or old disk repeats a generation.
     #[serde(with = "postcard::fixint::le")]
     pub nonce: u64,
 }
@@ -94,7 +94,7 @@ impl Cut {
         }
     }
 
-    /// Drops the prefixes of the other members.
+    /// Keeps only the prefixes of the members that `keep` accepts.
     pub fn retain(&mut self, keep: impl Fn(MemberId) -> bool) {
         self.0.retain(|prefix| keep(prefix.incarnation.member));
     }

@@ -120,7 +120,7 @@ fn list(items: impl IntoIterator<Item = impl ToString>) -> String {
     format!("[{}]", items.into_iter().map(|item| item.to_string()).collect::<Vec<_>>().join(" "))
 }
 
-/// The status that this message is, if it is one. For a checker or a test, which is no peer of the sender.
+/// Decodes a message if it is a status, for a checker or a test.
 pub fn status_shown(message: &[u8]) -> Option<crate::Status> {
     match Message::decode(message) {
         Ok(Message::Status(status)) => Some(status),

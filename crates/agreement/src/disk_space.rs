@@ -1,23 +1,24 @@
 //! The limits that the caller's disk budget puts on agreement.
 
-/// What the disk can still take.
+/// The limits that the free disk space puts on agreement.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct DiskSpace {
-    /// We take no more batches, our own included, once this much is on its way to the WAL.
+    /// No more batches are accepted, including our own, once this many bytes are queued for the WAL or unsynced.
     pub wal_bytes: u64,
-    /// Once this much is, we add no vote and no other small record either, but for those that free the WAL.
+    /// The same limit for votes and other small records. Records that let the WAL be trimmed are exempt.
     pub vote_bytes: u64,
-    /// We begin no slot that is further than this past the last that anyone has applied.
+    /// How many slots may be opened beyond the last one that any replica has applied.
     pub open_slots_max: u64,
     /// The WAL has no space for the slots by which a peer is ahead, so the store must copy that peer's state.
     /// We then take no batch that a peer has applied, since no vote needs it.
     pub must_catch_up: bool,
-    /// The store has no space for its next slot either, so the copy does not wait for it to take that.
+    /// The store lacks the space to apply its next slot, so a catch-up must not wait for that slot.
     pub is_store_stuck: bool,
-    /// We cannot keep up for lack of space. We then keep nothing that a majority of the other stores have
-    /// synced, which frees the WAL, and the store must copy a peer's state.
+    /// This replica cannot keep up for lack of space. It then drops every slot that a majority of the other stores have
+    /// synced, which frees the WAL, and its store must catch up from a peer.
     pub is_pressed: bool,
-    /// A peer needs our vote to get its own back, and we have long had no space. Its store then counts among those others.
+    /// A peer needs our vote to regain its own, and we have long been out of space. That peer's store then counts
+    /// towards the majority of other stores.
     pub is_last_resort: bool,
 }
 

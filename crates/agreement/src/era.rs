@@ -64,9 +64,9 @@ impl Era {
         SlotId { number, era: self.id }
     }
 
-    /// The value that passes the first place on. Every replica computes the same one, so all may
-    /// propose it with the reserved priority. The order only shrinks this way, so handovers can't
-    /// crowd out cuts for ever: they end in a symmetric era.
+    /// The value that makes the next in the order the first proposer. Every replica computes the same value, so all may
+    /// propose it with the reserved priority. Each handover shortens the order, so handovers cannot displace cuts for
+    /// ever: they end in a symmetric era.
     pub(crate) fn handover(&self) -> Arc<Value> {
         let rest = self.order.iter().skip(1).copied().collect();
         Arc::new(Value { cut: Cut::default(), next: Some(rest) })

@@ -1,4 +1,4 @@
-//! Decides whether a peer's history is ours, from its [`Hello`]. It is not if a bug or a hardware fault has forked
+//! Decides from a peer's [`Hello`] whether it shares our history. It does not if a bug or a hardware fault has forked
 //! its log, or if its disk is from a clone of the cluster that has run on its own.
 //!
 //! | the peer | evidence of a fork |
@@ -8,9 +8,10 @@
 //! | is ahead | It has applied a move, although a majority works here without one. Otherwise it is the peer that compares the logs. |
 //! | is a clone of a whole machine | It remembers other votes of disks that are voting here. |
 //!
-//! Only a checksum proves a log, since a copy may have settled its open slots in its own way and stopped before its first change
-//! of members. So the timeline is enough only for a disk that we know, and that is neither in doubt nor replaced. Any other disk already counts
-//! among the lost minority, and if its checksum is out of reach it starts again from nothing.
+//! Only a checksum proves that two logs match, since a clone may have decided its open slots differently and stopped
+//! before its first change of members. So the timeline suffices only for a known disk that is neither in doubt nor
+//! replaced. Any other disk already counts among the lost minority, and if its checksum is too old to compare, it
+//! starts again empty.
 //!
 //! This module only reads: nothing in a hello is ever merged into what we know. A disagreement does not show which side is
 //! wrong, and [`crate::handshake`] decides what follows from one.
@@ -39,7 +40,7 @@ pub(crate) struct Knowledge<'a> {
     pub counts: &'a VoteCounts,
     /// The disks that are voting now, as far as we can hear, each with its count. Ours may be among them.
     pub voting: Vec<(DiskId, VoteCount)>,
-    /// We may vote, so a majority has told us what it remembers.
+    /// Whether we may vote, which means that a majority has sent us its vote counts.
     pub is_informed: bool,
     /// The sender says that our disk is old, although it is proven.
     pub is_slandered: bool,
@@ -50,7 +51,7 @@ pub(crate) struct Knowledge<'a> {
     pub is_sender_member: bool,
 }
 
-/// What we make of a hello.
+/// The result of checking a hello.
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct Judgement {
     pub finding: Finding,
@@ -82,7 +83,8 @@ impl Knowledge<'_> {
         let is_contradicted = |(disk, count): &&(DiskId, VoteCount)| {
             hello.count_of(*disk).is_some_and(|theirs| theirs.overlaps(count))
         };
-        // An honest witness to old disks contradicts only a minority. Others must have verified it before we take its word on ours.
+        // An honest peer that has seen old disks contradicts only a minority of the vote counts, so one that
+        // contradicts a majority is a clone. So is an unverified peer that calls our proven disk old.
         let is_clone = self.voting.iter().filter(is_contradicted).count() >= members.quorum()
             || (self.is_slandered && !hello.is_verified);
         let differs = logs_differ || has_moved_alone || (is_clone && !is_outsider);
@@ -102,7 +104,7 @@ impl Knowledge<'_> {
         Judgement { finding, logs_differ }
     }
 
-    /// `None` if the peer's log is longer than ours.
+    /// Compares the peer's log with ours. Returns `None` if it is longer, in which case the peer compares them.
     fn descent_of(&self, LogEnd { point, checksum, version, timeline }: &LogEnd) -> Option<Ancestry> {
         let applied = Some(self.history.applied()).filter(|ours| ours.known && ours.slot >= point.slot)?;
         let is_covered =

@@ -1,4 +1,4 @@
-//! Whom we listen to. A certificate proves who a sender is, but only the log says whether it is a member.
+//! Filters senders by membership. A certificate proves who a sender is, but only the log says whether it is a member.
 //!
 //! | the sender, by the last slot that we applied | we take from it | we send it |
 //! |---|---|---|
@@ -47,8 +47,8 @@ impl Gate {
         !is_removed && (applied.is_member(from) || !applied.known || admits_stranger)
     }
 
-    /// If a later slot than `applied` were decided, one voter of any majority would have voted in it, and so
-    /// would not be idle.
+    /// Notes evidence of being up to date. An idle majority is such evidence: had a later slot been decided, one voter
+    /// of any majority would have voted in it and would not be idle.
     pub fn review(&mut self, now: Duration, applied: u64, is_majority_idle: bool) {
         if applied != self.applied || is_majority_idle {
             (self.up_to_date_at, self.applied) = (now, applied);

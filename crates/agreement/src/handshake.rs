@@ -23,15 +23,15 @@ use crate::timeline::Side;
 
 /// An unanswered hello is sent again after this long. Each loss delays a start by as much.
 const HELLO_INTERVAL: Duration = Duration::from_millis(100);
-/// Where the evidence for our log is thin, the other voters get this long after our start to bring more.
+/// When the evidence for our log is weak, the other voters get this long after our start to object.
 const OBJECTION_WAIT: Duration = Duration::from_secs(2);
 
 /// Our handshake with the latest process of one peer.
 #[derive(Debug, Default)]
 struct Handshake {
-    /// Its latest hello, with an `answer` only if that is to this process of ours.
+    /// The peer's latest hello. Its `answer` is kept only if it is addressed to our current process.
     hello: Option<Hello>,
-    /// When its first hello came, and how many we had sent by then.
+    /// When the peer's first hello came, and how many hellos we had sent by then.
     met_at: Duration,
     met_after: u64,
     /// The latest of our hellos that it has answered. Its last hello may answer a late one from an earlier process of ours.
@@ -39,7 +39,8 @@ struct Handshake {
     ours: Judgement,
     /// One of us has compared the logs.
     is_compared: bool,
-    /// Some process of this peer has accepted ours, so none can take our messages for those of an earlier one.
+    /// Whether some process of this peer has accepted ours, so that it cannot mistake our messages for an earlier
+    /// process's.
     knows_us: bool,
     /// The membership check has confirmed that it is still a member.
     is_confirmed: bool,
@@ -83,8 +84,9 @@ impl Handshake {
         self.theirs().supports && self.is_compared && self.fits(ours)
     }
 
-    /// Whether we may stop, or give up our data, on the word of this peer, when `count` peers say the same. One that is alone
-    /// may be the thief of a removed member's key. We cannot always require a membership check, since our list of members may be a copy's.
+    /// Whether this peer's objection may make us stop or discard our data, given that `count` peers agree. A lone
+    /// objector may have stolen a removed member's key, so it must have passed the membership check. That cannot be
+    /// required of all, since our list of members may be a clone's.
     fn is_credible_among(&self, count: usize) -> bool {
         self.is_confirmed || count > 1
     }
@@ -94,7 +96,8 @@ impl Handshake {
         Some(Answer { process, finding: self.ours.finding, has_diverged: self.has_diverged() })
     }
 
-    /// Its hello, if the peer knows that we differ. We wait for that before we stop, since the peer raises the alert.
+    /// The peer's hello, if the peer too knows that our histories differ. We wait for that before stopping, since it is
+    /// the peer that raises the alert.
     fn objection(&self) -> Option<&Hello> {
         let hello = self.hello.as_ref().filter(|_| self.has_diverged())?;
         hello.answer?.has_diverged.then_some(hello)
@@ -113,7 +116,7 @@ pub(crate) struct Handshakes {
     /// How many hellos we had sent when we last met a peer that is in doubt, or of another history. We then ask all the others whether they still run.
     met_outsider_after: Option<u64>,
     peers: BTreeMap<MemberId, Handshake>,
-    /// Tests of other parts count every peer as met.
+    /// Skips the handshake, for unit tests of other parts.
     #[cfg(test)]
     pub is_waived: bool,
 }
@@ -198,7 +201,7 @@ impl Handshakes {
         peers.filter(move |peer| peer.is_credible_among(count))
     }
 
-    /// The history that we should join with our store and under a new disk ID, since a peer there has checked our log.
+    /// The history to join under a new disk ID while keeping our store, if a peer in that history has checked our log.
     pub fn side_to_rejoin(&self) -> Option<Side> {
         self.dismissals().find(|peer| !self.is_verified && peer.theirs().is_compared)?.side()
     }
@@ -214,8 +217,9 @@ impl Handshakes {
 
     /// Whether we can take part only after giving up our data.
     ///
-    /// A disk votes once a majority has heard of it, so only a majority that has not shows that no promise rests on its votes.
-    /// Our voters may have been replaced, so a majority of a peer's counts too, if it is confirmed and no smaller than ours would be.
+    /// A disk votes only once a majority has heard of it. So if a majority has never heard of ours, no promise depends
+    /// on its votes. Our voters may have been replaced, so a confirmed majority of a peer's voters counts too, if it is
+    /// no smaller than a majority of ours.
     pub fn is_unprovable(&self, has_voted: bool, members: &Members) -> bool {
         let strangers =
             self.peers.iter().filter(|(_, peer)| peer.theirs().is_unknown && !peer.has_diverged());
@@ -304,7 +308,8 @@ impl Handshakes {
         self.peers.entry(id).or_default().ours = Judgement { finding, logs_differ: true };
     }
 
-    /// Hellos stop once a handshake is done, but a replica that is moving or empty settles in a history only afterwards.
+    /// Updates a peer's side from its status. Hellos stop once the handshake is done, but a moving or empty replica
+    /// joins a history only afterwards.
     pub fn handle_side(&mut self, id: MemberId, side: Side) {
         if let Some(hello) = self.peers.get_mut(&id).and_then(|peer| peer.hello.as_mut())
             // The status may be a late one from an earlier process, so only a hello can make two sides fit again.
@@ -314,7 +319,7 @@ impl Handshakes {
         }
     }
 
-    /// Takes note of where we stand, and checks whether we are verified.
+    /// Records this replica's side and doubt, and checks whether it is now verified.
     pub fn review(
         &mut self,
         now: Duration,
@@ -344,7 +349,7 @@ impl Handshakes {
         let has_majority =
             members.voters().filter(|(_, disk)| supporters.contains(disk)).count() >= members.quorum();
         let has_waited = now >= self.started_at + OBJECTION_WAIT;
-        // Our supporters may only lack the evidence, and will soon hear what the peer that differs knows.
+        // A verified peer differs from us. Our supporters may only lack its evidence, so give them time to hear it.
         if self.peers.values().any(|peer| peer.has_diverged() && peer.is_verified()) {
             return has_majority && has_waited;
         }
@@ -414,8 +419,9 @@ impl Handshakes {
 
     /// A majority of the voters that agree with each other and not with us, if there is one, and its history.
     ///
-    /// A clone of the cluster may have changed its members, so that too few of its voters exist here. So a process that
-    /// has found nobody to verify it also yields to one voter that has a majority of its own members behind it.
+    /// A clone of the cluster may have changed its members, so that too few of its voters exist here to form a
+    /// majority. So a process that nobody has verified also yields to a single voter that works with a majority of its
+    /// own members.
     pub fn majority_against_us(&self, now: Duration, members: &Members) -> Option<(Vec<MemberId>, Side)> {
         let objection = |id: MemberId| self.peers.get(&id)?.objection();
         let is_alone = !self.is_verified && now >= self.started_at + OBJECTION_WAIT;

@@ -74,7 +74,8 @@ impl History {
         // An era's first proposer is one process, which opens each slot with one value. So a clone of the cluster that
         // shares our log so far can differ in this slot only if one of us decides something other than the opening.
         let is_opening = self.applied.era.first().is_some() && !self.applied.era.is_handover(&value);
-        // A copy runs in processes of its own. Once it has settled the open slots, one of those must write or join the order.
+        // A clone runs in processes of its own. Once it has settled the open slots, a new incarnation must write or
+        // join the order.
         let is_known = |incarnation: &Incarnation| {
             self.applied.cut.count(*incarnation) > 0 || self.applied.era.order.contains(incarnation)
         };

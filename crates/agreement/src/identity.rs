@@ -26,13 +26,15 @@ use crate::standing::Standing;
 use crate::vote_counts::{VoteCount, VoteCounts};
 use crate::wal::{Place, Wal};
 
-/// A lone voter's machine may have been restored to before others joined. It knows none of them to call, so it waits
-/// until they have missed it and called again, which takes up to two seconds and a few round trips.
+/// How long a rebooted lone voter waits before it votes. Its machine may have been restored to a time before others
+/// joined, and it cannot dial members that it does not know. They need up to two seconds and a few round trips to dial
+/// it again.
 const LONE_WAIT_MAX: Duration = Duration::from_millis(3_200);
-/// A voter may answer and yet never vote. So after the grace the quorum shrinks by one in each such part of the grace.
+/// After the grace period the required quorum shrinks by one voter every `grace / STEPS_IN_A_GRACE`, since a voter may
+/// answer and yet never vote.
 const STEPS_IN_A_GRACE: u32 = 10;
-/// The grace runs during the handshake with a majority, but at most this part of it does. What has held the handshake up for
-/// longer may have kept the other voters away too.
+/// At most `grace / HANDSHAKES_IN_A_GRACE` of the handshake with a majority counts towards the grace period. Whatever
+/// delayed the handshake for longer may have delayed the other voters too.
 const HANDSHAKES_IN_A_GRACE: u32 = 4;
 
 /// In which quorums a disk's votes count.
@@ -48,7 +50,7 @@ pub(crate) struct Trust {
     pub quorum: Quorum,
 }
 
-/// A number of voters. In each era it stands for at least a majority, and at most all.
+/// A number of voters. In each era it is clamped between a majority and all voters.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct Quorum(u8);
 
@@ -87,7 +89,7 @@ pub(crate) struct Identity {
     began: (u64, Place),
     /// When a majority had first found nothing wrong with our count.
     confirmed_at: Option<Duration>,
-    /// For how long an unproven disk holds out for all voters, and how much of that had passed by then.
+    /// How long an unproven disk waits for all voters, and how much of that had passed at `confirmed_at`.
     grace: Duration,
     head_start: Duration,
 }

@@ -1,4 +1,4 @@
-//! Everything that safety rests on: which commands the log holds, and in which order.
+//! The consensus core. It decides which commands the log holds and in which order, and all safety depends on it.
 //!
 //! Each replica streams its own commands to every peer in a *lane* of numbered batches. Consensus never
 //! sees the commands. A *slot* only decides a *cut*, which says how far each lane has come, and applying
@@ -13,7 +13,11 @@
 //!   that it has no right to make does nothing.
 //! - **A connected majority makes progress.** What a strategy leaves undone, the `backstop` does later.
 //!
-//! Each module depends only on those above it in this table, which is also the order in which to read them.
+//! In the comments, "we" is the local replica. To *hedge* is to vote for no value in a slot, so that a majority can
+//! pass over its first proposer. A *move* is an operator's restart of the cluster from copied disks, which begins a new
+//! history. `docs/glossary.md` has the other terms.
+//!
+//! The table lists the modules from the bottom up, which is the order in which to read them.
 //!
 //! | module | owns |
 //! |---|---|
@@ -21,16 +25,16 @@
 //! | `members`, `cut`, `era`, `checksum`, `timeline`, `checkpoint` | who votes, what a slot decides, and how slots are named |
 //! | `batch` | commands, packed for the wire and the disk |
 //! | `spans`, `backers`, `vote_counts` | compact summaries of votes, which replicas gossip |
-//! | `membership_check` | which peers a majority has confirmed to be members still |
+//! | `membership_view`, `signed_views`, `membership_check` | which peers a majority has confirmed to be members still |
 //! | `wal` | the records that are written ahead, and which of them are synced |
 //! | `lane` | the batches that we hold, our own lane, and the batches that peers have asked for |
 //! | `probes` | when a linearizable read may be answered |
 //! | `message`, `peers` | what replicas say to each other, and what each peer said last |
 //! | `recorder` | our registers, which nobody sees before they are synced |
-//! | `identity` | whether our disk may vote, and in which quorums |
+//! | `standing`, `identity` | whether our disk may vote, and in which quorums |
 //! | `tally` | which registers a slot's proposer may count |
 //! | `history`, `store`, `retirement` | applied slots, how far the store has taken them, and when they may go |
-//! | `spilled_ranges` | the slots that a replica which is behind keeps in its WAL alone |
+//! | `spill` | the slots that a replica keeps only in its WAL during a catch-up |
 //! | `gate`, `forks`, `handshake` | which senders are members, whose history differs from ours, and whom we believe |
 //! | `backstop` | which work has been left undone for too long |
 //! | `agreement` | the parts put together: inputs, the pipeline of open slots, moves and the read-only view |

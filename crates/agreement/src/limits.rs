@@ -9,11 +9,11 @@ pub const COMMAND_BYTES_MAX: usize = (4 << 20) + (64 << 10);
 pub const LANE_BYTES_MAX: usize = 32 << 20;
 /// Larger commands span batches, so that a lost packet never costs a megabyte.
 pub const BATCH_BYTES_MAX: usize = 16 << 10;
-/// How much we add to our lane at once. Within that, a cut can end only before a large command.
+/// The most that one flush adds to our lane. Within a flush, a cut can end only before a large command.
 pub const FLUSH_BYTES_MAX: usize = 1 << 20;
-/// Batches in memory. A replica that can't apply them stops taking more, and so stops voting.
+/// The memory for batches. A replica that cannot apply them stops accepting more, and so stops voting.
 pub const HELD_BYTES_MAX: usize = 384 << 20;
-/// Records on their way to a slow disk. Beyond this, too, we stop taking batches.
+/// The bytes that may be queued for a slow WAL. Beyond this the replica stops accepting batches.
 pub const UNSYNCED_BYTES_MAX: u64 = 128 << 20;
 /// Batches wait for the next vote to be written with it, unless this much has gathered.
 pub const UNWRITTEN_BYTES_MAX: u64 = 1 << 20;
@@ -22,7 +22,7 @@ pub const UNWRITTEN_BYTES_MAX: u64 = 1 << 20;
 pub const OPEN_SLOTS_MAX: u64 = 1024;
 /// A replica that trails its peers by no more slots than this is keeping up.
 pub const LAG_SLOTS_MAX: u64 = 64;
-/// How many undecided handovers we build on.
+/// How many undecided handovers the pipeline may assume.
 pub const OPEN_ERAS_MAX: usize = MEMBERS_MAX + 2;
 /// Slots with a register in memory, which matters only to a replica that is behind.
 pub const SLOTS_MAX: usize = 100_000;
@@ -30,13 +30,14 @@ pub const SLOTS_MAX: usize = 100_000;
 pub const HISTORY_SLOTS_MAX: usize = 32_768;
 /// A replica that is behind moves its slots out of memory in spilled ranges of about this many, at most.
 pub const SPILLED_RANGE_SLOTS: u64 = 4096;
-/// Points of the log that it notes as the ends of later spilled ranges.
+/// How many points of the log are remembered as the ends of future spilled ranges.
 pub const SPILLED_RANGE_ENDS_MAX: usize = 64;
-/// For how many peers it reads a spilled range back: one more than may be faulty among seven.
+/// For how many peers a spilled range is read back at once: one more than may be faulty among seven.
 pub const SPILLED_RANGES_FOR_PEERS_MAX: usize = 4;
-/// It reads each peer's following spilled range too, if the two take no more memory than one of the usual size.
+/// A peer's next spilled range is read ahead if the two together are no larger than this, the usual size of one.
 pub const SMALL_SPILLED_RANGES_BYTES_MAX: usize = HELD_BYTES_MAX / 24;
-/// How many times its history it keeps, so that it can go on from a copy that is old when it arrives.
+/// How much a replica keeps during a catch-up, as a multiple of its history's size, so that it can continue from a
+/// state that is old when it arrives.
 pub const DEFERRED_HISTORIES_MAX: usize = 32;
 /// Slots that one request may ask about.
 pub const ASKED_SLOTS_MAX: usize = 256;
@@ -63,20 +64,20 @@ pub const TIMELINE_CHANGES_MAX: usize = 64;
 pub const OUTBOX_MESSAGES_MAX: usize = 4096;
 /// Messages of membership checks that wait for the end of a tick. Beyond this we answer and relay no more.
 pub const MEMBERSHIP_CHECK_MESSAGES_MAX: usize = 1024;
-/// Batches that we set aside for one peer until the membership check has confirmed it.
+/// The bytes of batches that are set aside for one peer until the membership check has confirmed it.
 pub const UNCONFIRMED_BYTES_MAX: usize = 1 << 20;
 /// A member's signature, with its certificates.
 pub const SIGNATURE_BYTES_MAX: usize = 8 << 10;
 /// The signed lists of members in a checkpoint. Replacing a member takes two lists.
 pub const CHAIN_LISTS_MAX: usize = 16;
-/// The size of their signatures, which must fit in one message beside a batch.
+/// The total size of those lists' signatures, which must fit in one message beside a batch.
 pub const CHAIN_BYTES_MAX: usize = 36 << 10;
 /// No honest counter comes near this, so adding to one that passed the check can't overflow.
 pub const COUNTER_MAX: u64 = 1 << 56;
 
 /// Probes that wait for answers. Beyond this, the latest reads share one.
 pub const PROBES_MAX: usize = 1024;
-/// How long a probe or its answer waits for a status to ride in, while an earlier probe is under way.
+/// How long a probe or its answer waits to be sent with a status, while an earlier probe is under way.
 pub const PROBE_DELAY_MAX: Duration = Duration::from_millis(5);
 /// The longest time between two statuses to a peer.
 pub const STATUS_INTERVAL_MAX: Duration = Duration::from_millis(750);

@@ -18,8 +18,8 @@ impl fmt::Display for MemberId {
     }
 }
 
-/// Names one unbroken memory of votes. It is the disk that votes, not the member: a replica that
-/// may have forgotten a vote takes a new ID, which no earlier era counts.
+/// Identifies a disk that remembers all its votes. Votes belong to the disk, not the member: a replica that may have
+/// forgotten a vote takes a new ID, which no earlier era counts.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct DiskId(pub u64);
 
@@ -92,7 +92,7 @@ impl Members {
     }
 }
 
-/// A request for other members. It rides in a lane, and the slot that applies it ends the era.
+/// A proposed membership. It travels in a lane, and the slot that applies it ends the era.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Change {
     pub base_version: u64,
@@ -146,7 +146,7 @@ pub enum ChangeRefused {
     /// The list is too long.
     #[error("a cluster has at most {MEMBERS_MAX} members: remove one first")]
     TooMany,
-    /// An ID, name or disk stands twice, or an ID belonged to a member that was removed.
+    /// An ID, name or disk appears twice, or an ID belonged to a member that was removed.
     #[error("the ID or name of member {id} is taken, or was once: choose a new one")]
     Reused {
         /// The member at fault.
@@ -168,7 +168,7 @@ pub enum ChangeRefused {
         /// A member that would leave.
         id: MemberId,
     },
-    /// The same, but nobody hears that member, and only an operator can know whether it will return.
+    /// Like `StillNeeded`, but the member is unreachable, and only an operator can know whether it will return.
     #[error(
         "member {id} is silent, and the others may still need its log: bring it back, and try again once `status` shows no \
          backfill. If its disk is lost for good, add `--lost`, which gives up any old entries that only it holds"

@@ -24,7 +24,7 @@ use crate::spans::Spans;
 use crate::timeline::{Side, Timeline};
 use crate::vote_counts::VoteCount;
 
-/// A million rounds, each of which fails to decide with a chance of at most a half.
+/// The highest step that is accepted: a million rounds, each of which decides with a probability of at least a half.
 const STEP_MAX: Step = 4 << 20;
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -50,7 +50,8 @@ pub(crate) enum Message<'a> {
         incarnation: Incarnation,
         gaps: Vec<Range<u64>>,
     },
-    /// The receiver once had this incarnation, which sorts after its present one. Its disk has lost the generation.
+    /// Tells the receiver of an earlier incarnation of its own that sorts after its current one, because its disk has
+    /// lost the generation counter.
     LaterIncarnation(Incarnation),
     /// The log has removed the receiver. This is the only answer that a removed member gets.
     Removed,
@@ -85,13 +86,14 @@ pub(crate) struct Hello {
     /// How far it has applied the log, unless its store is empty.
     pub log: Option<LogEnd>,
     pub side: Side,
-    /// Its disk is old or moved. It supports nobody, and its counts of votes may be another cluster's.
+    /// The sender's disk is old or moved. It supports nobody, and its vote counts may be another cluster's.
     pub is_in_doubt: bool,
     pub is_proven: bool,
     /// How many votes it remembers of each voter's disk.
     pub vote_counts: Vec<(DiskId, VoteCount)>,
     pub is_verified: bool,
-    /// The disks that have found nothing wrong with it or with its supporters. It may be too far behind to know which of them vote.
+    /// The disks that have found nothing wrong with the sender or its supporters. The sender may be too far behind to
+    /// know which of them vote.
     pub supporters: Vec<DiskId>,
     /// The sender and the peers that it is working with, and whether they include a majority of its voters.
     pub allies: Vec<MemberId>,
@@ -135,14 +137,15 @@ pub(crate) struct Answer {
 pub(crate) struct Finding {
     /// The two histories cannot both be the cluster's.
     pub differs: bool,
-    /// The other's log is no longer than its own, so it could compare them.
+    /// The checker could compare the logs, since the other's is no longer than its own.
     pub is_compared: bool,
-    /// It has found nothing wrong, both are in one history, and neither disk is in doubt.
+    /// The checker has found nothing wrong, both are in the same history, and neither disk is in doubt.
     pub supports: bool,
-    /// The other is in doubt or in another history, and a majority works here without it. So it should give up its disk's ID, and
-    /// its data too unless that `is_compared`.
+    /// The other is in doubt or in another history, and a majority works without it. So it should give up its disk ID,
+    /// and also its data unless `is_compared` is set.
     pub is_spare: bool,
-    /// It has never heard of the other's disk, and cannot check its log. That may also be because it was cut off itself.
+    /// The checker has never heard of the other's disk and cannot check its log. The checker may itself have been cut
+    /// off.
     pub is_unknown: bool,
 }
 
@@ -161,7 +164,7 @@ pub(crate) struct Vote {
 pub struct Status {
     /// The incarnation of the process that sent it.
     pub incarnation: Incarnation,
-    /// Counts the statuses of that run, so that a receiver can ignore one that was overtaken.
+    /// Counts this incarnation's statuses, so that a receiver can ignore one that was overtaken.
     pub(crate) number: u64,
     pub(crate) disk: DiskId,
     /// The disk's count of votes when this incarnation began, and the count that is synced now.
@@ -180,15 +183,15 @@ pub struct Status {
     pub(crate) lanes: Vec<Holding>,
     /// The slots in which its synced register backed the first proposer's value.
     pub(crate) backed: Spans,
-    /// The same for the other voters, as far as it knows.
+    /// The slots in which the other voters backed that value, as far as the sender knows.
     pub(crate) backers: Backers,
     /// The slots that decided the first proposer's value.
     pub(crate) decided: Spans,
-    /// It knows of no slot after the last that it has applied.
+    /// The sender knows of no slot after the last that it has applied.
     pub(crate) is_idle: bool,
     /// Lets the receiver check that both have applied the same log.
     pub(crate) comparison: Option<Comparison>,
-    /// It has had a status from the receiver, and so knew at which slot to offer that comparison.
+    /// The sender has had a status from the receiver, and so knew at which slot to offer `comparison`.
     pub(crate) knows_receiver: bool,
     pub(crate) probing: Probing,
 }
@@ -229,9 +232,9 @@ pub(crate) struct Report {
     pub coverage: Coverage,
     /// What its store has computed, as of the last slot that it has applied in this incarnation.
     pub results: Option<ResultsHash>,
-    /// Its WAL has worked since it applied this slot.
+    /// The sender's WAL has completed a sync since it applied this slot.
     pub synced_slot: u64,
-    /// It votes in no slot up to this one.
+    /// The sender no longer votes in any slot up to this one.
     pub settled_slot: u64,
     pub vote_counts: Vec<(DiskId, VoteCount)>,
 }
@@ -239,9 +242,9 @@ pub(crate) struct Report {
 /// How much of the retained log a store has synced.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct Coverage {
-    /// It lacks no entry up to this position.
+    /// The store has every retained entry up to this position.
     pub whole_to: u64,
-    /// It has no skipped entries left to fetch.
+    /// The store has no skipped entries left to fetch.
     pub is_whole: bool,
 }
 

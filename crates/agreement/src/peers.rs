@@ -31,7 +31,8 @@ pub(crate) struct Peer {
 }
 
 impl Peer {
-    /// Whether it runs on a voter's disk: the `named` one, or one that it says a later era names. We may be too far behind to know.
+    /// Whether the peer runs on a voter's disk: either `named`, or one that it says a later era lists. We may be too
+    /// far behind to know that era.
     pub fn has_voting_disk(&self, named: DiskId) -> bool {
         self.status.as_ref().is_some_and(|status| status.disk == named || status.voting)
     }
@@ -79,8 +80,8 @@ impl Peers {
         self.0.values().filter(move |peer| peer.is_heard(now)).filter_map(|peer| peer.status.as_deref())
     }
 
-    /// Gives a row to the sender of any message. It may be a member that we have not heard of yet.
-    /// Returns false if the table has no room for it.
+    /// Adds the sender of any message to the table, since it may be a member that we have not heard of yet. Returns
+    /// false if the table is full.
     pub fn admit(&mut self, now: Duration, id: MemberId) -> bool {
         let has_room = self.0.len() < PEERS_MAX || self.0.contains_key(&id);
         if has_room {

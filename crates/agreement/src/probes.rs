@@ -8,8 +8,9 @@
 //! - **The slots up to `n` name a batch that we made after the read began.** This needs no answer from anyone, so it holds
 //!   wherever appends commit.
 //!
-//! Both are judged anew as we apply slots. So a read waits for the slots in which the voters had voted, and if one of those
-//! changes the members, it needs a majority of the new voters. Only the slot after `n` matters, and we know its era.
+//! Both conditions are checked again after each applied slot. So a read waits for the slots in which the voters had
+//! voted, and if one of those changes the members, it needs a majority of the new voters. Only the slot after `n`
+//! matters, and its era is known.
 //!
 //! An answer counts only from the disk that this era names, and only if that disk is [proven](crate::identity::Trust) for the slot.
 //! Answers are not relayed, and a vote in a void era may name a slot that an idle log never reaches. In all such cases the
@@ -39,17 +40,17 @@ pub(crate) struct Probe {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Frontier {
     pub disk: DiskId,
-    /// It had no synced vote in a later slot, of any era.
+    /// The disk had no synced vote in a later slot, of any era.
     pub slot: u64,
-    /// It has forgotten no vote in this slot or any later one.
+    /// The disk has forgotten no vote in this slot or any later one.
     pub proven_from: u64,
 }
 
-/// What one replica has to say to another about reads. It rides in a status, or travels alone if none is due.
+/// A probe, an answer or both, for one peer. It is sent with a status, or alone if no status is due.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Probing {
     pub probe: Option<Probe>,
-    /// The receiver's latest probe, and where the sender stood after it came.
+    /// The receiver's latest probe, and how far the sender had voted after that probe arrived.
     pub answer: Option<(Probe, Frontier)>,
     /// No other probe is under way, so this one should be answered at once.
     pub is_urgent: bool,
@@ -58,11 +59,11 @@ pub(crate) struct Probing {
 /// The reads that may be answered.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct ConfirmedReads {
-    /// Those whose numbers are no greater than this.
+    /// All reads with a number up to this one are confirmed.
     pub number: u64,
     /// The store must first have applied this slot.
     pub slot: u64,
-    /// A majority's answers did not show it. One of our batches did.
+    /// The reads were confirmed by one of our batches being applied, rather than by a majority's answers.
     pub is_by_lane: bool,
 }
 
@@ -72,7 +73,7 @@ struct Round {
     number: u64,
     /// Where our lane ended when the last of them began.
     lane_end: Prefix,
-    /// Each voter's first answer. Under load every later one would name a later slot.
+    /// Each voter's first answer. Under load a later answer would name a later slot, and make the reads wait longer.
     answers: Vec<(MemberId, Frontier)>,
 }
 
@@ -114,7 +115,7 @@ pub(crate) struct Probes {
 impl Probes {
     /// Begins a read, and returns its number. `own` is our own answer.
     pub fn begin(&mut self, now: Duration, lane_end: Prefix, own: Option<Frontier>) -> u64 {
-        // The reads of a round that is dropped wait for the next.
+        // Replace the last round if it is unsent or the queue is full. Its reads are then confirmed with the new round.
         if self.unsent_since.is_some() || self.rounds.len() == PROBES_MAX {
             self.rounds.pop_back();
         }
@@ -177,8 +178,8 @@ impl Probes {
         self.owed.values().map(|(_, due)| *due).chain(self.probe_due(quorum)).min()
     }
 
-    /// What to tell each of these peers. With a status goes all that there is, and so a lost probe is sent again. Otherwise
-    /// only what is due by `now` goes.
+    /// The probes and answers for each of these peers. With `now` absent they go with a status and include everything
+    /// pending, which resends lost probes. Otherwise only those that are due by `now` go.
     pub fn take(
         &mut self,
         now: Option<Duration>,
@@ -201,7 +202,7 @@ impl Probes {
         if let Some(round) = round {
             (self.sent_number, self.unsent_since) = (round.number, None);
         }
-        // What is left of those that are due was for peers that we do not speak to.
+        // Any due answers that remain were for peers that we do not speak to, so drop them.
         self.owed.retain(|_, (_, due)| !is_due(Some(*due)));
         probings
     }

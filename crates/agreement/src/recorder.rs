@@ -38,7 +38,7 @@ pub(crate) struct Slot {
     heard: Vec<Heard>,
     /// A peer has hedged here, and needs us to vote one way or the other.
     must_vote: bool,
-    /// Our strategy's guess, until we know better.
+    /// The strategy expects a handover here. Any real information about the slot overrides that guess.
     expects_handover: bool,
     place: Option<Place>,
 }
@@ -141,7 +141,7 @@ impl Recorder {
         (slot.synced, slot.register, slot.place) = (register.clone(), register, Some(place));
     }
 
-    /// The first opening stands. A message that contradicts it is reported before it gets here.
+    /// Records the slot's opening, unless one is known. Conflicting messages are rejected before they get here.
     pub fn hear_opening(&mut self, now: Duration, id: SlotId, value: Arc<Value>) {
         self.slot(now, id).opening.get_or_insert(value);
         self.undelivered.insert(id);
@@ -172,7 +172,8 @@ impl Recorder {
     }
 
     pub fn decide(&mut self, now: Duration, id: SlotId, value: Arc<Value>) {
-        // A peer's or the WAL's contradiction is refused before it gets here, so this one would be our own.
+        // Conflicting decisions from peers or the WAL are rejected earlier, so a conflict here is a bug in our
+        // proposer.
         let earlier = self.slot(now, id).decided.replace(value.clone());
         assert!(earlier.is_none_or(|earlier| earlier == value), "slot {id:?} was decided twice, differently");
     }
@@ -182,8 +183,8 @@ impl Recorder {
         self.slot(now, id).decided_at = Some(place);
     }
 
-    /// Delivers the news whose cuts we now hold, for slots after `settled`. News reaches the registers only
-    /// while less than `unsynced_max` bytes are on their way to the WAL, and waits until then.
+    /// Applies received votes and openings to our registers, for slots after `settled` whose cuts we now hold. They
+    /// stay pending while `unsynced_max` bytes or more are queued for the WAL.
     pub fn deliver(
         &mut self,
         settled: u64,

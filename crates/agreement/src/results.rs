@@ -1,4 +1,4 @@
-//! The hashes of what our store has made of its latest slots, to compare with the peers'.
+//! Hashes of the store's results for its latest slots, to compare with the peers' hashes.
 //!
 //! The [checksum](crate::checksum) shows that two replicas decided the same commands. These show that their state machines
 //! also computed the same entries and outcomes. Agreement does not know how they are made.
@@ -36,7 +36,8 @@ impl Results {
         self.0.back().copied()
     }
 
-    /// A peer's hash for a slot that we have not reached shows nothing. Ours then reaches that peer, which can compare it.
+    /// Whether a peer's hash differs from ours at the same slot. If we have not reached that slot, the peer compares
+    /// our hash instead.
     pub fn differ_from(&self, theirs: ResultsHash) -> bool {
         self.0.binary_search_by_key(&theirs.slot, |ours| ours.slot).is_ok_and(|index| self.0[index] != theirs)
     }

@@ -12,7 +12,8 @@ use crate::limits::{CHAIN_BYTES_MAX, CHAIN_LISTS_MAX, MEMBERS_MAX};
 use crate::members::{MemberId, Signatures};
 use crate::membership_view::MembershipView;
 
-/// Differs from the beginning of a membership check's answers, which anyone can have a member sign.
+/// The prefix of a signed view. It differs from that of a membership check's answers, which anyone can make a member
+/// sign.
 const DOMAIN: &[u8] = b"quorumline next members 1\0";
 
 /// What the voters sign. It outlives upgrades, so it leaves out the version of the wire's format.
@@ -54,7 +55,8 @@ impl Chain {
 
     /// The last list to which the signatures lead from our `own`. Each step takes a majority of the last list that was accepted.
     ///
-    /// We count as a signer of each, since keys that make a majority with us could pass the membership check anyway.
+    /// This replica counts as a signer of each list, since any keys that form a majority with it could pass the
+    /// membership check anyway.
     pub fn follow(
         &self,
         me: MemberId,

@@ -1,15 +1,17 @@
-//! Slots that we must keep, and keep only in the WAL.
+//! Slots that a replica keeps only in its WAL, to save memory during a catch-up.
 //!
-//! While our store copies a peer we go on voting. If the majority needs us, too few other stores advance for us to
-//! [retire](crate::retirement) anything. And once the copy arrives we need every slot since it began, which peers have
-//! long dropped. Neither fits in memory, so we divide the older slots into *spilled ranges*, each with its registers,
-//! decisions and batches. A spilled range leaves memory, and is read back when we or a peer get to it.
+//! A replica keeps voting while its store catches up from a peer. If the majority needs its vote, too few other stores
+//! advance for it to [retire](crate::retirement) anything. And after the catch-up it needs every slot since that began,
+//! which the peers have long dropped. Neither fits in memory, so the older slots are divided into *spilled ranges*,
+//! each with its registers, decisions and batches. A range leaves memory, and is read back when this replica or a peer
+//! reaches it.
 //!
 //! Invariants:
 //! - A spilled range ends at a point that a peer's store has synced. So its slots are decided, and no new vote needs its batches.
 //! - While a spilled range is out of memory we take no part in its slots, so no register there can change or start afresh.
 //! - Its records stay in the WAL until its slots are retired.
-//! - The WAL has each spilled range's bounds. So a start fills the spilled ranges again, and needs no more memory than an incarnation does.
+//! - The WAL records each range's bounds. So a restart rebuilds the ranges without loading them, and needs no extra
+//!   memory.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
@@ -30,13 +32,13 @@ pub struct Read {
     pub records: Vec<Range<u64>>,
 }
 
-/// What a spilled range has in the WAL alone.
+/// The WAL records of a range that is out of memory.
 #[derive(Debug, Default)]
 pub(crate) struct WalOnly {
     records: Vec<Range<u64>>,
-    /// No record has a lower offset.
+    /// A lower bound on the records' offsets.
     offset: u64,
-    /// The last of them.
+    /// The place of the last record.
     last: Place,
     bytes: usize,
     /// The most batches of each lane that its registers name.
@@ -128,7 +130,8 @@ impl SpilledSlots {
             .then_some(index)
     }
 
-    /// A removed member's lane leaves the cuts, so they are not in order for every lane.
+    /// The range that holds this batch. The search is linear, because a removed member's lane leaves the cuts and its
+    /// counts are then not sorted.
     fn index_of_batch(&self, incarnation: Incarnation, index: u64) -> Option<usize> {
         let is_new = index >= self.spilled_ranges.back()?.through.cut.count(incarnation)
             && self.spilled_ranges.back()?.through.cut.of(incarnation.member).is_some();
@@ -176,7 +179,7 @@ impl SpilledSlots {
         self.spilled().map(|spilled| spilled.bytes).sum()
     }
 
-    /// The number of the oldest record that must stay for their sake.
+    /// The number of the oldest WAL record that a spilled range needs.
     pub fn oldest_record(&self) -> Option<u64> {
         self.spilled().filter_map(|spilled| Some(spilled.records.first()?.start)).min()
     }
@@ -188,7 +191,7 @@ impl SpilledSlots {
             .map(|(&incarnation, &count)| Prefix { incarnation, count })
     }
 
-    /// Forgets the spilled ranges whose slots are all `retired`, and makes none of what is `settled`.
+    /// Forgets the ranges whose slots are all `retired`, and the planned ends that are already `settled`.
     pub fn retire(&mut self, retired: u64, settled: u64) {
         while self
             .spilled_ranges
@@ -230,7 +233,8 @@ impl SpilledSlots {
 
     /// The bounds of the next spilled range, if its slots are no longer recent. It holds nothing up to `settled`.
     ///
-    /// Nothing can be added to a spilled range that is out of memory. So one that `may_be_completed` waits up to twice as long.
+    /// Nothing can be added to a range once it is out of memory. So a range that `may_be_completed` waits up to twice
+    /// as long.
     pub fn poll_bounds(
         &mut self,
         settled: &LogPoint,
@@ -283,7 +287,7 @@ impl SpilledSlots {
     }
 }
 
-/// About 16 MiB, with the usual history.
+/// The target size of a spilled range: about 16 MiB with the default history.
 fn spilled_range_bytes(history_bytes: usize) -> u64 {
     history_bytes.min(HELD_BYTES_MAX / 4) as u64 / (2 * RECENT_SPILLED_RANGES)
 }

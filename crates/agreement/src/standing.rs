@@ -11,20 +11,21 @@ pub enum DiskState {
     /// It holds all that this host has seen it sync, and the host has not rebooted since.
     #[default]
     Proven,
-    /// Nothing speaks against it, but the whole machine could have been restored from an image. A first start counts as this.
+    /// The anchor matches, but the whole machine could have been restored from an image. A first start counts as this
+    /// too.
     Rebooted,
-    /// It has last incarnation on another host, or in another folder.
+    /// The disk was last used on another host, or in another folder.
     Moved,
-    /// It lacks something that this host has seen it sync.
+    /// The disk lacks something that this host has seen it sync.
     Old,
 }
 
-/// Why a disk must not vote under its ID. No time and no restart ends that.
+/// Why a disk must not vote under its ID. Neither time nor a restart clears a doubt.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Doubt {
-    /// It may have forgotten votes, and only an operator can know.
+    /// The disk may have forgotten votes, and only an operator can know.
     Moved,
-    /// Its anchor or a peer has shown that it has.
+    /// The anchor or a peer has shown that the disk has forgotten votes.
     Old,
 }
 
@@ -32,19 +33,19 @@ pub enum Doubt {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Standing {
     pub doubt: Option<Doubt>,
-    /// It has forgotten no vote in this slot or any later one. After a reboot no such slot is known.
+    /// The first slot from which the disk is known to have forgotten no vote. A reboot resets it to `None`.
     pub proven_from: Option<u64>,
-    /// It belongs to the history after this many moves.
+    /// The number of cluster moves in the history that the disk belongs to.
     #[serde(deserialize_with = "counter::deserialize")]
     pub moves: u64,
     /// When an operator vouched for the last of those, if our log has yet to apply it.
     pub vouched_at_micros: Option<u64>,
-    /// It began empty and has never had a place in a log, so it belongs to no history yet.
+    /// The disk began empty and has never caught up, so it belongs to no history yet.
     pub is_blank: bool,
 }
 
 impl Standing {
-    /// That of a new disk ID, which has had no vote to forget.
+    /// The standing of a new disk ID, which has no votes to forget.
     pub fn fresh(moves: u64) -> Self {
         Self { doubt: None, proven_from: Some(0), moves, vouched_at_micros: None, is_blank: false }
     }

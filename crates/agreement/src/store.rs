@@ -3,9 +3,9 @@
 //! Agreement applies a slot as soon as it has the batches, and the store takes it at its own pace, so a slow
 //! store never holds up a vote. If the slots that the store needs are gone, the store copies a peer's state.
 //!
-//! After such a jump it has the keys, but not the entries that it skipped, until it has fetched those too.
-//! An entry is safe once every majority of the voters includes a store that has it. Only such entries may be
-//! skipped, and a member may leave only if the rest keep them safe.
+//! After such a catch-up the store has the keys, but lacks the skipped entries until it has backfilled them. An entry
+//! is safe once every majority of the voters includes a store that has it. Only safe entries may be skipped, and a
+//! member may leave only if the rest keep them safe.
 
 use crate::checkpoint::Checkpoint;
 use crate::cut::LogPoint;
@@ -20,7 +20,7 @@ pub(crate) struct StoreProgress {
     delivered: Option<u64>,
     durable: LogPoint,
     coverage: Coverage,
-    /// Where the store last jumped to.
+    /// The point that the store's last catch-up reached.
     restored: Option<LogPoint>,
     pub results: Results,
 }
@@ -76,7 +76,7 @@ impl StoreProgress {
         self.restored = Some(checkpoint.point());
     }
 
-    /// What we tell our peers. A store that has just jumped, or is about to, no longer counts as whole.
+    /// The coverage to report to peers. A store that has just caught up, or is about to, no longer counts as whole.
     pub fn coverage(&self, is_behind: bool) -> Coverage {
         let has_jumped = self.restored.as_ref().is_some_and(|restored| restored.slot > self.durable.slot);
         Coverage { is_whole: self.coverage.is_whole && !is_behind && !has_jumped, ..self.coverage }
@@ -86,7 +86,7 @@ impl StoreProgress {
 /// The position up to which the log is safe, given how far each voter's store is whole.
 pub(crate) fn replicated_to(members: &Members, mut whole_to: Vec<u64>) -> u64 {
     whole_to.sort();
-    // Two voters need both, since either may be on its way out.
+    // With two voters both stores must have an entry, since either may be removed.
     let lacking_max = (members.quorum() - 1).min(whole_to.len().saturating_sub(2));
     whole_to.get(lacking_max).copied().unwrap_or(0)
 }

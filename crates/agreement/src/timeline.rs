@@ -50,7 +50,7 @@ pub(crate) enum Side {
     Any,
     /// An operator has vouched for it, and its log has yet to apply this move.
     Moving { moves: u64 },
-    /// The ID is unknown while its store is empty, or is from before the move.
+    /// The history after this many moves. Its ID is unknown while the store is empty or from before the move.
     After { moves: u64, id: Option<u64> },
 }
 

@@ -1,5 +1,5 @@
-//! A second guard against old disks, for those that the anchor cannot show: it was put back together with the disk.
-//! Every replica remembers how many votes each disk has made, and passes that on.
+//! A second guard against old disks, for the case that the anchor was restored together with the disk. Every replica
+//! remembers how many votes each disk has made, and gossips those counts.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -16,7 +16,7 @@ pub(crate) struct VoteCount {
     pub incarnation: Incarnation,
     /// From the count of votes that the incarnation found on the disk, to the count that it has synced.
     pub votes: Range<u64>,
-    /// Some run found fewer votes than an earlier one had made.
+    /// Some incarnation found fewer votes on the disk than an earlier one had made.
     pub forgot: bool,
     /// The disks whose replicas have compared this incarnation with what they remember.
     pub witnesses: Vec<DiskId>,
@@ -93,8 +93,8 @@ impl VoteCounts {
         self.untold |= before.map(|(news, _)| news) != Some(summary(count).0);
     }
 
-    /// Forgets the surplus, but never the latest disk of a member. All replicas pick the same ones, or
-    /// each would keep telling the others as news what they had just forgotten.
+    /// Drops the counts beyond the limit, but never that of a member's latest disk. All replicas drop the same ones, or
+    /// they would keep resending each other what was just dropped.
     pub fn trim(&mut self, is_member: impl Fn(MemberId) -> bool) {
         while self.counts.len() > VOTE_COUNTS_MAX {
             let is_latest = |incarnation: Incarnation| {

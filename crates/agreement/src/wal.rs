@@ -44,7 +44,7 @@ pub(crate) enum Record<'a> {
     },
     /// A base that voids every record before it. The disk has forgotten votes, so its WAL may be another cluster's.
     FreshBase(Base),
-    /// Only release 0.1.0 wrote these three: the disk's doubt, an operator's word that ended it, and a count of such words.
+    /// Only release 0.1.0 wrote these three: the disk's doubt, a `vouch` that ended it, and a count of those.
     RetiredDoubt(Option<Doubt>),
     RetiredVouch,
     RetiredVouchCount(u64, bool),
@@ -74,7 +74,7 @@ impl Record<'_> {
     }
 }
 
-/// What must outlive the records around it. It is written again before they are deleted.
+/// The state that must survive trimming. It is written again before older records are deleted.
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct Base {
     pub disk: DiskId,
@@ -100,7 +100,7 @@ pub fn vouch_record(at_micros: u64) -> Bytes {
     encode(&Record::Vouched { at_micros })
 }
 
-/// For a checker: what a record does for a restart.
+/// What a WAL record contributes to a restart, for a checker.
 #[derive(Clone, Copy, Debug)]
 pub enum Recorded {
     /// It keeps the register of this slot and era, at this step.
@@ -196,7 +196,7 @@ impl Wal {
         self.add(encode_at(self.cluster_version, record))
     }
 
-    /// Has the records that could wait written now.
+    /// Makes the records that could wait urgent, so that they are written now.
     pub fn hurry(&mut self) {
         self.urgent |= !self.unwritten.is_empty();
     }

@@ -1,4 +1,4 @@
-//! The time that this replica puts in the log.
+//! Chooses the wall-clock time that this replica puts in the log.
 //!
 //! The log's time never goes backward, so one time from the far future would stay for good. And the log cannot tell a wrong
 //! clock from a long pause. So a replica checks its clock against the median of its peers' before it uses it.
@@ -19,7 +19,7 @@ use crate::limits::{CLOCK_AHEAD_MAX, CLOCK_ECHO_WAIT, CLOCK_REPORT_INTERVAL, STA
 
 /// The first byte of our messages, which no other message has.
 const TAG: u8 = 0xcc;
-/// The tickets of stamps count from here. Nobody waits for them.
+/// The first ticket for [`Command::Time`], far above those of callers. Nobody waits for these commands.
 const FIRST_TICKET: u64 = 1 << 63;
 
 /// All times here are in milliseconds.
@@ -40,7 +40,7 @@ struct Reading {
     steady: i64,
 }
 
-/// A clock's *offset* is its time less our steady clock's.
+/// Bounds on a peer's *offset*, which is its wall clock minus our steady clock.
 struct Peer {
     offset_min: i64,
     offset_max: Option<i64>,
@@ -52,7 +52,7 @@ struct Peer {
 #[derive(Default)]
 pub struct Clocks {
     own: Option<(Duration, Reading)>,
-    /// An echo from before this is of an earlier process's report.
+    /// Our steady clock at this process's start. An earlier echo refers to a previous process's report.
     first_steady: i64,
     first_echo_at: Option<i64>,
     peers: BTreeMap<MemberId, Peer>,
@@ -139,12 +139,13 @@ impl Clocks {
         is_stamped
     }
 
-    /// Our wall clock, or the median if ours is wrong. `None` while that cannot be told, which is only just after a start.
+    /// Our wall clock, or the peers' median if ours is proven wrong. It is `None` just after a start, before that can
+    /// be checked.
     fn checked(&self, own: Reading, quorum: usize) -> Option<i64> {
         let (offset, hears_majority) = (own.wall - own.steady, self.peers.len() + 1 >= quorum);
         // Of two clocks the median is the earlier, since a time that is too early does no lasting harm.
         let median = |bound: fn(&Peer) -> Option<i64>| {
-            // Whoever hears few peers relies on what they have heard.
+            // If we hear no majority, use the corrections of the peers that do.
             let correction = |peer: &Peer| peer.correction.filter(|_| !hears_majority).unwrap_or(0);
             let theirs = self.peers.values().filter_map(|it| Some(bound(it)?.saturating_add(correction(it))));
             let mut all = Vec::from_iter(theirs.chain([offset]));

@@ -1,4 +1,4 @@
-//! Agreement and its strategy, put together: commands and whole messages go in, and decided slots come out.
+//! Combines agreement with its strategy: commands and whole messages go in, and decided slots come out.
 //!
 //! [`quorumline_agreement`] keeps the log safe, and [`quorumline_strategy`] makes it fast. [`Consensus`] gives each
 //! its own messages, and lets the strategy make its moves in every tick. It knows nothing of datagrams, admission
@@ -129,7 +129,7 @@ impl Consensus {
         self.agreement.poll_confirmed_reads()
     }
 
-    /// There is a connection to this peer, after a time without one.
+    /// Handles a new connection to this peer.
     pub fn handle_connected(&mut self, peer: MemberId) {
         self.agreement.handle_connected(peer);
     }
@@ -173,7 +173,8 @@ impl Consensus {
         Ok(())
     }
 
-    /// The same for a message that has come through a tunnel. It says nothing of the link to that peer.
+    /// Like [`Self::handle_message`], for a message that came through a tunnel and so says nothing about the direct
+    /// link.
     pub fn handle_tunnelled(
         &mut self,
         now: Duration,
@@ -197,7 +198,7 @@ impl Consensus {
         self.strategy.set_tunnels(tunnel);
     }
 
-    /// The messages that it has taken, by content. Their packets are for the links to count.
+    /// The bytes of the messages received, by kind. The links count the packets' overhead.
     pub fn ledger(&self) -> Ledger {
         self.ledger
     }
@@ -207,7 +208,7 @@ impl Consensus {
         self.strategy.handle_removal_remembered();
     }
 
-    /// This many more of our commands should draw the first proposer our way.
+    /// Adds commands to this replica's demand, by which the first proposer is chosen.
     pub fn handle_demand(&mut self, commands: usize) {
         self.strategy.handle_demand(commands);
     }
@@ -229,7 +230,7 @@ impl Consensus {
         }
         loop {
             let requested = match class {
-                // A gap in our lane holds up all that follows it, so filling it is as needed as the lane itself.
+                // A gap in our lane holds up all that follows it, so filling it has the lane's priority.
                 Class::Lane => self.agreement.poll_requested_own_batch(to),
                 Class::Repair | Class::CatchUp => {
                     self.agreement.poll_requested_batch(to, class == Class::CatchUp)
@@ -344,7 +345,7 @@ impl Consensus {
     /// Acts on everything that was handed in, and on the time that has passed.
     pub fn tick(&mut self, now: Duration) {
         self.now = now;
-        // Each was checked when it came, and any fault in it was reported then.
+        // These messages were checked, and any errors reported, when they first arrived.
         self.agreement
             .take_held_messages()
             .into_iter()
@@ -373,7 +374,7 @@ impl Consensus {
             self.control = self.agreement.take_messages().into_iter().map(control).collect();
             self.agreement.take_hellos().into_iter().for_each(|(to, hello)| self.send_first(to, hello));
         }
-        // A membership check may cross several replicas, so it waits for the next status at none of them.
+        // A membership check may cross several replicas, so send it at once rather than with the next status.
         self.agreement
             .take_membership_checks()
             .into_iter()

@@ -27,7 +27,7 @@ pub enum Job {
     DiscardStore,
 }
 
-/// How to copy the state.
+/// How a catch-up should fetch a peer's state.
 #[derive(Debug)]
 pub struct CatchUpPlan {
     /// The peers to ask, best first.
@@ -36,7 +36,7 @@ pub struct CatchUpPlan {
     pub is_afresh: bool,
 }
 
-/// What came of one slot's commands.
+/// The results of one slot's commands.
 #[derive(Debug)]
 pub struct SlotAnswers {
     /// The slot's number.
@@ -101,7 +101,7 @@ pub fn stored_checkpoint(store: &Store) -> Result<Checkpoint, Malformed> {
     Checkpoint::decode(&store.head().checkpoint)
 }
 
-/// What some byte strings count for against a bound.
+/// The memory that these byte strings count for against a queue's limit.
 pub fn weight<'a>(items: impl IntoIterator<Item = &'a Bytes>) -> usize {
     items.into_iter().map(|bytes| bytes.len() + ITEM_OVERHEAD_BYTES).sum()
 }

@@ -3,19 +3,19 @@
 //! It takes their appends, since its peers send it the outcomes. It refuses at once whatever would have to wait for
 //! its store, so that a client takes just that to another replica and keeps its appends at home.
 
-/// How the store stands against the peers', by what they last said.
+/// How far the store is behind the peers' stores, by their last statuses.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum Lag {
-    /// It keeps up, or no peer does, so that a client would gain nothing by leaving.
+    /// The store keeps up, or no peer's does, so a client would gain nothing by leaving.
     #[default]
     None,
-    /// It is applying slots that its peers applied a while ago.
+    /// The store is applying slots that the peers applied a while ago.
     Behind,
-    /// It fell behind less than one commit's time ago, and may well be current again by the time that a barrier commits.
-    /// So a linearizable read still waits here. A client that knows a better replica hedges by itself.
+    /// The store fell behind less than one commit's time ago, and may be current again before a barrier commits. So a
+    /// linearizable read still waits here. A client that knows a better replica hedges by itself.
     Brief,
-    /// It stands still: we are copying a peer's state, or it has applied nothing for seconds although slots wait.
-    /// A store that has yet to make up for a lost disk counts as such too.
+    /// The store makes no progress: it is catching up from a peer, or has applied nothing for seconds although slots
+    /// wait, or has yet to recover from a lost disk.
     Stopped,
 }
 
@@ -36,7 +36,8 @@ impl Lag {
         self == Lag::Stopped
     }
 
-    /// A heartbeat's `behind_at`, when the store is at `position`. Subscribers that have come as far go elsewhere.
+    /// A heartbeat's `behind_at`, when the store is at `position`. Subscribers that have reached that position move to
+    /// another replica.
     pub fn behind_at(self, position: u64) -> Option<u64> {
         match self {
             Lag::None | Lag::Brief => None,
@@ -45,7 +46,7 @@ impl Lag {
         }
     }
 
-    /// Whether the store is too old to judge a caller by: rights and leases may have changed.
+    /// Whether the store is too stale to check a caller's rights and leases against.
     pub fn refuses_to_judge(self) -> bool {
         self != Lag::None
     }

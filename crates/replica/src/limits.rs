@@ -7,7 +7,8 @@ const MIB: usize = 1 << 20;
 
 /// Admitted commands that the lane has yet to take. More are refused.
 pub const SUBMITTED_BYTES_MAX: usize = 32 * MIB;
-/// Records waiting for the WAL. Beyond this the replica stops listening until its disk catches up.
+/// The bytes of records that may wait for the WAL. Beyond this the replica drops its peers' messages until the disk
+/// catches up.
 pub const UNSYNCED_BYTES_MAX: usize = 96 * MIB;
 /// Decided commands waiting for the Store. More stay in the consensus, which has its own bound.
 pub const UNAPPLIED_BYTES_MAX: usize = 16 * MIB;
@@ -23,7 +24,7 @@ pub const TRANSFER_RETRY_PAUSE: Duration = Duration::from_millis(100);
 pub const BULK_SILENCE_MAX: Duration = Duration::from_secs(2);
 /// An asker tells each source what it lacks twice in a round trip, within these bounds.
 pub const BULK_WANTS_INTERVAL: Range<Duration> = Duration::from_millis(20)..Duration::from_millis(500);
-/// A source forgets the requests of a peer that has not said so for this long.
+/// A source forgets a peer's requests if the peer has not repeated them for this long.
 pub const BULK_ASKER_SILENCE_MAX: Duration = Duration::from_secs(10);
 /// The requests that are open at one source, the gaps that each may name, and the bodies in one message.
 pub const BULK_REQUESTS_MAX: usize = 64;
@@ -36,18 +37,19 @@ pub const BULK_PIECE_TIME: Duration = Duration::from_millis(2);
 pub const BULK_PIECE_BYTES: Range<usize> = 1 << 10..32 << 10;
 /// The store serves this many requests at once, so that live traffic keeps the disk and the processor.
 pub const BULK_SERVED_MAX: usize = 2;
-/// It begins no request of a peer while the first amount waits for that peer's link, or while that peer has its share of the
-/// second in responses that are not acknowledged.
+/// The store begins no request of a peer while this many bytes wait for that peer's link, or while that peer's
+/// unacknowledged responses fill its share of `BULK_KEPT_BYTES_MAX`.
 pub const BULK_UNSENT_BYTES_MAX: usize = 2 * MIB;
 pub const BULK_KEPT_BYTES_MAX: usize = 64 * MIB;
-/// After a catch-up has run out of room, the next waits for as long as that one took, and at least this.
+/// After a catch-up has run out of disk space, the next waits for as long as that one took, and at least this long.
 pub const CATCH_UP_PAUSE_MIN: Duration = Duration::from_secs(1);
-/// It waits this many times longer while the peers' keys seem too large for the disk.
+/// The pause is this many times longer while the peers' keys seem too large for the disk.
 pub const CATCH_UP_PAUSE_FACTOR: u32 = 10;
 
-/// How long a slot or a batch may wait for room before we let go of what a majority has stored, and copy a peer's state instead.
+/// How long a slot or a batch may wait for disk space. The replica then drops what a majority has stored, and catches
+/// up from a peer instead.
 pub const SPACE_WAIT_MAX: Duration = Duration::from_secs(2);
-/// How often the voters' rooms are reported at the least, and for how long a report counts as current.
+/// The longest interval between reports of free space. A report counts as current for `SPACE_REPORT_LIFETIME`.
 pub const SPACE_REPORT_INTERVAL: Duration = Duration::from_secs(1);
 pub const SPACE_REPORT_LIFETIME: Duration = Duration::from_secs(4);
 /// The least time between two calculations of the lane's credit.
@@ -56,8 +58,9 @@ pub const CREDIT_INTERVAL: Duration = Duration::from_millis(2);
 pub const CREDIT_UNITS_MAX: u64 = 4;
 /// However tenants have filled a disk, maintenance gives back at least this many units for deletes.
 pub const RECOVERED_UNITS_MIN: u64 = 3;
-/// It cannot give back what other programs hold. So a batch is not told to wait for room that has not come in this long,
-/// which is twice what maintenance usually takes, and as long as the client libraries wait.
+/// A batch is refused rather than delayed if the space for it has not appeared in this long, since maintenance cannot
+/// free what other programs use. This is twice what maintenance usually takes, and as long as the client libraries
+/// wait.
 pub const RECOVERY_WAIT_MAX: Duration = Duration::from_secs(20);
 /// How finely spending is remembered, and how much of it: twice what a report gives credit for.
 pub const SPENDING_STEPS_PER_UNIT: u64 = 64;
@@ -90,10 +93,11 @@ pub const OUTCOMES_UNSENT_BYTES_MAX: usize = 256 << 10;
 pub const OUTCOMES_KEPT_BYTES_MAX: usize = 4 * MIB;
 /// Outcomes are sent once more after this long, by when the overflow that may have dropped them has been cleared.
 pub const OUTCOMES_REPEAT: Duration = Duration::from_secs(1);
-/// After that, this much is kept for each peer that lags, in case it asks. It is over 20 s of a lane at peak load.
+/// The bytes of already repeated outcomes that are kept for each lagging peer, in case it asks. That is over 20 s of a
+/// lane at peak load.
 pub const OUTCOMES_SPARE_BYTES_MAX: usize = 2 * MIB;
-/// A replica that lags asks this often for overdue outcomes. It names at most so many runs of batches, and the
-/// answer stops at a size that a thin link bears.
+/// How often a lagging replica asks for overdue outcomes. The next limits bound the ranges in a request, and keep the
+/// answer small enough for a slow link.
 pub const OUTCOMES_ASK_INTERVAL: Duration = Duration::from_millis(500);
 pub const OUTCOMES_ASKED_GAPS_MAX: usize = 128;
 pub const OUTCOMES_ANSWER_BYTES_MAX: usize = 16 << 10;
@@ -130,7 +134,8 @@ const _: () = {
     assert!(ADMITTED_BYTES_MAX + MIB < SUBMITTED_BYTES_MAX);
 };
 
-/// How often a lane gets a time while it gets commands. An entry's time is so much too early at most, if clocks are right.
+/// How often a busy lane gets a [`quorumline_state::Command::Time`]. With correct clocks, an entry's time is early by
+/// at most this.
 pub const STAMP_INTERVAL: Duration = Duration::from_millis(20);
 /// How often each peer is told what our wall clock shows.
 pub const CLOCK_REPORT_INTERVAL: Duration = Duration::from_millis(500);

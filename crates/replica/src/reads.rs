@@ -19,7 +19,8 @@ pub struct Reads<T> {
     pub stored_slot: Option<u64>,
     /// A barrier is under way for the reads up to this number.
     covered: u64,
-    /// Our lane confirmed the last read before a majority's answers did. So the next does not wait to be overdue.
+    /// Whether the last read was confirmed by our lane before a majority had answered its probe. The next then gets a
+    /// barrier at once.
     prefers_lane: bool,
     patience: Duration,
 }
@@ -47,7 +48,8 @@ impl<T> Reads<T> {
         Ok(())
     }
 
-    /// `floor` is the round trip to a majority. A read takes one for its probe, and at most one more for the open slots.
+    /// Sets the timeout for probes from `floor`, the round trip to a majority. A read takes one round trip for its
+    /// probe, and at most one more for the open slots.
     pub fn set_floor(&mut self, floor: Duration) {
         self.patience = PROBE_PATIENCE_MIN + 2 * floor;
     }

@@ -1,4 +1,4 @@
-//! How far a replica has made up for a disk that was emptied, damaged or old. A new member is in the same position.
+//! Tracks a replica's recovery from an emptied, damaged or old disk. A new member goes through the same steps.
 //!
 //! Such a disk takes a new ID, and the slot in which the members name that ID is later than all that the old disk had. So
 //! the store is fit to be read once it has applied that slot, and the repair is over once it has synced it and lacks no entry
@@ -14,14 +14,15 @@ use crate::consensus::{Checkpoint, DiskId, MemberId};
 /// What a replica has yet to get back.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Repair {
-    /// Its store may lack keys that it once had, so it answers no read, not even a stale one.
+    /// The store may lack keys that it once had, so the replica answers no read, not even a stale one.
     State,
-    /// It lacks retained entries that a peer has. It serves, but the operator must not give up another disk yet.
+    /// The store lacks retained entries that a peer has. The replica serves, but the operator must not give up another
+    /// disk yet.
     Log,
     Done,
 }
 
-/// What the members say of us.
+/// How the membership lists this replica.
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Standing {
     Unnamed,
@@ -31,12 +32,13 @@ enum Standing {
 
 pub struct Repairs {
     me: MemberId,
-    /// As of the last slot that the store has been given, and a slot by which it was so.
+    /// The standing as of the last slot that the store was given. It has held since the slot `since`.
     standing: Standing,
     since: u64,
     /// No other member has a vote, so there is nobody to fetch the log from.
     is_alone: bool,
-    /// The store began empty or old, and has not been current since. If the WAL is intact, no slot will name us anew.
+    /// The store began empty or old, and has not been current since. This is tracked apart because, with an intact WAL,
+    /// no change of members will mark the recovery.
     is_unplaced: bool,
     applied_slot: u64,
     stored: Option<store::Status>,
@@ -112,7 +114,8 @@ impl Repairs {
         }
         match self.stored.filter(|store| store.durable_slot >= self.since) {
             _ if self.whole_under == Some(disk) => Repair::Done,
-            // If any is lost, more disks were than the cluster can stand, and waiting would bring nothing back.
+            // Do not wait for entries that no peer has. More disks were lost than the cluster tolerates, and nothing
+            // will bring them back.
             Some(store) if store.missing == store.lost || self.is_alone => {
                 self.whole_under = Some(disk);
                 Repair::Done

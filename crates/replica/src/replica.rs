@@ -1,4 +1,4 @@
-//! The parts put together. This is the only module that calls the consensus.
+//! [`Replica`], which combines the crate's parts. This is the only module that drives the consensus.
 
 mod receive;
 mod send;
@@ -36,7 +36,7 @@ use crate::waiters::{Reply, Waiters, Writer};
 /// Datagrams for one peer, which should leave together. Any of them may be lost.
 pub type Transmit = quorumline_flow::Transmit<MemberId>;
 
-/// A peer sent bytes that no version of us would send. They were ignored.
+/// A peer sent bytes that no release of this program would send. They were ignored.
 #[derive(Debug, thiserror::Error)]
 pub enum BadInput {
     #[error(transparent)]
@@ -75,7 +75,7 @@ pub struct Replica<T> {
     transfers: Transfers,
     bulk: Bulk,
     repairs: Repairs,
-    /// How far our own disks took us, before the handshake.
+    /// The slot that the store was at when this process started.
     first_slot: u64,
     is_draining: bool,
     is_short_of_memory: bool,
@@ -247,7 +247,7 @@ impl<T> Replica<T> {
     pub fn handle_synced(&mut self, now: Duration, records_end: u64) {
         self.unsynced.handle_synced(records_end);
         self.consensus_mut().handle_synced(now, records_end);
-        // Those records no longer count as unsynced, so the room that they took must.
+        // Those records no longer count as unsynced, so the free space must be read again to include them.
         self.review_space(now);
     }
 
@@ -298,19 +298,19 @@ impl<T> Replica<T> {
         consensus.handle_coverage(Coverage { whole_to: store.whole_to, is_whole: store.missing == 0 });
     }
 
-    /// The store lacks slots that an earlier incarnation had synced. Say so at the start.
+    /// Call this at the start if the store lacks slots that an earlier incarnation had synced.
     pub fn handle_store_gone_back(&mut self) {
         self.repairs.handle_gone_back();
         Arc::make_mut(&mut self.status).repair = self.repairs.review(self.consensus.agreement().disk());
     }
 
-    /// An earlier incarnation knew that this member was removed. Say so at the start.
+    /// Call this at the start if an earlier incarnation knew that this member was removed.
     pub fn handle_removal_remembered(&mut self) {
         self.consensus.handle_removal_remembered();
         Arc::make_mut(&mut self.status).consensus.removed = true;
     }
 
-    /// An earlier incarnation left the note that [`ReplicaStatus::whole_under`] asks for. Say so at the start.
+    /// Call this at the start if an earlier incarnation saved a [`ReplicaStatus::whole_under`].
     pub fn handle_whole_under(&mut self, disk: DiskId) {
         self.repairs.handle_whole_under(disk);
     }

@@ -1,4 +1,4 @@
-//! What a replica can tell about a request before it costs any disk a byte.
+//! Checks and prices a request before it is replicated, so that a refused one costs no disk space.
 
 use bytes::Bytes;
 use quorumline_state::limits::{ALLOWANCE_PER_KEY, BATCH_BYTES_MAX, RIGHTS_BYTES_MAX};
@@ -25,11 +25,11 @@ pub struct Append {
     pub work: usize,
     /// It is in an ordered stream, so it must not enter the lane before the same client's earlier appends.
     pub has_predecessor: bool,
-    /// It has several writes, so its client could send a smaller one.
+    /// Whether the request has several writes, so that its client could split it.
     pub is_divisible: bool,
 }
 
-/// What an append needs of each disk. Every append pays. Its purpose says only how much room it must leave.
+/// The disk space that an append needs on each replica. Its purpose decides how much free space it must leave.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Price {
     /// The most that it takes in the WAL and the store together.
@@ -39,7 +39,7 @@ pub struct Price {
 
 #[derive(Debug)]
 pub enum Screened {
-    /// An earlier copy of the request has this outcome.
+    /// An earlier attempt of the request has this outcome.
     Settled(Outcome),
     /// Its author lacks a right that it needs. The store may not have the grant yet, so pass a barrier and screen it
     /// again before refusing it.
@@ -47,7 +47,8 @@ pub enum Screened {
     Submit(Append),
 }
 
-/// Judges a valid request by the store's state. Applying judges it again, and has the last word.
+/// Checks a valid request against the store's current state. The result is provisional: applying checks the request
+/// again.
 pub fn screen(machine: &Machine, request: &Request, append: Append) -> Screened {
     match machine.recall(&append.key) {
         Some(outcome) => Screened::Settled(outcome),

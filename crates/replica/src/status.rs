@@ -1,4 +1,4 @@
-//! What a replica says of itself. Both kinds of account are snapshots, which any thread can read
+//! A replica's status for operators, and its heartbeat for clients. Both are snapshots, which any thread can read
 //! without disturbing the replica.
 
 use std::sync::Arc;
@@ -12,7 +12,7 @@ use crate::limits::COMMIT_STALL_MAX;
 use crate::repair::Repair;
 use crate::space::SpaceStatus;
 
-/// The full account, for operators. Its times are on the replica's clock.
+/// The full status, for operators. Its times are on the replica's clock.
 #[derive(Clone, Debug)]
 pub struct ReplicaStatus {
     pub me: MemberId,
@@ -32,7 +32,7 @@ pub struct ReplicaStatus {
     pub store_is_stuck: bool,
     /// The Store is behind because the peers' state does not fit on this disk.
     pub state_lacks_space: bool,
-    /// The Store has not moved since the start, and has not been level with the peers. It may be a copy's.
+    /// The Store has neither advanced since the start nor been level with the peers, so it may be a clone's.
     pub store_is_unchecked: bool,
     /// What it has yet to get back after the loss of its disk.
     pub repair: Repair,
@@ -88,8 +88,8 @@ impl ReplicaStatus {
             .or((!self.consensus.has_quorum).then_some("not connected to a majority whose votes count"))
     }
 
-    /// Whether reads must wait until a source has accepted the Store. Peers that cannot write give no rows, so on stalled
-    /// disks that wait would have no end.
+    /// Whether reads must wait until a catch-up's source has accepted the Store's history. They do not on stalled
+    /// disks, since peers that cannot write serve no catch-up and the wait would never end.
     pub fn awaits_check_of_store(&self) -> bool {
         self.store_is_unchecked && !self.space.are_disks_stalled
     }
@@ -125,7 +125,7 @@ impl ReplicaStatus {
     }
 
     pub fn lag(&self) -> Lag {
-        // Even a peer that is late counts. On full links all of them often are, and the store is no fresher for it.
+        // Count late peers too. On full links all of them are often late, and that makes the store no fresher.
         let is_any_peer_current = self.consensus.peers.iter().any(|peer| peer.current);
         let is_brief =
             self.consensus.expected_wait.is_some_and(|commit| self.as_of < self.current_at + commit);
@@ -164,7 +164,8 @@ impl ReplicaStatus {
     }
 }
 
-/// What clients are told with every response, and at intervals while they wait, to choose a replica by.
+/// The load and health by which clients choose a replica. It goes with every response, and at intervals while calls
+/// wait.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct ClientHeartbeat {
     pub serving: bool,
@@ -194,8 +195,8 @@ impl ClientHeartbeat {
         }
     }
 
-    /// The position at which new client identities should be born, when the store is at `position`. The log may have
-    /// forgotten identities as old as a lagging store's position, and would refuse their first append.
+    /// The position to give new client identities, when the store is at `position`. The log may have forgotten
+    /// identities as old as a lagging store's position, and would refuse their first append.
     pub fn recent_position(&self, position: u64) -> u64 {
         position.max(self.reported_position)
     }

@@ -5,7 +5,7 @@
 //! either may be the smaller. If both fail, the old state may be what is in the way. So we then discard the store,
 //! if the keys would then fit and enough other voters have all that it holds, and one of them retains as much log.
 //!
-//! An attempt during which the file system refused a write shows nothing about sizes, and never leads to that.
+//! An attempt during which the file system refused a write says nothing about sizes, and never causes a discard.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -24,9 +24,9 @@ enum Running {
         sources: Vec<MemberId>,
         since: Duration,
     },
-    /// Of these voters.
+    /// A backfill, with the other voters at its start.
     Backfill(BTreeSet<MemberId>),
-    /// The driver ends this incarnation.
+    /// The driver was told to discard the store and restart.
     Discard,
 }
 
@@ -56,7 +56,7 @@ impl Transfers {
         matches!(self.running, Some(Running::CatchUp { .. } | Running::Discard))
     }
 
-    /// Whether the store is behind because the peers' state did not fit.
+    /// Whether the store is behind because the peers' state did not fit on the disk.
     pub fn lacks_space(&self) -> bool {
         self.failures.is_some()
     }
@@ -130,10 +130,12 @@ impl Transfers {
         Some(Job::CatchUp(CatchUpPlan { sources, is_afresh }))
     }
 
-    /// The replica works without the old log, so that waits until it keeps up and has space to spare.
+    /// Begins a backfill if one is needed. The replica works without the old log, so this waits until it keeps up and
+    /// has space to spare.
     pub fn poll_backfill(&mut self, status: &ReplicaStatus, space: &Space) -> Option<Job> {
         let keeps_up = status.obstacle_to_keeping_up().is_none();
-        // A disk that is low may stay so, since no trimming makes space. A unit is enough for a segment.
+        // Require only one unit, which is enough for a segment: a low disk may stay low, since nothing is being
+        // trimmed.
         let Balance { free_space, backfill_bytes, .. } = *space.balance();
         let lacks_space = backfill_bytes < free_space.unit;
         if !self.lacks_log || self.running.is_some() || !keeps_up || lacks_space {
@@ -161,7 +163,8 @@ impl Transfers {
     }
 }
 
-/// The members' version also rises when a disk gets a new ID or is proven, and a backfill need not start again for that.
+/// The voters other than us. A backfill compares these rather than the members' version, which also rises when a disk
+/// gets a new ID or is proven.
 fn other_voters(members: &Members, me: MemberId) -> BTreeSet<MemberId> {
     members.voters().map(|(id, _)| id).filter(|id| *id != me).collect()
 }

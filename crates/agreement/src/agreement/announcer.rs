@@ -6,7 +6,7 @@ use crate::limits::STATUS_INTERVAL_MAX;
 
 const REPORT_INTERVAL: Duration = Duration::from_millis(100);
 
-/// The same, if work has ended since the last report.
+/// The shorter interval between reports that applies once the replica has become idle.
 pub(super) const SETTLED_REPORT_INTERVAL: Duration = Duration::from_millis(8);
 
 /// When our status and our report were last sent, and whether peers are waiting for the next.

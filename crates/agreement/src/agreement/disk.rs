@@ -1,4 +1,4 @@
-//! What agreement does when its disk has little space. The caller keeps the budget.
+//! How agreement behaves when the disk is nearly full. The caller keeps the disk budget.
 
 use bytes::Bytes;
 
@@ -11,7 +11,7 @@ use crate::members::{DiskId, MemberId};
 use crate::retirement::durable_at_majority;
 
 impl Agreement {
-    /// Says what the disk can still take. Until the first call it can take anything.
+    /// Sets the disk's limits. Until the first call there are none.
     pub fn handle_disk_space(&mut self, room: DiskSpace) {
         self.disk_space = room;
     }
@@ -24,8 +24,8 @@ impl Agreement {
         self.wal.unsynced_bytes() + bytes < self.disk_space.wal_bytes
     }
 
-    /// The records that are on their way to the WAL. The disk must keep space for them: the WAL is written in order,
-    /// and only a later record can free any of it.
+    /// The size of the records that are queued for the WAL or not yet synced. The disk must keep space for all of them,
+    /// because the WAL is written in order and only a later record can free any of it.
     pub fn unsynced_bytes(&self) -> u64 {
         self.wal.unsynced_bytes()
     }
@@ -36,14 +36,15 @@ impl Agreement {
         !self.wal_takes(self.refused_batch_bytes.max(own_bytes as u64))
     }
 
-    /// Whether the disk can take a peer's batch of this size. If not, it counts as out of space until it could.
+    /// Whether the disk can take a peer's batch of this size. After a refusal, the disk counts as out of space until a
+    /// batch of that size would fit.
     pub(super) fn pays_for_batch(&mut self, bytes: usize) -> bool {
         let fits = self.wal_takes(bytes as u64);
         self.refused_batch_bytes = if fits { 0 } else { bytes as u64 };
         fits
     }
 
-    /// Whether a copy of the state will make up for this batch.
+    /// Whether this batch can be dropped because the pending catch-up will cover it.
     pub(super) fn is_left_to_catch_up(&self, incarnation: Incarnation, index: u64) -> bool {
         self.disk_space.must_catch_up
             && self.lanes.get(incarnation).is_some_and(|lane| index < lane.applied_somewhere())
@@ -54,18 +55,19 @@ impl Agreement {
         self.peers.get(id).is_some_and(|peer| Some(peer.report.durable.slot) > self.store.delivered())
     }
 
-    /// Whether we hear a voter that cannot vote. If it has lost its disk, only a slot decided without it can change that.
+    /// Whether a listed voter reports that it cannot vote. If it has lost its disk, it regains its vote only through a
+    /// slot that the others decide.
     pub fn is_peer_waiting_for_vote(&self) -> bool {
         self.claims().any(|status| {
             !status.voting && self.members().voters().any(|(id, _)| id == status.incarnation.member)
         })
     }
 
-    /// Votes go on without any new batch, and so could take the space that is needed to free the WAL. They stop once this
-    /// much is on its way to it.
+    /// The limit on unsynced WAL bytes above which this replica stops voting. Votes continue even without new batches,
+    /// so they could otherwise use up the space that is needed to trim the WAL.
     ///
-    /// With no place in the log we can free nothing of the WAL. Once that has no space for batches we add nothing to it, or the
-    /// small records would in the end take the space for the copy that gives us a place.
+    /// A replica with an empty store cannot trim its WAL at all. Once batches no longer fit, its limit is zero, or
+    /// small records would in the end use up the space for its catch-up.
     pub(super) fn vote_bytes(&self) -> u64 {
         if !self.applied().known && self.is_out_of_space() { 0 } else { self.disk_space.vote_bytes }
     }
@@ -74,8 +76,8 @@ impl Agreement {
         self.wal.unsynced_bytes() >= self.vote_bytes()
     }
 
-    /// Whether the voters' disks have space for the votes of one more slot. A replica that lags goes by its peers, so that
-    /// it can still hedge where they need it to.
+    /// Whether the voters' disks have space for the votes of one more slot. A lagging replica counts from its peers'
+    /// applied slot, so that it can still hedge when they need its vote.
     pub(super) fn has_room_for_tip(&self) -> bool {
         let is_within =
             |applied: u64| self.tip.number <= applied.saturating_add(self.disk_space.open_slots_max);
@@ -98,13 +100,14 @@ impl Agreement {
         batches.map(|batch| batch.encoded.len()).sum()
     }
 
-    /// The commands of such a slot.
+    /// The commands of a slot that the store has yet to be given.
     pub fn slot_commands(&self, number: u64) -> impl Iterator<Item = Bytes> {
         let slot = self.history.get(number);
         slot.into_iter().flat_map(|slot| batch::commands(&slot.batches)).map(|(_, command)| command)
     }
 
-    /// The last slot that we could do without: our own store has synced it, or a majority of the others have.
+    /// The last slot that this replica need not keep: either its own store or a majority of the other stores have
+    /// synced it.
     pub fn stored_slot(&self) -> u64 {
         let by_majority =
             durable_at_majority(self.members(), &self.peers, false).map_or(0, |point| point.slot);
@@ -114,10 +117,11 @@ impl Agreement {
     /// Whether a majority of the voters, not counting us, have synced all that our store was given, and every
     /// retained entry up to `position`. Nothing that is acknowledged then depends on our store.
     ///
-    /// Replicas cannot all give up their stores on each other's word. Stores are ranked by their slot, then by their log,
-    /// and then by their member's ID, and each needs a majority that ranks above it.
+    /// Replicas must not all discard their stores while relying on each other. So stores are ranked by slot, then by
+    /// how much of the log they hold, then by member ID, and a store is redundant only if a majority ranks above it.
     ///
-    /// Until the log names our disk we are among the minority that may be lost, so one voter that is ahead is enough.
+    /// A disk that has no vote yet already counts among the minority that may be lost, so for it one voter that is
+    /// ahead is enough.
     pub fn is_store_redundant(&self, position: u64) -> bool {
         self.stores_above(position).count() >= self.members().quorum()
             || (self.lacks_vote() && self.stores_above(position).any(|id| self.is_store_passed_by(id)))
@@ -129,7 +133,7 @@ impl Agreement {
         self.ranks_of_stores(position).filter(move |theirs| *theirs > ours).map(|(.., id)| id)
     }
 
-    /// The same, whatever their rank.
+    /// The voters whose stores have every retained entry up to `position`, whatever their rank.
     pub fn stores_through(&self, position: u64) -> impl Iterator<Item = MemberId> {
         self.ranks_of_stores(position).map(|(.., id)| id)
     }

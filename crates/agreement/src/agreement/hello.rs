@@ -27,7 +27,7 @@ impl Agreement {
         self.handshakes.hears_of_missed_move()
     }
 
-    /// There is a connection to this peer, after a time without one.
+    /// Handles a new connection to this peer.
     pub fn handle_connected(&mut self, id: MemberId) {
         self.handshakes.handle_connected(id);
     }
@@ -61,7 +61,8 @@ impl Agreement {
             && hello
                 .count_of(self.disk())
                 .is_some_and(|count| self.identity.is_outdated_by(self.incarnation(), count));
-        // The sender may be a clone, so our anchor outweighs it, unless we are still starting and it is proven too.
+        // The sender says that our disk is old, but the sender may itself be a clone. So trust our anchor instead,
+        // unless we are still starting and the sender's disk is proven too.
         let is_slandered =
             is_accused && self.proof() == Proof::Given && (self.may_vote() || !hello.is_proven);
         let knowledge = Knowledge {
@@ -82,13 +83,14 @@ impl Agreement {
         self.handshakes.handle_hello(self.now, from, hello.clone(), judgement);
         match is_accused && !is_slandered {
             true if self.handshakes.has_same_log(from) => self.note_old_disk(),
-            // One of us is from a clone of the cluster. Its word holds only while it repeats it.
+            // The logs are not known to match, so either disk may be from a clone of the cluster. Do not record the
+            // accusation: only hold back for as long as the peer repeats it.
             true => self.identity.restart_grace(self.now),
             false => {}
         }
     }
 
-    /// Ourselves and the peers that we are working with.
+    /// This member and the peers that it currently hears and believes, sorted.
     fn allies(&self) -> Vec<MemberId> {
         let heard = self.claims().map(|status| status.incarnation.member).filter(|id| self.listens_to(*id));
         let mut allies: Vec<_> = heard.chain([self.me()]).collect();
@@ -131,7 +133,8 @@ impl Agreement {
             is_verified: false,
             supporters,
             allies: self.allies(),
-            // This can make a peer stop, which must not be a way for a restored machine to silence a witness.
+            // This claim can make a peer stop. Only a proven disk makes it, or a restored machine could stop the peer
+            // that knows it to be old.
             has_majority: self.has_majority() && self.proof() == Proof::Given,
             answer: None,
             answered: 0,

@@ -1,11 +1,12 @@
 //! Voting without batches that a majority of the other members has synced. It is the last resort of a full disk.
 //!
-//! A voter holds what it votes for, so that every decided batch is on a majority of the disks. A majority that has the
-//! batches without us makes our copy needless. If all of those can vote, our vote is needless too. But one that has lost
-//! its disk can keep batches before it can vote, and it gets its vote back only by a slot that the others decide.
+//! A voter normally holds the batches that it votes for, so that every decided batch is on a majority of the disks. If
+//! a majority already has them without this replica, its copy is not needed. Its vote may still be: a member that has
+//! lost its disk stores batches before it may vote again, and it regains its vote only through a slot that the others
+//! decide.
 //!
-//! So while a member waits for its vote, each replica says which batches it has synced. Like a vote, that word counts in
-//! one era only. In a later one there may be more members, or the disk that gave it may have been lost and replaced.
+//! So while a member waits for its vote, each replica reports which batches it has synced. Like a vote, a report counts
+//! in one era only. A later era may have more members, or the reporting disk may have been replaced.
 
 use super::Agreement;
 use crate::codec::encode;
@@ -15,12 +16,13 @@ use crate::members::MemberId;
 use crate::message::{Kept, Message};
 
 impl Agreement {
-    /// Names only batches that follow our synced store without a gap. A restart finds those held, so they stay until they are retired.
+    /// Reports the synced batches that follow our durable store without a gap. A restart recovers exactly those, so
+    /// they are kept until they are retired.
     pub(super) fn send_kept(&mut self) {
         if !self.may_vote() || !(self.lacks_vote() || self.is_peer_waiting_for_vote()) {
             return;
         }
-        // Batches are otherwise written only with our next vote, which may be waiting for this very word.
+        // Batches are normally written with our next vote, but that vote may be waiting for this report.
         self.wal.hurry();
         let stored = &self.store.durable().cut;
         let kept = self.lanes.iter().filter(|(incarnation, _)| !stored.seals(*incarnation)).filter_map(
@@ -40,7 +42,8 @@ impl Agreement {
         if !self.disk_space.is_last_resort {
             return Vec::new();
         }
-        // We may be far behind, and a majority of an earlier membership proves nothing.
+        // This replica may be far behind, and a majority of an earlier membership proves nothing. So count only reports
+        // that list the same voters.
         let voters = self.voter_ids();
         let word_of = |id: &MemberId| {
             let (peer, status) = (self.peers.get(*id)?, self.peers.status(*id)?);

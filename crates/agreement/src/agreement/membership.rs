@@ -6,14 +6,14 @@ use crate::message::{Coverage, Status};
 use crate::store;
 
 impl Agreement {
-    /// Asks for `list` to be the members. If it wins, [`Self::members`] moves to the next version with that
-    /// list. If another change comes first, it has no effect.
+    /// Proposes `list` as the new membership. If the change is applied, [`Self::members`] moves to the next version
+    /// with that list. If another change is applied first, this one has no effect.
     ///
-    /// Add a member with no disk: it asks for its own vote once it has caught up.
+    /// A new member must be listed without a disk. It asks for its own vote once it has caught up.
     ///
-    /// The caller's failure detector says who is `ready` to serve, ourselves included, and who is `alive`
-    /// at all. Agreement does not rest on either. They keep an operator from stopping the cluster, or from
-    /// removing a member whose log the others still need.
+    /// The caller's failure detector says who is `ready` to serve, including this replica, and who is `alive` at all.
+    /// Safety depends on neither list. They keep an operator from stopping the cluster, or from removing a member whose
+    /// log the others still need.
     pub fn change_members(
         &mut self,
         base_version: u64,
@@ -52,18 +52,19 @@ impl Agreement {
         durable.is_some_and(|point| point.slot >= self.history.members_since())
     }
 
-    /// The last slot after which our WAL is known to have worked. Each slot changes some counts of votes, which every replica
-    /// writes, so a WAL that has hung does not stay idle.
+    /// The last slot after which the WAL is known to have completed a sync. Every slot changes some vote counts, which
+    /// every replica writes, so a hung WAL cannot look idle for long.
     pub(super) fn synced_slot(&self) -> u64 {
         let is_idle = self.wal.is_idle() && !self.vote_counts.is_unwritten();
         if is_idle { self.applied().slot } else { self.wal.synced_after_slot() }
     }
 
-    /// Refuses to remove a member while too few of the rest have the whole log. No length of silence shows that it will not
-    /// return, so that takes the operator's word.
+    /// Refuses to remove a member while too few of the remaining ones have the whole log. Silence never proves that a
+    /// member is gone for good, so the operator must say so with `is_lost`.
     fn check_coverage(&self, next: &Members, alive: &[MemberId], is_lost: bool) -> Result<(), ChangeRefused> {
         let is_heard = |id| id == self.me() || self.claims().any(|status| status.incarnation.member == id);
-        // A report from before the last change may be from before a jump that counted on other members.
+        // Ignore reports from before the last change of members. The store may since have skipped entries in a catch-up
+        // that relied on the earlier members.
         let is_whole = |id| self.coverage_of(id).is_whole && self.has_stored_members(id);
         let lacking = next.voters().filter(|(id, _)| !(is_heard(*id) && is_whole(*id)));
         if lacking.count() < next.quorum() {
@@ -77,7 +78,7 @@ impl Agreement {
         })
     }
 
-    /// The log up to this position would outlast the loss of any minority of the stores.
+    /// The position up to which the log would survive the loss of any minority of the stores.
     pub fn replicated_to(&self) -> u64 {
         let whole_to = self.members().voters().map(|(id, _)| self.coverage_of(id).whole_to);
         store::replicated_to(self.members(), whole_to.collect())
@@ -94,7 +95,8 @@ impl Agreement {
         peers.map(|id| self.coverage_of(id).whole_to).max().unwrap_or(0)
     }
 
-    /// A dead peer's last report stands: its disk is there, or else is one of the minority that may be lost.
+    /// How much of the log a member's store holds. A dead peer's last report still counts: either its disk is intact,
+    /// or it is among the minority that may be lost.
     fn coverage_of(&self, id: MemberId) -> Coverage {
         let of_peer = || self.peers.get(id).map(|peer| peer.report.coverage).unwrap_or_default();
         if id == self.me() { self.store.coverage(self.is_behind()) } else { of_peer() }

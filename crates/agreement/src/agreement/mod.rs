@@ -1,23 +1,23 @@
-//! One replica's agreement: the parts put together. Each part guards its own state, and the code here only
-//! carries things from one part to another.
+//! [`Agreement`], which combines the crate's parts for one replica. Each part guards its own state, and the code here
+//! passes data between them.
 //!
 //! | file | holds |
 //! |---|---|
-//! | this one | the type, and its inputs and outputs towards the disks |
+//! | this one, `tick` | the type, its inputs and outputs towards the disks, and one step of its work |
 //! | `start` | starting an incarnation from the store's checkpoint and the WAL |
-//! | `receive`, `send` | messages from and to peers |
+//! | `receive`, `send`, `announcer` | messages from and to peers, and when statuses are due |
 //! | `hello` | the handshake, which comes before any other message |
 //! | `trust` | the membership check, which a peer must pass too |
-//! | `pipeline` | running the proposer in each open slot, and applying the decided ones |
+//! | `pipeline`, `tip` | running the proposer in each open slot, and applying the decided ones |
 //! | `reads` | linearizable reads |
 //! | `ahead` | our commands that another store has applied first |
-//! | `disk` | what we do when the disk has little room |
+//! | `disk` | behaviour when the disk is nearly full |
 //! | `kept` | voting without batches that a majority of the others has synced |
-//! | `spilling` | keeping slots in the WAL alone while the store copies a peer |
+//! | `spilling` | keeping slots only in the WAL while the store catches up from a peer |
 //! | `membership` | changes of members |
 //! | `own_disk` | our own incarnation and disk: new IDs, the proof after a reboot, and moves |
 //! | `moves`, `view` | all that a strategy can do, and all that it can see |
-//! | `overdue` | what we do ourselves when the strategy has not |
+//! | `overdue` | the fallback for work that the strategy has left undone |
 
 mod ahead;
 mod announcer;
@@ -100,7 +100,7 @@ pub struct Applied {
     pub checkpoint: Checkpoint,
     /// A checksum of all that is decided so far, if a clone of the cluster could have decided this slot otherwise.
     pub epoch: Option<u64>,
-    /// An incarnation that is new to the log writes in the slot or joins the hedging order, or the members change.
+    /// Whether a new incarnation first writes in this slot or joins the hedging order, or the members change.
     pub is_restart: bool,
     /// The new history that begins after the commands, if the slot has applied a move.
     pub moved: Option<Move>,
@@ -122,7 +122,7 @@ pub struct LanePart {
 pub struct Command {
     /// What was submitted.
     pub bytes: Bytes,
-    /// The ticket, if it was this incarnation that submitted it.
+    /// The ticket that was given to [`Agreement::submit`], if this incarnation submitted the command.
     pub ticket: Option<u64>,
 }
 
@@ -139,7 +139,8 @@ pub struct Agreement {
     wal: Wal,
     disk_space: DiskSpace,
     refused_batch_bytes: u64,
-    /// The last slot whose decision the start found in the WAL. A full WAL has no room for a second record of each.
+    /// The last slot whose decision was replayed from the WAL at the start. Those decisions are not written again,
+    /// since a full WAL would have no space for them.
     replayed_slot: u64,
     identity: Identity,
     vote_counts: VoteCounts,
@@ -153,7 +154,7 @@ pub struct Agreement {
     store: StoreProgress,
     retirement: Retirement,
     spilled_ranges: SpilledSlots,
-    /// When we last jumped to a slot, or applied one that a peer had dropped.
+    /// When this replica last finished a catch-up, or applied a slot that a peer had already dropped.
     advanced_at: Option<Duration>,
     gate: Gate,
     membership_check: MembershipCheck,
@@ -231,7 +232,7 @@ impl Agreement {
         })
     }
 
-    /// The store has applied `slot`, and this is its hash of all results so far. A peer that has another has diverged.
+    /// Records the store's hash of all results up to `slot`. A peer with a different hash at that slot has diverged.
     pub fn handle_results(&mut self, slot: u64, hash: u64) {
         self.store.results.push(ResultsHash { slot, hash });
     }
@@ -267,7 +268,7 @@ impl Agreement {
         }
     }
 
-    /// Frees what synced stores have passed.
+    /// Frees the registers, batches and WAL records of slots that durable stores have applied.
     fn retire(&mut self) {
         let applied = self.history.applied();
         self.retirement.set_short_of_space(self.disk_space.is_pressed);
@@ -336,7 +337,8 @@ impl Agreement {
         }
     }
 
-    /// A WAL with no room for batches keeps what is left for votes, however often the peers restart.
+    /// Writes changed vote counts, unless the WAL has no space for batches. Its remaining space is then kept for votes,
+    /// however often the peers restart.
     fn write_new_vote_counts(&mut self) {
         if self.vote_counts.is_unwritten() && !self.is_wal_frozen() && self.disk_space.wal_bytes > 0 {
             self.wal.add_urgent(&Record::VoteCounts(self.vote_counts.take_record()));

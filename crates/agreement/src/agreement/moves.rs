@@ -18,7 +18,8 @@ use crate::slot::{Proposal, ROUND_ONE};
 /// What a strategy would like the first proposer to propose.
 #[derive(Clone, Debug)]
 pub struct Opening {
-    /// The cut goes no further than this, nor further than we hold. Our own lane is always named in full.
+    /// An upper bound on the cut, which also never exceeds the batches that we hold. Our own lane is always included in
+    /// full.
     pub limit: Cut,
     /// Ends the era, and gives the hedging order of the next.
     pub next_order: Option<Vec<Incarnation>>,
@@ -60,8 +61,8 @@ impl<'a> Moves<'a> {
     /// Puts the waiting commands into batches. With an `opening`, and if we [may](Agreement::may_open), the
     /// last batch also opens the tip.
     ///
-    /// The strategy says by which way they go to the peers, who ask for them if it does not. They may leave before
-    /// they are synced. That is safe because a crash ends the lane with this incarnation.
+    /// The strategy chooses how the batches reach the peers, which request any that do not arrive. Batches may be sent
+    /// before they are synced. That is safe because a restart begins a new lane, so no index is reused.
     pub fn extend_lane(&mut self, opening: Option<Opening>) {
         let this = &mut *self.0;
         let value = opening.filter(|_| this.may_open());
@@ -79,7 +80,7 @@ impl<'a> Moves<'a> {
             this.keep(&batch, None);
         }
         this.deliver();
-        // This is what makes the right to open a slot good for one value only.
+        // Moving the tip on ensures that the first proposer opens each slot with one value only.
         if opens {
             this.advance_tip();
             assert!(this.tip.number > slot.number, "the tip must move past a slot that we have opened");
@@ -95,7 +96,7 @@ impl<'a> Moves<'a> {
         }
     }
 
-    /// Moves the tip on as if it will decide the handover, without voting there.
+    /// Advances the tip on the assumption that its slot will decide the handover, without voting in that slot.
     pub fn expect_handover(&mut self) {
         let this = &mut *self.0;
         if this.tip.is_open && this.tip.era.first().is_some_and(|first| first != this.incarnation()) {
@@ -124,7 +125,7 @@ impl<'a> Moves<'a> {
         self.propose_within(&self.proposable(), next_order);
     }
 
-    /// The same, with a cut that goes no further than `limit`, unless the backstop overrules that.
+    /// Like [`Self::propose`], with a cut that goes no further than `limit`. The backstop may overrule the limit.
     pub fn propose_within(&mut self, limit: &Cut, next_order: Option<Vec<Incarnation>>) {
         let this = &mut *self.0;
         if this.may_vote_in_tip() && this.tip.era.first().is_none() {
@@ -137,8 +138,8 @@ impl<'a> Moves<'a> {
         }
     }
 
-    /// Sends our vote in an undecided slot to everyone again, and asks for theirs. If we have not voted, we
-    /// hedge: the first proposer has named batches that we cannot get, and they may have died with it.
+    /// Sends our vote in an undecided slot to everyone again, and asks for theirs. If we have not voted there, this
+    /// hedges: the first proposer has named batches that we cannot get, and they may have been lost with it.
     pub fn retry_slot(&mut self, id: SlotId) {
         let this = &mut *self.0;
         if !this.identity.may_vote() || this.tip.undecided.binary_search(&id).is_err() {
@@ -154,8 +155,8 @@ impl<'a> Moves<'a> {
         }
     }
 
-    /// Holds out for these voters, and not only for a majority, when the votes on an opening are split and at the start
-    /// of a symmetric round. It does so only in slots that we learnt of at or after `known_after`.
+    /// Makes the proposer wait for these voters, rather than any majority, when the votes on an opening are split and
+    /// at the start of a symmetric round. This applies only to slots that were first seen at or after `known_after`.
     pub fn await_voters(&mut self, voters: Vec<MemberId>, known_after: Duration) {
         if !self.0.backstop.is_overruling() {
             self.0.tally.await_voters(voters, known_after);
@@ -178,7 +179,8 @@ impl<'a> Moves<'a> {
         self.0.peers.send(peer, &Message::WantBatches { incarnation, gaps });
     }
 
-    /// If we [want a change](Agreement::wants_change), asks for members that name our disk.
+    /// If this replica [needs a change of members](Agreement::wants_change), proposes one that lists its disk as a
+    /// voter.
     pub fn ask_for_vote(&mut self) {
         self.0.ask_for_vote();
     }

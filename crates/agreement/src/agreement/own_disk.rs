@@ -1,4 +1,5 @@
-//! Our own incarnation and disk: when we begin a new incarnation, take a new disk ID, and ask the log to name, prove or move us.
+//! This replica's incarnation and disk ID: when they change, and when it asks the log to list its disk, prove it or
+//! begin a new history.
 
 use rand::Rng;
 
@@ -15,12 +16,13 @@ use crate::wal::Record;
 /// How far a disk has come in showing that it has forgotten no vote.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum Proof {
-    /// Its votes count in any majority.
+    /// The disk is proven, so its votes count in any majority.
     #[default]
     Given,
-    /// Its machine has rebooted. It waits for a majority of proven voters, or for all voters.
+    /// The machine has rebooted. The disk waits for a majority of proven voters, or for all voters.
     Awaited,
-    /// That wait has run out with no such majority in sight, so it goes on with the voters that answer.
+    /// The start's grace period has ended without a majority of proven voters, so the disk votes with those that
+    /// answer.
     Waived,
 }
 
@@ -62,12 +64,13 @@ impl Agreement {
         self.identity.standing.vouched_at_micros.is_some()
     }
 
-    /// After how many moves of the cluster the history that our disk belongs to begins.
+    /// The number of cluster moves in the history that our disk belongs to.
     pub fn moves_vouched(&self) -> u64 {
         self.side().moves()
     }
 
-    /// Whether we need a change of members: to name our disk, to prove it, or to begin a new history.
+    /// Whether this replica needs a change of members: to list its disk as a voter, to prove the disk, or to begin a
+    /// new history.
     pub fn wants_change(&self) -> bool {
         let is_unsettled = self.identity.standing.proven_from.is_none() || self.is_moving();
         self.lacks_vote() || (self.is_voter() && is_unsettled)
@@ -128,41 +131,45 @@ impl Agreement {
                 Verdict::Forgot => self.note_old_disk(),
             }
         }
-        // Only the count of a member's latest incarnation is sure to be kept, and a disk votes only once its count has witnesses.
+        // Peers are sure to keep only the vote count of a member's latest incarnation, and a disk may vote only once
+        // peers remember its count. So ours must be the latest.
         if let Some(incarnation) = self.vote_counts.latest_incarnation(self.me()) {
             self.supersede(incarnation);
         }
         self.vote_counts.trim(|id| self.history.applied().is_member(id));
     }
 
-    /// How many voters have told us that the disk that our members name for them will not vote again, or not in a slot that
-    /// we still need.
+    /// How many voters have reported that the disk listed for them will never vote again, or not in a slot that we
+    /// still need.
     fn lost_voters(&self) -> usize {
         let furthest = self.claims().map(|status| status.applied).fold(self.applied().slot, u64::max);
         let is_lost = |(id, disk): &(MemberId, DiskId)| {
-            // One that is ahead of us may be on a disk that later members name.
+            // Ignore a voter that is ahead of us: a later membership may list its new disk.
             let status = self.peers.status(*id).filter(|status| status.applied <= self.applied().slot);
             self.handshakes.is_in_doubt(*id)
                 || self.handshakes.idle_disk_of(*id).is_some_and(|idle| idle != *disk)
                 || status.is_some_and(|status| status.disk != *disk && !status.voting)
-                // It has dropped its registers for slots that only its store had, and has lost that store.
+                // The voter has dropped its registers for slots that only its own store had, and has since lost that
+                // store.
                 || (status.is_some() && self.peers.get(*id).is_some_and(|it| it.report.settled_slot > furthest))
         };
-        // A late message may be from before that voter was repaired, and went on to witness the votes that we have lost.
+        // Count only processes that have answered ours. A delayed message could be from before that voter was repaired
+        // and witnessed the votes that we have lost.
         self.members().voters().filter(|(id, _)| self.handshakes.has_answered(*id)).filter(is_lost).count()
     }
 
-    /// Writes down a move that the log has applied.
+    /// Records in the WAL any cluster move that the log has applied.
     pub(super) fn follow_moves(&mut self) {
         self.set_standing(self.identity.standing.after_applying(self.applied()));
     }
 
-    /// A peer remembers votes that our disk lacks. It may be gone by the time that a majority answers, and so may this process.
+    /// Records in the WAL that a peer remembers votes which our disk lacks. The finding must be durable, since that
+    /// peer or this process may be gone before a majority answers.
     pub(super) fn note_old_disk(&mut self) {
         self.set_standing(Standing { doubt: Some(Doubt::Old), ..self.identity.standing });
     }
 
-    /// Joins the history after this many moves, as a disk that has never voted.
+    /// Takes a new disk ID, which has never voted, in the history that follows this many cluster moves.
     pub(super) fn take_new_disk_id(&mut self, moves: u64) {
         self.identity.replace_disk(DiskId(self.rng.next_u64()));
         self.discard_unapplied();
@@ -170,8 +177,8 @@ impl Agreement {
         self.begin_incarnation_after(self.incarnation());
     }
 
-    /// Our members, with each voter on the disk that it votes with now. We would count the same disks after catching up,
-    /// and may have no room for that.
+    /// The members, with each voter's disk replaced by the one that it reports voting with. A catch-up would yield the
+    /// same disks, but there may be no space for one.
     fn members_on_reported_disks(&self) -> Members {
         let mut members = self.members().clone();
         for member in &mut members.list {
@@ -181,8 +188,9 @@ impl Agreement {
         members
     }
 
-    /// An old disk may also be from a clone of the cluster. Peers check the slots that it has applied, but nobody can check its
-    /// other batches, its registers or what it has heard of other disks. No promise rests on those any more, so we drop them.
+    /// Drops all state beyond the applied slots, because an old disk may be from a clone of the cluster. Peers check
+    /// its applied slots, but cannot check its other batches, its registers or its vote counts. Under a new disk ID no
+    /// promise depends on those.
     fn discard_unapplied(&mut self) {
         let applied = self.history.applied();
         self.lanes.keep_only(&applied.cut);
@@ -194,8 +202,8 @@ impl Agreement {
         self.wal.add_urgent(&Record::FreshBase(self.base()));
     }
 
-    /// If `incarnation` is one of our own that sorts after the present one, its lane seals ours. We then begin a
-    /// run that sorts after it.
+    /// Begins a new incarnation if `incarnation` is this member's and sorts after the current one, whose lane it would
+    /// seal.
     pub(super) fn supersede(&mut self, incarnation: Incarnation) {
         if incarnation.member == self.me() && incarnation > self.incarnation() {
             self.begin_incarnation_after(incarnation);
@@ -212,7 +220,8 @@ impl Agreement {
         self.identity.begin_incarnation(self.recorder.votes(), place);
     }
 
-    /// Asks, through our lane, for members that name our disk. After a reboot or a move they are the present ones.
+    /// Proposes, through our lane, a membership that lists our disk. After a reboot or a move the list is unchanged,
+    /// and only its version rises.
     pub(super) fn ask_for_vote(&mut self) {
         if !self.wants_change() || self.own.has_change() {
             return;

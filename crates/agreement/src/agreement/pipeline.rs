@@ -1,8 +1,8 @@
 //! The pipeline of open slots, from the last applied one to the tip of the log.
 //!
-//! We run the proposer in each slot on the way, and then suppose that the slot will decide its likeliest
-//! value, which tells us the era of the next. The first slot of which we know nothing is the *tip*, where we
-//! may propose. A wrong guess only leads us to propose in a void era.
+//! The replica runs the proposer in each slot in turn, and assumes that the slot will decide its likeliest value, which
+//! gives the era of the next slot. The first slot of which it knows nothing is the *tip*, where it may propose. A wrong
+//! guess is harmless: the proposal then lies in an era that never takes effect.
 
 use std::sync::Arc;
 
@@ -19,12 +19,13 @@ use crate::tally::Ballot;
 use crate::wal::Record;
 
 impl Agreement {
-    /// Slots up to here are decided. We never vote in them, since we may have dropped their registers.
+    /// The last slot that is known to be decided. We never vote up to here, since those registers may have been
+    /// dropped.
     pub(super) fn settled(&self) -> u64 {
         self.history.applied().slot.max(self.retirement.retired().slot)
     }
 
-    /// Lets our registers take in the news whose batches we now hold.
+    /// Feeds our registers the peers' votes and openings whose batches we now hold.
     pub(super) fn deliver(&mut self) {
         let (settled, unsynced_max) = (self.settled(), if self.may_vote() { self.vote_bytes() } else { 0 });
         self.recorder.deliver(settled, unsynced_max, &self.lanes, &mut self.wal, || self.rng.next_u64());
@@ -39,7 +40,8 @@ impl Agreement {
             }
             self.advance_tip();
             self.apply();
-            // A change of members ends the era where no value says so, and voids the rest of the pipeline.
+            // A change of members ends the era although no value says so. The later slots are then void, and the
+            // pipeline must run again.
             if self.members().version == self.tip.era.members.version {
                 return;
             }
@@ -51,7 +53,7 @@ impl Agreement {
         self.tip.is_open = false;
         while self.tip.number <= self.history.applied().slot + OPEN_SLOTS_MAX
             && self.tip.handovers < OPEN_ERAS_MAX
-            // We may have voted there, and must not take it for a slot of which we know nothing.
+            // We may have voted in a spilled slot, so it must not be mistaken for an unknown one.
             && !self.spilled_ranges.is_slot_spilled(self.tip.number)
         {
             let id = self.tip.slot();
@@ -115,8 +117,8 @@ impl Agreement {
         self.recorder.decide(self.now, id, value);
     }
 
-    /// Whether our store is copying a peer, and we hold as many applied slots for it as we may. The later ones can be
-    /// spilled only if we leave them unapplied.
+    /// Whether the store is catching up and the history of applied slots has reached its memory limit. Later slots must
+    /// then stay unapplied, since only unapplied slots can be spilled.
     fn is_history_full(&self) -> bool {
         self.history.bytes() > HELD_BYTES_MAX / 3
             && self.retirement.retired().slot < self.history.first_number()

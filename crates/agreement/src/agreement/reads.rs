@@ -10,7 +10,7 @@ use crate::members::MemberId;
 use crate::message::Message;
 use crate::probes::{ConfirmedReads, Frontier, Probing};
 
-/// Longer messages need not be decoded to tell that they are something else.
+/// No probe or answer is longer, so longer messages can be ruled out without decoding.
 const PROBING_BYTES_MAX: usize = 80;
 
 impl Agreement {
@@ -31,7 +31,7 @@ impl Agreement {
         self.probes.poll_confirmed(applied, self.incarnation())
     }
 
-    /// When to call [`Self::take_probes`]. Reads need no tick.
+    /// When to call [`Self::take_probes`]. Reads make progress without [`Self::tick`].
     pub fn next_probe(&self) -> Option<Duration> {
         self.probes.next_due(self.members().quorum())
     }
@@ -60,7 +60,8 @@ impl Agreement {
         self.probes.hear(self.now, from, probing, self.incarnation(), self.frontier());
     }
 
-    /// How far we have voted, unless our disk may have forgotten votes. We keep no register of the slots that are settled.
+    /// The last slot in which we may have voted, or `None` if our disk may have forgotten votes. Settled slots count as
+    /// voted, since their registers are gone.
     fn frontier(&self) -> Option<Frontier> {
         let proven_from =
             self.identity.trust().proven_from.filter(|_| self.may_vote() && !self.is_moving())?;

@@ -51,7 +51,8 @@ impl Agreement {
         message: &Bytes,
     ) -> Result<Heard, Malformed> {
         self.handle_time(now);
-        // A stranger that was let in stays for as long as it keeps talking, so that it can finish the job.
+        // An unknown sender that was admitted stays admitted while it keeps sending, so that it can finish bringing us
+        // up to date.
         let admits_stranger =
             self.peers.get(from).is_some() || self.gate.has_stalled(now, self.backstop.retry_delay());
         if from != self.me() && !self.gate.admit(from, self.history.applied(), admits_stranger) {
@@ -154,7 +155,7 @@ impl Agreement {
         Heard::Other
     }
 
-    /// Only a member may read values.
+    /// Stores a peer's request for batches. Batches hold users' values, so only members may ask.
     fn handle_request(
         &mut self,
         from: MemberId,
@@ -168,7 +169,7 @@ impl Agreement {
         Heard::Request(incarnation)
     }
 
-    /// Whether a message gives a second, different content to something that can have only one.
+    /// Whether a message conflicts with a batch, opening or decision that we already have.
     fn is_contradicted_by(&self, message: &Message, encoded: &[u8]) -> bool {
         let is_other_opening = |slot: SlotId, value: &Value| {
             self.recorder.get(slot).and_then(|slot| slot.opening.as_deref()).is_some_and(|own| own != value)
@@ -209,7 +210,8 @@ impl Agreement {
         }
     }
 
-    /// Whether we still take news of this slot. With a full table, only of those that we can soon apply.
+    /// Whether messages about this slot are still accepted. While the table of slots is full, only slots near the
+    /// applied one are.
     fn is_open(&self, slot: SlotId) -> bool {
         let settled = self.settled();
         slot.number > settled
@@ -217,8 +219,9 @@ impl Agreement {
             && (!self.recorder.is_full() || slot.number <= settled + OPEN_SLOTS_MAX)
     }
 
-    /// Whether we lag too far to judge this slot's first proposer. Our vote may be needed to pass it over all the
-    /// same, so we then hedge when a peer does. One that is only far away must not, or a hasty hedge would split the slot.
+    /// Whether this replica lags too far to judge the slot's first proposer. Its vote may still be needed for a
+    /// handover, so it then hedges whenever a peer does. A replica that is merely distant must not, or one hasty hedge
+    /// would split the slot.
     fn is_out_of_sight(&self, slot: SlotId, peer: MemberId) -> bool {
         self.peers
             .status(peer)
@@ -229,9 +232,9 @@ impl Agreement {
         self.hear_vote_counts(
             status.votes.clone().map(|votes| (status.disk, VoteCount::new(status.incarnation, votes))),
         );
-        // We vote without holding the batches that a peer has applied. If that peer has forked, nobody else may
-        // have them, and a slot that named them could never be applied. So we take its word only if it is ahead
-        // of us, and only once it has had the chance to show that its log differs.
+        // We vote without holding the batches that a peer has applied. If that peer has forked, nobody else may have
+        // them, and a slot that named them could never be applied. So believe it only if it is ahead of us, and only
+        // once it has had the chance to show that its log differs.
         let is_credible = status.applied > self.history.applied().slot && status.knows_receiver;
         for holding in &status.lanes {
             self.supersede(holding.applied.incarnation);

@@ -25,7 +25,7 @@ impl Agreement {
 
     /// The messages for each peer. Our status comes last, so that it announces nothing that is still to come.
     pub fn take_messages(&mut self) -> Vec<(MemberId, Vec<Bytes>)> {
-        // The report that left with our last vote came too soon to show that the WAL has outlived that slot.
+        // The report that left with our last vote was too early to show a WAL sync after that slot, so send another.
         let has_settled = self.is_idle() && self.synced_slot() > self.announcer.reported_slot;
         let is_urgent = self.vote_counts.is_untold()
             || has_settled && self.now >= self.announcer.report_at + SETTLED_REPORT_INTERVAL;
@@ -57,8 +57,8 @@ impl Agreement {
         messages
     }
 
-    /// The next batch that this peer has asked for: among those that some replica has applied, or among the rest, for which
-    /// a decision may be waiting.
+    /// The next batch that this peer has asked for. `is_applied` chooses between batches that some replica has applied,
+    /// and the rest, for which a decision may be waiting.
     pub fn poll_requested_batch(&mut self, to: MemberId, is_applied: bool) -> Option<(Incarnation, u64)> {
         self.peers.get_mut(to)?.requests.poll(&self.lanes, self.lanes.applied_somewhere(), is_applied)
     }
@@ -70,8 +70,8 @@ impl Agreement {
         self.peers.get_mut(to)?.requests.poll_within(&self.lanes, wanted)
     }
 
-    /// Takes batches that are already on their way out of what this peer's strategy has asked for. `indexes` must be in
-    /// order. The backstop's requests are answered regardless.
+    /// Removes batches that are already in flight from the request of this peer's strategy. `indexes` must be in order.
+    /// Requests of its backstop are still answered in full.
     pub fn strike_requested(
         &mut self,
         to: MemberId,
@@ -116,7 +116,7 @@ impl Agreement {
 
     fn send_report(&mut self) {
         self.write_new_vote_counts();
-        // An incarnation needs to know its witnesses until it votes and is proven.
+        // Until an incarnation votes and is proven, it needs to learn which peers remember its vote count.
         let own =
             (self.may_vote() && self.identity.trust().proven_from.is_some()).then(|| self.incarnation());
         let is_settled = |incarnation: Incarnation| {

@@ -42,7 +42,7 @@ impl Agreement {
         assert_eq!(spilled.places().count(), records.len(), "a read must bring every record");
         for (bytes, place) in records.iter().zip(spilled.places()) {
             match decode(bytes)? {
-                // Our status tells of our latest votes, and has no room for these.
+                // Restore the register without announcing it: the status has space only for our latest votes.
                 Record::Register { slot, register, .. } if slot.number > self.retirement.retired().slot => {
                     self.recorder.restore(self.now, slot, register, place)
                 }
@@ -73,8 +73,9 @@ impl Agreement {
             .map_or(applied, |it| it.count.min(applied))
     }
 
-    /// The same holds for decisions. Statuses tell only of the latest slots, and not of those that went into rounds. So we
-    /// note what they tell, and ask one peer for the first recent decision that we still lack.
+    /// Collects the decisions that will be needed after a catch-up. Statuses list only the latest slots, and not those
+    /// that needed extra rounds. So this records what they list, and asks one peer for the first recent decision that
+    /// is still missing.
     fn learn_recent_decisions(&mut self) {
         if !self.is_behind() || self.disk_space.is_pressed {
             return;
@@ -113,11 +114,11 @@ impl Agreement {
         [self.settled() + 1].into_iter().chain(slots.iter().copied()).chain(following).collect()
     }
 
-    /// Makes spilled ranges of the slots that are no longer recent, and stows those that nobody is at.
+    /// Groups the slots that are no longer recent into ranges, and moves those that no replica needs now out of memory.
     pub(super) fn spill(&mut self) {
         let (retired, settled) = (self.retirement.retired().slot, self.settled());
         self.spilled_ranges.retire(retired, settled);
-        // As with batches that a peer has applied, we take its word only once it could have shown that its log differs.
+        // As with applied batches, believe a peer only once it has had the chance to show that its log differs.
         let credible = self.claims().filter(|status| status.knows_receiver).filter_map(|status| {
             let point = &self.peers.get(status.incarnation.member)?.report.durable;
             (settled < point.slot && point.slot <= status.applied).then_some(point)
@@ -134,7 +135,7 @@ impl Agreement {
                 self.learn_recent_decisions();
             }
         }
-        // A replica that lags, and fetches its slots, would only fetch them again.
+        // Do not spill for a replica that merely lags and fetches its slots: it would only fetch them again.
         if self.spilled_ranges.is_empty() && !self.is_behind() {
             return;
         }
@@ -163,8 +164,8 @@ impl Agreement {
         if self.has_retired_next_slot() { self.retirement.retired().clone() } else { self.applied().point() }
     }
 
-    /// Takes each spilled range out of memory, unless it ends at one of these slots, or we have applied all of it.
-    /// Unless we `may_write`, a decision that the WAL lacks is forgotten, which at worst costs another copy.
+    /// Takes each range out of memory, unless it ends at a slot in `kept` or is fully applied. Without `may_write`, a
+    /// decision that the WAL lacks is forgotten, which at worst costs another catch-up.
     pub(super) fn stow_all_but(&mut self, kept: &[u64], may_write: bool) {
         let applied = self.history.applied().slot;
         for spilled_range in self.spilled_ranges.iter_mut() {
@@ -181,7 +182,7 @@ impl Agreement {
                 let values = slot.register.values().chain(slot.synced.values());
                 values.flat_map(|value| value.cut.prefixes()).for_each(|prefix| spilled.add_named(prefix));
                 places.extend(slot.place());
-                // By the time that we apply the slot, no peer may remember how it went.
+                // Write the decision now, since no peer may remember it by the time that we apply the slot.
                 let decided = decision(id, &slot, &self.peers);
                 places.extend(match (slot.decided_at.filter(|place| self.wal.keeps(*place)), decided) {
                     (None, Some(value)) if may_write => {
@@ -200,7 +201,8 @@ impl Agreement {
         }
     }
 
-    /// At a start, a record that belongs to a spilled spilled range is only noted there. Returns whether it does.
+    /// During replay, notes the place of a record that belongs to a spilled range instead of loading it. Returns
+    /// whether it belongs to one.
     pub(super) fn stow_record(&mut self, record: &Record, bytes: usize, place: Place) -> bool {
         let spilled = match record {
             Record::Batch(batch) => {

@@ -38,11 +38,12 @@ pub struct Start {
     pub checkpoint: Checkpoint,
     /// The number of `records[0]`, or of the next record if there are none.
     pub first_record: u64,
-    /// The WAL. If it is empty we take a new disk ID, and vote again once the members name that.
+    /// The WAL's records. If there are none, the replica takes a new disk ID and votes again once the members list that
+    /// ID.
     pub records: Vec<Bytes>,
     /// What the anchor says of that WAL.
     pub disk: DiskState,
-    /// For how long a rebooted disk holds out for all voters, once it has heard from a majority.
+    /// How long a rebooted disk waits for all voters, once it has heard from a majority.
     pub start_grace: Duration,
     /// Signs our answers to membership checks. Only a test that plays a few peers by hand leaves it out: every peer is then believed.
     pub keyring: Option<Arc<dyn Keyring>>,
@@ -56,8 +57,8 @@ impl Agreement {
         Self::start_in_parts(start, now, |_| Ok(Vec::new()))
     }
 
-    /// The same, with a WAL that may not fit in memory. `start` has its first records, and `read_from` gives some from
-    /// any later number on, or none at the end.
+    /// Like [`Self::start`], for a WAL that may not fit in memory. `start` has its first records, and `read_from`
+    /// returns some records from any later number on, or none at the end.
     pub fn start_in_parts<E: From<Malformed>>(
         start: Start,
         now: Duration,
@@ -132,8 +133,8 @@ impl Agreement {
         Ok(agreement)
     }
 
-    /// Adds the anchor's verdict, and an operator's word since the last incarnation, to what the WAL remembers. An empty WAL has no
-    /// `state`: its new disk ID has had no vote to forget.
+    /// Combines the standing in the WAL with the anchor's verdict, and with any `vouch` since the last start. An empty
+    /// WAL has no `state`, because its new disk ID has no votes to forget.
     fn settle_standing(&mut self, state: Option<DiskState>, vouched_at: Option<u64>) {
         let is_blank = state.is_none() || self.identity.standing.is_blank;
         let found = Standing { is_blank, ..self.identity.standing }.after_applying(self.applied());
@@ -169,7 +170,7 @@ impl Agreement {
             Record::Decided { .. } => {}
             Record::VoteCounts(counts) => self.hear_vote_counts(counts),
             Record::Standing(standing) => self.identity.standing = standing,
-            // The operator's word settles which disks are the latest, whatever we remember of them.
+            // The operator has declared which disks are the latest, so the remembered vote counts no longer apply.
             Record::Vouched { .. } => self.vote_counts = Default::default(),
             Record::RetiredDoubt(_) | Record::RetiredVouch | Record::RetiredVouchCount(..) => {
                 self.identity.standing.doubt = record.doubt_after(self.doubt());

@@ -15,7 +15,7 @@ impl Agreement {
         self.deliver();
         self.run_pipeline();
         self.follow_moves();
-        // This comes before anything is sent, so that nothing from after a removal reaches its subject.
+        // Review before anything is sent, so that a removed member receives nothing from after its removal.
         self.review_peers();
         if self.identity.trust().quorum < quorum && self.identity.standing.proven_from.is_none() {
             self.repeat_votes();

@@ -29,7 +29,7 @@ impl Tip {
         Self { era, number, covered, undecided: Vec::new(), handovers: 0, is_open: false }
     }
 
-    /// The slot itself.
+    /// The ID of the tip's slot.
     pub fn slot(&self) -> SlotId {
         self.era.slot(self.number)
     }

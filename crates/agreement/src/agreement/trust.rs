@@ -15,8 +15,8 @@ impl Agreement {
         self.now = now;
     }
 
-    /// This peer's next messages come from the process of this name. Say so before each packet's messages. The name must be
-    /// random, and stored nowhere, so that someone who has only its key and its disk cannot use it.
+    /// Names the peer's process from which the next messages come. Call it before each packet's messages. The name must
+    /// be random and never stored, so that someone who has only the peer's key and disk cannot use it.
     pub fn handle_process(&mut self, now: Duration, from: MemberId, name: u64) {
         self.handle_time(now);
         if self.applied().is_member(from) || self.peers.get(from).is_some() {
@@ -30,15 +30,17 @@ impl Agreement {
         self.membership_check.believes(self.now, id)
     }
 
-    /// Whether this peer may be sent batches. One that has fallen silent may still hear us, and would wait in vain for batches
-    /// that our status announces. A thief can be silent too, so it gets them only while the voters that we hear show that it is a member.
+    /// Whether this peer may be sent batches. A silent peer may still hear us, and would wait in vain for the batches
+    /// that our status announces. But someone with a removed member's key can be silent too, so the other voters must
+    /// show that the peer is still a member.
     pub fn may_send_batches_to(&self, id: MemberId) -> bool {
         self.speaks_to(id)
             && (self.is_confirmed(id)
                 || (self.membership_check.was_confirmed(id) && self.have_missed_no_removal_of(id)))
     }
 
-    /// Whether half of the other voters, we and at least one more, have just shown members no later than ours.
+    /// Whether at least half of the voters other than `id`, counting us and at least one peer, currently report a
+    /// membership no newer than ours.
     fn have_missed_no_removal_of(&self, id: MemberId) -> bool {
         let agrees = |voter| {
             self.claims()

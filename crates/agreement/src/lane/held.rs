@@ -49,7 +49,7 @@ pub struct Lane {
     first_missing: u64,
     held: u64,
     decided: u64,
-    /// The most batches that a vote of ours has named. It may have skipped a gap that a peer had applied.
+    /// The highest batch count in any of our votes. The vote may have skipped missing batches that a peer had applied.
     voted: u64,
     grew_at: Duration,
 }
@@ -65,12 +65,12 @@ impl Lane {
         self.batches.range(index..).map(|(index, held)| (*index, held))
     }
 
-    /// Some replica has applied this many batches, so we can vote without having them.
+    /// How many batches some replica has applied. We can vote for those without holding them.
     pub fn applied_somewhere(&self) -> u64 {
         self.applied_somewhere
     }
 
-    /// The first batch that stands in the way of a vote.
+    /// The first missing batch that no replica is known to have applied. We cannot vote beyond it.
     pub fn first_missing(&self) -> u64 {
         self.first_missing
     }
@@ -148,7 +148,7 @@ pub struct Lanes {
     /// The batches that we kept from before our disk took a new ID. A restart does not replay their records.
     inherited: Cut,
     bytes: usize,
-    /// The same for all the batches that we have ever taken.
+    /// The memory size of all the batches that were ever inserted.
     bytes_taken: u64,
 }
 
@@ -238,7 +238,8 @@ impl Lanes {
         self.lanes.len() < LANES_MAX || self.lanes.contains_key(&incarnation)
     }
 
-    /// Every restart of a peer leaves a sealed lane, which stays for as long as the history names it.
+    /// Whether over half of the table of lanes is in use. Each restart of a peer leaves a sealed lane, which stays for
+    /// as long as the history names it.
     pub(crate) fn is_half_full(&self) -> bool {
         self.lanes.len() > LANES_MAX / 2
     }
@@ -351,10 +352,11 @@ impl Lanes {
         self.drop_through(if is_applied { &dropped } else { applied }, |_| false);
     }
 
-    /// Writes the oldest undecided batches again if they keep much of a WAL that has only `room` left.
+    /// Rewrites the oldest undecided batches at the WAL's end, if they prevent trimming much of a WAL that has only
+    /// `room` bytes left.
     ///
-    /// A slot will cover them in the end. But if the records behind them fill the disk first, we cannot vote in that slot.
-    /// It is done only for what lies before the oldest `register`, and only if it frees twice what it writes.
+    /// A slot would cover them eventually, but if later records fill the disk first, we cannot vote in that slot. Only
+    /// records before the oldest `register` are rewritten, and only if that frees twice what it writes.
     pub(crate) fn rewrite_pinning(
         &mut self,
         retired: &Cut,
@@ -396,9 +398,10 @@ impl Lanes {
     /// `unsynced_max` bytes on their way to the WAL, it is dropped instead. No vote of ours rests on it: a batch
     /// that a vote names counts as held even behind a gap, since a restart forgets that a peer had applied the gap.
     ///
-    /// Nor need a batch that only carries a proposal ever be applied. It is written again too, but never dropped.
+    /// A batch that only carries a proposal may never be applied either. It is rewritten too, but never dropped.
     ///
-    /// None of this is done behind a record that must stay. It would free nothing, and add a copy at every call.
+    /// Nothing is rewritten while an older record must stay, since that would free nothing and add a duplicate at every
+    /// call.
     pub(crate) fn oldest_record(
         &mut self,
         retired: &Cut,

@@ -19,9 +19,10 @@ const COMMAND_OVERHEAD_BYTES: usize = 64;
 struct Submitted {
     ticket: u64,
     command: Bytes,
-    /// Its caller has had a reply, or it has a later place. So it need never be sent again from this one, and `command` is empty.
+    /// The caller has had a reply, or the command was queued again. Either way it is never resent from here, and
+    /// `command` is empty.
     is_answered: bool,
-    /// A peer has said what came of it in its present place, if only that we must apply it ourselves.
+    /// A peer has reported its outcome at this place, or has said that we must apply it ourselves.
     is_reported: bool,
     /// The command has been queued again, and its ticket comes back from that later place.
     is_repeated: bool,
@@ -153,8 +154,8 @@ impl OwnLane {
         }
     }
 
-    /// The ticket of the next command in the first `count` batches, which the store is being given.
-    /// There is none if a store that went back is given the command again, or if the command has a later place.
+    /// Takes the ticket of the next command in the first `count` batches, as the store is given it. Returns `None` if
+    /// the store has been given the command before, or if the command was queued again.
     pub fn deliver(&mut self, count: u64) -> Option<u64> {
         let (_, submitted) = self.sent.pop_front_if(|(index, _)| *index < count)?;
         self.unapplied_bytes -= submitted.command.len() + COMMAND_OVERHEAD_BYTES;
@@ -172,8 +173,8 @@ impl OwnLane {
         place(batches.start)..place(batches.end.max(batches.start))
     }
 
-    /// Offers `answer` the ticket of the command in each of these places. A command for which it returns true is
-    /// forgotten, but for its place.
+    /// Calls `answer` with the ticket of the command in each of these places. If it returns true, the command's bytes
+    /// are freed and only its place is kept.
     pub fn answer(&mut self, places: Range<usize>, mut answer: impl FnMut(u64) -> bool) {
         for (_, submitted) in self.sent.range_mut(places) {
             submitted.is_reported = true;
@@ -184,7 +185,7 @@ impl OwnLane {
         }
     }
 
-    /// The batches in which a command ends that neither the store nor a peer has reported on, in order, with repeats.
+    /// The index of the last batch of each command that neither the store nor a peer has reported on, in order.
     pub fn unreported(&self) -> impl Iterator<Item = u64> {
         self.sent.iter().filter(|(_, submitted)| !submitted.is_reported).map(|(index, _)| *index)
     }

@@ -7,7 +7,7 @@ use super::held::Lanes;
 use crate::cut::{Cut, Incarnation};
 use crate::limits::LANES_MAX;
 
-/// Which part of a peer has asked.
+/// Which part of the peer made a request.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Asker {
     Strategy,

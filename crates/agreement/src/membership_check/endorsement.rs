@@ -1,7 +1,7 @@
 //! Collects a majority's signatures on a new list of voters, before we put that change in our lane.
 //!
-//! The request travels as a call does, so it reaches any majority that is connected. But a member signs or relays it only if it
-//! believes the peer that brought it, who could have put the change in the log anyway.
+//! The request is relayed like a membership check's call, so it reaches any connected majority. A member signs or
+//! relays it only if it believes the peer that delivered it, which could have put the change in the log anyway.
 
 use std::collections::BTreeSet;
 use std::time::Duration;

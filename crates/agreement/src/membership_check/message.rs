@@ -9,10 +9,10 @@ use crate::members::MemberId;
 use crate::membership_view::MembershipView;
 use crate::signed_views::Chain;
 
-/// Begins all that we sign. The same keys sign TLS handshakes, which begin with 64 spaces.
+/// The prefix of every signed answer. The same keys sign TLS handshakes, which begin with 64 spaces.
 const DOMAIN: &[u8] = b"quorumline roll call 1\0";
 
-/// Shows that an answer was made after a call. Only the caller can tell the nonce from the number.
+/// Proves that an answer was made after the call. Only the caller can derive the nonce from the number.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Challenge {
     pub number: u64,
@@ -24,7 +24,8 @@ pub(crate) struct Challenge {
 pub(crate) struct Statement {
     pub challenge: Challenge,
     pub view: MembershipView,
-    /// A statement that goes straight to its caller needs none, since the connection has proved the same key.
+    /// Absent if the statement goes straight to the caller, since the connection has already authenticated the same
+    /// key.
     pub signature: Option<Vec<u8>>,
 }
 

@@ -1,10 +1,10 @@
 //! Guards against a member whose removal we have missed. Its certificate is still good, and our log still lists it, so
 //! whoever gets hold of its disk could tell us anything.
 //!
-//! When a process of a peer first speaks to us, we **call the membership view**: we send every member a fresh random number, and each
-//! answers with its list of members. We believe that process once half of the other voters, ourselves among them, have
-//! answered with lists that have not removed it. With the peer, those are a majority. A removal is reported only once a
-//! majority of the others have it on disk, so one of any such half would know of it.
+//! When a peer's process first speaks, this replica sends a **call** to every member: a fresh random number, which each
+//! answers with its membership view. The process is believed once half of the other voters, including this one, have
+//! answered with views that still list it. With the peer, those are a majority. A removal is reported only once a
+//! majority of the others have it on disk, so any such half includes one that knows of it.
 //!
 //! - **Stars and chains.** Each member that answers is asked to relay the call to those that have not. Answers that are
 //!   relayed are signed, so a relay can only pass them on or drop them.
@@ -13,8 +13,9 @@
 //! - **A new connection needs no call**, since a thief who has the disk and the key still runs a new process. We also call
 //!   when a process returns after [`ABSENCE`], because it may have been resumed from an image of its memory.
 //!
-//! An answer counts however late it comes, and a peer that keeps pausing is called only once. So no timer here can keep a
-//! connected majority from believing each other. `journal/view-call.md` has the options and what remains impossible.
+//! An answer counts however late it comes, and a peer that keeps pausing is checked only once. So no timer here can
+//! keep a connected majority from believing each other. `journal/roll-call.md` has the options and what remains
+//! impossible.
 
 mod endorsement;
 mod message;
@@ -43,7 +44,7 @@ use crate::signed_views::Chain;
 
 /// A peer that we have not heard for this long is absent, and is not believed.
 const ABSENCE: Duration = Duration::from_secs(3);
-/// After one absence, the next calls for a membership check only if the peer has been present for this long in between.
+/// After one absence, a further one triggers a new check only if the peer was present for this long in between.
 const STEADY_AFTER: Duration = Duration::from_secs(5);
 /// On [`Evidence::Bare`], the members that have not answered get this long to object.
 const OBJECTION_TIME: Duration = Duration::from_secs(2);
@@ -55,7 +56,7 @@ const EARLIER_PROCESSES_MAX: usize = 4;
 /// One process of a peer.
 #[derive(Debug)]
 struct Process {
-    /// As the link names it, if the caller has links.
+    /// The random name that the link layer gives the process, if the caller has a link layer.
     name: Option<u64>,
     heard_at: Duration,
     /// `None` once the membership check has confirmed it.
@@ -133,10 +134,10 @@ impl MembershipCheck {
             && self.witnesses.objections(id).any(|(objector, _)| self.believes(now, objector))
     }
 
-    /// What this peer sends next comes from the process of this name.
+    /// Notes that this peer's next messages come from the process with this name.
     ///
-    /// The late packets of a dead process mix with those of its successor. Each process keeps its own membership check through that,
-    /// or every late packet would void the calls under way and begin another.
+    /// A dead process's delayed packets mix with its successor's. Each process keeps its own state, or every delayed
+    /// packet would cancel the check under way and begin another.
     pub fn handle_process(&mut self, now: Duration, from: MemberId, name: u64) {
         if self.processes.get(&from).is_some_and(|process| process.name == Some(name)) {
             return;
@@ -155,7 +156,7 @@ impl MembershipCheck {
         let met = self.meet(now, None);
         let process = self.processes.entry(from).or_insert(met);
         if !process.is_present(now) {
-            // A call that is under way goes on, or a peer that stutters might never see the end of one.
+            // Do not restart a check that is under way, or a peer that keeps pausing might never complete one.
             if process.back_since.replace(now).is_none_or(|since| process.heard_at >= since + STEADY_AFTER) {
                 process.wait.get_or_insert(Wait { first_call: self.calls + 1, since: now });
             }
@@ -246,7 +247,8 @@ impl MembershipCheck {
         }
     }
 
-    /// Forgets those that are no longer `peers`, confirms those whose time has come, and calls the membership view if that is due.
+    /// Forgets members that are no longer `peers`, confirms processes that now have enough evidence, and sends a call
+    /// if one is due.
     pub fn review(
         &mut self,
         now: Duration,
@@ -267,7 +269,7 @@ impl MembershipCheck {
         }
     }
 
-    /// When there is next something to send of our own accord.
+    /// When the next call or request for signatures is due.
     pub fn next_tick(&self, now: Duration) -> Option<Duration> {
         self.next_call(now).into_iter().chain(self.endorsement.as_ref().map(Endorsement::next_request)).min()
     }

@@ -12,7 +12,8 @@ use crate::membership_view::MembershipView;
 pub(super) struct Witness {
     pub call: u64,
     pub view: MembershipView,
-    /// The last list to which a chain that it has shown leads, and the version of our own list that it leads from.
+    /// The latest view that this member's chain of signatures proves, and the version of our own view at which the
+    /// chain starts.
     pub proven: Option<(MembershipView, Option<u64>)>,
     pub heard_at: Duration,
 }
@@ -69,12 +70,12 @@ impl Witnesses {
         let is_witness = |voter| {
             voter == me || answers.clone().any(|(id, witness)| id == voter && !witness.view.has_removed(peer))
         };
-        // How many voters there are besides the two of us, and how many of those have spoken for the peer.
+        // Counts the voters other than us and the peer, and how many of them still list the peer.
         let third_parties = |view: &MembershipView| {
             let others = view.voters.iter().filter(|id| ![me, peer].contains(id));
             (others.clone().count(), others.filter(|id| is_witness(**id)).count())
         };
-        // Among three voters our own word would do, and we may be the one that has missed several changes.
+        // With three voters our own view would suffice, but we may be the one that has missed several changes.
         let by_own = match third_parties(own) {
             _ if !own.rules_out_removal(peer, is_witness) => Evidence::Lacking,
             (1.., 0) => Evidence::Bare,
@@ -83,7 +84,8 @@ impl Witnesses {
         // Most of the voters that we know may be gone. A later membership view then counts, if a chain of signatures leads to it.
         let proven = answers.clone().filter_map(|(_, witness)| witness.proven.as_ref());
         let proven = proven.filter(|(_, from)| *from == own.version).map(|(view, _)| view);
-        // An empty store's contacts may be older than any chain. It then counts keys, and wants as many as a majority of those.
+        // An empty store's contacts may be older than any chain. It then accepts any view, once the members that have
+        // answered are as many as a majority of the contacts.
         let keys = 2 + answers.clone().filter(|(id, _)| *id != peer && is_witness(*id)).count();
         let takes_any_list = own.version.is_none() && 2 * keys > own.voters.len();
         let told = answers.clone().filter(|(id, _)| takes_any_list && *id != peer).map(|(_, it)| &it.view);

@@ -1,9 +1,10 @@
 //! Sends a large value to the peers *before* it enters the lane, so that the appends behind it need not wait for it.
 //!
-//! A lane is first in, first out. Six copies of 256 KiB take 200 ms on an uplink of 60 Mbit/s, and every append that
-//! entered the lane meanwhile would wait that long. So a large command first waits here, while the links take its
-//! *pieces* with the room that the lane leaves. Then it enters the lane like any other. Each of its batches ends with
-//! one of those pieces, and goes to a peer that was sent the piece as a *stub*, which names the piece in its place.
+//! A lane is first in, first out. Sending 256 KiB to six peers takes 200 ms on an uplink of 60 Mbit/s, and every append
+//! that entered the lane meanwhile would wait that long. So a large command first waits here, while the links send its
+//! *pieces* with the bandwidth that the lane leaves. Then it enters the lane like any other. Each of its batches ends
+//! with one of those pieces. A peer that already has the piece is sent only a *stub*: the rest of the batch, and the
+//! piece's ID.
 //!
 //! This is only a way of encoding messages. The receiver puts the batch together again before agreement sees it. A stub
 //! whose piece never comes is one more lost message, and a batch that is asked for again is sent whole.

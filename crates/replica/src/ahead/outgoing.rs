@@ -41,12 +41,13 @@ struct Waiting {
 struct Prepaid {
     id: u64,
     piece: Bytes,
-    /// Its batch may take a detour and never use it, so it is forgotten at this time.
+    /// When to forget the piece. Its batch may be relayed by another peer and never use it.
     until: Duration,
 }
 
 impl Waiting {
-    /// The lane puts these in batches of their own. What is left shares a batch with the next commands.
+    /// The number of full batches that the command fills. The remainder shares a batch with the next commands, and is
+    /// not sent ahead.
     fn pieces(&self) -> usize {
         self.command.len().saturating_sub(1).min(AHEAD_BYTES_MAX) / BATCH_BYTES_MAX
     }
@@ -106,9 +107,9 @@ impl Outgoing {
 
     /// The next command for the lane, with its ticket.
     ///
-    /// It is due once every peer has been sent its pieces. A minority of thin links can put that off only by half of the
-    /// time that the majority took. If the lane leaves too little room, the command takes its turn there after
-    /// [`AHEAD_WAIT_MAX`], since the lane can route around a full link or uplink.
+    /// A command is due once every peer has been sent its pieces. A minority of slow links can delay that by at most
+    /// half of the time that the majority took. If the lane leaves too little bandwidth, the command enters it after
+    /// [`AHEAD_WAIT_MAX`] anyway, since the lane can route around a full link or uplink.
     pub fn poll_due(&mut self, now: Duration, lane_has_room: bool) -> Option<(u64, Bytes)> {
         for prepaid in self.prepaid.values_mut() {
             prepaid.drain(..prepaid.partition_point(|piece| piece.until <= now));
@@ -140,7 +141,7 @@ impl Outgoing {
         let stub = self.prepaid.get_mut(&to).and_then(|prepaid| {
             let rest = message.len().checked_sub(BATCH_BYTES_MAX).filter(|rest| *rest <= BATCH_BYTES_MAX)?;
             let index = prepaid.iter().position(|it| it.piece == message[rest..])?;
-            // The batches of the pieces before it have gone another way.
+            // Drop the earlier pieces too: their batches have gone by another route.
             let id = prepaid.drain(..=index).next_back()?.id;
             Some(Half { tag: STUB, id, bytes: message.slice(..rest) }.encode())
         });

@@ -1,4 +1,4 @@
-//! Tells a data folder from an earlier state of itself, and from a copy on another host.
+//! Detects a data folder that was restored to an earlier state, or copied from another host.
 //!
 //! Nothing inside a volume can show that the volume was put back to a snapshot. So each folder has an *anchor*: a small file
 //! elsewhere on its host, which says how far the folder has come. The folder has a *note* that names the same start.
@@ -6,9 +6,10 @@
 //!
 //! Invariants:
 //! - The anchor never claims more than the folder has synced, so an honest folder is never behind it.
-//! - Nothing that the folder has synced is shown to anyone before the anchor claims it, or has been emptied. That write needs no
-//!   sync: within one boot the page cache is exact, and after a reboot the anchor is still a lower bound.
-//! - The evidence stays as it was found until the WAL has synced the verdict, so no crash loses that.
+//! - Nothing that the folder has synced is shown to anyone until the anchor records it or has been emptied. That write
+//!   needs no sync: within one boot the page cache is exact, and after a reboot the anchor is still a lower bound.
+//! - The anchor and the note stay as they were found until the WAL has synced the verdict, so that no crash loses the
+//!   evidence.
 
 mod tag;
 #[cfg(test)]
@@ -27,26 +28,28 @@ use verdict::{Evidence, Found, Note, Record, StartId};
 
 const ANCHOR: &str = AnchorPlace::FILE;
 const NOTE: &str = "last-start";
-/// Stands in for a first note that had no room, and says only that the folder has a lasting anchor. It is empty, so it needs no block.
+/// An empty file that replaces the first note when the disk is full, since it needs no block. It says only that the
+/// folder has a lasting anchor.
 const STAND_IN: &str = "anchored";
-/// Each file is this long, whatever it says. It is within one sector, so no crash tears it, and overwriting it needs no room.
+/// The fixed size of an anchor or a note. It fits in one sector, so no crash tears it, and overwriting it needs no free
+/// space.
 const FILE_BYTES: usize = 128;
 const FORMAT: u8 = quorumline_version::same_at_every_version!(anchor);
 /// An anchor or a note that could not be written is tried again after this many checkpoints. Each try takes a few syncs.
 const RETRY_CHECKPOINTS: u32 = 5;
 
-/// What a host has for one data folder.
+/// Where a host keeps one data folder's anchor, and what else the host knows of that folder.
 #[derive(Clone, Debug, Default)]
 pub struct AnchorPlace {
     /// The folder for the anchor, which nobody else uses meanwhile. `None` if the host has no place that we may write.
     pub disk: Option<Arc<dyn Disk>>,
-    /// It outlives a reboot, and the container that we run in.
+    /// Whether the anchor's folder survives a reboot, and the replacement of our container.
     pub is_lasting: bool,
     /// The contents of the host's anchors for other folders of the same replica.
     pub others: Vec<Vec<u8>>,
     /// The folder has a stamp of release 0.1.0 that shows it to be a copy.
     pub is_stamped_clone: bool,
-    /// Differs from one boot to the next.
+    /// An ID of the host's current boot.
     pub boot: Option<u64>,
 }
 
@@ -55,7 +58,7 @@ impl AnchorPlace {
     pub const FILE: &str = "anchor";
     /// The name of the store's tag begins with this.
     pub const TAG_PREFIX: &str = tag::PREFIX;
-    /// Release 0.1.0 told copies by *stamps*: files named with this and their own time of birth.
+    /// Release 0.1.0 detected copied folders by *stamps*: files named with this prefix and their own creation time.
     pub const STAMP_PREFIX: &str = "born-";
 }
 
@@ -68,7 +71,7 @@ pub struct Anchor {
     /// What the start found.
     verdict: DiskState,
     evidence: Evidence,
-    /// Names this start, until the note and the anchor do.
+    /// The random ID of this start, until it has been written to the note and the anchor.
     unwritten_start: Option<u64>,
     /// The anchor's file, while it is whole.
     file: Option<Arc<dyn File>>,
@@ -107,7 +110,7 @@ impl Anchor {
                 .is_some_and(|note| tags.iter().any(|tag| !note.tags.contains(&Some(*tag)))),
         };
         let (record, verdict) = (evidence.anchor.whole(), evidence.verdict());
-        // Without its anchor, a folder that has run cannot show that its store has not gone back.
+        // Without its anchor, a folder that has been used before cannot prove that its store was not rolled back.
         let has_lost_anchor = verdict == DiskState::Rebooted && note.whole().is_some();
         let unknown = Record { store_slot: if has_lost_anchor { u64::MAX } else { 0 }, ..Record::default() };
         let mut anchor = Self {
@@ -123,7 +126,7 @@ impl Anchor {
             lacks_stand_in: false,
             problem: None,
         };
-        // The last start may have ended between its note and the anchor.
+        // The previous start may have crashed after writing its note and before updating the anchor.
         if let Some(note) = note.whole().filter(|_| anchor.is_matched()) {
             anchor.folder.sync()?;
             anchor.record.start = note.start;
@@ -161,21 +164,21 @@ impl Anchor {
         replace(disk, ANCHOR, &Record { is_retired: true, ..record }).map(drop)
     }
 
-    /// A slot that the store has synced. A store that is short of it has gone back, which no crash can bring about. It is
-    /// `u64::MAX` while that cannot be checked.
+    /// A slot that the store is known to have synced. A store below it was rolled back, since no crash loses synced
+    /// slots. It is `u64::MAX` while that cannot be checked.
     pub fn store_slot(&self) -> u64 {
         self.record.store_slot
     }
 
-    /// Why the anchor has just ceased to describe the folder. The replica works on, and we try again.
+    /// The error that has just kept the anchor from being updated. The replica keeps running, and the write is retried.
     pub fn take_problem(&mut self) -> Option<io::Error> {
         self.problem.take()
     }
 
-    /// The WAL has synced this many records. Call it before anything shows those, also for the records that the start has found.
-    /// After an error the anchor could prove an old folder, so the replica must stop.
+    /// Records that the WAL has synced this many records. Call it before they are shown to anyone, including those
+    /// found at the start. After an error the anchor could match an old folder, so the replica must stop.
     pub fn handle_synced(&mut self, wal_end: u64) -> io::Result<()> {
-        // An incarnation's first write holds the verdict.
+        // An incarnation's first write records the verdict, so the evidence may now be replaced.
         if wal_end > self.evidence.wal_end {
             self.renew_at(wal_end)?;
         }
@@ -201,7 +204,8 @@ impl Anchor {
         Ok(())
     }
 
-    /// The store has synced this slot. The anchor goes back only for one that `is_repaired`, since it may have been of another log.
+    /// Records that the store has synced this slot. The anchor's slot is lowered only if the store `is_repaired`, since
+    /// the higher slot may have been another log's.
     pub fn handle_stored(&mut self, slot: u64, is_repaired: bool) -> io::Result<()> {
         self.lapsed_for = self.lapsed_for.map(|checkpoints| checkpoints.wrapping_add(1));
         if self.lapsed_for.is_some_and(|checkpoints| checkpoints % RETRY_CHECKPOINTS == 0) {
@@ -215,7 +219,8 @@ impl Anchor {
         self.write_progress()
     }
 
-    /// Takes the steps of a start again. Otherwise one failed write would leave the folder unguarded for as long as it runs.
+    /// Opens and renews the anchor again, as a start does. Otherwise one failed write would leave the folder unguarded
+    /// until the next restart.
     fn retry(&mut self) -> io::Result<()> {
         if self.place.disk.is_none() || self.unwritten_start.is_some() {
             return Ok(());
@@ -232,14 +237,14 @@ impl Anchor {
     fn write_progress(&mut self) -> io::Result<()> {
         match self.evidence.anchor.whole() {
             _ if self.unwritten_start.is_none() => self.overwrite(false),
-            // An interrupted start must be finished for good before the WAL grows.
+            // Complete an interrupted start durably before the WAL grows.
             Some(found) if self.is_matched() => self.overwrite(found.start != self.record.start),
             _ => Ok(()),
         }
     }
 
-    /// Makes the folder as it is now the one that the anchor proves, which ends the evidence against it. It does nothing the
-    /// second time.
+    /// Rewrites the note and the anchor to match the folder as it is now, which erases any evidence against it. A
+    /// second call does nothing.
     pub fn renew(&mut self) -> io::Result<()> {
         self.renew_at(self.record.wal_end)
     }
@@ -273,9 +278,10 @@ impl Anchor {
                 self.store.as_deref().map_or(Ok(()), |store| tag::replace(store, old_tag, new_tag))?;
             }
             Err(error) if !disk::is_full(&error) => return Err(error),
-            // Without room for a new note, this incarnation goes on under the name of the last.
+            // With no space for a new note, keep using the previous start's ID.
             Err(_) if self.is_matched() => {}
-            // An emptied anchor would let this folder's snapshots pass for rebooted. So it names a start that no folder has.
+            // An emptied anchor would let this folder's snapshots pass as merely rebooted. So give it a start ID that
+            // no folder has.
             Err(error) if self.is_refuted() => {
                 self.record.start.random = random;
                 (self.lapsed_for, self.problem) = (Some(0), Some(error));
@@ -319,7 +325,7 @@ impl Anchor {
             .or_else(|error| self.give_up(error))
     }
 
-    /// An anchor that lags would prove a folder that has lost the votes since, so we empty it.
+    /// Empties an anchor that cannot be updated. A stale one would match a folder that has lost the later votes.
     fn give_up(&mut self, problem: io::Error) -> io::Result<()> {
         (self.file, self.lapsed_for, self.problem) = (None, Some(0), Some(problem));
         let file = self.place.disk.as_deref().map_or(Ok(None), |disk| open_if_there(disk, ANCHOR));
@@ -364,7 +370,7 @@ fn read<T: DeserializeOwned>(file: Option<&dyn File>) -> io::Result<Found<T>> {
     Ok(file.map(File::read_all).transpose()?.map_or(Found::Nothing, |bytes| decode(&bytes)))
 }
 
-/// The zeros stand for fields that the writer did not have.
+/// Decodes an anchor or a note. Fields that an older writer did not have are read from the zero padding.
 fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Found<T> {
     let body = bytes.split_last_chunk().filter(|(body, sum)| crc32c::crc32c(body).to_le_bytes() == **sum);
     match body.and_then(|(body, _)| postcard::from_bytes(body).ok()) {

@@ -9,7 +9,8 @@ use quorumline_storage::disk::{self, Disk};
 
 pub const PREFIX: &str = "wal-";
 
-/// A new store has none, and nor has one from an earlier release. One that was unpacked over another has two.
+/// The store's tags. A new store has none, and nor has one from an earlier release. A store that was unpacked over
+/// another has two.
 pub fn read(store: &dyn Disk) -> io::Result<Vec<u64>> {
     let number = |name: &String| u64::from_str_radix(name.strip_prefix(PREFIX)?, 16).ok();
     Ok(store.list()?.iter().filter_map(number).collect())
@@ -22,7 +23,7 @@ pub fn settle(store: &dyn Disk) -> io::Result<Option<u64>> {
     store.sync().map(|()| tags.first().copied())
 }
 
-/// A full disk leaves the `old` one, which the note allows too.
+/// Replaces the store's tag. On a full disk the `old` tag stays, which the note also accepts.
 pub fn replace(store: &dyn Disk, old: Option<u64>, new: u64) -> io::Result<()> {
     let replaced = match old {
         Some(old) if old == new => return Ok(()),

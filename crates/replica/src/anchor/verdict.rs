@@ -1,4 +1,4 @@
-//! What a folder's note and its host's anchor say about the folder. This is a pure table.
+//! Judges a data folder by comparing its note with its host's anchor. This module does no I/O.
 
 use serde::{Deserialize, Serialize};
 
@@ -62,10 +62,11 @@ pub struct Evidence {
     pub wal_end: u64,
     /// The present boot, if the system tells one from another.
     pub boot: Option<u64>,
-    /// The latest of this host's anchors for other folders of the same replica. If there is one, its anchors have not been wiped.
+    /// The latest of this host's anchors for other folders of the same replica. If there is one, the host's anchors
+    /// were not wiped.
     pub other: Option<Record>,
     pub is_stamped_clone: bool,
-    /// The folder has run beside a lasting anchor, and had no room for its first note.
+    /// The folder was used with a lasting anchor, but had no space for its first note.
     pub has_stand_in: bool,
     /// The store has a tag that the note does not know.
     pub has_strange_store: bool,
@@ -97,7 +98,7 @@ impl Evidence {
             // A first start, or the first after an upgrade. The same folder may have been deployed elsewhere before.
             (Nothing, Nothing | Unreadable) => DiskState::Rebooted,
             (Whole(note), Nothing) if note.has_lasting_anchor || self.other.is_some() => DiskState::Moved,
-            // An honest restart can lose such an anchor, and must not need an operator.
+            // An ordinary restart can lose an anchor that is not lasting, and must not need an operator.
             (Whole(_), Nothing | Unreadable) => DiskState::Rebooted,
             (Unreadable, Whole(anchor)) if self.wal_end < anchor.wal_end => DiskState::Old,
             (Unreadable, _) => DiskState::Moved,
@@ -105,11 +106,12 @@ impl Evidence {
     }
 
     fn compare(&self, note: Note, anchor: Record) -> DiskState {
-        // If the WAL has grown since, the anchor that was brought up to date is that of a clone of this machine.
+        // A start was interrupted only if the WAL has not grown since. If it has, the anchor that was updated is on a
+        // clone of this machine.
         let was_interrupted = note.previous == Some((anchor.start, anchor.wal_end))
             && note.wal_end.is_none_or(|end| self.wal_end <= end);
         match note.start == anchor.start || was_interrupted {
-            // It has run elsewhere since, and has come back.
+            // The folder has since been used on another host, and has come back.
             false if note.start.count > anchor.start.count => DiskState::Moved,
             false => DiskState::Old,
             true if self.wal_end < anchor.wal_end => DiskState::Old,

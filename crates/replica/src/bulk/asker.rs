@@ -74,7 +74,7 @@ impl Partial {
 #[derive(Default)]
 struct Source {
     open: BTreeMap<u32, Open>,
-    /// When it is next told what we want.
+    /// When to next send this source our list of open requests.
     due_at: Duration,
 }
 
@@ -151,7 +151,8 @@ impl Asker {
         self.open_queued(now);
         let mut failed = Vec::new();
         for (&peer, source) in self.sources.iter().filter(|(_, source)| now >= source.due_at) {
-            // A source's disk may hang while its link answers, so that takes the longer patience to notice.
+            // A silent link fails its requests early. A hung disk behind a live link is noticed only by the longer
+            // response timeout.
             let silence =
                 |capacity: Capacity| Some(capacity.silence.saturating_sub(4 * capacity.round_trip?));
             let is_gone = capacity(peer).and_then(silence).is_none_or(|silence| silence > BULK_SILENCE_MAX);
@@ -173,7 +174,8 @@ impl Asker {
             let wants = Wants { asker: self.name, number: self.messages, requests: source.wants() };
             messages.push((peer, Message::Wants(wants).encode(version)));
         }
-        // A source that misses the news that nothing is wanted forgets its responses by itself.
+        // Forget an idle source after one last message. If that is lost, the source drops its responses after a
+        // timeout.
         self.sources
             .retain(|peer, source| !source.open.is_empty() || messages.iter().all(|(to, _)| to != peer));
         messages
@@ -233,8 +235,8 @@ impl Source {
     }
 }
 
-/// How long we wait for a response. It stays at least twice as long as any recent wait, so a network that is
-/// merely slow cannot stop a transfer, and comes down slowly with each answer.
+/// The adaptive timeout for a response. It stays at least twice any recent wait, so that a slow network cannot stop a
+/// transfer, and shrinks by 1/16 with each answer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 struct ResponseTimeout(Duration);
 

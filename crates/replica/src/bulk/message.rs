@@ -47,10 +47,10 @@ pub struct Wants<'a> {
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Want<'a> {
     pub id: u32,
-    /// It is sent once, and again whenever the source says that it lacks it.
+    /// The request itself. It is sent once, and again whenever the source says that it lacks it.
     #[serde(borrow)]
     pub body: Option<&'a [u8]>,
-    /// Once a piece has come: the response that it is of, and the first of that response's gaps.
+    /// Once a piece has arrived: the ID of its response, and the first ranges of that response that are still missing.
     pub lacks: Option<(u64, Vec<Range<u32>>)>,
 }
 

@@ -1,9 +1,9 @@
 //! The requests and responses of the store's transfers, as the lowest class of traffic on the links.
 //!
-//! A response has up to megabytes, and the link pulls it in pieces when nothing else wants the room. So this module has no
-//! window and no rate of its own. An asker repeats which requests it has open and which pieces they lack, and that one message
-//! also acknowledges and cancels. The link repairs random loss. A piece is sent again from here only when the link has settled
-//! all that it sent with that piece, and the asker still lacks it.
+//! A response may have megabytes, and the link pulls it in pieces when nothing else needs the bandwidth. So this module
+//! has no window or rate of its own. An asker periodically lists its open requests and the pieces that they lack, and
+//! that one message also acknowledges and cancels. The link repairs random loss. This module resends a piece only if
+//! the link has finished with it and the asker still lacks it.
 //!
 //! | module | holds |
 //! |---|---|

@@ -25,7 +25,7 @@ pub struct Question {
 
 enum Request {
     Queued(Bytes),
-    /// The store has it, under this ticket.
+    /// The store is serving the request, under this ticket.
     Served(u64),
     Answered(Answer),
     Refused,
@@ -46,7 +46,7 @@ impl Answer {
         self.bytes.len() - self.sent_to.unwrap_or(0) as usize
     }
 
-    /// A piece is lost if the asker lacks it although it was taken before `arrived_until`.
+    /// Marks as lost the pieces that the asker lacks although the link took them before `arrived_until`.
     fn handle_want(&mut self, want: &Want, arrived_until: Duration) {
         let gaps = want.lacks.as_ref().filter(|(response, _)| *response == self.ticket).map(|(_, gaps)| gaps);
         let is_lacked =
@@ -68,7 +68,7 @@ impl Answer {
 
 #[derive(Default)]
 struct Asker {
-    /// Its process, and the number and the time of its latest message.
+    /// The random name of the asker's process. The next fields are the number and time of its latest message.
     name: u32,
     number: u64,
     heard_at: Duration,
@@ -90,7 +90,7 @@ impl Asker {
 pub struct Source {
     askers: BTreeMap<MemberId, Asker>,
     next_ticket: u64,
-    /// How many requests the store has.
+    /// How many requests the store is serving.
     served: usize,
 }
 
@@ -116,7 +116,8 @@ impl Source {
         }
         (asker.number, asker.heard_at, asker.capacity) = (wants.number, now, capacity);
         asker.requests.retain(|id, _| wants.requests.iter().any(|want| want.id == *id));
-        // The link resends what it loses at random, and may have given up on what is only far away.
+        // Allow a round trip as well: the link resends random losses itself, and may have given up on pieces that are
+        // merely slow.
         let delay = capacity.round_trip.unwrap_or_default().max(capacity.silence);
         let arrived_until = capacity.in_flight_from.min(now.saturating_sub(delay * 5 / 4));
         let (mut replies, mut ids) = (Vec::new(), Vec::new());

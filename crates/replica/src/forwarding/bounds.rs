@@ -21,7 +21,7 @@ impl Bucket {
     }
 }
 
-/// Packets in order. When it is full the oldest give way, since later control messages make up for them.
+/// A bounded queue of packets. When it is full the oldest are dropped, since later control messages supersede them.
 #[derive(Default)]
 pub struct Queue {
     packets: VecDeque<Bytes>,

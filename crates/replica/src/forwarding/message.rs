@@ -29,7 +29,7 @@ pub enum Message<'a> {
     },
 }
 
-/// Each advert replaces the sender's last.
+/// A neighbour's routing advertisement. Each replaces the sender's previous one.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Advert {
     /// The peers to which the sender has no good link.

@@ -56,7 +56,7 @@ struct Peer {
     inbound: Queue,
     entrance: Entrance,
     exit: Exit,
-    /// If agreement does not know it, until when we keep a route for the answers to its packets.
+    /// For a peer that agreement does not know: until when to keep a route for answering its packets.
     sought_until: Duration,
 }
 
@@ -84,7 +84,7 @@ impl Forwarding {
         }
     }
 
-    /// Takes a neighbour's advert or packet. A replica that we have no row for is not listened to.
+    /// Handles a neighbour's advert or packet. Messages from unknown or unlinked neighbours are dropped.
     pub fn handle_message(
         &mut self,
         now: Duration,
@@ -100,7 +100,7 @@ impl Forwarding {
                 self.send(now, origin, &onward, bytes)
             }
             Message::Packet { origin, bytes, .. } => {
-                // It may have joined in a slot that we have yet to apply.
+                // Accept an unknown origin, since it may have joined in a slot that we have yet to apply.
                 let has_row = self.peers.contains_key(&origin) || self.peers.len() < self.known + MEMBERS_MAX;
                 if has_row && origin != self.me {
                     let peer = self.peers.entry(origin).or_default();

@@ -20,14 +20,15 @@ use quorumline_flow::Capacity;
 
 use super::message::{Advert, Route};
 
-/// A thin link counts as slow by the time that it takes for this much.
+/// A link's delay includes the time to send this many bytes, so that a link with little bandwidth counts as slow.
 const PROBE_BYTES: f64 = 8e3;
 /// We seek a route to a peer whose link has a longer delay than any path on earth.
 const SEEK_AFTER: Duration = Duration::from_millis(500);
-/// A tunnel opens once the direct delay exceeds 1.5 times the route's by this much. It stays for the second time after that.
+/// A tunnel opens once `direct delay > 1.5 × route's delay + GAIN_MIN`, and closes `LINGER` after that stops holding.
 const GAIN_MIN: Duration = Duration::from_millis(250);
 const LINGER: Duration = Duration::from_secs(1);
-/// A link that has been silent for this long and four round trips is in no route, and an advert counts for this long.
+/// A link is left out of routes once it has been silent for this long plus four round trips. Adverts expire after this
+/// long too.
 const LIFETIME: Duration = Duration::from_secs(10);
 /// A link that has stalled carries a penalty of up to this, which wears off over the lifetime. So a link that flaps does not
 /// keep drawing routes away from a steady one.
@@ -115,7 +116,8 @@ impl Routes {
             let better =
                 detour.as_ref().map(Route::delay).filter(|delay| peer.delay > *delay * 3 / 2 + GAIN_MIN);
             peer.worse_since = better.map(|_| peer.worse_since.unwrap_or(now));
-            // When a peer returns, a neighbour may hear it first. Our own link then shows within a round trip that it works.
+            // Wait a round trip before opening a tunnel: when a peer returns, a neighbour may hear it just before we
+            // do.
             let has_lasted = |(delay, since)| now >= since + delay || peer.unmeasured_since.is_some();
             if better.zip(peer.worse_since).is_some_and(has_lasted) {
                 peer.tunnel_until = now + LINGER;

@@ -1,4 +1,5 @@
-//! Outcomes ahead of values: a replica answers its clients even while it lacks other replicas' batches.
+//! Forwards outcomes between replicas, so that a replica can answer its clients even while it lacks other replicas'
+//! batches.
 //!
 //! To apply a slot, a replica needs every batch of every lane up to it. One that has just returned, or whose
 //! inbound links are thin, may lack those for a long time. But its own lane is decided all the same, and whoever
@@ -8,12 +9,13 @@
 //! A message names its commands by their place: the lane, the batches that the slot took from it, and an offset. A
 //! lane belongs to one incarnation and never forks, so a place means the same command to the sender and to the owner.
 //!
-//! Every replica that applies the slot sends a copy, and in the end we apply it ourselves. When all of the owner's links
-//! overflow at once, all copies are lost together. So each is sent once more if the owner still lags a little later.
-//! An owner that has missed both asks for them, from one peer after another, for as long as it lags.
+//! Every replica that applies the slot sends the outcomes, and in the end the lane's owner applies it too. When all of
+//! the owner's links overflow at once, all those messages are lost together. So each is repeated once if the owner
+//! still lags a little later. An owner that has missed both asks one peer after another, for as long as it lags.
 //!
-//! Peers keep outcomes in memory, and only so many. If asking is in vain, the owner puts the commands in its lane again. Every
-//! store knows them by their request IDs, so they write nothing, and their first outcomes come back in the usual way.
+//! Peers keep a bounded number of outcomes, in memory. If none has them, the owner puts the commands in its lane again.
+//! Every store recognises them by their request IDs, so they write nothing, and their first outcomes come back in the
+//! usual way.
 //!
 //! A replica that lags also asks its peers about the marks of its clients' sessions. Only a store can answer that, so those
 //! messages are the driver's own, and are merely carried here.
@@ -58,7 +60,7 @@ struct Ask {
 }
 
 struct Kept {
-    /// It is set by the first call of [`Outcomes::repeat`] that sees the message.
+    /// When to send the message again. The first call of [`Outcomes::repeat`] that sees it sets this.
     due: Option<Duration>,
     to: MemberId,
     slot: u64,
@@ -175,8 +177,8 @@ impl Outcomes {
     /// Asks one of the peers that are `ahead` of us about the `unanswered` batches that have been in our lane for two
     /// intervals. The lane, of `incarnation`, now has `lane_end` batches.
     ///
-    /// If the first of those has often been asked about, returns how many batches of the lane to give up on. A batch that no
-    /// peer has applied does not count: it is not among the first `applied`.
+    /// If the first such batch has been asked about too often, returns how many of the lane's batches to give up on.
+    /// Only the first `applied` batches count, since no peer has applied the rest.
     pub fn ask_for_overdue(
         &mut self,
         now: Duration,

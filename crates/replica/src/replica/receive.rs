@@ -121,8 +121,8 @@ impl<T> Replica<T> {
             let peers = Peers { now, links: &self.links, agreement: self.consensus.agreement() };
             return Ok(self.bulk.handle_message(now, from, &message, &peers)?);
         }
-        // All that we take in waits in memory for the disk. If that has hung, go deaf: to the others it
-        // is one more cut link.
+        // Everything that is accepted waits in memory for the WAL. If the disk has hung, drop peers' messages: to them
+        // it looks like a cut link.
         if self.unsynced.is_full() {
             self.messages_dropped += 1;
             return Ok(());

@@ -52,7 +52,7 @@ impl bulk::Peers for Peers<'_> {
         self.agreement.is_confirmed(peer)
     }
 
-    /// A removed member's certificate is still good.
+    /// Checks the membership too, because a removed member's certificate is still valid.
     fn may_serve(&self, peer: MemberId) -> bool {
         self.agreement.members().get(peer).is_some()
             && self.agreement.speaks_to(peer)

@@ -25,9 +25,9 @@ use crate::screen::{Append, Price};
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Verdict {
     Fits,
-    /// It may fit once more is decided, maintenance has freed space, or new reports have come.
+    /// The append may fit once more is decided, maintenance has freed space, or new reports have come.
     Wait,
-    /// It will not fit until keys are deleted.
+    /// The append will not fit until keys are deleted.
     Full,
     /// A majority has space for it, but our own WAL has none. Another replica can take it.
     Elsewhere,
@@ -36,7 +36,8 @@ pub enum Verdict {
 /// What a majority of the disks allows. Each figure is the one that the worst disk of the best majority gives.
 #[derive(Clone, Copy, Debug)]
 pub struct Terms {
-    /// For each of [`PURPOSES`], what may be spent before its threshold, and the same by the reports alone.
+    /// For each of [`PURPOSES`], what may be spent before its threshold. `reported_spare` ignores what was spent since
+    /// the reports.
     spare: [u64; 3],
     reported_spare: [u64; 3],
     window: u64,
@@ -45,7 +46,7 @@ pub struct Terms {
     price_max_later: u64,
     /// What the reports alone allow.
     reported_price_max: u64,
-    /// Limits like the first two, for the length of a command, in our own WAL.
+    /// The longest command that our own WAL can take now, and after maintenance.
     command_max: u64,
     command_max_later: u64,
     /// Whether the reports are current. An old report may delay an append, but never refuse it for good.
@@ -79,7 +80,8 @@ impl Default for Terms {
 }
 
 impl Terms {
-    /// Takes at least `quorum` voters' rooms, each with what has been spent since it was reported.
+    /// Computes the terms from at least `quorum` voters' free space, each with what has been spent since it was
+    /// reported.
     pub fn of(free_spaces: impl IntoIterator<Item = (FreeSpace, u64)>, quorum: usize, lanes: u64) -> Self {
         let free_spaces: Vec<_> = free_spaces.into_iter().collect();
         let mut figures = Vec::with_capacity(free_spaces.len());
@@ -122,7 +124,7 @@ impl Terms {
         Self { is_confirmed: false, ..self }
     }
 
-    /// Our own WAL must take our lane, whatever space the majority has.
+    /// Limits the terms to our own WAL's space, since it must take our lane whatever the majority has.
     pub fn within(self, wal_space: u64, unit: u64) -> Self {
         let command_max_later = wal_space.max(RECOVERED_UNITS_MIN * unit) / 2;
         Self { window: self.window.min(wal_space / 2), command_max: wal_space / 2, command_max_later, ..self }
@@ -134,7 +136,7 @@ impl Terms {
     }
 
     pub fn is_full(&self, purpose: Purpose) -> bool {
-        // What stores no value can always wait, since maintenance gives back all that such appends take.
+        // An append that stores no value can always wait, since maintenance frees all that it takes.
         self.is_confirmed && purpose != Purpose::Free && self.reported_spare[index(purpose)] == 0
     }
 }
@@ -183,7 +185,7 @@ impl Credit {
         self.terms = make(mem::take(&mut self.decided_bytes));
     }
 
-    /// Call this with each renewal. Reports that are not current show nothing of what maintenance can free.
+    /// Call this with each renewal. Stale reports are ignored, since they do not show what maintenance can free.
     pub fn note_free_space(&mut self, now: Duration) {
         self.peak.note(now, if self.terms.is_confirmed { self.terms.reported_price_max } else { u64::MAX });
     }

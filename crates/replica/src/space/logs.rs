@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 pub struct Log {
     pub first: u64,
     pub position: u64,
-    /// What it has of the entries between the two.
+    /// The size of the entries that it holds from `first` to `position`.
     pub bytes: u64,
     pub retained_bytes: u64,
 }
@@ -39,7 +39,8 @@ impl OwnLog {
         (self.log, self.oldest) = (Log { first, position, bytes, retained_bytes }, oldest);
     }
 
-    /// A peer's short log shows only a part of what we have missed. So we add up those that do not overlap.
+    /// Adds a peer's log to the estimate of what we have missed. A short log shows only a part of that, so logs that do
+    /// not overlap are summed.
     pub fn hear(&mut self, peer: &Log) {
         if peer.first > self.missed_to && peer.bytes > 0 {
             self.missed_to = peer.position.max(peer.first);
@@ -51,14 +52,16 @@ impl OwnLog {
         self.missed_bytes >= self.log.retained_bytes
     }
 
-    /// The peer must have no hole before our last entry.
+    /// Whether the peer's log reaches back as far as ours. The caller must check that it has no hole before our last
+    /// entry.
     pub fn is_held_by(&self, peer: &Log) -> bool {
         peer.first <= self.oldest
     }
 
-    /// The same holds here.
+    /// Whether the peer has our retained entries and will keep them for as long. The caller must check that it has no
+    /// hole before our last entry.
     pub fn is_kept_by(&self, peer: &Log) -> bool {
-        // Its retention alone does not show that, since that may have been raised after it had trimmed.
+        // The peer's retention alone is no proof, since it may have been raised after the peer trimmed its log.
         let has_it = self.is_held_by(peer) || peer.bytes >= self.log.retained_bytes;
         has_it && peer.retained_bytes >= self.log.retained_bytes
     }

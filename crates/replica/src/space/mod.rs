@@ -1,20 +1,21 @@
-//! Disk space. Each replica pays for what it writes from the [`Budget`] of its own disk, and that is kept in two ways.
+//! Keeps a replica within the [`Budget`] of its disk, by two rules.
 //!
-//! **A replica takes nothing that it cannot pay for.** It stops taking batches into its WAL, and slots into its store,
-//! at their thresholds of space. This rests on nothing that a peer says, so no peer and no client can make it run out.
+//! **A replica accepts nothing that its disk cannot hold.** It stops taking batches into its WAL, and slots into its
+//! store, at their thresholds of free space. This depends on nothing that a peer says, so no peer or client can make it
+//! run out.
 //!
-//! **A replica admits only what a majority can pay for.** So the first rule stops at most a minority, and the
-//! majority always has space left for deletes. `reports` tells it how much space each voter has, and `credit` holds its
-//! lane to that. Votes and barriers need no credit, so `open` bounds how many can wait for a decision.
+//! **A replica admits only what a majority of the disks can hold.** So the first rule stops at most a minority, and the
+//! majority always has space left for deletes. `reports` tracks each voter's free space, and `credit` holds the lane to
+//! that. Votes and barriers need no credit, so `open` bounds how many can wait for a decision.
 //!
-//! A replica with less space than the majority is overrun. It then stops early, so that it can still vote if a peer
-//! fails. After [`SPACE_WAIT_MAX`] it lets go of the slots that it could not take, and `transfers` brings it back.
+//! A replica with less space than the majority falls behind. It stops early, so that it can still vote if a peer fails.
+//! After [`SPACE_WAIT_MAX`] it drops the slots that it could not take, and `transfers` catches it up later.
 //!
-//! **No wait for space may need space to end.** The WAL is written in order, and is freed only by a later record and a
-//! store that has moved on. So what is on its way to the WAL is never spent on anything else, the WAL leaves the store
-//! the space for a `replay` or a catch-up, and the WAL of a store that lags takes only a share of the disk. And a full replica
-//! may be needed to give an emptied peer its vote back, while its own WAL can be freed only once that peer votes. As a
-//! last resort its WAL then borrows the workspace of maintenance.
+//! **Freeing space must never need space that is gone.** The WAL is written in order, and can be trimmed only after a
+//! later record, once the store has advanced. So the space for queued records is reserved, the WAL leaves the store
+//! enough for a `replay` or a catch-up, and a lagging store's WAL takes only a share of the disk. One deadlock remains:
+//! an emptied peer needs a full replica's vote to regain its own, and the full replica's WAL can be trimmed only once
+//! that peer votes. As a last resort the WAL then borrows the workspace of maintenance.
 
 mod credit;
 mod logs;
@@ -61,25 +62,25 @@ pub struct Space {
     replay: Replay,
     /// The space that the WAL leaves to the store.
     kept_bytes: u64,
-    /// How many copies of a peer's state have run out of space since the store last moved.
+    /// How many catch-ups have run out of space since the store last advanced.
     failed_catch_ups: u32,
     /// What the log's slots have cost, and what our own commands have, which we may know of before their slots.
     applied: Spending,
     own: Spending,
-    /// The last slot that our store has applied or copied, and the last that it has copied.
+    /// The last slot that the store has reached, and the last that it reached by a catch-up.
     store_slot: u64,
     copied_slot: u64,
     log: OwnLog,
     credit_due_at: Duration,
     open_max: OpenMax,
-    /// Whether the other voters would be no majority with space without us.
+    /// Whether a majority with free space needs this replica.
     is_needed: bool,
-    /// Whether we know our place in the log. With an empty store we do not, and can free nothing of the WAL.
+    /// False while the store is empty, when nothing of the WAL can be trimmed.
     has_place: bool,
     /// Whether a peer that we can fetch from has synced a slot that our store has not been given.
     lags: bool,
-    /// Where our store stood when the WAL of a store that lags had waited too long. Until the store moves on we fetch no old
-    /// slots, and take the batches that we need in order to vote.
+    /// The store's slot when, while lagging, its WAL had waited too long for space. Until the store advances, the
+    /// replica fetches no old slots, and takes only the batches that it needs to vote.
     gave_up_at: Option<u64>,
     /// Whether the WAL may use the workspace, which lasts until no peer is waiting for its vote.
     is_last_resort: bool,
@@ -185,11 +186,13 @@ impl Space {
         let is_still_so = self.gave_up_at == Some(self.store_slot)
             && self.balance.wal_bytes + self.balance.free_space.unit >= self.lagging_share();
         self.gave_up_at = (self.lags && (wal_has_waited || is_still_so)).then_some(self.store_slot);
-        // By then `pay_for_slot` has tried the lowest threshold. A catch-up may be smaller, since it leaves out what is overwritten.
+        // After three waits `pay_for_slot` has tried its lowest threshold. A catch-up may still fit, since it skips
+        // overwritten values.
         let is_store_stuck =
             self.lags && self.store_waits_since.is_some_and(|since| now >= since + 3 * SPACE_WAIT_MAX);
         let must_catch_up = self.gave_up_at.is_some() || is_store_stuck;
-        // A small batch that fits ends a wait, although the large one that the next slot needs is still refused.
+        // Measure the wait per applied slot. Otherwise a small batch that fits would reset it, while the large one that
+        // the next slot needs is still refused.
         let slot = agreement.applied().slot();
         self.wal_stuck = match self.wal_waits_since {
             Some(since) => Some((slot, self.wal_stuck.map_or(since, |(_, since)| since))),
@@ -203,7 +206,8 @@ impl Space {
         let Balance { free_space, unpromised_bytes, .. } = self.balance;
         let (batch_threshold, store_threshold) =
             (free_space.threshold(Purpose::Vote), free_space.threshold(Purpose::Apply));
-        // The last resort takes the space of a catch-up. Not that of a replay: the other stores may be as full as ours.
+        // As a last resort the WAL may use the space reserved for a catch-up. It never uses the space for applying
+        // decided slots, since the other stores may be as full as ours.
         let kept_bytes = if self.is_last_resort { replay_bytes } else { self.kept_bytes };
         let last_threshold =
             batch_threshold.max(store_threshold + open::least_bytes(agreement.members().list.len() as u64));
@@ -234,14 +238,15 @@ impl Space {
     /// credit that admitted them: until they are decided, refusing others would free nothing.
     fn space_for_replay(&mut self, now: Duration, agreement: &Agreement, owed: u64) -> u64 {
         self.replay.review(agreement, self.balance.free_space.spare(Purpose::CatchUp));
-        // A store that has no space for what others have applied will copy them. Meanwhile its votes may be needed.
+        // Reserve nothing for slots that do not fit and that others have applied: a catch-up will cover them, and
+        // meanwhile our votes may need the space.
         let is_passed = || self.lags || self.reports.is_any_beyond(now, agreement.me(), self.store_slot);
         let waiting = if self.is_store_waiting() && is_passed() { 0 } else { self.replay.waiting_cost() };
         self.replay.cost_after_crash().max(owed + waiting)
     }
 
-    /// A store that is behind can free the WAL only by copying a peer, and nobody knows what that will take. So the catch-up
-    /// keeps half of what it shares with the WAL, until it has failed both for the changes and for all keys.
+    /// The space to reserve for a catch-up, which is the only way for a store that is behind to free the WAL. Its size
+    /// is unknown, so it gets `(free space + WAL) / 2`, until both an incremental and a full catch-up have failed.
     fn space_for_catch_up(&self, agreement: &Agreement) -> u64 {
         let may_catch_up = self.lags && agreement.is_behind() && self.failed_catch_ups < 2;
         match may_catch_up && self.would_state_fit(agreement.me()) {
@@ -279,13 +284,15 @@ impl Space {
         self.store_waits_since.is_some()
     }
 
-    /// If the store can pay for its next slot as well as for those that are `owed` already, the most that it may cost.
+    /// The most that the store's next slot may cost, if the budget covers that on top of what is `owed` for earlier
+    /// slots.
     pub fn pay_for_slot(&mut self, now: Duration, agreement: &Agreement, owed: u64) -> Option<u64> {
         let Some(slot) = agreement.next_slot_for_store() else {
             self.store_waits_since = None;
             return None;
         };
-        // If we still have the slot by now, no majority of the other stores has taken it either.
+        // If we still hold the slot after this long, no majority of the other stores has applied it either, so ours
+        // must.
         let is_overdue = self.store_waits_since.is_some_and(|since| now >= since + 2 * SPACE_WAIT_MAX);
         let purpose = if self.is_needed || is_overdue { Purpose::Apply } else { Purpose::CatchUp };
         let spare =
@@ -316,7 +323,7 @@ impl Space {
         let furthest = peers.iter().map(|peer| peer.applied_slot).fold(agreement.applied().slot(), u64::max);
         self.own.add(furthest, decided, self.balance.free_space.unit);
         let own = self.own_report(now, agreement);
-        // The space of a replica that is deaf, or has lost its vote, helps no append. Its report is left to expire.
+        // A replica that hears nobody, or has lost its vote, helps no append to commit. So let its report expire.
         let hears = members.quorum() == 1 || peers.iter().any(|peer| !peer.late);
         if hears && self.has_place && !has_lost_vote(agreement) {
             self.reports.keep(now, own);
@@ -357,9 +364,9 @@ impl Space {
         terms.within(self.wal_space(), self.balance.free_space.unit)
     }
 
-    /// A store that is behind pays for no slot, though its WAL takes batches. So it gives credit only from the slot that
-    /// the other stores have reached, and for any value only from the space that a copy of their state would leave.
-    /// Otherwise its space would never fall, and values could go on until they overran the stores that keep up.
+    /// Our report of free space. A store that is behind applies no slots, so its free space would never fall, and
+    /// appends could go on until they overran the stores that keep up. So it reports from the slot that the other
+    /// stores have reached, and for values only the space that would remain after a catch-up.
     fn own_report(&self, now: Duration, agreement: &Agreement) -> Report {
         let (member, Balance { free_space, unit_max, state_bytes, .. }) = (agreement.me(), self.balance);
         let (serial, log) = (Report::serial(agreement.incarnation(), now), self.log.get());
@@ -376,8 +383,8 @@ impl Space {
         }
         let after_catch_up = free_space.bytes.saturating_sub(self.reports.state_bytes(member).unwrap_or(0));
         let bytes = after_catch_up.max(free_space.bytes.min(free_space.threshold(Purpose::Administer)));
-        // A bare majority has no other stores to go by. But the peer's state at its own slot is already taken off, so a
-        // disk that would not be low after the catch-up can give credit from there.
+        // In a bare majority there is no majority of other stores to count from. But the size of the peer's state is
+        // already subtracted, so a disk that would not be low after the catch-up can give credit from that peer's slot.
         let copied = self.reports.furthest_slot(member).filter(|_| after_catch_up > free_space.reserve);
         Report {
             member,
@@ -421,8 +428,9 @@ impl Space {
         })
     }
 
-    /// Whether discarding our store could be of use. While no peer has any space, nothing commits whatever we free, unless
-    /// their WALs wait for one more store to move on. Even then it is in vain if another program takes all that we free.
+    /// Whether discarding our store could help. While no peer has space, nothing commits whatever we free, unless the
+    /// peers' WALs are waiting for one more store to advance. Even then it is useless if another program takes all that
+    /// we free.
     pub fn could_discard_help(&self, now: Duration, agreement: &Agreement) -> bool {
         let is_voter = |id| agreement.members().voters().any(|(voter, _)| voter == id);
         let peers = || self.reports.of_peers(now, agreement.me()).filter(|report| is_voter(report.member));
@@ -434,8 +442,9 @@ impl Space {
     /// Whether every entry within our retention would outlive our store. The peer that keeps them must be alive, and must
     /// rank above us, so that no two count on each other.
     ///
-    /// One that has lost its vote sends no reports, so nobody counts on it, and it may be that nothing commits until it has
-    /// caught up. So it need only hold nothing that a voter lacks. The entries then last as long as if it had stayed down.
+    /// A replica that has lost its vote sends no reports, so nobody relies on it, and nothing may commit until it has
+    /// caught up. For it, one voter that holds all its entries is enough. They then last as long as if it had stayed
+    /// down.
     pub fn is_log_redundant(&self, now: Duration, agreement: &Agreement) -> bool {
         let log_of =
             |id| self.reports.get(now, id).filter(|(_, is_current)| *is_current).map(|(it, _)| &it.log);

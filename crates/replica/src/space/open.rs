@@ -8,8 +8,8 @@
 //! - A WAL takes batches down to half a unit, and votes down to a quarter. So the votes of the open slots fit even a disk
 //!   that the others have overrun, should they come to need it.
 //!
-//! The first goes by the majority's unit, and the second by the smallest file system. Other programs' files on a minority
-//! of the disks thus slow nothing.
+//! The first bound uses the majority's unit, and the second the smallest file system's. So other programs' files on a
+//! minority of the disks slow nothing.
 
 use crate::limits::{BARRIER_BYTES, BARRIERS_MAX, OPEN_MIN, SLOT_BYTES_PER_LANE};
 

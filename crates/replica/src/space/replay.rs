@@ -54,8 +54,8 @@ impl Replay {
         self.waiting_cost
     }
 
-    /// A crash gives back what the applied slots really took, which for a failed condition is next to nothing. The store
-    /// must then again have space for the most that each may cost, one after the other.
+    /// The space needed to apply the unsynced slots again after a crash. A crash frees only what they really took,
+    /// which for a failed condition is almost nothing, but each must again fit at its worst-case cost.
     pub fn cost_after_crash(&self) -> u64 {
         self.unsynced.front().map_or(0, |(_, cost)| *cost)
     }

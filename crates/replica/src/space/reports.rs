@@ -29,7 +29,7 @@ pub struct Report {
     pub member: MemberId,
     /// Orders one member's reports: its incarnation, and the milliseconds since it started.
     pub serial: (u64, u64),
-    /// The space is what is left after this slot.
+    /// The last slot that `free_space` accounts for.
     pub slot: u64,
     pub free_space: FreeSpace,
     /// The unit of its budget if no other program took any of its file system.
@@ -40,7 +40,8 @@ pub struct Report {
 }
 
 impl Report {
-    /// A lost disk makes a generation come twice, so the serial also has the upper half of the nonce. It then sorts as runs do.
+    /// A serial that sorts as incarnations do. It includes half of the nonce, since a lost disk can repeat a
+    /// generation.
     pub fn serial(incarnation: Incarnation, uptime: Duration) -> (u64, u64) {
         (incarnation.generation << 32 | incarnation.nonce >> 32, uptime.as_millis() as u64)
     }
@@ -50,7 +51,8 @@ impl Report {
 pub struct Reports {
     /// Each with the time at which we first had it.
     latest: BTreeMap<MemberId, (Report, Duration)>,
-    /// The serial of each member's last report that expired and gave way. Peers that got it later may still pass it on.
+    /// The serial of each member's last report that expired and was replaced. Peers that received it later may still
+    /// relay it.
     replaced: BTreeMap<MemberId, (u64, u64)>,
     /// When we last sent them, what had been spent by then, and our space then.
     sent: Option<(Duration, u64, FreeSpace)>,
@@ -77,7 +79,8 @@ impl Reports {
             }
             match self.get(now, member).map(|(known, is_current)| (known.serial, is_current)) {
                 Some((known, _)) if known < serial => {}
-                // An incarnation sorts after a lost disk's incarnations only once a peer has told it of them, and perhaps none will.
+                // Replace an expired report of another incarnation. After a lost disk the new incarnation may sort
+                // lower, unless a peer happens to tell it of the old ones.
                 Some((known, false)) if known.0 != serial.0 => _ = self.replaced.insert(member, known),
                 Some(_) => continue,
                 None => {}
@@ -163,7 +166,7 @@ impl Reports {
     }
 }
 
-/// What has been spent in which slots. Neighbouring slots share a step, and all count as the last of them.
+/// The disk space spent by slot. Neighbouring slots are merged into steps, and count as the last slot of their step.
 #[derive(Default)]
 pub struct Spending {
     /// Each step's last slot, and the total before the step.

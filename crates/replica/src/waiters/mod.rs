@@ -1,7 +1,7 @@
-//! A command's way from its caller to the lane, and its outcome's way back.
+//! Takes a command from its caller to the lane, and its outcome back.
 //!
-//! A waiter is answered by the first copy of its request to have a recorded outcome, from whichever lane. That
-//! is what makes a client's failover cheap: the second replica need not wait for its own copy.
+//! A waiter is answered by the first attempt of its request to have a recorded outcome, from whichever lane. That makes
+//! a client's failover cheap: the second replica need not wait for its own attempt.
 
 #[cfg(test)]
 mod tests;
@@ -40,17 +40,17 @@ pub enum Writer {
 /// What a caller is told.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Reply {
-    /// A copy of the append was applied, in the slot that ends at position `as_of`.
+    /// An attempt of the append was applied, in the slot that ends at position `as_of`.
     Outcome { outcome: Outcome, as_of: u64 },
     /// The barrier, or the replica's own command, was applied. To a read: the store is recent enough.
     Applied,
     /// The command was refused before it entered the lane, so this attempt writes nothing.
     Busy { retry_after: Duration },
-    /// Too few voters have room for the append. It was refused before it entered the lane.
+    /// Too few voters have disk space for the append. It was refused before it entered the lane.
     DiskFull,
-    /// The same, and too few have room even to vote, so that deletes and trimming wait too.
+    /// Like `DiskFull`, and too few have space even to vote, so deletes and trimming wait too.
     DisksStalled,
-    /// This replica has no room for the append, though a majority has. It was refused before it entered the lane.
+    /// This replica has no disk space for the append, though a majority has. It was refused before it entered the lane.
     OutOfSpace,
     /// The command may have been applied, or may yet be. The reason completes "this replica is ...".
     Unknown { reason: &'static str },
@@ -178,8 +178,8 @@ impl<T> Waiters<T> {
 
     /// The store has copied a state that contains the command with this ticket. Returns whether that ends its wait.
     ///
-    /// The state does not say what came of an append, so that is submitted again. But a replica that keeps falling
-    /// behind would skip every copy, so the second time its caller is told to try another.
+    /// The copied state does not give an append's outcome, so the append is submitted again. A replica that keeps
+    /// falling behind would skip every attempt, so the second time its caller is told to try another replica.
     pub fn handle_skipped(&mut self, now: Duration, ticket: u64) -> bool {
         if ticket > self.skipped_ticket && self.in_lane.contains_key(&ticket) {
             return false;
@@ -281,7 +281,7 @@ impl<T> Waiters<T> {
         while let Some((ticket, append)) = self.admission.poll_admitted(now) {
             let request = append.key.clone();
             if !self.requests.contains_key(&(request.clone(), ticket)) {
-                // Another copy was applied while this one queued.
+                // Another attempt of the request was applied while this one was queued.
                 self.admission.cancel(ticket);
             } else if !self.admit(now, ticket, append) {
                 self.refuse_waiter(request, ticket);
@@ -318,7 +318,8 @@ impl<T> Waiters<T> {
         self.last_ticket
     }
 
-    /// Clients take "too old" to mean that this attempt, at least, was not written.
+    /// The reply for an outcome. Clients take "too old" to mean that this attempt was not written, which is not certain
+    /// for a command that a catch-up may have skipped.
     fn verdict(&self, ticket: u64, outcome: Outcome, as_of: u64) -> Reply {
         match outcome {
             Outcome::TooOld if ticket <= self.skipped_ticket => Reply::Unknown { reason: Lag::REASON },
@@ -326,7 +327,8 @@ impl<T> Waiters<T> {
         }
     }
 
-    /// The disks may have filled while it queued, so it is judged again. Its caller's retry then learns why.
+    /// Moves an admitted append towards the lane. Its credit is checked again, since the disks may have filled while it
+    /// was queued. If it is refused, its caller's retry learns why.
     fn admit(&mut self, now: Duration, ticket: u64, append: Append) -> bool {
         if self.credit.judge(&append) != space::Verdict::Fits {
             self.admission.cancel(ticket);

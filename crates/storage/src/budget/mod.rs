@@ -1,12 +1,12 @@
 //! The disk budget. The WAL and the store share one file system, and pay for each write before they make it.
 //!
-//! Two parts of the free space are spoken for, and the rest is the *space*:
+//! Two parts of the file system's free space are reserved. The rest is what [`FreeSpace`] reports:
 //!
 //! ```text
 //! space = free − promised − workspace
 //! ```
 //!
-//! - *Promised* is what the next checkpoint may write, since applying a slot changes only memory.
+//! - *Promised* space is what the next checkpoint may write, since applying a slot changes only memory.
 //! - *Workspace* is the largest copy that maintenance may have to make before it can remove a file: one segment, or the
 //!   whole index. It also covers the deletes that the end of every lease would write.
 //!
@@ -37,7 +37,8 @@ use crate::disk::Disk;
 pub const RESERVE_UNITS: u64 = 16;
 /// A backfill may go this far into the reserve, so that a disk can get back all that a peer's of the same size holds.
 const BACKFILL_UNITS: u64 = 4;
-/// No write takes the last such part of a unit. The file system needs a little for its own records, and rounds each file up to whole blocks.
+/// No write may take the last `unit / SLACK_PER_UNIT` bytes. The file system needs a little for its own metadata, and
+/// rounds each file up to whole blocks.
 const SLACK_PER_UNIT: u64 = 16;
 const RESERVE_BYTES_BASE: u64 = 512 << 20;
 /// What the WAL takes under a steady load, on a disk that does not make its segments smaller.
@@ -48,7 +49,7 @@ const UNLIMITED_BYTES: u64 = 1 << 56;
 /// What space is wanted for, from the lowest threshold to the highest.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Purpose {
-    /// Applying a slot to a store that the cluster cannot do without.
+    /// Applying a slot to a store that the cluster needs for its majority.
     Apply,
     /// Taking a batch into the WAL.
     Vote,
@@ -62,7 +63,7 @@ pub enum Purpose {
     Grow,
 }
 
-/// How much space one disk has. Replicas send this to each other.
+/// One disk's free space, less what is reserved. Replicas send this to each other.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct FreeSpace {
     pub bytes: u64,
@@ -98,15 +99,15 @@ impl FreeSpace {
 pub struct Balance {
     pub free_space: FreeSpace,
     pub free_bytes: u64,
-    /// The space, and the workspace as far as that is free.
+    /// The free space plus the unused workspace.
     pub unpromised_bytes: u64,
     pub capacity_bytes: u64,
-    /// The unit that it would have with the file system to itself.
+    /// The unit that this replica would have if no other program used the file system.
     pub unit_max: u64,
     pub wal_bytes: u64,
     /// Whether the file system says how much is free.
     pub is_limited: bool,
-    /// Whether it has refused a write, and still would. There is then no space, whatever is free.
+    /// Whether the file system has refused a write, and still would. The free space then counts as zero.
     pub is_refusing: bool,
     /// How many such refusals have ended.
     pub refusals_ended: u64,
@@ -114,7 +115,7 @@ pub struct Balance {
     pub state_bytes: u64,
     /// How much may be spent on fetching the old log.
     pub backfill_bytes: u64,
-    /// The disk is low or nearly so. The store then gives up any garbage that it finds outside its retained log.
+    /// Whether the disk is low or nearly so. The store then frees any garbage that it finds outside its retained log.
     pub is_short: bool,
 }
 
@@ -139,11 +140,11 @@ pub fn log_bytes_fitting(size_bytes: u64) -> u64 {
     (size_bytes - RESERVE_UNITS * unit - usual_wal_bytes(unit)) / 3 * 2
 }
 
-/// What the store says of itself after each change.
+/// The store's use of disk space, which it reports after each change.
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct StoreNeeds {
     pub file_bytes: u64,
-    /// The part of them that is the log.
+    /// The part of `file_bytes` that is the log.
     pub log_bytes: u64,
     pub promised: u64,
     pub workspace: u64,
@@ -153,14 +154,14 @@ pub(crate) struct StoreNeeds {
 /// Who makes a write.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Spender {
-    /// It spends what was promised, so it is never refused halfway.
+    /// A checkpoint spends promised space, so the budget never refuses it halfway.
     Checkpoint,
-    /// It may use the workspace.
+    /// Maintenance may use the workspace.
     Maintenance,
     /// The replica stops taking batches at [`Purpose::Vote`], so what it has taken and its votes may use all the rest.
     Wal,
     Transfer(Purpose),
-    /// It may use [`Balance::backfill_bytes`].
+    /// A backfill may use [`Balance::backfill_bytes`].
     Backfill,
 }
 
@@ -196,7 +197,8 @@ struct Accounts {
     checkpointed: u64,
     /// What the job of maintenance that is under way has written.
     drafted: u64,
-    /// While that job replaces its inputs, the figures are in flux, so the space stays at most where it was.
+    /// A cap on the reported free space while that job replaces its inputs, since the figures are inconsistent
+    /// meanwhile.
     free_space_max: Option<u64>,
     is_low: bool,
     is_store_needed: bool,
@@ -218,8 +220,8 @@ impl Accounts {
         self.store.promised.saturating_sub(self.checkpointed)
     }
 
-    /// A copy of the state may go below its threshold by the WAL that it will free, which is all but the last segment. If the
-    /// cluster needs this store, the catch-up leaves only enough for deletes.
+    /// How much a catch-up may spend. It may go below its threshold by the size of the WAL that it will free, which is
+    /// all but the last segment. If the cluster needs this store, the catch-up leaves only enough for deletes.
     fn spare_for_catch_up(&self, free_space: &FreeSpace) -> u64 {
         let left = if self.is_store_needed {
             free_space.threshold(Purpose::Free) + free_space.unit
@@ -230,8 +232,8 @@ impl Accounts {
         (free_space.bytes + freed).saturating_sub(left).min(free_space.spare(Purpose::Apply))
     }
 
-    /// Deletes go into the log too, and nothing frees that until it has reached its retention. So the keys must leave
-    /// space for it to get there, and half a reserve besides. What other programs hold counts as space: they can give it back.
+    /// The reserve that lets the log grow to its retention, plus half of the default reserve. Deletes go into the log
+    /// too, and nothing frees it before then. Space that other programs use is subtracted, since they can give it back.
     fn reserve_for_log(&self, capacity: u64, unit: u64) -> u64 {
         let growth = self.retained_bytes.saturating_sub(self.store.log_bytes);
         (growth + RESERVE_UNITS / 2 * unit).saturating_sub(self.size_bytes.saturating_sub(capacity))
@@ -264,7 +266,7 @@ impl Accounts {
             is_refusing: self.refusal.is_some(),
             refusals_ended: self.refusals_ended,
             state_bytes: self.store.state_bytes,
-            // What is kept for the log to grow into is the backfill's to use.
+            // A backfill may use the space that is reserved for the log's growth.
             backfill_bytes: bytes.saturating_sub(fixed_reserve - BACKFILL_UNITS * unit),
             is_short: bytes < reserve.saturating_add(2 * margin),
         }
@@ -297,7 +299,7 @@ impl Budget {
         self.0.accounts.lock().balance()
     }
 
-    /// Says whether the other voters would be no majority with space without this one.
+    /// Sets whether a majority with free space needs this store.
     pub fn set_store_needed(&self, is_needed: bool) {
         self.0.accounts.lock().is_store_needed = is_needed;
     }
@@ -393,7 +395,7 @@ impl Drop for Payment<'_> {
 
 #[derive(Clone, Debug)]
 struct Refusal {
-    /// A disk holds its folder's lock, which a budget must not keep from the replica's next start.
+    /// A weak reference, because a disk holds its folder's lock and the budget must not block the replica's next start.
     disk: Weak<dyn Disk>,
     bytes: usize,
 }

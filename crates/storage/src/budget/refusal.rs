@@ -46,7 +46,7 @@ impl Budget {
     /// Ends a refusal if the file system would now take the write.
     pub(crate) fn review_refusal(&self) -> io::Result<()> {
         let Some(refusal) = self.0.accounts.lock().refusal.clone() else { return Ok(()) };
-        // Without its writer the replica is stopping.
+        // The disk has been dropped, so the replica is stopping.
         let Some(disk) = refusal.disk.upgrade() else { return Ok(()) };
         self.measure();
         if refusal.bytes as u64 <= self.balance().free_bytes

@@ -125,7 +125,7 @@ impl Contents {
 
     /// Readers then see what the medium holds, with the writes that still await a sync.
     pub fn drop_cache(&mut self) {
-        // A dirty page stays in the cache, and so does its mistake.
+        // A dirty page stays in the cache, so it would still lose the write.
         if !self.is_losing_a_write() {
             self.unwritten.clear();
         }

@@ -1,4 +1,4 @@
-//! One flat folder of files: the only door through which storage reaches the outside.
+//! One flat folder of files. All of this crate's I/O goes through it.
 //!
 //! The contract is the weakest that real file systems give, and [`SimDisk`] holds callers to it:
 //!
@@ -49,7 +49,8 @@ pub trait File: Debug + Send + Sync {
     fn size(&self) -> io::Result<u64>;
     /// Fills `buffer`, or fails with [`io::ErrorKind::UnexpectedEof`].
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()>;
-    /// The same, but only if the bytes are in memory. Otherwise it fails at once with [`io::ErrorKind::WouldBlock`].
+    /// Like [`Self::read_at`], but fails at once with [`io::ErrorKind::WouldBlock`] unless the bytes are in the page
+    /// cache.
     fn read_cached_at(&self, _offset: u64, _buffer: &mut [u8]) -> io::Result<()> {
         Err(io::ErrorKind::WouldBlock.into())
     }

@@ -84,7 +84,7 @@ fn sync_each(path: &Path, open_and_sync: impl Fn(&Path) -> io::Result<io::Result
             Ok(())
         }
         Ok(synced) => synced.map_err(failed_sync),
-        // We can do nothing for what we may not read, and the owner of such a folder has set it up long before.
+        // Skip paths that we may not open. Another user set those up, long enough ago for them to be synced.
         Err(error) if matches!(error.kind(), PermissionDenied | NotFound) => Ok(()),
         Err(error) => Err(error),
     })

@@ -41,12 +41,12 @@ struct Folder {
     unsynced: Vec<Relink>,
     /// The fault, and how many operations succeed before it starts.
     fault: Option<(Fault, u64)>,
-    /// Counts the files that have been made, and serves as their times of birth.
+    /// See [`SimDisk::has_lost_a_write`].
     has_lost_a_write: bool,
 }
 
 impl Folder {
-    /// Counts one change or sync, and says which fault it meets, short of death.
+    /// Counts one change or sync, and returns the fault that it meets. [`Fault::Dead`] is returned as an error.
     fn operate(&mut self) -> io::Result<Option<Fault>> {
         match &mut self.fault {
             None => Ok(None),

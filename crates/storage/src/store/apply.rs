@@ -10,11 +10,12 @@ use super::memory::{Appender, row_cost};
 use crate::budget::Purpose;
 
 impl Store {
-    /// Whether to apply another slot now. If not, [`Store::checkpoint`] and [`Store::maintain`] make space.
+    /// Whether to apply another slot now. If not, wait for [`Store::checkpoint`] and [`Store::maintain`] to catch up.
     pub fn has_room(&self) -> bool {
         let (memory, limits) = (self.0.memory.read(), &self.fitted_limits());
-        // They may have no space to do so. The budget then pays for no further slot, and those that it has paid for must
-        // not hold up the catch-up or the discard that waits behind them.
+        // On a full disk, checkpoints and maintenance may be unable to run, so only the memory limit applies. The
+        // budget admits no further slot then, and those that it has admitted must not block the catch-up or discard
+        // that is queued behind them.
         if self.budget().balance().free_space.spare(Purpose::Apply) == 0 {
             return memory.recent.unwritten_bytes < self.0.limits.unwritten_bytes_max;
         }
@@ -22,9 +23,9 @@ impl Store {
             && (memory.files.log_bytes() < limits.log_bytes_max() || !memory.files.can_trim(limits))
     }
 
-    /// Applies the next slot, which readers see whole or not at all. Returns each command's answer.
+    /// Applies the next slot atomically for readers, and returns each command's answer.
     ///
-    /// `checkpoint` is kept, unread, with the state at this slot.
+    /// `checkpoint` is opaque to the store, which saves it with the state at this slot.
     pub fn apply<'a>(
         &self,
         slot: u64,

@@ -1,8 +1,8 @@
 //! A whole store as one stream: its manifest, the blocks of each of its files, and a checksum of it all.
 //!
-//! Files never change where a manifest counts them, and stay readable once removed, so a backup is
-//! one instant of the store and costs the replica no pause. Trimmed files keep their space until it ends, so a
-//! backup that holds on to much of a low disk must be given up.
+//! The bytes that a manifest lists never change, and open files stay readable after removal. So a backup is a
+//! consistent snapshot, and costs the replica no pause. Trimmed files keep their disk space until it ends, so on a low
+//! disk a backup that holds much must be aborted.
 
 use std::collections::BTreeSet;
 use std::io::{ErrorKind, Read, Write};
@@ -39,7 +39,7 @@ impl BackupContents {
         Ok(Reader::start(backup)?.1.contents())
     }
 
-    /// The same, but checks that the backup is whole.
+    /// Like [`Self::read`], but verifies the whole backup.
     pub fn verify(backup: impl Read) -> Result<Self> {
         Ok(verified_manifest(backup)?.contents())
     }
@@ -86,7 +86,7 @@ impl Export {
 }
 
 impl Store {
-    /// Takes hold of all that has been applied, for a backup.
+    /// Takes a snapshot of all that has been applied, for a backup.
     pub fn start_export(&self) -> Result<Export> {
         let files = self.watch(|| self.write_applied(&mut self.0.committer.lock(), None, false))?;
         let files = Arc::new(Files { staged: None, ..Files::clone(&files) });
@@ -160,7 +160,7 @@ impl Store {
         machine.begin_history(history, quorumline_state::Cause::Restore { first_position });
         machine.hold_back_leases(hold_leases_ms);
         let rows = RowTable::new(machine.rows(), files.head.slot);
-        // An empty segment answers for the gap, so that it is no hole.
+        // An empty segment covers the skipped positions, so that they do not count as a hole.
         let gap = SegmentWriter::create(
             folder,
             kind::LOG,

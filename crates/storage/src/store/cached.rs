@@ -1,6 +1,7 @@
 //! Reads that give up rather than wait for the disk, for threads that serve many callers.
 //!
-//! A read reaches the disk, or the lock that applying holds while it waits for the disk, many calls deep. So the choice is a flag of the thread.
+//! A read reaches the disk, or the lock that applying holds, many calls deep. So the choice is a thread-local flag
+//! rather than a parameter.
 
 use std::cell::Cell;
 use std::io;

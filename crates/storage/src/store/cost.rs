@@ -2,7 +2,7 @@
 
 use quorumline_state::Entry;
 
-/// A frame's bytes beyond its key and value, and a share of its segment's marks.
+/// A frame's bytes beyond its key and value, and a share of its segment's seek points.
 pub(super) const FRAME_OVERHEAD_BYTES: u64 = 24;
 
 /// An index item's bytes beyond its key, and a share of the nodes above it.
@@ -32,14 +32,14 @@ pub(super) fn entry_cost(key: Option<&[u8]>, value: Option<&[u8]>) -> u64 {
     copies * (bytes + FRAME_OVERHEAD_BYTES)
 }
 
-/// The same, with its fence and its metadata.
+/// An entry's [`entry_cost`], plus its fence and metadata.
 pub(super) fn log_cost(Entry { key, value, fence, meta, .. }: &Entry) -> u64 {
     fence.map_or(0, |_| FENCE_BYTES)
         + meta.as_ref().map_or(0, |meta| META_BYTES + meta.author.len() as u64)
         + entry_cost(key.as_deref(), value.as_deref())
 }
 
-/// What an entry takes from the space. The index counts twice, since it is workspace too.
+/// What an entry takes from the free space. The index counts twice, since a merge needs as much again as workspace.
 pub(super) fn cost_of_entry(entry: &Entry) -> u64 {
     log_cost(entry) + entry.key.as_ref().map_or(0, |key| 2 * index_cost(key.len()))
 }

@@ -8,7 +8,7 @@ pub struct Keys<'a> {
 }
 
 impl<'a> Keys<'a> {
-    /// Stands for one key where only a range's history matters. It contains none.
+    /// An empty range at `key`, for looking up that one key's floor.
     pub fn only(key: &'a [u8]) -> Self {
         Self { start: key, end: Some(key) }
     }

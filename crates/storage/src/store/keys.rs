@@ -53,7 +53,7 @@ impl Store {
         self.get_at(key, None)
     }
 
-    /// The same as of position `at`, which may lie within a request.
+    /// Like [`Self::get`], as of position `at`, which may lie within a request.
     pub fn get_at(&self, key: &[u8], at: Option<u64>) -> Result<Found, ReadError> {
         self.watch_read(|| self.find(key, at, |version, _| !version.is_delete))
     }
@@ -180,7 +180,7 @@ impl Store {
         Ok(count)
     }
 
-    /// The same for a bounded number of the first keys. Also returns where the rest begin, if there may be any.
+    /// Counts a bounded number of the range's first keys. Also returns where the rest begin, if there may be any.
     pub fn count_page(&self, keys: Keys, at: u64) -> Result<(u64, Option<Vec<u8>>), ReadError> {
         self.watch_read(|| {
             let (excerpt, files) = self.excerpt(keys, at, COUNTED_KEYS_MAX, usize::MAX)?;
@@ -206,7 +206,8 @@ impl Store {
         count: usize,
         bytes: usize,
     ) -> Result<(Excerpt, Arc<Files>), ReadError> {
-        // Applying gets its turn between these steps. They end once they no longer gain on it.
+        // Sort the memtables in steps, releasing the lock for applying in between. Stop once the unsorted keys no
+        // longer get fewer.
         let order = |memory: &Memory| memory.recent.memtables().map(|it| it.order(ORDERED_KEYS_MAX)).sum();
         let (mut memory, mut before) = (self.memory()?, usize::MAX);
         while let left @ 1.. = order(&memory)

@@ -49,9 +49,9 @@ pub struct Limits {
     pub compacted_bytes: u64,
     /// How many of a compacted segment's entries are sampled to judge whether to rewrite it.
     pub samples: u64,
-    /// A segment notes the offset of a position this often; a read fetches from one note to the next.
+    /// The distance between a segment's seek points. A read fetches from one seek point to the next.
     pub seek_interval_bytes: u64,
-    /// Applied entries that wait in memory for a checkpoint. Beyond this the store has no space.
+    /// The size of the applied entries that may wait in memory for a checkpoint. Beyond this, applying pauses.
     pub unwritten_bytes_max: u64,
     /// The newest entries stay in memory for subscribers, even once written.
     pub tail_bytes: u64,

@@ -1,4 +1,5 @@
-//! Which puts are still their key's latest, by position, so that trimming and a catch-up's source need not ask the index.
+//! Bitmaps of the puts that are still their key's latest version. They spare trimming, and a catch-up's source, a
+//! lookup in the index for each entry.
 //!
 //! Applying finds out what each write supersedes, and checkpoints pass that on. It is only in memory: after a start or a
 //! catch-up, maintenance fills it in from the index, and until then the index answers for older puts. It takes at most a bit for
@@ -22,7 +23,7 @@ pub(super) struct Liveness {
     /// The puts that are their key's latest as of `position`.
     latest: RoaringTreemap,
     pub position: u64,
-    /// Oldest first. They end where the compaction point will stop, and are dropped once it has.
+    /// Oldest first. Each ends where the compaction point will stop, and is dropped once it has got there.
     generations: Vec<Generation>,
     /// A put that is in none of those sets had been superseded by this position, unless its key is unscanned.
     settled: u64,
@@ -106,7 +107,7 @@ impl Liveness {
 
     /// The index has named these puts as of position `at`, and has more keys from `rest` on.
     pub fn handle_scanned(&mut self, puts: &[u64], at: u64, rest: Option<Vec<u8>>) {
-        // Otherwise it has forgotten which of them were superseded meanwhile, and they are scanned again.
+        // Otherwise it is no longer known which of these were superseded meanwhile, so they must be scanned again.
         if self.settled <= at {
             let mut puts = set_of(puts.iter().copied());
             self.generations.iter().filter(|it| it.by > at).for_each(|generation| puts -= &generation.puts);
@@ -116,7 +117,7 @@ impl Liveness {
     }
 }
 
-/// It is several times quicker if the positions rise.
+/// Builds a bitmap. This is several times quicker if the positions are sorted.
 fn set_of(positions: impl Iterator<Item = u64> + Clone) -> RoaringTreemap {
     RoaringTreemap::from_sorted_iter(positions.clone()).unwrap_or_else(|_| positions.collect())
 }

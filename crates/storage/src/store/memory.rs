@@ -34,7 +34,8 @@ pub(super) struct Memory {
     pub liveness: Arc<Mutex<Liveness>>,
     /// Set for good by the first error: a slot may be half applied, or a sync's data lost.
     pub failure: Option<Error>,
-    /// A copy's latest positions, each with the log's revision there. Its entries cannot tell, if it keeps only some.
+    /// A mirror's latest head positions, each with the log's revision there. A mirror of some prefixes cannot derive
+    /// that from its entries.
     pub copied_heads: VecDeque<(u64, u64)>,
 }
 
@@ -84,9 +85,9 @@ pub(super) struct Recent {
     pub superseded: Vec<u64>,
     latest: LatestVersions,
     pub memtable: Memtable,
-    /// The memtable before, while a checkpoint writes it.
+    /// The previous memtable, while a checkpoint writes it.
     pub frozen: Option<Arc<Memtable>>,
-    /// The next one, which is empty.
+    /// An empty memtable, ready to be the next.
     pub spare: Memtable,
 }
 
@@ -95,7 +96,7 @@ pub(super) fn weight(frame: &Frame) -> u64 {
 }
 
 impl Recent {
-    /// Where the entries from `position` on begin. Only a copy has gaps, and needs the search.
+    /// The index in the tail of the first entry at or after `position`. Only a mirror has gaps, and needs the search.
     fn index_of(&self, position: u64) -> Option<usize> {
         let guess = position.checked_sub(self.tail_start)? as usize;
         Some(match self.tail.get(guess) {
@@ -241,7 +242,8 @@ impl View for Appender<'_> {
             Some(frame) => frame.clone(),
             None => self.files.frame(latest.position)?,
         };
-        // Transfers see to it that no store has an erased value before it has the purge. Going on would fork the log.
+        // Transfers ensure that no store has an erased value before it has applied the purge. Continuing here would
+        // fork the log.
         if frame.purged_by() != 0 {
             return Err(Error::damaged("manifest", "a key's latest value has been erased"));
         }

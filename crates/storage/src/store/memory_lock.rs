@@ -22,7 +22,7 @@ pub(super) struct Overview {
     pub unwritten_bytes: u64,
     pub summary: Summary,
     pub health: Result<()>,
-    /// Somebody has waited in vain for the next change to end, so nobody else need.
+    /// Set once a reader has timed out waiting for the lock, so that others need not wait too.
     pub has_hung: Arc<AtomicBool>,
 }
 
@@ -69,7 +69,8 @@ impl MemoryLock {
     }
 }
 
-/// It renews the overview before it unlocks, so no overview is behind what a reader has seen.
+/// A write guard that refreshes the overview before it unlocks, so that the overview is never behind what a reader has
+/// seen.
 pub(super) struct Changing<'a> {
     lock: &'a MemoryLock,
     memory: RwLockWriteGuard<'a, Memory>,

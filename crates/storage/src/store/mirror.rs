@@ -1,7 +1,8 @@
-//! A store as a follower's *copy*: it is handed entries, and only those under some prefixes.
+//! A store as a follower's *mirror*. It is given entries rather than commands, and perhaps only those under some
+//! prefixes.
 //!
-//! Its log then has gaps, and its head can move with no entry at all. Reading, checkpoints, trimming and
-//! recovery are the same as a replica's. A copy neither applies slots nor takes part in transfers.
+//! Its log then has gaps, and its head can move with no entry at all. Reading, checkpoints, trimming and recovery are
+//! the same as a replica's. A mirror neither applies slots nor takes part in transfers.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -23,7 +24,7 @@ use super::rows::RowTable;
 use super::{Limits, Store};
 use crate::budget::{Purpose, Spender};
 
-/// A copy moves at most every 20 ms, so these cover over a minute.
+/// A mirror's head moves at most every 20 ms, so this many cover over a minute.
 const COPIED_HEADS_MAX: usize = 4096;
 
 impl Store {
@@ -32,15 +33,15 @@ impl Store {
         Ok(self.0.memory.write().machine.adopt_cluster_version(version)?)
     }
 
-    /// A source had these at the mirror's position, or before.
+    /// Adopts revisions that a source had at or before the mirror's position.
     pub fn follow_revisions(&self, revisions: Revisions) -> Result<()> {
         let memory = &mut *self.0.memory.write();
         memory.check().map(|()| memory.machine.follow_revisions(revisions))
     }
 
-    /// Moves a copy to `position`, with the epochs on the way and the entries that it keeps, each in order.
+    /// Advances a mirror to `position`, adding these epochs and entries. Both must be in order.
     ///
-    /// `note` is kept, unread, with the state at this position, as the head's `checkpoint`.
+    /// `note` is opaque to the store, which saves it as the head's `checkpoint`.
     ///
     /// It takes no entries that the budget cannot pay for. It stops well before the disk is full, so that a snapshot
     /// of fewer keys can still replace the mirror.
@@ -48,7 +49,8 @@ impl Store {
         self.extend_across(&[], epochs, entries, (position, None), note)
     }
 
-    /// The same, where new histories begin on the way, and with the source's revisions at that position.
+    /// Like [`Self::extend`], with the new histories that begin on the way, and the source's revisions at that
+    /// position.
     pub fn extend_across(
         &self,
         jumps: &[Jump],
@@ -87,7 +89,7 @@ impl Store {
     }
 }
 
-/// Replaces a copy with a snapshot. Until the one commit at the end, readers and restarts see the old one.
+/// Replaces a mirror with a snapshot. Until the one commit at the end, readers and restarts see the old contents.
 ///
 /// Segments are in order of position. A snapshot that comes in that order is written once. Any other is sorted on the disk:
 /// in pieces that fit in memory, which are then merged. The disk must then have space for the pieces and for the result,
@@ -101,7 +103,7 @@ pub struct Rebuild {
     unsorted_bytes: u64,
     /// No manifest names these, so their files go when they are dropped.
     pieces: Vec<Arc<Segment>>,
-    /// What has come in order, until something does not.
+    /// The direct output for entries that arrive in order, until one does not.
     output: Option<Output>,
 }
 

@@ -1,21 +1,23 @@
 //! The store: the applied log, its keyed view, and the machine that decides what is appended.
 //!
-//! A value is written once, to the log. The keyed view is an index from keys to positions, and
-//! trimming *thins* a segment down to the entries that are still some key's latest, or part of its history. So the whole state
-//! is one sequence of entries in order of position, dense at the young end and sparse at the old:
+//! A value is written once, to the log. The keyed view is an index from keys to positions, and trimming *compacts* a
+//! segment down to the entries that are still some key's latest, or part of its history. So the whole state is one
+//! sequence of entries in order of position, dense at the new end and sparse at the old:
 //!
 //! ```text
-//!  1                        first               compaction point            checkpoint      head
-//!  | compacted   | compacted    | log    | log    | log  :  | log (unsealed) | memory  |
+//!  1                        first          compaction point        checkpoint      head
+//!  | compacted | compacted  | log    | log    | log  :  | log (unsealed) | memory  |
 //!  | only the keys' latest  | every entry, until it is trimmed                     |
 //! ```
 //!
-//! - `memory` applies slots, and `read`, `keys`, `unordered`, `streams` and `timeline` answer from memory and files together. `overview` waits for neither.
+//! - `apply` adds slots to `memory`. `read`, `keys`, `unordered`, `streams` and `timeline` answer from memory and files
+//!   together, and `overview` waits for neither.
 //! - `retention` says how much of the keys' past is kept, and `liveness` which entries that leaves.
-//! - `maintenance` writes checkpoints, trims and scrubs. `files`, `index` and `rows` are what it writes.
+//! - `maintenance` writes checkpoints, compacts and scrubs. It writes `files`, `index` and `rows`, which are all made
+//!   of `blocks`.
 //! - `space` says what all of that needs of the disk's budget.
 //! - `transfer` catches up from peers, and `backup` copies the store to a stream and back.
-//! - `copy` fills a follower's store, which is given entries rather than commands and may have gaps.
+//! - `mirror` fills a follower's store, which is given entries rather than commands and may have gaps.
 //! - `migrate` converts the stores of earlier releases, and `undelimited` reads what that leaves of their batches.
 //! - `salvage` keeps the sound files of a damaged store, and `whole` notes that a repair has ended.
 //!
@@ -94,8 +96,8 @@ pub use cached::if_cached;
 pub struct Status {
     /// The first position that has not been trimmed.
     pub first: u64,
-    /// The first that it holds. It is lower if there are entries before a gap that no peer could fill, and higher until a
-    /// backfill has ended.
+    /// The first position that the store holds. It is below `first` if there are entries before a gap that no peer
+    /// could fill, and above it until a backfill has ended.
     pub oldest: u64,
     pub position: u64,
     pub slot: u64,
@@ -109,7 +111,7 @@ pub struct Status {
     /// How many of those every peer has said that it lacks too.
     pub lost: u64,
     pub log_bytes: u64,
-    /// The part of them that is whole requests from `first` on, which is what counts toward the retention.
+    /// The size of the whole requests from `first` on, which is what counts towards the retention.
     pub kept_bytes: u64,
     /// How much of the log it is to retain, as far as its file system allows.
     pub retained_bytes: u64,

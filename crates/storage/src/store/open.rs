@@ -28,7 +28,8 @@ impl Store {
         Self::create_with(Machine::new(limits.machine), None, Folder::new(disk)?, limits, slot, checkpoint)
     }
 
-    /// The same for a founder of a new cluster, which begins at the newest cluster version that this release supports.
+    /// Like [`Self::create`], for a founder of a new cluster. It begins at the newest cluster version that this release
+    /// supports.
     pub fn found(disk: Arc<dyn Disk>, limits: Limits, slot: u64, checkpoint: Bytes) -> Result<Self> {
         let mut machine = Machine::new(limits.machine);
         machine.adopt_cluster_version(quorumline_version::supported().newest)?;

@@ -1,7 +1,8 @@
 //! Looking at the store from threads that must wait neither for its disk nor for a long slot.
 //!
-//! Applying holds the memory's lock for a whole slot, and looks keys up in the files meanwhile. Under load it has the lock most
-//! of the time, and if the disk hangs, for good. So whoever changes the memory leaves a [`Overview`] of it outside the lock.
+//! Applying holds the memory's lock for a whole slot, and looks keys up in the files meanwhile. Under load it holds the
+//! lock most of the time, and for ever if the disk hangs. So each change of the memory publishes an overview outside
+//! the lock.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -26,8 +27,8 @@ impl Store {
         look(&overview.head, &overview.files, overview.unwritten_bytes, &overview.summary.versions)
     }
 
-    /// Shows the machine's summary at the head. A slot that is being applied is not waited for, but as for
-    /// [`Self::with_machine_unless_hung`] it is `None` once somebody has waited in vain.
+    /// Shows the machine's summary at the head, without waiting for a slot that is being applied. Returns `None` while
+    /// [`Self::with_machine_unless_hung`] considers the store hung.
     pub fn with_summary<T>(&self, look: impl FnOnce(&Summary) -> T) -> Option<Result<T>> {
         let overview = self.0.memory.overview.read();
         (!overview.has_hung.load(Relaxed)).then(|| overview.health.clone().map(|()| look(&overview.summary)))

@@ -1,7 +1,7 @@
 //! Reading the log. A reader holds the lock only to look in memory and to take the files of that moment.
 //!
-//! The store keeps nothing for a subscriber between calls: it is a position. So it cannot hold back trimming, and can
-//! move to another replica.
+//! The store keeps no state for a subscriber, which is just a position. So a subscriber cannot hold back trimming, and
+//! can move to another replica.
 
 use std::sync::Arc;
 
@@ -24,7 +24,7 @@ pub struct Page {
     pub last_key: Option<Bytes>,
 }
 
-/// Fills a page. Its first entry always fits, so that a reader always gets on.
+/// Fills a page. The first entry always fits, so that a reader always makes progress.
 pub(super) struct Filling {
     pub page: Page,
     count_max: usize,

@@ -115,7 +115,7 @@ impl RowTable {
     }
 }
 
-/// Blocks of changes, to be played in order.
+/// A file of blocks of row changes, to be replayed in order.
 #[derive(Clone)]
 pub(super) struct RowsFile {
     pub file: Arc<BlockFile>,

@@ -86,7 +86,8 @@ fn salvage(manifest: Manifest, suspect: &str, folder: &Folder, limits: &Limits) 
     listed.lacks_index |= runs.is_none();
     let Staged { stage, history, lacks_index, .. } = listed;
     let staged = Staged { stage, history, segments, log, runs: runs.unwrap_or_default(), lacks_index };
-    // Files that are sound one by one and yet disagree would fail the next store too.
+    // Salvage only if the damage was traced to a file. Files that are each sound and yet disagree would fail the next
+    // store too.
     let is_explained =
         lost > 0 || (super::is_numbered_file(suspect) && staged.all().all(|(file, _)| file.name != suspect));
     Ok(is_explained.then_some(Salvaged { staged, undelimited_to }))

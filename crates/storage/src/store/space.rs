@@ -112,7 +112,8 @@ impl Store {
 
     /// Lowers the retention if a file system of this size cannot hold it. Call it once, at the start.
     ///
-    /// The free space has no say: other programs and backups take it for a while, and trimming is for good.
+    /// The current free space is ignored, since other programs and backups take it only for a while, and trimming
+    /// cannot be undone.
     pub fn fit_retention(&self, size_bytes: u64) {
         self.0.fitting_log_bytes.get_or_init(|| budget::log_bytes_fitting(size_bytes));
         self.budget().set_retention(size_bytes, self.retained_bytes());

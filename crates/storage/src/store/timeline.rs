@@ -12,7 +12,7 @@ use super::limits::CHANGES_SCANNED_BYTES_MAX;
 use super::read::{Density, Filling};
 use super::{Page, Store};
 
-/// Two neighbours among the entries that the store still holds.
+/// The result of a binary search: two adjacent entries among those that the store still holds.
 struct Border {
     /// The last entry that is early enough.
     early: Option<Frame>,
@@ -38,7 +38,7 @@ impl Store {
         })
     }
 
-    /// The same for a time, in milliseconds since 1970.
+    /// Like [`Self::position_at_revision`], for a time in milliseconds since 1970.
     pub fn position_at_time(&self, time_ms: u64) -> Result<u64, ReadError> {
         self.watch_read(|| self.last_known(&self.border(|entry| entry.time_ms() <= time_ms)?))
     }

@@ -27,7 +27,8 @@ impl Store {
         let page = self.read(from, JOINED_ENTRIES_MAX, JOINED_BYTES_MAX as usize)?;
         match page.entries.last() {
             Some(last) if page.more && last.position < to => {
-                // The page may have ended at a hole, and another replica may do better.
+                // The page may have ended at a hole. Report that error instead, since another replica may have the
+                // entries.
                 self.read(last.position + 1, 1, 0)?;
                 Err(ReadError::Trimmed { first: self.first_whole_from(from)? })
             }
@@ -37,8 +38,8 @@ impl Store {
 
     /// Where to read a log that is trimmed below `first`: at the first position where a request is known to begin.
     ///
-    /// A read from the oldest position goes on from there without a word. That is right only if all that it passes over could
-    /// be the rest of one batch, so this fails if there is more.
+    /// A read from the oldest position silently starts there. That is right only if the skipped entries could be the
+    /// rest of one batch, so this fails if there are more.
     pub(super) fn oldest_from(&self, first: u64) -> Result<u64, ReadError> {
         match if first == 1 { first } else { self.first_whole_from(first)? } {
             whole if whole - first < BATCH_WRITES_MAX as u64 => Ok(whole),

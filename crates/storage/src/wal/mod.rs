@@ -8,11 +8,11 @@
 //!
 //! Invariants:
 //! - A sync point never claims more than is synced.
-//! - Nobody is told of a record before a synced mark claims it, or a synced spare holds it.
+//! - Nobody is told of a record before a durable sync point covers it, or a synced spare holds it.
 //! - Records are appended only where the file ends, or over filler that this process has synced. So they are never written
 //!   over bytes whose sync may have failed.
 //! - A segment gets its name only once its head and first group are synced.
-//! - A segment is deleted only once a synced mark says that it is not needed.
+//! - A segment is deleted only once a durable sync point says that it is not needed.
 
 mod reader;
 mod recovery;
@@ -204,7 +204,8 @@ impl Wal {
                 self.starts.push_back(start);
                 self.is_closing = false;
                 self.bytes += segment.length();
-                // The closed segment now claims records that it lacks, and so reveals the loss of the new one.
+                // Write the new sync point to the closed segment too, so that recovery would notice the loss of the new
+                // segment.
                 if let Some(mut closed) = newest.replace(segment) {
                     closed.flush_sync_point(sync_point)?;
                 }

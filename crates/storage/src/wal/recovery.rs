@@ -1,17 +1,17 @@
 //! Opening the log after a stop of any kind. The newest segment's sync point says which records must exist.
 //!
-//! | what the disk shows                                   | it means                    | answer             |
-//! |-------------------------------------------------------|-----------------------------|--------------------|
-//! | no segment                                            | new, or discarded           | empty              |
-//! | a discard's flag                                      | a crash while discarding    | finish it; empty   |
-//! | a draft segment                                       | a crash while starting it   | ignore it          |
-//! | segments wholly below the sync point's `keep_from`          | a crash while deleting them | delete them        |
-//! | whole records beyond the sync point's `end`                 | their sync may have failed  | copy them: see below |
-//! | a broken frame beyond the sync point's `end`                | a torn write, or damage     | take its spare, or else cut it off |
-//! | a record in `keep_from..end` broken or missing        | damage                      | refuse             |
-//! | a broken head                                         | damage                      | refuse             |
-//! | a broken mark in the newest segment                   | damage, and more may hide   | refuse             |
-//! | a whole head of another version                       | another release wrote it    | refuse             |
+//! | what the disk shows | it means | answer |
+//! |---|---|---|
+//! | no segment | new, or discarded | empty |
+//! | a discard's flag | a crash while discarding | finish it; empty |
+//! | a draft segment | a crash while starting it | ignore it |
+//! | segments wholly below the sync point's `keep_from` | a crash while deleting them | delete them |
+//! | whole records beyond the sync point's `end` | their sync may have failed | copy them: see below |
+//! | a broken frame beyond the sync point's `end` | a torn write, or damage | take its spare, or else cut it off |
+//! | a record in `keep_from..end` broken or missing | damage | refuse |
+//! | a broken head | damage | refuse |
+//! | a broken sync point in the newest segment | damage, and more may hide | refuse |
+//! | a whole head of another version | another release wrote it | refuse |
 //!
 //! Records beyond the sync point may exist only in the page cache, and [writing them again in place](crate::disk) may not save them.
 //! Nor can they be dropped: formats 1 and 2 acknowledged a record before its sync point was synced, and so does a start on a disk
@@ -60,7 +60,7 @@ impl Unsettled {
 pub enum OpenError {
     #[error(transparent)]
     Io(#[from] io::Error),
-    /// Promises were made that can no longer be read: [`Wal::discard`] it and rejoin as a new disk.
+    /// Synced records can no longer be read. Call [`Wal::discard`], and rejoin under a new disk ID.
     #[error("the write-ahead log is damaged: {file} {problem}")]
     Damaged { file: String, problem: String },
     #[error("{file} has format version {version}, not {}; run the release that wrote it", segment::VERSION)]

@@ -2,7 +2,7 @@
 //!
 //! ```text
 //! head:   magic (8) | version (4) | crc32c (4)
-//! marks:  end (8) | keep_from (8) | crc32c (4)       twice, written in turn: the later one counts
+//! synced: end (8) | keep_from (8) | crc32c (4)       two sync points, written in turn: the later one counts
 //! spares: see `spare`                                from version 3
 //! frames: length (4) | crc32c (4) | record           the sum covers the record's number too
 //! filler: bytes of 0xff                              from version 3
@@ -58,13 +58,13 @@ impl SyncPoint {
         with_sum([self.end.to_le_bytes(), self.keep_from.to_le_bytes()].concat())
     }
 
-    /// The later of a segment's whole marks, and which of the two it is.
+    /// The later of a segment's intact sync points, and which of the two it is.
     pub fn decode_latest(file: &[u8]) -> Option<(Self, usize)> {
         Self::decode(file, 0).max(Self::decode(file, 1))
     }
 
-    /// The sync points share a sector, so no crash tears one: a broken mark is damage. It may be the later one, and then
-    /// nothing shows whether the end of the log was lost with it.
+    /// Whether both sync points are intact. They share a sector, so no crash tears one, and a broken one is damage. If
+    /// it is the later one, nothing shows whether the end of the log was lost with it.
     pub fn are_both_whole(file: &[u8]) -> bool {
         Self::decode(file, 0).and(Self::decode(file, 1)).is_some()
     }
@@ -258,7 +258,7 @@ impl Segment {
         self.file.sync()
     }
 
-    /// Appends a group and marks it. If the disk is full, the segment keeps its size and its sync point.
+    /// Appends a group and then its sync point. If the disk is full, the segment keeps its size and its sync point.
     pub fn append_with_sync_point(&mut self, frames: &[u8], sync_point: SyncPoint) -> io::Result<()> {
         let size = self.size;
         let marked = self.append(frames).and_then(|()| self.flush_sync_point(sync_point));

@@ -93,7 +93,7 @@ pub(in crate::store) enum Unreadable {
     Garbled,
 }
 
-/// Bytes to spare are an error, since they may be a field that this release would ignore.
+/// Decodes all of `bytes`. Trailing bytes are an error, since they may be a field that this release would ignore.
 fn whole<T: DeserializeOwned>(bytes: &[u8]) -> Option<T> {
     let (value, rest) = postcard::take_from_bytes(bytes).ok()?;
     rest.is_empty().then_some(value)

@@ -157,7 +157,7 @@ impl BlockFile {
         Block::split_from(buffer).ok_or_else(|| self.damaged("a checksum is wrong"))
     }
 
-    /// The bytes have not been checked.
+    /// Reads raw bytes, without verifying any checksum.
     pub(super) fn read(&self, range: Range<u64>) -> Result<Bytes> {
         let mut bytes = BytesMut::zeroed(range.end.saturating_sub(range.start) as usize);
         let read = if cached::is_cached_only() { File::read_cached_at } else { File::read_at };
@@ -225,7 +225,8 @@ impl Writer {
     fn flush(&mut self, unsynced_bytes_max: u64) -> Result<()> {
         if !self.buffer.is_empty() {
             let (BlockFile { file, disk, budget, .. }, bytes) = (&*self.file, self.buffer.len());
-            // A checkpoint that did not finish may have left more. If its sync failed, a write over that would be lost.
+            // Cut off whatever an unfinished checkpoint left. If its sync failed, a write over those bytes would be
+            // lost.
             if self.written == self.synced && file.size()? > self.synced {
                 budget.unless_full(disk, 0, file.resize(self.synced))?.ok_or(Error::OutOfSpace)?;
             }

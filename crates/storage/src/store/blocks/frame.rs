@@ -27,7 +27,7 @@ const PAYER_BYTES: usize = 4;
 
 const LONG_KEY: u32 = 1 << 0;
 const HAS_META: u32 = 1 << 1;
-/// Without it, a put is the first version of its key.
+/// If this flag is clear, a put is the first version of its key.
 const HAS_VERSION: u32 = 1 << 2;
 const TOKEN_LEASE: u32 = 1 << 3;
 const GRANTED_LEASE: u32 = 1 << 4;
@@ -37,9 +37,9 @@ const PURGED: u32 = 1 << 7;
 const KEY_LENGTH_SHIFT: u32 = 8;
 const SHORT_KEY_BYTES_MAX: usize = (1 << 11) - 1;
 const HAS_FENCE: u32 = 1 << 19;
-/// Its command made the entry before it too.
+/// The previous entry is from the same command.
 const CONTINUES: u32 = 1 << 20;
-/// Its command made the next entry too.
+/// The next entry is from the same command.
 const CONTINUED: u32 = 1 << 21;
 const HAS_PAYER: u32 = 1 << 22;
 const DELETE: u32 = 1 << 23;
@@ -73,7 +73,7 @@ fn first_version(revision: u64, is_put: bool) -> (u64, u64) {
     if is_put { (revision, 1) } else { (0, 0) }
 }
 
-/// Returns the flags that go with it.
+/// Encodes an entry's metadata, and returns the flags that describe it.
 fn put_meta(out: &mut impl BufMut, entry: &Entry, meta: &Meta) -> u32 {
     let is_put = entry.key.is_some() && entry.value.is_some();
     let has_version = (meta.create_revision, meta.version) != first_version(meta.revision, is_put);
@@ -166,8 +166,8 @@ impl Frame {
         Some(self.parts().key).filter(|key| !key.is_empty())
     }
 
-    /// Whether it is the entry that the index names for its key. The index forgets a deleted key long
-    /// before peers stop needing the delete.
+    /// Whether this is its key's latest entry, given what the index says. A delete counts if the index has no entry,
+    /// since the index forgets deleted keys long before peers stop needing the delete.
     pub fn is_named_by(&self, latest: Option<u64>) -> bool {
         latest.map_or(self.is_delete(), |position| position == self.position())
     }

@@ -15,7 +15,7 @@ use super::frame::Frame;
 use crate::store::error::{Error, Result};
 use crate::store::limits::BUFFER_BYTES;
 
-/// A reader of consecutive entries gets those of so many seek points at once.
+/// How many intervals between seek points a sequential reader gets at once.
 const CHUNK_SEEK_POINTS: usize = 4;
 
 /// What the manifest says of a segment.
@@ -47,7 +47,7 @@ pub(in crate::store) struct Chunk {
     pub end: u64,
 }
 
-/// The entries at the start of a log segment that end a request of an earlier one.
+/// The entries at the start of a log segment whose request began in an earlier segment.
 #[derive(Clone, Copy, Debug)]
 pub(in crate::store) struct Rest {
     pub end: u64,
@@ -140,7 +140,7 @@ impl Segment {
         Ok(self.frames_at(&[position])?.pop().flatten())
     }
 
-    /// The same for the first of these rising positions, and for as many of the next as one read can fetch with it.
+    /// Like [`Self::frame`], for the first of these ascending positions and as many of the next as one read can fetch.
     pub fn frames_at(&self, positions: &[u64]) -> Result<Vec<Option<Frame>>> {
         let first = self.seek_point_of(positions[0]);
         let (start, mut seek_points) = (self.seek_point(first).offset, vec![first]);
@@ -288,7 +288,7 @@ impl SegmentWriter {
         Ok(())
     }
 
-    /// Syncs the segment as the one that answers for the positions below `end`, and leaves it open to more.
+    /// Syncs the segment as covering the positions below `end`, and leaves it open for appends.
     pub fn pause(mut self, end: u64) -> Result<Arc<Segment>> {
         assert!(end >= self.extent.positions.end);
         self.extent.positions.end = end;
@@ -300,7 +300,7 @@ impl SegmentWriter {
         }))
     }
 
-    /// Syncs the segment for good.
+    /// Appends the seek points and syncs the segment, which then never changes.
     pub fn seal(mut self, end: u64) -> Result<Arc<Segment>> {
         self.extent.seek_table_bytes =
             self.writer.push(&Block::encode(&self.seek_points))?.end - self.extent.entry_bytes;

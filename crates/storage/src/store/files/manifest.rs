@@ -1,7 +1,7 @@
 //! The file that says which other files make up the store, and how much of each counts.
 //!
-//! It is replaced whole, by a rename, once all that it names is synced. So recovery has no cases:
-//! whatever it names must read back, or is damaged, and whatever else is there is litter.
+//! The manifest is replaced atomically, by a rename, once every file that it lists is synced. So recovery is simple: a
+//! listed file must read back or is damaged, and any other file is garbage.
 
 use std::convert::Infallible;
 use std::sync::Arc;

@@ -16,7 +16,7 @@ pub const NAME: &str = "manifest";
 
 const DRAFT_NAME: &str = "manifest.new";
 
-/// The first whose manifest is a protobuf message.
+/// The first store format whose manifest is a protobuf message.
 const PROTOBUF_FORMAT: u32 = 6;
 
 /// With a number after it, the [required feature](schema) that stands for every layout of that cluster version.

@@ -31,7 +31,7 @@ use super::index::{Run, Tree};
 use super::retention::{Floors, Retention, Superseded};
 use super::rows::RowsFile;
 
-/// How much of the past has been given up. These only ever rise.
+/// How far the log and the keys' history have been trimmed. These bounds only ever rise.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(super) struct Bounds {
     /// The log is trimmed just below this position, and nothing earlier is fetched.
@@ -55,9 +55,10 @@ impl Bounds {
 /// How far a catch-up has come.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(super) struct Stage {
-    /// The slot at which the store stood. Once it has moved on, the catch-up is of no more use.
+    /// The store's slot when the catch-up began. If the store advances, the staged files are useless.
     pub base_slot: u64,
-    /// From 1 if these entries are to replace the store's, or else from where those end.
+    /// The positions received so far. They start at 1 if they are to replace the store's entries, and otherwise where
+    /// those end.
     pub positions: Range<u64>,
     /// The highest of the sources' bounds: together they may have left out whatever any one may have.
     /// A source that keeps less of the log than we do does not count for `first`.
@@ -68,7 +69,7 @@ pub(super) struct Stage {
     pub deletes_needed_from: Option<u64>,
 }
 
-/// A history of the log, as far as a position: the name of its epoch there.
+/// Identifies a log's history up to a position, by the name of its epoch there.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(super) struct LogName {
     pub position: u64,
@@ -88,7 +89,7 @@ impl LogName {
 #[derive(Clone)]
 pub(super) struct Staged<S = Arc<Segment>, T = Arc<Tree>> {
     pub stage: Stage,
-    /// The entries are right for any log that has this history. An earlier release did not note it.
+    /// The history that the entries belong to. Earlier releases did not record it.
     pub history: Option<LogName>,
     pub segments: Vec<S>,
     /// What was [salvaged](super::salvage) of a damaged store's log.
@@ -118,7 +119,7 @@ pub(super) struct Files {
     pub head: Head,
     /// The history as far as the head. The rows have it too, but they may be what is damaged. An earlier release did not note it.
     pub history: Option<LogName>,
-    /// That of the rows. It decides which formats may be written.
+    /// The cluster version that the rows record. It decides which formats may be written.
     pub cluster_version: ClusterVersion,
     pub bounds: Bounds,
     pub retention: Arc<Retention>,

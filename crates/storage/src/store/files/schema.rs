@@ -117,7 +117,7 @@ struct StoredRun {
     filter_start: Option<u64>,
     #[prost(bytes = "bytes", optional, tag = "5")]
     end: Option<Bytes>,
-    /// It belongs to the run of the one before it. Otherwise it begins a run, which the next fields describe.
+    /// Whether this tree belongs to the previous tree's run. Otherwise it begins a run, which the next fields describe.
     #[prost(bool, tag = "6")]
     continues: bool,
     #[prost(bytes = "bytes", tag = "7")]

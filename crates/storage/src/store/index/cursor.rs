@@ -27,7 +27,7 @@ pub(super) struct Cursor<'a> {
     run: &'a Run,
     /// The tree that it is in, and those that follow.
     trees: &'a [Arc<Tree>],
-    /// A merge reads each node once, and would only flush the cache.
+    /// `None` for a merge, which reads each node once and would only evict useful ones.
     cache: Option<&'a NodeCache>,
     /// Of two items that are the same version, the one from the newer run counts.
     newness: usize,

@@ -7,7 +7,7 @@ use bytes::Buf;
 use crate::store::blocks::Block;
 use crate::store::limits::BLOCK_BYTES_MAX;
 
-/// About one absent key in 180 then passes.
+/// This gives a false positive for about one absent key in 180.
 const BITS_PER_KEY: usize = 12;
 const LINE_BYTES: usize = size_of::<Line>();
 const SALTS: [u32; 8] =

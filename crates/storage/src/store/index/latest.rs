@@ -1,7 +1,7 @@
 //! The latest versions of the keys that were last overwritten or found, so that applying seldom searches the index.
 //!
-//! It is a set-associative cache: a key's hash picks a few places, and a new key takes the one that was filled longest ago.
-//! A lookup touches one tag and one entry, and keys that are chosen to collide only miss.
+//! The cache is set-associative: a key's hash picks a set, and a new key replaces the set's oldest. A lookup touches
+//! one tag and one entry, and keys that are chosen to collide cause only misses.
 
 use std::hint::black_box;
 
@@ -31,7 +31,7 @@ pub(in crate::store) struct LatestVersions {
     sets: Vec<Set>,
     /// Its memory is touched only as places are filled.
     known: Vec<Known>,
-    /// What the keys take that are too long to lie in place.
+    /// The heap memory of keys that are too long to be stored inline.
     long_bytes: usize,
 }
 
@@ -69,12 +69,13 @@ impl LatestVersions {
         }));
     }
 
-    /// `None` if it does not know. No key is empty.
+    /// The key's latest version, or `None` on a cache miss. `key` must not be empty.
     pub fn get(&self, key: &[u8]) -> Option<Version> {
         Some(self.known[self.find(key, self.place(filter::hash(key)))?].version)
     }
 
-    /// It must be told of every write to a key that it may know. It uses about `bytes_max` for its table, and an eighth of that for long keys.
+    /// Caches a version. Call it for every write to a key that may be cached. The table takes about `bytes_max`, and
+    /// long keys an eighth of that.
     pub fn set(&mut self, key: &[u8], version: Version, bytes_max: usize) {
         if self.sets.is_empty() {
             self.sets = vec![Set::default(); (bytes_max / (WAYS * size_of::<Known>())).max(1)];

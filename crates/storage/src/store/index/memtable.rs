@@ -18,14 +18,15 @@ use crate::store::cost::index_cost;
 use crate::store::error::Result;
 use crate::store::limits::{ENTRY_OVERHEAD_BYTES, Limits};
 
-/// Most keys lie in place, so that comparing them follows no pointer.
+/// Most keys are stored inline, so that comparing them follows no pointer.
 pub(in crate::store) type Key = SmallVec<[u8; 40]>;
 
 #[derive(Default)]
 pub(in crate::store) struct Memtable {
-    /// Oldest version first. Its hash is keyed at random, so that no tenant can make keys collide, and nothing shows that.
+    /// Each key's versions, oldest first. The hash is randomly keyed so that no tenant can force collisions. Iteration
+    /// is in order of insertion, so it stays deterministic.
     keys: IndexMap<Key, SmallVec<[Version; 1]>, foldhash::fast::RandomState>,
-    /// The first so many of those keys, each with its index.
+    /// The keys that have been sorted so far, each with its index in `keys`.
     ordered: Mutex<BTreeMap<Key, u32>>,
     bytes: u64,
     cost: u64,
@@ -56,7 +57,7 @@ impl Memtable {
         }
     }
 
-    /// It replaces a version at the same position.
+    /// Adds a version of a key, replacing any at the same position.
     pub fn insert_version(&mut self, key: &[u8], version: Version) {
         let versions = self.keys.entry(Key::from_slice(key)).or_default();
         self.cost += index_cost(key.len());

@@ -16,7 +16,7 @@ use crate::store::retention::Retention;
 
 /// Each run is kept this many times larger than all newer ones together, so a lookup visits few.
 const GROWTH: u64 = 3;
-/// While nobody reads the runs, it takes this many of like size to make a merge.
+/// During a bulk load, runs are merged only once this many are of similar size.
 const BULK_RUNS: usize = 16;
 /// A step ends after reading this many times what it may write.
 const READ_PER_WRITTEN_MAX: u64 = 4;
@@ -31,7 +31,8 @@ fn first_free(runs: &[Run]) -> usize {
     unfinished(runs).map_or(0, |output| output + 1 + runs[output].merge.map_or(0, |merge| merge.inputs))
 }
 
-/// The oldest run that should be merged with all that follow it. A run of an earlier format has no filters, and gets them so.
+/// The oldest run that should be merged with all that follow it. Runs of earlier formats always qualify, since a merge
+/// gives them Bloom filters.
 pub(in crate::store) fn ripe(runs: &[Run]) -> Option<usize> {
     let mut newer: u64 = runs[first_free(runs)..].iter().map(Run::bytes).sum();
     (first_free(runs)..runs.len()).find(|index| {

@@ -55,7 +55,7 @@ pub(super) fn version_in(runs: &[Run], cache: &NodeCache, key: &[u8], at: u64) -
     trees_for(runs, key).find_map(|tree| tree.version(cache, key, at).transpose()).transpose()
 }
 
-/// The same, and the position of its first version after `at`.
+/// Like [`version_in`], and also returns the position of the key's first version after `at`.
 pub(super) fn around_in(
     runs: &[Run],
     cache: &NodeCache,

@@ -50,7 +50,8 @@ impl Item<'_> {
     }
 }
 
-/// Its items are checked only as they are read, so a method that gives `None` has found it garbled.
+/// A node of a tree. Items are checked only as they are read, so a method that returns `None` has found the node
+/// garbled.
 pub(super) struct Node {
     block: Block,
     pub count: usize,

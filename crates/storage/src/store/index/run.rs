@@ -9,7 +9,7 @@ use super::tree::Tree;
 /// `T` is an open tree, or what the manifest says of one.
 #[derive(Clone)]
 pub(in crate::store) struct Run<T = Arc<Tree>> {
-    /// Its trees may have earlier keys, but a merge has taken those over.
+    /// The run's first key. Its trees may hold earlier keys, but a merge has already taken those over.
     pub start: Bytes,
     /// In order of key.
     pub trees: Vec<T>,
@@ -21,7 +21,7 @@ pub(in crate::store) struct Run<T = Arc<Tree>> {
 pub(in crate::store) struct Merge {
     /// How many of the runs that follow are its inputs.
     pub inputs: usize,
-    /// What they took when it began.
+    /// The inputs' size when the merge began.
     pub input_bytes: u64,
 }
 

@@ -78,7 +78,7 @@ impl Tree {
         self.search(cache, key, at, |_, _| Some(()))
     }
 
-    /// The same, and the position of its first version after `at`.
+    /// Like [`Self::version`], and also returns the position of the key's first version after `at`.
     pub(super) fn around(
         &self,
         cache: &NodeCache,
@@ -151,7 +151,7 @@ impl TreeWriter {
         Ok(())
     }
 
-    /// A tree without versions is no tree.
+    /// Finishes the tree, or returns `None` if it is empty.
     pub fn finish(mut self, end: Option<Bytes>) -> Result<Option<Arc<Tree>>> {
         let mut height = 0;
         while height + 1 < self.drafts.len() {

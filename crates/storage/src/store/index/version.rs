@@ -12,9 +12,9 @@ use crate::store::blocks::{Frame, varint};
 
 const DELETE: u8 = 1 << 0;
 const HAS_PAYER: u8 = 1 << 1;
-/// Without it, the revision is the position.
+/// If this flag is clear, the revision equals the position.
 const HAS_REVISION: u8 = 1 << 2;
-/// Without it, this is the key's first version.
+/// If this flag is clear, this is the key's first version.
 const HAS_VERSION: u8 = 1 << 3;
 const TOKEN_LEASE: u8 = 1 << 4;
 const GRANTED_LEASE: u8 = 1 << 5;

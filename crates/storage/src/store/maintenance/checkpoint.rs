@@ -1,4 +1,4 @@
-//! Writing what has been applied, and the one way in which the files are ever replaced.
+//! Checkpoints, which write what has been applied, and `commit`, the only way in which the set of files changes.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -77,9 +77,9 @@ impl Store {
         })
     }
 
-    /// Keeps the history of the keys with each of these prefixes from that position on, however far the compaction point moves, and
-    /// through catch-ups from this store. The machine's streams are pinned without it, so it is for a store that applies no
-    /// commands. It replaces the last call, and brings back nothing that has been given up.
+    /// Keeps the history of each prefix from the given position on, however far the compaction point moves, and sends
+    /// it in catch-ups. The machine's streams are pinned anyway, so only a store that applies no commands needs this.
+    /// It replaces the previous call's pins, and restores nothing that is already gone.
     pub fn pin_history<'a>(&self, pins: impl IntoIterator<Item = (&'a [u8], u64)>) {
         *self.0.pins.lock() = Floors::of_prefixes(pins);
     }
@@ -87,7 +87,8 @@ impl Store {
     pub(in crate::store) fn pins(&self, is_short: bool) -> Result<Floors> {
         let streams = self.with_machine(Machine::floors)?;
         let streams = Floors::of_prefixes(streams.iter().map(|(prefix, floor)| (&prefix[..], *floor)));
-        // Its quota is not sized to the disk, and a full disk could not even take the compaction that would free it.
+        // Ignore the uncompacted history when short of space. Its quota is not sized to the disk, and a full disk could
+        // not even take the `Compact` that would free it.
         let uncompacted = self.with_machine(|it| it.uncompacted().floor())?.filter(|_| !is_short);
         let all = Floors::flat(uncompacted.map_or(u64::MAX, |(position, _)| position));
         Ok(streams.lower(&all).lower(&self.0.pins.lock()))
@@ -131,7 +132,8 @@ impl Store {
             return Err(Error::OutOfSpace);
         }
         let unwritten = self.take_unwritten(&old, seal)?;
-        // Fail while still the committer, so that nobody retries a sync whose data may be lost.
+        // Mark the store failed before releasing the committer's lock, so that nobody retries a sync whose data may be
+        // lost.
         self.write(committer, &old, unwritten, expiry).inspect_err(|error| match error {
             Error::OutOfSpace => self.put_back_unwritten(),
             error => self.fail(error),
@@ -173,7 +175,8 @@ impl Store {
         }
         files.superseded.handle_compaction_point(files.bounds.compaction_point);
         files.superseded.add(files.head.position, superseded_bytes, self.fitted_limits().history_bytes());
-        // Both are true of what has been applied, so they may come first, and again if this checkpoint fails.
+        // These updates describe applied entries, so they are safe before the commit, and safe to repeat if this
+        // checkpoint fails.
         superseded.sort_unstable();
         let liveness = Arc::clone(&self.memory()?.liveness);
         liveness.lock().handle_written(
@@ -286,7 +289,8 @@ impl Store {
     ) -> Result<Arc<Files>> {
         files.begin_with_a_request().inspect_err(|error| self.fail(error))?;
         let (sizes, files) = (FileSizes::of(&files), Arc::new(files));
-        // Fail while still the committer: whoever came next would build on files that may be outdated.
+        // Mark the store failed before releasing the committer's lock, or the next commit could build on outdated
+        // files.
         files.publish(&self.0.folder).inspect_err(|error| self.fail(error))?;
         let (old, _garbage) = {
             let mut memory = self.0.memory.write();
@@ -310,7 +314,7 @@ impl Store {
         let committer = &mut *self.0.committer.lock();
         let mut files = Files::clone(&*self.files()?);
         if edit(&mut files).is_some() {
-            // The promise includes a manifest.
+            // The promised space includes that for a new manifest.
             if !self.budget().can_keep_promise() {
                 return Err(Error::OutOfSpace);
             }

@@ -22,14 +22,15 @@ use crate::store::{Limits, Store, index};
 /// stay within twice the live state, and a byte is seldom copied.
 const SUPERSEDED_PERCENT_MIN: u64 = 40;
 
-/// Under overload there is always something to trim, so the other jobs are owed turns: enough to free more in compacted
-/// segments than the trim added to them.
+/// How many turns the other jobs get after each trim. Under overload there is always something to trim, and they must
+/// free more in compacted segments than the trim adds.
 const TURNS_PER_TRIM: u32 = 5;
 
 /// While the disk is short of space, a segment gets this many times the samples, so that little garbage is missed.
 const SHORT_SAMPLES_FACTOR: u64 = 8;
 
-/// Until it is known which entries are live, a trim searches the index for each. That takes as long as this many steps of learning.
+/// How many steps of the scan for live entries run before each job. Until that scan ends a trim looks up every entry,
+/// which takes about as long as this many steps.
 const SCANS_PER_JOB: usize = 32;
 
 /// Merging goes on beside the other jobs, by up to this many steps for each.
@@ -58,8 +59,8 @@ impl Files {
         })
     }
 
-    /// Deletes outlive the log so that a peer's catch-up can. The larger the state, the longer that
-    /// takes, and the more of them are kept.
+    /// The oldest compacted segment whose deletes may be dropped. Deletes outlive the log because a peer's catch-up
+    /// needs them. A larger state takes longer to copy, so more of them are kept.
     fn oldest_with_excess_deletes(&self, limits: &Limits, bytes_max: u64) -> Option<&Arc<Segment>> {
         let extents = || self.compacted.iter().map(|segment| &segment.extent);
         let budget =
@@ -79,8 +80,8 @@ impl Files {
         self.runs.iter().map(index::Run::bytes).sum::<u64>() > 2 * entry_bytes.sum::<u64>()
     }
 
-    /// Joining only neighbours of like size copies each byte a logarithmic number of times. The result stays
-    /// small beside the state, since it needs space beside its inputs.
+    /// Two adjacent small segments to join. Joining only those of similar size copies each byte a logarithmic number of
+    /// times. The result stays small, since it needs space beside its inputs.
     fn small_neighbours(&self, limits: &Limits) -> Option<&[Arc<Segment>]> {
         let compacted_bytes: u64 = self.compacted.iter().map(|segment| segment.extent.file_bytes()).sum();
         let bytes_max = (compacted_bytes / 32).max(limits.segment_bytes).min(limits.compacted_bytes / 4);
@@ -203,7 +204,7 @@ impl Store {
         })
     }
 
-    /// Also forgets the deletes before `deletes_from`.
+    /// Rewrites these segments as one without their garbage, and drops the deletes before `deletes_from`.
     fn rewrite(&self, segments: &[Arc<Segment>], files: &Files, deletes_from: u64) -> Result<()> {
         let deletes_from = deletes_from.max(files.bounds.deletes_from);
         let compacted = self.thin(segments, &files.retention, deletes_from)?;

@@ -1,4 +1,5 @@
-//! The work that keeps the store durable and bounded. None of it happens unless it is called for.
+//! The background work that keeps the store durable and bounded: checkpoints, compaction, purging and scrubbing. The
+//! caller schedules all of it.
 //!
 //! A checkpoint is short and must be regular; maintenance can take many seconds. So a server gives
 //! each a thread, and they meet only to commit.

@@ -25,7 +25,7 @@ impl Pass {
         let is_unread = |segment: &&Arc<Segment>| {
             segment.start() < self.last && !self.clean.contains(&segment.file.number)
         };
-        // A secret is likeliest to be recent.
+        // Start with the newest segments, since a purged value is most likely recent.
         files.log.iter().rev().chain(files.compacted.iter().rev()).find(is_unread)
     }
 }

@@ -7,21 +7,21 @@ use bytes::Bytes;
 
 use crate::store::retention::Retention;
 
-/// The right to replace the files, and the pace at which the compaction point follows the head while the disk is short of space.
+/// Its lock grants the right to replace the files. It also paces the compaction point while the disk is short of space.
 ///
-/// It then moves in steps, each time to where the head stood one step earlier, since it keeps deleted values on disk.
-/// Steps are counted in checkpoints, as the store has no clock.
+/// The compaction point keeps deleted values on disk, so it then moves in steps, each time to where the head stood one
+/// step earlier. Steps are counted in checkpoints, as the store has no clock.
 #[derive(Default)]
 pub(in crate::store) struct Committer {
     pub next_compaction_point: u64,
     pub checkpoints_since_step: u32,
 }
 
-/// The compacted segments that have been found worth keeping, by their files' numbers, and by what standard.
+/// The file numbers of the compacted segments that were sampled and found not worth rewriting.
 #[derive(Default)]
 pub(in crate::store) struct Surveys {
     pub kept: BTreeSet<u64>,
-    /// The retention, and the percentage of garbage that was allowed.
+    /// The retention and the garbage threshold by which they were judged.
     pub standard: Option<(Arc<Retention>, u64)>,
 }
 

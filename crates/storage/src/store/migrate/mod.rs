@@ -1,9 +1,9 @@
-//! The one migration, which brings a store of formats 1 to 5 to the present one. Format 6 needs none but that of `nodes`.
+//! Migrates a store of formats 1 to 5 to the present format. Format 6 needs only `index::old_nodes`.
 //!
 //! It runs whenever such a store is opened or restored, before anything can use it:
 //!
-//! 1. `manifests` decodes the old manifest into today's, in memory. Frames have flags that say which
-//!    fields they have, and `nodes` converts the index as it is read.
+//! 1. `files::old_manifests` decodes the old manifest into today's, in memory. Frames have flags that say which fields
+//!    they have, and `index::old_nodes` converts the index as it is read.
 //! 2. That manifest is written, with `is_migrating` set. From then on an older release refuses the folder.
 //! 3. `requests` marks where old batches end, and replaces one log segment at a time.
 //! 4. A last manifest clears `is_migrating`.

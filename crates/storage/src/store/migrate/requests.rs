@@ -40,7 +40,8 @@ pub fn delimit(
     Ok(undelimited_to)
 }
 
-/// It may have them all, if it is of format 3 or later, or if an earlier start has got this far.
+/// Whether any of the segment's frames lacks its boundary flags. None may, if it is of format 3 or later or an earlier
+/// start has rewritten it.
 fn needs_boundaries(segment: &Segment, requests: &[Range<u64>]) -> Result<bool> {
     let next = requests.get(requests.partition_point(|request| request.end <= segment.start()));
     if next.is_some_and(|request| request.start < segment.end()) {

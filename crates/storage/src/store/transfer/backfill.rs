@@ -26,7 +26,7 @@ use crate::store::error::{Error, Result};
 use crate::store::files::LogName;
 use crate::store::{Store, files};
 
-/// Going to another hole leaves requests behind. It waits while this many times the usual number are open.
+/// Moving to another hole abandons requests, so it waits while this many times the usual number are open.
 const OWED_FACTOR_MAX: usize = 4;
 
 /// Fills the holes in a store's log. There is work for it if [`Store::status`] has positions missing.
@@ -36,7 +36,7 @@ pub struct Backfill {
     lacks: MissingRanges,
     /// The hole that is being fetched. `None` once there is none.
     hole: Option<Stretch>,
-    /// It has gone back to a part that it had passed over, and has received nothing since.
+    /// Whether the backfill has returned to a part that it had skipped, and has received nothing since.
     is_repeating: bool,
     positions_total: u64,
     received_bytes: u64,
@@ -62,7 +62,8 @@ impl Backfill {
         backfill
     }
 
-    /// The log repeats the live values of the compacted segments. It is cut where they end, so that maintenance can let it take their place.
+    /// Begins to fetch these positions. The log duplicates the live values of the compacted segments, so its segments
+    /// end where theirs do, and maintenance can then drop them.
     fn stretch(&self, positions: Range<u64>) -> Stretch {
         let memory = self.store.0.memory.read();
         let (histories, cuts) = (

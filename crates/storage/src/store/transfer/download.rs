@@ -46,7 +46,7 @@ pub(super) struct Download {
     folder: Folder,
     part_bytes: u64,
     requests_max: usize,
-    /// What has arrived since [`Self::take_headway`] last said yes, and what must.
+    /// How many parts have arrived since [`Self::take_headway`] last returned true, and how many it requires.
     headway_parts: usize,
     headway_parts_min: usize,
     /// How many requests in a row have brought nothing.
@@ -120,7 +120,7 @@ impl Download {
         while let Some(Part { bytes: Range { end, .. }, state: State::Received(bytes), .. }) =
             self.parts.pop_front_if(|part| !self.is_garbled && matches!(part.state, State::Received(_)))
         {
-            // That is the source's damage, and not ours.
+            // The damaged bytes are the source's, so our store must not fail.
             match self.write(&bytes, end) {
                 Err(Error::Damaged { .. }) => self.is_garbled = true,
                 written => written?,
@@ -145,8 +145,8 @@ impl Download {
         Ok(())
     }
 
-    /// Whether enough has arrived since it last said so: as many replies as can be under way at once. A link that has been idle
-    /// starts slowly, so the first times one will do, then two, and so on.
+    /// Whether a full window of replies has arrived since this last returned true. An idle link starts slowly, so at
+    /// first one reply is enough, then two, and so on.
     pub fn take_headway(&mut self) -> bool {
         let has_made_headway = self.headway_parts >= self.headway_parts_min;
         if has_made_headway {

@@ -4,9 +4,9 @@
 //! and most old ones are superseded. So it sizes each request by the last reply, and asks again for
 //! whatever a reply left uncovered.
 //!
-//! Entries go out in order, so one slow source would hold up all. A request that many later ones have
-//! overtaken, or that is left when another source is idle, is therefore *hedged*: asked of that one too.
-//! But a hedge is a second copy, so an idle source that has shown that it can help gets new work while there is any.
+//! Entries are handed out in order, so one slow source would hold up all. A request that many later ones have
+//! overtaken, or that remains when another source is idle, is therefore *hedged*: sent to that source too. A hedge
+//! wastes bandwidth, so an idle source that has proved useful gets new work first.
 
 use std::collections::BTreeMap;
 use std::ops::Range;

@@ -17,7 +17,7 @@ use crate::store::files::LogName;
 /// What goes with every request.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub(super) struct Held {
-    /// That of the store which a catch-up adds to. The source must have it too.
+    /// The history of the store that a catch-up adds to. The source must share it.
     pub base: LogName,
     pub history: LogName,
     /// The receiver has run out of space before, and does without the uncompacted history.
@@ -29,11 +29,11 @@ pub(super) struct Held {
 pub(super) enum Shown {
     /// The source has the history that the request named.
     Same,
-    /// Its log ends before that, with this history.
+    /// The source's log ends before the named position, and has this history.
     Shorter(LogName),
-    /// It has another, or has forgotten which.
+    /// The source has another history at that position, or has forgotten which.
     Other,
-    /// Its log differs from that of the store which the catch-up adds to.
+    /// The source's log differs from that of the store which the catch-up adds to.
     OtherBase,
     /// That store is so old that the source cannot tell.
     UnknownBase,
@@ -47,8 +47,8 @@ impl LogName {
 }
 
 impl Held {
-    /// Whether a reply is of our history, which it may lengthen. Its request `named` that history or a part of it.
-    /// `is_ours` judges a shorter one.
+    /// Whether a reply belongs to our history, which it may extend. Its request `named` that history or a prefix of it.
+    /// `is_ours` judges a source whose log is shorter.
     pub fn admit(
         &mut self,
         named: LogName,

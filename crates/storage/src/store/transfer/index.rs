@@ -52,7 +52,7 @@ impl IndexCopy {
         }
     }
 
-    /// Says whether this was one of its empty requests.
+    /// Handles the reply to a probe. Returns false if `id` was no probe.
     pub fn handle_probe(&mut self, id: u64, is_answered: bool, peers: &mut Peers) -> bool {
         let is_probe = self.pages.handle_probe(id, is_answered);
         if self.download.is_some() && self.pages.overtaker().is_some() {

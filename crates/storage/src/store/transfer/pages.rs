@@ -1,6 +1,7 @@
-//! Who is asked for a page of rows. Pages come one after another, so no later reply can show that their source is slow.
+//! Chooses the source for each page of rows. Pages are fetched one at a time, so no later reply can reveal a slow
+//! source.
 //!
-//! Meanwhile we therefore put empty requests to a few other peers. One that answers many of those is asked for the page
+//! So a few other peers are probed meanwhile with empty requests. One that answers many probes is asked for the page
 //! too, and the first useful reply counts.
 
 use std::collections::BTreeMap;
@@ -11,7 +12,7 @@ use super::wire::Ask;
 
 /// How many empty requests a peer must answer before it is asked too, at first. Each waits a moment before it is sent.
 const OVERTAKEN_MAX: u64 = 8;
-/// With the source, these outnumber the three peers that may be slow.
+/// How many other peers are probed. With the source, they outnumber the three of seven replicas that may be slow.
 const RIVALS_MAX: usize = 3;
 
 pub(super) struct Pages {
@@ -71,7 +72,7 @@ impl Pages {
         self.asked.iter().any(|(_, asked)| *asked == peer)
     }
 
-    /// Says whether this was an empty request.
+    /// Handles the reply to a probe. Returns false if `id` was no probe.
     pub fn handle_probe(&mut self, id: u64, is_answered: bool) -> bool {
         let Some((peer, _)) = self.probes.extract_if(.., |_, probe| *probe == id).next() else {
             return false;
@@ -88,7 +89,8 @@ impl Pages {
 
     /// This request has brought the page. If it was not the first, its peer is the source from now on.
     pub fn handle_page(&mut self, id: u64, peer: u32, peers: &mut Peers) {
-        // It may be our own link that is slow, and a second copy only makes that worse.
+        // The first source won, so our own link may be the slow one. Hedge later next time, since a duplicate makes
+        // that worse.
         if self.asked.len() > 1 && self.asked[0].0 == id {
             self.double_patience();
         }
@@ -96,7 +98,7 @@ impl Pages {
         peers.promote(peer);
     }
 
-    /// This request has not. Says whether another still may.
+    /// Handles a request that did not bring the page. Returns whether another is still open.
     pub fn handle_failure(&mut self, id: u64) -> bool {
         self.asked.retain(|(asked, _)| *asked != id);
         !self.asked.is_empty()

@@ -1,5 +1,5 @@
-//! Whom to ask. A peer that fails a request goes to the back of the line, and of those at the front, the
-//! one that owes the least gets the next request, so each is asked as fast as it answers.
+//! Chooses the peer for each request. A peer that fails a request goes to the back of the line. Of those at the front,
+//! the one with the fewest open requests gets the next, so each is asked as fast as it answers.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -66,12 +66,12 @@ impl Peers {
         sources.copied().min_by_key(|&peer| self.debt(peer))
     }
 
-    /// A peer beyond those that owes nothing, and has shown that it can help.
+    /// An idle peer that has sent useful replies, even if it is not among the usual sources.
     pub fn idle_helper(&self) -> Option<u32> {
         self.line().take(SOURCES_MAX).find(|peer| self.helpful.contains(peer) && self.is_idle(*peer))
     }
 
-    /// Whom to ask as well as the peer that owes this request.
+    /// The peer to send a hedge of this request to.
     pub fn stand_in(&self, id: u64) -> Option<u32> {
         let others = self.line.iter().take(SOURCES_MAX).filter(|&&peer| peer != self.owed[&id].peer);
         others.copied().min_by_key(|&peer| self.debt(peer))
@@ -110,8 +110,8 @@ impl Peers {
         self.owed.entry(id).and_modify(|owed| owed.is_late = true);
     }
 
-    /// What the peer replied, unless it owed nothing. No reply is as good as an unhelpful one, and so is one that may be of
-    /// another history. `is_ours` judges that of a source which has not come as far as we have.
+    /// Decodes the reply to an open request. A missing reply counts as a refusal, and so does one that may be from
+    /// another history. `is_ours` judges the history of a source whose log is shorter than ours.
     pub fn handle_response(
         &mut self,
         id: u64,
@@ -149,7 +149,7 @@ impl Peers {
         self.line.push(peer);
     }
 
-    /// Has another peer name the next head.
+    /// Moves the first peer to the back of the line, so that another names the next head.
     pub fn demote_first(&mut self) {
         self.demote(self.line[0]);
     }

@@ -27,8 +27,8 @@ struct Snapshot {
 pub(in crate::store) struct Snapshots(Vec<Snapshot>);
 
 impl Snapshots {
-    /// Keeps `changes`, which are all those between `since` and `head`. None makes way for it, or receivers could take
-    /// turns at spoiling each other's passes.
+    /// Keeps `changes`, which are all those between `since` and `head`. No other snapshot is evicted for it, or
+    /// receivers could keep spoiling each other's passes.
     pub(super) fn keep(
         &mut self,
         since: Option<u64>,

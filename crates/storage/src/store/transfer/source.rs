@@ -35,8 +35,8 @@ impl Selection<'_> {
         if !is_pinned || self.retention_filter.is_latest_at(frame, key, self.at)? {
             return Ok(is_kept);
         }
-        // Another source may be asked for the delete that supersedes this put, and may have forgotten it. So the
-        // receiver is told where the put ends, or the key could come back to life.
+        // Tell the receiver where this put was superseded. The source that is asked for the delete may have forgotten
+        // it, and the key would then reappear.
         let end = store.superseded_at(key, position)?.filter(|end| *end <= self.at);
         self.superseded.extend(end.map(|end| (position, end)));
         Ok(end.is_some())
@@ -120,7 +120,7 @@ impl Store {
         if !more {
             self.write_applied(&mut self.0.committer.lock(), None, false)?;
         }
-        // Enough stores held what we skipped ourselves, or we would not have.
+        // Our own holes need not be in the tail: we skipped them only because enough stores held them.
         let skipped_to = self.files()?.holes().last().map_or(0, |hole| hole.end - 1);
         let tail_from = replicated_to.max(skipped_to).min(head.position) + 1;
         let (digest, history) = ((!more).then_some(digest), self.lengthen(held, head.position)?);
@@ -147,7 +147,7 @@ impl Store {
         replicated_to: u64,
         Held { history: held, lacks_space, .. }: Held,
     ) -> Result<Reply, ReadError> {
-        // Short of `latest_at`, we could send a key whose delete the receiver thinks it has no need of.
+        // Refuse if our head is before `latest_at`. We could send a key whose later delete the receiver will not fetch.
         if positions.is_empty() || latest_at > Some(self.memory()?.head.position) {
             return Ok(Reply::Unavailable);
         }

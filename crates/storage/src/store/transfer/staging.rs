@@ -63,8 +63,8 @@ impl Staging {
         &self.staged.stage
     }
 
-    /// What is staged is right for any log with this history. The disk may have been in a clone of the cluster since the
-    /// store last moved, and nothing else on it need show that.
+    /// The history that the staged entries belong to. It is recorded apart because the disk may have been in a clone of
+    /// the cluster since the store last advanced, which nothing else need show.
     pub fn history(&self) -> LogName {
         self.staged.history.unwrap_or_default()
     }
@@ -125,9 +125,9 @@ impl Staging {
         piece.bounds.deletes_from.min(piece.positions.end) > needed_from
     }
 
-    /// A delete of a key that we do not hold is kept only to pass it on to other catch-ups. A source with a larger disk
-    /// may have more of those than ours can hold, so we keep them only while we have space to spare. A delete after its
-    /// key's floor is history that readers are promised, so it always stays.
+    /// The frames of a piece that are worth storing. A delete of a key that we do not hold is needed only to serve
+    /// other catch-ups, so it is dropped when the disk is short of space. A delete after its key's floor is history
+    /// that readers are promised, so it always stays.
     fn wanted_frames<'a>(&self, piece: &'a Piece) -> Result<Vec<&'a Frame>> {
         if !self.store.is_short_of_space() {
             return Ok(piece.frames.iter().collect());
@@ -179,7 +179,8 @@ impl Staging {
                 continue;
             }
             self.memtable.insert(frame);
-            // This stands in for the entry that supersedes it, until that arrives. If it never does, it is below the floor.
+            // Insert a placeholder delete until the superseding entry arrives. If that never does, it is below the
+            // floor.
             if let Ok(index) =
                 piece.superseded.binary_search_by_key(&frame.position(), |(position, _)| *position)
             {
