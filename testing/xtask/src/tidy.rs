@@ -82,7 +82,7 @@ fn code_problems(Source { path, text }: &Source) -> Vec<String> {
 }
 
 /// A test that fails must still run, marked as expected to fail, and the page of known issues must name it.
-fn hidden_failures(Source { path, text }: &Source, known_issues: &str) -> Vec<String> {
+fn hidden_failures(Source { text, .. }: &Source, known_issues: &str) -> Vec<String> {
     let mut problems = Vec::new();
     for (attribute, name) in attributes(text) {
         let mut keywords = words(attribute.split('"').next().unwrap_or(""));
