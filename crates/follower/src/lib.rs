@@ -1,4 +1,4 @@
-//! A follower keeps a copy of the log, or of some prefixes of it, and takes no part in deciding it.
+//! A follower keeps a *mirror* of the log, or of some prefixes of it, and takes no part in deciding it.
 //!
 //! This is its logic, with no network, threads or clock; the server and the simulator both drive it. A
 //! driver subscribes to [`Follower::subscribed`] from the position after the store's, at any *source*: a

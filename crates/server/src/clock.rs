@@ -24,7 +24,8 @@ impl Clock {
         Self { began: since_boot(), began_at: wall() }
     }
 
-    /// When it started, by itself and by the machine's uptime. That is `None` if one boot cannot be told from another.
+    /// When the clock started, by its own reading and by the machine's uptime. The uptime is `None` if boots cannot be
+    /// told apart.
     pub fn started(self) -> (Duration, Option<Uptime>) {
         let boot = fs::read("/proc/sys/kernel/random/boot_id").ok().filter(|id| !id.is_empty());
         // A container may have an uptime of its own.

@@ -1,4 +1,4 @@
-//! One replica's configuration file. Who the replica is, and of which cluster, its certificate says.
+//! One replica's configuration file. The replica's member ID and cluster come from its certificate instead.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
@@ -65,7 +65,7 @@ pub struct Access {
 #[serde(default, deny_unknown_fields)]
 pub struct Storage {
     pub retained_bytes: u64,
-    /// With less room than this, the disk counts as nearly full. It can only raise the budget's own reserve.
+    /// With less free space than this, the disk counts as nearly full. It can only raise the budget's own reserve.
     pub reserved_bytes: Option<u64>,
 }
 

@@ -118,7 +118,7 @@ pub const UNCUT_REQUEST_BYTES_MAX: usize = 5 * MIB;
 /// While a pipeline's unsent answers take more memory than this, its reads are refused.
 pub const PIPELINE_UNSENT_BYTES_MAX: usize = 8 * MIB;
 
-// Subscriptions. `service::subscriptions::room` says how their memory is counted.
+// Subscriptions. `service::subscriptions::memory_pool` says how their memory is counted.
 
 /// One caller may have `SUBSCRIPTION_GREED` times as many as are still free, and so four fifths of them.
 pub const SUBSCRIPTIONS_MAX: usize = 32 << 10;
@@ -186,7 +186,7 @@ pub const SOURCE_LOOK_INTERVAL: Duration = Duration::from_millis(100);
 pub const MIRROR_WAIT_MAX: Duration = Duration::from_secs(10);
 /// Between the barriers with which a follower proves how stale it is.
 pub const PROOF_INTERVAL: Duration = Duration::from_millis(500);
-/// How long it waits for its feed before it settles the copy's history ahead of the entries.
+/// How long a follower waits for its feed before it requests a pending barrier.
 pub const PENDING_BARRIER_DELAY: Duration = Duration::from_millis(200);
 /// How many rounds of barriers may be under way for that.
 pub const PENDING_BARRIER_ROUNDS_MAX: usize = 8;
@@ -202,7 +202,8 @@ pub const MOVED_SHUN_TIME: Duration = Duration::from_secs(5);
 pub const REFUSED_PAUSE: Duration = Duration::from_secs(1);
 /// How long a follower waits after it has failed to gain prefixes, at least.
 pub const GAIN_RETRY_INTERVAL: Duration = Duration::from_secs(5);
-/// A follower that has twice had no room for the same fetch also waits for as long as that took, up to this.
+/// A follower that has twice lacked the disk space for the same fetch also waits for as long as that fetch took, up to
+/// this.
 pub const SPACE_PAUSE_MAX: Duration = Duration::from_secs(60);
 /// How often a follower's maintenance looks for work. There may be hundreds on a host.
 pub const MAINTENANCE_INTERVAL: Duration = Duration::from_millis(250);
@@ -246,8 +247,8 @@ pub const REQUEST_OVERHEAD_BYTES: usize = 12 * KIB;
 pub const CHUNK_OVERHEAD_BYTES: usize = 512;
 /// The same for one entry of a response, or one write or condition of a request, once it is decoded.
 pub const PART_OVERHEAD_BYTES: usize = 128;
-/// Of the connections and of their memory, one part in this many is safe for `root`, another for handshakes
-/// and a third for callers without a certificate.
+/// One part in this many of the connections and their memory is reserved for `root`, another for handshakes, and a
+/// third for callers without a certificate.
 pub const RESERVE_DIVISOR: usize = 16;
 /// While a connection has sent this much that no handler has read, we read no more from it.
 pub const CONNECTION_UNREAD_BYTES_MAX: usize = MIB;
@@ -260,7 +261,8 @@ pub const QUIC_OVERHEAD_BYTES: usize = 128 * KIB;
 pub const CONNECTION_STREAMS_MAX: u32 = SUBSCRIPTIONS_MAX as u32;
 /// Calls that a client has given up before we have seen them. More end the connection, and with it all its other calls.
 pub const CANCELLED_STREAMS_MAX: usize = 4096;
-/// That is at most 3,000 cancelled calls, or 7,000 small frames. HTTP/2 allows 17,000 of those with our window.
+/// How much one poll of a connection may read. That is at most 3,000 cancelled calls, or 7,000 small frames, and HTTP/2
+/// allows 17,000 of those with our window.
 pub const READ_BYTES_PER_POLL: usize = 64 * KIB;
 /// What may be reserved for the large responses of etcd's API. A reservation lapses after [`UNSENT_TIME_MAX`].
 pub const RESERVED_BYTES_MAX: usize = 96 * MIB;
@@ -285,7 +287,8 @@ pub const AUDIT_TEXT_BYTES_MAX: usize = 1024;
 
 /// How often a follower tells its source of itself and of the followers below it.
 pub const FOLLOWER_REPORT_INTERVAL: Duration = Duration::from_secs(2);
-/// Without a report for this long a follower is listed as silent, and after the second time no longer at all.
+/// A follower is listed as silent after this long without a report. After the next constant's time it is no longer
+/// listed.
 pub const FOLLOWER_SILENT_AFTER: Duration = Duration::from_secs(30);
 pub const FOLLOWER_FORGOTTEN_AFTER: Duration = Duration::from_secs(3600);
 pub const LISTED_FOLLOWERS_MAX: usize = 4096;

@@ -1,4 +1,4 @@
-//! One limit on all of the process's memory, which is kept by measuring it.
+//! One limit on all of the process's memory, enforced by measuring the resident set.
 //!
 //! Each queue and table has a bound of its own, but those add up to more than the limit, and none of them sees what
 //! libraries and the allocator add. So a thread reads the resident set size, and whatever can be given up follows it:
@@ -53,7 +53,7 @@ impl Allowance {
 impl Memory {
     pub fn watch(limit: usize) -> Result<Self> {
         let resident = resident_bytes().context("cannot read this process's memory use: mount /proc")?;
-        // The thread logs a shortage when it begins, so it must be the first to find one.
+        // Start as not short, so that the thread is the first to find a shortage and logs it.
         let first = Allowance { is_short: false, ..Allowance::of(limit.saturating_sub(resident), limit) };
         let (allowance, memory) = watch::channel(first);
         let thread = std::thread::Builder::new().name("memory".into());
@@ -86,7 +86,7 @@ fn measure(limit: usize, mut resident: usize, allowance: &watch::Sender<Allowanc
         if resident > limit / 2 {
             mimalloc::collect(true);
         }
-        // The reading fails if the process is out of file descriptors, and the last one then stands.
+        // If the reading fails, as when the process is out of file descriptors, keep the last one.
         resident = resident_bytes().unwrap_or(resident);
         let free = limit.saturating_sub(resident);
         let (before, now) = (*allowance.borrow(), Allowance::of(free, limit));

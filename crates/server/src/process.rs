@@ -23,7 +23,8 @@ pub fn runtime() -> Result<Runtime> {
         .context("cannot start threads")
 }
 
-/// Returns a future that ends at SIGTERM or SIGINT. Two other signals would kill the process without a word, and no longer do.
+/// Returns a future that ends at SIGTERM or SIGINT. It also handles SIGHUP and SIGXFSZ, which would otherwise kill the
+/// process silently.
 pub fn stop_signal() -> io::Result<impl Future<Output = ()>> {
     let (mut terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
     // Hooks that renew certificates or rotate logs send this one.

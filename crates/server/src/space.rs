@@ -61,7 +61,8 @@ fn note_size(disk: &dyn Disk, size_bytes: u64) -> io::Result<u64> {
 
 /// Repeats a step of a start for as long as it fails on a full disk. Gives `None` if `signalled` ends the wait.
 ///
-/// A start on sound data makes no file. One that replaces a missing or damaged part does.
+/// Repeats a step of the start until the disk has space for it. Only a start that replaces a missing or damaged part
+/// needs any.
 pub async fn once_there_is_space<T>(
     mut signalled: Pin<&mut impl Future<Output = ()>>,
     mut step: impl FnMut() -> Result<T>,

@@ -25,7 +25,7 @@ pub enum Command {
         token: u64,
         renewals: u64,
     },
-    /// The same for a granted lease.
+    /// Expires a granted lease, unless it has been renewed since.
     ExpireGranted {
         id: u64,
         renewals: u64,
@@ -50,8 +50,8 @@ pub struct Request {
     /// the other names. Copies of one request may differ in this.
     pub forwarders: Vec<ServiceName>,
     pub id: RequestId,
-    /// In an ordered stream, the same client's sequence number that must have an outcome first.
-    /// Copies of one request may differ in this.
+    /// In an ordered stream, the sequence number of the same client's request that must have an outcome first. Attempts
+    /// of one request may differ in this.
     pub after: Option<u64>,
     pub operation: Operation,
 }
@@ -64,7 +64,8 @@ pub enum Operation {
         key: Bytes,
         value: Bytes,
         ttl_ms: u64,
-        /// The holder is one process, not whoever knows the token. So only a release with `force` frees the key early.
+        /// Whether the holder is one process, rather than anyone who knows the token. Only a release with `force` then
+        /// frees the key early.
         guarded: bool,
     },
     Renew {

@@ -40,8 +40,8 @@ pub struct Meta {
     pub time_ms: u64,
     /// Set if the entry deletes its key because a lease ended.
     pub lease_end: Option<LeaseEnd>,
-    /// 0, or the position of a [purge](crate::Purges). That is its own in the delete that purges a key. In a put it says that
-    /// a store has erased the value.
+    /// The position of a [purge](crate::Purges), or 0. In the delete that purges a key, it is that entry's own
+    /// position. In a put, it means that the store has erased the value.
     pub purged_by: u64,
 }
 

@@ -44,7 +44,7 @@ pub struct Jump {
 pub struct Histories(Vec<Jump>);
 
 impl Histories {
-    /// Those of the machine that has these rows.
+    /// Loads the histories from a machine's rows.
     pub fn in_rows(rows: &BTreeMap<Bytes, Bytes>) -> Result<Self, Malformed> {
         let mut histories = Self::default();
         rows.iter().try_for_each(|(row, value)| histories.load(&rows::decode(row)?, value))?;
@@ -63,7 +63,8 @@ impl Histories {
             .map_or_else(History::default, |jump| jump.history)
     }
 
-    /// If this log never stood at `position`, then where it goes on. Whoever has such a position got it from another history.
+    /// If `position` lies inside a gap, the position at which the log continues. A caller with such a position got it
+    /// from another history.
     pub fn end_of_gap(&self, position: u64) -> Option<u64> {
         self.gaps().find(|gap| gap.contains(&position) && gap.end - position > 1).map(|gap| gap.end)
     }

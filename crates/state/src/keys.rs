@@ -44,7 +44,8 @@ impl Keys {
         }
     }
 
-    /// As much of that as is text and could be a key. The prefixes of rights and of followers are, so it has all the same of those.
+    /// The longest part of the common prefix that is UTF-8 and no longer than a key. The prefixes of rights and of
+    /// followers are such text, so it matches the same ones as the whole prefix.
     pub fn text_prefix(&self) -> &str {
         let prefix = self.common_prefix();
         prefix[..prefix.len().min(KEY_BYTES_MAX)].utf8_chunks().next().map_or("", |chunk| chunk.valid())

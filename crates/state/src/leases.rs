@@ -24,10 +24,11 @@ use crate::queues::{Place, Queues};
 use crate::rows::{self, Dirty, Row};
 use crate::{Limits, Malformed, Payer, ServiceName};
 
-/// After a restore, the holders that the backup knows nothing of are represented by one revoked lease with this token.
+/// The token of one revoked lease that, after a restore, stands for all the holders that the backup does not know of.
 /// It reserves every key, and runs out like any other. No entry has this position.
 pub const HOLD_BACK_TOKEN: u64 = 0;
-/// A hold-back is named by a position. Its stages count above all positions, so that no two stages share a name.
+/// The distance between the IDs of a hold-back's stages. The first ID is a position, and this exceeds every position,
+/// so no two stages share an ID.
 const STAGE_STEP: u64 = 1 << 56;
 
 /// The order of the fields is part of the format.
@@ -109,7 +110,7 @@ impl Lease {
 pub(crate) struct LeaseClock {
     /// How many [`crate::Command::Tick`]s have taken effect.
     pub ticks: u64,
-    /// That count when this history began. The previous history may have renewed any lease since, unknown to us.
+    /// The value of `ticks` when this history began. The previous history may have renewed any lease since then.
     history_began_at_tick: u64,
     /// The longest time to live that was ever granted to a lock.
     longest_ttl_ms: u64,
@@ -304,7 +305,7 @@ impl Leases {
         }
     }
 
-    /// If it has a key of its own, the caller then writes that, tied to it.
+    /// Starts a lease. If the lease has a key of its own, the caller must then write that key, tied to the lease.
     pub fn start(&mut self, id: LeaseId, lease: Lease, dirty: &mut Dirty) {
         let key = Bytes::copy_from_slice(&lease.key);
         self.load_lease(id, Lease { key, renewed_at_tick: self.clock.ticks, ..lease });
@@ -325,7 +326,7 @@ impl Leases {
         }
     }
 
-    /// Its count of renewals stays, so the replicas' timers for it run on.
+    /// Revokes a lock. Its count of renewals is unchanged, so the replicas' expiry timers keep running.
     pub fn revoke(&mut self, id: LeaseId, payer: Option<Payer>, dirty: &mut Dirty) {
         if let Some(lease) = self.by_id.get_mut(&id) {
             if let State::Claimed { waiter, .. } =

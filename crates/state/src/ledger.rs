@@ -30,7 +30,7 @@ impl Latest {
         }
     }
 
-    /// Of a put that was written before entries had metadata.
+    /// The view of a put that was written before entries had metadata.
     pub fn without_meta(position: u64, charge: Option<Charge>) -> Self {
         Self { position, revision: position, create_revision: position, version: 1, lease: None, charge }
     }

@@ -32,11 +32,12 @@ pub const RIGHTS_BYTES_MAX: usize = quorumline_version::same_at_every_version!(c
 /// The text of one quota.
 pub const QUOTA_BYTES_MAX: usize = 256;
 pub const LEASE_TTL_MS_MIN: u64 = 1000;
-/// Of a lock. A restore holds new locks back for up to this long.
+/// The longest time to live of a lock. A restore holds new locks back for up to this long.
 pub const LEASE_TTL_MS_MAX: u64 = 24 * 60 * 60 * 1000;
-/// Of a granted lease: 285 years, as in etcd, whose users ask for such times when they mean for ever.
+/// The longest time to live of a granted lease: 285 years, as in etcd, whose users ask for such times when they mean
+/// for ever.
 pub const GRANTED_TTL_MS_MAX: u64 = 9_000_000_000_000;
-/// Of a key's own time to live.
+/// The longest time to live of a single key.
 pub const LONG_TTL_MS_MAX: u64 = 366 * LEASE_TTL_MS_MAX;
 /// The memory of the table of leases: its keys' lengths, and [`LEASE_OVERHEAD_BYTES`] for each leased key and each granted lease.
 pub const LEASE_TABLE_BYTES_MAX: usize =
@@ -64,7 +65,7 @@ pub const RETAINED_AGE_MS_MIN: u64 = 1000;
 /// Each manifest names every stream's prefix twice, so these bound what a checkpoint writes.
 pub const STREAMS_MAX: usize = 1024;
 pub const STREAM_PREFIX_BYTES_MAX: usize = 256;
-/// For a service other than `root`, so that one cannot take the whole table.
+/// The most streams that a service other than `root` may own, so that one cannot take the whole table.
 pub const STREAMS_PER_OWNER_MAX: usize = 32;
 /// How many purges are remembered, for stores that missed them, and for how long at least.
 pub const PURGES_MAX: usize = 4096;

@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Fence, RequestKey, Resource, Trace};
 
-/// The result of applying one copy of a request. The order of the variants is part of the format.
+/// The result of applying one attempt of a request. The order of the variants is part of the format.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Outcome {
     /// The entries are at consecutive positions from `first`.
@@ -15,18 +15,18 @@ pub enum Outcome {
     ConditionFailed { current: Box<[u64]> },
     /// Not written: a lease that the request names has ended, or never was.
     LeaseGone,
-    /// This copy was not written: the service lacks a right that the request needs. A denial is not
-    /// recorded, so another copy may still apply if the right is granted first.
+    /// This attempt was not written: the service lacks a right that the request needs. A denial is not recorded, so
+    /// another attempt may still apply if the right is granted first.
     Denied,
     /// Not written: the table of leased keys, or of rights, is full.
     TableFull,
     /// Not written: the ID belongs to a request with other content.
     IdReused,
-    /// This copy was not written: its ID, or its predecessor's, is too old to check. An earlier copy may have been
-    /// written, and so may a later one that names no such predecessor.
+    /// This attempt was not written: its ID, or its predecessor's, is too old to check. An earlier attempt may have
+    /// been written, and so may a later one that names no such predecessor.
     TooOld,
-    /// This copy came too soon: before its predecessor, or before the log reached its identity's
-    /// position. Another copy may still apply.
+    /// This attempt came too soon: before its predecessor, or before the log reached its identity's position. Another
+    /// attempt may still apply.
     Early,
     /// Not written: it would raise the use of a resource above the service's quota, or the cluster's.
     OverQuota { of_cluster: bool, resource: Resource, limit: u64 },
@@ -39,7 +39,7 @@ pub enum Outcome {
     HeldBack { total_ms: u64 },
     /// A transaction was carried out. A revoke, a compaction and a skip of revisions get this too, without steps.
     Transacted(Box<Trace>),
-    /// This copy was not written: the transaction needs a higher allowance. Another copy may still apply.
+    /// This attempt was not written: the transaction needs a higher allowance. Another attempt may still apply.
     OverAllowance,
     /// Not written: it needs more than the highest allowance.
     TooManyKeys,
@@ -66,7 +66,7 @@ pub enum Outcome {
 }
 
 impl Outcome {
-    /// Whether it is the answer to every copy of the request, and not only to the one that met it.
+    /// Whether this outcome holds for every attempt of the request, and not only for the one that got it.
     pub fn answers_every_attempt(&self) -> bool {
         self.is_final() && *self != Self::TooOld
     }

@@ -20,7 +20,7 @@ pub struct RequestId {
     pub sequence: u64,
 }
 
-/// Equal for two commands just when they are copies of one request.
+/// Equal for two commands exactly when they are attempts of one request.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct RequestKey {
     pub service: ServiceName,

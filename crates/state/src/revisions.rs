@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-/// It is one row, which is saved whenever the header is.
+/// The log's revision counters and time. They are one row, which is saved whenever the header is.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Revisions {
     /// Each request that changes a user's key raises it by one. An empty log has 1, as in etcd.

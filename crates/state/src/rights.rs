@@ -163,7 +163,7 @@ impl Rights {
         rules.take_while(move |rule| rule.level == level).map(|rule| &rule.prefix[..])
     }
 
-    /// Those of `rules` that we may neither add nor remove. An admin must leave them as they are.
+    /// The rules among `rules` that the holder of these rights may neither add nor remove.
     pub(crate) fn not_administered(&self, rules: &Self) -> Self {
         let is_ours = |rule: &Rule| match rule.level {
             Level::Forward => self.allow(Level::Admin, b""),

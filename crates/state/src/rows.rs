@@ -56,14 +56,16 @@ pub(crate) enum Row {
     Uncompacted,
 }
 
-/// The rows that have changed since the last checkpoint. Its hash is keyed at random, and its order does not show that.
+/// The rows that have changed since the last checkpoint. The hash is randomly keyed, but iteration is in order of
+/// insertion, so it is deterministic.
 pub(crate) type Dirty = IndexSet<Row, foldhash::fast::RandomState>;
 
 pub(crate) fn encode(value: &impl Serialize) -> Bytes {
     postcard::to_stdvec(value).expect("rows hold only plain data").into()
 }
 
-/// Bytes to spare are an error. They would be a field that this release drops, while other replicas act on it.
+/// Decodes all of `bytes`. Trailing bytes are an error: they would be a field that this release drops while other
+/// replicas act on it.
 pub(crate) fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, Malformed> {
     match decode_prefix(bytes)? {
         (value, []) => Ok(value),

@@ -11,8 +11,8 @@
 //! | module | holds |
 //! |---|---|
 //! | `endpoint` | a UDP port and its QUIC connections, guarded against hostile packets |
-//! | `link` | one peer: its connections, and the tasks that dial, write and read them |
-//! | `node` | who may connect, and the table of links |
+//! | `link` | one peer and its connections |
+//! | `node` | who may connect, the table of links, and the tasks that dial, write and read them |
 //! | `streams` | the readers' replacement for TCP |
 //! | `versions` | which cluster versions both ends of a connection support |
 //! | `quic`, `certificates` | settings and identities |

@@ -18,7 +18,7 @@ use crate::spill::{Read, WalOnly};
 use crate::wal::{Place, Record};
 
 impl Agreement {
-    /// Records that we want back from the WAL. There is one read at a time.
+    /// The next spilled records to read back from the WAL. Only one read is under way at a time.
     pub fn poll_read(&mut self) -> Option<Read> {
         if self.spilled_ranges.is_empty() {
             return None;

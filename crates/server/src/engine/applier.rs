@@ -1,7 +1,8 @@
 //! The thread that moves the Store forward: slot by slot, or by a catch-up when the slots are gone.
 //!
-//! Both arrive through one queue, so a catch-up starts after the last slot before it and the Store
-//! never has two writers. Applying waits for no sync; only for room, if checkpoints fall far behind.
+//! Both kinds of job arrive through one queue, so a catch-up starts after the last slot before it and the Store never
+//! has two writers. Applying waits for no sync, unless checkpoints fall so far behind that unwritten entries fill their
+//! memory.
 
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::mpsc::Receiver;
@@ -34,7 +35,7 @@ pub fn run(shared: &Shared, jobs: &Receiver<Job>, listener: &Listener) -> Result
             report(shared, applied.drain(..), listener);
         }
         let Some(job) = waiting.or_else(|| jobs.recv().ok()) else { break };
-        // Only a slot needs room. A catch-up or a discard may be what makes some.
+        // Only a slot must wait for the Store to have room. A catch-up or a discard may be what frees some.
         while matches!(job, Job::Apply(_))
             && !has_next_slot
             && !has_room()

@@ -23,7 +23,8 @@ pub fn checkpoint(shared: &Shared) -> Result<(), Failure> {
     let mut version = shared.store.status().cluster_version;
     let (mut started, mut noted) = (Instant::now(), shared.store.whole_under()?);
     while shared.halt.sleep(CHORE_INTERVAL) {
-        // If this fails, as on a full disk, we try again. Without the note a restart is only more careful.
+        // If this fails, as on a full disk, the next round tries again. Without the note a restart only waits for a
+        // backfill once more.
         if let Some(DiskId(disk)) = shared.status().whole_under.filter(|disk| Some(disk.0) != noted) {
             noted = shared.store.note_whole(disk).ok().map(|()| disk);
         }
@@ -77,14 +78,14 @@ pub fn watch_space(shared: &Shared, folder: &DataFolder) -> Result<(), Failure> 
             (true, false) => info!(room_bytes = free_space.bytes, "the disk has room again"),
             _ => {}
         }
-        // Until it has a state, its members are only the configuration's contacts, none of which has a vote.
+        // While the Store is empty, the members are only the configuration's contacts, none of which has a vote.
         if status.members.voters().next().is_some() {
             folder.note_replicated(status.members.voters().any(|(id, _)| id != status.me));
         }
         folder.note_removed(status.consensus.removed);
         let is_repaired =
             || status.is_serving() && status.consensus.voting && shared.store.status().durable_slot > 0;
-        // As at a start, what may be the only copy of the log does not give way.
+        // As at a start, never delete damaged files that may be the only copy of the log.
         if has_damaged_parts && (status.state_lacks_space && folder.is_replicated() || is_repaired()) {
             folder.delete_damaged_parts()?;
             has_damaged_parts = false;

@@ -78,8 +78,8 @@ struct Contents {
 }
 
 impl Mailbox {
-    /// News of a connection is never dropped. A handshake or a search for the path's packet size comes before each.
-    /// It wakes nobody.
+    /// Queues an event without waking the replica loop. Events about connections are never dropped: each takes a
+    /// handshake or a search for the path's packet size, which bounds their rate.
     pub fn post_event(&self, peer: MemberId, event: Event) -> Result<(), Busy> {
         self.post_quietly(|contents| {
             if let Event::Datagrams { datagrams, .. }
@@ -99,7 +99,7 @@ impl Mailbox {
         self.wake();
     }
 
-    /// It wakes nobody.
+    /// Queues a call without waking the replica loop.
     pub fn post_call_quietly(&self, call: Call, token: Token) {
         let bytes = match &call {
             Call::Append { append: Append { command, .. }, .. } | Call::Own(command) => command.len(),
@@ -133,7 +133,7 @@ impl Mailbox {
         });
     }
 
-    /// It wakes nobody.
+    /// Queues a sync's completion without waking the replica loop.
     pub fn post_synced(&self, records_end: u64) {
         self.post_quietly(|contents| contents.inputs.synced = Some(records_end));
     }

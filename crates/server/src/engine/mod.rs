@@ -228,7 +228,7 @@ impl Engine {
                 started => started.context("cannot read the write-ahead log")?,
             };
         let is_settled = wal.settle().map_err(Failure::from)?;
-        // A lone voter needs no peer to act on its own votes.
+        // A lone voter would act on unsynced votes without any peer, so it must not start on an unsettled WAL.
         if !is_settled && replica.members().quorum() == 1 {
             return Err(Failure::from(io::Error::from(io::ErrorKind::StorageFull)).into());
         }
@@ -356,7 +356,8 @@ impl Engine {
 fn deliverer(inbox: Arc<Mailbox>, turns: Arc<Turns>, metrics: &Metrics) -> impl Fn(u32, Event) + use<> {
     let dropped = metrics.bursts_dropped.clone();
     move |peer, event| {
-        // The transport may hold its locks while it tells of anything else.
+        // Only datagrams may start a turn on this thread, since the transport may hold its locks while it delivers
+        // other events.
         let is_datagrams = matches!(event, Event::Datagrams { .. });
         if inbox.post_event(MemberId(peer), event).is_err() {
             dropped.inc();

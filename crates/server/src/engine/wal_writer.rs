@@ -25,7 +25,7 @@ pub fn run(shared: &Shared, turns: &Turns, mut wal: Wal, writes: &Receiver<Write
         let first = match writes.recv_timeout(CHECKPOINT_INTERVAL) {
             Ok(write) => write,
             Err(RecvTimeoutError::Disconnected) => {
-                // The filler does no harm where it stays.
+                // Ignore a failure, since leftover filler does no harm.
                 _ = wal.close();
                 return Ok(());
             }

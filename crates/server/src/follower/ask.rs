@@ -40,7 +40,7 @@ pub async fn ask(
             handle.admitted_position.fetch_max(barrier.position, Relaxed);
             Ok(Some(barrier))
         }
-        // In one history, a barrier comes after all that was known when it was asked for.
+        // Within one history a barrier is never before a position that was known when it was requested.
         Ok(_) | Err(FuturePosition(_)) => Err(Error::OtherHistory { position: known }),
         Err(_) => Ok(None),
     }

@@ -1,6 +1,7 @@
 //! A follower whose folder is old or moved may hold another history, so it answers nothing until a source has confirmed it.
 //!
-//! The anchor that does not match the folder is what remembers this. It is renewed only then.
+//! The doubt survives restarts because the anchor still does not match the folder. The anchor is renewed only after the
+//! confirmation.
 
 use std::io;
 use std::sync::Arc;

@@ -46,7 +46,7 @@ async fn keep_following(mut follower: Follower, handle: &Handle, copied: &Positi
             Err(Error::Store(store::Error::OutOfSpace)) => {
                 wait_for_room(handle, follower.position(), began).await
             }
-            // Like a follower that is cut off, it goes on answering stale reads.
+            // Keep answering stale reads, like a follower that is cut off.
             Err(Error::Store(store::Error::TooOld(too_old))) => {
                 if !handle.is_too_old.load(Relaxed) {
                     tracing::error!(position = follower.position(), "the copy stops here: {too_old}");
@@ -78,8 +78,8 @@ async fn wait_for_room(handle: &Handle, position: u64, began: Instant) {
     warn!(position, "out of disk space: the copy stops here until there is room");
 }
 
-/// Goes on from the mirror's position, through any outage or change of source, until it is refused or has shunned a source.
-/// It also returns once it has gained the prefixes that the mirror lacked, or should try to.
+/// Follows the log from the mirror's position, through any outage or change of source. Returns when the follower is
+/// refused, has shunned a source, has gained the prefixes that the mirror lacked, or should try to gain them.
 async fn follow(
     follower: &mut Follower,
     handle: &Handle,

@@ -6,7 +6,8 @@ use std::path::Path;
 use anyhow::{Result, ensure};
 use quorumline_storage::store::is_numbered_file;
 
-/// It changes nothing. Opening a store would: that removes leftovers, and a damaged one is replaced.
+/// Fails unless a follower may use this folder. The check only reads: opening a store would remove leftover files, and
+/// replace a damaged store.
 pub fn check_is_ours(folder: &Path) -> Result<()> {
     let folder = fs::canonicalize(folder).unwrap_or_else(|_| folder.into());
     let is_replicas = |data: &Path| data.join("identity").is_file() || data.join("wal").is_dir();

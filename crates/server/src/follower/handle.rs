@@ -52,7 +52,7 @@ pub struct Shared {
     pub(super) admitted_position: AtomicU64,
     /// Some barrier since the start has agreed with the mirror.
     pub(super) is_confirmed: AtomicBool,
-    /// The folder was a copy at the start.
+    /// Whether the folder was found to be restored or copied at the start.
     is_clone: bool,
     /// Some barrier has not agreed.
     pub(super) doubt: Notify,

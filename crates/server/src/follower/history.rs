@@ -1,6 +1,6 @@
 //! Keeps a follower away from sources that have another history, such as a staging clone of the cluster.
 //!
-//! A difference does not show which side is the mirror. So the follower takes nothing from such a source, shuns it for a
+//! A difference does not show which side is the clone. So the follower takes nothing from such a source, shuns it for a
 //! while and goes on with the others. It stops only when all of its sources differ from it.
 //!
 //! An append cannot be taken back, so it is forwarded only over a connection that has been checked. That cannot
@@ -107,7 +107,7 @@ pub async fn confirm(handle: &Handle, connection: ConnectionId) -> bool {
 
 async fn check_source(handle: &Handle, copied: &Position, source: usize) -> Error {
     let proof = &handle.proofs[source];
-    // With the trusted connection goes where its log ended at first.
+    // The trusted connection is kept with the position at which its source's log ended when it was first checked.
     let (mut connection, mut trusted) = (None, None::<(ConnectionId, u64)>);
     loop {
         let waiting = std::mem::take(&mut *proof.waiting.lock());
@@ -116,12 +116,13 @@ async fn check_source(handle: &Handle, copied: &Position, source: usize) -> Erro
         let first_end = trusted.map(|(_, end)| end);
         let checked = match connection {
             None => Ok(None),
-            // An idle clone of the cluster is told from the original only once that has moved on.
+            // Keep checking a proven source: an idle clone differs from the original only once the original has
+            // advanced.
             _ if is_proven => pending_barrier::ask_source(handle, source, None).await.map(|_| Some(0)),
             _ => tokio::select! {
                 biased;
                 checked = has_our_history(handle, copied, source, first_end) => checked,
-                // Its barriers would go on over the next connection, and prove nothing of this one.
+                // Stop if the connection changes, since barriers over the next one would prove nothing about this one.
                 _ = handle.upstream.connection_after(source, connection) => Ok(None),
             },
         };
@@ -191,10 +192,10 @@ async fn prove_by_growth(handle: &Handle, copied: &Position, source: usize) -> I
 
 /// Where the source's log ended, if it and the mirror are now known to have one history.
 ///
-/// That they agree so far shows little, for the mirror may stand before the point where two histories part. So the mirror
-/// must come to hold all that the source has, and the source must then have all that the mirror holds. The second step is
-/// needless if the source has gained some of those entries since its log had its `first_end`: only our own cluster can.
-/// What is on the mirror's course counts as held, once that is saved.
+/// Checks that a source has the mirror's history. Agreeing so far proves little, since the mirror may end before the
+/// point where two histories diverge. So the mirror must come to hold all that the source has, and the source must then
+/// have all that the mirror holds. The second step is skipped if the source has gained some of those entries since
+/// `first_end`, which only our own cluster can. Entries up to a saved pending barrier count as held.
 async fn has_our_history(
     handle: &Handle,
     copied: &Position,
@@ -216,12 +217,14 @@ async fn has_our_history(
                 return Ok(Some(end));
             }
             Standing::Passed => {
-                // A feed would soon have shown that a short log is not the only one. A pending barrier does not.
+                // Reject a source whose log is shorter than the pending barrier. Only a feed would soon reveal that a
+                // longer log exists.
                 let second = pending_barrier::ask_source(handle, source, None).await?;
                 return Ok(second.filter(|second| !(second.is_short && is_on_pending_barrier)).map(|_| end));
             }
             Standing::Unknown => return Ok(None),
-            // It cannot get there, and is to go on forwarding. So it goes by what it holds, and by the other sources.
+            // A follower that is out of space cannot reach the barrier, but must keep forwarding. So it judges by what
+            // it holds, and by the other sources.
             Standing::Behind if handle.is_out_of_space() => {
                 let is_ours = Epoch::at(&barrier.epochs, handle.store.head().position).is_some()
                     && no_other_source_differs(handle, source, &barrier).await;

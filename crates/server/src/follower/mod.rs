@@ -1,12 +1,13 @@
-//! A running follower: the replica's own service, in front of a copy that the client library keeps filled.
+//! A running follower: the replica's own service, in front of a *mirror* of the log that the client library keeps
+//! filled.
 //!
 //! ```text
-//!  sources ──▶ feed ──▶ copy (a Store) ──▶ service ──▶ readers, subscribers, other followers
+//!  sources ──▶ feed ──▶ mirror (Store) ──▶ service ──▶ readers, subscribers, other followers
 //!     ▲                                       │
 //!     └────────── appends, barriers ──────────┘
 //! ```
 //!
-//! All that it holds can be fetched again, so the cure for a damaged copy is to start from an empty one.
+//! All that a follower holds can be fetched again, so it replaces a damaged mirror with an empty one.
 
 mod ask;
 mod credentials;
@@ -57,7 +58,7 @@ pub struct Options {
     pub listen: SocketAddr,
     /// The client addresses of replicas and of other followers.
     pub sources: Vec<String>,
-    /// None for the whole log.
+    /// The prefixes to keep. Empty for the whole log.
     pub prefixes: Vec<String>,
     pub retained_bytes: u64,
     pub memory_limit_bytes: usize,
@@ -79,7 +80,8 @@ pub fn run(options: &Options) -> Result<()> {
     let prefixes =
         if options.prefixes.is_empty() { Prefixes::new([""]) } else { Prefixes::new(&options.prefixes) };
     folder::check_is_ours(&options.data_dir)?;
-    // They were probably copied here. They may also lie on a file system that takes no sync.
+    // Sync the credentials, which were probably just copied here. Ignore failures, since their file system may not
+    // support syncs.
     options.credentials.iter().for_each(|folder| _ = make_durable(folder));
     raise_file_limit();
     let (mut disk, mut anchors, mut is_damaged) = (None, None, false);
@@ -111,7 +113,7 @@ pub fn run(options: &Options) -> Result<()> {
                 warn!(%damage, "the copy is damaged: fetching it again");
                 is_damaged = true;
             }
-            // The service caches pages of the old copy, which lack the new prefixes. So a new service shows those.
+            // Restart the service, because it caches pages of the old mirror, which lack the new prefixes.
             Ok(End::GainedPrefixes) => is_damaged = false,
             _ => return outcome.map(drop),
         }

@@ -57,7 +57,7 @@ async fn ask_sources(handle: &Handle) {
         };
         let is_same_process = admitted.is_some() && admitted == handle.upstream.connection(source);
         let mut moves = handle.moves.lock();
-        // Only a follower reports a staleness, and one of those may have changed sides.
+        // Only a follower reports a staleness, and a follower may have switched to another history.
         if is_same_process && found.staleness_ms.is_none() {
             moves.take(found.moves);
         }

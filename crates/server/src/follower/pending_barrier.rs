@@ -67,18 +67,18 @@ fn of_most(logs: &[Seen], sources: usize) -> Option<Seen> {
 fn set(handle: &Handle, Seen { asked_at, log, .. }: Seen) {
     let continues_mirror =
         Epoch::at(&log.epochs, handle.store.head().position).is_some() && log.check(&handle.store).is_ok();
-    // A copy that is out of space will not get there, and has rules of its own.
+    // A mirror that is out of space would never reach the barrier, and is checked by other rules.
     if continues_mirror
         && !handle.is_out_of_space()
         && handle.pending_barrier_ahead().is_none_or(|pending_barrier| log.includes(&pending_barrier))
     {
-        // It includes the last course, and so all that was acknowledged before that was asked for.
+        // The new barrier includes the previous one, and so all that was acknowledged before that was requested.
         let last = handle.pending_barrier.borrow().clone().filter(|(_, last)| last.position <= log.position);
         handle.pending_barrier.send_replace(Some((last.map_or(asked_at, |(at, _)| asked_at.max(at)), log)));
     }
 }
 
-/// The pending barrier that an earlier run has saved. A damaged one is given up, as a damaged copy is.
+/// The pending barrier that an earlier process has saved. A damaged one is dropped, as a damaged mirror is.
 pub fn load(disk: &dyn Disk) -> io::Result<Option<Barrier>> {
     match quorumline_follower::pending_barrier::load(disk) {
         Err(damage) if damage.kind() == ErrorKind::InvalidData => {
@@ -114,7 +114,8 @@ pub async fn save(handle: &Handle, position: u64) -> bool {
     spawn_blocking(write).await.expect("a panic ends the process")
 }
 
-/// A pending barrier that includes every append acknowledged before the call. It gives a sound feed the time to make that needless.
+/// A pending barrier that includes every append acknowledged before the call. It first waits briefly, since a healthy
+/// feed makes one unnecessary.
 pub async fn fresh(handle: &Handle) -> Arc<Barrier> {
     let began = Instant::now();
     if handle.pending_barrier_ahead().is_none() {

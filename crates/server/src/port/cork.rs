@@ -1,8 +1,8 @@
 //! Gathers the writes of a connection that carries many subscriptions or many calls.
 //!
-//! HTTP/2 writes and flushes each frame of over 256 bytes by itself. So an entry for a hundred subscriptions took a hundred
-//! system calls, and as many packets. Here those writes go into a buffer. It leaves when it is full, or once the other
-//! tasks that were ready have run.
+//! HTTP/2 writes and flushes each frame of over 256 bytes by itself. An entry for a hundred subscriptions would thus
+//! take a hundred system calls, and as many packets. Here those writes go into a buffer, which is flushed when it is
+//! full or once the other ready tasks have run.
 //!
 //! A unary call took two system calls, one of them for its trailers. So a connection that has made several requests gathers too, but
 //! only until its protocol has nothing more to write. Any other connection's writes pass straight through.
@@ -29,7 +29,7 @@ struct State<S> {
     socket: S,
     connection: Arc<Connection>,
     requests: usize,
-    /// In this poll of the protocol.
+    /// The bytes read in the current poll of the protocol.
     read_bytes: usize,
     gathered: Option<Gathered>,
 }

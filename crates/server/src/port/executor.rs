@@ -60,7 +60,7 @@ impl Executor {
         for may_repeat in [true, false] {
             self.readers_gate.is_shut.store(true, SeqCst);
             let polled = protocol.as_mut().poll(context);
-            // Each has a clone of the executor, so none may be left here.
+            // Each stream holds a clone of the executor, so leaving one here would be a reference cycle.
             let streams = std::mem::take(&mut *self.unstarted.lock());
             if polled.is_ready() {
                 return polled;

@@ -76,7 +76,8 @@ impl Meter {
 
     /// Makes the reservation for the response at least this large, unless that would have to wait. It lasts until the request ends.
     ///
-    /// Whoever builds a response of any size reserves first. So many such calls wait their turn, and do not cost their connection.
+    /// A handler reserves before it builds a response. Many large calls then wait their turn, rather than getting their
+    /// connection closed for its memory.
     pub fn try_reserve(&self, bytes: usize) -> bool {
         let (reserved, turns) = &mut *self.reserved.lock();
         let more = self.weight_of(bytes).saturating_sub(*reserved);

@@ -137,7 +137,8 @@ impl Port {
             };
             let has_tls = self.tls.is_some();
             self.spawn(address, Some(counted), move |_| async move {
-                // When thousands connect at once, some give up before their turn. Signing for those would make the next give up too.
+                // When thousands connect at once, some give up before their turn. Skip their handshakes, or the next
+                // ones would give up too.
                 if has_tls && socket.ready(Interest::READABLE).await?.is_read_closed() {
                     return Err(io::ErrorKind::ConnectionAborted.into());
                 }

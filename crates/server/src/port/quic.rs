@@ -25,7 +25,7 @@ pub async fn finish(handshake: StreamHandshake, connection: Arc<Connection>) -> 
     let overhead = connection.charge(QUIC_OVERHEAD_BYTES);
     let (payer, mut records) = (connection.clone(), None);
     let meter = move |bytes| {
-        // The old charge goes first, or for a moment both would count.
+        // Drop the old charge first, or for a moment both would count.
         drop(records.take());
         records = Some(payer.charge(bytes));
     };

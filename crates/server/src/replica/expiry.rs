@@ -50,7 +50,7 @@ struct Timer {
 
 #[derive(Default)]
 pub struct Timers {
-    /// It may have leases that have ended, until they are due or make up half of it.
+    /// This may keep timers of leases that have ended, until they are due or make up half of the map.
     by_lease: BTreeMap<LeaseId, Timer>,
     classes: [Class; CLASSES],
     /// See [`Machine::renewal_cursor`].

@@ -1,9 +1,9 @@
 //! A replica's life: start, serve, and stop for one of four reasons.
 //!
 //! - A signal. It tells clients to leave, answers their open calls, and checkpoints.
-//! - Damage found in the Store. It stops, sets the Store aside, and starts again in the same process,
-//!   so a repair takes the same well-trodden path as any start with a damaged disk.
-//!   It does the same with an old Store that leaves no room for a copy of the peers' state.
+//! - Damage found in the Store. The replica stops, sets the Store aside, and starts again in the same process, so a
+//!   repair takes the same path as any start with a damaged disk. It does the same with an old Store that leaves no
+//!   space for a catch-up.
 //! - A disk that has failed. It stops at once and says what to do. A disk that is merely full makes it wait.
 //! - A fork of its log. It stops at once, and marks its data folder so that no restart brings it back.
 
@@ -36,7 +36,7 @@ pub fn run(config_path: &Path) -> Result<()> {
     raise_file_limit();
     let mut last_failure = None;
     loop {
-        // Dropping the runtime ends every task, so nothing of one run outlives it.
+        // Dropping the runtime ends every task, so none survives into the next start.
         let outcome = runtime()?.block_on(serve(&config, folder.clone(), last_failure.as_ref()));
         let Err(error) = outcome else { return Ok(()) };
         match error.downcast_ref() {

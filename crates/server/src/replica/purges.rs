@@ -21,7 +21,7 @@ pub async fn clear_wal(engine: Handle) {
         let Some(last) = last.ok().and_then(Result::ok).filter(|last| *last != cleared) else { continue };
         engine.close_wal_segment();
         let (reply, replied) = oneshot::channel();
-        // It changes nothing.
+        // Submit a command that changes nothing, so that the WAL moves on.
         engine.call(Call::Own(Command::Time { ms: 0 }.encode()), move |answer| drop(reply.send(answer)));
         if replied.await == Ok(Reply::Applied) {
             cleared = last;

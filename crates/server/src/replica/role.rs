@@ -54,7 +54,8 @@ impl ReplicaRole {
     ) -> Result<(Path, Request, Question, ClusterVersion), Error> {
         let path = Path::of(caller, &append.forwarded_for)?;
         let (request, question) = translate::request(path.author.clone(), append)?;
-        // Applying judges the followers again. This refusal passes no barrier, so old rights must not do for it.
+        // The check below passes no barrier, so a lagging store must not refuse by stale rights. Applying checks the
+        // followers again.
         if path.has_followers() && self.heartbeat().lag.refuses_to_judge() {
             return Err(errors::unavailable(Lag::REASON));
         }
@@ -260,7 +261,7 @@ impl Role for ReplicaRole {
 
     fn check_keeps(&self, _prefix: &str) -> Result<(), Error> {
         self.check_is_member()?;
-        // In this order, since a disk may be verified and found old between the two looks.
+        // Check in this order, since a disk may be verified and then found old between the two checks.
         self.check_verified()?;
         let status = self.engine.status();
         if status.repair == Repair::State || (status.awaits_check_of_store() && !self.store().is_accepted()) {

@@ -12,7 +12,8 @@ use crate::engine::{Call, Handle};
 use crate::errors;
 use crate::limits::{ADVERTISE_INTERVAL, CHANGE_REFUSAL_DELAY, STATUS_AGE_MAX};
 
-/// Never returns. It keeps looking, because an advertisement from our previous run may be decided late.
+/// Keeps this replica's release advertised in the log, and never returns. It keeps checking, because an advertisement
+/// from the previous process may be decided late.
 pub async fn advertise(engine: Handle) {
     loop {
         if let Some(command) = quorumline_replica::advertisement(&engine.store().versions(), &engine.status())
@@ -37,7 +38,8 @@ pub async fn raise(engine: &Handle, to: ClusterVersion) -> Result<(), Error> {
                 )));
             }
             Ok(command) => submit(engine, &command).await,
-            // One late heartbeat, or a member that has only just started, is no reason to send the operator away.
+            // Retry for a while, so that one late heartbeat or a member that has just started does not fail the
+            // operator's command.
             Err(_) if Instant::now() < refuse_at => {}
             Err(refusal) => return Err(errors::invalid(refusal)),
         }

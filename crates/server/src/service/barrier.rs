@@ -3,8 +3,8 @@
 //! A barrier passes once the store holds everything that was acknowledged before it was submitted. A replica asks a majority
 //! for that, as Raft's read index does. A read may share any barrier that has not been submitted yet, and never one that has.
 //!
-//! A follower has its source run the barrier, and waits until its copy has reached that position. Only
-//! the barrier travels: the read itself, and the rights that it is judged by, stay here.
+//! A follower has its source run the barrier, and waits until its mirror has reached that position. Only the barrier
+//! travels: the read itself, and the check of rights, stay here.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -87,7 +87,8 @@ impl Barriers {
         let in_flight = Arc::new(Semaphore::new(BARRIERS_MAX));
         loop {
             self.wanted.notified().await;
-            // Across a long link many are under way, and reads gather for a moment. In one room the next leaves as soon as one returns.
+            // Across a long link many barriers are in flight, so let reads gather for a moment. On a short link the
+            // next leaves as soon as one returns.
             let _ =
                 timeout(BARRIER_SPACING, in_flight.acquire_many((BARRIERS_MAX - PROMPT_BARRIERS + 1) as u32))
                     .await;

@@ -108,7 +108,7 @@ impl Node for Agent {
                 unknown = Some(error.clone());
             }
             if !(is_passing && self.back_off(&error, &mut first_refused).await) {
-                // A refusal speaks only for its own attempt.
+                // A refusal says nothing of earlier attempts, so report an unknown outcome if there was one.
                 return Err(unknown.unwrap_or(error));
             }
             if error.code() == Code::Busy {
@@ -120,7 +120,8 @@ impl Node for Agent {
         }
     }
 
-    /// On one connection no read goes back before an answer that a peer or a source has given. It would sooner fail.
+    /// Runs a query. On one connection, a stale read never goes back before an earlier answer, even one that came from
+    /// a peer or a source: it fails instead.
     async fn query(&self, mut request: QueryRequest) -> Result<QueryResponse, Error> {
         if let Some(Consistency { stale: true, min_position }) = &mut request.consistency {
             *min_position = self.caller.see_position(*min_position);

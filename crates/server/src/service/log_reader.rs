@@ -23,7 +23,7 @@ pub async fn read_page(
     if from != 0 && from_time_ms != 0 {
         return Err(errors::invalid("give `from` or `from_time_ms`, not both"));
     }
-    // The copy cannot tell whether a stream begins before it does.
+    // A mirror cannot tell whether a stream begins before its own first entry, so the source must answer.
     let is_from_oldest = (from, from_time_ms) == (0, 0) && role.forwards() && role.store().status().first > 1;
     let is_for_source = forwards > 0 || is_from_oldest;
     if is_for_source && let Some(page) = Box::pin(read_stream(role, caller, request)).await? {

@@ -75,7 +75,7 @@ pub async fn settle_mark(
 ) -> Result<(), Error> {
     let (store, position) = (role.store(), theirs.position);
     if stored.get() < position && !ahead.is_some_and(|ours| ours.includes(position)) {
-        // In the session's history its position is decided, so a barrier comes after it.
+        // In the session's own history its position is decided, so after a barrier the store must have reached it.
         let end_of_log = async {
             while barriers.pass_unhurried().await.is_err() {
                 role.check_can_submit()?;
@@ -116,9 +116,10 @@ pub async fn settle_marks(
 
 /// Checks the marks that came with these appends, and withholds the outcomes that may be of another history.
 ///
-/// An outcome can come ahead of the store, which cannot check a mark that it has yet to reach. Others have
-/// confirmed such a mark, and the outcome must at least not be from before the mark's epoch, as
-/// that of a short copy is. In the client's own history only a retry's can be, and another attempt settles that.
+/// Checks appends' answers against their sessions' marks. An outcome can arrive before the store has reached the mark.
+/// Peers have then confirmed the mark, and the outcome must at least not be from before the mark's epoch, as a short
+/// clone's would be. In the client's own history only a retry's outcome can be that early, and another attempt settles
+/// that.
 pub fn confirm(store: &Store, answers: Vec<(Answer, Option<Mark>)>) -> Result<Vec<Answer>, Error> {
     let marks = || answers.iter().filter_map(|(_, mark)| mark.as_ref());
     let reached = if marks().next().is_some() { with_summary(store, |summary| summary.position)? } else { 0 };

@@ -17,7 +17,8 @@ use super::subscriptions::Subscriptions;
 use super::usage::Usage;
 use super::waiters::Waiters;
 
-/// It has no state or behaviour of its own: each part keeps its state private, and knows only the parts below it.
+/// The parts of the service. This struct has no behaviour of its own: each part keeps its state private, and uses only
+/// the parts below it.
 pub struct Service {
     pub barriers: Arc<Barriers>,
     pub access: Access,

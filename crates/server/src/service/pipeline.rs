@@ -116,7 +116,7 @@ impl State {
             total += bytes;
         }
         self.answer_bytes -= total;
-        // The room that a burst of answers once needed is no longer charged to anyone.
+        // Free the capacity that a burst of answers needed, since nobody is charged for it any more.
         self.answers.shrink_to(2 * self.answers.len() + 16);
         answers
     }
@@ -269,7 +269,7 @@ impl Pipelines {
                 Some(Request::List(list)) => reads.list(caller, list).await.map(Response::List),
                 Some(Request::Query(query)) => reads.query(caller, query).await.map(Response::Query),
                 Some(Request::Leases(leases)) => reads.leases(caller, leases).await.map(Response::Leases),
-                // In boxes, since every get would otherwise have room for them.
+                // Box these futures, or every get would reserve space for them.
                 Some(Request::History(it)) => {
                     Box::pin(reads.history(caller, it)).await.map(Response::History)
                 }

@@ -74,7 +74,7 @@ impl Reads {
             place = self.prepare(caller, &request.key, request.consistency) => place?,
             Some(response) = self.barrier_ahead(caller, &request) => return Ok(response),
         };
-        // Before the key, so that they are from no later position.
+        // Read the revisions before the key, so that they are from no later position.
         let revisions = request
             .with_epochs
             .then(|| with_summary(self.role.store(), |summary| summary.revisions))
@@ -107,8 +107,8 @@ impl Reads {
         })
     }
 
-    /// Answers a follower's barrier ahead of the store, if the role can. It asks only for a position and its epochs,
-    /// and its appends wait for those.
+    /// Answers a follower's barrier before the store has reached it, if the role can. The follower needs only a
+    /// position and its epochs, and its appends wait for those.
     async fn barrier_ahead(&self, caller: &Caller, request: &GetRequest) -> Option<GetResponse> {
         let Consistency { stale, min_position } = request.consistency.unwrap_or_default();
         if stale || !request.with_epochs || request.key != RIGHTS_PREFIX {

@@ -54,13 +54,13 @@ pub trait Role: Send + Sync {
         false
     }
 
-    /// A barrier that the store is bound to reach, and may not have yet. It need not ever end.
+    /// A barrier that the store has committed to reach, and may not have yet. The future may never complete.
     fn barrier_ahead(&self) -> BoxFuture<'_, Arc<Barrier>> {
         Box::pin(std::future::pending())
     }
 
-    /// What others who have our history say of a position that the store has not reached: a mark that includes it, or
-    /// `None` if the log is shorter. It need not ever end if the store will get there.
+    /// Asks nodes that share our history about a position that the store has not reached. Gives a mark that includes
+    /// it, or `None` if the log is shorter. The future may never complete if the store will get there itself.
     fn mark_ahead(&self, position: u64) -> BoxFuture<'_, Option<Mark>>;
 
     /// Fails at a replica that knows that it was removed. Its store no longer hears of revoked rights, so it shows nothing.
@@ -72,7 +72,7 @@ pub trait Role: Send + Sync {
     /// still takes them.
     fn check_can_submit(&self) -> Result<(), Error>;
 
-    /// Fails if a barrier would wait for someone to make room on a disk.
+    /// Fails if a barrier would have to wait for disk space.
     fn check_has_space(&self) -> Result<(), Error>;
 
     /// Fails until the store holds a first copy of the log.
@@ -80,7 +80,7 @@ pub trait Role: Send + Sync {
         Ok(())
     }
 
-    /// Whether the store is known to be this cluster's, and not from another copy of it. Until then it is not shown.
+    /// Whether the store is known to be this cluster's rather than a clone's. Until then nothing is read from it.
     fn is_verified(&self) -> bool {
         true
     }

@@ -52,7 +52,7 @@ impl Roster {
             if view.depth == 0 {
                 view.name = reporter.to_string();
             }
-            // The limit on the depth ends a row's way round a circle of sources.
+            // The limit on the depth stops a row from circling for ever among followers that are each other's sources.
             view.depth = view.depth.saturating_add(1);
             let key = (view.name.clone(), view.address.clone());
             let row = Row { view, received_at: now, reporter: reporter.clone(), is_passed_on: false };
@@ -100,7 +100,7 @@ fn make_room(rows: &mut BTreeMap<(String, String), Row>, now: Instant) {
     rows.extend(ranked.into_iter().take(LISTED_FOLLOWERS_MAX / 8 * 7).map(|(_, row)| row));
 }
 
-/// It counts the rows before it decodes them, since an empty one grows a hundredfold.
+/// Decodes a report. The rows are counted first, since decoding an empty one grows it a hundredfold.
 fn decode(report: &[u8]) -> Option<Vec<FollowerView>> {
     #[derive(Message)]
     struct Rows {

@@ -1,8 +1,9 @@
 //! Where this host keeps the [anchors](quorumline_replica::Anchor) of its data folders.
 //!
-//! Each anchor has a folder of its own, named `OWNER.PATH.DEVICE.INODE` for the replica and for where its data lies. A data
-//! folder keeps its anchor as long as it keeps either its path, as across a remount, or its inode, as across a rename. A copy
-//! at another path has neither, so it gets an anchor of its own. It retires the original's only once it has been vouched for, and starts.
+//! Each anchor has a folder of its own, named `OWNER.PATH.DEVICE.INODE` for the replica and for where its data lies. A
+//! data folder keeps its anchor as long as it keeps either its path, as across a remount, or its inode, as across a
+//! rename. A copied folder at another path has neither, so it gets an anchor of its own. It retires the original's
+//! anchor only once it has been vouched for, and starts.
 
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::{DirBuilderExt, MetadataExt};
@@ -63,7 +64,7 @@ fn find_among(
     let others = others.map(|path| fs::read(path.join(AnchorPlace::FILE)).unwrap_or_default()).collect();
 
     let locked = match ours {
-        // Were we to run without an anchor that exists, it would later prove an old state of the folder.
+        // An existing anchor must be used. If we ran without it, it would later match an old state of the folder.
         Some((_, root, path)) => Some((root, adopt(path, &root.path.join(name.to_string()))?)),
         None => match first_that_works(&roots, &name) {
             Ok(locked) => Some(locked),
@@ -243,7 +244,7 @@ fn invents_births(_: &Path) -> bool {
     false
 }
 
-/// Without one, every start counts as a reboot.
+/// An ID of the current boot. Without one, every start counts as a reboot.
 fn boot() -> Option<u64> {
     let id = fs::read("/proc/sys/kernel/random/boot_id").ok().filter(|id| !id.is_empty())?;
     Some(xxh3_64(&[&id, env::var_os(BOOT_VARIABLE).unwrap_or_default().as_bytes()].concat()))

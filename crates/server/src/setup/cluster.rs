@@ -224,7 +224,8 @@ impl ClusterFolder {
         self.record(holder, &credentials.certificate)
     }
 
-    /// Keeps a copy, by which the certificate can be revoked once its holder is lost. A folder that is read-only keeps none.
+    /// Saves a copy of an issued certificate, by which it can be revoked once its holder is lost. A read-only folder
+    /// saves none.
     fn record(&self, holder: &Holder, certificate: &str) -> Result<Description> {
         let description = Description::of_first(certificate).context("the new certificate cannot be read")?;
         let name = match holder {
@@ -294,7 +295,7 @@ fn read_authority(folder: &Path) -> Result<(String, String)> {
     };
     let read = |name: &&str| anyhow::Ok(format!("{}\n", read_certificates(&folder.join(name))?.0.trim_end()));
     let trusted: String = certificates.iter().map(read).collect::<Result<_>>()?;
-    // The text is handed to every holder.
+    // This text is handed to every certificate holder, so it must contain no private key.
     ensure!(
         !trusted.contains("PRIVATE KEY"),
         "the certificates in {} have a private key among them: move it to {key}",

@@ -73,7 +73,8 @@ impl DataFolder {
             config_path.display()
         );
         let folder = Self::lock(config)?;
-        // They were probably copied here with the data. They may also lie on a file system that takes no sync.
+        // Sync the configuration and certificates, which were probably just copied here. Ignore failures, since their
+        // file system may not support syncs.
         for path in [config_path, &TlsFolder::of(config).0] {
             _ = make_durable(path);
         }
@@ -115,7 +116,8 @@ impl DataFolder {
         Ok(folder.root.sync()?)
     }
 
-    /// Takes an operator's word that this folder has every vote that its replica has made, and that no other copy of it will run.
+    /// Records an operator's assurance that this folder has every vote that its replica has made, and that no other
+    /// copy of it will run.
     ///
     /// For a folder that is known to lack votes, the operator must also say that `accepts_loss`. Returns whether the folder's
     /// source was [retired](Self::retire).
@@ -175,7 +177,7 @@ impl DataFolder {
     /// At the first start after `vouch`, retires the replica's other folders on this host. A majority of those would serve the log
     /// as it was. Call it once the peer port is open, so that a start that fails beside its source decides nothing.
     pub fn take_over(&self, config: &Config, anchor: &Anchor) -> Result<()> {
-        // A copy of a vouched folder has the mark too.
+        // A copy of a vouched folder has the marker file too, so check the anchor as well.
         if !self.is_vouched() || matches!(anchor.verdict(), DiskState::Moved | DiskState::Old) {
             return Ok(());
         }
@@ -386,7 +388,8 @@ impl DataFolder {
         Ok(self.write_identity()?)
     }
 
-    /// Sets both parts aside on the word of peers. Those will call again, even if the configuration does not list them.
+    /// Sets the WAL and the store aside because peers have rejected them. Those peers will dial again, even if the
+    /// configuration does not list them.
     pub fn give_up(&self, why: &str) -> Result<()> {
         self.parts().try_for_each(|part| self.move_aside(part, why))
     }

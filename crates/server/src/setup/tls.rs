@@ -49,15 +49,16 @@ impl Renewal {
         }
     }
 
-    /// Hands on files that are new. Bad ones, such as half of a new pair, must change nothing. They are tried again at each
-    /// check, since a certificate that is not valid yet will be.
+    /// Reloads the certificate files if they have changed. Bad ones, such as half of a new pair, must change nothing.
+    /// They are tried again at each check, since a certificate that is not valid yet will be.
     pub fn check(&mut self, take_up: impl FnOnce(&Credentials) -> Result<()>) {
         let files = self.folder.read(self.role);
         let whose = if self.role == "server" { "client port's" } else { self.role };
         let renew = |files: Credentials| {
             if files != self.in_use {
                 take_up(&files)?;
-                // The old ones may soon be refused. The folder may lie on a file system that takes no sync.
+                // Sync the new files, since the old ones may soon be refused. Ignore failures, since the file system
+                // may not support syncs.
                 _ = make_durable(&self.folder.0);
                 info!("reloaded the {whose} certificates");
                 (self.descriptions, self.in_use) = (describe(&files), files);

@@ -28,7 +28,7 @@ pub struct Traffic {
 #[derive(Default)]
 struct Table {
     tallies: HashMap<ServiceName, Arc<Tally>>,
-    /// Of the services that have made way for others, so that the totals never fall.
+    /// The counts of the services that were evicted from the table, so that the totals never fall.
     retired: Counts,
 }
 

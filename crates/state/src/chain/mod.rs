@@ -8,10 +8,10 @@
 //! positions up to the next checkpoint, an [`Epoch`], much like Kafka's leader epoch. So **two logs whose epochs at a position
 //! have the same name are the same up to that position.**
 //!
-//! There can be an epoch for every slot, which is too many to keep. But a clone of the cluster runs in processes of its own.
-//! So the epochs are grouped in *series*, and a new series begins when a process that is new to the log takes part. Old epochs
-//! are merged into one for each series. Only the last few of a series stay apart, because a copy settles the slots that were open
-//! when it was made before its own processes appear in the log.
+//! There can be an epoch for every slot, which is too many to keep. But a clone of the cluster runs in processes of its
+//! own. So the epochs are grouped in *series*, and a new series begins when a process that is new to the log takes
+//! part. Old epochs are merged into one for each series. Only the last few of a series stay apart, because a clone
+//! decides the slots that were open when it was made before its own processes appear in the log.
 //!
 //! ```text
 //!  | series A, merged         |a7|a8|a9| series B, merged     |b5|b6|b7|b8|b9|c1|c2|c3|
@@ -56,7 +56,7 @@ pub struct Epoch {
 pub enum Verdict {
     Same,
     Different,
-    /// One of them has no name for the position. Nothing may be taken on trust then.
+    /// One of the two logs has no epoch for the position, so they cannot be assumed to match.
     Unknown,
 }
 
@@ -104,8 +104,8 @@ impl Epoch {
 
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Chain {
-    /// It stays 0 until the first result of a command of release 0.2.0. Replicas upgrade at different slots and have trimmed
-    /// what came before, so that is the first point at which all of them can begin.
+    /// The hash stays 0 until the first result of a command of release 0.2.0. Replicas upgrade at different slots and
+    /// have trimmed what came before, so that is the first point at which all of them can begin.
     pub hash: u64,
     /// The epochs' names, by their first positions. All of `old` come before all of `recent`.
     old: BTreeMap<u64, u64>,
@@ -161,7 +161,8 @@ pub(crate) fn after_outcome(hash: u64, outcome: &Outcome) -> u64 {
             current.iter().fold(of(3, [0; 3]), |hash, position| link(hash, [tag::CONDITION, *position]))
         }
         Outcome::LeaseGone => of(4, [0; 3]),
-        // A denial must leave nothing behind. It still shows, because every other outcome changes the hash.
+        // A denial must change no state. A disagreement about one is still detected, because every other outcome
+        // changes the hash.
         Outcome::Denied => hash,
         Outcome::TableFull => of(6, [0; 3]),
         Outcome::IdReused => of(7, [0; 3]),
@@ -224,7 +225,8 @@ impl Chain {
         dirty.extend(self.old.split_off(&first).into_keys().map(Row::OldEpoch));
         dirty.extend(self.recent.split_off(&first).into_keys().map(Row::Epoch));
         let last = self.recent.values().next_back().or(self.old.values().next_back()).copied();
-        // Only a snapshot's epochs begin later, and it knows nothing of the positions before them.
+        // Only a snapshot's epochs begin later than the next position, and nothing is known of the positions before
+        // them.
         let start = (last.is_none() && first == position + 1).then_some(Epoch::START);
         let is_new = last.or(start.map(|start| start.name)) != Some(epoch.name);
         for Epoch { first, name } in start.into_iter().chain(is_new.then_some(Epoch { first, ..epoch })) {

@@ -28,7 +28,7 @@ impl Machine {
 
     pub(super) fn grant(&mut self, request: &Request, id: Option<u64>, ttl_ms: u64) -> Outcome {
         let (renewal, client) = (self.renewal(), request.id.client);
-        // From the request's ID too, so that a cluster and its restore do not choose the same.
+        // Hash the request's ID too, so that a cluster and its restored clone choose different lease IDs.
         let drawn =
             xxh3_64([client.nonce, request.id.sequence, renewal.serial].map(u64::to_le_bytes).as_flattened());
         let mut chosen = (drawn % CHOSEN_ID_MIN..).map(|number| CHOSEN_ID_MIN + number % CHOSEN_ID_MIN);

@@ -24,7 +24,7 @@ impl Machine {
         ledger: &mut L,
     ) -> Result<Option<Outcome>, L::Error> {
         let rights = self.rights(&request.service);
-        // Any other refusal is recorded, and a name that nobody has granted anything must leave no trace.
+        // Deny first. Every other refusal is recorded, and a service without rights must not be able to add state.
         if rules >= Rules::Quotas && !rights.write_any() {
             return Ok(Some(Outcome::Denied));
         }
@@ -67,12 +67,12 @@ impl Machine {
             Operation::Grant { id, .. } => self.judge_grant(*id),
             Operation::KeepAlive { .. } => None,
             Operation::Revoke { id } => self.judge_lease(service, rights, LeaseId::Granted(*id)),
-            // It takes the past from every reader.
+            // Compaction removes history for every reader, so it needs the right to write all keys.
             Operation::Compact { revision } => {
                 unless(rights.allow(Level::Write, b"")).or_else(|| self.judge_compaction(*revision))
             }
             Operation::SkipToRevision { .. } => unless(rights.allow(Level::Admin, b"")),
-            // It takes the past from every reader, and from a stream's owner.
+            // A purge removes history for every reader, including a stream's owner, so it needs admin rights.
             Operation::Purge { key } => unless(rights.allow(Level::Admin, key)).or_else(|| {
                 (!self.purges.has_room(key, self.revisions().time_ms)).then_some(Outcome::TooManyPurges)
             }),
@@ -169,8 +169,8 @@ impl Machine {
             Some(subject) => {
                 let fixed =
                     fixed.entry(subject).or_insert_with_key(|it| rights.not_administered(&self.rights(it)));
-                // The new value must repeat the rules that are not this admin's. If it cannot read them,
-                // being allowed would tell it that it had guessed them.
+                // The new value must repeat the rules that this admin does not control. If it may not read them, refuse
+                // in any case, since success would confirm that it had guessed them.
                 let is_known = rights.allow(Level::Read, key) || fixed.is_empty();
                 (is_known || rules == Rules::First)
                     && *fixed == rights.not_administered(&rights_in(write.value.as_deref()))

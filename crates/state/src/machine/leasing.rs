@@ -1,7 +1,7 @@
 //! How leases begin and end, so that one lock never has two holders that act at once.
 //!
 //! A holder acts until its lease would run out, unless a renewal tells it sooner that the lease has ended. So a key
-//! passes to a successor early only on the word of someone who knows that the holder has stopped:
+//! passes to a successor early only if the caller knows that the holder has stopped:
 //!
 //! | what happens to a held lock | result |
 //! |---|---|
@@ -35,7 +35,7 @@ impl Machine {
         self.timed_leases().filter(|(_, lease)| lease.is_held())
     }
 
-    /// The same, with the revoked ones.
+    /// The leases that have tokens, including the revoked ones.
     pub fn timed_leases(&self) -> impl Iterator<Item = (u64, &Lease)> {
         self.leases.with_tokens()
     }
@@ -96,8 +96,8 @@ impl Machine {
 
     /// How old a lease that outlasts a day is by the log's time, and 0 for any other.
     ///
-    /// Ticks come a little less often than they stand for, which over a year adds up to months. But a clock must not end
-    /// a lease by itself, so this is at most twice its age in ticks.
+    /// The age of a very long lease by the log's wall-clock time. Ticks run slightly slow, which over a year adds up to
+    /// months. But a wrong clock alone must not end a lease, so this is at most twice its age in ticks.
     pub fn calendar_age_ms(&self, lease: &Lease) -> u64 {
         if lease.ttl_ms <= LEASE_TTL_MS_MAX || lease.renewal.time_ms == 0 {
             return 0;
@@ -287,7 +287,7 @@ impl Machine {
                 self.leases.remove(id, &mut self.dirty);
                 self.deletes_of(id)
             }
-            // The delete of its own key ends it.
+            // Deleting the lease's own key ends the lease.
             State::Held | State::Claimed { .. } | State::Expiring => vec![Write::delete(lease.key.clone())],
         };
         self.write(deletes, Terms { writer: None, ..terms }, ledger)?;

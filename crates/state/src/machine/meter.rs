@@ -138,7 +138,8 @@ impl Machine {
         };
         let over_share = |resource: Resource| {
             let (limit, services) = (self.quota(&cluster)[resource], self.rights.granted.len().max(1) as u64);
-            // Beyond this, what fits depends on the keys' lengths, so no more can be promised.
+            // Beyond `LONGEST_LEASED_KEYS_MAX`, what fits depends on the keys' lengths, so shares are computed from
+            // that.
             let is_by_length = resource == Resource::LeasedKeys && !self.quotas.is_set(&cluster, resource);
             let limit = if is_by_length { limit.min(LONGEST_LEASED_KEYS_MAX as u64) } else { limit };
             let share = limit / (2 * services);

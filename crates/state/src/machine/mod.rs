@@ -151,20 +151,20 @@ impl Machine {
         &self.purges
     }
 
-    /// The outcome that a further copy of this request would have, if that is settled already.
+    /// The outcome that another attempt of this request would get, if that is settled already.
     pub fn recall(&self, request: &RequestKey) -> Option<Outcome> {
         self.requests.recall(request)
     }
 
-    /// The positions at which it knows that a command's entries begin, in order: by an outcome, an epoch or the log's end.
-    /// It knows none unless it remembers a write.
+    /// The sorted positions at which a command's entries are known to begin, from outcomes, epochs and the log's end.
+    /// It is empty unless the machine remembers a write.
     pub fn known_starts(&self) -> Vec<u64> {
         let written = self.requests.outcomes().filter_map(|outcome| match outcome {
             Outcome::Written { first } => Some(first),
             _ => None,
         });
         let mut starts = Vec::from_iter(written);
-        // A follower has no outcomes, and an old one may stand within a request.
+        // A follower has no outcomes, and an old follower's log may end within a request.
         if !starts.is_empty() {
             starts.extend(self.chain.firsts().chain([self.position + 1]));
         }
@@ -193,7 +193,7 @@ impl Machine {
     ) -> Result<Vec<Option<Answer>>, ApplyError<L::Error>> {
         let mut commands = commands.into_iter().peekable();
         let (mut answers, mut ahead) = (Vec::with_capacity(commands.size_hint().0), Vec::new());
-        // Until then, decoding a command can change the machine.
+        // Until the log is versioned, decoding a command can change the machine, so do not decode ahead.
         while let Some(command) = commands.next_if(|_| self.is_unversioned) {
             answers.push(self.apply(command, ledger)?);
         }
@@ -285,7 +285,7 @@ impl Machine {
             }
         }
         let has_quotas = rules >= Rules::Quotas;
-        // Whoever may forward can make a request in any name, so a denial must cost that name nothing.
+        // A follower can make requests in any service's name, so a denial must not use up that service's request IDs.
         if has_quotas && refusal == Some(Outcome::Denied) {
             return Ok(Outcome::Denied);
         }

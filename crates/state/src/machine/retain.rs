@@ -10,7 +10,7 @@ impl Machine {
         &self.streams
     }
 
-    /// It takes time for each stream, so call it once for a checkpoint.
+    /// Every stream's floor. This takes time for each stream, so call it once per checkpoint.
     pub fn floors(&self) -> Floors {
         self.streams.floors()
     }

@@ -28,7 +28,7 @@ pub struct Turn {
     pub waiter: u64,
     /// From the [`Outcome::Waiting`] of its last claim.
     pub ticket: u64,
-    /// Of the lock that has been handed to it. Without one, it should claim again.
+    /// The fence of the lock that has been handed to the waiter. Without one, the waiter should claim again.
     pub fence: Option<Fence>,
 }
 
@@ -105,7 +105,8 @@ impl Machine {
         let payer = request.payer();
         Ok(match (self.step_of(&request.service, claim, ledger)?, self.leases.held_back_ms(claim.ttl_ms)) {
             (Step::Renew(_), _) | (Step::Stay, None) => None,
-            // It keeps no place, where it would block a waiter whose shorter lock is no longer held back.
+            // Give the waiter no place in the queue, where it would block one whose shorter lock is no longer held
+            // back.
             (_, Some(total_ms)) => Some(Outcome::HeldBack { total_ms }),
             (Step::Acquire, None) if !self.leases.has_room(1, key.len(), &self.limits) => {
                 Some(Outcome::TableFull)

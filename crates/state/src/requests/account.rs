@@ -40,7 +40,7 @@ struct Client {
     /// The highest sequence number whose outcome has been forgotten.
     floor: Option<u64>,
     age: Age,
-    /// Of its first request.
+    /// The source of the client's first request.
     #[serde(skip)]
     source: Source,
 }

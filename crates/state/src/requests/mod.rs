@@ -1,8 +1,8 @@
 //! The request-ID table: each request takes effect at most once, in bounded memory.
 //!
-//! A copy of a request can be decided any time later, so no window of time is long enough, and
-//! there are too many requests to remember them all. The table therefore forgets, but always knows
-//! what it *may* have forgotten, and refuses that:
+//! An attempt of a request can be decided any time later, so no window of time is long enough, and there are too many
+//! requests to remember them all. The table therefore forgets, but always knows what it *may* have forgotten, and
+//! refuses that:
 //!
 //! - Forgetting outcomes raises their client's *floor* to their highest sequence number.
 //! - Forgetting a client raises its service's *watermark* past the position in its identity.
@@ -13,8 +13,8 @@
 //! Within that service, it is of the *source* that has brought the most: the service itself, or one of the
 //! followers that forward in its name. So a follower that floods in another's name evicts its own IDs first.
 //!
-//! That share is worth something only while accounts are few. So a denied request opens none, and the
-//! accounts of services that have lost their rights are closed once there are many of them.
+//! A fair share is large enough only while accounts are few. So a denied request opens none, and the accounts of
+//! services that have lost their rights are closed once there are many of them.
 
 mod account;
 mod by_source;
@@ -46,7 +46,7 @@ pub(crate) struct Requests {
 }
 
 impl Requests {
-    /// The outcome of any further copy of this request, or `None` if it is new.
+    /// The outcome for any further attempt of this request, or `None` if it is new.
     pub fn recall(&self, request: &RequestKey) -> Option<Outcome> {
         match self.accounts.get(&request.service) {
             Some(account) => account.recall(request),

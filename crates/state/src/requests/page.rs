@@ -19,7 +19,7 @@ pub struct Page {
     recorded: u64,
     weight: usize,
     pub(super) age: Age,
-    /// Of its first request.
+    /// The source of the page's first request.
     pub source: Source,
 }
 

@@ -29,7 +29,8 @@ impl Retention {
     pub(crate) fn validate(prefix: &[u8], retention: Option<Self>) -> Result<(), Invalid> {
         at_most("the size of a stream's prefix in bytes", prefix.len(), STREAM_PREFIX_BYTES_MAX)?;
         require(str::from_utf8(prefix).is_ok(), "a stream's prefix must be UTF-8")?;
-        // Their entries raise no revision, and it is by revisions that a stream tells where its requests end.
+        // Control keys are excluded: their entries raise no revision, and a stream finds the ends of its requests by
+        // revisions.
         let has_control_keys =
             [QUOTAS_PREFIX, RIGHTS_PREFIX].iter().any(|it| it.as_bytes().starts_with(prefix));
         require(

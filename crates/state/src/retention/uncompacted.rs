@@ -32,9 +32,9 @@ struct Stretch {
     last_revision: u64,
     charged_bytes: u64,
     other_bytes: u64,
-    /// One of them has asked for history.
+    /// Whether any of these requests asked for its history to be kept.
     is_wanted: bool,
-    /// It no longer counts, so nothing may be added to it.
+    /// Whether the stretch no longer counts against the quota. Nothing may then be added to it.
     is_compacted: bool,
 }
 

@@ -103,7 +103,7 @@ impl Txn {
         all
     }
 
-    /// Those of every branch.
+    /// The operations of every branch, including those of nested transactions.
     pub fn all_ops(&self) -> impl Iterator<Item = &Op> {
         self.all().into_iter().flat_map(|txn| txn.then.iter().chain(&txn.otherwise))
     }

@@ -107,7 +107,8 @@ impl Connections {
         })
     }
 
-    /// A new connection is never refused, since we cannot know yet whose it is. Another makes way if need be.
+    /// Adds a connection, closing another if the table is full. A new one is never refused, since its owner is not
+    /// known yet.
     pub fn open(self: &Arc<Self>, address: IpAddr) -> Arc<Connection> {
         let mut table = self.table.lock();
         table.close_down_to(self.count_max() - 1, self.count_max());
@@ -275,7 +276,7 @@ impl Connection {
         self.account.lock().clone()
     }
 
-    /// Its own, and the whole port's.
+    /// The queues for large responses: this connection's, and the whole port's.
     pub fn turns(&self) -> [&Turns; 2] {
         [&self.turns, &self.all.turns]
     }
@@ -355,7 +356,7 @@ impl Connection {
         self: &Arc<Self>,
         work: F,
     ) -> impl Future<Output = Option<T>> + use<T, F> {
-        // In a box, because each layer of `async` around it would otherwise have room for a copy.
+        // Box the future, or each layer of `async` around it would reserve space for it.
         let (connection, mut work) = (self.clone(), Box::pin(work));
         async move {
             let in_turns = async {

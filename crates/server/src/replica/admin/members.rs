@@ -57,7 +57,8 @@ impl MemberChanges {
             let verdict = self.engine.change_members(version, list, terms).await;
             match verdict.map_err(|busy| Error::new(Code::Busy, busy.to_string()))? {
                 Ok(()) | Err(ChangeRefused::Stale { .. }) => {}
-                // One late heartbeat, or a short backfill, is no reason to send the operator away.
+                // Retry for a while, so that one late heartbeat or a short backfill does not fail the operator's
+                // command.
                 Err(
                     ChangeRefused::NoLiveMajority { .. }
                     | ChangeRefused::StillNeeded { .. }

@@ -95,7 +95,7 @@ impl Admin {
         Ok(caller)
     }
 
-    /// It takes the right that a follower needs itself.
+    /// Lists the followers. This needs the same right as running one.
     fn list_followers(&self, caller: &Caller) -> Result<FollowersResponse, quorumline_api::Error> {
         self.service
             .access

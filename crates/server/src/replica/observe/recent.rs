@@ -91,7 +91,8 @@ impl Recent {
         let longest = |read: fn(&Sample) -> Duration| samples.iter().map(read).max().unwrap_or_default();
         let disks =
             heard.iter().map(|peer| (peer.id, peer.sync)).chain([(me, longest(|it| it.longest_disk_call))]);
-        // Not the least floor ever seen: just after a start, that counts peers whose round trips are not yet measured.
+        // Compute this from the usual round trips, rather than keep the lowest floor ever seen: just after a start, the
+        // floor counts peers that are not yet measured.
         let voters = || {
             status
                 .members
@@ -102,7 +103,7 @@ impl Recent {
         usual_times.sort();
         let usual_floor = usual_times.get(voters().count() / 2).copied();
         let span = samples.front().zip(samples.back());
-        // The lesser, so that neither one hiccup nor a fault that has just ended counts.
+        // Take the lower of the two means, so that neither one spike nor a fault that has just ended counts.
         let mean_since = |old| mean_wait(old, samples.back()?);
         let mean_wait =
             [samples.front(), samples.iter().nth_back(1)].into_iter().flatten().filter_map(mean_since).min();

@@ -62,7 +62,7 @@ fn describe_act(append: &AppendRequest) -> String {
             changes.add_txn(txn);
             changes.0
         }
-        // Other forced releases are no acts: every lock ends with one.
+        // Other forced releases are not audited, since every lock ends with one.
         (_, Some(Lease::Release(HOLD_BACK_TOKEN))) if append.force => RESUME.into(),
         _ => {
             for write in &append.writes {

@@ -1,9 +1,9 @@
 //! Appends that come through followers.
 //!
-//! A follower adds its caller's name and passes the append on. It judges nothing, since its rights may be
-//! stale. The replica checks that everyone on the path may forward those keys, and then treats the append
-//! as its author's: by the author's rights, and among the author's request IDs. So no follower's rights are
-//! lent, and a retry may take any other path.
+//! A follower adds its caller's name and passes the append on. It checks no rights, since its own may be stale. The
+//! replica checks that everyone on the path may forward those keys, and then treats the append as its author's: by the
+//! author's rights, and among the author's request IDs. So nobody gains a follower's rights, and a retry may take any
+//! other path.
 //!
 //! The request names them all, so that they are judged again at its position in the log. But the replica has
 //! authenticated only the last. What a flood in another's name uses up, of the lane and of the table of request IDs,

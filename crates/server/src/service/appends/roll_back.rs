@@ -1,7 +1,7 @@
 //! A rollback becomes a transaction, which the log judges like any other.
 //!
-//! The transaction follows from the keys at two positions, the target and the one that the caller saw, and from nothing else.
-//! So every replica and follower makes the same one of a retry, and the log knows it by its request ID.
+//! The transaction depends only on the keys at two positions: the target, and the one that the caller saw. So every
+//! replica and follower builds the same transaction for a retry, and the log recognises it by its request ID.
 
 use std::collections::{BTreeMap, BTreeSet};
 

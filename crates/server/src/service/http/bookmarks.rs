@@ -89,7 +89,8 @@ pub async fn exchange(
     let Some(position) = response.extensions().get().map(|Shown(position)| *position).or(as_of) else {
         return Ok(response);
     };
-    // A write may be acknowledged ahead of the store. It is done, so it must not fail for want of a mark.
+    // A write may be acknowledged before the store has it. It has succeeded, so a missing mark must not fail the
+    // response.
     let ours = mark_at(service.role.store(), position).ok().flatten();
     let mark = seen.marks.into_iter().chain(ours).max_by_key(|mark| mark.position);
     let bookmark = Bookmark::new(position.max(seen.position), mark);

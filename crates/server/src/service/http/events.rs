@@ -24,7 +24,7 @@ use crate::port::{Caller, Prepaid};
 use crate::service::Service;
 use crate::service::subscriptions::Format;
 
-/// Without the last, nginx holds events back until it has a full buffer of them.
+/// Without `x-accel-buffering`, nginx holds events back until it has a full buffer of them.
 const HEADERS: [(&str, &str); 3] =
     [("content-type", "text/event-stream"), ("cache-control", "no-cache"), ("x-accel-buffering", "no")];
 /// How long an `EventSource` waits before it reconnects after an error that may pass.

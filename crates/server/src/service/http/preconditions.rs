@@ -83,7 +83,7 @@ pub enum Guard {
     None,
     /// The preconditions hold exactly when the key is at this position.
     At(u64),
-    /// They hold at several positions. Try this one first, and then wherever the key turns out to be.
+    /// The preconditions hold at several positions. Try this one first, and then wherever the key turns out to be.
     Several {
         first_try: u64,
     },

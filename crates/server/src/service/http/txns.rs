@@ -69,7 +69,8 @@ pub struct Compaction {
     revision: u64,
 }
 
-/// One that only reads is a query, unless it needs the log to judge a lock or to remember its answer.
+/// Runs a transaction. One that only reads becomes a query, unless it needs the log to check a lock or to remember its
+/// answer.
 pub async fn txn(
     State(service): State<Arc<Service>>,
     caller: Caller,
@@ -149,7 +150,7 @@ async fn delete_in_steps(service: &Service, caller: &Caller, mut keys: Keys, hol
     loop {
         let txn = Txn::new().then(DeleteOp { limit: DELETE_STEP_KEYS, ..DeleteOp::new(keys.clone()) });
         let response = match submit(service, caller, None, holding, Operation::Txn(Box::new(txn))).await {
-            // Its own code may say that nothing was written.
+            // Replace the error's code, which may say that nothing was written.
             Err(error) if count > 0 => {
                 let message = format!("{count} keys were deleted, but then: {}", error.message);
                 return Err(Error { as_of: error.as_of, ..Error::new(Code::OutcomeUnknown, message) }.into());

@@ -30,7 +30,7 @@ impl Objects for Handler {
         let (caller, mut messages) = (Caller::of(request.extensions())?, request.into_inner());
         let PutObjectRequest { upload, data, last } = messages.message().await?.unwrap_or_default();
         let upload = upload.ok_or_else(|| invalid("the first message must have `upload`"))?;
-        // A stream that its sender has cancelled also just ends.
+        // A cancelled stream also just ends, so only `last` shows that the upload is complete.
         let rest = stream::try_unfold((messages, last), |(mut messages, is_whole)| async move {
             if is_whole {
                 return Ok(None);

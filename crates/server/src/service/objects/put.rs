@@ -1,4 +1,4 @@
-//! An upload: claim the key, append the chunks in the room that other appends leave, and publish with one transaction.
+//! An upload: claim the key, append the chunks at low priority, and publish them with one transaction.
 //!
 //! Every step is conditional on the claim. So the latest upload ends all earlier ones, and can delete whatever they left.
 

@@ -26,7 +26,7 @@ pub struct Cursor {
     all: Arc<Common>,
     caller: Caller,
     feed: Feed,
-    /// It is at the end of a request.
+    /// The cursor's position, which is always at the end of a request.
     position: u64,
     found: Option<Next>,
     _place: Portion,
@@ -86,7 +86,8 @@ impl quorumline_etcd::Cursor for Cursor {
                     pages.last().map_or((self.position, None), |last| (last.position, last.revision));
                 (pages, position, revision)
             }
-            // It can end after the rights that a request sets and before its keys, so its own revision may not be whole.
+            // A page from the store can end between a request's rights and its keys, so its last revision may be
+            // incomplete.
             Some(Next::Behind) => {
                 let page = Box::pin(self.read_store()).await?;
                 (vec![page.clone()], page.position, None)
@@ -100,7 +101,7 @@ impl quorumline_etcd::Cursor for Cursor {
                 |machine: &Machine| (machine.position() == position).then(|| machine.revisions().current);
             revision = revision.max(with_machine(self.all.role.store(), at_head)?);
         }
-        // The reader must learn of every revision that is skipped, or it would take a watch that begins there.
+        // The reader must learn of every skipped revision, or it would accept a watch that begins there.
         if revision.is_some() || !pages.is_empty() {
             self.position = self.position.max(position);
         }

@@ -60,7 +60,7 @@ type Reach = (u64, Option<u64>);
 
 #[derive(Default)]
 struct Tail {
-    /// They have every entry beyond `after`, up to and including `position`. Each comes with its size.
+    /// The pages with every entry beyond `after`, up to and including `position`, each with its size.
     pages: VecDeque<(Arc<Page>, usize)>,
     bytes: usize,
     after: u64,
@@ -96,7 +96,7 @@ impl Feeds {
         }
         tail.last_number += 1;
         let feed = Feed { tail: self.tail.clone(), key: (prefix.as_bytes().into(), tail.last_number) };
-        // Only now: if `run` woke before the feed counted, it would go back to sleep for good.
+        // Notify only after the feed exists. If `run` woke before it was counted, it would go back to sleep for good.
         self.joined.notify_one();
         feed
     }

@@ -8,8 +8,9 @@
 //!
 //! The totals shrink with the port's allowance when the process is short of memory: each byte then takes several permits.
 //!
-//! Nothing that waits for a page holds a copy or another page, so there is no deadlock. But a client that does not read
-//! would hold its memory for ever. So while memory is short, a response that has long been unsent costs its connection.
+//! A subscriber that waits for a page holds no other page or response, so there is no deadlock. But a client that does
+//! not read would hold its memory for ever. So while memory is short, a connection with a long-unsent response is
+//! closed.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -41,7 +42,7 @@ struct Unsent {
 struct Response {
     caller: Caller,
     since: Instant,
-    /// Of the pages of the tail that it keeps alive.
+    /// The size of the tail's pages that the response keeps alive.
     tail_bytes: usize,
 }
 
@@ -111,7 +112,7 @@ impl MemoryPool {
     }
 
     fn stalled(&self, now: Instant) -> Vec<Caller> {
-        // A semaphore gives all that it has to the first who waits.
+        // A semaphore hands all its permits to its first waiter, so none is available while anyone waits.
         let is_used_up =
             |semaphores: [&Semaphore; 2]| semaphores.iter().any(|it| it.available_permits() == 0);
         let (unsent, mut stalled) = (self.unsent.lock(), Vec::new());
@@ -173,7 +174,7 @@ impl Drop for TailShare {
 }
 
 impl Receipt {
-    /// Has the room watch the response, if it has a grant or its subscriber holds any page.
+    /// Registers the response with the memory pool, if it has a grant or its subscriber holds any page.
     pub fn list(&mut self, memory_pool: &Arc<MemoryPool>, tail_bytes: usize, holds_pages: bool) {
         if holds_pages || self.copies.permits.is_some() {
             let mut unsent = memory_pool.unsent.lock();

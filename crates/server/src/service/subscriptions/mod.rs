@@ -231,7 +231,7 @@ impl Subscriptions {
         tokio::select! {
             biased;
             () = self.all.position.reached(position) => Ok(()),
-            // The client must not give its subscription up for that: another replica may have the position.
+            // Use an error that the client retries elsewhere, since another replica may have the position.
             passed = self.barriers.pass() => passed.map_err(|error| match error.code() {
                 Code::DiskFull => errors::out_of_space(),
                 _ => error,

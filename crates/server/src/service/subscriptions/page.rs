@@ -22,11 +22,12 @@ pub struct Page {
     encoded: Bytes,
     /// Where each entry begins, and where the last ends.
     offsets: Vec<usize>,
-    /// Of the log: it has everything wanted up to here. Of a snapshot: the snapshot's position.
+    /// For a page of the log, the position up to which it has everything wanted. For a snapshot's page, the snapshot's
+    /// position.
     pub position: u64,
     /// With metadata, the log's revision at `position`.
     pub revision: Option<u64>,
-    /// Of a snapshot: where it goes on. It is empty on the last page.
+    /// For a snapshot's page, where the snapshot goes on. It is empty on the last page.
     pub next_page: Bytes,
     /// If it is in order of position: the scan after this page, and whether there is more.
     pub scan: Option<(Scan, bool)>,

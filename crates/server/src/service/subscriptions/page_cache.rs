@@ -88,7 +88,7 @@ impl PageCache {
         loop {
             let place = self.find(&key, stale.as_ref());
             let page = place.page.get_or_try_init(|| self.read(caller, &key)).await?.clone();
-            // The second place was made after we asked.
+            // On the second try the cache entry was made after this call began, so its page is recent enough.
             if page.position >= position_min || stale.is_some() {
                 return Ok(Loan { page, _place: place });
             }
@@ -164,7 +164,7 @@ impl PageCache {
         }
     }
 
-    /// At a follower whose copy no longer has this part of a stream: whole requests of it, from the source.
+    /// At a follower whose mirror no longer has this part of a stream, fetches whole requests of it from the source.
     async fn read_source(
         &self,
         caller: &Caller,

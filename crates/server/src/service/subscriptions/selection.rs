@@ -32,7 +32,8 @@ impl<P> Run<P> {
     }
 }
 
-/// It keeps no page alive, so it may wait for its turn.
+/// The entries of a subscriber's next response. It holds its pages only weakly, so it may wait for its turn without
+/// pinning memory.
 #[derive(Default)]
 pub struct Selection {
     pub runs: Vec<Run<Weak<Page>>>,

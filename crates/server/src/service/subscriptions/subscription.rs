@@ -160,7 +160,7 @@ impl Subscription {
 
     async fn borrow(&self, wanted: Wanted, position_min: u64) -> Result<Loan, Error> {
         let Terms { caller, prefixes, watch, .. } = &self.terms;
-        // In a box, since thousands of subscribers that wait for the tail would each have room for it.
+        // Box this future, or thousands of subscribers that wait for the tail would each reserve space for it.
         self.all
             .unless_shutting_down(Box::pin(self.all.page_cache.borrow(
                 caller,
@@ -258,7 +258,7 @@ impl Subscription {
         if !selection.is_full {
             self.batch_due = now + FOLLOWER_SPACING;
         }
-        // Without acknowledgements we could not tell when a page had better be given back.
+        // Keep the page only for a paced subscriber. Without acknowledgements nothing shows when to give it back.
         self.loan.take_if(|_| !selection.is_full || self.pacing.is_none());
         (self.position, self.is_within_request) = (selection.position, selection.ends_within_request);
         self.is_after_snapshot = is_snapshot;
