@@ -103,9 +103,9 @@ pub const OUTCOMES_ASKED_GAPS_MAX: usize = 128;
 pub const OUTCOMES_ANSWER_BYTES_MAX: usize = 16 << 10;
 /// After this many requests in vain, it takes the outcomes for forgotten, and submits their commands again.
 pub const OUTCOMES_ASKS_MAX: usize = 3;
-/// What one message of outcomes holds. A failure that names more conditions is left for its owner to apply.
+/// What one message of outcomes holds: so many of them, with so many numbers in all. No one outcome has more.
 pub const OUTCOMES_PER_MESSAGE_MAX: usize = 256;
-pub const OUTCOME_CONDITIONS_MAX: usize = 16;
+pub const OUTCOME_WORDS_MAX: usize = 4096;
 /// A peer's outcomes wait this long for us to apply their slot ourselves, so that a replica that keeps up answers
 /// only what its own store can already show.
 pub const OUTCOMES_GRACE: Duration = Duration::from_millis(5);

@@ -507,6 +507,7 @@ impl<T> Replica<T> {
         );
         if let Some(count) = forgotten {
             self.consensus.repeat_without_outcomes(count, |ticket| self.waiters.awaits_outcome(ticket));
+            self.waiters.handle_repeated();
             self.has_news = true;
         }
     }

@@ -8,11 +8,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 
 use bytes::Bytes;
-use quorumline_replica::consensus::{Applied, Checkpoint, Members};
+use quorumline_replica::consensus::{Applied, Checkpoint, MemberId, Members};
 use quorumline_state::limits::UNMERGED_EPOCHS;
 use quorumline_state::{
-    Answer, Batch, Command, Entry, LeaseId, Limits, Machine, MemoryLedger, Operation, Outcome, Parting,
-    Request, RequestKey,
+    Answer, Batch, Command, Entry, LeaseId, Limits, Machine, MemoryLedger, Operation, Outcome, Request,
+    RequestKey,
 };
 use quorumline_storage::store::{self, Page, ReadError, Store};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
@@ -33,6 +33,8 @@ const FENCE_BYTES: usize = 16;
 pub struct Slot {
     checkpoint: Checkpoint,
     commands: Vec<Bytes>,
+    /// The member whose lane each command came in.
+    owners: Vec<MemberId>,
     pub answers: Vec<Option<Answer>>,
     /// The log's time at each command.
     times_ms: Vec<u64>,
@@ -66,6 +68,7 @@ impl Reference {
             slots: vec![Slot {
                 checkpoint: genesis,
                 commands: vec![],
+                owners: vec![],
                 answers: vec![],
                 times_ms: vec![],
                 position: 0,
@@ -136,6 +139,14 @@ impl Reference {
         self.outcomes.get(request)
     }
 
+    /// Whether a slot after this one gives this answer to a command in the lane of `owner`.
+    pub fn is_answered_after(&self, slot: u64, owner: MemberId, answer: &Answer) -> bool {
+        let later = self.slots[slot as usize + 1..].iter();
+        later
+            .flat_map(|slot| slot.owners.iter().zip(&slot.answers))
+            .any(|(id, given)| *id == owner && given.as_ref() == Some(answer))
+    }
+
     /// Whether any slot after this one answers the request with "written".
     pub fn is_written_after(&self, slot: u64, request: &RequestKey) -> bool {
         let mut answers = self.slots[slot as usize + 1..].iter().flat_map(|slot| &slot.answers).flatten();
@@ -164,7 +175,7 @@ impl Reference {
         let number = applied.checkpoint.slot();
         let commands: Vec<Bytes> = applied.commands.iter().map(|command| command.bytes.clone()).collect();
         if number == self.slot() + 1 {
-            self.extend(applied.checkpoint.clone(), quorumline_replica::parting(applied), commands.clone());
+            self.extend(applied, commands.clone());
         }
         let slot = self.slots.get(number as usize).expect("a slot was skipped");
         assert_eq!(applied.checkpoint, slot.checkpoint, "fork: slot {number} has two cuts");
@@ -172,7 +183,10 @@ impl Reference {
         slot
     }
 
-    fn extend(&mut self, checkpoint: Checkpoint, parting: Option<Parting>, commands: Vec<Bytes>) {
+    fn extend(&mut self, applied: &Applied, commands: Vec<Bytes>) {
+        let (checkpoint, parting) = (applied.checkpoint.clone(), quorumline_replica::parting(applied));
+        let owners =
+            applied.parts.iter().flat_map(|part| std::iter::repeat_n(part.incarnation.member, part.commands));
         self.machine.begin_slot(parting);
         let (answers, times_ms) =
             commands.iter().map(|command| (self.apply(command), self.machine.revisions().time_ms)).unzip();
@@ -193,6 +207,7 @@ impl Reference {
         self.slots.push(Slot {
             checkpoint,
             commands,
+            owners: owners.collect(),
             answers,
             times_ms,
             position: self.machine.position(),

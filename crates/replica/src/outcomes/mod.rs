@@ -46,7 +46,7 @@ pub struct Forwarded {
     pub part: LanePart,
     /// How many of the part's commands come before these.
     pub skipped: usize,
-    /// `None` where the owner must apply the command itself.
+    /// `None` for a command that is no request.
     pub outcomes: Vec<Option<Outcome>>,
     /// The last position of the log after the slot. The owner's store may be far behind it.
     pub position: u64,
@@ -93,9 +93,14 @@ pub fn is_outcomes_message(message: &[u8]) -> bool {
     matches!(message.first(), Some(&(TAG | ASK_TAG | MARKS_TAG)))
 }
 
-/// Whether the owner can give this outcome to every caller of the request, without having seen the slots before.
-fn is_forwardable(outcome: &Outcome) -> bool {
-    outcome.answers_every_attempt() && outcome.words() <= OUTCOME_CONDITIONS_MAX
+/// How many of the first of these fit one message.
+fn fitting<'a>(outcomes: impl Iterator<Item = Option<&'a Outcome>>) -> usize {
+    let mut words = 0;
+    let fits = |outcome: &Option<&Outcome>| {
+        words += outcome.map_or(0, Outcome::words);
+        words <= OUTCOME_WORDS_MAX
+    };
+    outcomes.take(OUTCOMES_PER_MESSAGE_MAX).take_while(fits).count()
 }
 
 impl Forwarded {
@@ -121,16 +126,16 @@ impl Outcomes {
     }
 
     fn queue(&mut self, part: &LanePart, answers: &[Option<Answer>], slot: u64, position: u64) {
-        let outcome = |answer: &Option<Answer>| {
-            Some(&answer.as_ref()?.outcome).filter(|outcome| is_forwardable(outcome)).cloned()
-        };
-        for (number, chunk) in answers.chunks(OUTCOMES_PER_MESSAGE_MAX).enumerate() {
+        let mut end = 0;
+        while end < answers.len() {
+            let rest = answers[end..].iter().map(|answer| answer.as_ref().map(|answer| &answer.outcome));
+            let (skipped, count) = (end, fitting(rest.clone()));
+            end += count.max(1);
             let (messages, bytes) = self.outgoing.entry(part.incarnation.member).or_default();
             if *bytes >= OUTCOMES_UNSENT_BYTES_MAX {
                 return;
             }
-            let (skipped, outcomes) =
-                (number * OUTCOMES_PER_MESSAGE_MAX, chunk.iter().map(outcome).collect());
+            let outcomes = rest.take(count).map(Option::<&Outcome>::cloned).collect();
             let forwarded = Forwarded { part: part.clone(), skipped, outcomes, position };
             let message = Bytes::from(postcard::to_extend(&forwarded, vec![TAG]).expect("writing to memory"));
             *bytes += message.len();
@@ -266,8 +271,8 @@ impl Outcomes {
         }
         let forwarded: Forwarded = postcard::from_bytes(&message[1..]).map_err(|_| Malformed::Garbled)?;
         let Forwarded { part, skipped, outcomes, .. } = &forwarded;
-        if outcomes.len() > OUTCOMES_PER_MESSAGE_MAX.min(part.commands.saturating_sub(*skipped))
-            || !outcomes.iter().flatten().all(is_forwardable)
+        if outcomes.len() > part.commands.saturating_sub(*skipped)
+            || outcomes.len() > fitting(outcomes.iter().map(Option::as_ref))
         {
             return Err(Malformed::OutOfRange);
         }

@@ -62,16 +62,15 @@ fn the_owner_gets_its_own_outcomes_in_order_unless_it_has_applied_them_or_begun_
 }
 
 #[test]
-fn an_outcome_that_holds_for_one_copy_only_or_is_large_keeps_just_its_place() {
-    let kept_back = [None, Some(Outcome::TooOld), Some(Outcome::Early), Some(Outcome::Denied), failed(1000)];
-    for outcome in kept_back {
-        assert_eq!(received(&messages(&[outcome, failed(1)]), INCARNATION, 0), [None, failed(1)]);
-    }
+fn refusals_and_large_outcomes_are_sent_too() {
+    let mut outcomes = vec![None, Some(Outcome::TooOld), Some(Outcome::Early), Some(Outcome::Denied)];
+    outcomes.extend(vec![failed(1000); 9]);
+    assert_eq!(received(&messages(&outcomes), INCARNATION, 0), outcomes);
 }
 
 #[test]
 fn each_message_fits_a_link_and_few_wait_for_one_peer() {
-    let messages = messages(&vec![failed(OUTCOME_CONDITIONS_MAX); 100_000]);
+    let messages = messages(&vec![failed(OUTCOME_WORDS_MAX / OUTCOMES_PER_MESSAGE_MAX); 100_000]);
     assert!(messages.iter().all(|message| message.len() <= MESSAGE_BYTES_MAX));
     assert!(messages.concat().len() <= OUTCOMES_UNSENT_BYTES_MAX + MESSAGE_BYTES_MAX);
 }
@@ -92,9 +91,7 @@ fn what_no_honest_peer_sends_is_refused() {
         (60_000, 0, vec![None; 60_000]),
         (1, 0, vec![written(1); 2]),
         (1, usize::MAX, vec![written(1)]),
-        (1, 0, vec![Some(Outcome::TooOld)]),
-        (1, 0, vec![Some(Outcome::Denied)]),
-        (1, 0, vec![failed(1000)]),
+        (5, 0, vec![failed(1000); 5]),
     ];
     for (commands, skipped, outcomes) in lies {
         let lie = Forwarded { part: part(INCARNATION, commands), skipped, outcomes, position: 1 };

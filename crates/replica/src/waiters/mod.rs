@@ -60,6 +60,8 @@ pub struct Waiters<T> {
     last_ticket: u64,
     /// The commands up to this ticket may have been applied in slots that a catch-up skipped.
     skipped_ticket: u64,
+    /// Those up to this one may be in the lane twice, since no peer told us their first outcomes in time.
+    repeated_ticket: u64,
     admission: Admission<Writer, Append>,
     pub credit: Credit,
     /// Admitted commands that are being sent ahead of the lane.
@@ -85,6 +87,7 @@ impl<T> Default for Waiters<T> {
         Self {
             last_ticket: 0,
             skipped_ticket: 0,
+            repeated_ticket: 0,
             admission: Admission::default(),
             credit: Credit::default(),
             ahead: Outgoing::default(),
@@ -170,10 +173,22 @@ impl<T> Waiters<T> {
         as_of: u64,
     ) -> bool {
         self.admission.handle_decided(now, ticket);
-        // Without an outcome the command may have to be submitted again, so it keeps its credit.
-        let Some(outcome) = outcome.filter(Outcome::answers_every_attempt) else { return false };
+        let Some(outcome) = outcome else { return false };
         self.credit.handle_decided(ticket);
-        self.in_lane.remove(&ticket).inspect(|request| self.answer_all(request, &outcome, as_of)).is_some()
+        let Some(request) = self.in_lane.remove(&ticket) else { return false };
+        if outcome.answers_every_attempt() {
+            self.answer_all(&request, &outcome, as_of);
+        } else if let Some(token) = self.take(request, ticket) {
+            // Of two copies in the lane, one may be refused and the other written. A request that is too old may have been
+            // written in a slot that we have yet to see.
+            let may_be_repeated = ticket <= self.repeated_ticket.max(self.skipped_ticket);
+            let reply = match may_be_repeated || outcome == Outcome::TooOld {
+                true => Reply::Unknown { reason: Lag::REASON },
+                false => Reply::Outcome { outcome, as_of },
+            };
+            self.answers.push_back((token, reply));
+        }
+        true
     }
 
     /// The store has copied a state that contains the command with this ticket. Returns whether that ends its wait.
@@ -188,6 +203,11 @@ impl<T> Waiters<T> {
         self.answers.extend(token.map(|token| (token, Reply::Unknown { reason: Lag::REASON })));
         self.leave_lane(now, ticket);
         true
+    }
+
+    /// The appends whose outcomes are overdue have entered the lane again.
+    pub fn handle_repeated(&mut self) {
+        self.repeated_ticket = self.last_ticket;
     }
 
     /// Whether this ticket is an append's, whose caller still waits.

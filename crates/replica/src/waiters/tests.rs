@@ -104,6 +104,24 @@ fn a_peers_outcome_answers_every_copy_once() {
 }
 
 #[test]
+fn a_peers_refusal_answers_only_its_own_copy_and_only_if_that_was_in_the_lane_once() {
+    for refusal in [Outcome::TooOld, Outcome::Early, Outcome::Denied] {
+        let mut waiters = Named::default();
+        let twice = waiters.append_as("twice");
+        waiters.handle_repeated();
+        let [once, _] = ["once", "other"].map(|name| waiters.append_as(name));
+        for ticket in [twice, once] {
+            assert!(waiters.handle_forwarded(NOW, ticket, Some(refusal.clone()), FORWARDED));
+        }
+        let refused = match refusal {
+            Outcome::TooOld => UNKNOWN,
+            outcome => Reply::Outcome { outcome, as_of: FORWARDED },
+        };
+        assert_eq!(waiters.replies(), [("twice", UNKNOWN), ("once", refused)]);
+    }
+}
+
+#[test]
 fn no_peer_can_pass_a_barrier_for_us() {
     let mut waiters = Named::default();
     let ticket = waiters.barrier("read");
