@@ -112,7 +112,7 @@ impl Append {
                 | Operation::Grant { .. }
                 | Operation::Retain { retention: Some(_), .. }
         ) || request.operation.writes().any(|write| write.value.is_some());
-        let bytes = command.len() as u64 + WAL_OVERHEAD_BYTES + cost_of(&request.operation);
+        let bytes = command.len() as u64 + WAL_OVERHEAD_BYTES + cost_of(&request.service, &request.operation);
         Self {
             key,
             command,

@@ -163,9 +163,7 @@ fn draw(env: &mut Env) -> Flood {
     let disk_bytes = env.plan.smallest_disk_bytes() as usize;
     let batch_bytes = disk_bytes / env.rng.pick(&[16, 100, 100, 300, 300, 1000]);
     let kind = env.rng.pick(&kinds);
-    // The budget's reserve shrinks with the disk. On the smallest, it does not cover one delete of the longest key.
-    let is_short = matches!(kind, LeasedKeys | Renewals) || disk_bytes < 512 * KEY_BYTES_MAX;
-    let longest = if is_short { LEASED_KEY_BYTES_MAX } else { KEY_BYTES_MAX };
+    let longest = if matches!(kind, LeasedKeys | Renewals) { LEASED_KEY_BYTES_MAX } else { KEY_BYTES_MAX };
     Flood {
         kind,
         key_bytes: env.rng.pick(&[0, 30, 300, LEASED_KEY_BYTES_MAX, longest]),

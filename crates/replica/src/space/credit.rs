@@ -7,6 +7,7 @@
 //! left  > the threshold of the append's purpose
 //! lane  < min(left − 1 unit, 16 units) / (2 × lanes)      the undecided commands in our lane
 //! price ≤     (left − 1 unit)          / (2 × lanes)      or half of that, if it stores a value
+//!                                                          or twice that, for one delete in an empty lane
 //! spent < 4 units
 //! ```
 //!
@@ -196,9 +197,15 @@ impl Credit {
     ) -> Verdict {
         let (terms, length) = (&self.terms, command.len() as u64);
         let bytes = if *purpose == Purpose::Free { *bytes } else { 2 * bytes };
-        let fits = self.window_left() > 0 && bytes <= terms.price_max && length <= terms.command_max;
+        // A lane may hold its window and one price more. So a single delete that is too large for one may take both in an empty lane.
+        let needs_both = *purpose == Purpose::Free && !is_divisible && bytes > terms.price_max_later;
+        let shares = if needs_both { 2 } else { 1 };
+        let is_lane_empty = self.lane_bytes + self.decided_bytes == 0;
+        let price_max = terms.price_max.saturating_mul(if is_lane_empty { shares } else { 1 });
+        let fits = self.window_left() > 0 && bytes <= price_max && length <= terms.command_max;
         // Only what can be split stops waiting for maintenance. A renewal that was refused for good would end its lock.
-        let is_too_large = bytes > terms.price_max_later || (*is_divisible && self.peak.is_short_of(bytes));
+        let is_too_large = bytes > terms.price_max_later.saturating_mul(shares)
+            || (*is_divisible && self.peak.is_short_of(bytes));
         if terms.is_full(*purpose) || (terms.is_confirmed && is_too_large) {
             Verdict::Full
         } else if terms.is_confirmed && length > terms.command_max_later {

@@ -65,7 +65,7 @@ impl Replay {
 pub fn price(agreement: &Agreement, slot: u64, owed: u64, spare: u64) -> u64 {
     // The replicas' own commands write nothing that was not paid for before.
     let cost = |command| match Command::decode(&command) {
-        Ok(Command::Request(request)) => cost_of(&request.operation),
+        Ok(Command::Request(request)) => cost_of(&request.service, &request.operation),
         _ => 0,
     };
     // A range delete is the one command whose cost its length does not bound.
@@ -97,7 +97,8 @@ mod tests {
         let store = Store::create(Arc::new(SimDisk::new()), Limits::new(1 << 30), 0, Bytes::new()).unwrap();
         let author = ServiceName::parse(&[b'a'; 64]).unwrap();
         let apply = |service: &ServiceName, operation: Operation| {
-            let (slot, before, price) = (store.head().slot + 1, store.spent_bytes(), cost_of(&operation));
+            let (slot, before, price) =
+                (store.head().slot + 1, store.spent_bytes(), cost_of(service, &operation));
             let id = RequestId { client: ClientId { issued_at: 0, nonce: 0 }, sequence: slot };
             let (_, command) =
                 Request { service: service.clone(), operation, ..Request::append(id, Vec::new()) }.encode();

@@ -1,7 +1,7 @@
 //! What the store needs of the [`Budget`], and how it shrinks to fit it.
 
 use quorumline_state::limits::ALLOWANCE_PER_KEY;
-use quorumline_state::{Keys, Op, Operation, Resource, Scope, Tie, Write};
+use quorumline_state::{Keys, Op, Operation, Resource, Scope, ServiceName, Tie, Write};
 
 use super::cost::{
     CONDITION_ROW_BYTES, FENCE_BYTES, FRAME_OVERHEAD_BYTES, ITEM_OVERHEAD_BYTES, META_BYTES,
@@ -20,13 +20,14 @@ const META_BYTES_MAX: u64 = META_BYTES + quorumline_state::limits::SERVICE_NAME_
 /// The most that applying an operation takes from the space. The index counts twice, since it is workspace too.
 ///
 /// A leased key pays for its row, and in advance for its delete. So ending a lease costs nothing more.
-pub fn cost_of(operation: &Operation) -> u64 {
+pub fn cost_of(author: &ServiceName, operation: &Operation) -> u64 {
+    let meta_bytes = META_BYTES + author.as_str().len() as u64;
     let write = |key: Option<&[u8]>, value: Option<&[u8]>, is_leased: bool| {
         let key_cost = key.map_or(0, |key| index_cost(key.len()));
         let lease_cost = key
             .filter(|_| is_leased)
             .map_or(0, |key| deletes_cost(1, key.len()) + 2 * key_cost + FENCE_BYTES);
-        entry_cost(key, value) + META_BYTES_MAX + 2 * key_cost + lease_cost
+        entry_cost(key, value) + meta_bytes + 2 * key_cost + lease_cost
     };
     let cost = |Write { key, value, lease }: &Write, holding: &Option<u64>, keeps_lease: bool| {
         write(key.as_deref(), value.as_deref(), lease.is_some() || keeps_lease)

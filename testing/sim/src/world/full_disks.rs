@@ -435,7 +435,6 @@ fn a_bare_majority_with_one_disk_that_is_too_small_for_the_keys_can_delete_them(
 }
 
 #[test]
-#[should_panic(expected = "known issue: refused appends keep their credit")]
 fn a_replica_without_space_to_catch_up_takes_appends_after_some_were_refused_in_the_log() {
     let mut world = World::scripted(plan(&[1, 16, 16]));
     assert!((0..300).all(|number| world.commits(2, put("key", number, 2000), PATIENCE)));
@@ -451,7 +450,7 @@ fn a_replica_without_space_to_catch_up_takes_appends_after_some_were_refused_in_
     }
     assert!(world.commits(2, deletes("absent", 0..1), SECOND));
     let goes_on = world.commits(1, deletes("absent", 0..1), PATIENCE);
-    assert!(goes_on, "known issue: refused appends keep their credit");
+    assert!(goes_on, "refused appends keep their credit");
 }
 
 #[test]
@@ -537,4 +536,17 @@ fn a_batch_of_deletes_that_other_files_leave_no_room_for_is_told_so() {
     world.offer(1, deletes("key", 0..7));
     world.run_for(PATIENCE);
     assert!(world.is_settled(id), "known issue: the batch is told to retry for ever");
+}
+
+/// One such delete costs more than a unit of these disks.
+#[test]
+fn the_longest_key_can_be_deleted_from_disks_that_have_filled_since_it_was_written() {
+    let mut world = World::scripted(plan(&[1; 5]));
+    let key = Bytes::from(vec![b'k'; quorumline_state::limits::KEY_BYTES_MAX]);
+    let batch = |write| Batch { writes: vec![write], ..Batch::default() };
+    assert!(world.commits(1, batch(Write::put(Some(key.clone()), "value".into())), PATIENCE));
+    world.fill(1, "key");
+    world.hosts.values().for_each(|host| host.set_foreign_bytes(DISK_BYTES / 5));
+    world.run_for(10 * SECOND);
+    assert!(world.commits(1, batch(Write::delete(key)), PATIENCE));
 }
