@@ -17,6 +17,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 
 use crate::cut::{Incarnation, LogPoint, Prefix};
+use crate::lane::Lanes;
 use crate::limits::{
     HELD_BYTES_MAX, SMALL_SPILLED_RANGES_BYTES_MAX, SPILLED_RANGE_ENDS_MAX, SPILLED_RANGE_SLOTS,
 };
@@ -82,6 +83,8 @@ pub(crate) struct SpilledRange {
     pub spilled: Option<WalOnly>,
     /// The size of its batches when it was last read back.
     read_bytes: usize,
+    /// Whether we had all of its batches when it was made.
+    is_whole: bool,
 }
 
 impl SpilledRange {
@@ -105,6 +108,8 @@ pub(crate) struct SpilledSlots {
     spilled_ranges: VecDeque<SpilledRange>,
     /// Where the next spilled ranges will end, each with the size of all the batches that we had taken when we heard of it.
     ends: VecDeque<(LogPoint, u64)>,
+    /// We fetch nothing up to this point, since a copy will bridge it.
+    given_up: LogPoint,
     /// The read under way, and the last slot of its spilled range.
     reading: Option<(Read, u64)>,
 }
@@ -155,6 +160,25 @@ impl SpilledSlots {
         let [spilled_range, next] = [&self.spilled_ranges[index], self.spilled_ranges.get(index + 1)?];
         (spilled_range.bytes() + next.bytes() <= SMALL_SPILLED_RANGES_BYTES_MAX)
             .then_some(next.after.slot + 1)
+    }
+
+    /// The first slot from this one on that a whole spilled range follows, or else the recent slots do.
+    pub fn end_of_gap(&self, number: u64) -> Option<u64> {
+        let whole = self
+            .spilled_ranges
+            .iter()
+            .filter(|spilled_range| spilled_range.is_whole)
+            .map(|spilled_range| spilled_range.after.slot);
+        let recent = self.spilled_ranges.back().map(|last| last.through.slot.max(self.given_up.slot));
+        whole.chain(recent).find(|end| *end >= number)
+    }
+
+    /// The batches of this lane that we could not take, since their spilled ranges are out of memory.
+    pub fn spilled_batches(&self, incarnation: Incarnation) -> impl Iterator<Item = Range<u64>> {
+        self.spilled_ranges
+            .iter()
+            .filter(|spilled_range| spilled_range.spilled.is_some())
+            .map(move |spilled_range| spilled_range.batches(incarnation))
     }
 
     pub fn is_slot_spilled(&self, number: u64) -> bool {
@@ -219,10 +243,44 @@ impl SpilledSlots {
         }
     }
 
+    /// Ends a spilled range at this synced point, and stops completing the slots before it.
+    pub fn give_up_through(&mut self, point: &LogPoint, bytes_taken: u64) {
+        if Some(point.slot) > self.last_end() && self.ends.len() < SPILLED_RANGE_ENDS_MAX {
+            self.ends.push_back((point.clone(), bytes_taken));
+            self.given_up = point.clone();
+        }
+    }
+
+    /// Stops completing the recent slots as far as they continue an older gap, which a catch-up must bridge in any case.
+    pub fn give_up_rest_of_gap(&mut self, lanes: &Lanes) {
+        let Some(last) = self.spilled_ranges.back() else { return };
+        if !last.is_whole && self.given_up.slot < last.through.slot {
+            self.given_up = last.through.clone();
+        }
+        while self.given_up.slot >= last.through.slot
+            && let Some((end, _)) = self.ends.iter().find(|(end, _)| end.slot > self.given_up.slot)
+            && end.cut.prefixes().any(|Prefix { incarnation, count }| {
+                let first = self.given_up.cut.count(incarnation);
+                first < count && lanes.lacks(incarnation, first)
+            })
+        {
+            self.given_up = end.clone();
+        }
+    }
+
+    /// Where the newest spilled range ends, or will.
+    pub fn last_end(&self) -> Option<u64> {
+        self.ends
+            .back()
+            .map(|(end, _)| end.slot)
+            .or(self.spilled_ranges.back().map(|spilled_range| spilled_range.through.slot))
+    }
+
     /// Where the slots begin that are too recent for a spilled range, if we are not there yet.
     pub fn recent_point(&self) -> Option<&LogPoint> {
         let (first_end, _) = self.ends.get(self.ends.len().saturating_sub(RECENT_SPILLED_RANGES as usize))?;
-        Some(self.spilled_ranges.back().map_or(first_end, |spilled_range| &spilled_range.through))
+        let first = self.spilled_ranges.back().map_or(first_end, |spilled_range| &spilled_range.through);
+        Some(if first.slot < self.given_up.slot { &self.given_up } else { first })
     }
 
     /// The slots after that point which a peer's store is known to have synced.
@@ -255,11 +313,18 @@ impl SpilledSlots {
     }
 
     /// Adds a spilled range, whose contents are still in memory, unless it overlaps the last one.
-    pub fn push(&mut self, after: LogPoint, through: LogPoint) {
+    pub fn push(&mut self, after: LogPoint, through: LogPoint, lanes: &Lanes) {
         if after.slot < through.slot
             && self.spilled_ranges.back().is_none_or(|last| last.through.slot <= after.slot)
         {
-            self.spilled_ranges.push_back(SpilledRange { after, through, spilled: None, read_bytes: 0 });
+            let is_whole = lanes.between(&after.cut, &through.cut).is_some();
+            self.spilled_ranges.push_back(SpilledRange {
+                after,
+                through,
+                spilled: None,
+                read_bytes: 0,
+                is_whole,
+            });
         }
     }
 

@@ -127,7 +127,7 @@ impl Transfers {
         self.running = Some(Running::CatchUp { sources: sources.clone(), since: now });
         self.refusals_ended = space.balance().refusals_ended;
         let is_afresh = self.failures.as_ref().is_some_and(|failures| failures.count % 2 == 1);
-        Some(Job::CatchUp(CatchUpPlan { sources, is_afresh }))
+        Some(Job::CatchUp(CatchUpPlan { sources, is_afresh, end_of_gap: consensus.agreement().end_of_gap() }))
     }
 
     /// Begins a backfill if one is needed. The replica works without the old log, so this waits until it keeps up and

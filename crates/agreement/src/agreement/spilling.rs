@@ -1,6 +1,7 @@
 //! Moving the [spilled ranges](crate::spill) of a replica that is behind out of memory, and back.
 
 use std::cmp::Reverse;
+use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -38,7 +39,12 @@ impl Agreement {
 
     /// Takes the `records` that a read has asked for. After an error, the replica must stop.
     pub fn handle_read(&mut self, read: &Read, records: &[Bytes]) -> Result<(), Malformed> {
+        let was_waiting = self.spilled_ranges.is_slot_spilled(self.applied().slot + 1);
         let Some(spilled) = self.spilled_ranges.end_read(read) else { return Ok(()) };
+        // Until the next tick applies these slots, it would seem that we cannot, and a copy would begin.
+        if was_waiting {
+            self.advanced_at = Some(self.now);
+        }
         assert_eq!(spilled.places().count(), records.len(), "a read must bring every record");
         for (bytes, place) in records.iter().zip(spilled.places()) {
             match decode(bytes)? {
@@ -60,6 +66,17 @@ impl Agreement {
     /// Whether this batch, if we have it at all, is in the WAL alone.
     pub fn is_batch_spilled(&self, incarnation: Incarnation, index: u64) -> bool {
         self.spilled_ranges.is_batch_spilled(incarnation, index)
+    }
+
+    /// The ranges of such batches in this lane, in order. Asking for them is no use.
+    pub fn spilled_batches(&self, incarnation: Incarnation) -> impl Iterator<Item = Range<u64>> {
+        self.spilled_ranges.spilled_batches(incarnation)
+    }
+
+    /// If our store must copy a peer, the first slot from which we could go on with the slots in the WAL.
+    pub fn end_of_gap(&self) -> Option<u64> {
+        let first = (self.applied().slot + 1).max(self.retirement.retired().slot);
+        self.spilled_ranges.end_of_gap(first).filter(|_| !self.disk_space.is_pressed)
     }
 
     /// While our store copies a peer, the first batch of this lane that is still worth fetching. No vote needs one that
@@ -126,6 +143,9 @@ impl Agreement {
         if let Some(point) = credible.max_by_key(|point| point.slot).cloned().filter(|_| self.applied().known)
         {
             let recent = self.spilled_ranges.recent_slots();
+            if self.is_in_lost_gap() {
+                self.spilled_ranges.give_up_through(&point, self.lanes.bytes_taken());
+            }
             self.spilled_ranges.note_synced(
                 &point,
                 self.lanes.bytes_taken(),
@@ -148,15 +168,35 @@ impl Agreement {
         self.stow_all_but(&wanted.collect::<Vec<_>>(), may_write);
     }
 
+    /// Whether we have just returned from an absence whose first slots no peer has any more. Fetching its other slots would be
+    /// in vain: peers drop them faster than a full link brings them, and a copy must bridge the gap in any case.
+    fn is_in_lost_gap(&self) -> bool {
+        let Some(kept_from) = self.kept_from() else { return false };
+        let is_known = |number| self.recorder.numbered(number).next().is_some();
+        self.is_behind()
+            && self.spilled_ranges.last_end().is_some_and(|end| end + 1 < kept_from)
+            && !is_known(kept_from - 1)
+    }
+
+    /// The first slot after our last spilled range's end that a peer could hand over.
+    fn kept_from(&self) -> Option<u64> {
+        let ahead = self.claims().filter(|status| Some(status.applied) > self.spilled_ranges.last_end());
+        ahead.map(|status| status.history_from).min()
+    }
+
     fn spill_ranges(&mut self) {
         let (settled, kept_from) = (self.settled_point(), self.claims().map(|it| it.history_from).min());
         let may_be_completed = |after: &LogPoint, through: &LogPoint| {
             kept_from.is_some_and(|slot| slot <= through.slot)
                 && self.lanes.between(&after.cut, &through.cut).is_none()
         };
+        let has_just_fallen_behind = self.spilled_ranges.is_empty();
         while let Some((after, through)) = self.spilled_ranges.poll_bounds(&settled, may_be_completed) {
             self.wal.add_spilled_range(after.clone(), through.clone());
-            self.spilled_ranges.push(after, through);
+            self.spilled_ranges.push(after, through, &self.lanes);
+        }
+        if has_just_fallen_behind {
+            self.spilled_ranges.give_up_rest_of_gap(&self.lanes);
         }
     }
 

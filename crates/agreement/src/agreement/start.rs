@@ -176,7 +176,7 @@ impl Agreement {
                 self.identity.standing.doubt = record.doubt_after(self.doubt());
             }
             Record::SpilledRange { after, through } if through.slot > retired => {
-                self.spilled_ranges.push(after, through);
+                self.spilled_ranges.push(after, through, &self.lanes);
                 self.stow_all_but(&[], false);
             }
             Record::SpilledRange { .. } | Record::RetiredReference(..) => {}

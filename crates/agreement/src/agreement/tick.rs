@@ -22,8 +22,9 @@ impl Agreement {
         }
         strategy(&mut Moves::new(self));
         self.do_what_is_overdue();
-        self.retire();
+        // In this order, a replica that has just fallen behind keeps the slots after its gap.
         self.spill();
+        self.retire();
     }
 
     /// The latest time at which to call [`Self::tick`], whatever the strategy thinks.

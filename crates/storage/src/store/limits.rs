@@ -123,6 +123,11 @@ impl Limits {
         4 * self.reply_bytes as usize
     }
 
+    /// The size of the rows' undo log: 12 MiB on a real replica.
+    pub(super) fn undo_bytes(&self) -> usize {
+        self.memtable_bytes.max(64 << 10) as usize
+    }
+
     /// Every key can be read as of any position since which writes have superseded less than this.
     pub(super) fn history_bytes(&self) -> u64 {
         self.retained_bytes / 8

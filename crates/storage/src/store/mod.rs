@@ -56,6 +56,7 @@ mod streams;
 mod timeline;
 mod transfer;
 mod undelimited;
+mod undo;
 mod unordered;
 mod whole;
 
@@ -214,7 +215,7 @@ impl Store {
         memory.check()?;
         let (changes, head, result) = (memory.machine.take_changes(), memory.head.clone(), also(&mut memory));
         drop(memory);
-        table.apply(changes, head.slot, self.0.limits.deleted_rows_max);
+        table.move_to(&head, changes, &self.0.limits);
         Ok((table, head, result))
     }
 

@@ -14,6 +14,8 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 use super::blocks::{Block, BlockFile, Folder, Writer, kind};
 use super::error::Result;
 use super::limits::BUFFER_BYTES;
+use super::undo::UndoLog;
+use super::{Head, Limits};
 
 struct Row {
     /// `None` remembers that the row was deleted.
@@ -21,6 +23,7 @@ struct Row {
     slot: u64,
 }
 
+#[derive(Default)]
 pub(super) struct RowTable {
     rows: BTreeMap<Bytes, Row>,
     /// Changes can be told since this slot, or since any later one.
@@ -30,6 +33,7 @@ pub(super) struct RowTable {
     deleted: usize,
     /// See [`digest`].
     pub digest: u64,
+    pub undo: UndoLog,
 }
 
 /// A checksum of some live rows, to which each adds its own.
@@ -45,10 +49,17 @@ fn deleted_weight(key: &[u8]) -> usize {
 impl RowTable {
     /// A table that knows no history before `slot`.
     pub fn new(rows: impl IntoIterator<Item = (Bytes, Bytes)>, slot: u64) -> Self {
-        let mut table =
-            Self { rows: BTreeMap::new(), oldest_slot: slot, live_bytes: 0, deleted: 0, digest: 0 };
+        let mut table = Self { oldest_slot: slot, ..Self::default() };
         table.apply(rows.into_iter().map(|(key, value)| (key, Some(value))), slot, usize::MAX);
         table
+    }
+
+    /// Applies the changes up to `head`, and remembers how to undo them.
+    pub fn move_to(&mut self, head: &Head, changes: Vec<Change>, limits: &Limits) {
+        let present = |key| self.rows.get(key).and_then(|row| row.value.clone());
+        let replaced = changes.iter().map(|(key, _)| (key.clone(), present(key))).collect();
+        self.apply(changes, head.slot, limits.deleted_rows_max);
+        self.undo.push(head, self.digest, replaced, limits.undo_bytes());
     }
 
     pub fn apply(&mut self, changes: impl IntoIterator<Item = Change>, slot: u64, deleted_max: usize) {

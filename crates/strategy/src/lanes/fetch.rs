@@ -121,7 +121,8 @@ impl Fetcher {
             let end = lane.end().max(lane.decided()).max(overdue.unwrap_or(0)).min(sent);
             let due = fetch.due(now, detour, lane, start..end, peers);
             let owed_from = fetch.owed_from(situation, (incarnation, lane), &due, peers);
-            let wanted = Wanted { due, owed_from, is_catching_up, has_idle_links };
+            let spilled = moves.spilled_batches(incarnation).filter(|it| due.start < it.end).collect();
+            let wanted = Wanted { due, spilled, owed_from, is_catching_up, has_idle_links };
             let asked =
                 fetch.requests.tick(now, (incarnation, lane), wanted, &mut lane_budget, (own.member, peers));
             requests.extend(asked.into_iter().map(|(peer, gaps)| (peer, incarnation, gaps)));

@@ -39,6 +39,8 @@ type Gaps = Vec<Range<u64>>;
 pub(super) struct Wanted {
     /// The batches among which a gap is worth asking for.
     pub due: Range<u64>,
+    /// Those of them that we keep in the WAL alone.
+    pub spilled: Gaps,
     /// A supplier will deliver the batches from this one on, so asking for them is a hedge.
     pub owed_from: u64,
     pub is_catching_up: bool,
@@ -66,6 +68,9 @@ struct Request {
     /// What it has yet to bring, and when the first of that last changed.
     gaps: Gaps,
     progress_at: Duration,
+    /// One past the last batch that it names, and when that batch came.
+    end: u64,
+    ended_at: Option<Duration>,
 }
 
 impl Requests {
@@ -74,7 +79,7 @@ impl Requests {
         &mut self,
         now: Duration,
         (incarnation, lane): (Incarnation, &Lane),
-        Wanted { due, owed_from, is_catching_up, has_idle_links }: Wanted,
+        Wanted { due, spilled, owed_from, is_catching_up, has_idle_links }: Wanted,
         lane_budget: &mut LaneBudget,
         (me, peers): (MemberId, &Peers),
     ) -> BTreeMap<MemberId, Gaps> {
@@ -110,7 +115,7 @@ impl Requests {
             // The newest batches may be at their owner alone, which must not keep the others from sending the older ones.
             let to_apply = due.start..lane.applied_somewhere().clamp(due.start, due.end);
             let choose = |range: &Range<u64>| {
-                let gaps = affordable(self.unasked(lane, range), owed_from, lane_budget.batches());
+                let gaps = affordable(self.unasked(lane, range, &spilled), owed_from, lane_budget.batches());
                 Some((self.best_source(incarnation, &gaps, (me, peers))?, gaps))
             };
             let Some((id, gaps)) = choose(&due).or_else(|| choose(&to_apply)) else { break };
@@ -175,8 +180,9 @@ impl Requests {
     }
 
     /// The gaps that no request covers. Those that keep us from voting come before those that only keep us from applying.
-    fn unasked(&self, lane: &Lane, due: &Range<u64>) -> impl Iterator<Item = Range<u64>> {
-        let mut covered: Gaps = self.pending().flat_map(|request| request.gaps.iter().cloned()).collect();
+    fn unasked(&self, lane: &Lane, due: &Range<u64>, spilled: &Gaps) -> impl Iterator<Item = Range<u64>> {
+        let mut covered: Gaps =
+            self.pending().flat_map(|request| &request.gaps).chain(spilled).cloned().collect();
         covered.sort_by_key(|gap| gap.start);
         let excused = lane.applied_somewhere().clamp(due.start, due.end);
         let missing = lane.gaps(excused..due.end).chain(lane.gaps(due.start..excused));
@@ -212,7 +218,13 @@ impl Requests {
 
 impl Request {
     fn new(now: Duration, gaps: Gaps) -> Self {
-        Self { asked_at: now, repeated_at: now, batches: count(&gaps), gaps, progress_at: now }
+        let (batches, end) = (count(&gaps), gaps.last().map_or(0, |gap| gap.end));
+        Self { asked_at: now, repeated_at: now, batches, gaps, progress_at: now, end, ended_at: None }
+    }
+
+    /// When the peer had sent all of it. It sends in order, so what is missing before the last batch was lost on the way.
+    fn served_at(&self) -> Option<Duration> {
+        self.ended_at.filter(|_| 2 * count(&self.gaps) <= self.batches)
     }
 }
 
@@ -246,12 +258,16 @@ impl Source {
         let is_spare = is_catching_up
             && request.gaps.first().is_some_and(|gap| gap.start < lane.applied_somewhere())
             && peer.is_some_and(|peer| !peer.is_suspected());
+        if is_spare && request.gaps.last().is_some_and(|gap| gap.end != request.end) {
+            request.ended_at.get_or_insert(now);
+        }
         let deadline = match is_spare {
             true => request.asked_at + 2 * retry_delay + answer_time,
             false => request.progress_at.min(request.asked_at + retry_delay) + answer_time,
         };
         let is_overdue = now >= deadline.max(request.repeated_at + answer_time);
-        if request.gaps.is_empty() {
+        // The link gets the time to resend what was lost.
+        if request.gaps.is_empty() || request.served_at().is_some_and(|at| now >= at + answer_time) {
             self.end_request(now, peer);
             return false;
         }
@@ -260,10 +276,11 @@ impl Source {
 
     fn end_request(&mut self, now: Duration, peer: Option<&Peer>) {
         let Some(request) = self.request.take() else { return };
-        let is_answered = request.gaps.is_empty();
+        let is_answered = request.gaps.is_empty() || request.served_at().is_some();
+        let took = request.served_at().unwrap_or(now) - request.asked_at;
         let (answer_time, retry_delay) =
             peer.map_or_else(Default::default, |peer| (peer.answer_time(), peer.pace().retry_delay));
-        let speed_up = (answer_time + retry_delay / 2).div_duration_f64(now - request.asked_at).min(2.0);
+        let speed_up = (answer_time + retry_delay / 2).div_duration_f64(took).min(2.0);
         let fitting = ((request.batches - count(&request.gaps)) as f64 * speed_up) as u64;
         // A request that was smaller than the window says nothing against the window, unless it was slow.
         let window = if is_answered && speed_up >= 1.0 { self.window.max(fitting) } else { fitting };

@@ -11,7 +11,6 @@ use crate::plan::{Plan, Shape};
 
 /// Its peers still hold every slot that it lacks, so it fetches those and copies nothing.
 #[test]
-#[should_panic(expected = "known issue: it is still behind")]
 fn a_replica_that_returns_under_heavy_loss_gains_on_the_others() {
     let (ms, seconds) = (Duration::from_millis, Duration::from_secs);
     let plan = Plan {
@@ -38,5 +37,5 @@ fn a_replica_that_returns_under_heavy_loss_gains_on_the_others() {
         world.reference.slot() - world.process(away).unwrap().status(&world.env).applied_slot
     };
     let (first, last) = (lag_after(&mut world, seconds(1)), lag_after(&mut world, seconds(30)));
-    assert!(last < first / 2, "known issue: it is still behind, by {last} slots after {first}");
+    assert!(last < first / 2, "it is still behind, by {last} slots after {first}");
 }

@@ -57,10 +57,14 @@ impl Copying {
 
     /// The peer has applied and synced this slot. It has no history, and remembers only the latest decisions.
     fn hear_of(&mut self, member: u32, slot: u64) {
+        self.hear_with_history(member, slot, slot + 1);
+    }
+
+    fn hear_with_history(&mut self, member: u32, slot: u64, history_from: u64) {
         let mut decided = Spans::default();
         (slot.saturating_sub(60)..=slot).for_each(|number| decided.add(self.slot(number)));
         let lanes = vec![holding(LANE, slot, 0)];
-        self.agreement.hear(Status { history_from: slot + 1, lanes, decided, ..status(member, slot) });
+        self.agreement.hear(Status { history_from, lanes, decided, ..status(member, slot) });
         let report = Report { durable: self.after(slot).point(), ..Report::default() };
         self.agreement.receive(member, &Message::Report(report));
     }
@@ -268,7 +272,7 @@ fn no_vote_is_cast_in_a_slot_whose_register_is_spilled() {
 fn a_first_proposer_opens_no_slot_of_a_spilled_range() {
     let mut agreement = voter(3, &[0]);
     assert!(agreement.may_open());
-    agreement.spilled_ranges.push(after(0).point(), after(5).point());
+    agreement.spilled_ranges.push(after(0).point(), after(5).point(), &agreement.lanes);
     assert!(!agreement.may_open());
 }
 
@@ -295,10 +299,67 @@ fn a_decision_whose_record_has_been_trimmed_is_written_again_when_it_is_spilled(
     let decided = encode(&crate::wal::Record::Decided { slot, value: value(LANE, 7) });
     let mut agreement = start(after(0), 0, vec![genesis_record(DiskId(0)), decided]);
     agreement.trim_wal();
-    agreement.spilled_ranges.push(after(5).point(), after(9).point());
+    agreement.spilled_ranges.push(after(5).point(), after(9).point(), &agreement.lanes);
     agreement.stow_all_but(&[], true);
     let write = agreement.poll_write().unwrap();
     agreement.handle_synced(write.end);
     agreement.hear(status(1, 6));
     assert!(agreement.poll_read().unwrap().records[0].start >= write.keep_from);
+}
+
+impl Copying {
+    /// It backs these slots, beside six peers that keep no history.
+    fn vote_in(&mut self, slots: std::ops::RangeInclusive<u64>) {
+        for number in slots {
+            self.agreement.handle_message(NOW, LANE.member, &self.opening(number).encoded).unwrap();
+            (1..=6).for_each(|member| self.hear_of(member, number));
+            self.turn();
+        }
+    }
+
+    /// The store arrives at this slot, and takes what follows as far as the next gap.
+    fn reach_gap_from(&mut self, slot: u64) -> u64 {
+        self.agreement.handle_restored(self.after(slot));
+        for _ in 0..LAST {
+            self.turn();
+            self.agreement.deliver_all();
+            self.agreement.handle_durable(self.agreement.applied().slot);
+        }
+        self.agreement.applied().slot
+    }
+}
+
+#[test]
+fn after_an_absence_during_a_catch_up_the_next_need_only_bridge_that_gap() {
+    for restarts in [false, true] {
+        let (mut copying, back) = (Copying::beside(6), LAST + 100);
+        copying.vote_in(back..=back + 100);
+        if restarts {
+            copying.restart();
+            (1..=6).for_each(|member| copying.hear_of(member, back + 100));
+        }
+        assert!(copying.reach_gap_from(10) <= LAST);
+        let end = copying.agreement.end_of_gap().unwrap();
+        assert!((back - 1..=back).contains(&end), "the gap is said to end at {end}");
+        assert_eq!(copying.reach_gap_from(end), back + 100);
+    }
+}
+
+#[test]
+fn a_lagger_whose_next_slot_the_peers_drop_keeps_the_slots_after_its_gap() {
+    let mut copying = Copying::beside_one_that(|this, slot| {
+        // The peers keep their whole history at first.
+        let history_from = if slot < 60 { 1 } else { slot + 1 };
+        (1..=6).for_each(|member| this.hear_with_history(member, slot, history_from));
+    });
+    assert_eq!(copying.go_on_from(10), LAST - 1);
+}
+
+#[test]
+fn no_catch_up_begins_between_the_read_of_a_spilled_range_and_the_next_tick() {
+    let mut copying = Copying::beside(6);
+    copying.agreement.handle_restored(copying.after(10));
+    copying.agreement.now += std::time::Duration::from_secs(1);
+    copying.turn();
+    assert!(!copying.agreement.is_slot_spilled(11) && copying.agreement.is_getting_on());
 }

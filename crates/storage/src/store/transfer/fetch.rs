@@ -21,6 +21,10 @@ use crate::store::blocks::{Block, Frame};
 use crate::store::files::{Bounds, LogName};
 use crate::store::retention::Floors;
 
+/// What has yet to be asked for is split into at least so many requests, unless their replies would be smaller than this.
+const LAST_REQUESTS: u64 = 8;
+const SMALL_REPLY_BYTES: u64 = 64 << 10;
+
 /// One reply's worth of entries.
 pub(super) struct Piece {
     pub positions: Range<u64>,
@@ -109,6 +113,7 @@ impl Fetch {
     }
 
     fn ask_next(&mut self, peers: &mut Peers) -> Option<Request> {
+        let stride = self.next_stride();
         let (first, helper) = (self.wanted.first_entry()?, peers.idle_helper());
         let peer = helper.or(peers.least_busy())?;
         let start = *first.key();
@@ -119,7 +124,7 @@ impl Fetch {
             return None;
         }
         let wanted = first.remove();
-        let (end, retry) = (wanted.end.min(start.saturating_add(self.stride)), wanted.retry);
+        let (end, retry) = (wanted.end.min(start.saturating_add(stride)), wanted.retry);
         if end < wanted.end {
             self.wanted.insert(end, wanted);
         }
@@ -127,6 +132,13 @@ impl Fetch {
             peers.ask(peer, &Ask::Entries { positions: start..end, latest_at: self.latest_at }, retry);
         self.asked.insert(start, Asked { end, ids: vec![request.id], overtaken: 0, retry: false });
         Some(request)
+    }
+
+    /// Requests get smaller towards the end, so that the sources finish together and the last hedges repeat little.
+    fn next_stride(&self) -> u64 {
+        let unasked: u64 = self.wanted.iter().map(|(start, wanted)| wanted.end - start).sum();
+        let least = self.stride.saturating_mul(SMALL_REPLY_BYTES).div_ceil(self.reply_bytes.div_ceil(2));
+        self.stride.min(least.max(unasked / LAST_REQUESTS))
     }
 
     fn hedge(&mut self, peers: &mut Peers, is_due: impl Fn(&Asked, bool) -> bool) -> Option<Request> {

@@ -3,21 +3,30 @@
 use std::ops::Range;
 
 use bytes::Bytes;
+use quorumline_state::Change;
 
 use super::history::{Held, Shown};
 use super::wire::{self, Ask, Entries, Reply, Rows};
 use crate::store::blocks::Frame;
 use crate::store::error::{ReadError, Result};
-use crate::store::files::LogName;
+use crate::store::files::{Files, LogName};
 use crate::store::maintenance::RetentionFilter;
 use crate::store::read::Density;
 use crate::store::retention::{Floors, Retention};
-use crate::store::{Keys, Store, rows};
+use crate::store::undo::PastRows;
+use crate::store::{Head, Keys, Store, rows};
 
 /// A reply may scan this many times more than it may send.
 const SCANNED_PER_SENT: u64 = 16;
 /// Looking an entry up in the index costs about as much as scanning this many bytes.
 const LOOKUP_BYTES: u64 = 256;
+
+/// Which of our heads a catch-up wants.
+#[derive(Clone, Copy)]
+enum Aim {
+    Latest,
+    Earliest,
+}
 
 /// Chooses the entries that a catch-up needs: each key's latest as of `at`, and the history that is pinned.
 struct Selection<'a> {
@@ -43,6 +52,11 @@ impl Selection<'_> {
     }
 }
 
+/// A state that the log no longer follows would need another catch-up at once, so another round is cheaper.
+fn can_copy_state_at(files: &Files, position: u64) -> bool {
+    files.retention.can_read(Keys::default(), position) && files.bounds.first <= position + 1
+}
+
 impl Store {
     /// Answers a [`Request`](super::Request) of a peer's transfer. Any bytes get a reply.
     ///
@@ -55,7 +69,10 @@ impl Store {
             };
             let reply = match ask {
                 Ask::Rows { since, after, slot_min } => {
-                    self.serve_rows(since, after, slot_min, replicated_to, held.history)?
+                    self.serve_rows(since, after, Aim::Latest, slot_min, replicated_to, held.history)?
+                }
+                Ask::EarliestRows { since, slot_min } => {
+                    self.serve_rows(Some(since), None, Aim::Earliest, slot_min, replicated_to, held.history)?
                 }
                 Ask::Index { position_min } => self.serve_index(position_min, held.history)?,
                 Ask::File { offer, file, bytes } => {
@@ -90,10 +107,13 @@ impl Store {
         &self,
         since: Option<u64>,
         after: Option<Bytes>,
+        aim: Aim,
         slot_min: u64,
         replicated_to: u64,
         held: LogName,
     ) -> Result<Reply> {
+        let files = self.files()?;
+        let can_serve = |head: &Head| head.slot >= slot_min && can_copy_state_at(&files, head.position);
         let (table, head, ()) = self.sync_rows(|_| ())?;
         if head.slot < slot_min {
             return Ok(Reply::Unavailable);
@@ -106,15 +126,25 @@ impl Store {
                     return Ok(Reply::RowsForgotten);
                 }
                 None => {
-                    let mut left = table.changes(since, after.as_ref());
+                    let past = match aim {
+                        Aim::Latest => None,
+                        Aim::Earliest => table.undo.earliest(can_serve),
+                    };
+                    let PastRows { head, digest, replaced } =
+                        past.unwrap_or(PastRows { head, digest: table.digest, replaced: Default::default() });
+                    let undo = |(key, value): Change| {
+                        let value = replaced.get(&key).cloned().unwrap_or(value);
+                        (key, value)
+                    };
+                    let mut left = table.changes(since, after.as_ref()).map(undo);
                     let (changes, more) = (rows::take_page(&mut left, bytes_max), left.next().is_some());
                     if more && after.is_none() {
-                        snapshots.keep(since, &head, table.digest, table.changes(since, None));
+                        snapshots.keep(since, &head, digest, table.changes(since, None).map(undo));
                     }
-                    (head, changes, more, table.digest)
+                    (head, changes, more, digest)
                 }
             };
-        drop((snapshots, table));
+        drop((snapshots, table, files));
         // The receiver will jump to this head and let go of the slots before it. If we then crashed back
         // to an earlier one, we would have to jump too, and the entries between would be on no disk.
         if !more {
@@ -188,8 +218,7 @@ impl Store {
         let (floors, superseded) = match selection {
             None => (Floors::flat(0), Vec::new()),
             Some(Selection { at, retention, superseded, .. }) => {
-                // A state that the log no longer follows would need another catch-up at once, so another round is cheaper.
-                let is_exact = files.retention.can_read(Keys::default(), at) && bounds.first <= at + 1;
+                let is_exact = can_copy_state_at(&files, at);
                 bounds.compaction_point =
                     if is_exact { at } else { bounds.compaction_point.max(bounds.first - 1) };
                 // The state from before a purge needs the values that it has erased.

@@ -28,6 +28,8 @@ pub(super) enum Ask {
     Index { position_min: u64 },
     /// Some bytes of a file of that offer. The files are counted from 0, in the order of the runs.
     File { offer: u64, file: u32, bytes: Range<u64> },
+    /// The first page of [`Self::Rows`], as of the earliest slot from `slot_min` on that the source can still serve.
+    EarliestRows { since: u64, slot_min: u64 },
 }
 
 #[derive(Debug, Serialize, Deserialize)]

@@ -353,3 +353,43 @@ fn sources_that_take_turns_at_saying_that_they_have_forgotten_the_changes_are_co
     }
     panic!("it does not end");
 }
+
+/// A store with a slot for each position up to `last`. Three clients take turns, and overwrite five keys.
+fn with_requests(limits: Limits, last: u64) -> Store {
+    use quorumline_state::{ClientId, RequestId, Write};
+    let store = store_with(limits, 0);
+    for slot in 1..=last {
+        let id = RequestId { client: ClientId { issued_at: 0, nonce: slot % 3 }, sequence: slot };
+        let write = Write::put(Some(format!("{}", slot % 5).into()), format!("{slot:040}").into());
+        let (_, command) = quorumline_state::Request::append(id, vec![write]).encode();
+        store.apply(slot, None, Bytes::new(), [&command]).unwrap();
+        store.checkpoint().unwrap();
+    }
+    store
+}
+
+#[test]
+fn it_stops_at_the_slot_that_it_is_given_with_the_keys_and_the_rows_of_that_slot() {
+    let state = |store: &Store| {
+        let keys = [b"0", b"1", b"2", b"3", b"4"].map(|key| store.get(key).unwrap().entry);
+        (store.head(), keys, Vec::from_iter(store.sync_rows(|_| ()).unwrap().0.live()))
+    };
+    // With the smaller replies, the rows take several pages.
+    for reply_bytes in [8, 512] {
+        let (source, receiver) =
+            (with_requests(Limits { reply_bytes, ..limits() }, 40), with_requests(limits(), 5));
+        finish(&mut CatchUp::new(receiver.clone(), vec![0]).stopping_at(20), &source);
+        assert_eq!(state(&receiver), state(&with_requests(limits(), 20)));
+    }
+}
+
+#[test]
+fn it_goes_further_than_that_slot_if_the_source_has_trimmed_it_and_less_far_if_the_source_lacks_it() {
+    let (source, receiver) = (trimmed(99), store(5));
+    finish(&mut CatchUp::new(receiver.clone(), vec![0]).stopping_at(20), &source);
+    assert!(receiver.head().position + 1 >= source.status().first);
+
+    let receiver = store(5);
+    finish(&mut CatchUp::new(receiver.clone(), vec![0]).stopping_at(20), &store(12));
+    assert_eq!(receiver.head().slot, 12);
+}
