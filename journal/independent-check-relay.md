@@ -1,6 +1,6 @@
 # A check that caused its own stalls
 
-**Decision.** [The independent check](../audit/README.md) relays the replicas' packets in a process of their own, and runs at real-time priority on a shared machine.
+**Decision.** [The independent check](../audit/README.md) relays the replicas' packets in a process of their own, and keeps the priority of the session that started it.
 
 ## The problem
 
@@ -16,7 +16,7 @@ All figures are from single runs of `a70d0df7` on a busy machine, with a load av
 | Raise the priority of the run's session | It could have no effect by itself: each world and replica began a new session, and Linux gives those the default priority. |
 | Also keep them in that session | `reboots`, `revocation`, `shared-wires`, `model-streams` and the upgrades did not stall, with the relay 9 to 25 ms late. **`peak` still collapsed**: the relay was 1.4 s late, the p99 was 35 s, and it did not recover in three minutes. |
 | Give the relay a process, with one sender for each site, and raise the priority further | `peak` passed with the same seed. The relay was 20 ms late, the p99 was 262 ms, and 413 ms during a catch-up. |
-| Run under `chrt -r 1` | New sessions inherit that, so the second change was removed again. |
+| Run under `chrt -r 1` | **Worse.** Each replica took 85 to 100% of a core in place of 20%, and the machine spent 39% of its time in the kernel. Two worlds took about 20 cores, and three that ran beside them stalled. |
 
 The third row changed two things at once, so it does not prove the cause. But the new relay used a whole core in `peak`, and the old one sent every packet from one goroutine, under one lock, through an unbounded queue.
 It also shared Go's scheduler with the clients. Once appends were late, the clients got 30,000 `BUSY` answers a second and retried them all, which left the relay still less time.

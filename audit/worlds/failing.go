@@ -29,22 +29,6 @@ func format(dir string, megabytes int) {
 	attach(dir)
 }
 
-// timeSyncs keeps syncing a disk like the replicas' that no fault touches, to show when the machine itself has held their disks up.
-func (w *world) timeSyncs() {
-	dir := filepath.Join(w.dir, "idle-disk")
-	format(dir, 16)
-	f := must(os.Create(filepath.Join(dir, "file")))
-	w.calls.Go(func() {
-		defer f.Close()
-		for sleep(w.ctx, 200*time.Millisecond) {
-			began := w.now()
-			must(f.WriteString("."))
-			ensure(f.Sync())
-			w.locked(func() { w.record.SlowestSync = max(w.record.SlowestSync, w.now()-began) })
-		}
-	})
-}
-
 func attach(dir string) {
 	mustRun("mount", "-n", "-o", "loop,commit=60,errors=remount-ro,rw", dir+".img", dir)
 }

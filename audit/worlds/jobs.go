@@ -8,13 +8,20 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strings"
 	"sync"
 	"syscall"
 	"time"
 )
 
 // ownShare starts a process as a daemon is started. Otherwise Linux may give the whole run one program's share of a busy machine.
-var ownShare = &syscall.SysProcAttr{Setsid: true}
+// A run whose session was given a higher priority stays in that session, since a new one would lose the priority.
+var ownShare = &syscall.SysProcAttr{Setsid: !sessionHasPriority(), Setpgid: sessionHasPriority()}
+
+func sessionHasPriority() bool {
+	group, _ := os.ReadFile("/proc/self/autogroup")
+	return strings.Contains(string(group), "nice -")
+}
 
 func (s *summary) playApart(p plan, seed uint64, mu *sync.Mutex) {
 	dir := must(os.MkdirTemp(*scratch, p.name))

@@ -215,6 +215,7 @@ func play(p plan, seed uint64, out string) *Record {
 	}
 	w.found()
 	w.calls.Go(w.watch)
+	w.calls.Go(w.watchMachine)
 	if p.honest {
 		w.watchObstacles()
 	}
@@ -306,12 +307,7 @@ func (s *summary) add(r *Record) (clean bool) {
 	verdict, clean := judge(m), m.holes == 0 && len(r.Unplayed) == 0
 	fmt.Printf("%s: %d appends, %d views, %d entries, %d faults; at p99 the relay was %v late, and the clients %v\n",
 		label, len(r.Appends), len(r.Views), m.end, len(r.Faults), r.RelayLate, r.Late)
-	if r.SlowestSync > time.Second {
-		fmt.Printf("    a sync of an idle disk took %.1f s\n", r.SlowestSync.Seconds())
-	}
-	if r.RelayLate > 50*time.Millisecond || r.SlowestSync > time.Second {
-		fmt.Println("    the machine was overloaded: a breach of progress may be its doing, and a wrong answer is not")
-	}
+	r.printOverload()
 	r.printUsage()
 	if m.holes > 0 {
 		s.Unsure = append(s.Unsure, fmt.Sprintf("%s: no replica showed %d of the entries", label, m.holes))

@@ -14,41 +14,43 @@ type Time = time.Duration
 
 // Record is all that one world's clients sent and got. The rules see nothing else.
 type Record struct {
-	World        string
-	Seed         uint64
-	Retained     int // The bytes of log that each replica must keep; 0 if its disk may be too small for that.
-	Appends      []*Append
-	Views        []*View
-	Sound        []Sound
-	Faults       []Fault
-	Probes       []Probe
-	Renewals     []Renewal
-	Census       []Census
-	Restored     []Restored
-	Silences     []Silence
-	Obstacles    []Obstacle
-	Holds        []Hold
-	Claims       []Claim
-	Bookmarks    []Bookmark
-	Moves        []Move
-	Requests     []*Request
-	Stretches    []*Stretch
-	BeganMillis  uint64 // Since 1970.
-	Revocations  []Revocation
-	Purges       []Purge
-	EtcdCalls    []EtcdCall
-	EtcdEvents   []EtcdEvents
-	Waits        []Wait
-	Objects      []ObjectCall
-	Usage        []Usage
-	Torn         *check.Record // In a torn world, this has all the calls.
-	StreamsSince uint64        // The position from which the streams keep their entries.
-	Gaps         []Gap         // What closeGaps took out of all the positions in this record.
-	Unplayed     []string      // Steps of the episodes that did not come about, so that the world proves less than it should.
-	Crowded      Time          // When the clients had used nearly as many identities as the cluster remembers; 0 if never.
-	SlowestSync  Time          // Of the check's own, in a world on ext4.
-	RelayLate    Time          // The 99th percentile of how late the packets between replicas were.
-	Late         Time          // The 99th percentile of how late the harness's own timers fired.
+	World         string
+	Seed          uint64
+	Retained      int // The bytes of log that each replica must keep; 0 if its disk may be too small for that.
+	Appends       []*Append
+	Views         []*View
+	Sound         []Sound
+	Faults        []Fault
+	Probes        []Probe
+	Renewals      []Renewal
+	Census        []Census
+	Restored      []Restored
+	Silences      []Silence
+	Obstacles     []Obstacle
+	Holds         []Hold
+	Claims        []Claim
+	Bookmarks     []Bookmark
+	Moves         []Move
+	Requests      []*Request
+	Stretches     []*Stretch
+	BeganMillis   uint64 // Since 1970.
+	Revocations   []Revocation
+	Purges        []Purge
+	EtcdCalls     []EtcdCall
+	EtcdEvents    []EtcdEvents
+	Waits         []Wait
+	Objects       []ObjectCall
+	Usage         []Usage
+	Torn          *check.Record // In a torn world, this has all the calls.
+	StreamsSince  uint64        // The position from which the streams keep their entries.
+	Gaps          []Gap         // What closeGaps took out of all the positions in this record.
+	Unplayed      []string      // Steps of the episodes that did not come about, so that the world proves less than it should.
+	Crowded       Time          // When the clients had used nearly as many identities as the cluster remembers; 0 if never.
+	SlowestSync   Time          // Of the check's own, in a world on ext4.
+	Frozen        Time          // The longest time for which the check did not run.
+	StolenPercent int
+	RelayLate     Time // The 99th percentile of how late the packets between replicas were.
+	Late          Time // The 99th percentile of how late the harness's own timers fired.
 }
 
 // Entry stands for an entry of the log, with a checksum in place of its value.

@@ -1,0 +1,53 @@
+package main
+
+// Signs that the machine, and not the cluster, caused a stall. They are printed beside a world's breaches, and excuse none.
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"runtime"
+	"strconv"
+	"strings"
+	"time"
+)
+
+// watchMachine notes the longest time for which the check itself did not run, and the largest share of the cores that a hypervisor took in 10 s.
+func (w *world) watchMachine() {
+	stolen := func() Time {
+		ticks := strings.Fields(string(must(os.ReadFile("/proc/stat"))))[8]
+		return Time(must(strconv.Atoi(ticks))) * 10 * time.Millisecond / Time(runtime.NumCPU())
+	}
+	since, before := w.now(), stolen()
+	for last := w.now(); sleep(w.loading, 100*time.Millisecond); last = w.now() {
+		now := w.now()
+		w.record.Frozen = max(w.record.Frozen, now-last)
+		if now-since > 10*time.Second {
+			w.record.StolenPercent = max(w.record.StolenPercent, int(100*(stolen()-before)/(now-since)))
+			since, before = now, stolen()
+		}
+	}
+}
+
+// timeSyncs keeps syncing a disk like the replicas' that no fault touches, to show when the machine itself has held their disks up.
+func (w *world) timeSyncs() {
+	dir := filepath.Join(w.dir, "idle-disk")
+	format(dir, 16)
+	f := must(os.Create(filepath.Join(dir, "file")))
+	w.calls.Go(func() {
+		defer f.Close()
+		for sleep(w.ctx, 200*time.Millisecond) {
+			began := w.now()
+			must(f.WriteString("."))
+			ensure(f.Sync())
+			w.locked(func() { w.record.SlowestSync = max(w.record.SlowestSync, w.now()-began) })
+		}
+	})
+}
+
+func (r *Record) printOverload() {
+	if r.RelayLate > 50*time.Millisecond || max(r.Frozen, r.SlowestSync) > time.Second || r.StolenPercent > 20 {
+		fmt.Printf("    the machine was overloaded (longest freeze %.1f s, slowest idle sync %.1f s, up to %d%% stolen): a stall may be its doing, and a wrong answer is not\n",
+			r.Frozen.Seconds(), r.SlowestSync.Seconds(), r.StolenPercent)
+	}
+}
