@@ -11,9 +11,8 @@ import (
 )
 
 const (
-	holdBack    = 30 * time.Second
-	lagSlack    = 10 * time.Second // The 5 s for which a replica may hear nobody, and as much again for slow links.
-	lagRecovery = 5 * time.Second  // For a majority that has just met again to find out what it had decided.
+	holdBack = 30 * time.Second
+	lagSlack = 5 * time.Second // A lag of 0 vouches for all that was acknowledged so long before.
 )
 
 func addRule(r rule, forgery func(forger) bool) {
@@ -149,19 +148,14 @@ func init() {
 	})
 
 	addRule(rule{"A25", "a lag of 0 is claimed only by a replica that is current", true, func(m *model, t *tally) {
-		wrongSince := map[int]Time{}
 		for _, c := range m.Claims {
-			if c.Pos >= m.acked.before(c.After-lagSlack) {
-				delete(wrongSince, c.Node)
-			} else if wrongSince[c.Node] == 0 {
-				wrongSince[c.Node] = c.After
-			}
-			t.require(c.After-cmp.Or(wrongSince[c.Node], c.After) < lagRecovery, "after %.1f s node %d still claimed no lag at %d, though the next was acknowledged at %.1f s",
+			made := c.After - m.Frozen - m.Late // The check may have read the response before it late.
+			t.require(c.Pos >= m.acked.before(made-lagSlack), "after %.1f s node %d still claimed no lag at %d, though the next was acknowledged at %.1f s",
 				c.After.Seconds(), c.Node, c.Pos, m.acked.reached(c.Pos+1).Seconds())
 		}
 	}}, func(f forger) bool {
-		f.Claims = append(slices.Clone(f.Claims), Claim{After: forever - lagRecovery}, Claim{After: forever})
-		return len(f.Claims) > 2
+		f.Claims = append(slices.Clone(f.Claims), Claim{After: forever})
+		return len(f.Claims) > 1
 	})
 }
 

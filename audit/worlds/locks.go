@@ -42,6 +42,9 @@ func (w *world) startFurtherClients() {
 		w.repeat(100*time.Millisecond, func() { w.conditionalPut(site) })
 		w.repeat(200*time.Millisecond, func() { w.watchLag(site) })
 	}
+	if !w.thin {
+		w.repeat(200*time.Millisecond, func() { w.watchLag(wholeFollower) })
+	}
 }
 
 // tell sends a renewal or a release. It writes nothing of its own, and stays out of the record.
