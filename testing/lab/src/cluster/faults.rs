@@ -6,10 +6,12 @@ use std::process::Command;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use futures::future::try_join_all;
+use futures::future::{join_all, try_join_all};
+use nix::sys::signal::Signal;
 use tempfile::TempDir;
 
 use super::Cluster;
+use super::process::Process;
 use super::replica::Lost;
 use crate::disk::{Disk, Snapshot};
 use crate::network::Port;
@@ -82,6 +84,18 @@ impl<S: System> Cluster<S> {
         self.change_in_force(|in_force| in_force.push(strike.clone()));
         let hold = |&site: &Site| self.hold(site, strike.effect, snapshots.remove(&site), seed ^ site as u64);
         try_join_all(strike.sites.iter().map(hold)).await.map(drop)
+    }
+
+    /// Runs a clone's replicas in place of the ones that the fault has killed, until `end`. They may exit before that.
+    pub async fn stand_in(&self, strike: &Strike, end: impl Future<Output = ()>) -> Result<()> {
+        let mut clones = Vec::new();
+        for &site in &strike.sites {
+            let log = self.replicas[site].lock().await.log.with_extension("clone.log");
+            clones.push(Process::start(&self.system.clone_command(site)?, None, &log)?);
+        }
+        end.await;
+        join_all(clones.into_iter().map(|clone| clone.end(Signal::SIGKILL))).await;
+        Ok(())
     }
 
     /// Ends a fault that was inflicted. Its replicas go on unless another fault still holds them.

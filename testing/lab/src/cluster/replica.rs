@@ -30,7 +30,7 @@ pub struct Replica {
     /// Held open while the power is off, so that the kernel sends no reset and no ICMP error in its name.
     silent_sockets: Vec<OwnedFd>,
     process: Option<Process>,
-    log: PathBuf,
+    pub log: PathBuf,
     earlier_runs: Usage,
     this_run: Usage,
 }

@@ -33,7 +33,11 @@ impl<S: System> Run<S> {
         let from = self.clock.now();
         self.cluster.inflict(&strike, snapshots, scenario.seed ^ number << 32).await?;
 
-        self.sleep_until((fault.at_s + fault.for_s).min(scenario.duration_s)).await;
+        let end = self.sleep_until((fault.at_s + fault.for_s).min(scenario.duration_s));
+        match fault.clone_stands_in {
+            true => self.cluster.stand_in(&strike, end).await?,
+            false => end.await,
+        }
         self.cluster.lift(&strike).await?;
         let to = self.clock.now();
         self.recorder.record(Event::Fault(history::Fault { from, to, strike: strike.clone() }));

@@ -30,6 +30,9 @@ pub struct Fault {
     /// A rollback puts back a copy of the folder's files, and not a snapshot of the volume.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub copied_files: bool,
+    /// While a killed replica is down, its twin from a clone of the cluster runs at its addresses.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub clone_stands_in: bool,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub delay_ms: Option<f64>,
     #[serde(default, skip_serializing_if = "Option::is_none")]

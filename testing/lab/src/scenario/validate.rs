@@ -109,6 +109,8 @@ impl Fault {
         ensure!(takes_links || self.one_way.is_none(), "`one_way` does not belong to this kind of fault");
         let is_rollback = self.kind == FaultKind::Rollback;
         ensure!(is_rollback || !self.copied_files, "`copied_files` does not belong to this kind of fault");
+        let is_kill = self.kind == FaultKind::Kill;
+        ensure!(is_kill || !self.clone_stands_in, "`clone_stands_in` does not belong to this kind of fault");
         let key = if takes_links { "links" } else { "sites" };
         for name in self.names() {
             let known = name == FIRST || name == OTHERS || scenario.network.site(name).is_some();

@@ -43,6 +43,11 @@ pub trait System: Sized + Send + Sync + 'static {
 
     fn command(&self, site: Site) -> Command;
 
+    /// Runs the site's replica of a clone of the cluster, whose log has diverged.
+    fn clone_command(&self, _site: Site) -> Result<Command> {
+        bail!("`clone_stands_in`: the lab cannot clone {}", Self::NAME)
+    }
+
     fn follower_command(&self, _follower: Follower) -> Result<Command> {
         bail!("`followers`: {} has none", Self::NAME)
     }

@@ -65,6 +65,10 @@ impl<'a> Run<'a> {
             "`followers`: the simulator's player has none, so run this in the lab"
         );
         ensure!(
+            !scenario.faults.iter().any(|fault| fault.clone_stands_in),
+            "`clone_stands_in`: the simulator's player has no clones, so run this in the lab"
+        );
+        ensure!(
             scenario.load.leases == 0,
             "`load.leases`: the simulator's player has none, so run this in the lab"
         );

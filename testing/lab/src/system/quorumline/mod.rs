@@ -9,7 +9,7 @@ use std::fs;
 use std::marker::PhantomData;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
-use std::process::Command;
+use std::process::{Command, Stdio};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
@@ -30,6 +30,8 @@ use crate::{history, host};
 
 /// A replica that is running answers at once; this only bounds the wait for one that has hung.
 const STATUS_PATIENCE: Duration = Duration::from_millis(500);
+/// It lies beside the real one, and so uses the same certificates.
+const CLONE_CONFIG: &str = "clone.toml";
 
 #[derive(Clone, Debug, Default, clap::Args)]
 #[group(id = "quorumline")]
@@ -115,6 +117,9 @@ impl<C: Connect> System for Quorumline<C> {
         for site in setting.sites() {
             system.config = system.install(site)?;
         }
+        if setting.scenario.faults.iter().any(|fault| fault.clone_stands_in) {
+            system.make_clone().await.context("cannot make a clone of the cluster")?;
+        }
         Ok(system)
     }
 
@@ -132,6 +137,11 @@ impl<C: Connect> System for Quorumline<C> {
 
     fn command(&self, site: Site) -> Command {
         self.operate("serve", site)
+    }
+
+    /// It has its own anchor and has not rebooted, so only its log can give it away.
+    fn clone_command(&self, site: Site) -> Result<Command> {
+        Ok(self.serve_clone(site))
     }
 
     fn follower_command(&self, follower: Follower) -> Result<Command> {
@@ -299,6 +309,41 @@ impl<C> Quorumline<C> {
         }
         fs::write(&path, config.to_string())?;
         Ok(config)
+    }
+
+    /// Runs a second cluster on copies of the founding folders, before the real one starts, and appends to it.
+    async fn make_clone(&self) -> Result<()> {
+        let mut replicas = Vec::new();
+        for site in self.setting.sites() {
+            let (path, data) = (self.config_path(site), self.clone_folder(site).join("data"));
+            copy_folder(&path.with_file_name("data"), &data)?;
+            let mut config: Table = fs::read_to_string(&path)?.parse()?;
+            config.insert("data_dir".into(), data.to_string_lossy().into_owned().into());
+            fs::write(path.with_file_name(CLONE_CONFIG), config.to_string())?;
+            let mut serve = tokio::process::Command::from(host::tethered(&self.serve_clone(site)));
+            replicas.push(serve.stderr(Stdio::null()).kill_on_drop(true).spawn()?);
+        }
+        for site in self.setting.sites() {
+            let address = self.setting.network.address(site, Port::Client).to_string();
+            for call in [&["append", "--key", "clone", "diverged"][..], &["get", "clone"]] {
+                insist(Command::new(&self.binary).args(call).args(["--endpoints", &address])).await?;
+            }
+        }
+        for mut replica in replicas {
+            replica.kill().await?;
+        }
+        Ok(())
+    }
+
+    fn serve_clone(&self, site: Site) -> Command {
+        let mut command = Command::new(&self.binary);
+        command.args(["serve", "--config"]).arg(self.config_path(site).with_file_name(CLONE_CONFIG));
+        command.env("QUORUMLINE_ANCHOR_DIR", self.clone_folder(site).join("anchors"));
+        command
+    }
+
+    fn clone_folder(&self, site: Site) -> PathBuf {
+        self.setting.disks.root().join(format!("clone-{site}"))
     }
 
     fn configured(&self, section: &str, key: &str) -> Option<&Value> {

@@ -143,6 +143,7 @@ impl Schedule {
             one_way: None,
             age_s: None,
             copied_files: false,
+            clone_stands_in: false,
             delay_ms: None,
             rtt_ms: None,
             loss_percent: None,
