@@ -37,13 +37,13 @@ impl Freshness {
     }
 
     /// A healthy replica's first subscriber waits for one barrier, so that it is not told of a lag that it does not have.
-    pub async fn join(&self) -> Option<Interest> {
+    pub async fn join(&self, head: u64) -> Option<Interest> {
         if self.role.staleness().is_some() {
             return None;
         }
         let mut interest = Interest(self.checked.subscribe());
         self.joined.notify_one();
-        if !self.is_confirmed() && self.role.is_serving() {
+        if !self.is_confirmed() && self.role.is_serving() && self.role.peers_position() <= head {
             _ = timeout(CURRENT_STALENESS_MAX, interest.0.changed()).await;
         }
         Some(interest)

@@ -211,7 +211,8 @@ impl Subscriptions {
         }
 
         // A follower measures its own staleness, by barriers.
-        let _interest = if is_follower { None } else { self.all.freshness.join().await };
+        let head = self.all.position.get();
+        let _interest = if is_follower { None } else { self.all.freshness.join(head).await };
         let feed = self.feeds[usize::from(watch.with_meta)].join(&prefix);
         let terms = Terms {
             caller,
