@@ -3,11 +3,12 @@
 use std::fs;
 use std::path::PathBuf;
 use std::process::Command;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use quorumline_client::{Append, Start};
+use tokio::time::sleep;
 
-use crate::harness::{Cluster, eventually, succeed};
+use crate::harness::{Cluster, PATIENCE, eventually, succeed};
 use crate::observing::{fetch_from, shows_metric};
 
 /// Makes writes and syncs wait, as on a frozen file system, for as long as the file `$FROZEN` exists.
@@ -93,18 +94,30 @@ async fn a_subscribers_lag_includes_what_its_replica_has_yet_to_apply() {
     slow.set_len(200).unwrap();
     let (writer, reader) = (cluster.client_of(0), cluster.client_of(1));
     let mut subscription = reader.subscribe(Start::Position(1), "quiet/").with_progress();
-    eventually("the head is beyond all that the replica has shown", async || {
-        // The store keeps up until its memory is full. 8 MB more is too little for it to count as catching up.
-        while writer.session().position < cluster.status(1).await?.position + 8 {
+    let write = async {
+        loop {
+            // The store keeps up until its memory is full. 8 MB more is too little for it to count as catching up.
+            let applied = cluster.status(1).await.map_or(0, |status| status.position);
+            if writer.session().position >= applied + 8 {
+                sleep(Duration::from_millis(20)).await;
+                continue;
+            }
             let began = Instant::now();
             writer.append(Append::new().value(vec![7; 1_000_000])).await.unwrap();
             // However slow the host is, the store must be slower than the writer, or it would never fall behind.
             slow.set_len((4 * began.elapsed().as_millis() as u64).clamp(200, 3000)).unwrap();
         }
-        subscription.next().await.unwrap();
+    };
+    let subscribe = async {
         // A head that is one beyond would show only that the replica is unsure.
-        (subscription.head() > reader.session().position + 1).then_some(())
-    })
-    .await;
+        while subscription.head() <= reader.session().position + 1 {
+            subscription.next().await.unwrap();
+        }
+    };
+    tokio::select! {
+        () = write => {}
+        () = subscribe => {}
+        () = sleep(5 * PATIENCE) => panic!("the head is never beyond all that the replica has shown"),
+    }
     assert!(subscription.lag() > 0);
 }
