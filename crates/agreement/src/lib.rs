@@ -35,6 +35,7 @@
 //! | `tally` | which registers a slot's proposer may count |
 //! | `history`, `store`, `retirement` | applied slots, how far the store has taken them, and when they may go |
 //! | `spill` | the slots that a replica keeps only in its WAL during a catch-up |
+//! | `inflow` | whether that catch-up is delivering, so that we need not fetch old slots |
 //! | `gate`, `forks`, `handshake` | which senders are members, whose history differs from ours, and whom we believe |
 //! | `backstop` | which work has been left undone for too long |
 //! | `agreement` | the parts put together: inputs, the pipeline of open slots, moves and the read-only view |
@@ -57,6 +58,7 @@ mod golden;
 mod handshake;
 mod history;
 mod identity;
+mod inflow;
 mod keyring;
 mod lane;
 pub mod limits;

@@ -181,6 +181,10 @@ impl SpilledSlots {
             .map(move |spilled_range| spilled_range.batches(incarnation))
     }
 
+    pub fn is_incomplete_at(&self, number: u64) -> bool {
+        self.index_of_slot(number).is_some_and(|index| !self.spilled_ranges[index].is_whole)
+    }
+
     pub fn is_slot_spilled(&self, number: u64) -> bool {
         self.index_of_slot(number).is_some_and(|index| self.spilled_ranges[index].spilled.is_some())
     }

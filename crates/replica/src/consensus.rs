@@ -305,6 +305,11 @@ impl Consensus {
         self.strategy.handle_synced(now, records_end);
     }
 
+    /// The store's catch-up has received this much from a peer.
+    pub fn handle_catch_up_bytes(&mut self, bytes: usize) {
+        self.agreement.handle_catch_up_bytes(bytes);
+    }
+
     /// The store's checkpoint at `slot` is synced.
     pub fn handle_durable(&mut self, slot: u64) {
         self.agreement.handle_durable(slot);

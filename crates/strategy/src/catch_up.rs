@@ -13,10 +13,17 @@ const PATIENCE_MIN: Duration = Duration::from_secs(10);
 /// If the store must copy a peer, the peers that it could copy, best first. Those that are ahead may die
 /// before they have helped, so every other member follows them.
 pub(crate) fn sources(agreement: &Agreement, peers: &Peers) -> Option<Vec<MemberId>> {
+    sources_if(agreement.is_behind() && !agreement.is_getting_on(), agreement, peers)
+}
+
+/// The same at a gap in the spilled slots. Other lagging replicas may hold its slots, but they hand those over too slowly.
+pub(crate) fn sources_for_gap(agreement: &Agreement, peers: &Peers) -> Option<Vec<MemberId>> {
+    sources_if(agreement.is_at_gap() && stays_far_behind(agreement, peers), agreement, peers)
+}
+
+fn sources_if(is_wanted: bool, agreement: &Agreement, peers: &Peers) -> Option<Vec<MemberId>> {
     // A catch-up builds on what the store holds, and would hide a foreign history under the source's checkpoint.
-    let must_catch_up =
-        agreement.is_behind() && !agreement.has_slot_for_store() && !agreement.is_getting_on();
-    (agreement.is_verified() && must_catch_up).then(|| {
+    (is_wanted && agreement.is_verified() && !agreement.has_slot_for_store()).then(|| {
         let ahead: Vec<_> = ahead(agreement, peers).map(|(id, _)| id).collect();
         let mut sources: Vec<_> =
             peers.all().filter(|(id, peer)| peer.is_member || ahead.contains(id)).collect();
@@ -78,6 +85,11 @@ impl CatchUpTimeout {
         let due_at = is_far_behind.then(|| now + PATIENCE_MIN * 2u32.saturating_pow(self.doublings));
         self.waiting = self.waiting.or(next_to.map(|slot| (slot, due_at)));
         self.has_run_out = self.waiting.is_some_and(|(_, due_at)| due_at.is_none_or(|at| now >= at));
+    }
+
+    /// Whether it has ended a catch-up since we were last current.
+    pub fn has_ever_run_out(&self) -> bool {
+        self.doublings > 0 || self.has_run_out && self.waiting.is_some_and(|(_, due_at)| due_at.is_some())
     }
 
     pub fn has_run_out(&self) -> bool {

@@ -427,12 +427,15 @@ impl Strategy {
 
     /// If the store must copy a peer's state, the peers that it could copy, best first.
     pub fn catch_up_sources(&self, agreement: &Agreement) -> Option<Vec<MemberId>> {
+        let for_gap = || catch_up::sources_for_gap(agreement, &self.peers);
         catch_up::sources(agreement, &self.peers)
+            .or_else(|| for_gap().filter(|_| !self.catch_up_timeout.has_ever_run_out()))
     }
 
     /// Whether to give up copying the peers that were `asked`, and go on from where the store stands.
     pub fn should_abandon_catch_up(&self, asked: &[MemberId], agreement: &Agreement) -> bool {
-        self.catch_up_timeout.has_run_out() || catch_up::should_abandon(asked, agreement, &self.peers)
+        (self.catch_up_timeout.has_run_out() && !agreement.is_catch_up_flowing())
+            || catch_up::should_abandon(asked, agreement, &self.peers)
     }
 
     /// The replicas that are reachable and current, and that hear us. We may be among them.

@@ -67,6 +67,7 @@ use crate::gate::Gate;
 use crate::handshake::Handshakes;
 use crate::history::History;
 use crate::identity::Identity;
+use crate::inflow::Inflow;
 use crate::lane::{Lanes, OwnLane};
 use crate::limits::{COMMAND_BYTES_MAX, LANE_BYTES_MAX};
 use crate::members::Move;
@@ -156,6 +157,7 @@ pub struct Agreement {
     spilled_ranges: SpilledSlots,
     /// When this replica last finished a catch-up, or applied a slot that a peer had already dropped.
     advanced_at: Option<Duration>,
+    catch_up_inflow: Inflow,
     gate: Gate,
     membership_check: MembershipCheck,
     peers: Peers,
@@ -257,10 +259,16 @@ impl Agreement {
         self.store.handle_coverage(coverage);
     }
 
+    /// The store's catch-up has received this much from a peer.
+    pub fn handle_catch_up_bytes(&mut self, bytes: usize) {
+        self.catch_up_inflow.add(self.now, bytes as u64, self.lanes.bytes_taken());
+    }
+
     /// The store now stands at `checkpoint`: it has copied a peer, or was emptied after damage.
     pub fn handle_restored(&mut self, checkpoint: Checkpoint) {
         self.own.resubmit(checkpoint.cut.count(self.incarnation()));
         self.store.handle_restored(&checkpoint);
+        self.catch_up_inflow = Inflow::default();
         let applied = self.history.applied();
         if checkpoint.known && (checkpoint.slot > applied.slot || !applied.known) {
             checkpoint.cut.prefixes().for_each(|prefix| self.lanes.note_applied(prefix));

@@ -156,7 +156,9 @@ impl Agreement {
             }
         }
         // Do not spill for a replica that merely lags and fetches its slots: it would only fetch them again.
-        if self.spilled_ranges.is_empty() && !self.is_behind() {
+        let is_short_of_memory =
+            self.retirement.is_short_of_memory(&self.history, &self.lanes, self.own.unapplied_bytes());
+        if self.spilled_ranges.is_empty() && !self.is_behind() && !is_short_of_memory {
             return;
         }
         let may_write = self.wal_has_space();
@@ -182,6 +184,16 @@ impl Agreement {
     fn kept_from(&self) -> Option<u64> {
         let ahead = self.claims().filter(|status| Some(status.applied) > self.spilled_ranges.last_end());
         ahead.map(|status| status.history_from).min()
+    }
+
+    /// Whether a peer has dropped our next slot, and a catch-up is bringing its state at a useful rate. We then fetch no old slots.
+    pub fn is_catch_up_flowing(&self) -> bool {
+        self.catch_up_inflow.is_useful(self.now) && self.outrun_by() > 0
+    }
+
+    /// Whether we have applied the spilled ranges as far as one that we have never had whole.
+    pub fn is_at_gap(&self) -> bool {
+        self.spilled_ranges.is_incomplete_at(self.applied().slot + 1)
     }
 
     fn spill_ranges(&mut self) {

@@ -112,6 +112,7 @@ impl Agreement {
             retirement: Retirement::new(retired.unwrap_or_else(|| checkpoint.point()), history_bytes),
             spilled_ranges: Default::default(),
             advanced_at: None,
+            catch_up_inflow: Default::default(),
             history: History::new(checkpoint),
             gate: Gate::new(now),
             membership_check: MembershipCheck::new(me, seed, keyring),

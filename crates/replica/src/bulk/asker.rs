@@ -83,6 +83,7 @@ pub struct Asker {
     name: u32,
     next_id: u32,
     messages: u64,
+    received_bytes: usize,
     /// Requests that wait for their time, or for a place at their source.
     queued: VecDeque<(Duration, Request)>,
     sources: BTreeMap<MemberId, Source>,
@@ -115,6 +116,7 @@ impl Asker {
         open.partial.take_if(|partial| (partial.response, partial.length) != (response, length));
         let partial =
             open.partial.get_or_insert(Partial { response, length, pieces: BTreeMap::new(), received: 0 });
+        self.received_bytes += bytes.len();
         partial.add(offset, bytes);
         if partial.received == length {
             let pieces = std::mem::take(&mut partial.pieces).into_values().collect();
@@ -197,6 +199,11 @@ impl Asker {
             source.open.insert(self.next_id, open);
             (source.due_at, self.next_id) = (now, self.next_id.wrapping_add(1));
         }
+    }
+
+    /// How much of the responses has arrived since the last call.
+    pub fn take_received_bytes(&mut self) -> usize {
+        std::mem::take(&mut self.received_bytes)
     }
 
     pub fn is_idle(&self) -> bool {

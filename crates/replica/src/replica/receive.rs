@@ -119,7 +119,12 @@ impl<T> Replica<T> {
         if way == Way::Link && is_bulk_message(&message) {
             self.side_messages.transfers += message.len() as u64;
             let peers = Peers { now, links: &self.links, agreement: self.consensus.agreement() };
-            return Ok(self.bulk.handle_message(now, from, &message, &peers)?);
+            self.bulk.handle_message(now, from, &message, &peers)?;
+            let bytes = self.bulk.asker.take_received_bytes();
+            if self.transfers.is_catching_up() {
+                self.consensus.handle_catch_up_bytes(bytes);
+            }
+            return Ok(());
         }
         // Everything that is accepted waits in memory for the WAL. If the disk has hung, drop peers' messages: to them
         // it looks like a cut link.

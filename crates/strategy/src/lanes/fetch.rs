@@ -71,6 +71,7 @@ impl Fetcher {
         // If only a minority is known to have dropped our next slot, there may be nobody to copy, while the
         // rest still hold what that slot needs.
         let is_in_doubt = moves.is_stalled()
+            && !moves.is_catch_up_flowing()
             && !moves.has_retired_next_slot()
             && moves.outrun_by() < moves.members().quorum();
         let applied = (!moves.is_behind() || is_in_doubt).then(|| moves.applied().cut());

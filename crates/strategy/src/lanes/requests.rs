@@ -86,6 +86,9 @@ impl Requests {
         let (mut asked, mut has_moved) = (BTreeMap::new(), false);
         for (id, source) in &mut self.sources {
             let peer = peers.get(*id);
+            if let Some(request) = source.request.as_mut().filter(|_| !spilled.is_empty()) {
+                request.gaps = request.gaps.drain(..).flat_map(|gap| without(gap, &spilled)).collect();
+            }
             if !source.is_overdue(now, lane, due.start, is_catching_up, peer) {
                 continue;
             }
