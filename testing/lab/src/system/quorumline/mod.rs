@@ -194,8 +194,11 @@ impl<C: Connect> System for Quorumline<C> {
 
     /// Makes the anchor another folder's. A deleted one would count as a reboot if the lab runs in memory or in a container.
     fn move_volume(&self, site: Site) -> Result<()> {
-        for anchor in fs::read_dir(self.anchors(site))?.collect::<Result<Vec<_>, _>>()? {
-            let name = anchor.file_name().to_string_lossy().replacen('.', ".x.x.x.", 1);
+        let anchors = fs::read_dir(self.anchors(site))?.collect::<Result<Vec<_>, _>>()?;
+        // Each move leaves one more, so no new name is taken.
+        let moves = anchors.len();
+        for anchor in anchors {
+            let name = anchor.file_name().to_string_lossy().replacen('.', &format!(".x{moves}.x.x."), 1);
             fs::rename(anchor.path(), self.anchors(site).join(name))?;
         }
         Ok(())
