@@ -60,3 +60,7 @@ A voter's word that its disk is lost now counts only once it has answered the pr
 Seed 500006343 showed a fault of the checker, which called a restored machine whole before its witnesses had compared their counts.
 
 **The limit** is `a_restored_machine_can_lose_an_append_if_every_witness_stays_away_for_the_whole_grace`. No protocol can cure it: the four hold the same bytes as if the machine had lost power before it voted.
+
+**Voters that answer and then die.** The independent check saw 10.4 s without a commit, where it allows 10. All seven had rebooted and answered each other, and three died within a second. The other four waited out the grace, and then
+0.7 s more for each of the three. Those steps are for a voter that is there and slow to vote. One that is silent has already compared its counts of votes, so it is a smaller risk than one that never came. Now only voters that are still heard are waited for.
+A shorter grace would have weakened the guard, and shorter steps would have cut off a live voter. `voters_that_answer_and_then_die_do_not_lengthen_the_grace` has the old test's story, which demanded the longer wait. That test now uses voters that speak and never vote.

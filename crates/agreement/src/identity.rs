@@ -42,7 +42,7 @@ const HANDSHAKES_IN_A_GRACE: u32 = 4;
 /// Two quorums must share a disk that remembers its vote. Two majorities of proven disks do. A quorum of all voters shares a
 /// majority with any other, and only a minority of the disks may be wrong. So the vote of a disk that is not proven counts only
 /// together with all the others. That would stop the cluster while one voter is away, so after the start's grace it counts
-/// together with all that have answered, and in the end with any majority.
+/// together with all that still answer, and in the end with any majority.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Trust {
     pub proven_from: Option<u64>,
@@ -92,6 +92,16 @@ pub(crate) struct Identity {
     /// How long an unproven disk waits for all voters, and how much of that had passed at `confirmed_at`.
     grace: Duration,
     head_start: Duration,
+}
+
+/// Numbers of voters.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Voters {
+    /// They have said that their disks are lost or in doubt.
+    pub lost: usize,
+    /// We and those that we hear now. One that has answered and then died is not waited for beyond the grace period: it has
+    /// already compared our count of votes, which is more than we know of one that never answered.
+    pub heard: usize,
 }
 
 /// What the comparison of vote counts calls for.
@@ -162,14 +172,14 @@ impl Identity {
     }
 
     /// Compares our `own` count with what the others remember, and lets us vote once enough of them agree.
-    /// `lost` voters have said that their disks are lost or in doubt. `met_at` tells when we first heard from a majority.
+    /// `met_at` tells when we first heard from a majority.
     pub fn check(
         &mut self,
         now: Duration,
         own: VoteCount,
         counts: &mut VoteCounts,
         members: &Members,
-        lost: usize,
+        Voters { lost, heard }: Voters,
         met_at: impl FnOnce() -> Option<Duration>,
     ) -> Verdict {
         let incarnation = own.incarnation;
@@ -194,7 +204,7 @@ impl Identity {
             // Lost disks are part of the minority that may be wrong, so the rest are as good as all.
             let rest =
                 if lost == 0 { Quorum::ALL } else { Quorum::of(members.voters().count() - lost, members) };
-            self.quorum = rest.min(self.quorum_after(waited, answered, members));
+            self.quorum = rest.min(self.quorum_after(waited, answered.min(heard), members));
         }
         Verdict::Sound
     }

@@ -37,7 +37,7 @@ impl Peer {
         self.status.as_ref().is_some_and(|status| status.disk == named || status.voting)
     }
 
-    fn is_heard(&self, now: Duration) -> bool {
+    pub fn is_heard(&self, now: Duration) -> bool {
         self.heard_at.is_some_and(|at| now <= at + STATUS_LIFETIME)
     }
 

@@ -5,7 +5,7 @@ use rand::Rng;
 
 use super::Agreement;
 use crate::cut::Incarnation;
-use crate::identity::{Trust, Verdict};
+use crate::identity::{Trust, Verdict, Voters};
 use crate::members::{Change, DiskId, MemberId, Members, Move};
 use crate::retirement::Retirement;
 use crate::standing::{Doubt, Standing};
@@ -123,9 +123,12 @@ impl Agreement {
         if let Some(own) = self.own_vote_count().filter(|_| self.doubt().is_none()) {
             let reported = (!self.identity.may_vote()).then(|| self.members_on_reported_disks());
             let members = reported.as_ref().unwrap_or(self.history.applied().members());
-            let lost = self.lost_voters();
+            let is_heard =
+                |id| id == self.me() || self.peers.get(id).is_some_and(|peer| peer.is_heard(self.now));
+            let heard = members.voters().filter(|(id, _)| is_heard(*id)).count();
+            let voters = Voters { lost: self.lost_voters(), heard };
             let met_at = || self.handshakes.met_supporters_at(members.quorum() - 1);
-            match self.identity.check(self.now, own, &mut self.vote_counts, members, lost, met_at) {
+            match self.identity.check(self.now, own, &mut self.vote_counts, members, voters, met_at) {
                 Verdict::Sound => {}
                 Verdict::LaterIncarnation(incarnation) => self.supersede(incarnation),
                 Verdict::Forgot => self.note_old_disk(),

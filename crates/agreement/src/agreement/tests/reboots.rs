@@ -175,9 +175,20 @@ fn a_rebooted_majority_goes_on_after_the_grace_and_says_so() {
 fn after_the_grace_it_holds_out_for_all_that_have_answered_but_not_for_ever() {
     let mut machines: Vec<_> = (0..6).map(|id| boot(id, 7, &[], Rebooted, ms(10_000))).collect();
     work(&mut machines, ms(1_000));
-    work(&mut machines[..4], ms(11_000));
+    // Two go on speaking, and hear nothing to vote on.
+    work_directly(&mut machines, ms(11_000), |_, to| to < 4);
     assert!(have_decided_nothing(&machines));
-    work(&mut machines[..4], ms(2_000));
+    work_directly(&mut machines, ms(2_000), |_, to| to < 4);
+    assert!(are_proven(&machines[..4]));
+}
+
+#[test]
+fn voters_that_answer_and_then_die_do_not_lengthen_the_grace() {
+    let mut machines: Vec<_> = (0..6).map(|id| boot(id, 7, &[], Rebooted, ms(10_000))).collect();
+    work(&mut machines, ms(1_000));
+    work(&mut machines[..4], ms(9_000));
+    assert!(have_decided_nothing(&machines));
+    work(&mut machines[..4], ms(1_000));
     assert!(are_proven(&machines[..4]));
 }
 
