@@ -393,3 +393,12 @@ fn it_goes_further_than_that_slot_if_the_source_has_trimmed_it_and_less_far_if_t
     finish(&mut CatchUp::new(receiver.clone(), vec![0]).stopping_at(20), &store(12));
     assert_eq!(receiver.head().slot, 12);
 }
+
+#[test]
+fn it_asks_every_source_for_that_slot_before_it_settles_for_less() {
+    let (receiver, lagging) = (store(5), store(7));
+    let mut catch_up = CatchUp::new(receiver.clone(), vec![0, 1, 2, 3]).stopping_at(20);
+    (0..3).for_each(|_| drop(step(&mut catch_up, &lagging)));
+    finish(&mut catch_up, &store(40));
+    assert_eq!(receiver.head().slot, 20);
+}
