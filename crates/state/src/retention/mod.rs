@@ -111,6 +111,11 @@ impl Streams {
         }
     }
 
+    /// What the streams' limits allow beyond what they hold. This takes time for each stream.
+    pub fn unused_bytes(&self) -> u64 {
+        self.iter().map(|(_, stream)| stream.retention().bytes.saturating_sub(stream.bytes())).sum()
+    }
+
     pub(crate) fn rows(&self) -> impl Iterator<Item = Row> {
         self.iter().flat_map(|(prefix, stream)| stream.rows(prefix))
     }

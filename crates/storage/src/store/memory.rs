@@ -30,6 +30,8 @@ pub(super) struct Memory {
     pub recent: Recent,
     pub files: Arc<Files>,
     pub file_sizes: FileSizes,
+    /// The part of the streams' limits that they did not use at the last commit. Quotas count it, but it takes no space.
+    pub unused_stream_bytes: u64,
     /// Nobody takes another lock while holding this one.
     pub liveness: Arc<Mutex<Liveness>>,
     /// Set for good by the first error: a slot may be half applied, or a sync's data lost.
@@ -45,6 +47,7 @@ impl Memory {
         let recent = Recent { memtable, tail_start: files.head.position + 1, ..Recent::default() };
         Self {
             head: files.head.clone(),
+            unused_stream_bytes: machine.streams().unused_bytes(),
             machine,
             recent,
             file_sizes: FileSizes::of(&files),

@@ -88,7 +88,8 @@ impl Memory {
         let (leased_keys, leased_bytes) = self.machine.leased_keys();
         let (waiters, waiter_bytes) = self.machine.waiters();
         let leases = deletes_cost(leased_keys, leased_bytes) + handovers_cost(waiters, waiter_bytes);
-        let live_bytes = self.machine.usage(&Scope::Cluster)[Resource::LiveBytes];
+        let live_bytes =
+            self.machine.usage(&Scope::Cluster)[Resource::LiveBytes].saturating_sub(self.unused_stream_bytes);
         StoreNeeds {
             file_bytes: sizes.all,
             log_bytes: sizes.log,

@@ -550,3 +550,23 @@ fn the_longest_key_can_be_deleted_from_disks_that_have_filled_since_it_was_writt
     world.run_for(10 * SECOND);
     assert!(world.commits(1, batch(Write::delete(key)), PATIENCE));
 }
+
+#[test]
+fn a_stream_whose_limit_exceeds_the_disk_keeps_no_replica_from_returning() {
+    let settings = Settings { history_bytes: 0, ..Settings::default() };
+    let mut world = World::scripted(Plan { settings, ..plan(&[1; 3]) });
+    let retention = Some(quorumline_state::Retention { bytes: 2 * DISK_BYTES, age_ms: None });
+    let operation = Operation::Retain { prefix: "stream/".into(), retention };
+    let request = Request { operation, ..world.request_for(Batch::default()) };
+    world.take(1, Command::Request(request));
+    let old = world.fill(1, "old");
+    world.kill(3);
+    assert!(world.deletes_all(1, "old", old));
+    world.run_for(10 * SECOND);
+    world.fill(1, "new");
+    // The new keys fit only in place of the old.
+    world.hosts[&MemberId(3)].set_foreign_bytes(DISK_BYTES / 6);
+    world.link(&[1, 2, 3]);
+    world.run_for(PATIENCE);
+    assert!(world.is_settled(MemberId(3)) && world.env.tally.contains_key("discards its store"));
+}

@@ -296,6 +296,7 @@ impl Store {
             let mut memory = self.0.memory.write();
             let replaced = (std::mem::replace(&mut memory.files, Arc::clone(&files)), update(&mut memory));
             memory.file_sizes = sizes;
+            memory.unused_stream_bytes = memory.machine.streams().unused_bytes();
             self.budget().handle_committed(memory.needs());
             replaced
         };
