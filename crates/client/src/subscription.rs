@@ -38,6 +38,7 @@ pub struct Subscription {
     position: u64,
     reports_progress: bool,
     with_meta: bool,
+    is_idle: bool,
     heard_at: Moment,
     /// The connection of the last response, unless that stream has ended.
     heard_on: Option<ConnectionId>,
@@ -89,6 +90,7 @@ impl Subscription {
             cluster_version: 0,
             watch: None,
             with_meta: false,
+            is_idle: false,
             revisions: (0, 0),
             staleness: None,
         }
@@ -180,6 +182,16 @@ impl Subscription {
         self.cursor.start_over();
     }
 
+    /// For a follower: says whether it can do with fewer responses without entries. A change opens the stream again.
+    pub fn set_idle(&mut self, is_idle: bool) {
+        // A snapshot, or a request that comes in pieces, would start over.
+        let is_midway =
+            self.position == 0 || self.stream.as_ref().is_some_and(|(feed, _)| feed.piece_at().is_some());
+        if is_idle != self.is_idle && !is_midway {
+            (self.is_idle, self.stream) = (is_idle, None);
+        }
+    }
+
     /// Where its stream was last opened.
     pub fn fed_by(&self) -> Option<FedBy> {
         self.fed_by
@@ -233,7 +245,7 @@ impl Subscription {
 
     /// The next response, or `None` if it is time to choose the source again.
     async fn receive_or_move(&mut self) -> Option<Result<SubscribeResponse, api::Error>> {
-        let Self { client, view, cursor, stream, fed_by, mark, watch, with_meta, .. } = self;
+        let Self { client, view, cursor, stream, fed_by, mark, watch, with_meta, is_idle, .. } = self;
         let chosen_at = client.clock();
         let piece_at = stream.as_ref().and_then(|(feed, _)| feed.piece_at());
         cursor.handle_piece(piece_at.map(|at| at - client.shared.driver.began));
@@ -252,6 +264,7 @@ impl Subscription {
                 *fed_by = Some(FedBy { address: source.replica, is_quic });
                 let mut request = cursor.request(view.cluster, client.seen());
                 request.with_meta |= *with_meta;
+                request.is_idle = *is_idle;
                 request.snapshot_by_position = !request.prefixes.is_empty();
                 if let Some(Watch { keys, with_previous, from_revision }) = watch.clone() {
                     let keys = Some(keys);

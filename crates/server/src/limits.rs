@@ -178,6 +178,11 @@ pub const OBJECT_ID_BYTES_MAX: usize = 64;
 
 /// Entries, or news that there are none, gather for this long between two messages to a follower.
 pub const FOLLOWER_SPACING: Duration = Duration::from_millis(20);
+/// A follower is idle once nobody has waited for a position there for this long. News that there are no entries then gathers for longer.
+pub const FOLLOWER_IDLE_DELAY: Duration = Duration::from_secs(10);
+pub const IDLE_FOLLOWER_SPACING: Duration = Duration::from_millis(200);
+/// Between the checkpoints of an idle follower whose copy gains nothing but positions.
+pub const IDLE_CHECKPOINT_INTERVAL: Duration = Duration::from_secs(10);
 /// How many followers one append may pass through.
 pub const FORWARDS_MAX: usize = 8;
 /// How often a follower that has passed a read on looks whether its source still answers.

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use nix::sys::signal::Signal;
 use quorumline_client::Consistency;
+use quorumline_server::follower::FOLLOWER_IDLE_DELAY;
 use tokio::time::sleep;
 
 use crate::audience::{Audience, VALUE_BYTES, prefix};
@@ -28,7 +29,8 @@ async fn watchers_behind_two_tiers_get_every_entry_while_hubs_and_a_replica_fail
     };
     let edges = site.followers("edge", (0..count).map(of_edge)).await;
 
-    sleep(phase_time()).await;
+    // They become idle, and the reads below then end that.
+    sleep(FOLLOWER_IDLE_DELAY + Duration::from_secs(2) + phase_time()).await;
     let usage = || [&edges[0], &hubs[1]].map(|follower| Usage::of(follower.process_id()));
     let before = usage();
     site.phase("beside idle followers", sleep(phase_time())).await;

@@ -15,7 +15,9 @@ use tracing::{info, warn};
 use super::handle::Handle;
 use super::{ask, history, moves};
 use crate::clock::{self, Clock};
-use crate::limits::{CHORE_INTERVAL, GAIN_RETRY_INTERVAL, PROOF_INTERVAL, REFUSED_PAUSE, SPACE_PAUSE_MAX};
+use crate::limits::{
+    CHORE_INTERVAL, FOLLOWER_IDLE_DELAY, GAIN_RETRY_INTERVAL, PROOF_INTERVAL, REFUSED_PAUSE, SPACE_PAUSE_MAX,
+};
 use crate::service::Position;
 
 /// Returns once the mirror has gained prefixes. Fails if the store does, or holds another history than every source.
@@ -92,7 +94,9 @@ async fn follow(
         feed.start_over();
     }
     let mut barriers = std::pin::pin!(barriers(handle));
-    loop {
+    let (began, mut is_idle) = (Instant::now(), false);
+    'events: loop {
+        feed.set_idle(is_idle);
         while !handle.store.has_room() {
             sleep(CHORE_INTERVAL).await;
         }
@@ -102,6 +106,10 @@ async fn follow(
             loop {
                 tokio::select! {
                     event = &mut next => break event,
+                    () = copied.wanted(), if is_idle => {
+                        is_idle = is_unwanted(copied, began);
+                        continue 'events;
+                    }
                     Some((asked_at, barrier)) = barriers.next() => {
                         follower.handle_source(handle.upstream.cluster())?;
                         tell_time(follower, handle.clock)?;
@@ -119,6 +127,10 @@ async fn follow(
         {
             return Ok(None);
         }
+        // A feed that is busy would lose what is in flight, and has no empty responses to save.
+        let is_empty = matches!(&event, Ok(Event::Entries(entries)) if entries.is_empty());
+        is_idle =
+            (is_idle || is_empty && feed.position() > follower.position()) && is_unwanted(copied, began);
         match event.map(|event| handle_event(follower, handle, &feed, event)) {
             Ok(Err(difference @ Error::OtherHistory { .. })) => {
                 let source = feed.fed_by().expect("it has just been fed").address;
@@ -134,6 +146,7 @@ async fn follow(
         *handle.fed_by.lock() = feed.fed_by();
         // The source that was too new may have been a clone of the cluster.
         handle.is_too_old.store(false, Relaxed);
+        handle.has_news.fetch_or(!(is_empty && is_idle), Relaxed);
         copied.advance(follower.position());
         *handle.current_at.lock() = follower.current_at();
         let is_gain_due = follower.lacks_prefixes() && !follower.is_gaining() && Instant::now() >= gain_at;
@@ -141,6 +154,10 @@ async fn follow(
             return Ok(None);
         }
     }
+}
+
+fn is_unwanted(copied: &Position, since: Instant) -> bool {
+    copied.wanted_at().unwrap_or(since).max(since).elapsed() >= FOLLOWER_IDLE_DELAY
 }
 
 pub fn tell_time(follower: &mut Follower, clock: Clock) -> Result<(), Error> {

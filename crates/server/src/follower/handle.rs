@@ -64,6 +64,8 @@ pub struct Shared {
     pub(super) refused_at: Mutex<Option<u64>>,
     /// A source has reached a cluster version that this release does not support.
     pub(super) is_too_old: AtomicBool,
+    /// The mirror has lately gained an entry, or a position while it was not idle.
+    pub(super) has_news: AtomicBool,
 }
 
 /// Where the pending barrier is saved, and how far the one there goes.
@@ -145,6 +147,7 @@ impl Handle {
             is_pending_barrier_wanted: Notify::new(),
             refused_at: Mutex::default(),
             is_too_old: AtomicBool::new(false),
+            has_news: AtomicBool::new(true),
         }))
     }
 

@@ -26,6 +26,7 @@ use std::io::{self, ErrorKind};
 use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use futures::FutureExt;
@@ -43,10 +44,10 @@ use self::handle::{Folder, Handle};
 use self::role::FollowerRole;
 use crate::clock::Clock;
 use crate::limits::{
-    CHECKPOINT_INTERVAL, DRAIN_TIME_MAX, MAINTENANCE_INTERVAL, MEMORY_BYTES_MIN, RETAINED_BYTES_MIN,
-    SCRUB_INTERVAL,
+    CHECKPOINT_INTERVAL, DRAIN_TIME_MAX, IDLE_CHECKPOINT_INTERVAL, MAINTENANCE_INTERVAL, MEMORY_BYTES_MIN,
+    RETAINED_BYTES_MIN, SCRUB_INTERVAL,
 };
-pub use crate::limits::{MEMORY_BYTES_DEFAULT, RETAINED_BYTES_DEFAULT};
+pub use crate::limits::{FOLLOWER_IDLE_DELAY, MEMORY_BYTES_DEFAULT, RETAINED_BYTES_DEFAULT};
 use crate::memory::Memory;
 use crate::process::{listen, raise_file_limit, runtime, stop_signal};
 use crate::service::{self, Endpoint, Position, Service};
@@ -187,7 +188,7 @@ async fn serve(
             Err(Error::Store(failure)) => failure,
             Err(other) => return Err(anyhow!(other).context(format!("cannot use {}", options.data_dir.display()))),
         },
-        failure = checkpoint(&handle.store) => failure,
+        failure = checkpoint(&handle) => failure,
         failure = maintain(&handle.store) => failure,
         () = &mut signalled => {
             info!("stopping once open calls are answered");
@@ -200,10 +201,18 @@ async fn serve(
 }
 
 /// Returns only if the store fails.
-async fn checkpoint(store: &Store) -> store::Error {
-    let mut started = Instant::now();
+async fn checkpoint(handle: &Handle) -> store::Error {
+    let (store, mut started, mut news_at) = (&handle.store, Instant::now(), Instant::now());
     loop {
         sleep(MAINTENANCE_INTERVAL).await;
+        if handle.has_news.swap(false, Relaxed) {
+            news_at = Instant::now();
+        }
+        // Positions alone are not worth a sync each second, while a source would give them again. But a purge takes several checkpoints.
+        let can_wait = news_at.elapsed() >= IDLE_CHECKPOINT_INTERVAL && handle.obstacle().is_none();
+        if can_wait && started.elapsed() < IDLE_CHECKPOINT_INTERVAL {
+            continue;
+        }
         on_disk(store, |store| store.budget().measure()).await;
         if started.elapsed() >= CHECKPOINT_INTERVAL || store.wants_checkpoint() {
             started = Instant::now();

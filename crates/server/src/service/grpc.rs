@@ -24,7 +24,7 @@ use super::parts::Service;
 use super::role::Role;
 use super::subscriptions::{Delivery, Format};
 use crate::errors;
-use crate::limits::{DISCOVERY_REQUEST_BYTES_MAX, HOUSEKEEPING_INTERVAL};
+use crate::limits::{DISCOVERY_REQUEST_BYTES_MAX, HOUSEKEEPING_INTERVAL, PROOF_INTERVAL};
 use crate::port::{Caller, Prepaid};
 
 type Reply<T> = Result<Response<T>, Status>;
@@ -56,7 +56,7 @@ pub async fn report_health(role: Arc<dyn Role>, reporter: HealthReporter) {
             reporter.set_service_status("", status).await;
             reporter.set_service_status(log_server::SERVICE_NAME, status).await;
         }
-        tokio::time::sleep(HOUSEKEEPING_INTERVAL).await;
+        tokio::time::sleep(if role.forwards() { PROOF_INTERVAL } else { HOUSEKEEPING_INTERVAL }).await;
     }
 }
 

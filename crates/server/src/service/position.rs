@@ -4,7 +4,8 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use tokio::sync::oneshot;
+use tokio::sync::{Notify, oneshot};
+use tokio::time::Instant;
 
 /// Clones share one value. The role advances it, and the service watches it.
 ///
@@ -19,6 +20,9 @@ struct State {
     /// By the position that each waits for, and then its number. Dropping a sender wakes its waiter.
     waiters: BTreeMap<(u64, u64), oneshot::Sender<()>>,
     last_number: u64,
+    /// When a caller last had to wait.
+    wanted_at: Option<Instant>,
+    wanted: Arc<Notify>,
 }
 
 /// Takes a waiter out of the table when it gives up.
@@ -39,11 +43,35 @@ impl Position {
         self.0.lock().known
     }
 
+    /// When someone last had to wait in [`Self::reached`].
+    pub fn wanted_at(&self) -> Option<Instant> {
+        self.0.lock().wanted_at
+    }
+
+    /// Waits until that changes. Only one task may use it.
+    pub async fn wanted(&self) {
+        let wanted = self.0.lock().wanted.clone();
+        wanted.notified().await;
+    }
+
+    /// Waits for any position after this one. A follower does not hurry for it.
+    pub async fn passed(&self, position: u64) {
+        self.wait(position + 1, false).await;
+    }
+
     pub async fn reached(&self, position: u64) {
+        self.wait(position, true).await;
+    }
+
+    async fn wait(&self, position: u64, is_urgent: bool) {
         let (woken, _waiting) = {
             let mut state = self.0.lock();
             if state.known >= position {
                 return;
+            }
+            if is_urgent {
+                state.wanted_at = Some(Instant::now());
+                state.wanted.notify_one();
             }
             state.last_number += 1;
             let (key, (wake, woken)) = ((position, state.last_number), oneshot::channel());

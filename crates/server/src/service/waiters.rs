@@ -101,7 +101,7 @@ impl Waiters {
                     return;
                 }
             }
-            _ = timeout(LOCK_WAKE_INTERVAL, self.position.reached(position + 1)).await;
+            _ = timeout(LOCK_WAKE_INTERVAL, self.position.passed(position)).await;
         }
     }
 

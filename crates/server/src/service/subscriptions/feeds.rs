@@ -111,7 +111,7 @@ impl Feeds {
             self.joined.notified().await;
             while self.has_subscribers() {
                 let after = self.tail.lock().position;
-                if timeout(HEARTBEAT_INTERVAL, self.log_position.reached(after + 1)).await.is_ok() {
+                if timeout(HEARTBEAT_INTERVAL, self.log_position.passed(after)).await.is_ok() {
                     self.read_page(after).await;
                 }
             }

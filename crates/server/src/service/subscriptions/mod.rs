@@ -18,7 +18,7 @@
 //!
 //! A follower is a subscriber to several prefixes that also needs to hear at once how far the log has
 //! come, since its own readers wait for positions. So it filters the whole log's feed, and gets a message
-//! every `FOLLOWER_SPACING` while the log moves.
+//! every `FOLLOWER_SPACING` while the log moves. While it is idle, it gets those without entries less often.
 
 mod common;
 mod cursor;
@@ -157,6 +157,7 @@ impl Subscriptions {
     ) -> Result<Box<Subscription>, Error> {
         validate(&request)?;
         let (watch, watched) = Watch::of(&request)?;
+        let is_idle = request.is_idle;
         let SubscribeRequest { from, from_time_ms, prefix, snapshot, cluster, prefixes, marks, .. } = request;
         let prefix = watched.as_ref().map_or(prefix, |watched| watched.as_slice()[0].clone());
         let is_follower = !prefixes.is_empty();
@@ -216,6 +217,7 @@ impl Subscriptions {
         let feed = self.feeds[usize::from(watch.with_meta)].join(&prefix);
         let terms = Terms {
             caller,
+            is_idle,
             prefixes,
             is_follower,
             snapshot_by_position,

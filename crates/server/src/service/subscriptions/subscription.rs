@@ -22,7 +22,7 @@ use super::page_cache::{Loan, Wanted, expired_as_trimmed};
 use super::selection::{Budget, Selection};
 use super::watch::{Watch, previous_gone};
 use crate::errors;
-use crate::limits::{FOLLOWER_SPACING, IDLE_LOAN_TIME_MAX};
+use crate::limits::{FOLLOWER_SPACING, IDLE_FOLLOWER_SPACING, IDLE_LOAN_TIME_MAX};
 use crate::port::{Caller, Portion};
 use crate::service::marks::{check_marks, mark_at};
 use crate::service::role::{epochs, epochs_of_tail, gaps, staleness_ms, with_machine};
@@ -32,6 +32,7 @@ pub struct Terms {
     pub caller: Caller,
     pub prefixes: Prefixes,
     pub is_follower: bool,
+    pub is_idle: bool,
     pub snapshot_by_position: bool,
     pub watch: Watch,
     pub marks: Vec<Mark>,
@@ -190,7 +191,8 @@ impl Subscription {
             if selection.runs.is_empty() {
                 (self.position, self.loan) = (selection.position, None);
                 if self.terms.is_follower && self.position > self.sent {
-                    self.heartbeat_due = self.heartbeat_due.min(self.batch_due);
+                    let later = (IDLE_FOLLOWER_SPACING - FOLLOWER_SPACING) * u32::from(self.terms.is_idle);
+                    self.heartbeat_due = self.heartbeat_due.min(self.batch_due + later);
                 }
                 // A heartbeat would say that the request has ended.
                 if now >= self.heartbeat_due && !self.is_within_request {
