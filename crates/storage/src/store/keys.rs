@@ -134,8 +134,10 @@ impl Store {
         self.watch_read(|| {
             let at = self.memory()?.readable(query.keys, query.at)?;
             let page = self.fill(query, at, has_time)?;
-            if page.more || query.at.is_some() {
+            if page.more {
                 self.0.listings.lock().handle_page(at);
+            } else if query.at.is_some() {
+                self.0.listings.lock().handle_last_page(at);
             }
             Ok(page)
         })

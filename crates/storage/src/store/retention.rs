@@ -18,8 +18,12 @@ use serde::{Deserialize, Serialize};
 use super::error::Result;
 use super::key_range::Keys;
 
-/// Each may keep a copy of the state as it was, so there are few.
-const SNAPSHOTS_MAX: usize = 4;
+/// Each snapshot may keep a copy of the state as it was, so only so many are kept whatever they cost.
+const SNAPSHOTS_MIN: usize = 4;
+/// Most cost little, since most keys do not change during a listing. So there may be this many, while the store has not grown by half.
+const SNAPSHOTS_MAX: usize = 64;
+/// The store has no clock, and takes a checkpoint for a second. But fast writers cause many, so this many of those count as one.
+const EARLY_CHECKPOINTS: u32 = 10;
 /// How many positions of listings are remembered.
 const LISTINGS_MAX: usize = 4096;
 
@@ -147,7 +151,10 @@ pub(super) struct Listings(BTreeMap<u64, Listing>);
 #[derive(Clone, Copy, Default)]
 struct Listing {
     pages: u64,
+    /// Since its last page, counted in early ones.
     idle_checkpoints: u32,
+    /// Of all segments, at the first checkpoint after its first page.
+    first_store_bytes: Option<u64>,
 }
 
 impl Listings {
@@ -159,24 +166,34 @@ impl Listings {
             self.0.retain(|_, listing| listing.pages > median);
         }
         let listing = self.0.entry(at).or_default();
-        *listing = Listing { pages: listing.pages + 1, idle_checkpoints: 0 };
+        *listing = Listing { pages: listing.pages + 1, idle_checkpoints: 0, ..*listing };
     }
 
-    /// Forgets those that have been idle for too long.
-    pub fn handle_checkpoint(&mut self, idle_checkpoints_max: u32) {
+    /// A listing that has ended must not keep a running one from a snapshot. Another reader may still be at its position.
+    pub fn handle_last_page(&mut self, at: u64) {
+        self.handle_page(at);
+        self.0.entry(at).and_modify(|listing| listing.pages = 1);
+    }
+
+    /// Forgets those that have been idle for too long. A checkpoint `is_early` if the amount written has caused it.
+    pub fn handle_checkpoint(&mut self, idle_checkpoints_max: u32, is_early: bool, store_bytes: u64) {
         self.0.retain(|_, listing| {
-            listing.idle_checkpoints += 1;
-            listing.idle_checkpoints <= idle_checkpoints_max
+            listing.first_store_bytes.get_or_insert(store_bytes);
+            listing.idle_checkpoints += if is_early { 1 } else { EARLY_CHECKPOINTS };
+            listing.idle_checkpoints.div_ceil(EARLY_CHECKPOINTS) <= idle_checkpoints_max
         });
     }
 
     /// Which of the positions that `old` can still read are to stay readable below `compaction_point`. The longest listings win, since
-    /// they have the most to lose.
-    pub fn snapshots(&self, old: &Retention, compaction_point: u64) -> Vec<u64> {
+    /// they have the most to lose. What snapshots keep ends up in the compacted segments, which now have `compacted_bytes`.
+    pub fn snapshots(&self, old: &Retention, compaction_point: u64, compacted_bytes: u64) -> Vec<u64> {
         let mut passed: Vec<_> =
             self.0.range(..compaction_point).filter(|(at, _)| old.can_read(Keys::default(), **at)).collect();
         passed.sort_by_key(|(_, listing)| Reverse(listing.pages));
-        let mut snapshots: Vec<u64> = passed.into_iter().take(SNAPSHOTS_MAX).map(|(at, _)| *at).collect();
+        let (longest, others) = passed.split_at(passed.len().min(SNAPSHOTS_MIN));
+        let cheap = others.iter().filter(|(_, it)| Some(compacted_bytes / 3 * 2) <= it.first_store_bytes);
+        let mut snapshots =
+            Vec::from_iter(longest.iter().chain(cheap).take(SNAPSHOTS_MAX).map(|(at, _)| **at));
         snapshots.sort_unstable();
         snapshots
     }
@@ -234,8 +251,33 @@ mod tests {
             listings.handle_page(at);
             listings.handle_page(at.min(50_000));
         }
-        assert!(listings.snapshots(&Retention::everything(), 100_000).contains(&50_000));
+        assert!(listings.snapshots(&Retention::everything(), 100_000, 0).contains(&50_000));
         assert!(listings.0.len() <= LISTINGS_MAX);
+    }
+
+    #[test]
+    fn many_listings_keep_their_snapshots_until_the_store_has_grown_by_half() {
+        let mut listings = Listings::default();
+        (1..100).for_each(|at| listings.handle_page(at));
+        listings.handle_checkpoint(2, false, 1000);
+        listings.handle_checkpoint(2, false, 2000);
+        let count =
+            |compacted_bytes| listings.snapshots(&Retention::everything(), 100, compacted_bytes).len();
+        assert_eq!([1500, 1503].map(count), [SNAPSHOTS_MAX, SNAPSHOTS_MIN]);
+    }
+
+    #[test]
+    fn a_running_listing_outlasts_longer_ones_that_have_ended_and_many_early_checkpoints() {
+        let mut listings = Listings::default();
+        for at in 1..100 {
+            (0..10).for_each(|_| listings.handle_page(at));
+            listings.handle_last_page(at);
+        }
+        (0..2).for_each(|_| listings.handle_page(100));
+        (0..300).for_each(|_| listings.handle_checkpoint(30, true, 0));
+        assert!(listings.snapshots(&Retention::everything(), 101, 0).contains(&100));
+        listings.handle_checkpoint(30, true, 0);
+        assert!(listings.0.is_empty());
     }
 
     #[test]

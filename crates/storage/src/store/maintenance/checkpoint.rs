@@ -108,10 +108,20 @@ impl Store {
                 (compaction_point.max(if is_short { step } else { 0 }), 0);
         }
         let floors = files.retention.floors.raised(compaction_point, &self.pins(is_short)?);
+        let is_early = self.wants_checkpoint() || self.has_unwritten_segment();
         let listings = &mut *self.0.listings.lock();
-        listings.handle_checkpoint(limits.compaction_point_checkpoints);
-        let snapshots =
-            if is_short { Vec::new() } else { listings.snapshots(&files.retention, compaction_point) };
+        let [compacted_bytes, log_bytes]: [u64; 2] = [&files.compacted, &files.log]
+            .map(|segments| segments.iter().map(|it| it.extent.entry_bytes).sum());
+        listings.handle_checkpoint(
+            limits.compaction_point_checkpoints,
+            is_early,
+            compacted_bytes + log_bytes,
+        );
+        let snapshots = if is_short {
+            Vec::new()
+        } else {
+            listings.snapshots(&files.retention, compaction_point, compacted_bytes)
+        };
         let retention = Retention { floors, snapshots };
         let is_new = compaction_point > files.bounds.compaction_point || retention != *files.retention;
         Ok(is_new.then_some(Expiry { compaction_point, retention }))
