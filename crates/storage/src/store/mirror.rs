@@ -16,7 +16,7 @@ use super::cost::cost_of_entry;
 use super::error::{Error, Result};
 use super::files::{Bounds, Files};
 use super::head::Head;
-use super::index::{self, Memtable, Run};
+use super::index::{self, Memtable, Run, RunBuilder};
 use super::limits::ENTRY_OVERHEAD_BYTES;
 use super::memory::{Appender, Memory};
 use super::retention::{Floors, Retention};
@@ -220,7 +220,7 @@ struct Output {
     segments: Vec<Arc<Segment>>,
     unsealed: Option<SegmentWriter>,
     runs: Vec<Run>,
-    memtable: Memtable,
+    next_run: RunBuilder,
     last: u64,
 }
 
@@ -233,7 +233,7 @@ impl Output {
     fn push(&mut self, frame: &Frame, folder: &Folder, limits: &Limits) -> Result<()> {
         let segment = self.open(folder, limits)?;
         if segment.entry_bytes() >= limits.compacted_bytes.max(1)
-            || self.memtable.bytes() >= limits.memtable_bytes
+            || self.next_run.bytes() >= limits.memtable_bytes
         {
             self.seal(frame.position(), folder, limits)?;
             if !folder.budget.balance().is_short {
@@ -241,7 +241,7 @@ impl Output {
             }
         }
         self.last = frame.position();
-        self.memtable.insert(frame);
+        self.next_run.push(frame);
         self.open(folder, limits)?.push(frame)
     }
 
@@ -260,7 +260,7 @@ impl Output {
 
     fn seal(&mut self, end: u64, folder: &Folder, limits: &Limits) -> Result<()> {
         self.segments.extend(self.unsealed.take().map(|segment| segment.seal(end)).transpose()?);
-        self.runs.extend(std::mem::take(&mut self.memtable).write(folder, limits)?);
+        self.runs.extend(self.next_run.write(folder, limits)?);
         Ok(())
     }
 

@@ -12,7 +12,7 @@ use crate::spy::Spy;
 fn a_snapshot_is_sorted_in_pieces_into_files_of_bounded_size() {
     let entries: Vec<_> = (0..100).map(|key| entry(300 - key * 37 % 100 * 2, key, 100)).collect();
     let (by_size, by_keys) =
-        (Limits { compacted_bytes: 2600, ..roomy() }, Limits { memtable_bytes: 1660, ..roomy() });
+        (Limits { compacted_bytes: 2600, ..roomy() }, Limits { memtable_bytes: 780, ..roomy() });
     for (limits, pieces, bytes_max, runs) in [(by_size, 10, 2600, 4), (by_keys, 0, 1000, 10)] {
         let (spy, store) = Spy::create(limits);
         let mut rebuild = Rebuild::new(store.clone(), &[], 300);

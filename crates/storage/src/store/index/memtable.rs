@@ -2,8 +2,10 @@
 //!
 //! Applying only adds to a hash table. The keys are put in order when a range is read, and when the run is written.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::ops::Bound::{Included, Unbounded};
+use std::ops::Range;
 
 use indexmap::IndexMap;
 use parking_lot::Mutex;
@@ -112,23 +114,71 @@ impl Memtable {
 
     /// An empty memtable makes no run.
     pub fn write(&self, folder: &Folder, limits: &Limits) -> Result<Option<Run>> {
-        let Some((first, _)) = self.keys.first() else { return Ok(None) };
-        // Eight bytes after those that all keys share decide most comparisons.
-        let shared = self.keys.keys().fold(first.len(), |shared, key| shared_bytes(&first[..shared], key));
-        let rank =
-            |key: &Key| u64::from_be_bytes(std::array::from_fn(|at| *key.get(shared + at).unwrap_or(&0)));
-        let mut sorted = Vec::from_iter(self.keys.iter().map(|(key, versions)| (rank(key), key, versions)));
-        sorted.sort_unstable_by(|one, other| one.0.cmp(&other.0).then_with(|| one.1[..].cmp(&other.1[..])));
-        let (mut tree, mut body) = (TreeWriter::create(folder, limits)?, Vec::new());
-        for (_, key, versions) in sorted {
-            for version in versions.iter().rev() {
-                body.clear();
-                version.encode(&mut body);
-                tree.push(key, &body)?;
-            }
-        }
-        Ok(tree.finish(None)?.map(Run::of))
+        write_run(self.keys.iter().map(|(key, versions)| (&key[..], &versions[..])), folder, limits)
     }
+}
+
+/// Gathers a run that nobody reads before it is written. Without a memtable's hash table, a small key takes half the memory.
+#[derive(Default)]
+pub(in crate::store) struct RunBuilder {
+    key_bytes: Vec<u8>,
+    /// Each with its key's place in `key_bytes`.
+    versions: Vec<(Range<u32>, [Version; 1])>,
+}
+
+impl RunBuilder {
+    /// Roughly the memory in use.
+    pub fn bytes(&self) -> u64 {
+        (self.key_bytes.len() + size_of_val(&self.versions[..])) as u64
+    }
+
+    /// No two frames may have the same position.
+    pub fn push(&mut self, frame: &Frame) {
+        if let Some(key) = frame.key() {
+            let start = self.key_bytes.len() as u32;
+            self.key_bytes.extend_from_slice(key);
+            self.versions.push((start..self.key_bytes.len() as u32, [Version::of(frame)]));
+        }
+    }
+
+    /// Writes what it has, if anything, and is then empty.
+    pub fn write(&mut self, folder: &Folder, limits: &Limits) -> Result<Option<Run>> {
+        let key = |place: &Range<u32>| &self.key_bytes[place.start as usize..place.end as usize];
+        let run = write_run(
+            self.versions.iter().map(|(place, version)| (key(place), &version[..])),
+            folder,
+            limits,
+        );
+        self.key_bytes.clear();
+        self.versions.clear();
+        run
+    }
+}
+
+/// Each key comes with versions, oldest first. It may come again with others that are all older or all newer.
+fn write_run<'a>(
+    keys: impl Iterator<Item = (&'a [u8], &'a [Version])> + Clone,
+    folder: &Folder,
+    limits: &Limits,
+) -> Result<Option<Run>> {
+    let Some((first, _)) = keys.clone().next() else { return Ok(None) };
+    // Eight bytes after those that all keys share decide most comparisons.
+    let shared = keys.clone().fold(first.len(), |shared, (key, _)| shared_bytes(&first[..shared], key));
+    let rank = |key: &[u8]| u64::from_be_bytes(std::array::from_fn(|at| *key.get(shared + at).unwrap_or(&0)));
+    let mut sorted = Vec::from_iter(keys.map(|(key, versions)| (rank(key), key, versions)));
+    let newest_first = |versions: &[Version]| Reverse(versions.last().map(Version::position));
+    sorted.sort_unstable_by(|one, other| {
+        one.0.cmp(&other.0).then_with(|| (one.1, newest_first(one.2)).cmp(&(other.1, newest_first(other.2))))
+    });
+    let (mut tree, mut body) = (TreeWriter::create(folder, limits)?, Vec::new());
+    for (_, key, versions) in sorted {
+        for version in versions.iter().rev() {
+            body.clear();
+            version.encode(&mut body);
+            tree.push(key, &body)?;
+        }
+    }
+    Ok(tree.finish(None)?.map(Run::of))
 }
 
 fn around(versions: &[Version], at: u64) -> (Option<Version>, Option<u64>) {

@@ -21,7 +21,7 @@ use std::hint::black_box;
 
 pub(super) use self::draft::Draft;
 pub(super) use self::latest::LatestVersions;
-pub(super) use self::memtable::{Key, Memtable};
+pub(super) use self::memtable::{Key, Memtable, RunBuilder};
 pub(super) use self::merge::{bytes_in_progress, merge_in_bulk, merge_step, ripe, unfinished};
 pub(super) use self::node::NodeCache;
 pub(super) use self::run::{Merge, Run};
