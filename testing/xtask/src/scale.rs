@@ -16,6 +16,9 @@ pub struct Arguments {
     /// For `keys`: the most to write in a second [default: as many as the replicas take]
     #[arg(long, value_parser = clap::value_parser!(u32).range(1..))]
     rate: Option<u32>,
+    /// For `keys`: the size of each value
+    #[arg(long, default_value_t = 64, value_parser = clap::value_parser!(u32).range(16..=4000))]
+    value_bytes: u32,
 }
 
 #[derive(Clone, Copy, ValueEnum)]
@@ -28,17 +31,20 @@ enum Kind {
     Leases = 130_000,
     /// 100,000 writers, each of which appends every 40 s
     Writers = 100_000,
+    /// Retries after 9 million appends, which is a minute at 150,000 a second
+    Retries = 9_000_000,
     /// 20,000 watchers at one replica
     Watchers = 20_000,
     /// 1,000 followers in two tiers, with 100 watchers each
     Followers = 1000,
 }
 
-pub fn measure(Arguments { kind, size, rate }: Arguments) -> Result<()> {
+pub fn measure(Arguments { kind, size, rate, value_bytes }: Arguments) -> Result<()> {
     let name = kind.to_possible_value().expect("no kind is hidden");
     let output = cargo("test --profile sim --package quorumline --test scale -- --nocapture --quiet")
         .arg(format!("{}::", name.get_name()))
         .env("QUORUMLINE_SIZE", size.unwrap_or(kind as u32).to_string())
+        .env("QUORUMLINE_VALUE_BYTES", value_bytes.to_string())
         .envs(rate.map(|rate| ("QUORUMLINE_KEYS_PER_SECOND", rate.to_string())))
         .stderr(Stdio::inherit())
         .output()?;

@@ -4,8 +4,8 @@
 use std::fs;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
-use std::sync::Mutex;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::sync::{LazyLock, Mutex};
 use std::time::{Duration, Instant};
 
 use futures::future::join_all;
@@ -14,11 +14,11 @@ use tokio::time::sleep;
 
 use crate::harness::{Cluster, PATIENCE, succeed};
 use crate::process::Follower;
-use crate::site::{Site, Usage, size};
+use crate::site::{Site, Usage, setting, size};
 
 const BATCH_KEYS: u64 = 250;
 const WRITERS: usize = 48;
-const VALUE_BYTES: usize = 64;
+static VALUE_BYTES: LazyLock<usize> = LazyLock::new(|| setting("QUORUMLINE_VALUE_BYTES", 64));
 /// How much longer a node may take to be current, for each million keys.
 const PATIENCE_PER_MILLION: Duration = Duration::from_secs(10);
 
@@ -29,7 +29,7 @@ fn key(number: u64) -> String {
 
 fn value(number: u64, version: u64) -> Vec<u8> {
     let mut value = [number.to_le_bytes(), version.to_le_bytes()].concat();
-    value.resize(VALUE_BYTES, 7);
+    value.resize(*VALUE_BYTES, 7);
     value
 }
 
@@ -61,8 +61,7 @@ impl Written {
 
     /// Writes this tenth of the keys, and returns how many that was in a second.
     async fn load(&self, clients: &[Client], tenth: u64) -> f64 {
-        let rate =
-            std::env::var("QUORUMLINE_KEYS_PER_SECOND").map_or(f64::MAX, |it| it.parse().expect("a number"));
+        let rate = setting("QUORUMLINE_KEYS_PER_SECOND", usize::MAX) as f64;
         let [first, end] = [tenth, tenth + 1].map(|tenth| self.0.len() as u64 * tenth / 10);
         let (next, started) = (AtomicU64::new(first), Instant::now());
         let writer = async |client| {
@@ -98,19 +97,13 @@ impl Written {
         started.elapsed()
     }
 
-    /// A node keeps the positions of four listings readable, however fast others write.
+    /// Sixteen listings at once, each at a position of its own.
     async fn check(&'static self, client: Client) {
-        let check_quarter = |quarter: u8| {
+        let check_digit = |digit: u8| {
             let client = client.clone();
-            tokio::spawn(async move {
-                let mut count = 0;
-                for digit in 4 * quarter..4 * quarter + 4 {
-                    count += self.check_prefix(&client, &format!("k/{digit:x}")).await;
-                }
-                count
-            })
+            tokio::spawn(async move { self.check_prefix(&client, &format!("k/{digit:x}")).await })
         };
-        let counts = join_all((0..4).map(check_quarter)).await;
+        let counts = join_all((0..16).map(check_digit)).await;
         assert_eq!(counts.into_iter().map(Result::unwrap).sum::<u64>(), self.keys());
     }
 

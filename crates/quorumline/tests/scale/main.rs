@@ -14,6 +14,7 @@ mod followers;
 mod keys;
 mod leases;
 mod locks;
+mod retries;
 mod site;
 mod watchers;
 mod writers;

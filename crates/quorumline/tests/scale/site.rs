@@ -17,7 +17,11 @@ const APPEND_INTERVAL: Duration = Duration::from_millis(5);
 
 /// The size that `cargo xtask scale` was given, or the one for a test.
 pub fn size(in_tests: usize) -> usize {
-    std::env::var(SIZE).map_or(in_tests, |size| size.parse().expect("a number"))
+    setting(SIZE, in_tests)
+}
+
+pub fn setting(variable: &str, default: usize) -> usize {
+    std::env::var(variable).map_or(default, |it| it.parse().expect("a number"))
 }
 
 /// For how long to measure each phase.
@@ -82,9 +86,8 @@ impl Site {
             follower.spawn();
             follower
         }));
-        for follower in &followers {
-            follower.client().ready().await.unwrap();
-        }
+        let until_ready = async |follower: &Follower| follower.client().ready().await.unwrap();
+        futures::future::join_all(followers.iter().map(until_ready)).await;
         followers
     }
 
