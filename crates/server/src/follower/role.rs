@@ -215,6 +215,8 @@ impl Role for FollowerRole {
     }
 
     fn barrier(&self, passed: Box<dyn FnOnce() + Send>) {
+        // An idle feed then opens its faster stream while the barrier is under way.
+        self.position.want();
         let (follower, copied) = (self.follower.clone(), self.position.clone());
         tokio::spawn(async move {
             if history::pass_barrier(&follower, &copied).await.is_some() {

@@ -25,6 +25,13 @@ struct State {
     wanted: Arc<Notify>,
 }
 
+impl State {
+    fn want(&mut self) {
+        self.wanted_at = Some(Instant::now());
+        self.wanted.notify_one();
+    }
+}
+
 /// Takes a waiter out of the table when it gives up.
 struct Waiting<'a>(&'a Position, (u64, u64));
 
@@ -43,7 +50,12 @@ impl Position {
         self.0.lock().known
     }
 
-    /// When someone last had to wait in [`Self::reached`].
+    /// Someone is about to wait in [`Self::reached`].
+    pub fn want(&self) {
+        self.0.lock().want();
+    }
+
+    /// When someone last said so, or had to wait there.
     pub fn wanted_at(&self) -> Option<Instant> {
         self.0.lock().wanted_at
     }
@@ -70,8 +82,7 @@ impl Position {
                 return;
             }
             if is_urgent {
-                state.wanted_at = Some(Instant::now());
-                state.wanted.notify_one();
+                state.want();
             }
             state.last_number += 1;
             let (key, (wake, woken)) = ((position, state.last_number), oneshot::channel());

@@ -18,7 +18,7 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore};
 use tokio::time::{Instant, sleep};
 use tracing::debug;
 
@@ -30,6 +30,7 @@ pub struct MemoryPool {
     copies: Arc<Semaphore>,
     tail_bytes: Arc<AtomicUsize>,
     unsent: Mutex<Unsent>,
+    has_unsent: Notify,
 }
 
 /// The responses that hold more than their connection is charged for, oldest first.
@@ -75,7 +76,13 @@ impl MemoryPool {
     pub fn new() -> Arc<MemoryPool> {
         let [pages, copies] =
             [PAGES_BYTES_MAX, COPIES_BYTES_MAX].map(|bytes| Arc::new(Semaphore::new(bytes)));
-        Arc::new(MemoryPool { pages, copies, tail_bytes: Arc::default(), unsent: Mutex::default() })
+        Arc::new(MemoryPool {
+            pages,
+            copies,
+            tail_bytes: Arc::default(),
+            unsent: Mutex::default(),
+            has_unsent: Notify::new(),
+        })
     }
 
     pub async fn for_page(&self, caller: &Caller, bytes: usize) -> Grant {
@@ -103,6 +110,9 @@ impl MemoryPool {
     /// Never returns.
     pub async fn run(&self) {
         loop {
+            if self.unsent.lock().responses.is_empty() {
+                self.has_unsent.notified().await;
+            }
             sleep(HOUSEKEEPING_INTERVAL).await;
             for caller in self.stalled(Instant::now()) {
                 debug!(service = %caller.service, "closing the connection of a subscriber that does not read");
@@ -184,6 +194,7 @@ impl Receipt {
                 .responses
                 .insert(number, Response { caller: self.caller.clone(), since: Instant::now(), tail_bytes });
             self.listed = Some((memory_pool.clone(), number));
+            memory_pool.has_unsent.notify_one();
         }
     }
 
