@@ -13,6 +13,7 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
 	"quorumline.example/quorumline/internal/limits"
@@ -60,7 +61,9 @@ func (l *link) run(ctx context.Context) {
 		if err == errHandshake {
 			l.patience *= 2 // The network may merely be slow, and then no fixed limit would do.
 		}
-		pause := limits.Backoff(failures)
+		// Only a node that has no room for the connection refuses a pipeline and names a pause.
+		asked := time.Duration(refusalIn(status.Convert(err)).RetryAfterMs) * time.Millisecond
+		pause := max(limits.Backoff(failures), min(asked, limits.CrowdedPauseMax))
 		select {
 		case <-time.After(pause/2 + rand.N(pause)):
 		case <-ctx.Done():

@@ -51,6 +51,8 @@ pub const UNSETTLED: Duration = ms(2_000);
 pub const PROBE_ACTIVE: Duration = ms(3_000);
 /// Between probes once it has not been used for as long.
 pub const PROBE_IDLE: Duration = ms(30_000);
+/// After a call that came this long after any other, the client probes as if it were not in use.
+pub const LONE_CALL_GAP: Duration = ms(5_000);
 
 /// A client keeps only so many connections, once it has had no trouble, no subscription and few calls for `REST_DELAY`.
 pub const IDLE_CONNECTIONS: usize = 3;
@@ -88,6 +90,8 @@ pub const BACKOFF_MAX: Duration = ms(500);
 pub const CONNECTION_PATIENCE: Duration = ms(4_000);
 /// Between fresh attempts to open a socket, while the first is still under way.
 pub const REDIAL: Duration = ms(1_000);
+/// A node that has no room for a connection says when to try again. We wait at most this long.
+pub const CROWDED_PAUSE_MAX: Duration = Duration::from_secs(10);
 /// While no replica serves, each link looks for another behind its address. Its pauses double from `REDIAL` up to this.
 pub const STRANDED_PAUSE_MAX: Duration = Duration::from_secs(8);
 /// How often the folder of credentials is read again.

@@ -179,7 +179,7 @@ pub const OBJECT_ID_BYTES_MAX: usize = 64;
 /// Entries, or news that there are none, gather for this long between two messages to a follower.
 pub const FOLLOWER_SPACING: Duration = Duration::from_millis(20);
 /// A follower is idle once nobody has waited for a position there for this long. News that there are no entries then gathers for longer.
-pub const FOLLOWER_IDLE_DELAY: Duration = Duration::from_secs(10);
+pub const FOLLOWER_IDLE_DELAY: Duration = Duration::from_secs(3);
 pub const IDLE_FOLLOWER_SPACING: Duration = Duration::from_millis(200);
 /// Between the checkpoints of an idle follower whose copy gains nothing but positions.
 pub const IDLE_CHECKPOINT_INTERVAL: Duration = Duration::from_secs(10);
@@ -238,6 +238,8 @@ pub const CONNECTIONS_MAX: usize = 4096;
 pub const DEAD_CONNECTION_INTERVALS: u64 = 45;
 /// For how long a connection that is one too many is kept, to tell its client so.
 pub const REFUSAL_TIME: Duration = Duration::from_secs(2);
+/// When that client should try again. Each attempt costs us a TLS handshake, and thousands may be refused.
+pub const CROWDED_RETRY_MS: u32 = 10_000;
 /// How often the process's open files are counted.
 pub const DESCRIPTORS_INTERVAL: Duration = Duration::from_secs(1);
 /// What all connections and their requests may hold together. Between these two, it follows the free memory.

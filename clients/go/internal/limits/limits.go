@@ -49,6 +49,8 @@ const (
 	ProbeEager  = 100 * time.Millisecond
 	ProbeActive = 3 * time.Second
 	ProbeIdle   = 30 * time.Second
+	// LoneCallGap: after a call that came this long after any other, the client probes as if it were not in use.
+	LoneCallGap = 5 * time.Second
 	// A client keeps only so many connections, once it has had no trouble, no subscription and few calls for RestDelay.
 	IdleConnections = 3
 	RestDelay       = 10 * time.Second
@@ -87,6 +89,8 @@ const (
 	ConnectionPatience = 4 * time.Second
 	// Between fresh attempts to open a socket, while the first is still under way.
 	Redial = time.Second
+	// A node that has no room for a connection says when to try again. We wait at most this long.
+	CrowdedPauseMax = 10 * time.Second
 	// StrandedPauseMax bounds the pauses, which double from Redial, between tries for a replica that serves.
 	StrandedPauseMax = 8 * time.Second
 	// CredentialsInterval is how often the folder of credentials is read again.

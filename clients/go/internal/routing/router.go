@@ -39,6 +39,8 @@ type Router struct {
 	reviewAt    time.Duration // When every call is next looked at.
 	reviewed    []standing    // The standings at the last review.
 	activeUntil time.Duration
+	wasLoneCall bool          // The last call came at least LoneCallGap after any other, and no subscription has probed since.
+	loneFrom    time.Duration // A call before this time is not a lone one.
 	nextTick    time.Duration
 	wasStalled  bool // The last tick came late, and judged nobody silent.
 }
@@ -68,6 +70,10 @@ func (r *Router) Favourite() int {
 	return r.replicas.favourite
 }
 
+func (r *Router) handleUse(now time.Duration, isLoneCall bool) {
+	r.activeUntil, r.loneFrom, r.wasLoneCall = now+limits.ProbeIdle, now+limits.LoneCallGap, isLoneCall
+}
+
 // IsResting says whether to leave this replica undialled. A tick may change that.
 func (r *Router) IsResting(replica int) bool {
 	return r.rest.isResting[replica]
@@ -91,7 +97,7 @@ func (r *Router) HandleOrder(now time.Duration, order Order) CallID {
 	r.calls[r.lastID] = &call{Order: order, madeAt: now}
 	r.pending = append(r.pending, r.lastID)
 	r.rest.handleCall(now)
-	r.activeUntil = now + limits.ProbeIdle
+	r.handleUse(now, now >= r.loneFrom)
 	return r.lastID
 }
 
@@ -127,7 +133,7 @@ func (r *Router) HandleDoubt(now time.Duration) {
 
 // HandleDoubtOf is the same for another replica, such as the source of a subscription.
 func (r *Router) HandleDoubtOf(now time.Duration, replica int) {
-	r.activeUntil = now + limits.ProbeIdle
+	r.handleUse(now, false)
 	r.rest.wakeAll(now)
 	if h := &r.replicas.health[replica]; h.mayProbe() && h.pulseDue() == Never {
 		r.send(now, replica, message{})
@@ -392,7 +398,9 @@ func (r *Router) flushAndPlan(now time.Duration) time.Duration {
 			r.send(now, replica, m)
 		}
 	}
-	active := now < r.activeUntil || len(r.calls) > 0
+	// Between rare calls, probes would be most of the replicas' work for this client.
+	canWait := r.wasLoneCall && r.replicas.isServing(r.replicas.favourite)
+	active := now < r.activeUntil && !canWait || len(r.calls) > 0
 	next := min(r.reviewAt, now+limits.ProbeIdle, max(r.backlog.nextDue(&r.replicas), now+limits.OwnStall))
 	if next = min(next, r.lateAt()); !r.hasCalls() {
 		next = min(next, r.rest.reviewAt)

@@ -9,6 +9,7 @@ from math import inf
 from typing import Any
 
 import grpc
+from google.rpc.status_pb2 import Status
 
 from . import _limits as limits
 from ._credentials import Credentials, Security
@@ -17,6 +18,7 @@ from ._members import Roster
 from ._quic import Tunnel
 from ._routing import Router
 from ._values import Session
+from .v1.error_pb2 import Error
 from .v1.log_pb2 import PipelineRequest, PipelineResponse, Pulse
 
 CHANNEL_OPTIONS = [
@@ -196,7 +198,7 @@ class Driver:
         while True:
             while replica in self.router.resting:
                 await asyncio.wait([self.changed])
-            began = self.now()
+            began, crowded_pause = self.now(), 0.0
             async with self._channel(self._addresses[replica]) as channel:
                 listener = self._loop.create_task(self._listen(replica, Connection(channel), patience))
                 self._listeners[replica] = listener
@@ -208,6 +210,9 @@ class Driver:
                 try:
                     self._troubles[replica] = await listener
                     patience = limits.CONNECTION_PATIENCE
+                except grpc.aio.AioRpcError as error:
+                    self._troubles[replica], patience = str(error.details()), limits.CONNECTION_PATIENCE
+                    crowded_pause = min(refusal_in(error).retry_after_ms / 1000, limits.CROWDED_PAUSE_MAX)
                 except TimeoutError:
                     # The network may merely be slow, and then no fixed limit would do.
                     self._troubles[replica], patience = "no answer to the handshake", patience * 2
@@ -223,7 +228,7 @@ class Driver:
                     self.router.handle_disconnected(replica)
                     self._show(replica, None)
             failures = 0 if self.now() - began > limits.CONNECTION_PATIENCE else failures + 1
-            await asyncio.sleep(limits.backoff(failures) * random.uniform(0.5, 1.5))
+            await asyncio.sleep(max(limits.backoff(failures), crowded_pause) * random.uniform(0.5, 1.5))
 
     def _channel(self, address: str, options: Sequence[tuple[str, object]] = ()) -> grpc.aio.Channel:
         if tls := self._security.tls:
@@ -231,7 +236,7 @@ class Driver:
         return grpc.aio.insecure_channel(address, [*CHANNEL_OPTIONS, *options])
 
     async def _listen(self, replica: int, connection: Connection, patience: float) -> str:
-        """Returns why the connection ended."""
+        """Returns why the connection ended, or raises gRPC's error."""
         began, responses = self.router_time(), connection.responses()
         connection.open(self.history)
         pump = self._loop.create_task(connection.pump(self._handle_written))
@@ -260,8 +265,6 @@ class Driver:
                 self.router.handle_response(self.router_time(), replica, response)
                 self._note_members(response)
             return "it closed the connection"
-        except grpc.aio.AioRpcError as error:
-            return str(error.details())
         except _GarbledError:
             return "it sent an answer that does not parse"
         finally:
@@ -379,3 +382,15 @@ class Driver:
     def _announce(self) -> None:
         self.changed.set_result(None)
         self.changed = self._loop.create_future()
+
+
+def refusal_in(error: grpc.aio.AioRpcError) -> Error:
+    """A status without details comes from gRPC itself, and is worth another try."""
+    refusal = Error(message=error.details())
+    if error.code() in (grpc.StatusCode.UNAUTHENTICATED, grpc.StatusCode.PERMISSION_DENIED):
+        refusal.code = Error.DENIED
+    for name, value in error.trailing_metadata() or ():
+        if name == "grpc-status-details-bin":
+            for detail in Status.FromString(value).details:
+                detail.Unpack(refusal)
+    return refusal

@@ -59,6 +59,8 @@ TRIAL_MAX = 16.0
 # A connection over QUIC fails when nothing has arrived for this long, and is tried again after `REDIAL`.
 QUIC_SILENCE_MAX = 4.0
 REDIAL = 1.0
+# A node that has no room for a connection says when to try again. We wait at most this long.
+CROWDED_PAUSE_MAX = 10.0
 # Enough for one stream to fill a long, fast link.
 STREAM_WINDOW_BYTES = 8 << 20
 # How often a listing starts again because its position can no longer be listed.

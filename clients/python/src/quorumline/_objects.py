@@ -11,9 +11,9 @@ import grpc
 
 from . import _limits as limits
 from . import errors
+from ._driver import refusal_in
 from ._ops import DeleteOp, Prefix, Txn
 from ._past import Past
-from ._stream import refusal_in
 from ._values import Lease, Meta, RequestId, lease_fields, meta_of, unix_ms
 from .v1.error_pb2 import Error
 from .v1.log_pb2 import Call

@@ -12,10 +12,9 @@ from time import monotonic
 from typing import Any
 
 import grpc
-from google.rpc.status_pb2 import Status
 
 from . import _limits as limits
-from ._driver import Connection
+from ._driver import Connection, refusal_in
 from .v1.error_pb2 import Error
 from .v1.read_pb2 import Entry, SubscribePacedRequest, SubscribeRequest, SubscribeResponse
 
@@ -129,15 +128,3 @@ class Stream:
 def bytes_of(received: Received) -> int:
     entries = len(received.entries) if isinstance(received, SubscribeResponse) else 0
     return received.ByteSize() + entries * limits.ENTRY_OVERHEAD_BYTES
-
-
-def refusal_in(error: grpc.aio.AioRpcError) -> Error:
-    """A status without details comes from gRPC itself, and is worth another try."""
-    refusal = Error(message=error.details())
-    if error.code() in (grpc.StatusCode.UNAUTHENTICATED, grpc.StatusCode.PERMISSION_DENIED):
-        refusal.code = Error.DENIED
-    for name, value in error.trailing_metadata() or ():
-        if name == "grpc-status-details-bin":
-            for detail in Status.FromString(value).details:
-                detail.Unpack(refusal)
-    return refusal

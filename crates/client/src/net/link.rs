@@ -34,7 +34,7 @@ use tonic::{
 use super::history::History;
 use super::input::{Connection, Input};
 use crate::Source;
-use crate::limits::{CONNECTION_PATIENCE, REDIAL, STRANDED_PAUSE_MAX, backoff};
+use crate::limits::{CONNECTION_PATIENCE, CROWDED_PAUSE_MAX, REDIAL, STRANDED_PAUSE_MAX, backoff};
 
 type AnyError = Box<dyn Error + Send + Sync>;
 /// With its responses, and a sender that closes when the connection is dropped.
@@ -69,15 +69,16 @@ impl Link {
         let (mut failures, mut patience) = (0, CONNECTION_PATIENCE);
         loop {
             _ = self.is_resting.clone().wait_for(|is_resting| !is_resting).await;
-            let began = Instant::now();
+            let (began, mut pause) = (Instant::now(), Duration::ZERO);
             // In a box, so that a link that rests takes no room for it.
             if let Err(error) = Box::pin(self.connect_and_listen(&mut patience)).await {
+                pause = error.downcast_ref().map_or(pause, crowded_pause);
                 let reason = root_cause(&*error);
                 tracing::debug!(address = self.address(), reason, "no connection");
                 let _ = self.driver.send(Input::Disconnected { replica: self.replica, reason }).await;
             }
             failures = if began.elapsed() > CONNECTION_PATIENCE { 0 } else { failures + 1 };
-            sleep(backoff(failures).mul_f64(rand::random_range(0.5..1.5))).await;
+            sleep(pause.max(backoff(failures)).mul_f64(rand::random_range(0.5..1.5))).await;
         }
     }
 
@@ -322,6 +323,12 @@ async fn resolve(address: &str) -> io::Result<Vec<SocketAddr>> {
     // In a fixed order, a first address that is silent or cannot commit would hide the others.
     found.shuffle(&mut rand::rng());
     Ok(found)
+}
+
+/// Only a node that has no room for the connection refuses a pipeline and names a pause.
+fn crowded_pause(refusal: &tonic::Status) -> Duration {
+    let asked_ms = quorumline_api::Error::from(refusal.clone()).retry_after_ms;
+    Duration::from_millis(asked_ms.into()).min(CROWDED_PAUSE_MAX)
 }
 
 fn root_cause(mut error: &(dyn Error + 'static)) -> String {

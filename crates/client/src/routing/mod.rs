@@ -45,7 +45,8 @@ pub use self::{
     seen::Seen,
 };
 use crate::limits::{
-    BACKOFF_MAX, OVERDUE, OWN_STALL, PROBE_EAGER, PROBE_IDLE, PROMOTIONS_MAX, REVIEW_GAP_PER_CALL,
+    BACKOFF_MAX, LONE_CALL_GAP, OVERDUE, OWN_STALL, PROBE_EAGER, PROBE_IDLE, PROMOTIONS_MAX,
+    REVIEW_GAP_PER_CALL,
 };
 
 pub struct Router {
@@ -63,6 +64,10 @@ pub struct Router {
     /// The standings at the last review.
     reviewed: Vec<Standing>,
     active_until: Duration,
+    /// The last call came at least [`LONE_CALL_GAP`] after any other, and no subscription has probed since.
+    was_lone_call: bool,
+    /// A call before this time is not a lone one.
+    lone_from: Duration,
     next_tick: Duration,
     /// The last tick came late, and judged nobody silent.
     was_stalled: bool,
@@ -81,6 +86,8 @@ impl Router {
             review_at: Duration::MAX,
             reviewed: vec![Standing::Disconnected; replicas],
             active_until: PROBE_IDLE,
+            was_lone_call: false,
+            lone_from: Duration::ZERO,
             next_tick: PROBE_IDLE,
             was_stalled: false,
         }
@@ -122,7 +129,12 @@ impl Router {
         self.calls.insert(id, Call::new(now, order));
         self.pending.push(id);
         self.rest.handle_call(now);
-        self.active_until = now + PROBE_IDLE;
+        self.handle_use(now, now >= self.lone_from);
+    }
+
+    fn handle_use(&mut self, now: Duration, is_lone_call: bool) {
+        (self.active_until, self.lone_from) = (now + PROBE_IDLE, now + LONE_CALL_GAP);
+        self.was_lone_call = is_lone_call;
     }
 
     /// Someone who makes no calls, such as a subscriber, doubts the favourite.
@@ -132,7 +144,7 @@ impl Router {
 
     /// The same for another replica, such as the source of a subscription.
     pub fn handle_doubt_of(&mut self, now: Duration, replica: usize) {
-        self.active_until = now + PROBE_IDLE;
+        self.handle_use(now, false);
         self.rest.wake_all(now);
         let health = &mut self.replicas[replica];
         if health.may_probe() && health.heartbeat_due().is_none() {
@@ -325,7 +337,9 @@ impl Router {
 
     /// Sends the probes that are due, and returns when there is next something to do.
     fn probe_and_plan(&mut self, now: Duration) -> Duration {
-        let active = now < self.active_until || !self.calls.is_empty();
+        // Between rare calls, probes would be most of the replicas' work for this client.
+        let can_wait = self.was_lone_call && self.replicas[self.favourite()].standing == Standing::Serving;
+        let active = now < self.active_until && !can_wait || !self.calls.is_empty();
         let mut next = self
             .review_at
             .min(now + PROBE_IDLE)

@@ -12,6 +12,7 @@ use super::account::Account;
 use super::connections::Charge;
 use super::meter::Meter;
 use super::turns::Turn;
+use crate::limits::CROWDED_RETRY_MS;
 use crate::traffic::{Kind, Tally};
 
 /// The port adds one to each request, unless the connection has no service's certificate.
@@ -39,8 +40,10 @@ impl Unidentified {
 impl Caller {
     pub fn of(extensions: &Extensions) -> Result<Self, Error> {
         let Unidentified(reason) = extensions.get().unwrap_or(&Unidentified::ANONYMOUS);
-        let code = if *reason == Unidentified::CROWDED.0 { Code::Unavailable } else { Code::Denied };
-        extensions.get().cloned().ok_or_else(|| Error::new(code, *reason))
+        extensions.get().cloned().ok_or_else(|| match *reason == Unidentified::CROWDED.0 {
+            true => Error { retry_after_ms: CROWDED_RETRY_MS, ..Error::new(Code::Unavailable, *reason) },
+            false => Error::new(Code::Denied, *reason),
+        })
     }
 
     /// Fails if the store lists the caller's key as revoked. Call it after fetching what the caller is to be shown.

@@ -32,6 +32,8 @@ MOVE_GAIN_MIN = 20 * MS
 PROBE_EAGER = 100 * MS
 PROBE_ACTIVE = 3 * SECOND
 PROBE_IDLE = 30 * SECOND
+# After a call that came this long after any other, the client probes as if it were not in use.
+LONE_CALL_GAP = 5 * SECOND
 # A client keeps only so many connections, once it has had no trouble, no subscription and few calls for
 # `REST_DELAY`. Its calls are few unless it has made `BUSY_CALLS` more than one in each `BUSY_CALL_GAP`.
 IDLE_CONNECTIONS = 3

@@ -47,6 +47,9 @@ class Router:
         self._review_at = inf  # When every call is next looked at.
         self._reviewed: list[Standing] = []  # The standings at the last review.
         self._active_until = self._next_tick = now + limits.PROBE_IDLE
+        # The last call came at least `LONE_CALL_GAP` after any other, and no subscription has probed since.
+        self._was_lone_call = False
+        self._lone_from = now  # A call before this time is not a lone one.
         self._was_stalled = False  # The last tick came late, and judged nobody silent.
 
     @property
@@ -74,7 +77,7 @@ class Router:
         self._calls[self._last_id] = call
         self._pending.append(self._last_id)
         self._rest.handle_call(now)
-        self._active_until = now + limits.PROBE_IDLE
+        self._handle_use(now, is_lone_call=now >= self._lone_from)
         return self._last_id
 
     def handle_cancel(self, id: int) -> None:
@@ -94,7 +97,7 @@ class Router:
 
     def handle_doubt(self, now: float, replica: int | None = None) -> None:
         """Someone who makes no calls, such as a subscriber, doubts a replica: by default the favourite."""
-        self._active_until = now + limits.PROBE_IDLE
+        self._handle_use(now, is_lone_call=False)
         self._rest.wake_all(now)
         replica = self.favourite if replica is None else replica
         health = self._replicas.health[replica]
@@ -103,6 +106,10 @@ class Router:
 
     def prospect(self, replica: int) -> Prospect:
         return self._replicas.health[replica].prospect()
+
+    def _handle_use(self, now: float, *, is_lone_call: bool) -> None:
+        self._active_until, self._lone_from = now + limits.PROBE_IDLE, now + limits.LONE_CALL_GAP
+        self._was_lone_call = is_lone_call
 
     def handle_connected(self, now: float, replica: int, round_trip: float, pulse: Pulse) -> None:
         self._replicas.health[replica] = Health(
@@ -287,7 +294,9 @@ class Router:
             for message in messages:
                 self._send(now, replica, message)
             messages.clear()
-        active = now < self._active_until or bool(self._calls)
+        # Between rare calls, probes would be most of the replicas' work for this client.
+        can_wait = self._was_lone_call and self.favourite in self._replicas.serving()
+        active = (now < self._active_until and not can_wait) or bool(self._calls)
         times = [
             self._review_at,
             now + limits.PROBE_IDLE,

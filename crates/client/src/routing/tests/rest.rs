@@ -74,3 +74,13 @@ fn a_read_finds_what_only_a_resting_replica_has() {
     world.run(5_000, 5_000);
     assert!(world.failures.is_empty() && world.replicas[1].calls_received == 1);
 }
+
+#[test]
+fn between_rare_calls_it_hardly_probes() {
+    let mut world = idle();
+    world.run(40_000, 0);
+    let probes = |world: &World| world.replicas.iter().map(|it| it.probes_received).sum::<usize>();
+    let before = probes(&world);
+    let calls = world.run(100_000, 10_000).count();
+    assert!(probes(&world) - before <= 3 * calls);
+}

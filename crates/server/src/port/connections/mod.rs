@@ -67,6 +67,8 @@ pub struct Occupancy {
 struct Holder {
     account: Arc<Account>,
     networks: HashMap<IpAddr, Group>,
+    /// No connection seemed dead in this interval, so the next refusal need not look at them all again.
+    all_alive_in_interval: AtomicU64,
 }
 
 type Group = BTreeMap<u64, Arc<Connection>>;
@@ -213,7 +215,7 @@ impl Table {
         let new = |owner: &Owner| {
             let known = self.departed.remove(owner).and_then(|account| account.upgrade());
             let account = known.unwrap_or_else(|| Account::new(owner.clone(), threads));
-            Holder { account, networks: HashMap::new() }
+            Holder { account, networks: HashMap::new(), all_alive_in_interval: 0.into() }
         };
         self.owners.entry(owner).or_insert_with_key(new)
     }
@@ -333,9 +335,13 @@ impl Connection {
             return false;
         }
         let now = self.all.intervals.load(Relaxed);
+        if ours.all_alive_in_interval.load(Relaxed) == now {
+            return true;
+        }
         let seems_dead =
             |it: &&Arc<Connection>| it.heard_in_interval.load(Relaxed) + DEAD_CONNECTION_INTERVALS < now;
         let Some(dead) = ours.networks.values().flat_map(Group::values).find(seems_dead).cloned() else {
+            ours.all_alive_in_interval.store(now, Relaxed);
             return true;
         };
         table.remove(&dead);
