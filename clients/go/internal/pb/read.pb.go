@@ -1290,6 +1290,8 @@ type SubscribeRequest struct {
 	FromRevision uint64 `protobuf:"varint,14,opt,name=from_revision,json=fromRevision,proto3" json:"from_revision,omitempty"`
 	// If not 0, and `from` is: begins with the first entry of this time or later, or with whatever comes next if there is none.
 	FromTimeMs uint64 `protobuf:"varint,15,opt,name=from_time_ms,json=fromTimeMs,proto3" json:"from_time_ms,omitempty"`
+	// With `prefixes`: nobody at the follower waits for a position, so responses without entries may be rarer.
+	IsIdle bool `protobuf:"varint,20,opt,name=is_idle,json=isIdle,proto3" json:"is_idle,omitempty"`
 	// With `prefixes`: the snapshot may come in order of position, and its position may then rise from one response to the next.
 	// It has the deletes since its first position too, and its entries, played in order, give the keys as of its last.
 	SnapshotByPosition bool `protobuf:"varint,30,opt,name=snapshot_by_position,json=snapshotByPosition,proto3" json:"snapshot_by_position,omitempty"`
@@ -1402,6 +1404,13 @@ func (x *SubscribeRequest) GetFromTimeMs() uint64 {
 		return x.FromTimeMs
 	}
 	return 0
+}
+
+func (x *SubscribeRequest) GetIsIdle() bool {
+	if x != nil {
+		return x.IsIdle
+	}
+	return false
 }
 
 func (x *SubscribeRequest) GetSnapshotByPosition() bool {
@@ -1731,7 +1740,7 @@ const file_quorumline_v1_read_proto_rawDesc = "" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12\x1b\n" +
 	"\tnext_page\x18\x03 \x01(\fR\bnextPage\x12&\n" +
 	"\fstaleness_ms\x18\x04 \x01(\x04H\x00R\vstalenessMs\x88\x01\x01B\x0f\n" +
-	"\r_staleness_ms\"\x9f\x03\n" +
+	"\r_staleness_ms\"\xb8\x03\n" +
 	"\x10SubscribeRequest\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x16\n" +
 	"\x06prefix\x18\x02 \x01(\tR\x06prefix\x12\x1a\n" +
@@ -1745,7 +1754,8 @@ const file_quorumline_v1_read_proto_rawDesc = "" +
 	"\rwith_previous\x18\r \x01(\bR\fwithPrevious\x12#\n" +
 	"\rfrom_revision\x18\x0e \x01(\x04R\ffromRevision\x12 \n" +
 	"\ffrom_time_ms\x18\x0f \x01(\x04R\n" +
-	"fromTimeMs\x120\n" +
+	"fromTimeMs\x12\x17\n" +
+	"\ais_idle\x18\x14 \x01(\bR\x06isIdle\x120\n" +
 	"\x14snapshot_by_position\x18\x1e \x01(\bR\x12snapshotByPosition\"V\n" +
 	"\x15SubscribePacedRequest\x12=\n" +
 	"\tsubscribe\x18\x01 \x01(\v2\x1f.quorumline.v1.SubscribeRequestR\tsubscribe\"\xcc\x04\n" +

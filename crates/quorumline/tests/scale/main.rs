@@ -18,3 +18,7 @@ mod retries;
 mod site;
 mod watchers;
 mod writers;
+
+/// The clients share the cores with the nodes, and spent a quarter of their time in the C library's allocator.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;

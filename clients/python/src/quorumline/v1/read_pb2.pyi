@@ -207,7 +207,7 @@ class ListResponse(_message.Message):
     def __init__(self, entries: _Optional[_Iterable[_Union[Entry, _Mapping]]] = ..., position: _Optional[int] = ..., next_page: _Optional[bytes] = ..., staleness_ms: _Optional[int] = ...) -> None: ...
 
 class SubscribeRequest(_message.Message):
-    __slots__ = ("prefix", "snapshot", "cluster", "prefixes", "marks", "keys", "with_meta", "with_previous", "from_revision", "from_time_ms", "snapshot_by_position")
+    __slots__ = ("prefix", "snapshot", "cluster", "prefixes", "marks", "keys", "with_meta", "with_previous", "from_revision", "from_time_ms", "is_idle", "snapshot_by_position")
     FROM_FIELD_NUMBER: _ClassVar[int]
     PREFIX_FIELD_NUMBER: _ClassVar[int]
     SNAPSHOT_FIELD_NUMBER: _ClassVar[int]
@@ -219,6 +219,7 @@ class SubscribeRequest(_message.Message):
     WITH_PREVIOUS_FIELD_NUMBER: _ClassVar[int]
     FROM_REVISION_FIELD_NUMBER: _ClassVar[int]
     FROM_TIME_MS_FIELD_NUMBER: _ClassVar[int]
+    IS_IDLE_FIELD_NUMBER: _ClassVar[int]
     SNAPSHOT_BY_POSITION_FIELD_NUMBER: _ClassVar[int]
     prefix: str
     snapshot: bool
@@ -230,8 +231,9 @@ class SubscribeRequest(_message.Message):
     with_previous: bool
     from_revision: int
     from_time_ms: int
+    is_idle: bool
     snapshot_by_position: bool
-    def __init__(self, prefix: _Optional[str] = ..., snapshot: _Optional[bool] = ..., cluster: _Optional[int] = ..., prefixes: _Optional[_Iterable[str]] = ..., marks: _Optional[_Iterable[_Union[Mark, _Mapping]]] = ..., keys: _Optional[_Union[Keys, _Mapping]] = ..., with_meta: _Optional[bool] = ..., with_previous: _Optional[bool] = ..., from_revision: _Optional[int] = ..., from_time_ms: _Optional[int] = ..., snapshot_by_position: _Optional[bool] = ..., **kwargs) -> None: ...
+    def __init__(self, prefix: _Optional[str] = ..., snapshot: _Optional[bool] = ..., cluster: _Optional[int] = ..., prefixes: _Optional[_Iterable[str]] = ..., marks: _Optional[_Iterable[_Union[Mark, _Mapping]]] = ..., keys: _Optional[_Union[Keys, _Mapping]] = ..., with_meta: _Optional[bool] = ..., with_previous: _Optional[bool] = ..., from_revision: _Optional[int] = ..., from_time_ms: _Optional[int] = ..., is_idle: _Optional[bool] = ..., snapshot_by_position: _Optional[bool] = ..., **kwargs) -> None: ...
 
 class SubscribePacedRequest(_message.Message):
     __slots__ = ("subscribe",)
