@@ -62,7 +62,7 @@ func New(config Config) (*Client, error) {
 	}
 	c.running.Go(c.driver.run)
 	c.running.Go(func() { watchFiles(ctx, security, config.TLS) })
-	for replica := range config.Addresses {
+	for _, replica := range diallingOrder(len(config.Addresses)) {
 		c.running.Go(func() { (&link{c.driver, replica, security, limits.ConnectionPatience}).run(ctx) })
 	}
 	return c, nil

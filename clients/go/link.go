@@ -6,6 +6,7 @@ import (
 	"errors"
 	"math/rand/v2"
 	"net"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -48,6 +49,16 @@ type connection struct {
 
 	mu    sync.Mutex
 	queue []*pb.PipelineRequest // Bounded by the router, which hangs up on a replica that confirms nothing.
+}
+
+// Of equally near replicas, the first to answer becomes the favourite. In a fixed order, all idle clients would keep
+// the same one.
+func diallingOrder(count int) []int {
+	order := rand.Perm(count)
+	if count <= limits.IdleConnections {
+		slices.Sort(order)
+	}
+	return order
 }
 
 func (l *link) run(ctx context.Context) {

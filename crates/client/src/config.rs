@@ -7,12 +7,8 @@ use std::{
 };
 
 use quorumline_api::Mark;
-use tonic::transport::{Certificate, ClientTlsConfig, Endpoint, Identity};
 
-use crate::{
-    Error,
-    limits::{CONNECTION_WINDOW_BYTES, STREAM_WINDOW_BYTES},
-};
+use crate::{Error, net::endpoint::Endpoint};
 
 /// Where `quorumline dev` listens.
 pub const DEV_ADDRESSES: &str = "127.0.0.1:7401,127.0.0.1:7402,127.0.0.1:7403,127.0.0.1:7404,127.0.0.1:7405,127.0.0.1:7406,127.0.0.1:7407";
@@ -93,27 +89,13 @@ impl Config {
     }
 
     pub(crate) fn endpoint(&self, address: &str) -> Result<Endpoint, Error> {
-        let scheme = if self.credentials.is_some() { "https" } else { "http" };
-        let endpoint = Endpoint::from_shared(format!("{scheme}://{address}"))
-            .ok()
-            .filter(|endpoint| endpoint.uri().port_u16().is_some_and(|port| port != 0))
-            .filter(|_| {
-                !address.starts_with(':') && address.trim_end_matches('/').chars().all(is_in_addresses)
-            })
-            .ok_or_else(|| Error::Invalid(format!("the address {address:?} is not of the form host:port")))?
-            .initial_stream_window_size(STREAM_WINDOW_BYTES)
-            .initial_connection_window_size(CONNECTION_WINDOW_BYTES);
+        let endpoint = Endpoint::new(address)
+            .ok_or_else(|| Error::Invalid(format!("the address {address:?} is not of the form host:port")))?;
         let Some(credentials) = &self.credentials else { return Ok(endpoint) };
-        let tls = ClientTlsConfig::new()
-            .ca_certificate(Certificate::from_pem(&credentials.authority))
-            .identity(Identity::from_pem(&credentials.certificate, &credentials.key));
-        endpoint.tls_config(tls).map_err(|error| Error::Invalid(format!("unusable credentials: {error:?}")))
+        endpoint
+            .with_tls(credentials)
+            .map_err(|error| Error::Invalid(format!("unusable credentials: {error}")))
     }
-}
-
-/// A URL's authority may also hold such characters as `,` and `@`, which no host name has.
-fn is_in_addresses(character: char) -> bool {
-    character.is_ascii_alphanumeric() || "-._:[]%".contains(character)
 }
 
 #[cfg(test)]

@@ -19,6 +19,7 @@
 //! | `signatures` | statements signed with a peer's key |
 
 mod certificates;
+mod crypto;
 mod endpoint;
 mod event;
 mod handshakes;
@@ -36,6 +37,7 @@ pub use certificates::{
     Authority, CertificateError, Credentials, Description, Holder, Identity, LIFETIME_DEFAULT, Undated,
     unix_time,
 };
+pub use crypto::crypto_provider;
 pub use endpoint::is_panic_contained;
 pub use event::Event;
 pub use limits::{HANDSHAKE_BURST, HANDSHAKE_SPACING, STREAM_UPSTREAM_BYTES_MAX};

@@ -17,6 +17,7 @@ from ._history import MARK_HEADER, OTHER_HISTORY, History
 from ._members import Roster
 from ._quic import Tunnel
 from ._routing import Router
+from ._routing.limits import IDLE_CONNECTIONS
 from ._values import Session
 from .v1.error_pb2 import Error
 from .v1.log_pb2 import PipelineRequest, PipelineResponse, Pulse
@@ -102,7 +103,8 @@ class Driver:
         self._quic_until = [-inf] * len(addresses)
         self._quic_keepers: dict[int, asyncio.Task[None]] = {}
         self._listeners: dict[int, asyncio.Task[str]] = {}
-        self._links = [self._loop.create_task(self._link(replica)) for replica in range(len(addresses))]
+        links = {r: self._loop.create_task(self._link(r)) for r in _dialling_order(len(addresses))}
+        self._links = [links[replica] for replica in sorted(links)]
         self._links.append(self._loop.create_task(self._security.watch()))
 
     async def close(self) -> None:
@@ -382,6 +384,14 @@ class Driver:
     def _announce(self) -> None:
         self.changed.set_result(None)
         self.changed = self._loop.create_future()
+
+
+def _dialling_order(count: int) -> Sequence[int]:
+    """Of equally near replicas, the first to answer becomes the favourite.
+
+    In a fixed order, all idle clients would keep the same one.
+    """
+    return random.sample(range(count), count) if count > IDLE_CONNECTIONS else range(count)
 
 
 def refusal_in(error: grpc.aio.AioRpcError) -> Error:

@@ -11,15 +11,17 @@ use std::{
 
 use parking_lot::Mutex;
 use quorumline_api::{MemberAddresses, PipelineRequest, PipelineResponse, Pulse, answer::Response};
+use rand::seq::SliceRandom;
 use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep_until};
-use tonic::transport::{Channel, Endpoint};
+use tonic::transport::Channel;
 
+use super::endpoint::Endpoint;
 use super::history::History;
 use super::input::{Connection, Input, Reply};
 use super::link::Link;
-use crate::limits::HEAVY_MEMORY;
+use crate::limits::{HEAVY_MEMORY, IDLE_CONNECTIONS};
 use crate::routing::{CallId, ConnectionId, Output, Prospect, Router, call_of, is_settled};
 use crate::{Session, Source};
 
@@ -133,10 +135,9 @@ pub fn spawn(endpoints: Vec<Endpoint>, session: Session, is_follower: bool) -> H
     let (source, members) = (driver.source.clone(), driver.members.subscribe());
     let mut tasks = JoinSet::new();
     tasks.spawn(driver.run(inbox));
-    let mut senders = Vec::new();
-    for (replica, endpoint) in endpoints.into_iter().enumerate() {
-        let (sender, endpoint) = watch::channel(endpoint);
-        senders.push(sender);
+    let senders = Vec::from_iter(endpoints.into_iter().map(watch::Sender::new));
+    for replica in dialling_order(senders.len()) {
+        let endpoint = senders[replica].subscribe();
         let quic_until = quic_until[replica].subscribe();
         tasks.spawn(
             Link {
@@ -163,6 +164,15 @@ pub fn spawn(endpoints: Vec<Endpoint>, session: Session, is_follower: bool) -> H
         began,
         _tasks: tasks,
     }
+}
+
+/// Of equally near replicas, the first to answer becomes the favourite. In a fixed order, all idle clients would keep the same one.
+fn dialling_order(count: usize) -> Vec<usize> {
+    let mut order = Vec::from_iter(0..count);
+    if count > IDLE_CONNECTIONS {
+        order.shuffle(&mut rand::rng());
+    }
+    order
 }
 
 impl Driver {

@@ -10,7 +10,6 @@ use std::sync::{
 };
 use std::{convert::Infallible, error::Error, io, net::SocketAddr, time::Duration};
 
-use hyper_util::rt::TokioIo;
 use parking_lot::Mutex;
 use prost::Message;
 use quorumline_api::limits::MESSAGE_BYTES_MAX;
@@ -19,30 +18,21 @@ use quorumline_api::{Mark, PipelineResponse};
 use quorumline_transport::QuicStream;
 use rand::seq::SliceRandom;
 use tokio::{
-    io::{AsyncRead, AsyncWrite},
     net::TcpStream,
     sync::{mpsc, watch},
     time::{Instant, sleep, sleep_until, timeout, timeout_at},
 };
 use tokio_stream::wrappers::UnboundedReceiverStream;
-use tonic::{
-    Streaming,
-    metadata::MetadataValue,
-    transport::{Channel, Endpoint},
-};
+use tonic::{Streaming, metadata::MetadataValue, transport::Channel};
 
+use super::endpoint::{AnyError, Endpoint, Socket};
 use super::history::History;
 use super::input::{Connection, Input};
 use crate::Source;
 use crate::limits::{CONNECTION_PATIENCE, CROWDED_PAUSE_MAX, REDIAL, STRANDED_PAUSE_MAX, backoff};
 
-type AnyError = Box<dyn Error + Send + Sync>;
 /// With its responses, and a sender that closes when the connection is dropped.
 type Opened = (Connection, Streaming<PipelineResponse>, mpsc::Sender<()>);
-
-/// A reliable byte stream.
-trait Socket: AsyncRead + AsyncWrite + Send + Unpin + 'static {}
-impl<S: AsyncRead + AsyncWrite + Send + Unpin + 'static> Socket for S {}
 
 pub struct Link {
     pub replica: usize,
@@ -56,13 +46,9 @@ pub struct Link {
     pub driver: mpsc::Sender<Input>,
 }
 
-fn address_of(endpoint: &Endpoint) -> &str {
-    endpoint.uri().authority().map_or("", |authority| authority.as_str())
-}
-
 impl Link {
     fn address(&self) -> String {
-        address_of(&self.endpoint.borrow()).into()
+        self.endpoint.borrow().address().into()
     }
 
     pub async fn run(self) {
@@ -117,7 +103,7 @@ impl Link {
                 continue;
             }
             let endpoint = self.endpoint.borrow().clone();
-            let attempt = async { self.open_tcp(endpoint.clone(), dial(address_of(&endpoint)).await?).await };
+            let attempt = async { self.open_tcp(endpoint.clone(), dial(endpoint.address()).await?).await };
             if let Ok(Ok(opened)) = timeout(CONNECTION_PATIENCE, attempt).await {
                 let ((Connection { heartbeat, .. }, ..), _) = &opened;
                 if heartbeat.serving && heartbeat.cluster == cluster && is_stranded() {
@@ -157,7 +143,7 @@ impl Link {
         patience: &mut Duration,
     ) -> Result<(Opened, SocketAddr), AnyError> {
         let endpoint = endpoints.borrow_and_update().clone();
-        let socket = dial(address_of(&endpoint)).await?;
+        let socket = dial(endpoint.address()).await?;
         let opened = tokio::select! {
             opened = timeout(*patience, self.open_tcp(endpoint.clone(), socket)) => opened,
             opened = self.open_afresh(endpoint), if *patience > CONNECTION_PATIENCE => Ok(Ok(opened)),
@@ -176,7 +162,7 @@ impl Link {
         loop {
             sleep_until(next_at).await;
             next_at = Instant::now() + CONNECTION_PATIENCE;
-            let attempt = async { self.open_tcp(endpoint.clone(), dial(address_of(&endpoint)).await?).await };
+            let attempt = async { self.open_tcp(endpoint.clone(), dial(endpoint.address()).await?).await };
             if let Ok(Ok(opened)) = timeout_at(next_at, attempt).await {
                 return opened;
             }
@@ -246,12 +232,7 @@ impl Link {
     }
 
     async fn open(&self, endpoint: Endpoint, socket: impl Socket) -> Result<Opened, AnyError> {
-        // The channel gets this one socket and may not reconnect behind our back.
-        let mut socket = Some(TokioIo::new(socket));
-        let connector = tower::service_fn(move |_| {
-            std::future::ready(socket.take().ok_or(io::Error::from(io::ErrorKind::NotConnected)))
-        });
-        let channel = endpoint.connect_with_connector(connector).await?;
+        let channel = endpoint.channel_over(socket).await?;
 
         let began = Instant::now();
         let (messages, queue) = mpsc::unbounded_channel();

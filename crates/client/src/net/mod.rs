@@ -1,6 +1,7 @@
 //! The client's I/O: a [`link`] task for each replica, and one [`driver`] task that runs the router.
 
 pub mod driver;
+pub mod endpoint;
 pub mod feed;
 pub mod history;
 pub mod input;

@@ -4,10 +4,11 @@ use std::sync::Arc;
 
 use quinn_proto::crypto::rustls::{QuicClientConfig, QuicServerConfig};
 use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
-use rustls::crypto::CryptoProvider;
 use rustls::pki_types::{CertificateDer, PrivatePkcs8KeyDer, ServerName, UnixTime};
 use rustls::version::TLS13;
 use rustls::{DigitallySignedStruct, Error, SignatureScheme};
+
+use crate::crypto::crypto_provider;
 
 /// The server name that TLS demands.
 pub const NAME: &str = "quorumline";
@@ -21,7 +22,7 @@ pub fn server() -> quinn_proto::ServerConfig {
     let key = rcgen::KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256).expect(IS_SUPPORTED);
     let certificate = rcgen::CertificateParams::default().self_signed(&key).expect(IS_SUPPORTED);
     let key = PrivatePkcs8KeyDer::from(key.serialize_der());
-    let mut tls = rustls::ServerConfig::builder_with_provider(provider())
+    let mut tls = rustls::ServerConfig::builder_with_provider(crypto_provider())
         .with_protocol_versions(&[&TLS13])
         .and_then(|tls| tls.with_no_client_auth().with_single_cert(vec![certificate.into()], key.into()))
         .expect(IS_SUPPORTED);
@@ -31,7 +32,7 @@ pub fn server() -> quinn_proto::ServerConfig {
 }
 
 pub fn client() -> quinn_proto::ClientConfig {
-    let mut tls = rustls::ClientConfig::builder_with_provider(provider())
+    let mut tls = rustls::ClientConfig::builder_with_provider(crypto_provider())
         .with_protocol_versions(&[&TLS13])
         .expect(IS_SUPPORTED)
         .dangerous()
@@ -39,11 +40,6 @@ pub fn client() -> quinn_proto::ClientConfig {
         .with_no_client_auth();
     tls.alpn_protocols = vec![PROTOCOL.into()];
     quinn_proto::ClientConfig::new(Arc::new(QuicClientConfig::try_from(tls).expect(IS_SUPPORTED)))
-}
-
-fn provider() -> Arc<CryptoProvider> {
-    #[allow(deprecated, reason = "ring lacks post-quantum key exchange, but builds with no extra tools")]
-    Arc::new(rustls::crypto::ring::default_provider())
 }
 
 #[derive(Debug)]
@@ -80,6 +76,6 @@ impl ServerCertVerifier for AnyServer {
     }
 
     fn supported_verify_schemes(&self) -> Vec<SignatureScheme> {
-        provider().signature_verification_algorithms.supported_schemes()
+        crypto_provider().signature_verification_algorithms.supported_schemes()
     }
 }
