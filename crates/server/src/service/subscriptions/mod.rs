@@ -157,7 +157,6 @@ impl Subscriptions {
     ) -> Result<Box<Subscription>, Error> {
         validate(&request)?;
         let (watch, watched) = Watch::of(&request)?;
-        let is_idle = request.is_idle;
         let SubscribeRequest { from, from_time_ms, prefix, snapshot, cluster, prefixes, marks, .. } = request;
         let prefix = watched.as_ref().map_or(prefix, |watched| watched.as_slice()[0].clone());
         let is_follower = !prefixes.is_empty();
@@ -217,7 +216,7 @@ impl Subscriptions {
         let feed = self.feeds[usize::from(watch.with_meta)].join(&prefix);
         let terms = Terms {
             caller,
-            is_idle,
+            is_idle: request.is_idle,
             prefixes,
             is_follower,
             snapshot_by_position,
