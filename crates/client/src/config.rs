@@ -8,7 +8,7 @@ use std::{
 
 use quorumline_api::Mark;
 
-use crate::{Error, net::endpoint::Endpoint};
+use crate::Error;
 
 /// Where `quorumline dev` listens.
 pub const DEV_ADDRESSES: &str = "127.0.0.1:7401,127.0.0.1:7402,127.0.0.1:7403,127.0.0.1:7404,127.0.0.1:7405,127.0.0.1:7406,127.0.0.1:7407";
@@ -77,37 +77,5 @@ impl Config {
         }
         let credentials = folder.map(Credentials::load).transpose()?;
         Ok(Self { credentials, ..Self::new(addresses.split(',')) })
-    }
-
-    pub(crate) fn endpoints(&self) -> Result<Vec<Endpoint>, Error> {
-        if self.addresses.is_empty() {
-            return Err(Error::Invalid("give the address of at least one replica".into()));
-        }
-        // People write lists as "a, b, c".
-        let addresses = self.addresses.iter().map(|address| address.trim());
-        addresses.map(|address| self.endpoint(address)).collect()
-    }
-
-    pub(crate) fn endpoint(&self, address: &str) -> Result<Endpoint, Error> {
-        let endpoint = Endpoint::new(address)
-            .ok_or_else(|| Error::Invalid(format!("the address {address:?} is not of the form host:port")))?;
-        let Some(credentials) = &self.credentials else { return Ok(endpoint) };
-        endpoint
-            .with_tls(credentials)
-            .map_err(|error| Error::Invalid(format!("unusable credentials: {error}")))
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_malformed_address_is_refused() {
-        for address in ["", "a", "a:", ":1", "a:0", "a:65536", "a:x", "a b:1", "a,b:1", "u@a:1", "http://a:1"]
-        {
-            assert!(Config::new([address]).endpoints().is_err(), "{address:?}");
-        }
-        assert!(Config::new(["[::1]:7400", " log_1.example.:7400"]).endpoints().is_ok());
     }
 }

@@ -2,7 +2,7 @@
 //!
 //! We run TLS ourselves, because tonic would not let us choose the key exchange.
 
-use std::{error::Error, io, sync::Arc};
+use std::{io, sync::Arc};
 
 use hyper_util::rt::TokioIo;
 use rustls::pki_types::{PrivateKeyDer, ServerName, pem::PemObject};
@@ -11,10 +11,10 @@ use tokio::io::{AsyncRead, AsyncWrite};
 use tokio_rustls::TlsConnector;
 use tonic::transport::Channel;
 
-use crate::Credentials;
 use crate::limits::{CONNECTION_WINDOW_BYTES, STREAM_WINDOW_BYTES};
+use crate::{Config, Credentials, Error};
 
-pub type AnyError = Box<dyn Error + Send + Sync>;
+pub type AnyError = Box<dyn std::error::Error + Send + Sync>;
 
 /// A reliable byte stream.
 pub trait Socket: AsyncRead + AsyncWrite + Send + Unpin + 'static {}
@@ -89,4 +89,38 @@ impl Endpoint {
 /// A URL's authority may also hold such characters as `,` and `@`, which no host name has.
 fn is_in_addresses(character: char) -> bool {
     character.is_ascii_alphanumeric() || "-._:[]%".contains(character)
+}
+
+impl Config {
+    pub(crate) fn endpoints(&self) -> Result<Vec<Endpoint>, Error> {
+        if self.addresses.is_empty() {
+            return Err(Error::Invalid("give the address of at least one replica".into()));
+        }
+        // People write lists as "a, b, c".
+        let addresses = self.addresses.iter().map(|address| address.trim());
+        addresses.map(|address| self.endpoint(address)).collect()
+    }
+
+    pub(crate) fn endpoint(&self, address: &str) -> Result<Endpoint, Error> {
+        let endpoint = Endpoint::new(address)
+            .ok_or_else(|| Error::Invalid(format!("the address {address:?} is not of the form host:port")))?;
+        let Some(credentials) = &self.credentials else { return Ok(endpoint) };
+        endpoint
+            .with_tls(credentials)
+            .map_err(|error| Error::Invalid(format!("unusable credentials: {error}")))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_malformed_address_is_refused() {
+        for address in ["", "a", "a:", ":1", "a:0", "a:65536", "a:x", "a b:1", "a,b:1", "u@a:1", "http://a:1"]
+        {
+            assert!(Config::new([address]).endpoints().is_err(), "{address:?}");
+        }
+        assert!(Config::new(["[::1]:7400", " log_1.example.:7400"]).endpoints().is_ok());
+    }
 }
