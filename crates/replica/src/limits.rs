@@ -76,6 +76,9 @@ pub const BARRIER_BYTES: u64 = 32;
 /// However small the disks, so many slots may be open, and so many barriers in a lane.
 pub const OPEN_MIN: u64 = 2;
 
+/// Up to this round trip to a majority, a replica spends processor time and disk writes to shorten an append's wait.
+pub const NEAR_ROUND_TRIP_MAX: Duration = Duration::from_millis(5);
+
 /// The status is refreshed no more often than the first, and no less often than the second.
 pub const STATUS_AGE_MIN: Duration = Duration::from_millis(10);
 pub const STATUS_AGE_MAX: Duration = Duration::from_millis(50);

@@ -51,6 +51,11 @@ pub struct ReplicaStatus {
 }
 
 impl ReplicaStatus {
+    /// Whether a majority is so near that syncs and threads' wake-ups make most of an append's wait.
+    pub fn is_near_majority(&self) -> bool {
+        self.consensus.floor.is_some_and(|round_trip| round_trip <= crate::limits::NEAR_ROUND_TRIP_MAX)
+    }
+
     /// Why it cannot answer every kind of call, if it cannot.
     pub fn obstacle(&self) -> Option<&'static str> {
         self.obstacle_to_keeping_up()

@@ -10,9 +10,13 @@ use rand_chacha::ChaCha8Rng;
 
 /// The smallest segments that have spares.
 const WITH_SPARES: u64 = 64 << 10;
+/// These tests hurry a log whose segments have this size.
+const WITH_LARGE_SPARES: u64 = 5 << 20;
 
 fn open(disk: &SimDisk, segment_bytes: u64) -> Result<(Wal, Recovered), OpenError> {
-    Wal::open(Arc::new(disk.clone()), segment_bytes)
+    let (mut wal, recovered) = Wal::open(Arc::new(disk.clone()), segment_bytes)?;
+    wal.set_hurried(segment_bytes == WITH_LARGE_SPARES);
+    Ok((wal, recovered))
 }
 
 /// Nine records, synced one by one, in three segments.
@@ -33,16 +37,21 @@ fn is_damaged(disk: &SimDisk) -> bool {
 
 #[test]
 fn synced_records_survive_any_crash_and_no_crash_looks_like_damage() {
-    crash_again_and_again(3_000, 900);
+    crash_again_and_again(3_000, 900, 2_000);
 }
 
 #[test]
 fn so_do_those_of_segments_with_spares() {
-    crash_again_and_again(WITH_SPARES, 6_000);
+    crash_again_and_again(WITH_SPARES, 6_000, 2_000);
 }
 
-fn crash_again_and_again(segment_bytes: u64, record_bytes: usize) {
-    for seed in 0..2_000 {
+#[test]
+fn so_do_those_of_segments_with_large_spares() {
+    crash_again_and_again(WITH_LARGE_SPARES, 40_000, 200);
+}
+
+fn crash_again_and_again(segment_bytes: u64, record_bytes: usize, seeds: u64) {
+    for seed in 0..seeds {
         let mut rng = ChaCha8Rng::seed_from_u64(seed);
         let mut disk = SimDisk::new();
         let mut written: Vec<Bytes> = Vec::new();
@@ -241,6 +250,31 @@ fn a_group_that_took_one_sync_outlasts_a_power_loss_and_then_the_loss_of_any_sec
     assert!(repaired > 0);
 }
 
+/// The last group's sync point is lost with the power, so only its spare can tell damage from a torn write.
+#[test]
+fn a_hurried_log_repairs_its_last_group_from_a_large_spare() {
+    for (bytes, groups) in [700, 1_600, 60_000].into_iter().flat_map(|bytes| [(bytes, 3), (bytes, 4)]) {
+        let records: Vec<Bytes> = (0..groups).map(|number| vec![number; bytes].into()).collect();
+        let disk = SimDisk::new();
+        let (mut wal, _) = open(&disk, WITH_LARGE_SPARES).unwrap();
+        records.chunks(1).for_each(|group| wal.append(group).unwrap());
+        let name = disk.list().unwrap().remove(0);
+        let last_byte = disk.open(&name).unwrap().read_all().unwrap().iter().rposition(|byte| *byte != 0xff);
+        let is_repaired = |seed: &u64| {
+            let after = disk.after_power_loss(*seed);
+            after.flip_bit(&name, last_byte.unwrap() as u64 * 8);
+            match open(&after, WITH_LARGE_SPARES) {
+                Err(OpenError::Damaged { .. }) => false,
+                opened => {
+                    assert!(opened.unwrap().1.records == records, "{bytes} bytes, seed {seed}");
+                    true
+                }
+            }
+        };
+        assert!((0..16).filter(is_repaired).count() > 0, "{bytes} bytes");
+    }
+}
+
 #[test]
 fn the_loss_of_a_segment_shows_after_a_crash_at_any_step_of_starting_it() {
     for (step, seed) in (0..12).flat_map(|step| (0..20).map(move |seed| (step, seed))) {
@@ -329,10 +363,10 @@ fn what_is_appended_after_a_failed_sync_and_a_restart_survives_a_reboot() {
 #[test]
 fn another_version_is_refused_and_not_taken_for_damage() {
     let (disk, _) = three_segments();
-    let mut head = b"qlinewal\x04\0\0\0".to_vec();
+    let mut head = b"qlinewal\x05\0\0\0".to_vec();
     head.extend(crc32c::crc32c(&head).to_le_bytes());
     disk.open(&disk.list().unwrap()[2]).unwrap().write_at(0, &head).unwrap();
-    assert!(matches!(open(&disk, 100), Err(OpenError::UnknownVersion { version: 4, .. })));
+    assert!(matches!(open(&disk, 100), Err(OpenError::UnknownVersion { version: 5, .. })));
 }
 
 #[test]

@@ -62,7 +62,7 @@ const V2: Formats = Formats {
     consensus: 5,
     rows: 2,
     store: 7,
-    wal: 3,
+    wal: 4,
     transfer: 6,
     data_folder: 1,
     anchor: 1,

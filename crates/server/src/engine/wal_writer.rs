@@ -46,6 +46,7 @@ pub fn run(shared: &Shared, turns: &Turns, mut wal: Wal, writes: &Receiver<Write
         if shared.is_wal_closing.swap(false, SeqCst) {
             wal.close_segment();
         }
+        wal.set_hurried(shared.status().is_near_majority());
         let started = Instant::now();
         // Without room the votes wait, as they would for a slow disk.
         while !shared.disk_calls.watch(|| wal.try_append(&records))? {

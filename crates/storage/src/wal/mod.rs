@@ -30,10 +30,15 @@ use crate::disk::Disk;
 pub use reader::Reader;
 pub use recovery::{OpenError, Recovered};
 use segment::{Segment, SyncPoint};
+use spare::Spares;
 
 /// The size at which a segment is closed. Starting the next costs one more sync, of the folder.
 /// On a small disk a segment is closed at one unit of the budget.
 pub const SEGMENT_BYTES: u64 = 16 << 20;
+
+/// A segment that is closed before it has the first size gets no spares, and before the second no large ones.
+const SPARES_FROM_BYTES: u64 = 64 << 10;
+const LARGE_SPARES_FROM_BYTES: u64 = 4 << 20;
 
 const FAILED_EARLIER: &str = "the write-ahead log failed earlier; restart the replica";
 
@@ -57,6 +62,7 @@ pub struct Wal {
     failed: bool,
     /// The next group begins a new segment.
     is_closing: bool,
+    is_hurried: bool,
 }
 
 impl Wal {
@@ -84,7 +90,7 @@ impl Wal {
     /// Like [`Self::append`], if the budget and the file system have space. If not, this returns false, and may be tried again.
     pub fn try_append(&mut self, records: &[Bytes]) -> io::Result<bool> {
         let budget = self.budget.clone();
-        let bytes = segment::head_bytes(self.fitted_segment_bytes())
+        let bytes = segment::frames_offset(self.next_spares())
             + records.iter().map(segment::frame_bytes).sum::<usize>();
         if let Some(_payment) = budget.pay(Spender::Wal, bytes as u64)
             && self.append_unless_full(records)?
@@ -116,6 +122,11 @@ impl Wal {
     /// Has the next group begin a new segment, so that all records so far leave the disk once they are given up.
     pub fn close_segment(&mut self) {
         self.is_closing = true;
+    }
+
+    /// While it is hurried, groups of up to 64 KB take one sync too. Each is then written three times, counting its filler.
+    pub fn set_hurried(&mut self, is_hurried: bool) {
+        self.is_hurried = is_hurried;
     }
 
     /// Gives back the space that was written ahead of the records. Otherwise the next start would.
@@ -160,18 +171,28 @@ impl Wal {
         self.segment_bytes.min(self.budget.balance().free_space.unit)
     }
 
+    /// What a new segment would get.
+    fn next_spares(&self) -> Spares {
+        match self.fitted_segment_bytes() {
+            LARGE_SPARES_FROM_BYTES.. if self.is_hurried && !self.budget.balance().is_short => Spares::Large,
+            SPARES_FROM_BYTES.. => Spares::Small,
+            _ => Spares::None,
+        }
+    }
+
     fn write_group(&mut self, records: &[Bytes]) -> io::Result<bool> {
         let start = self.end();
         let frames = segment::encode_frames(start, records);
         let sync_point = SyncPoint { end: start + records.len() as u64, keep_from: self.keep_from };
         let segment_bytes = self.fitted_segment_bytes();
         let is_short = self.budget.balance().is_short;
-        let wants_spares = !is_short && spare::fits(&frames) && segment::gets_spares(segment_bytes);
+        let spares = self.next_spares();
+        let wants_spares = !is_short && spares.fit(&frames);
         match &mut self.newest {
             Some(segment)
                 if !self.is_closing
                     && segment.size() < segment_bytes
-                    && (segment.has_spares() || !wants_spares) =>
+                    && (segment.spares().fit(&frames) || !wants_spares) =>
             {
                 let length = segment.length();
                 // Segments may be deleted only once the sync point that gives them up is synced.
@@ -197,7 +218,7 @@ impl Wal {
                 }
             }
             newest => {
-                let created = Segment::create(&*self.disk, start, sync_point, &frames, segment_bytes);
+                let created = Segment::create(&*self.disk, start, sync_point, &frames, spares);
                 let Some(segment) = self.budget.unless_full(&self.disk, frames.len(), created)? else {
                     return Segment::remove_draft(&*self.disk).map(|()| false);
                 };

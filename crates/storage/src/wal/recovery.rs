@@ -25,6 +25,7 @@ use bytes::Bytes;
 
 use super::Unsettled;
 use super::segment::{self, Segment, SyncPoint};
+use super::spare::Spares;
 use super::{FAILED_EARLIER, Wal};
 use crate::budget::Budget;
 use crate::disk::{self, Disk};
@@ -95,6 +96,7 @@ impl Wal {
             unsettled,
             failed: false,
             is_closing: false,
+            is_hurried: false,
         };
         wal.measure()?;
         wal.settle()?;
@@ -127,7 +129,13 @@ impl Wal {
         unsettled.mark_closed(self.sync_point)?;
         if !unsettled.frames.is_empty() {
             // It gets no spares, since the disk may be nearly full.
-            match Segment::create(&*self.disk, unsettled.start, self.sync_point, &unsettled.frames, 0) {
+            match Segment::create(
+                &*self.disk,
+                unsettled.start,
+                self.sync_point,
+                &unsettled.frames,
+                Spares::None,
+            ) {
                 Ok(segment) => {
                     let old = std::mem::replace(newest, segment);
                     // If the old segment had no marked record, the new one has taken its name.

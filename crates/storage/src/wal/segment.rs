@@ -8,7 +8,7 @@
 //! filler: bytes of 0xff                              from version 3
 //! ```
 //!
-//! Versions 1 and 2 have the same layout. A small segment has no space for spares, and is still written in version 2.
+//! Versions 1 and 2 have the same layout. Versions 2 to 4 are all still written, since the version says which spares a segment has.
 
 use std::io;
 use std::sync::Arc;
@@ -16,19 +16,16 @@ use std::sync::Arc;
 use bytes::{Buf, BufMut, Bytes};
 use crc32c::{crc32c, crc32c_append};
 
-use super::spare;
+use super::spare::{self, Spares};
 use crate::disk::{Disk, File};
 
 pub const VERSION: u32 = quorumline_version::same_at_every_version!(wal);
 pub const FIRST_VERSION: u32 = 1;
-const PLAIN_VERSION: u32 = 2;
 const MAGIC: &[u8; 8] = b"qlinewal";
 const HEAD_BYTES: usize = 16;
 const SYNC_POINT_BYTES: usize = 20;
 const FRAME_HEAD_BYTES: usize = 8;
 const SYNC_POINTS_END: usize = HEAD_BYTES + 2 * SYNC_POINT_BYTES;
-/// A segment that is closed before it has this size gets no spares.
-const SPARES_FROM_BYTES: u64 = 64 << 10;
 /// Syncing a write that leaves the file's length alone takes half the time, so small groups are written over filler.
 const FILLER_BYTES_MAX: u64 = 256 << 10;
 /// No frame begins with this, since none is so long.
@@ -93,21 +90,22 @@ fn encode_head(version: u32) -> Vec<u8> {
     with_sum([&MAGIC[..], &version.to_le_bytes()].concat())
 }
 
-fn has_spares(file: &[u8]) -> bool {
-    decode_version(file).is_some_and(|version| version > PLAIN_VERSION)
+fn version_with(spares: Spares) -> u32 {
+    match spares {
+        Spares::None => 2,
+        Spares::Small => 3,
+        Spares::Large => VERSION,
+    }
 }
 
-fn frames_offset(has_spares: bool) -> usize {
-    if has_spares { spare::END } else { SYNC_POINTS_END }
+fn spares_of(file: &[u8]) -> Spares {
+    let is_declared = |spares: &Spares| decode_version(file) == Some(version_with(*spares));
+    [Spares::Small, Spares::Large].into_iter().find(is_declared).unwrap_or(Spares::None)
 }
 
-/// The size of a segment without frames, if it is to be closed at `segment_bytes`.
-pub fn head_bytes(segment_bytes: u64) -> usize {
-    frames_offset(gets_spares(segment_bytes))
-}
-
-pub fn gets_spares(segment_bytes: u64) -> bool {
-    segment_bytes >= SPARES_FROM_BYTES
+/// The size of a segment without frames.
+pub fn frames_offset(spares: Spares) -> usize {
+    spares.end().unwrap_or(SYNC_POINTS_END)
 }
 
 /// The version that a segment declares, unless its head is damaged.
@@ -135,12 +133,12 @@ pub fn encode_frames(start: u64, records: &[Bytes]) -> Vec<u8> {
 
 /// The records of a segment, up to the first frame that is not whole.
 pub fn decode_frames(start: u64, file: &Bytes) -> Vec<Bytes> {
-    decode_run(start, file.slice(frames_offset(has_spares(file)).min(file.len())..))
+    decode_run(start, file.slice(frames_offset(spares_of(file)).min(file.len())..))
 }
 
 /// Adds the records that follow `records`, and that only a spare has whole.
 pub fn extend_from_spares(start: u64, file: &Bytes, records: &mut Vec<Bytes>) {
-    for (first, frames) in spare::decode_all(file).into_iter().filter(|_| has_spares(file)) {
+    for (first, frames) in spares_of(file).decode_all(file) {
         let (group, known) = (decode_run(first, frames), first.checked_sub(start));
         // A group that found the disk full may have been replaced by another.
         if let Some(rest) = known.and_then(|known| group.strip_prefix(records.get(known as usize..)?)) {
@@ -168,7 +166,7 @@ pub struct Segment {
     filled_to: u64,
     /// Which mark was written last. A group's spare has the turn of its sync point.
     turn: usize,
-    has_spares: bool,
+    spares: Spares,
 }
 
 impl Segment {
@@ -178,18 +176,13 @@ impl Segment {
         start: u64,
         sync_point: SyncPoint,
         frames: &[u8],
-        segment_bytes: u64,
+        spares: Spares,
     ) -> io::Result<Self> {
-        let has_spares = gets_spares(segment_bytes);
-        let mut bytes = [
-            encode_head(if has_spares { VERSION } else { PLAIN_VERSION }),
-            sync_point.encode(),
-            sync_point.encode(),
-        ]
-        .concat();
-        bytes.resize(frames_offset(has_spares), FILLER);
+        let mut bytes =
+            [encode_head(version_with(spares)), sync_point.encode(), sync_point.encode()].concat();
+        bytes.resize(frames_offset(spares), FILLER);
         bytes.extend_from_slice(frames);
-        let mut segment = Self { file: disk.create(DRAFT)?, size: 0, filled_to: 0, turn: 0, has_spares };
+        let mut segment = Self { file: disk.create(DRAFT)?, size: 0, filled_to: 0, turn: 0, spares };
         segment.append(&bytes)?;
         disk.rename(DRAFT, &name(start))?;
         disk.sync()?;
@@ -204,14 +197,13 @@ impl Segment {
 
     /// Opens the segment that has these `bytes`, to append after these of its `records`.
     pub fn resume(disk: &dyn Disk, start: u64, bytes: &[u8], records: &[Bytes]) -> io::Result<Self> {
-        let (has_spares, turn) =
-            (has_spares(bytes), SyncPoint::decode_latest(bytes).map_or(0, |(_, turn)| turn));
-        let size = (frames_offset(has_spares) + records.iter().map(frame_bytes).sum::<usize>()) as u64;
-        Ok(Self { file: disk.open(&name(start))?, size, filled_to: 0, turn, has_spares })
+        let (spares, turn) = (spares_of(bytes), SyncPoint::decode_latest(bytes).map_or(0, |(_, turn)| turn));
+        let size = (frames_offset(spares) + records.iter().map(frame_bytes).sum::<usize>()) as u64;
+        Ok(Self { file: disk.open(&name(start))?, size, filled_to: 0, turn, spares })
     }
 
-    pub fn has_spares(&self) -> bool {
-        self.has_spares
+    pub fn spares(&self) -> Spares {
+        self.spares
     }
 
     /// The file's length.
@@ -223,7 +215,7 @@ impl Segment {
     pub fn filler_after(&self, frames: &[u8], segment_bytes: u64) -> Option<usize> {
         let is_filled = self.size + frames.len() as u64 <= self.filled_to;
         let bytes = if is_filled { 0 } else { FILLER_BYTES_MAX.min(segment_bytes / 16) };
-        (self.has_spares && spare::fits(frames)).then_some(bytes as usize)
+        self.spares.fit(frames).then_some(bytes as usize)
     }
 
     /// Like [`Self::append_with_sync_point`], with one sync. The sync point is written, and the next sync makes it durable.
@@ -240,7 +232,12 @@ impl Segment {
             self.file.write_at(end, &vec![FILLER; filler])?;
             self.filled_to = end + filler as u64;
         }
-        self.file.write_at(spare::offset(self.turn ^ 1) as u64, &spare::encode(start, frames))?;
+        let (spare, [front, rest]) = (spare::encode(start, frames), self.spares.parts(self.turn ^ 1));
+        let (in_front, in_rest) = spare.split_at(front.len().min(spare.len()));
+        self.file.write_at(front.start as u64, in_front)?;
+        if !in_rest.is_empty() {
+            self.file.write_at(rest.start as u64, in_rest)?;
+        }
         self.file.sync()?;
         self.write_sync_point(sync_point)?;
         self.size = end;
