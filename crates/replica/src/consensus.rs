@@ -347,6 +347,12 @@ impl Consensus {
         self.agreement.change_members(base_version, list, terms, &ready, &alive)
     }
 
+    /// See [`Agreement::advance`].
+    pub fn advance(&mut self, now: Duration) {
+        self.now = now;
+        self.agreement.advance(now);
+    }
+
     /// Acts on everything that was handed in, and on the time that has passed.
     pub fn tick(&mut self, now: Duration) {
         self.now = now;

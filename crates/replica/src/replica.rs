@@ -47,7 +47,7 @@ pub enum BadInput {
 
 /// One replica.
 ///
-/// A *turn* is: hand in whatever has come, call [`tick`](Self::tick), and drain the `poll_*` methods. Take
+/// A *turn* is: hand in whatever has come, call [`advance`](Self::advance) and [`tick`](Self::tick), and drain the `poll_*` methods. Take
 /// one whenever something comes, and at [`next_tick`](Self::next_tick). `now` is the time since the
 /// process started, and must not go backward.
 ///
@@ -313,6 +313,17 @@ impl<T> Replica<T> {
     /// Call this at the start if an earlier incarnation saved a [`ReplicaStatus::whole_under`].
     pub fn handle_whole_under(&mut self, disk: DiskId) {
         self.repairs.handle_whole_under(disk);
+    }
+
+    /// Where a majority is near, votes and decides ahead of the [tick](Self::tick), and returns true. Poll the writes and the jobs
+    /// then, so that the disks work during the rest of the turn. That costs a little processor time, which only pays in one room.
+    pub fn advance(&mut self, now: Duration) -> bool {
+        let is_due = self.has_news && self.status.is_near_majority();
+        if is_due {
+            self.review_space(now);
+            self.consensus.advance(now);
+        }
+        is_due
     }
 
     /// Acts on everything that was handed in, and on the time that has passed.

@@ -8,6 +8,16 @@ use super::moves::Moves;
 impl Agreement {
     /// Votes, decides and applies as far as the inputs allow, and then lets the `strategy` make its moves.
     pub fn tick(&mut self, now: Duration, strategy: impl FnOnce(&mut Moves)) {
+        self.advance(now);
+        strategy(&mut Moves::new(self));
+        self.do_what_is_overdue();
+        // In this order, a replica that has just fallen behind keeps the slots after its gap.
+        self.spill();
+        self.retire();
+    }
+
+    /// The first half of a tick, after which new writes and applied slots can be polled. A tick must follow.
+    pub fn advance(&mut self, now: Duration) {
         self.handle_time(now);
         let quorum = self.identity.trust().quorum;
         self.check_identity();
@@ -20,11 +30,6 @@ impl Agreement {
         if self.identity.trust().quorum < quorum && self.identity.standing.proven_from.is_none() {
             self.repeat_votes();
         }
-        strategy(&mut Moves::new(self));
-        self.do_what_is_overdue();
-        // In this order, a replica that has just fallen behind keeps the slots after its gap.
-        self.spill();
-        self.retire();
     }
 
     /// The latest time at which to call [`Self::tick`], whatever the strategy thinks.

@@ -69,9 +69,10 @@ pub fn run(shared: &Shared, jobs: &Receiver<Job>, listener: &Listener) -> Result
 /// Answers from this thread. Leaving that to the replica loop would cost every append one more wake-up.
 fn report(shared: &Shared, applied: impl Iterator<Item = SlotAnswers>, listener: &Listener) {
     listener(shared.position());
+    shared.applied.lock().extend(applied);
     let mut replica = shared.replica.lock();
     let planned = replica.next_tick();
-    applied.for_each(|answers| replica.handle_applied(shared.now(), answers));
+    shared.report_applied(&mut replica, shared.now());
     if replica.next_tick() < planned {
         shared.mailbox.wake();
     }

@@ -71,7 +71,13 @@ pub struct Mailbox {
 #[derive(Default)]
 struct Contents {
     inputs: Inputs,
+    /// Something was posted since the last take.
+    has_inputs: bool,
+    /// The replica's thread was asked to take a turn.
     has_news: bool,
+    /// When the next turn is due, and when the replica's thread will wake by itself.
+    deadline: Option<Instant>,
+    sleeps_until: Option<Instant>,
     is_closed: bool,
     datagram_bytes: usize,
     call_bytes: usize,
@@ -166,20 +172,43 @@ impl Mailbox {
     }
 
     fn post_quietly<T>(&self, put: impl FnOnce(&mut Contents) -> T) -> T {
-        put(&mut self.contents.lock())
+        let mut contents = self.contents.lock();
+        contents.has_inputs = true;
+        put(&mut contents)
+    }
+
+    pub fn has_inputs(&self) -> bool {
+        self.contents.lock().has_inputs
+    }
+
+    /// Says when the next turn is due, if nothing comes in before.
+    pub fn set_deadline(&self, deadline: Instant) {
+        let mut contents = self.contents.lock();
+        contents.deadline = Some(deadline);
+        if contents.sleeps_until.take_if(|until| deadline < *until).is_some() {
+            drop(contents);
+            self.posted.notify_one();
+        }
     }
 
     /// Waits for news or for the deadline. It sleeps on a condition variable, since the runtime's timers have a grain of a millisecond.
-    pub fn wait(&self, deadline: Instant) {
+    pub fn wait(&self) {
         let mut contents = self.contents.lock();
-        self.posted.wait_while_until(&mut contents, |contents| !contents.has_news, deadline);
-        contents.has_news = false;
+        // A thread that posted these during the caller's turn has left them to it.
+        contents.has_news |= contents.has_inputs;
+        while !contents.has_news
+            && let Some(deadline) = contents.deadline.filter(|deadline| Instant::now() < *deadline)
+        {
+            contents.sleeps_until = Some(deadline);
+            self.posted.wait_until(&mut contents, deadline);
+        }
+        (contents.has_news, contents.sleeps_until) = (false, None);
     }
 
     /// Takes whatever has come.
     pub fn take(&self) -> Inputs {
         let contents = &mut *self.contents.lock();
-        (contents.datagram_bytes, contents.call_bytes) = (0, 0);
+        (contents.has_inputs, contents.datagram_bytes, contents.call_bytes) = (false, 0, 0);
         std::mem::take(&mut contents.inputs)
     }
 }

@@ -31,6 +31,7 @@ mod wal_reader;
 mod wal_writer;
 
 use std::io;
+use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::sync::{Arc, mpsc};
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
@@ -73,8 +74,13 @@ use turns::Turns;
 pub struct Handle(Arc<Shared>, Arc<Turns>);
 
 impl Handle {
-    /// Calls are offered to the replica in the order in which they are made.
+    /// Calls are offered to the replica in the order in which they are made. This thread may take the replica's turn, so it must hold no lock.
     pub fn call(&self, call: Call, reply: impl FnOnce(Reply) + Send + 'static) {
+        // Only the first call of a burst leaves alone. The others gather while the replica's thread wakes.
+        if self.0.is_lane_empty.load(Relaxed) && self.0.is_lane_empty.swap(false, Relaxed) {
+            self.0.mailbox.post_call_quietly(call, Box::new(reply));
+            return self.1.take_or_wake();
+        }
         self.0.mailbox.post_call(call, Box::new(reply));
     }
 
@@ -101,12 +107,12 @@ impl Handle {
 
     /// No replica's barrier follows the renewals from this cursor on, in the slots that reads have been told of.
     pub fn barrier_cursor(&self) -> u64 {
-        self.0.barrier_cursor.load(std::sync::atomic::Ordering::SeqCst)
+        self.0.barrier_cursor.load(SeqCst)
     }
 
     /// Has the WAL begin a new segment with its next write.
     pub fn close_wal_segment(&self) {
-        self.0.is_wal_closing.store(true, std::sync::atomic::Ordering::SeqCst);
+        self.0.is_wal_closing.store(true, SeqCst);
     }
 
     pub fn disk_calls(&self) -> &DiskCalls {
@@ -262,7 +268,9 @@ impl Engine {
             heartbeat: Mutex::new(replica.heartbeat()),
             replica: Mutex::new(replica),
             metrics,
+            applied: Mutex::default(),
             barrier_cursor: u64::MAX.into(),
+            is_lane_empty: Default::default(),
             is_wal_closing: Default::default(),
             is_wal_settled: is_settled.into(),
             runtime: tokio::runtime::Handle::current(),

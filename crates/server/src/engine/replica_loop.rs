@@ -46,11 +46,21 @@ impl ReplicaLoop {
         let mut replica = shared.replica.lock();
         let now = shared.now();
         self.handle_inputs(&mut replica, now, inputs);
+        if replica.advance(now) {
+            check_history(&replica)?;
+            self.poll_disk_work(&mut replica, now);
+        }
         replica.tick(now);
         check_history(&replica)?;
         self.poll_outputs(&mut replica, now);
+        shared.report_applied(&mut replica, shared.now());
+        let mut transmits = Vec::from_iter(std::iter::from_fn(|| replica.poll_transmit()));
         let (status, next_turn) = (replica.status().clone(), replica.next_tick());
         shared.answer(replica);
+
+        // Each send takes tens of microseconds. The applier need not wait for them, and the first proposer has the most callers.
+        transmits.sort_by_key(|transmit| Some(&transmit.to) != status.consensus.order.first());
+        transmits.into_iter().for_each(|transmit| shared.transport.send(transmit.to.0, transmit.datagrams));
 
         let previous = std::mem::replace(&mut *shared.status.lock(), status.clone());
         if !Arc::ptr_eq(&previous, &status) {
@@ -147,14 +157,9 @@ impl ReplicaLoop {
     /// A worker leaves its channel only when the whole replica is stopping, so a failed send is no loss.
     fn poll_outputs(&mut self, replica: &mut Replica, now: Duration) {
         self.dial_members(&replica.members().list);
-        while let Some(write) = replica.poll_write() {
-            let _ = self.writes.send(write);
-        }
+        self.poll_disk_work(replica, now);
         if let Some(read) = replica.poll_read() {
             let _ = self.reads.send(read);
-        }
-        while let Some(transmit) = replica.poll_transmit() {
-            self.shared.transport.send(transmit.to.0, transmit.datagrams);
         }
         while let Some(transmit) = replica.poll_unencrypted() {
             self.shared.transport.encrypt(transmit.to.0, transmit.datagrams);
@@ -170,6 +175,12 @@ impl ReplicaLoop {
         }
         while let Some(question) = replica.poll_question(now) {
             transfer::serve(&self.shared, question);
+        }
+    }
+
+    fn poll_disk_work(&self, replica: &mut Replica, now: Duration) {
+        while let Some(write) = replica.poll_write() {
+            let _ = self.writes.send(write);
         }
         while let Some(job) = replica.poll_job(now) {
             if let Job::Apply(slot) = &job {

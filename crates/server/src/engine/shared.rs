@@ -1,11 +1,12 @@
 //! What the engine's threads have in common.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::time::{Duration, Instant};
 
 use parking_lot::{Mutex, MutexGuard};
-use quorumline_replica::{Anchor, ClientHeartbeat, ReplicaStatus};
+use quorumline_replica::{Anchor, ClientHeartbeat, ReplicaStatus, SlotAnswers};
 use quorumline_storage::store::Store;
 use quorumline_transport::Transport;
 use tokio_util::sync::CancellationToken;
@@ -32,6 +33,8 @@ pub struct Shared {
     pub replica: Mutex<Replica>,
     pub mailbox: Arc<Mailbox>,
     pub store: Store,
+    /// The slots that the store has applied, until whoever has the replica's lock reports them.
+    pub applied: Mutex<Vec<SlotAnswers>>,
     pub anchor: Mutex<Anchor>,
     pub disk_calls: DiskCalls,
     pub memory: Memory,
@@ -46,6 +49,8 @@ pub struct Shared {
     pub is_wal_settled: AtomicBool,
     /// The store's renewal cursor after the last slot that may have held a barrier. It is `u64::MAX` until one is applied.
     pub barrier_cursor: AtomicU64,
+    /// None of this replica's commands is waiting for a decision.
+    pub is_lane_empty: AtomicBool,
     pub is_wal_closing: AtomicBool,
     pub runtime: tokio::runtime::Handle,
     pub draining: CancellationToken,
@@ -71,9 +76,16 @@ impl Shared {
         self.epoch.elapsed()
     }
 
+    /// Tells the replica of the slots that the store has applied. Their callers then need not wait for the applier to get the lock.
+    pub fn report_applied(&self, replica: &mut Replica, now: Duration) {
+        let applied = std::mem::take(&mut *self.applied.lock());
+        applied.into_iter().for_each(|answers| replica.handle_applied(now, answers));
+    }
+
     /// Publishes the heartbeat that the answers will be sent with, unlocks the replica and gives the answers.
     pub fn answer(&self, mut replica: MutexGuard<Replica>) {
         *self.heartbeat.lock() = replica.heartbeat();
+        self.is_lane_empty.store(replica.consensus().agreement().unapplied_bytes() == 0, Relaxed);
         let answers: Vec<_> = std::iter::from_fn(|| replica.poll_answer()).collect();
         drop(replica);
         answers.into_iter().for_each(|(token, reply)| token(reply));

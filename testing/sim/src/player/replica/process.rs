@@ -137,6 +137,7 @@ impl Process {
         self.read_socket(env);
         let wall = crate::clocks::wall(self.replica.status().me, env.now);
         self.replica.handle_clocks(now, wall, env.now);
+        self.replica.advance(now);
         self.replica.tick(now);
         let (port, backend) = self.split();
         port.note_admissions(&backend);
