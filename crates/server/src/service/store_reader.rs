@@ -68,13 +68,20 @@ impl StoreReader {
         caller: &Caller,
         read: impl Fn(&Store) -> Result<T, ReadError> + Send + 'static,
     ) -> Result<T, Error> {
-        match self.reads.obstacle().is_none().then(|| if_cached(|| read(&self.store))).flatten() {
-            Some(read) => {
-                read.inspect(|it| caller.meter.handle_outbound(it.encoded_len())).map_err(errors::unreadable)
-            }
+        match self.read_in_place(&read) {
+            Some(read) => read.inspect(|it| caller.meter.handle_outbound(it.encoded_len())),
             // In a box, since every read that waits for a barrier would otherwise have room for it.
             None => Box::pin(self.read_for(caller, read)).await,
         }
+    }
+
+    /// Reads on this thread, unless that would wait for the disk.
+    pub fn read_in_place<T>(
+        &self,
+        read: impl Fn(&Store) -> Result<T, ReadError>,
+    ) -> Option<Result<T, Error>> {
+        let read = self.reads.obstacle().is_none().then(|| if_cached(|| read(&self.store)))??;
+        Some(read.map_err(errors::unreadable))
     }
 
     /// Reads on nobody's account.

@@ -113,6 +113,8 @@ impl Feeds {
                 let after = self.tail.lock().position;
                 if timeout(HEARTBEAT_INTERVAL, self.log_position.passed(after)).await.is_ok() {
                     self.read_page(after).await;
+                    // The subscribers that it has woken may be waiting for this thread.
+                    yield_now().await;
                 }
             }
         }
@@ -123,9 +125,13 @@ impl Feeds {
         let read = move |store: &_| {
             Page::of_log(store, after + 1, &Prefixes::new([""]), watch, UNCUT_REQUEST_BYTES_MAX)
         };
+        let is_short = self.log_position.get() <= after + SHORT_READ_ENTRIES_MAX as u64;
+        let page = match is_short.then(|| self.reader.read_in_place(read)).flatten() {
+            Some(page) => page,
+            None => self.reader.read(read).await,
+        };
         // Subscribers read a request that is too large for the tail from the store, each in its turn.
-        let Some(mut page) = self.reader.read(read).await.ok().filter(|page| !page.ends_within_request())
-        else {
+        let Some(mut page) = page.ok().filter(|page| !page.ends_within_request()) else {
             return self.tail.lock().jump(self.log_position.get());
         };
         // The pages so far may hold values that the store is about to erase.
