@@ -111,6 +111,8 @@ pub const RESULTS_BYTES_MAX: usize = 2 * MIB;
 pub const RESULT_ENTRY_OVERHEAD_BYTES: usize = 192;
 /// How long a transaction's reads hold a thread before they let others have it.
 pub const READ_TURN: Duration = Duration::from_millis(20);
+/// How long the first entries of its ranges are read on its caller's thread.
+pub const SHORT_READ_TURN: Duration = Duration::from_micros(250);
 /// How long a transaction whose outcome came from a peer waits for our store. Its caller then tries another replica.
 pub const RESULTS_WAIT_MAX: Duration = Duration::from_secs(1);
 /// `Subscribe` keeps this much of one request in one response: any batch, and with a page more still a valid message.

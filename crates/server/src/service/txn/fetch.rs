@@ -16,6 +16,7 @@ use quorumline_storage::store::{self, Query, ReadError, Store};
 use super::outline::{Outline, Read};
 use crate::limits::{
     READ_TURN, RESPONSE_ENTRIES_MAX, RESULT_ENTRY_OVERHEAD_BYTES, RESULTS_BYTES_MAX, SHORT_READ_ENTRIES_MAX,
+    SHORT_READ_TURN,
 };
 use crate::port::Caller;
 use crate::service::pages::to_api_with_meta;
@@ -56,8 +57,14 @@ pub async fn fetch(
     let (waiting, bytes_left) = (VecDeque::from_iter(jobs), RESULTS_BYTES_MAX);
     let is_get = |job: &Job| matches!(job.read.keys, Keys::One(_)) && job.read.at_revision.is_none();
     let is_short = waiting.len() <= SHORT_READ_ENTRIES_MAX && waiting.iter().all(is_get);
+    let is_plain = |job: &Job| !job.read.counts && job.read.at_revision.is_none();
+    let may_be_short = waiting.len() <= 2 && waiting.iter().all(is_plain);
     let reading = Arc::new(Mutex::new(Reading { waiting, done: Vec::new(), bytes_left, seen_position }));
     let held = caller.charge(0);
+    if may_be_short && !is_short {
+        reader.read_in_place(|store| reading.lock().take_short_turn(store)).transpose()?;
+        held.raise_to(RESULTS_BYTES_MAX - reading.lock().bytes_left);
+    }
     while !reading.lock().waiting.is_empty() {
         let shared = reading.clone();
         let turn = move |store: &Store| shared.lock().take_turn(store);
@@ -100,8 +107,24 @@ pub fn any_expired(txn: &TxnResult) -> bool {
 impl Reading {
     fn take_turn(&mut self, store: &Store) -> Result<(), ReadError> {
         let deadline = Instant::now() + READ_TURN;
-        while let Some(mut job) = self.waiting.pop_front() {
-            match self.advance(&mut job, store, deadline) {
+        while !self.waiting.is_empty() {
+            self.read_page(store, RESPONSE_ENTRIES_MAX, deadline)?;
+            if Instant::now() >= deadline {
+                break;
+            }
+        }
+        Ok(())
+    }
+
+    /// A few entries for each read. That is all of a lock's queue, as a rule, and the start of any other range.
+    fn take_short_turn(&mut self, store: &Store) -> Result<(), ReadError> {
+        let deadline = Instant::now() + SHORT_READ_TURN;
+        (0..self.waiting.len()).try_for_each(|_| self.read_page(store, SHORT_READ_ENTRIES_MAX, deadline))
+    }
+
+    fn read_page(&mut self, store: &Store, entries_max: usize, deadline: Instant) -> Result<(), ReadError> {
+        if let Some(mut job) = self.waiting.pop_front() {
+            match self.advance(&mut job, store, entries_max, deadline) {
                 Ok(()) if job.parts.is_empty() => self.done.push(job.result),
                 Ok(()) => self.waiting.push_front(job),
                 Err(ReadError::Expired) => self.done.push(without_reads(&job.read, &job.result)),
@@ -111,15 +134,18 @@ impl Reading {
                     return Err(error);
                 }
             }
-            if Instant::now() >= deadline {
-                break;
-            }
         }
         Ok(())
     }
 
-    /// Reads one key, or one page of a range.
-    fn advance(&mut self, job: &mut Job, store: &Store, deadline: Instant) -> Result<(), ReadError> {
+    /// Reads one key, or one page of a range. After an error it may be called again.
+    fn advance(
+        &mut self,
+        job: &mut Job,
+        store: &Store,
+        entries_max: usize,
+        deadline: Instant,
+    ) -> Result<(), ReadError> {
         if let Some(revision) = job.read.at_revision.take() {
             job.result.position = store.position_at_revision(revision)?.min(self.seen_position);
         }
@@ -135,10 +161,10 @@ impl Reading {
             job.parts.pop_front();
             return Ok(());
         }
-        job.parts.pop_front();
         let keys = store::Keys { start: &part.start, end: part.end.as_deref() };
         if job.read.counts && (job.read.entries_max == 0 || !job.result.next_key.is_empty()) {
             let (count, next) = store.count_page(keys, job.result.position)?;
+            job.parts.pop_front();
             job.result.count += count;
             if let Some(start) = next {
                 job.parts.push_front(KeyRange { start: start.into(), ..part });
@@ -150,11 +176,12 @@ impl Reading {
         let query = Query {
             keys,
             at,
-            count_max: room.clamp(1, RESPONSE_ENTRIES_MAX),
+            count_max: room.clamp(1, entries_max),
             bytes_max: if room == 0 { RESULTS_BYTES_MAX } else { self.bytes_left },
             keys_only: job.read.keys_only || room == 0,
         };
         let page = store.range(&query, || Instant::now() < deadline)?;
+        job.parts.pop_front();
         page.entries.into_iter().for_each(|entry| self.offer(job, entry));
         if let Some(last) = page.last_key.filter(|_| page.more) {
             job.parts.push_front(KeyRange { start: key_after(&last), ..part });
