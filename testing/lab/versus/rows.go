@@ -60,6 +60,8 @@ func rows(o options) (all []row) {
 	addLoops(v3Client, "put and delete", deleter, 1, some)
 	addLoops(v3Client, "grant and revoke", granter, 1, some)
 	addLoops(v3Client, "keep-alive", renewer(), 1, o.crowd)
+	farRenewer := loop{via: v3Client, callers: 1, offset: 1, makeCall: renewer(), duration: o.duration}
+	all = append(all, row{name: "v3 client keep-alive away from the leader x1", play: farRenewer.play})
 	addLoops(v3Client, "lock and unlock", locker, 1, 8)
 	watched := loop{via: grpcAPI, callers: o.crowd, idleWatchers: o.crowd, makeCall: putter, duration: o.duration}
 	all = append(all, row{name: fmt.Sprintf("gRPC put beside as many idle watchers x%d", o.crowd), play: watched.play})
