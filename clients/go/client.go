@@ -28,6 +28,7 @@ type Client struct {
 	room     *semaphore.Weighted
 	stop     context.CancelCauseFunc
 	running  sync.WaitGroup
+	signals  signals
 	seen     atomic.Uint64 // The highest position that a caller has been shown.
 
 	mu       sync.Mutex
@@ -162,9 +163,11 @@ func (c *Client) start(ctx context.Context, request *pb.Call, follows routing.Ca
 
 // finish waits for a call's answer, and cancels the call if the context ends first.
 func (c *Client) finish(ctx context.Context, p *pending) (*pb.Answer, *Error) {
+	ended := c.signals.borrow(ctx)
+	defer c.signals.giveBack(ended)
 	select {
 	case <-p.done:
-	case <-ctx.Done():
+	case <-ended.done:
 		c.driver.input(func(time.Duration) { c.driver.router.HandleCancel(p.id) })
 		<-p.done
 	}

@@ -134,7 +134,8 @@ func (s *Subscription) nextOrProgress(ctx context.Context) (Event, error) {
 	if _, err := s.selection(); err != nil {
 		return Event{}, err
 	}
-	driver := s.client.driver
+	driver, ended := s.client.driver, s.client.signals.borrow(ctx)
+	defer s.client.signals.giveBack(ended)
 	for len(s.events) == 0 {
 		view, _ := driver.look()
 		s.doubtIfDue()
@@ -157,7 +158,7 @@ func (s *Subscription) nextOrProgress(ctx context.Context) (Event, error) {
 			}
 		case <-view.outdated:
 		case <-time.After(time.Until(s.doubtDue())):
-		case <-ctx.Done():
+		case <-ended.done:
 			return Event{}, ctx.Err()
 		case <-driver.ctx.Done():
 			return Event{}, ErrClosed
