@@ -95,6 +95,7 @@ An entry is true as of its writing; [docs](../docs) describes the present.
 - [Where the processor goes at 50,000 a second](fifty-thousand.md): mostly into single gRPC messages. Also the tail of `weather`.
 - [The highest rate on separate machines](rate-on-separate-machines.md): what gives way when replicas share no cores.
 - [A connection that woke itself](needless-wake-ups.md): a cost that no profile of processor time showed.
+- [A lone put in one room](a-lone-put.md): a trace, and why neither spinning nor fewer threads wins much.
 - [One sync for a small group](one-sync.md): a second copy in place of a second sync.
 - [The write-ahead log](write-ahead-log.md): telling a torn tail from damage.
 - [The store](store-layout.md): one log, thinned, with an index of positions.

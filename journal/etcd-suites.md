@@ -50,3 +50,6 @@ One difference was a plain bug: the gateway refused a request of over 2 MiB with
 
 Tried once, and not kept as suites: Python's `etcd3gw`, and Node's `etcd3` (watches, leases, locks, STM and an election) printed the same against both servers. Of the 80 tests of Python's `etcd3` 0.12.0,
 64 passed on each. Only `test_hash` failed on Quorumline alone, since `Hash` is not served. Patroni and kube-apiserver also ran with certificates.
+
+A later run of both clients against `dev` found one more difference. Node's watchers always ask for progress, and emit each notification as a `data` event without entries: every second here, and every ten minutes with etcd's default.
+It stays, since Kubernetes' watch cache needs the short interval. Two of Python's tests raise an alarm, which is not served.

@@ -28,3 +28,22 @@ Small groups are written over *filler*, which is synced 256 KiB at a time, so th
 In the other, a replica's second copy of the state never ended. We suppose that its sources had used that room to commit a slot, and then had none to checkpoint it; that was not traced. A graceful stop now cuts the filler.
 
 **What the speed broke.** A test's 300 puts of 16 KiB now fit between two checkpoints, and so became one segment that could not be trimmed. A replica now also checkpoints once a segment's worth is unwritten.
+
+## Larger spares where a majority is near
+
+With 64 callers in one room most groups have 8 to 60 KB, and so took two syncs of a growing file. Three threads wrote in each of these ways in turn, 300 times, on one disk. The figure is the median time until the second had ended, in two runs on two machines.
+
+| a group of 32 KB | µs |
+|---|--:|
+| Two syncs of a growing file, as before | 822, 782 |
+| Two syncs over filler | 653, 585 |
+| One sync of a growing file, with a spare | 711, 551 |
+| **One sync over filler, with a spare** | 454, 423 |
+| One sync after `fallocate`, with no second copy, as etcd does | 517, 449 |
+
+With spares of 128 KB alone, 64 callers went from 13,400 to 15,000 puts a second, and on a busy machine from 15,400 to 18,300. Letting 1 or 16 slots be open before sends are spaced, in place of 2, changed nothing.
+
+The price is that such a group is written three times, so a byte of payload costs about 4.2 bytes in place of 2.2. Across regions the second sync is a thousandth of the wait. So only a replica whose round trip to a majority
+is under 5 ms starts segments of version 4, whose spares hold 64 KB. At that size the extra writes take a disk of 125 MB/s about as long as the sync that they save. If the disk saturates, groups outgrow the spares and are written once again.
+
+The first 1.5 KB of both spares now lie in the head's page, which saves a small group one write request in every second sync. That gained 38 µs in one run and 4 in the other.

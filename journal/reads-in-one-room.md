@@ -40,6 +40,24 @@ The last row ran under the heaviest outside load, which favours whoever needs le
 **Listings are not twice etcd's.** Ten pages of 1 MiB follow each other, and the client can ask for one only when it has decoded the last. So the replica's time and the client's add up, to 45 ms. Both are spread over copies, fresh pages of memory and wake-ups.
 Reading the next page ahead would hide part of the replica's share. It was not built, since it keeps a megabyte for each listing and must judge the rights again.
 
+## Callers that share a context
+
+Go's `select` locks each of its channels. A thousand callers with one context, as under an `errgroup`, all locked its `Done` channel twice for each call, and `select` had a third of the client's profile. etcd's client derives a context for each call, and never met this.
+
+| option | stale gets a second, by 1,000 | wait of 1,000 watchers | verdict |
+|---|--:|--:|---|
+| Before | 378,000 | 9.7 ms | |
+| The comparison gives each caller a context | 654,000 | 4.5 ms | It changes the workload, and helps no user. |
+| **The client keeps children of a context that it meets again** | 597,000 | 4.6 ms | Chosen. A context that is used once costs nothing more. |
+| etcd, in the same three runs | 165,000 to 173,000 | 4.3 to 4.9 ms | |
+
+These are medians of three turns on a busy machine, at real-time priority.
+
+## Short ranges, and the log's tail
+
+A watch's new entries and a lock's queue still went to a blocking thread and back. Now up to 16 new entries, and the first 16 keys of a range that is not counted, are read in place.
+With [the engine's changes](a-lone-put.md), a lone watcher's wait went from 3.3 ms to 2.6 on a busy machine, where etcd had 2.5 to 3.0. The two were not timed alone.
+
 ## The service threads at the brief's load
 
 On `steady` they took a third of a replica's processor, with over 4,000 wake-ups a second. 43% of that is the kernel's, and the profile of the rest is flat. A replica sends about twice as many pulses as answers. Fewer pulses would slow a client's failover.

@@ -27,6 +27,5 @@ which took a page out of 10,000 keys from 8.3 to 9.7 ms of the servers' time dow
 
 ## What is still slower than etcd
 
-- **A lone keep-alive**, by a factor of 20. etcd's leader renews in its memory, and [we have no leader](granted-leases.md#renewals), so it takes a commit.
-  Answering at once if the lease was renewed a moment ago would win that row and help nobody: real clients renew after a third of the time to live, and nothing waits for the answer.
-- **A lone write** had 0.6 of etcd's rate with the data in memory, and 0.7 to 0.9 on a disk. Our own client gets the same, so the cause is the commit's hand-offs between threads, which a busy machine makes dear.
+- **A lone keep-alive** took a commit, and had a twentieth of etcd's rate. It now [takes a linearizable read](granted-leases.md#keep-alives-that-need-no-commit).
+- **A lone write** had 0.6 of etcd's rate with the data in memory, and 0.7 to 0.9 on a disk. Our own client gets nearly the same, and [a trace](a-lone-put.md) shows why.

@@ -37,5 +37,5 @@ At 50,000 appends a second, in 16 s of `sustained`, the p99 was 1,594, 338 and 3
 
 - **The service's threads** are now the largest part at the brief's load.
 - **A turn is still about as dear.** Each runs all of the strategy, and looks at every open slot.
-- **In one room, 64 callers wait for the disk.** Their groups are over 8 KB, and so take two syncs of a growing file. Larger spares would cure that, if they were used only where a sync is long beside the round trip.
+- **In one room, 64 callers wait for the disk.** Their groups are over 8 KB, and so take two syncs of a growing file. [Larger spares](one-sync.md#larger-spares-where-a-majority-is-near) have since cured that.
 - **Payloads are still copied as often, and written twice.**
