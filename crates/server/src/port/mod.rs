@@ -87,6 +87,15 @@ pub struct Port {
 
 type Failure = Box<dyn std::error::Error + Send + Sync>;
 
+/// Closes a connection even if its task is dropped. The table and the connection would otherwise keep each other, and the store, alive.
+struct Closer(Arc<Connection>);
+
+impl Drop for Closer {
+    fn drop(&mut self) {
+        self.0.close();
+    }
+}
+
 impl Port {
     /// Needs a runtime.
     pub fn new(
@@ -171,6 +180,7 @@ impl Port {
     {
         let (port, connection) = (self.clone(), self.connections.open(address.ip()));
         let opening = open(connection.clone());
+        let closer = Closer(connection.clone());
         self.tasks.spawn(async move {
             let _buffers = connection.charge(CONNECTION_OVERHEAD_BYTES);
             let was_used = AtomicBool::new(false);
@@ -183,7 +193,7 @@ impl Port {
                 }
                 () = port.unused(&was_used) => {}
             }
-            connection.close();
+            drop(closer);
             drop(descriptor);
         });
     }
