@@ -315,17 +315,6 @@ impl<T> Replica<T> {
         self.repairs.handle_whole_under(disk);
     }
 
-    /// Where a majority is near, votes and decides ahead of the [tick](Self::tick), and returns true. Poll the writes and the jobs
-    /// then, so that the disks work during the rest of the turn. That costs a little processor time, which only pays in one room.
-    pub fn advance(&mut self, now: Duration) -> bool {
-        let is_due = self.has_news && self.status.is_near_majority();
-        if is_due {
-            self.review_space(now);
-            self.consensus.advance(now);
-        }
-        is_due
-    }
-
     /// Acts on everything that was handed in, and on the time that has passed.
     pub fn tick(&mut self, now: Duration) {
         self.has_room = false;

@@ -39,6 +39,17 @@ impl<T> Replica<T> {
             .fold(unpacked, Result::and)
     }
 
+    /// Where a majority is near, votes and decides ahead of the [tick](Self::tick), and returns true. Poll the writes and the jobs
+    /// then, so that the disks work during the rest of the turn. That costs a little processor time, which only pays in one room.
+    pub fn advance(&mut self, now: Duration) -> bool {
+        let is_due = self.has_news && self.status.is_near_majority();
+        if is_due {
+            self.review_space(now);
+            self.consensus.advance(now);
+        }
+        is_due
+    }
+
     /// The first half of [`Self::handle_datagram`], for a simulator that traces or drops messages.
     pub fn unpack(
         &mut self,
