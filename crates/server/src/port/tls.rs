@@ -112,8 +112,7 @@ fn check_is_acceptable(files: &Credentials) -> Result<()> {
 }
 
 fn acceptor(files: &Credentials) -> Result<(TlsAcceptor, Verifier)> {
-    #[allow(deprecated, reason = "ring lacks post-quantum key exchange, but builds with no extra tools")]
-    let provider = Arc::new(rustls::crypto::ring::default_provider());
+    let provider = quorumline_transport::crypto_provider();
     let mut authorities = RootCertStore::empty();
     for authority in quorumline_pem::certificates(&files.authority)? {
         authorities.add(authority)?;
