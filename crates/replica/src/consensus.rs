@@ -294,6 +294,16 @@ impl Consensus {
         self.agreement.handle_skipped(checkpoint, answer);
     }
 
+    /// See [`Strategy::inflow_bytes_per_s`].
+    pub fn inflow_bytes_per_s(&self) -> f64 {
+        self.strategy.inflow_bytes_per_s()
+    }
+
+    /// SCRATCH
+    pub fn debug(&self) -> String {
+        self.strategy.debug(&self.agreement)
+    }
+
     /// What has been agreed, to read only.
     pub fn agreement(&self) -> &Agreement {
         &self.agreement

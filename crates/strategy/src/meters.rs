@@ -27,6 +27,7 @@ impl Rate {
 #[derive(Debug, Default)]
 pub(crate) struct Meters {
     commands: Rate,
+    fresh_bytes: Rate,
     /// The end and the start time of each write to the WAL that is not yet synced.
     syncing: VecDeque<(u64, Duration)>,
     sync_time: Duration,
@@ -36,6 +37,14 @@ pub(crate) struct Meters {
 impl Meters {
     pub fn count_commands(&mut self, count: usize) {
         self.commands.count += count;
+    }
+
+    pub fn count_fresh_bytes(&mut self, bytes: usize) {
+        self.fresh_bytes.count += bytes;
+    }
+
+    pub fn fresh_bytes_per_s(&self) -> f64 {
+        self.fresh_bytes.per_s
     }
 
     pub fn handle_write(&mut self, now: Duration, end: u64) {
@@ -58,6 +67,7 @@ impl Meters {
         // draw the first proposer towards that site for seconds.
         let latest_per_s = (self.commands.count + CHANCE_COMMANDS) as f64 / elapsed.as_secs_f64();
         self.commands.settle(elapsed);
+        self.fresh_bytes.settle(elapsed);
         self.commands.per_s = self.commands.per_s.min(2.0 * latest_per_s);
 
         self.settled_at = now;

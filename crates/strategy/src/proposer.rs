@@ -183,7 +183,7 @@ impl Evidence<'_> {
     /// The first proposer talks, but its links drop its batches, and no repair has come in time. If the links to us are
     /// full, they drop everyone's, and its heir would do no better.
     fn is_losing_batches(&self, first: Incarnation, agreement: &Agreement) -> bool {
-        if !self.situation.has_idle_links {
+        if !self.situation.has_idle_links || quorumline_flow::k!("NOLOSING") {
             return false;
         }
         let direct_end = self.arrivals.of(first).direct_end;

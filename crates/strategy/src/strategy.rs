@@ -99,6 +99,9 @@ impl Strategy {
                     self.supplies.pass_on(now, from, &BatchRef { incarnation, index, onward }, bytes, is_new);
                     if is_new {
                         self.fetcher.handle_new_batch(incarnation, bytes);
+                        if index >= agreement.lanes().applied_somewhere().count(incarnation) {
+                            self.meters.count_fresh_bytes(bytes);
+                        }
                     }
                 }
             }
@@ -176,7 +179,7 @@ impl Strategy {
     ) -> Vec<RelayOrder> {
         // If either of us has lost a majority, it is more likely a spike, after which the owners' own copies will come.
         let heard = agreement.members().voters().filter(|(id, _)| !heartbeat.suspects.contains(id));
-        if !heartbeat.welcomes_hedges
+        if !heartbeat.welcomes_hedges && !quorumline_flow::k!("ORPH") || quorumline_flow::k!("NOORPHAN")
             || !self.situation.connected
             || heard.count() < agreement.members().quorum()
         {
@@ -193,7 +196,12 @@ impl Strategy {
         };
         let status = self.peers.get(from).and_then(|peer| peer.status.as_ref());
         let orphaned = status.into_iter().flat_map(|status| status.held_lanes()).filter(is_orphaned);
-        orphaned.map(|from| RelayOrder { from, is_hedge: true }).collect()
+        let order = |from: Prefix| {
+            let held = agreement.lanes().get(from.incarnation).map_or(0, |lane| lane.held());
+            let least = if heartbeat.welcomes_hedges { 0 } else { held.saturating_sub(quorumline_flow::k!("ORPH", 0.0) as u64) };
+            RelayOrder { from: Prefix { count: from.count.max(least), ..from }, is_hedge: heartbeat.welcomes_hedges }
+        };
+        orphaned.map(order).collect()
     }
 
     /// An earlier process knew that this member was removed. Like a peer's word, that holds until we hear a majority.
@@ -230,8 +238,8 @@ impl Strategy {
         allowance.spare_bytes = allowance.spare_bytes.min(FLUSH_BYTES_MAX);
         allowance.round_trip = allowance.round_trip.max(self.situation.pace.floor);
         if !self.lane_has_room(agreement) {
-            allowance.is_cut_off = self.is_cut_off() && agreement.queued_bytes() >= CUT_OFF_QUEUED_BYTES_MAX;
-            allowance = allowance.at_most(CUT_OFF_QUEUED_BYTES_MAX);
+            allowance.is_cut_off = self.is_cut_off() && agreement.queued_bytes() >= (quorumline_flow::k!("COQ", 256.0) as usize) << 10;
+            allowance = allowance.at_most((quorumline_flow::k!("COQ", 256.0) as usize) << 10);
         }
         let least = LANE_BYTES_MIN.saturating_sub(agreement.unapplied_bytes());
         (allowance.after(agreement.queued_bytes()).at_least(least), is_tight)
@@ -333,7 +341,7 @@ impl Strategy {
 
         self.situation = Situation::assess(now, agreement, &self.peers, &self.settings);
         if !self.situation.connected && self.connected_at.is_some() {
-            self.stormy_until = now + STORM_MEMORY;
+            self.stormy_until = now + if quorumline_flow::k!("NOSTORM") { Duration::ZERO } else { STORM_MEMORY };
         }
         let first = agreement.tip().era.first().and_then(|incarnation| self.peers.get(incarnation.member));
         if first.is_some_and(|first| !first.is_up()) {
@@ -373,7 +381,7 @@ impl Strategy {
 
     fn lane_has_room(&self, agreement: &Agreement) -> bool {
         agreement.lane_has_room()
-            && (!self.is_cut_off() || self.unapplied_batches(agreement) < CUT_OFF_BATCHES_MAX)
+            && (!self.is_cut_off() || self.unapplied_batches(agreement) < quorumline_flow::k!("COB", 128.0) as u64)
     }
 
     fn unapplied_batches(&self, agreement: &Agreement) -> u64 {
@@ -384,7 +392,7 @@ impl Strategy {
     /// A sudden leap in delay is a short silence for us, and then as long again for the peers' word that they hear us.
     fn is_cut_off(&self) -> bool {
         let Situation { now, pace: Pace { retry_delay, .. }, .. } = self.situation;
-        self.connected_at.is_none_or(|at| now > at + retry_delay) || now > self.heard_at + 2 * retry_delay
+        self.connected_at.is_none_or(|at| now > at + retry_delay.mul_f64(quorumline_flow::k!("COT", 1.0))) || now > self.heard_at + 2 * retry_delay
     }
 
     /// What to send along with agreement's messages: our measurements if they are due, and a heartbeat for each peer.
@@ -418,6 +426,21 @@ impl Strategy {
         }
         self.peers.handle_sent(now, working);
         (measurements, heartbeats)
+    }
+
+    /// How fast the other replicas' lanes grow.
+    pub fn inflow_bytes_per_s(&self) -> f64 {
+        self.meters.fresh_bytes_per_s()
+    }
+
+    /// SCRATCH
+    pub fn debug(&self, agreement: &Agreement) -> String {
+        format!(
+            "{} lag {:4} open {:3}",
+            self.supplies.debug(),
+            self.situation.furthest_applied.saturating_sub(agreement.applied().slot()),
+            agreement.tip().undecided.len()
+        )
     }
 
     /// When to tick if nothing comes in before.
@@ -456,7 +479,7 @@ impl Strategy {
         let (Situation { now, current, pace: Pace { floor, .. }, .. }, me) = (self.situation, agreement.me());
         let removed =
             agreement.applied().was_removed(me) || (self.is_told_removed && !self.situation.connected);
-        let hiccup = if self.situation.has_idle_links { HICCUP } else { HICCUP_WHEN_BUSY };
+        let hiccup = if self.situation.has_idle_links || quorumline_flow::k!("NOHICCUP") { HICCUP } else { HICCUP_WHEN_BUSY };
         let connected = self.connected_at.is_some_and(|at| now <= at + hiccup);
         let members = self.peers.all().filter(|(_, peer)| peer.is_member);
         Status {

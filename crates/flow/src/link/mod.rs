@@ -471,6 +471,7 @@ impl Link {
             own_wait: wait,
             bytes_per_s,
             own_bytes_per_s: bytes_per_s,
+            uplink_bytes_per_s: f64::INFINITY,
             spare_bytes,
             prepaid_bytes: 0,
             is_heard: self.is_heard(now),

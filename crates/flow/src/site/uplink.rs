@@ -50,12 +50,12 @@ impl<P: Copy + Ord> Uplink<P> {
 
     /// The next sample for this link's own estimate, without what the uplink is to blame for.
     pub fn poll_sample(&mut self, link: P) -> Option<Sample> {
-        if !self.is_to_blame() {
+        if !self.is_to_blame() || crate::k!("BOTH") && self.pacer.estimate.is_losing() {
             return self.common.poll_whole(link);
         }
         // While the uplink's queue leaps or drops packets, it is not known how much of that each link has met.
         let sample = self.common.poll_own(link)?;
-        Some(if self.pacer.estimate.is_overflowing() { sample.unhindered() } else { sample })
+        Some(if self.pacer.estimate.is_overflowing() && !crate::k!("SEE") { sample.unhindered() } else { sample })
     }
 
     pub fn forget(&mut self, link: P) {
@@ -76,6 +76,7 @@ impl<P: Copy + Ord> Uplink<P> {
         Capacity {
             wait: own.wait.max(pacer.busy_for(now)),
             bytes_per_s: own.bytes_per_s.min(link.pulled_share() * self.share_bytes_per_s()),
+            uplink_bytes_per_s: link.pulled_share() * pacer.estimate.capacity_bytes_per_s(),
             spare_bytes: own.spare_bytes.min(spare_bytes),
             ..own
         }

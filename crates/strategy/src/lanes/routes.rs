@@ -80,6 +80,42 @@ pub(crate) fn choose(me: MemberId, routes: &mut [Route], is_crowded: bool, peers
     }
 }
 
+pub(crate) fn choose2(me: MemberId, routes: &mut [Route], uplink_wait: Duration, peers: &Peers) {
+    use quorumline_flow::{k, kms};
+    let toll = |wait: Duration| wait.saturating_sub(kms!("W0", 10.0)).mul_f64(k!("G", 4.0));
+    if toll(uplink_wait).is_zero() && routes.iter().all(|route| !route.is_thin) {
+        return;
+    }
+    routes.sort_by_key(|route| {
+        (
+            if route.is_thin { route.wait.max(WAIT_NORMAL) } else { Duration::ZERO },
+            !route.is_first,
+            peers.get(route.to).map(Peer::distance),
+        )
+    });
+    for next in 1..routes.len() {
+        let Route { to, wait, is_thin, .. } = routes[next];
+        let through = |first: &Route| {
+            let (helper, target) = (peers.get(first.to)?, peers.get(to)?);
+            let is_sound = !helper.is_suspected() && !helper.suspects(me) && !target.suspects(first.to);
+            let onward =
+                helper.measurements.link_to(to).filter(|link| is_sound && link.wait <= WAIT_NORMAL)?;
+            let detour = (helper.distance() + onward.round_trip.into()).one_way_beyond(target.distance())
+                + (onward.wait + HOP).into();
+            let via = Via { peer: first.to, wait: first.wait.max(uplink_wait), detour };
+            let full = if onward.headroom.idle_kb_per_s == 0 && !is_thin { kms!("HF", 0.0) } else { Duration::ZERO };
+            Some((detour + (first.wait + toll(onward.wait) + full).into(), via))
+        };
+        let best = routes[..next]
+            .iter()
+            .filter(|route| route.via.is_none())
+            .filter_map(through)
+            .min_by_key(|(cost, _)| *cost);
+        let direct = if is_thin { price(wait) } else { Duration::ZERO } + toll(uplink_wait);
+        routes[next].via = best.filter(|(cost, _)| *cost < direct.into()).map(|(_, via)| via);
+    }
+}
+
 fn price(wait: Duration) -> Duration {
     wait + wait.saturating_sub(WAIT_NORMAL) * (PRICE_FACTOR - 1)
 }

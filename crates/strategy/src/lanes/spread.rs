@@ -69,6 +69,7 @@ impl Spread {
             peers.get(incarnation.member).is_some_and(|owner| is_full(owner, peers))
         };
         let mut lacking = Vec::new();
+        if quorumline_flow::k!("NOLACK") { return lacking; }
         for &incarnation in self.distrusted_until.keys().filter(is_thin) {
             // A cut that seals the lane counts more batches than there are.
             let end = agreement
@@ -89,7 +90,31 @@ impl Spread {
     /// The part of what we could propose that we can expect the recorders to hold.
     pub fn limit(&self, now: Duration, agreement: &Agreement, peers: &Peers) -> Cut {
         let cut = agreement.proposable();
-        if self.distrusted_until.is_empty() {
+        if quorumline_flow::k!("SP2") {
+            let limit = |Prefix { incarnation, count }| {
+                let lane = agreement.lanes().get(incarnation).filter(|_| incarnation != agreement.incarnation());
+                let Some(lane) = lane else { return Prefix { incarnation, count } };
+                let has_returned = peers.get(incarnation.member).is_some_and(|owner| !owner.is_suspected() && now < owner.absent_at + quorumline_flow::kms!("RET", 500.0));
+                let expected = |peer: &Peer| {
+                    let held = peer.held(incarnation);
+                    let Some(next) = lane.get(held).filter(|_| !has_returned) else { return held };
+                    let until = next.arrived_at() + peer.round_trip() + peers.pace().slack.mul_f64(quorumline_flow::k!("SL", 1.0));
+                    if until >= now { return count; }
+                    let until = until.saturating_sub((now - until).mul_f64(quorumline_flow::k!("FADE", 0.0)));
+                    lane.from(held).find(|(_, batch)| batch.arrived_at() > until).map_or(count, |(index, _)| index)
+                };
+                let mut held: Vec<_> = receivers(agreement.me(), incarnation, peers).map(expected).collect();
+                held.sort_by(|a, b| b.cmp(a));
+                let held_by = |receivers: usize| held.iter().take(receivers).copied().fold(count, u64::min);
+                let quorum = agreement.members().quorum();
+                let (without_owner, with_owner) = (held_by(quorum - 1), held_by(quorum.saturating_sub(2)));
+                let is_recent = |(_, batch): &(_, &HeldBatch)| now < batch.arrived_at() + peers.pace().retry_delay;
+                let recent_from = lane.from(without_owner).find(is_recent).map_or(count, |(index, _)| index);
+                Prefix { incarnation, count: with_owner.min(recent_from).max(without_owner) }
+            };
+            return cut.prefixes().map(limit).collect();
+        }
+        if self.distrusted_until.is_empty() || quorumline_flow::k!("NOSPREAD") {
             return cut;
         }
         let limit = |Prefix { incarnation, count }| {
@@ -98,8 +123,13 @@ impl Spread {
                 .get(incarnation)
                 .filter(|_| self.distrusted_until.contains_key(&incarnation));
             let Some(lane) = lane else { return Prefix { incarnation, count } };
-            let mut held: Vec<_> =
-                receivers(agreement.me(), incarnation, peers).map(|peer| peer.held(incarnation)).collect();
+            let expected = |peer: &Peer| {
+                let held = peer.held(incarnation);
+                let Some(last) = held.checked_sub(1).and_then(|last| lane.get(last)).filter(|_| quorumline_flow::k!("SP")) else { return held };
+                let until = last.arrived_at() + peer.round_trip().mul_f64(quorumline_flow::k!("SP", 0.0));
+                held + lane.from(held).take_while(|(_, batch)| batch.arrived_at() <= until).count() as u64
+            };
+            let mut held: Vec<_> = receivers(agreement.me(), incarnation, peers).map(expected).collect();
             held.sort_by(|a, b| b.cmp(a));
             let held_by = |receivers: usize| held.iter().take(receivers).copied().fold(count, u64::min);
             let quorum = agreement.members().quorum();

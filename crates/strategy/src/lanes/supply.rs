@@ -37,6 +37,7 @@ const WITHHOLD_AFTER: Duration = Duration::from_millis(100);
 struct Supply {
     capacity: Capacity,
     outbox: Outbox,
+    sharers: Option<f64>,
     /// Nobody hears the peer, so we leave its link to its site's clients.
     is_withheld: bool,
     /// The longest detour that a batch for it has lately been given, and until when that batch may be on its way.
@@ -64,11 +65,12 @@ impl Supply {
         self.outbox.tick(self.capacity.in_flight_from, |BatchRef { incarnation, index, onward }, since| {
             let is_applied = *index < agreement.lanes().applied_somewhere().count(*incarnation);
             let has_it = onward.is_empty() && *index < peer.applied_of(*incarnation);
-            has_it || (is_applied && (self.is_withheld || now >= since + OWED_TIME))
+            has_it || (is_applied && (self.is_withheld || now >= since + if peer.is_current() { quorumline_flow::kms!("OWED", 1000.0) } else { quorumline_flow::kms!("OWEDL", 1000.0) }))
         });
     }
 
     fn is_thin(&self) -> bool {
+        if quorumline_flow::k!("THIN") { return self.own_wait() > quorumline_flow::kms!("THIN", 0.0); }
         self.was_waiting || self.own_wait() > WAIT_LONG
     }
 
@@ -78,7 +80,11 @@ impl Supply {
 
     /// What is left of the link behind the batches that wait for it.
     fn capacity(&self) -> Capacity {
-        self.capacity.behind(if self.is_withheld { 0 } else { self.outbox.sole.bytes() })
+        let mut capacity = self.capacity;
+        if let Some(sharers) = self.sharers.filter(|_| quorumline_flow::k!("FW")) {
+            capacity.bytes_per_s = capacity.own_bytes_per_s.min(capacity.uplink_bytes_per_s / sharers);
+        }
+        capacity.behind(if self.is_withheld { 0 } else { self.outbox.sole.bytes() })
     }
 
     fn wait(&self) -> Duration {
@@ -239,20 +245,51 @@ impl Supplies {
                 supply.outbox.sole.push(Queued { batch_ref, bytes, since: now });
             }
         }
+        self.share_uplink();
     }
 
     fn routes(&self, agreement: &Agreement, peers: &Peers) -> Vec<Route> {
         let (me, first) = (agreement.me(), agreement.tip().era.first().map(|incarnation| incarnation.member));
         let route = |(&to, supply): (_, &Supply)| Route {
             to,
-            wait: if self.crowding.is_crowded { supply.wait() } else { supply.own_wait() },
+            wait: if self.crowding.is_crowded && !quorumline_flow::k!("R") { supply.wait() } else { supply.own_wait() },
             is_thin: supply.is_thin(),
             is_first: Some(to) == first,
             via: None,
         };
         let mut routes: Vec<_> = self.supplies.iter().filter(|(_, it)| !it.is_declined).map(route).collect();
+        if quorumline_flow::k!("R") {
+            routes::choose2(me, &mut routes, self.uplink_wait(peers), peers);
+            return routes;
+        }
         routes::choose(me, &mut routes, self.crowding.is_crowded, peers);
         routes
+    }
+
+    /// How long the uplink needs for the batches that current peers wait for.
+    fn uplink_wait(&self, peers: &Peers) -> Duration {
+        let counts = |(id, supply): &(&MemberId, &Supply)| {
+            !supply.is_withheld && !supply.is_thin() && peers.get(**id).is_some_and(Peer::is_current)
+        };
+        let seconds = |(_, it): (_, &Supply)| {
+            it.outbox.sole.bytes().saturating_sub(it.capacity.prepaid_bytes) as f64 / it.capacity.uplink_bytes_per_s
+        };
+        Duration::from_secs_f64(self.supplies.iter().filter(counts).map(seconds).sum::<f64>().abs())
+    }
+
+    /// Links with shorter queues leave their turns at the uplink to the others.
+    fn share_uplink(&mut self) {
+        let queued = |it: &Supply| if it.is_withheld { 0 } else { it.outbox.sole.bytes() };
+        let all: Vec<_> = self.supplies.values().map(queued).collect();
+        for supply in self.supplies.values_mut() {
+            let own = queued(supply);
+            supply.sharers = (own > 0).then(|| all.iter().map(|other| own.min(*other)).sum::<usize>() as f64 / own as f64);
+        }
+    }
+
+    pub fn debug(&self) -> String {
+        let waits: Vec<_> = self.supplies.values().map(|it| format!("{:3}", it.wait().as_millis())).collect();
+        format!("waits {} {}", waits.join(" "), if self.crowding.is_crowded { 'X' } else { ' ' })
     }
 
     /// How long a batch that we pass on to this peer would wait for the link.
