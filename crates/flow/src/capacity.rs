@@ -24,7 +24,7 @@ pub struct Capacity {
     pub bytes_per_s: f64,
     /// The rate at which it would with the uplink to itself.
     pub own_bytes_per_s: f64,
-    /// The rate at which all links together pull messages.
+    /// The rate at which all links together pull messages. It is infinite until the uplink has been measured.
     pub uplink_bytes_per_s: f64,
     /// How many bytes it would take within the spare rates.
     pub spare_bytes: usize,
@@ -133,7 +133,7 @@ impl Allowance {
         capacities.sort_by_key(|capacity| std::cmp::Reverse(capacity.lane_bytes()));
         // A slot needs one majority that holds every lane. So once even our best links wait, we keep to the worst.
         let is_tight = capacities.iter().filter(|capacity| capacity.wait <= WAIT_NORMAL).count() <= last;
-        let capacity = capacities[if is_tight && !crate::k!("NOTIGHT") { capacities.len() - 1 } else { last }];
+        let capacity = capacities[if is_tight { capacities.len() - 1 } else { last }];
         (
             Self {
                 bytes: capacity.lane_bytes(),

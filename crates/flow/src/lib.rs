@@ -26,29 +26,3 @@ pub use capacity::{Allowance, Capacity, WAIT_NORMAL};
 pub use ledger::Ledger;
 pub use link::{Class, Control, LinkStats, Malformed, Unpacker, pack, packet_bytes};
 pub use site::{Links, Transmit};
-
-/// SCRATCH
-#[macro_export]
-macro_rules! k {
-    ($name:literal) => {
-        $crate::k!($name, 0.0) != 0.0
-    };
-    ($name:literal, $default:expr) => {{
-        static V: std::sync::OnceLock<Option<f64>> = std::sync::OnceLock::new();
-        V.get_or_init(|| $crate::knob($name)).unwrap_or($default)
-    }};
-}
-/// SCRATCH
-#[macro_export]
-macro_rules! kms {
-    ($name:literal, $default:expr) => {
-        std::time::Duration::from_micros(($crate::k!($name, $default) * 1e3) as u64)
-    };
-}
-/// SCRATCH
-pub fn knob(name: &str) -> Option<f64> {
-    std::env::var("K").ok()?.split(',').rev().find_map(|it| {
-        let (key, value) = it.split_once('=').unwrap_or((it, "1"));
-        (key == name).then(|| value.parse().unwrap())
-    })
-}

@@ -299,11 +299,6 @@ impl Consensus {
         self.strategy.inflow_bytes_per_s()
     }
 
-    /// SCRATCH
-    pub fn debug(&self) -> String {
-        self.strategy.debug(&self.agreement)
-    }
-
     /// What has been agreed, to read only.
     pub fn agreement(&self) -> &Agreement {
         &self.agreement

@@ -456,6 +456,9 @@ impl<T> Replica<T> {
         let heartbeat = ClientHeartbeat::new(&self.status, self.status.as_of < self.overloaded_until);
         ClientHeartbeat {
             expected_wait: heartbeat.expected_wait + self.waiters.admission().queue_wait(self.status.as_of),
+            lag: heartbeat
+                .lag
+                .on_downlink(self.links.downlink_bytes_per_s(), self.consensus.inflow_bytes_per_s()),
             ..heartbeat
         }
     }

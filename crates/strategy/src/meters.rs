@@ -27,7 +27,8 @@ impl Rate {
 #[derive(Debug, Default)]
 pub(crate) struct Meters {
     commands: Rate,
-    fresh_bytes: Rate,
+    /// The bytes of the other lanes' undecided batches.
+    inflow: Rate,
     /// The end and the start time of each write to the WAL that is not yet synced.
     syncing: VecDeque<(u64, Duration)>,
     sync_time: Duration,
@@ -39,12 +40,12 @@ impl Meters {
         self.commands.count += count;
     }
 
-    pub fn count_fresh_bytes(&mut self, bytes: usize) {
-        self.fresh_bytes.count += bytes;
+    pub fn count_inflow(&mut self, bytes: usize) {
+        self.inflow.count += bytes;
     }
 
-    pub fn fresh_bytes_per_s(&self) -> f64 {
-        self.fresh_bytes.per_s
+    pub fn inflow_bytes_per_s(&self) -> f64 {
+        self.inflow.per_s
     }
 
     pub fn handle_write(&mut self, now: Duration, end: u64) {
@@ -66,8 +67,8 @@ impl Meters {
         // A burst is forgotten as soon as it is over. The backlog of a site that returns would otherwise
         // draw the first proposer towards that site for seconds.
         let latest_per_s = (self.commands.count + CHANCE_COMMANDS) as f64 / elapsed.as_secs_f64();
+        self.inflow.settle(elapsed);
         self.commands.settle(elapsed);
-        self.fresh_bytes.settle(elapsed);
         self.commands.per_s = self.commands.per_s.min(2.0 * latest_per_s);
 
         self.settled_at = now;

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use quorumline_agreement::{Agreement, Cut, Incarnation, MemberId, Moves, Opening, Prefix, SlotId};
 
-use crate::lanes::{Arrivals, Spread, names_lost_batch};
+use crate::lanes::{Arrivals, names_lost_batch, spread};
 use crate::order::{Ordering, after_notice};
 use crate::overdue::Overdue;
 use crate::peers::{Pace, Peers};
@@ -21,7 +21,6 @@ pub(crate) struct Evidence<'a> {
     pub situation: &'a Situation,
     pub peers: &'a Peers,
     pub arrivals: &'a Arrivals,
-    pub spread: &'a Spread,
     pub ordering: &'a Ordering,
     pub hedging_delay: Duration,
 }
@@ -143,7 +142,7 @@ impl Evidence<'_> {
     }
 
     fn opening_cut(&self, agreement: &Agreement) -> Cut {
-        self.spread.limit(self.situation.now, agreement, self.peers)
+        spread::limit(self.situation.now, agreement, self.peers)
     }
 
     /// What to propose as one of equals. Each step of such a slot waits for every batch that any proposal names. On full
@@ -183,7 +182,7 @@ impl Evidence<'_> {
     /// The first proposer talks, but its links drop its batches, and no repair has come in time. If the links to us are
     /// full, they drop everyone's, and its heir would do no better.
     fn is_losing_batches(&self, first: Incarnation, agreement: &Agreement) -> bool {
-        if !self.situation.has_idle_links || quorumline_flow::k!("NOLOSING") {
+        if !self.situation.has_idle_links {
             return false;
         }
         let direct_end = self.arrivals.of(first).direct_end;

@@ -53,7 +53,7 @@ impl Situation {
         let headroom = peers.inbound_headroom();
         let is_full = peers.are_most_links_full();
         let least_spacing =
-            settings.slot_spacing.max(if is_full && !quorumline_flow::k!("NOSPACE") { SPACING_WHEN_FULL } else { Duration::ZERO });
+            settings.slot_spacing.max(if is_full { SPACING_WHEN_FULL } else { Duration::ZERO });
         Self {
             now,
             connected: hears_majority_without(None, agreement, peers),

@@ -3,13 +3,13 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use quorumline_agreement::limits::FLUSH_BYTES_MAX;
+use quorumline_agreement::limits::{BATCH_BYTES_MAX, FLUSH_BYTES_MAX};
 use quorumline_agreement::{Agreement, EraId, Heard, Incarnation, Malformed, MemberId, Moves, Prefix};
 use quorumline_flow::{Allowance, Capacity, Class};
 
 use crate::cadence::{Backlog, Cadence};
 use crate::catch_up;
-use crate::lanes::{Arrivals, BatchRef, Fetcher, Spread, Supplies};
+use crate::lanes::{Arrivals, BatchRef, Fetcher, Supplies, spread};
 use crate::message::{Heartbeat, Message, RelayOrder, Stamp};
 use crate::meters::Meters;
 use crate::order::Ordering;
@@ -31,8 +31,12 @@ const STORM_MEMORY: Duration = Duration::from_secs(3);
 /// How far our lane may run on while we hear no majority, or none hears us. Peers must fetch all of it before they can apply
 /// any of what follows, so this bounds the time to resume after a cut of any length.
 const CUT_OFF_BATCHES_MAX: u64 = 128;
-/// How much may then wait to enter it. The rest waits in admission, where later appends can pass it.
+/// What may then wait to enter it: as much as the links carry in this time, up to these bytes. The rest waits in admission,
+/// where later appends can pass it.
+const CUT_OFF_QUEUED_TIME: Duration = Duration::from_millis(10);
 const CUT_OFF_QUEUED_BYTES_MAX: usize = 256 << 10;
+/// How many of a lost owner's last batches we push to a peer whose links are busy.
+const ORPHANED_BATCHES_WHEN_BUSY: u64 = 8;
 /// A lane with less than this unapplied is not what the links wait for, so it takes an append whatever they say. A
 /// link that seems to be needed may lead to a faulty peer, and be full for good.
 const LANE_BYTES_MIN: usize = 1 << 10;
@@ -55,7 +59,6 @@ pub struct Strategy {
     meters: Meters,
     arrivals: Arrivals,
     fetcher: Fetcher,
-    spread: Spread,
     supplies: Supplies,
     ordering: Ordering,
     proposer: Proposer,
@@ -99,9 +102,9 @@ impl Strategy {
                     self.supplies.pass_on(now, from, &BatchRef { incarnation, index, onward }, bytes, is_new);
                     if is_new {
                         self.fetcher.handle_new_batch(incarnation, bytes);
-                        if index >= agreement.lanes().applied_somewhere().count(incarnation) {
-                            self.meters.count_fresh_bytes(bytes);
-                        }
+                    }
+                    if is_new && index >= agreement.lanes().applied_somewhere().count(incarnation) {
+                        self.meters.count_inflow(bytes);
                     }
                 }
             }
@@ -168,9 +171,9 @@ impl Strategy {
         self.peers.set_tunnels(tunnel);
     }
 
-    /// The relays that a peer which welcomes hedges asks for without naming them: the lanes whose owners we both have just
+    /// The relays that a peer asks for without naming them: the lanes whose owners we both have just
     /// lost. Links that break take the packets in flight, which leaves each of us with a different end of such a lane,
-    /// and nothing commits until most have the longest.
+    /// and nothing commits until most have the longest. Every peer pushes these, so on busy links they are only the last few.
     fn orphaned_lanes(
         &self,
         from: MemberId,
@@ -179,10 +182,7 @@ impl Strategy {
     ) -> Vec<RelayOrder> {
         // If either of us has lost a majority, it is more likely a spike, after which the owners' own copies will come.
         let heard = agreement.members().voters().filter(|(id, _)| !heartbeat.suspects.contains(id));
-        if !heartbeat.welcomes_hedges && !quorumline_flow::k!("ORPH") || quorumline_flow::k!("NOORPHAN")
-            || !self.situation.connected
-            || heard.count() < agreement.members().quorum()
-        {
+        if !self.situation.connected || heard.count() < agreement.members().quorum() {
             return Vec::new();
         }
         let is_orphaned = |&Prefix { incarnation, .. }: &Prefix| {
@@ -196,10 +196,14 @@ impl Strategy {
         };
         let status = self.peers.get(from).and_then(|peer| peer.status.as_ref());
         let orphaned = status.into_iter().flat_map(|status| status.held_lanes()).filter(is_orphaned);
-        let order = |from: Prefix| {
-            let held = agreement.lanes().get(from.incarnation).map_or(0, |lane| lane.held());
-            let least = if heartbeat.welcomes_hedges { 0 } else { held.saturating_sub(quorumline_flow::k!("ORPH", 0.0) as u64) };
-            RelayOrder { from: Prefix { count: from.count.max(least), ..from }, is_hedge: heartbeat.welcomes_hedges }
+        let order = |from @ Prefix { incarnation, count }| {
+            if heartbeat.welcomes_hedges {
+                return RelayOrder { from, is_hedge: true };
+            }
+            let held = agreement.lanes().get(incarnation).map_or(0, |lane| lane.held());
+            let count = count.max(held.saturating_sub(ORPHANED_BATCHES_WHEN_BUSY));
+            // A hedge would wait until our own lane left room for it.
+            RelayOrder { from: Prefix { incarnation, count }, is_hedge: false }
         };
         orphaned.map(order).collect()
     }
@@ -238,8 +242,10 @@ impl Strategy {
         allowance.spare_bytes = allowance.spare_bytes.min(FLUSH_BYTES_MAX);
         allowance.round_trip = allowance.round_trip.max(self.situation.pace.floor);
         if !self.lane_has_room(agreement) {
-            allowance.is_cut_off = self.is_cut_off() && agreement.queued_bytes() >= (quorumline_flow::k!("COQ", 256.0) as usize) << 10;
-            allowance = allowance.at_most((quorumline_flow::k!("COQ", 256.0) as usize) << 10);
+            let most = (allowance.bytes_per_s * CUT_OFF_QUEUED_TIME.as_secs_f64()) as usize;
+            let most = most.clamp(BATCH_BYTES_MAX, CUT_OFF_QUEUED_BYTES_MAX);
+            allowance.is_cut_off = self.is_cut_off() && agreement.queued_bytes() >= most;
+            allowance = allowance.at_most(if self.is_cut_off() { most } else { CUT_OFF_QUEUED_BYTES_MAX });
         }
         let least = LANE_BYTES_MIN.saturating_sub(agreement.unapplied_bytes());
         (allowance.after(agreement.queued_bytes()).at_least(least), is_tight)
@@ -273,16 +279,10 @@ impl Strategy {
     pub fn tick(&mut self, now: Duration, moves: &mut Moves) -> bool {
         self.set_clock(now);
         self.observe(now, moves);
-        let Self { peers, situation, arrivals, spread, ordering, .. } = self;
+        let Self { peers, situation, arrivals, ordering, .. } = self;
         let (peers, situation, arrivals) = (&*peers, &*situation, &*arrivals);
-        let evidence = Evidence {
-            situation,
-            peers,
-            arrivals,
-            spread,
-            ordering,
-            hedging_delay: self.settings.hedging_delay,
-        };
+        let evidence =
+            Evidence { situation, peers, arrivals, ordering, hedging_delay: self.settings.hedging_delay };
         self.proposer.hedge(moves, &evidence);
         self.retry.tick(moves, peers, situation);
         self.fetcher.tick(situation, moves, arrivals, peers);
@@ -325,7 +325,7 @@ impl Strategy {
             let covered = opening.is_some().then(|| moves.tip().covered.clone());
             moves.extend_lane(opening);
             for (to, incarnation, index) in
-                covered.iter().flat_map(|cut| self.spread.lacking(cut, moves, &self.peers))
+                covered.iter().flat_map(|cut| spread::lacking(now, cut, moves, &self.peers))
             {
                 self.supplies.offer(self.situation.now, to, (incarnation, index), moves.lanes(), &self.peers);
             }
@@ -341,7 +341,7 @@ impl Strategy {
 
         self.situation = Situation::assess(now, agreement, &self.peers, &self.settings);
         if !self.situation.connected && self.connected_at.is_some() {
-            self.stormy_until = now + if quorumline_flow::k!("NOSTORM") { Duration::ZERO } else { STORM_MEMORY };
+            self.stormy_until = now + STORM_MEMORY;
         }
         let first = agreement.tip().era.first().and_then(|incarnation| self.peers.get(incarnation.member));
         if first.is_some_and(|first| !first.is_up()) {
@@ -368,7 +368,6 @@ impl Strategy {
             self.ordering.update(self.settings.mode, agreement, &self.peers, &self.situation, &own);
         }
         self.arrivals.forget_dropped(agreement.lanes());
-        self.spread.tick(now, agreement, &self.peers);
     }
 
     fn is_working(&self, agreement: &Agreement) -> bool {
@@ -381,7 +380,7 @@ impl Strategy {
 
     fn lane_has_room(&self, agreement: &Agreement) -> bool {
         agreement.lane_has_room()
-            && (!self.is_cut_off() || self.unapplied_batches(agreement) < quorumline_flow::k!("COB", 128.0) as u64)
+            && (!self.is_cut_off() || self.unapplied_batches(agreement) < CUT_OFF_BATCHES_MAX)
     }
 
     fn unapplied_batches(&self, agreement: &Agreement) -> u64 {
@@ -392,7 +391,7 @@ impl Strategy {
     /// A sudden leap in delay is a short silence for us, and then as long again for the peers' word that they hear us.
     fn is_cut_off(&self) -> bool {
         let Situation { now, pace: Pace { retry_delay, .. }, .. } = self.situation;
-        self.connected_at.is_none_or(|at| now > at + retry_delay.mul_f64(quorumline_flow::k!("COT", 1.0))) || now > self.heard_at + 2 * retry_delay
+        self.connected_at.is_none_or(|at| now > at + retry_delay) || now > self.heard_at + 2 * retry_delay
     }
 
     /// What to send along with agreement's messages: our measurements if they are due, and a heartbeat for each peer.
@@ -428,19 +427,9 @@ impl Strategy {
         (measurements, heartbeats)
     }
 
-    /// How fast the other replicas' lanes grow.
+    /// The rate at which the other replicas' lanes arrive, without what we fetch to catch up.
     pub fn inflow_bytes_per_s(&self) -> f64 {
-        self.meters.fresh_bytes_per_s()
-    }
-
-    /// SCRATCH
-    pub fn debug(&self, agreement: &Agreement) -> String {
-        format!(
-            "{} lag {:4} open {:3}",
-            self.supplies.debug(),
-            self.situation.furthest_applied.saturating_sub(agreement.applied().slot()),
-            agreement.tip().undecided.len()
-        )
+        self.meters.inflow_bytes_per_s()
     }
 
     /// When to tick if nothing comes in before.
@@ -479,7 +468,7 @@ impl Strategy {
         let (Situation { now, current, pace: Pace { floor, .. }, .. }, me) = (self.situation, agreement.me());
         let removed =
             agreement.applied().was_removed(me) || (self.is_told_removed && !self.situation.connected);
-        let hiccup = if self.situation.has_idle_links || quorumline_flow::k!("NOHICCUP") { HICCUP } else { HICCUP_WHEN_BUSY };
+        let hiccup = if self.situation.has_idle_links { HICCUP } else { HICCUP_WHEN_BUSY };
         let connected = self.connected_at.is_some_and(|at| now <= at + hiccup);
         let members = self.peers.all().filter(|(_, peer)| peer.is_member);
         Status {

@@ -269,7 +269,7 @@ impl DelayWindow {
         let usual = self.rtt_probes.usual_s();
         let contested =
             if self.is_quic { 0.0 } else { (usual - self.rtt_probes.base_s()).min(CONTEST_TARGET_S) };
-        let opening = if self.is_quic && self.is_in_slow_start { knob("SST", 20.0) / 1e3 } else { 0.0 };
+        let opening = if self.is_quic && self.is_in_slow_start { SLOW_START_TARGET_S } else { 0.0 };
         let target = self.target_s().max(contested).max(opening);
         // The window grows below the usual delay and retreats above the longest. Between them, the delay says nothing.
         let ceiling = usual.max(self.rtt_probes.longest_s()) + target;
@@ -306,7 +306,7 @@ impl DelayWindow {
             // A queue that is far too long is given back within one round trip, whatever the pace.
             (self.pace * urgency).min(room / round_trip)
         } else if self.is_in_slow_start {
-            SLOW_START_PACE * if self.is_quic { knob("SSP", 1.0) * (knob("SSU", 2.0) * urgency).min(1.0).powf(knob("SSE", 1.0)) } else { urgency }
+            SLOW_START_PACE * if self.is_quic { (2.0 * urgency).min(1.0) } else { urgency }
         } else if self.full_bytes < retreat.fitting_bytes {
             PACE_MAX * urgency
         } else {
@@ -315,10 +315,6 @@ impl DelayWindow {
         self.full_bytes =
             (self.full_bytes * (1.0 + change * share)).clamp(self.floor_bytes(), WINDOW_BYTES_MAX.into());
     }
-}
-
-fn knob(name: &str, default: f64) -> f64 {
-    std::env::var("K").unwrap_or_default().split(',').rev().find_map(|it| it.strip_prefix(name)?.strip_prefix('=')?.parse().ok()).unwrap_or(default)
 }
 
 fn seconds_since(since: Option<Duration>, now: Duration) -> f64 {

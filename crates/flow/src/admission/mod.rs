@@ -86,7 +86,6 @@ pub struct Admission<W, T> {
     queues: [Queue<W, T>; 2],
     /// What the lower class has had beyond its least share.
     spare_debt: usize,
-    was_cut_off: bool,
     recent_wait: Duration,
 }
 
@@ -135,7 +134,6 @@ struct Queued<W, T> {
     writer: W,
     size: Size,
     is_demoted: bool,
-    is_stranded: bool,
     since: Duration,
     item: T,
 }
@@ -153,7 +151,6 @@ impl<W, T> Default for Admission<W, T> {
             lane_extra_work: 0,
             queues: [queue(), queue()],
             spare_debt: 0,
-            was_cut_off: false,
             recent_wait: Duration::ZERO,
         }
     }
@@ -162,7 +159,6 @@ impl<W, T> Default for Admission<W, T> {
 impl<W: Clone + Ord, T> Admission<W, T> {
     /// Says what the links would take now, beyond all that has been admitted.
     pub fn set_allowance(&mut self, allowance: Allowance) {
-        self.was_cut_off |= self.allowance.is_cut_off && crate::k!("PROMOTE");
         self.allowance = allowance;
     }
 
@@ -211,7 +207,7 @@ impl<W: Clone + Ord, T> Admission<W, T> {
         queue.bytes += weight;
         queue.extra_work += size.extra_work();
         queue.writers += usize::from(queued == 0);
-        queue.appends.insert((finish, ticket), Queued { writer, size, is_demoted, is_stranded: !is_heavy && urgency == Urgency::Fresh, since: now, item });
+        queue.appends.insert((finish, ticket), Queued { writer, size, is_demoted, since: now, item });
         Verdict::Queued
     }
 
@@ -222,21 +218,6 @@ impl<W: Clone + Ord, T> Admission<W, T> {
 
     /// The next queued append for which there is room. Submit it, or `cancel` it.
     pub fn poll_admitted(&mut self, now: Duration) -> Option<(u64, T)> {
-        if !self.allowance.is_cut_off && std::mem::take(&mut self.was_cut_off) {
-            let young = |_: &_, it: &mut Queued<W, T>| it.is_stranded && now < it.since + crate::kms!("PROMOTE", 0.0);
-            for ((_, ticket), it) in self.queues[1].appends.extract_if(.., young).collect::<Vec<_>>() {
-                self.leave_queue(Class::Spare, &it);
-                let (queue, weight) = (&mut self.queues[0], it.size.weight());
-                let usage = self.writers.entry(it.writer.clone()).or_default();
-                let queued = usage.queued_bytes[0];
-                let finish = queue.virtual_time.max(if queued > 0 { usage.finish[0] } else { 0 }) + weight as u64;
-                (usage.finish[0], usage.queued_bytes[0]) = (finish, queued + weight);
-                queue.bytes += weight;
-                queue.extra_work += it.size.extra_work();
-                queue.writers += usize::from(queued == 0);
-                queue.appends.insert((finish, ticket), it);
-            }
-        }
         let has_turn = |class: &Class| {
             let Some((_, next)) = self.queues[*class as usize].appends.first_key_value() else {
                 return false;
@@ -373,7 +354,7 @@ impl<W: Clone + Ord, T> Admission<W, T> {
         self.lane_bytes += weight;
         self.lane_extra_work += size.extra_work();
         self.spare_debt = if class == Class::Spare {
-            weight * crate::k!("DIV", 4.0) as usize
+            weight * SPARE_SHARE_DIVISOR
         } else {
             self.spare_debt.saturating_sub(weight)
         };

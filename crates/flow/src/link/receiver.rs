@@ -164,7 +164,6 @@ impl Receiver {
 
     /// See [`Delay::spike_until`].
     pub fn spike_until(&self) -> Duration {
-        if crate::k!("NOSPIKE") { return Duration::ZERO; }
         self.delay.spike_until()
     }
 

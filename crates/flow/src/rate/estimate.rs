@@ -87,7 +87,6 @@ pub struct Estimate {
     rate: f64,
     /// The most that the wire has been seen to carry, by the probe or since.
     proved: f64,
-    floor: f64,
     /// What the last cut measured.
     limit: f64,
     /// The most that we have lately sent.
@@ -103,7 +102,6 @@ pub struct Estimate {
     normal_queue_s: f64,
     /// The last sample met a long queue, on this wire or at the receiver's downlink.
     is_full: bool,
-    was_downlink: bool,
     /// The share that arrives of what the wire has room for, and when a cut last showed that.
     normal_share: f64,
     tested_at: Duration,
@@ -117,7 +115,6 @@ struct Cut {
     at: Duration,
     /// The rate and the limit before it, the most that we then sent, and the delay without its queue.
     rate: f64,
-    floor: f64,
     limit: f64,
     peak: f64,
     queue_s: f64,
@@ -133,7 +130,6 @@ impl Default for Estimate {
             rate: BYTES_PER_S_UNPROBED,
             proved: BYTES_PER_S_UNPROBED,
             limit: f64::INFINITY,
-            floor: 0.0,
             peak: 0.0,
             recent: Sum::default(),
             losses: Sum::default(),
@@ -142,7 +138,6 @@ impl Default for Estimate {
             queues: Queues::default(),
             normal_queue_s: 0.0,
             is_full: false,
-            was_downlink: false,
             normal_share: 1.0,
             tested_at: Duration::ZERO,
             grant: f64::INFINITY,
@@ -155,23 +150,10 @@ impl Estimate {
     pub fn handle_probed(&mut self, bytes_per_s: f64) {
         self.proved = (PROVED_SHARE * bytes_per_s).clamp(BYTES_PER_S.start, BYTES_PER_S.end);
         (self.rate, self.limit, self.cut) = (self.proved, f64::INFINITY, None);
-        self.floor = self.proved;
-    }
-
-    pub fn debug(&self) -> String {
-        format!(
-            "r {:5.1} fl {:5.1} pr {:3.0} sent {:3.0} nq {:3.0}{}",
-            self.rate / 125e3,
-            self.floor / 125e3,
-            self.proved / 125e3,
-            self.recent.sent_bytes_per_s() / 125e3,
-            self.normal_queue_s * 1e3,
-            if self.cut.is_some() { 'C' } else { ' ' }
-        )
     }
 
     pub fn capacity_bytes_per_s(&self) -> f64 {
-        if crate::k!("F") { self.rate.max(self.floor * crate::k!("F", 0.0)) } else { self.rate }
+        self.rate
     }
 
     pub fn spare_bytes_per_s(&self) -> f64 {
@@ -180,7 +162,7 @@ impl Estimate {
 
     /// The rate of each tier.
     pub fn rates(&self) -> [f64; 3] {
-        [self.capacity_bytes_per_s(), self.rate.min(self.grant), self.spare_bytes_per_s()]
+        [self.rate, self.rate.min(self.grant), self.spare_bytes_per_s()]
     }
 
     pub fn handle_grant(&mut self, bytes_per_s: f64, spare_bytes_per_s: f64) {
@@ -218,10 +200,6 @@ impl Estimate {
         self.normal_queue_s > QUEUE_LONG_S
     }
 
-    pub fn is_losing(&self) -> bool {
-        self.cut.is_some() && self.excess_loss(&self.busy) > LOSS_LIGHT / 2.0
-    }
-
     /// Whether what the wire has lately lost may have been dropped for want of room.
     pub fn is_overflowing(&self) -> bool {
         self.cut.is_some()
@@ -230,7 +208,7 @@ impl Estimate {
     /// Returns for how many seconds to pause everything, and for how many what can wait.
     pub fn handle_sample(&mut self, now: Duration, sample: Sample) -> [f64; 2] {
         if sample.is_disturbed {
-            if !crate::k!("NOFALL") { self.fall_back(now); }
+            self.fall_back(now);
             return [0.0; 2];
         }
         let sample = self.queues.standing(now, sample);
@@ -256,7 +234,7 @@ impl Estimate {
         if let Some(cut) = self.cut.take_if(|cut| is_queued && sample.first_sent_at >= cut.at) {
             let mut next = self.new_cut(now);
             if self.excess_loss(&self.busy) > LOSS_LIGHT {
-                (next.rate, next.limit, next.floor) = (cut.rate, cut.limit, cut.floor);
+                (next.rate, next.limit) = (cut.rate, cut.limit);
             }
             (self.busy, self.cut) = (Sum::default(), Some(next));
         }
@@ -291,10 +269,6 @@ impl Estimate {
             Some(_) => self.judge_cut(now, sample),
             None => self.busy.fade_and_add(1.0 - kept, sample),
         }
-        let is_severe = is_lossy || sample.queue_s > crate::k!("FQ", 70.0) / 1e3;
-        if is_severe && self.cut.is_some() {
-            self.floor = self.floor.min(self.rate);
-        }
         if !must_drain {
             return [0.0; 2];
         }
@@ -302,17 +276,19 @@ impl Estimate {
         let pause_s = if is_idle { 0.0 } else { (PAUSE_GAIN * queue_s).min(PAUSE_MAX_S) };
         // If we kept to the spare rate, a pause of what can wait drains a short queue, and the rest need not wait twice.
         let has_filled_rate = self.cut.as_ref().is_some_and(|cut| cut.peak > BACKOFF.sqrt() * cut.rate);
-        if self.rate < self.capacity_bytes_per_s() {
-            return [0.0, pause_s];
-        }
         [if has_filled_rate || sample.queue_s > QUEUE_LONG_S { pause_s } else { 0.0 }, pause_s]
+    }
+
+    /// Takes back the growth that is no longer in use and was never tested, as in RFC 7661.
+    pub fn drop_untested_growth(&mut self) {
+        let in_use = UNPROVEN_GAIN * self.recent.sent_bytes_per_s();
+        self.rate = self.rate.min(in_use.max(self.proved / PROVED_SHARE));
     }
 
     /// Keeps to what the wire is known to carry, since we would not see it overflow. A cut just now was the disturbance's doing.
     fn fall_back(&mut self, now: Duration) {
         if let Some(cut) = self.cut.take_if(|cut| (now - cut.at).as_secs_f64() < AVERAGE_S) {
             (self.rate, self.limit, self.losses) = (cut.rate, cut.limit, Sum::default());
-            self.floor = cut.floor;
         }
         let measured = if self.limit.is_finite() { BACKOFF.sqrt() * self.limit } else { 0.0 };
         self.rate = self.rate.min(self.proved.max(measured));
@@ -324,7 +300,6 @@ impl Estimate {
             at,
             rate,
             limit: self.limit,
-            floor: self.floor,
             peak,
             queue_s,
             longest_queue_s: 0.0,
@@ -347,16 +322,15 @@ impl Estimate {
         cut.longest_queue_s = cut.longest_queue_s.max(sample.queue_s);
         // A queue that goes away before our cut can have helped, and drops nothing, was a burst's or a busy processor's.
         if sample.queue_s < cut.queue_s + QUEUE_SHORT_S / 2.0 && loss < LOSS_LIGHT / 2.0 {
-            (self.rate, self.limit, self.floor, self.cut) = (cut.rate, cut.limit, cut.floor, None);
+            (self.rate, self.limit, self.cut) = (cut.rate, cut.limit, None);
             self.losses = self.busy;
             return;
         }
         // While we pause, or send little, what arrives says less about the wire than the share that arrives.
         let share = carried / self.busy.sent_bytes_per_s();
         self.limit = carried.max(share * cut.peak);
-        self.was_downlink = sample.hidden_s > QUEUE_LONG_S;
         // If the last cut has left a queue standing, this one must drain that too.
-        let backoff = if cut.queue_s > QUEUE_SHORT_S && !crate::k!("NOCUBE") { BACKOFF.powi(3) } else { BACKOFF };
+        let backoff = if cut.queue_s > QUEUE_SHORT_S { BACKOFF.powi(3) } else { BACKOFF };
         self.rate = (backoff * self.limit).min(cut.rate).max(BYTES_PER_S.start);
     }
 
@@ -381,7 +355,7 @@ impl Estimate {
             return;
         }
         if !has_helped {
-            (self.rate, self.limit, self.floor) = (cut.rate, cut.limit, cut.floor);
+            (self.rate, self.limit) = (cut.rate, cut.limit);
         }
         if was_lossy {
             self.losses = cut.after;
@@ -394,7 +368,7 @@ impl Estimate {
 
     fn grow(&mut self, now: Duration, sample: Sample) {
         // The receiver takes a lasting queue for part of the path, so one that has begun to drain must drain to the end.
-        if !crate::k!("NODRAIN") && self.rate < self.limit
+        if self.rate < self.limit
             && self.recent.delivered_bytes_per_s() * BACKOFF.sqrt() > self.recent.sent_bytes_per_s()
         {
             return;
@@ -406,15 +380,14 @@ impl Estimate {
             (now.saturating_sub(sample.first_sent_at).as_secs_f64() + sample.span_s) / AVERAGE_S;
         let slowdown = match SLOW_RATIOS.contains(&(self.rate / self.limit)) {
             true if self.rate > self.proved => SLOWDOWN * report_time.max(1.0).powi(2),
-            true => crate::k!("SLOW", SLOWDOWN),
+            true => SLOWDOWN,
             false => 1.0,
         };
         let mut grown = self.rate * (1.0 + sample.seconds / GROWTH_TIME_S / slowdown);
         if !sample.shows_queue() {
             self.proved = self.proved.max(PROVED_SHARE * carried);
-            self.floor = self.floor.max(PROVED_SHARE * carried);
             // Links that have a downlink in common would all leap at once, and overflow it.
-            if carried > LIMIT_GONE * self.limit && !crate::k!("NOLEAP") {
+            if carried > LIMIT_GONE * self.limit {
                 grown = grown.max(self.grant.min(2.0 * carried));
             }
         }
@@ -426,12 +399,6 @@ impl Estimate {
             self.limit / BACKOFF
         });
         let ceiling = self.proved.max(unproven).min(BYTES_PER_S.end);
-        if self.was_downlink && crate::k!("DL") && sample.hidden_s < QUEUE_SHORT_S {
-            grown = grown.max(self.grant.min(self.proved));
-        }
         self.rate = self.rate.max(grown.min(ceiling));
-        if crate::k!("DECAY") {
-            self.rate = self.rate.min(ceiling.max(self.proved / PROVED_SHARE));
-        }
     }
 }

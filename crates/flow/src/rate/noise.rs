@@ -36,6 +36,6 @@ impl Noise {
             (self.fall_s, self.until) = (self.fall_s.max(fall_s), now + MEMORY);
         }
         let span_s = (SPAN_FALLS * self.fall_s).clamp(SPAN_S.start, SPAN_S.end);
-        Sample { span_s: if now < self.until && !crate::k!("NONOISE") { span_s } else { 0.0 }, ..sample }
+        Sample { span_s: if now < self.until { span_s } else { 0.0 }, ..sample }
     }
 }

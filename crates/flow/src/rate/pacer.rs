@@ -103,7 +103,7 @@ impl Pacer {
 
     /// Whether we have used up the spare rate, and that is so low that statuses and repairs are a fair part of it.
     pub fn is_rationed(&self, now: Duration) -> bool {
-        self.budget(now, LEAD).of(Tier::Spare) == 0 && self.estimate.spare_bytes_per_s() < SCARCE_BYTES_PER_S && !crate::k!("NOSCARCE")
+        self.budget(now, LEAD).of(Tier::Spare) == 0 && self.estimate.spare_bytes_per_s() < SCARCE_BYTES_PER_S
     }
 
     pub fn busy_for(&self, now: Duration) -> Duration {

@@ -116,9 +116,6 @@ impl<P: Copy + Ord> Common<P> {
             queue_s = queue_s.max(sample.queue_s);
         }
         let sample = self.poll_whole(link)?;
-        if crate::k!("SEE") && queue_s > crate::rate::QUEUE_SHORT_S {
-            return Some(sample.unhindered());
-        }
         let sent_bytes = sample.sent_bytes * common.arrived_share();
         Some(Sample {
             sent_bytes: sent_bytes.max(sample.bytes.min(sample.sent_bytes)),

@@ -91,7 +91,7 @@ impl<P: Copy + Ord> Downlink<P> {
         if self.queue > WINDOW {
             self.has_been_full |= inflow > 0.7 * self.peak;
             let draining = inflow * (1.0 - self.queue.div_duration_f64(DRAIN_TIME)).max(0.7);
-            let kept = if self.queue < HIDDEN_QUEUE_MAX { crate::k!("KEPT", KEPT_SHARE) * self.peak } else { 0.0 };
+            let kept = if self.queue < HIDDEN_QUEUE_MAX { KEPT_SHARE * self.peak } else { 0.0 };
             self.total = self.total.min(draining).max(kept);
         }
     }
@@ -110,20 +110,10 @@ impl<P: Copy + Ord> Downlink<P> {
         let free = self.total - all;
         let spare_bytes_per_s = (own + free * share).max(0.0);
         Grant {
-            bytes_per_s: if crate::k!("ONEGRANT") { spare_bytes_per_s } else { spare_bytes_per_s.max(own + free / 2.0) },
+            bytes_per_s: spare_bytes_per_s.max(own + free / 2.0),
             spare_bytes_per_s,
             hidden_queue: self.longest_queues.into_iter().max().unwrap_or_default().min(HIDDEN_QUEUE_MAX),
         }
-    }
-
-    pub fn debug(&self) -> String {
-        format!(
-            "down in {:3.0} tot {:3.0} pk {:3.0} q {:3}",
-            self.inflow() / 125e3,
-            self.total / 125e3,
-            self.peak / 125e3,
-            self.queue.as_millis()
-        )
     }
 
     pub fn bytes_per_s(&self) -> Option<f64> {

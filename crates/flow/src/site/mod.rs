@@ -236,24 +236,7 @@ impl<P: Copy + Ord> Links<P> {
         self.ledger
     }
 
-    pub fn debug(&self, now: Duration) -> String {
-        let links: Vec<_> = self
-            .links
-            .values()
-            .map(|(l, _)| format!("{:4.0}", l.stats().capacity_bytes_per_s / 125e3))
-            .collect();
-        let up = self.uplink.pacer().map_or(String::new(), |p| {
-            format!("{} busy {:3}", p.estimate.debug(), p.busy_for(now).as_millis())
-        });
-        thread_local!(static LAST: std::cell::RefCell<BTreeMap<u32, [u64; 7]>> = Default::default());
-        let mut sum = [0; 7];
-        self.links.values().for_each(|(l, _)| l.stats().bytes_by_class().enumerate().for_each(|(i, (_, b))| sum[i] += b));
-        let last = LAST.with_borrow_mut(|last| last.insert(self.next_id, sum)).unwrap_or(sum);
-        let [_, rep, lane, rel, cat, bulk, ctl]: [u64; 7] = std::array::from_fn(|i| sum[i].saturating_sub(last[i]) / 12500);
-        format!("up {up} rep {rep:2} lane {lane:2} rel {rel:2} cat {cat:2} blk {bulk:2} ctl {ctl:2} | {} | links {}", self.downlink.debug(), links.join(" "))
-    }
-
-    /// The rate of our site's downlink, once that has been full.
+    /// The rate of our site's downlink. It is known only once the downlink has been full.
     pub fn downlink_bytes_per_s(&self) -> Option<f64> {
         self.downlink.bytes_per_s()
     }

@@ -45,17 +45,19 @@ impl<P: Copy + Ord> Uplink<P> {
     pub fn handle_sample(&mut self, now: Duration, link: P, sample: Sample, links: usize) {
         if let Some(sample) = self.common.handle_sample(link, sample, links) {
             self.pacer.handle_sample(now, if self.is_to_blame() { sample } else { sample.unhindered() });
+            // After a fault all links have a backlog at once, and only the median link's report would show the overflow.
+            self.pacer.estimate.drop_untested_growth();
         }
     }
 
     /// The next sample for this link's own estimate, without what the uplink is to blame for.
     pub fn poll_sample(&mut self, link: P) -> Option<Sample> {
-        if !self.is_to_blame() || crate::k!("BOTH") && self.pacer.estimate.is_losing() {
+        if !self.is_to_blame() {
             return self.common.poll_whole(link);
         }
         // While the uplink's queue leaps or drops packets, it is not known how much of that each link has met.
         let sample = self.common.poll_own(link)?;
-        Some(if self.pacer.estimate.is_overflowing() && !crate::k!("SEE") { sample.unhindered() } else { sample })
+        Some(if self.pacer.estimate.is_overflowing() { sample.unhindered() } else { sample })
     }
 
     pub fn forget(&mut self, link: P) {

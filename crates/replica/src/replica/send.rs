@@ -10,16 +10,6 @@ use super::transfer::Peers;
 use crate::consensus::MemberId;
 
 impl<T> Replica<T> {
-    /// SCRATCH
-    pub fn keeps_subscribers(&self) -> bool {
-        self.links.downlink_bytes_per_s().is_some_and(|rate| rate < quorumline_flow::k!("HOME", 0.0) * self.consensus.inflow_bytes_per_s())
-    }
-
-    /// SCRATCH
-    pub fn debug(&self, now: Duration) -> String {
-        format!("{} | {}", self.links.debug(now), self.consensus.debug())
-    }
-
     pub(super) fn transmit(&mut self, now: Duration, mut control: BTreeMap<MemberId, Control>) {
         let agreement = self.consensus.agreement();
         let version = agreement.cluster_version();

@@ -90,7 +90,7 @@ impl Fetcher {
                 continue;
             }
             let may_double =
-                self.lanes.values().filter(|fetch| fetch.relay.is_doubling()).count() < doubling_max || quorumline_flow::k!("NODBL");
+                self.lanes.values().filter(|fetch| fetch.relay.is_doubling()).count() < doubling_max;
             let fetch = self.lanes.entry(incarnation).or_default();
             let detour = peers.get(incarnation.member).map_or(Duration::ZERO, Peer::detour);
             // Asking for what waits at its owner would only double it on a link that is full.
@@ -115,7 +115,7 @@ impl Fetcher {
                 means,
                 (own.member, peers),
             );
-            if (is_catching_up || quorumline_flow::k!("RL") && !situation.current) && fetch.relay.is_doubling() {
+            if is_catching_up && fetch.relay.is_doubling() {
                 fetch.relay = Relay::default();
             }
             fetch.pay_for_relay(lane, was_hedge, Some(&mut lane_budget).filter(|_| has_owner));

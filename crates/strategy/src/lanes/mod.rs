@@ -9,12 +9,11 @@ mod queue;
 mod relay;
 mod requests;
 mod routes;
-mod spread;
+pub(crate) mod spread;
 mod supply;
 
 pub(crate) use arrivals::Arrivals;
 pub(crate) use fetch::Fetcher;
 pub(crate) use lost::names_lost_batch;
 pub use queue::BatchRef;
-pub(crate) use spread::Spread;
 pub(crate) use supply::Supplies;

@@ -9,8 +9,8 @@ use quorumline_flow::Class;
 
 use super::queue::{BATCHES_MAX, BatchRef, Queue, Queued};
 
-/// How far into a queue a search goes, which bounds what a heartbeat costs.
-const SEARCHED_MAX: usize = 128;
+/// How far into a queue or a lane a search goes, which bounds what a tick costs.
+pub(super) const SEARCHED_MAX: usize = 128;
 
 #[derive(Debug, Default)]
 pub(super) struct Outbox {

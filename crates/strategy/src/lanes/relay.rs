@@ -80,7 +80,6 @@ impl Relay {
     ) {
         let owner = peers.get(incarnation.member).filter(|owner| owner.incarnation() == Some(incarnation));
         let silent = owner.is_some_and(|owner| owner.is_suspected());
-        let trailing = trailing && !(quorumline_flow::k!("RC") && !silent && owner.is_some_and(|it| !it.is_current() && it.distance() < peers.pace().retry_delay.into()));
         let slow = owner.is_some_and(|owner| {
             let unconfirmed = lane.from(arrival.direct_end).next();
             unconfirmed.is_some_and(|(_, held)| now > held.arrived_at() + owner.slack())

@@ -125,14 +125,14 @@ impl Requests {
             let busy = self.sources.values().filter(|source| source.request.is_some());
             let least_failures = busy.map(|source| source.failures).min().unwrap_or(u32::MAX);
             let source = self.sources.entry(id).or_insert(Source::NEW);
-            let gaps = match !quorumline_flow::k!("NOFAIL") && source.failures >= FAILURES_BORNE && source.failures > least_failures {
+            let gaps = match source.failures >= FAILURES_BORNE && source.failures > least_failures {
                 true => clip_from_end(gaps, source.window),
                 false => clip(gaps, source.window),
             };
             lane_budget.spend(gaps.iter().map(|gap| gap.end.saturating_sub(gap.start.max(owed_from))).sum());
             source.request = Some(Request::new(now, gaps.clone()));
             asked.insert(id, gaps.clone());
-            if std::mem::take(&mut has_moved) && has_idle_links && !is_catching_up && !quorumline_flow::k!("NOASKALL") {
+            if std::mem::take(&mut has_moved) && has_idle_links && !is_catching_up {
                 asked.extend(self.ask_all_holders(
                     now,
                     incarnation,

@@ -1,19 +1,17 @@
 //! By which way each batch of our lane goes to each peer.
 //!
-//! As a rule we send every batch to every peer ourselves. But a link that is thinner than the lane builds up a
-//! wait, and then it is quicker to ask a peer that gets the batch anyway to pass it on. Each batch takes the way
-//! that costs less:
+//! As a rule we send every batch to every peer ourselves. But when a link or our uplink is too thin for that, a wait builds up,
+//! and it is quicker to ask a peer that gets the batch anyway to pass it on. Each batch takes the way that costs less:
 //!
 //! ```text
-//! direct    price(wait to X)
-//! through P wait to P + the detour + P's wait to X + a hop's overhead
+//! direct     toll(wait for the uplink), and if the link to X is thin, its wait + toll(its wait)
+//! through P  wait to P + the detour + a hop's overhead + P's wait to X + toll(P's wait to X)
 //! ```
 //!
-//! The price of a long wait is more than the wait, since a batch also delays all those behind it. So one thin link
-//! carries what it can and its neighbours carry the rest, and when all our links are thin, each carries a different
-//! part of the lane. The length of a path alone never causes a detour, which would only add a peer that can fail.
-//!
-//! The same holds while our uplink is *crowded*, that is, too thin for a copy to every peer. Each detour then saves it one copy.
+//! The *toll* stands for the delay that a batch causes to all those behind it. So one thin link carries what it can and its
+//! neighbours carry the rest, and when all our links are thin, each carries a different part of the lane. Each detour saves the
+//! uplink one copy, so as its wait grows, the shortest detours begin first, until the copies that are left fit.
+//! The length of a path alone never causes a detour, which would only add a peer that can fail.
 
 use std::time::Duration;
 
@@ -22,19 +20,27 @@ use quorumline_flow::WAIT_NORMAL;
 
 use crate::peers::{Distance, Peer, Peers};
 
-const PRICE_FACTOR: u32 = 8;
+/// The toll is so many times the part of a wait that is longer than ordinary bursts explain.
+const TOLL_FACTOR: u32 = 4;
+const TOLL_FREE_WAIT: Duration = Duration::from_millis(10);
+/// A link is thin while a batch would wait longer than this for it, which one large value does not explain.
+const THIN_WAIT: Duration = Duration::from_millis(70);
 const HOP: Duration = Duration::from_millis(5);
 
-/// One of our links, and how long a batch that we added to it now would wait.
+/// One of our links, and how long a batch that we added to it now would wait if the link had the uplink to itself.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Route {
     pub to: MemberId,
     pub wait: Duration,
-    /// Its wait is more than one burst explains.
-    pub is_thin: bool,
     /// It leads to the first proposer, whose copy every append waits for.
     pub is_first: bool,
     pub via: Option<Via>,
+}
+
+impl Route {
+    pub fn is_thin(&self) -> bool {
+        self.wait > THIN_WAIT
+    }
 }
 
 /// A way through another peer.
@@ -48,53 +54,20 @@ pub(crate) struct Via {
 }
 
 /// Chooses the `via` of each route.
-pub(crate) fn choose(me: MemberId, routes: &mut [Route], is_crowded: bool, peers: &Peers) {
-    if !is_crowded && routes.iter().all(|route| !route.is_thin) {
+pub(crate) fn choose(me: MemberId, routes: &mut [Route], uplink_wait: Duration, peers: &Peers) {
+    let uplink_toll = match toll(uplink_wait) {
+        Duration::ZERO => Duration::ZERO,
+        // If most peers wait too, all wires are full. Detours would then only let in more than the downlinks can take.
+        _ => toll(uplink_wait.saturating_sub(toll(peers.median_wait() + TOLL_FREE_WAIT / 2))),
+    };
+    if uplink_toll.is_zero() && !routes.iter().any(Route::is_thin) {
         return;
     }
     routes.sort_by_key(|route| {
-        (
-            if route.is_first && !route.is_thin { Duration::ZERO } else { route.wait.max(WAIT_NORMAL) },
-            peers.get(route.to).map(Peer::distance),
-        )
+        (route.is_thin().then_some(route.wait), !route.is_first, peers.get(route.to).map(Peer::distance))
     });
     for next in 1..routes.len() {
-        let Route { to, wait, is_thin, .. } = routes[next];
-        let through = |first: &Route| {
-            let (helper, target) = (peers.get(first.to)?, peers.get(to)?);
-            let is_sound = !helper.is_suspected() && !helper.suspects(me) && !target.suspects(first.to);
-            let onward =
-                helper.measurements.link_to(to).filter(|link| is_sound && link.wait <= WAIT_NORMAL)?;
-            let detour = (helper.distance() + onward.round_trip.into()).one_way_beyond(target.distance())
-                + (onward.wait + HOP).into();
-            let via = Via { peer: first.to, wait: first.wait, detour };
-            Some((detour + first.wait.into(), via))
-        };
-        let best = routes[..next]
-            .iter()
-            .filter(|route| route.via.is_none())
-            .filter_map(through)
-            .min_by_key(|(cost, _)| *cost);
-        let is_better = |(cost, _): &(Distance, Via)| (is_thin || is_crowded) && *cost < price(wait).into();
-        routes[next].via = best.filter(is_better).map(|(_, via)| via);
-    }
-}
-
-pub(crate) fn choose2(me: MemberId, routes: &mut [Route], uplink_wait: Duration, peers: &Peers) {
-    use quorumline_flow::{k, kms};
-    let toll = |wait: Duration| wait.saturating_sub(kms!("W0", 10.0)).mul_f64(k!("G", 4.0));
-    if toll(uplink_wait).is_zero() && routes.iter().all(|route| !route.is_thin) {
-        return;
-    }
-    routes.sort_by_key(|route| {
-        (
-            if route.is_thin { route.wait.max(WAIT_NORMAL) } else { Duration::ZERO },
-            !route.is_first,
-            peers.get(route.to).map(Peer::distance),
-        )
-    });
-    for next in 1..routes.len() {
-        let Route { to, wait, is_thin, .. } = routes[next];
+        let route @ Route { to, wait, .. } = routes[next];
         let through = |first: &Route| {
             let (helper, target) = (peers.get(first.to)?, peers.get(to)?);
             let is_sound = !helper.is_suspected() && !helper.suspects(me) && !target.suspects(first.to);
@@ -103,19 +76,18 @@ pub(crate) fn choose2(me: MemberId, routes: &mut [Route], uplink_wait: Duration,
             let detour = (helper.distance() + onward.round_trip.into()).one_way_beyond(target.distance())
                 + (onward.wait + HOP).into();
             let via = Via { peer: first.to, wait: first.wait.max(uplink_wait), detour };
-            let full = if onward.headroom.idle_kb_per_s == 0 && !is_thin { kms!("HF", 0.0) } else { Duration::ZERO };
-            Some((detour + (first.wait + toll(onward.wait) + full).into(), via))
+            Some((detour + (first.wait + toll(onward.wait)).into(), via))
         };
         let best = routes[..next]
             .iter()
             .filter(|route| route.via.is_none())
             .filter_map(through)
             .min_by_key(|(cost, _)| *cost);
-        let direct = if is_thin { price(wait) } else { Duration::ZERO } + toll(uplink_wait);
+        let direct = uplink_toll + if route.is_thin() { wait + toll(wait) } else { Duration::ZERO };
         routes[next].via = best.filter(|(cost, _)| *cost < direct.into()).map(|(_, via)| via);
     }
 }
 
-fn price(wait: Duration) -> Duration {
-    wait + wait.saturating_sub(WAIT_NORMAL) * (PRICE_FACTOR - 1)
+fn toll(wait: Duration) -> Duration {
+    wait.saturating_sub(TOLL_FREE_WAIT) * TOLL_FACTOR
 }

@@ -21,13 +21,6 @@ use crate::situation::Situation;
 
 /// A relay starts with what arrived this much more than a round trip ago. The peer must ask for the rest.
 const RELAY_BACKLOG: Duration = Duration::from_millis(100);
-/// A link is thin if a batch would wait this long, or longer than normal when it has lately been thin.
-const WAIT_LONG: Duration = Duration::from_millis(70);
-const THIN_MEMORY: Duration = Duration::from_secs(1);
-/// The uplink is crowded once most links have had a wait for this long.
-const CROWDED_AFTER: Duration = Duration::from_millis(200);
-/// If most other uplinks are full too, a detour only moves the wait, unless that has lasted this long.
-const CROWDED_AMONG_FULL_AFTER: Duration = Duration::from_millis(500);
 /// No decision waits for a batch that some replica has applied, so we owe it for only this long after we queued it.
 const OWED_TIME: Duration = Duration::from_secs(1);
 /// How long a peer must have been silent before we stop sending it batches.
@@ -37,15 +30,12 @@ const WITHHOLD_AFTER: Duration = Duration::from_millis(100);
 struct Supply {
     capacity: Capacity,
     outbox: Outbox,
-    sharers: Option<f64>,
+    /// We do not hear the peer.
+    is_suspected: bool,
     /// Nobody hears the peer, so we leave its link to its site's clients.
     is_withheld: bool,
     /// The longest detour that a batch for it has lately been given, and until when that batch may be on its way.
     detour: (Duration, Duration),
-    /// When its link last seemed thin, if that was lately.
-    was_thin_at: Option<Duration>,
-    /// It was, and already had a wait before this tick's batches.
-    was_waiting: bool,
     /// The lanes that the peer has asked us to relay.
     relays: Vec<RelayOrder>,
     /// The peer has named another supplier for our lane.
@@ -65,56 +55,25 @@ impl Supply {
         self.outbox.tick(self.capacity.in_flight_from, |BatchRef { incarnation, index, onward }, since| {
             let is_applied = *index < agreement.lanes().applied_somewhere().count(*incarnation);
             let has_it = onward.is_empty() && *index < peer.applied_of(*incarnation);
-            has_it || (is_applied && (self.is_withheld || now >= since + if peer.is_current() { quorumline_flow::kms!("OWED", 1000.0) } else { quorumline_flow::kms!("OWEDL", 1000.0) }))
+            has_it || (is_applied && (self.is_withheld || now >= since + OWED_TIME))
         });
-    }
-
-    fn is_thin(&self) -> bool {
-        if quorumline_flow::k!("THIN") { return self.own_wait() > quorumline_flow::kms!("THIN", 0.0); }
-        self.was_waiting || self.own_wait() > WAIT_LONG
     }
 
     fn detour(&self, now: Duration) -> Duration {
         if now < self.detour.1 { self.detour.0 } else { Duration::ZERO }
     }
 
+    fn queued_bytes(&self) -> usize {
+        if self.is_withheld { 0 } else { self.outbox.sole.bytes() }
+    }
+
     /// What is left of the link behind the batches that wait for it.
     fn capacity(&self) -> Capacity {
-        let mut capacity = self.capacity;
-        if let Some(sharers) = self.sharers.filter(|_| quorumline_flow::k!("FW")) {
-            capacity.bytes_per_s = capacity.own_bytes_per_s.min(capacity.uplink_bytes_per_s / sharers);
-        }
-        capacity.behind(if self.is_withheld { 0 } else { self.outbox.sole.bytes() })
+        self.capacity.behind(self.queued_bytes())
     }
 
     fn wait(&self) -> Duration {
         self.capacity().wait
-    }
-
-    fn own_wait(&self) -> Duration {
-        self.capacity().own_wait
-    }
-}
-
-/// Tells an uplink that is too thin for a copy to every peer from one that is only busy with a large value.
-#[derive(Debug, Default)]
-struct Crowding {
-    /// Since when most links have had a wait.
-    waiting_since: Option<Duration>,
-    remembered_until: Duration,
-    is_crowded: bool,
-}
-
-impl Crowding {
-    fn tick(&mut self, now: Duration, median_wait: Duration, peers_have_capacity: bool) {
-        self.waiting_since = (median_wait > WAIT_NORMAL).then(|| self.waiting_since.unwrap_or(now));
-        let after = if peers_have_capacity { CROWDED_AFTER } else { CROWDED_AMONG_FULL_AFTER };
-        let has_lasted = |since: Duration| now > since + after || now < self.remembered_until;
-        if self.waiting_since.is_some_and(has_lasted) {
-            self.remembered_until = now + THIN_MEMORY;
-        }
-        // Detours shorten the waits, which must not end them.
-        self.is_crowded = now < self.remembered_until;
     }
 }
 
@@ -124,7 +83,6 @@ pub(crate) struct Supplies {
     /// Our lane, as far as it has been given to the links.
     routed: Option<Prefix>,
     median_wait: Duration,
-    crowding: Crowding,
 }
 
 impl Supplies {
@@ -205,20 +163,14 @@ impl Supplies {
         for (id, peer) in peers.all().filter(|(_, peer)| peer.is_member) {
             let supply = self.supplies.entry(id).or_default();
             supply.drop_needless(now, agreement, peer);
-            supply.was_waiting = supply.was_thin_at.is_some() && supply.own_wait() > WAIT_NORMAL;
-            supply.was_thin_at = if supply.is_thin() {
-                Some(now)
-            } else {
-                supply.was_thin_at.filter(|at| now < *at + THIN_MEMORY)
-            };
             let is_lasting = peer.suspected_since().is_some_and(|since| now > since + WITHHOLD_AFTER);
+            supply.is_suspected = peer.is_suspected();
             supply.is_withheld = is_lasting && connected && peers.majority_suspects(id);
         }
         let mut waits: Vec<_> =
             self.supplies.values().filter(|it| !it.is_withheld).map(Supply::wait).collect();
         waits.sort();
         self.median_wait = waits.get(waits.len().saturating_sub(1) / 2).copied().unwrap_or_default();
-        self.crowding.tick(now, self.median_wait, !peers.are_most_links_full());
 
         let Prefix { incarnation, .. } = agreement.own_lane();
         let first = self
@@ -245,51 +197,32 @@ impl Supplies {
                 supply.outbox.sole.push(Queued { batch_ref, bytes, since: now });
             }
         }
-        self.share_uplink();
+    }
+
+    /// How long the uplink needs for the queued batches. A thin link's queue does not wait for the uplink, and the backlog
+    /// of a peer that has just returned takes only that peer's turns, so those do not count.
+    fn uplink_wait(&self, routes: &[Route], peers: &Peers) -> Duration {
+        let counts = |route: &&Route| !route.is_thin() && peers.get(route.to).is_some_and(Peer::is_current);
+        let time = |route: &Route| {
+            let supply = &self.supplies[&route.to];
+            let bytes = supply.queued_bytes().saturating_sub(supply.capacity.prepaid_bytes);
+            Duration::from_secs_f64(bytes as f64 / supply.capacity.uplink_bytes_per_s)
+        };
+        routes.iter().filter(counts).map(time).sum()
     }
 
     fn routes(&self, agreement: &Agreement, peers: &Peers) -> Vec<Route> {
         let (me, first) = (agreement.me(), agreement.tip().era.first().map(|incarnation| incarnation.member));
         let route = |(&to, supply): (_, &Supply)| Route {
             to,
-            wait: if self.crowding.is_crowded && !quorumline_flow::k!("R") { supply.wait() } else { supply.own_wait() },
-            is_thin: supply.is_thin(),
+            wait: supply.capacity().own_wait,
             is_first: Some(to) == first,
             via: None,
         };
         let mut routes: Vec<_> = self.supplies.iter().filter(|(_, it)| !it.is_declined).map(route).collect();
-        if quorumline_flow::k!("R") {
-            routes::choose2(me, &mut routes, self.uplink_wait(peers), peers);
-            return routes;
-        }
-        routes::choose(me, &mut routes, self.crowding.is_crowded, peers);
+        let uplink_wait = self.uplink_wait(&routes, peers);
+        routes::choose(me, &mut routes, uplink_wait, peers);
         routes
-    }
-
-    /// How long the uplink needs for the batches that current peers wait for.
-    fn uplink_wait(&self, peers: &Peers) -> Duration {
-        let counts = |(id, supply): &(&MemberId, &Supply)| {
-            !supply.is_withheld && !supply.is_thin() && peers.get(**id).is_some_and(Peer::is_current)
-        };
-        let seconds = |(_, it): (_, &Supply)| {
-            it.outbox.sole.bytes().saturating_sub(it.capacity.prepaid_bytes) as f64 / it.capacity.uplink_bytes_per_s
-        };
-        Duration::from_secs_f64(self.supplies.iter().filter(counts).map(seconds).sum::<f64>().abs())
-    }
-
-    /// Links with shorter queues leave their turns at the uplink to the others.
-    fn share_uplink(&mut self) {
-        let queued = |it: &Supply| if it.is_withheld { 0 } else { it.outbox.sole.bytes() };
-        let all: Vec<_> = self.supplies.values().map(queued).collect();
-        for supply in self.supplies.values_mut() {
-            let own = queued(supply);
-            supply.sharers = (own > 0).then(|| all.iter().map(|other| own.min(*other)).sum::<usize>() as f64 / own as f64);
-        }
-    }
-
-    pub fn debug(&self) -> String {
-        let waits: Vec<_> = self.supplies.values().map(|it| format!("{:3}", it.wait().as_millis())).collect();
-        format!("waits {} {}", waits.join(" "), if self.crowding.is_crowded { 'X' } else { ' ' })
     }
 
     /// How long a batch that we pass on to this peer would wait for the link.
@@ -316,7 +249,8 @@ impl Supplies {
                 if last.replace(batch_ref).is_some_and(follows) {
                     continue;
                 }
-                for to in onward.iter().chain([id]) {
+                // A helper that has fallen silent may never pass the batch on, so its receivers must be free to ask for it.
+                for to in onward.iter().filter(|_| !supply.is_suspected).chain([id]) {
                     let Some(firsts) = owed.get_mut(to) else { continue };
                     match firsts.iter_mut().find(|first| first.incarnation == *incarnation) {
                         Some(first) => first.count = first.count.min(*index),
@@ -365,8 +299,12 @@ impl Supplies {
         if !routes.iter().all(is_dead) {
             routes.retain(|route| !is_dead(route));
         }
+        // A catch-up takes all of its link's spare rate. With most peers catching up, that would shut out the clients' backlog.
+        let spare_bytes = |route: &Route| self.supplies[&route.to].capacity().spare_bytes;
+        let to_current = routes.iter().filter(|route| peers.get(route.to).is_some_and(Peer::is_current));
+        let least_spare_bytes = to_current.map(spare_bytes).min().unwrap_or(0);
         let capacity = |route: &Route| {
-            let spare_bytes = self.supplies[&route.to].capacity().spare_bytes;
+            let spare_bytes = spare_bytes(route).max(least_spare_bytes);
             Capacity { spare_bytes, ..self.supplies[&route.via.map_or(route.to, |via| via.peer)].capacity() }
         };
         let way_to = |to: &MemberId| {

@@ -86,7 +86,7 @@ impl Ordering {
             return;
         }
         // A first proposer must hold every lane, and so waits for full links. Votes and outcomes overtake their queues.
-        let normal = if (peers.are_most_links_full() || quorumline_flow::k!("ALLFULL")) && !quorumline_flow::k!("NOFULLWAIT") { WAIT_NORMAL_WHEN_FULL } else { WAIT_NORMAL };
+        let normal = if peers.are_most_links_full() { WAIT_NORMAL_WHEN_FULL } else { WAIT_NORMAL };
         let full = |link: &LinkMeasurement| link.round_trip + 2 * link.wait.saturating_sub(normal);
         let (map, unqueued) =
             (map(agreement, peers, own, full), map(agreement, peers, own, |link| link.round_trip));

@@ -301,6 +301,16 @@ impl Peers {
         3 * links.clone().filter(|link| link.headroom.idle_kb_per_s == 0).count() > 2 * links.count()
     }
 
+    /// How long the median peer says that a batch waits for its median link.
+    pub fn median_wait(&self) -> Duration {
+        let median = |mut waits: Vec<Duration>| {
+            waits.sort();
+            waits.get(waits.len() / 2).copied().unwrap_or_default()
+        };
+        let of_peer = |peer: &Peer| median(peer.measurements.links.iter().map(|link| link.wait).collect());
+        median(self.responsive().map(|(_, peer)| of_peer(peer)).collect())
+    }
+
     /// How much of a prefix that we hold is held by a majority, going by what the reachable peers say.
     pub fn held_by_majority(&self, Prefix { incarnation, count }: Prefix, agreement: &Agreement) -> u64 {
         let mut held: Vec<_> =

@@ -26,65 +26,57 @@ impl Supplying {
         };
         (1..5).for_each(|id| scene.script(id).measurements.links = (0..5).map(link).collect());
         let mut supplying = Self { scene, supplies: Supplies::default() };
-        assert_eq!(supplying.copies(0, [0; 4]), 4);
+        assert_eq!(supplying.copies(10, 0.0), 4);
         supplying
     }
 
-    /// We make a batch while the links have these waits. Gives the number of copies that cross our uplink.
-    fn copies(&mut self, now: u64, waits: [u64; 4]) -> usize {
+    /// We make two batches, and each copy of the first takes the uplink so long. Gives the number of copies of the second.
+    fn copies(&mut self, now: u64, copy_ms: f64) -> usize {
         let Self { scene, supplies } = self;
-        for (id, wait) in (1..).zip(waits) {
-            supplies.handle_capacity(MemberId(id), Capacity { wait: ms(wait), ..Capacity::default() });
+        for ticket in [now, now + 1] {
+            let uplink_bytes_per_s = 1e3 * COMMAND_BYTES as f64 / copy_ms;
+            let capacity = Capacity { uplink_bytes_per_s, ..Capacity::default() };
+            (1..5).for_each(|id| supplies.handle_capacity(MemberId(id), capacity));
+            scene.replica(0).submit(ticket, vec![0; COMMAND_BYTES].into()).unwrap();
+            scene.tick(now, |moves, evidence| {
+                moves.extend_lane(None);
+                supplies.tick(moves, evidence.peers, evidence.situation);
+            });
         }
-        scene.replica(0).submit(now, "command".into()).unwrap();
-        scene.tick(now, |moves, evidence| {
-            moves.extend_lane(None);
-            supplies.tick(moves, evidence.peers, evidence.situation);
-        });
-        let batch_refs: Vec<_> =
-            (1..5).filter_map(|id| supplies.poll(scene.now(), MemberId(id), Class::Lane)).collect();
-        let onward: usize = batch_refs.iter().map(|batch_ref| batch_ref.onward.len()).sum();
-        assert_eq!(batch_refs.len() + onward, 4, "each peer gets the batch by one way");
-        batch_refs.len()
+        let mut send =
+            |at| Vec::from_iter((1..5).filter_map(|id| supplies.poll(at, MemberId(id), Class::Lane)));
+        assert_eq!(send(scene.now() - ms(1)).len(), 4, "the first batch found no queue");
+        let sent = send(scene.now());
+        let onward: usize = sent.iter().map(|batch_ref| batch_ref.onward.len()).sum();
+        assert_eq!(sent.len() + onward, 4, "each peer gets the batch by one way");
+        sent.len()
     }
 }
 
-const CROWDED: [u64; 4] = [60; 4];
+const COMMAND_BYTES: usize = 10_000;
 
 #[test]
-fn peers_pass_our_batches_on_once_the_wait_for_the_uplink_has_lasted() {
+fn the_shortest_detours_begin_first_as_the_wait_for_the_uplink_grows_and_end_with_it() {
     let mut scene = Supplying::new();
-    assert_eq!([100, 300, 301].map(|now| scene.copies(now, CROWDED)), [4, 4, 1]);
-
-    let mut scene = Supplying::new();
-    scene.copies(100, CROWDED);
-    scene.copies(200, [30; 4]);
-    assert_eq!(
-        [201, 401, 402].map(|now| scene.copies(now, CROWDED)),
-        [4, 4, 1],
-        "a normal wait starts it afresh"
-    );
+    scene.scene.script(1).measurements.links[2].round_trip = ms(2);
+    let waits = [(100, 2.0), (110, 3.0), (120, 4.0), (130, 2.0)];
+    assert_eq!(waits.map(|(now, copy_ms)| scene.copies(now, copy_ms)), [4, 3, 1, 4]);
 }
 
 #[test]
-fn an_uplink_is_crowded_only_if_more_than_half_of_the_links_wait() {
-    let copies = |waits| {
-        let mut scene = Supplying::new();
-        [100, 301].map(|now| scene.copies(now, waits))[1]
-    };
-    assert_eq!([[0, 0, 60, 60], [0, 60, 60, 60]].map(copies), [4, 1]);
+fn while_most_peers_wait_too_only_a_far_longer_wait_of_ours_causes_detours() {
+    let mut scene = Supplying::new();
+    for id in 1..5 {
+        scene.scene.script(id).measurements.links.iter_mut().for_each(|link| link.wait = ms(20));
+    }
+    assert_eq!([scene.copies(100, 20.0), scene.copies(110, 30.0)], [4, 1]);
 }
 
 #[test]
-fn an_uplink_stays_crowded_for_a_second_although_detours_have_ended_some_waits() {
-    let copies_at = |now| {
-        let mut scene = Supplying::new();
-        assert_eq!([100, 301].map(|now| scene.copies(now, CROWDED)), [4, 1]);
-        assert_eq!(scene.copies(302, [0, 0, 60, 60]), 2, "the links that wait are still relieved");
-        assert_eq!(scene.copies(303, [0; 4]), 4, "no link that is free is passed over");
-        scene.copies(now, CROWDED)
-    };
-    assert_eq!([1300, 1301].map(copies_at), [1, 4]);
+fn the_queues_of_peers_that_lag_cause_no_detour() {
+    let mut scene = Supplying::new();
+    (3..5).for_each(|id| scene.scene.script(id).heartbeat.current = false);
+    assert_eq!(scene.copies(100, 4.0), 4);
 }
 
 impl Supplying {
@@ -102,26 +94,35 @@ impl Supplying {
 #[test]
 fn a_batch_is_owed_until_the_link_that_carries_it_has_settled_it_however_long_that_takes() {
     let mut scene = Supplying::new();
-    assert_eq!([100, 301].map(|now| scene.copies(now, CROWDED)), [4, 1]);
+    assert_eq!(scene.copies(100, 10.0), 1);
     let (sent_at, incarnation) = (scene.scene.now(), scene.scene.incarnation(0));
-    assert_eq!(scene.owed(5000, sent_at), [Some(2); 4], "also to the peers that get it through a helper");
+    assert_eq!(scene.owed(5000, sent_at), [Some(3); 4], "also to the peers that get it through a helper");
     let under_way = |scene: &Supplying| {
         Vec::from_iter((1..5).flat_map(|id| scene.supplies.under_way(MemberId(id), incarnation)))
     };
-    assert_eq!(under_way(&scene), [2]);
+    assert_eq!(under_way(&scene), [3]);
     assert_eq!((1..5).filter_map(|id| scene.supplies.needed_from(MemberId(id))).min(), Some(sent_at));
-    assert_eq!(scene.owed(5001, sent_at + ms(1)), [Some(3); 4]);
+    assert_eq!(scene.owed(5001, sent_at + ms(1)), [Some(4); 4]);
     assert_eq!(under_way(&scene), [0; 0]);
+}
+
+#[test]
+fn a_batch_is_not_owed_through_a_helper_that_has_fallen_silent() {
+    let mut scene = Supplying::new();
+    assert_eq!(scene.copies(100, 10.0), 1);
+    let sent_at = scene.scene.now();
+    scene.scene.silence(1, 150);
+    assert_eq!(scene.owed(151, sent_at), [Some(3), Some(4), Some(4), Some(4)]);
 }
 
 #[test]
 fn a_peer_that_names_another_supplier_cancels_our_unsent_batches() {
     let mut scene = Supplying::new();
-    scene.scene.replica(0).submit(1, "command".into()).unwrap();
+    scene.scene.replica(0).submit(20, "command".into()).unwrap();
     scene.scene.act(0, |moves| moves.extend_lane(None));
-    assert_eq!(scene.owed(1, Duration::MAX), [Some(1); 4]);
+    assert_eq!(scene.owed(11, Duration::MAX), [Some(2); 4]);
     scene.scene.script(1).heartbeat.declines_lane = true;
-    assert_eq!(scene.owed(2, Duration::MAX), [None, Some(1), Some(1), Some(1)]);
+    assert_eq!(scene.owed(12, Duration::MAX), [None, Some(2), Some(2), Some(2)]);
     let sent = [1, 2].map(|id| scene.supplies.poll(ms(0), MemberId(id), Class::Lane).is_some());
     assert_eq!(sent, [false, true]);
 }

@@ -15,7 +15,7 @@ use quorumline_agreement::{
     describe, genesis_record,
 };
 
-use crate::lanes::{Arrivals, Spread};
+use crate::lanes::Arrivals;
 use crate::message::{Headroom, Heartbeat, LinkMeasurement, Measurements, Message, Stamp};
 use crate::order::Ordering;
 use crate::peers::Peers;
@@ -49,7 +49,6 @@ pub struct Scene {
     pub peers: Peers,
     pub situation: Situation,
     pub arrivals: Arrivals,
-    pub spread: Spread,
     pub ordering: Ordering,
     replicas: Vec<Agreement>,
     scripts: BTreeMap<u32, Script>,
@@ -83,7 +82,6 @@ impl Scene {
             peers: Peers::default(),
             situation: Situation::default(),
             arrivals: Arrivals::default(),
-            spread: Spread::default(),
             ordering: Ordering::default(),
             replicas: ids.iter().map(|id| start(*id, genesis.clone())).collect(),
             scripts: BTreeMap::new(),
@@ -275,16 +273,15 @@ impl Scene {
             headroom: Default::default(),
         };
         let own = Measurements { links: self.scripts.iter().map(link).collect(), ..Measurements::default() };
-        let Self { settings, peers, situation, arrivals, spread, ordering, now, .. } = self;
+        let Self { settings, peers, situation, arrivals, ordering, now, .. } = self;
         self.replicas[0].tick(*now, |moves| {
             peers.tick(*now, moves, settings.hedging_delay);
             *situation = Situation::assess(*now, moves, peers, settings);
             if ordering.should_update(*now, moves.tip()) {
                 ordering.update(settings.mode, moves, peers, situation, &own);
             }
-            spread.tick(*now, moves, peers);
             let hedging_delay = settings.hedging_delay;
-            part(moves, &Evidence { situation, peers, arrivals, spread, ordering, hedging_delay });
+            part(moves, &Evidence { situation, peers, arrivals, ordering, hedging_delay });
         });
     }
 

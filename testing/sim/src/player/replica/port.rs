@@ -262,7 +262,7 @@ impl Port {
                 overloaded: heartbeat.overloaded,
                 only_forwards: false,
                 received: 0,
-                behind_at: heartbeat.lag.behind_at(backend.store.head().position).filter(|at| *at == 0 || !backend.replica.keeps_subscribers()),
+                behind_at: heartbeat.lag.behind_at(backend.store.head().position),
             }
         };
         if let Some(session) = self.sessions.get_mut(&number) {

@@ -117,19 +117,6 @@ impl Sampler {
                 second.subscribers_away.push(away);
             }
         }
-        if quorumline_flow::k!("T") && self.taken.is_multiple_of(5) {
-            for p in hosts.iter().filter_map(Host::running) {
-                let q = |q: Option<&quorumline_network::Queue>| q.map_or(0, |q| q.wait(env.now).as_millis());
-                println!(
-                    "T {:5.1} s{} uq {:3} dq {:3} {}",
-                    f64::from(self.taken) / 50.0,
-                    p.site,
-                    q(env.links.uplink(p.site)),
-                    q(env.links.downlink(p.site)),
-                    p.replica.debug(env.now - p.started_at)
-                );
-            }
-        }
         self.taken += 1;
         if self.samples.seconds.len() <= self.seconds_max {
             env.agenda

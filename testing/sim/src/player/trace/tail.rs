@@ -21,8 +21,6 @@ pub fn tail(played: &Played) -> String {
     };
     let mut worst: Vec<_> = timed.filter_map(|journey| Some((stretch(journey)?, journey))).collect();
     worst.sort_by(|a, b| b.0.total_cmp(&a.0));
-    let over = [2.5, 4.0, 8.0].map(|least| worst.iter().filter(|it| it.0 > least).count());
-    println!("OVER {:5} {:5} {:4} >450ms {:5}", over[0], over[1], over[2], worst.iter().filter(|it| it.1.wait() > 450_000).count());
     worst.truncate(worst.len().div_ceil(100));
 
     let mut seconds = BTreeMap::<Micros, Vec<_>>::new();
