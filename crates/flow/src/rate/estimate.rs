@@ -46,7 +46,7 @@ const PAUSE_MAX_S: f64 = 0.2;
 /// The share of the measured rate that a cut leaves, and the share of the rate that traffic which can wait may fill.
 const BACKOFF: f64 = 0.95;
 /// The share of a probed or carried rate that we count on.
-pub const PROVED_SHARE: f64 = 0.9;
+const PROVED_SHARE: f64 = 0.9;
 /// A rate grows by a factor of e in this time.
 pub const GROWTH_TIME_S: f64 = 1.5;
 /// Within this ratio of the measured limit, it grows so many times slower.

@@ -5,7 +5,7 @@
 //! which that sender may add anything to its own lane. Together the grants stay just below the downlink's rate:
 //!
 //! ```text
-//! total = PROVED_SHARE × peak, approached by a factor of e in GROWTH_TIME_S     without a queue
+//! total = GRANTED_SHARE × peak, approached by a factor of e in GROWTH_TIME_S    without a queue
 //!         max(all inflow × (1 − queue / DRAIN_TIME), KEPT_SHARE × peak)         with one
 //! spare grant = its inflow + (total − all inflow) × (its share of the inflow + 1 / senders) / 2
 //! grant       = max(spare grant, its inflow + (total − all inflow) / 2)
@@ -20,7 +20,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use crate::rate::{GROWTH_TIME_S, Grant, PROVED_SHARE, UNPROVEN_GAIN};
+use crate::rate::{GROWTH_TIME_S, Grant, UNPROVEN_GAIN};
 
 /// Arrivals are summed over windows of this length. A queue counts once it is longer than one window.
 const WINDOW: Duration = Duration::from_millis(15);
@@ -31,6 +31,8 @@ const HIDDEN_QUEUE_MAX: Duration = Duration::from_millis(60);
 /// The grants keep this share of the peak beside a shorter queue. Our site's subscribers fetch the log from other sites while we lag.
 /// If we gave way to their queue, we would never catch up, and they would never come back.
 const KEPT_SHARE: f64 = 0.85;
+/// Without a queue they reach this share. A catch-up gets only what the lanes leave of it, so each percent counts twice or more.
+const GRANTED_SHARE: f64 = 0.95;
 
 pub struct Downlink<P> {
     senders: BTreeMap<P, Sender>,
@@ -141,7 +143,7 @@ impl<P: Copy + Ord> Downlink<P> {
             self.total = UNPROVEN_GAIN * self.peak;
         } else if self.queue <= WINDOW {
             let grown = self.total * (1.0 + length.as_secs_f64() / GROWTH_TIME_S);
-            self.total = grown.max(self.inflow()).min(PROVED_SHARE * self.peak);
+            self.total = grown.max(self.inflow()).min(GRANTED_SHARE * self.peak);
         }
     }
 }
