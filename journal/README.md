@@ -3,30 +3,53 @@
 Why Quorumline is as it is: each problem, the options tried, their numbers, and what failed.
 An entry is true as of its writing; [docs](../docs) describes the present.
 
+**A decision stands unless its line says "Replaced" or "Partly replaced".** For the core of the design, read
+[Broadcast and rounds](broadcast-and-rounds.md), [Handover](handover.md), [Packet loss](packet-loss.md),
+[Agreement and strategy](agreement-and-strategy.md) and [An anchor outside the volume](anchor.md).
+
+Older entries use words that the code and [the glossary](../docs/glossary.md) have since replaced:
+
+| in the journal | today |
+|---|---|
+| a run of a replica | an incarnation |
+| a pulse | a heartbeat |
+| a roll call | a membership check |
+| a copy of the cluster | a clone |
+| a copy of the state | a catch-up, or its snapshot |
+| a follower's copy | its mirror, or its data |
+| room | free disk space, or a link's capacity |
+| one room | a local network |
+| a wire | a link, or a site's shared uplink or downlink |
+| the store's horizon | its compaction point |
+| thinned, upkeep | compacted, maintenance |
+| a shelf | spilled slots |
+| a lull | an RTT probe |
+| unmarked entries | undelimited entries |
+
 ## The main decisions
 
 - [Broadcast and rounds](broadcast-and-rounds.md): recorders tell everyone, and the proposer carries the best.
 - [Handover](handover.md): passing over a silent first proposer in two hops.
 - [One timeout](one-timeout.md): passing over the whole order for an overdue batch, and what a restart adds.
 - [Notice of a handover](notice.md): halving the gap when the first proposer changes by choice.
-- [A majority's timers](majority-timers.md): no minority may lengthen a wait, or reset it by trickling.
+- [A majority's timers](majority-timers.md): no minority may lengthen a wait, or reset it by trickling. **Partly replaced:** an overdue batch now has [one timeout](one-timeout.md).
 - [Three at once](three-at-once.md): why three sites that vanish together were slower on separate machines.
 - [Slots and eras](slots-and-eras.md): changing the order and the voters while sixty slots are open.
-- [Slow links](slow-links.md): lanes and votes go around them.
+- [Slow links](slow-links.md): lanes and votes go around them. **Partly replaced:** relays follow [one supplier for each batch](one-supplier.md), and control messages use [tunnels](tunnels.md).
 - [Hedging order](hedging-order.md): computing who goes first.
-- [Slot spacing](slot-spacing.md): how often to open a slot.
+- [Slot spacing](slot-spacing.md): how often to open a slot. **Partly replaced:** the spacing applies [only under load](self-clocked-sends.md).
 - [Sends that decisions clock](self-clocked-sends.md): why one room needs no spacing.
-- [Client failover](client-failover.md): noticing a lost replica before an answer is late.
+- [Client failover](client-failover.md): noticing a lost replica before an answer is late. **Partly replaced:** its timers gave way to [client timers](client-timers.md).
 - [Client timers](client-timers.md): a deadline for each call that no minority can put off.
 - [Packet loss](packet-loss.md): a sliding-window code, so that loss costs no round trip.
-- [Sudden loss](sudden-loss.md): resending what was lost before the code could adapt.
-- [Torn lanes](torn-lanes.md): cuts that take the packets in flight, and links that are too thin.
+- [Sudden loss](sudden-loss.md): resending what was lost before the code could adapt. **Partly replaced:** links now [resend whatever is proven lost](one-supplier.md).
+- [Torn lanes](torn-lanes.md): cuts that take the packets in flight, and links that are too thin. **Partly replaced:** its remedies for lost batches gave way to [one supplier for each batch](one-supplier.md).
 - [Agreement and strategy](agreement-and-strategy.md): a border that the compiler keeps, and a backstop behind it.
-- [Symmetric rounds](symmetric-rounds.md): waiting for every proposal, so that a round seldom fails.
+- [Symmetric rounds](symmetric-rounds.md): waiting for every proposal, so that a round seldom fails. **Partly replaced:** [one timeout](one-timeout.md) cut the wait to one round trip.
 - [Waiting for one peer](waiting-for-one-peer.md): a deaf replica stopped six, and every other place where one could.
-- [Forks](forks.md): finding out that two logs differ, and who must stop.
-- [Copies of a cluster](copies-of-a-cluster.md): a handshake before any process is believed.
-- [Two lives of a disk](two-lives.md): a replica that fits both histories is a witness for neither.
+- [Forks](forks.md): finding out that two logs differ, and who must stop. **Partly replaced:** results are now compared too, by [the hash chain](hash-chain.md).
+- [Copies of a cluster](copies-of-a-cluster.md): a handshake before any process is believed. **Partly replaced:** the handshake stays, but [moves](moves-begin-a-history.md) and [the hash chain](hash-chain.md) replaced what it compares.
+- [Two lives of a disk](two-lives.md): a replica that fits both histories is a witness for neither. **Replaced** by [the anchor](anchor.md) and [a move begins a history](moves-begin-a-history.md).
 - [Revisions and transactions](transactions.md): two counters, reads that are made afterwards, and pricing a range delete.
 - [History until compaction](uncompacted-history.md): etcd's guarantee, on a log whose other writers never compact.
 - [The time of an entry](log-time.md): checking a clock before it reaches the log.
@@ -43,53 +66,53 @@ An entry is true as of its writing; [docs](../docs) describes the present.
 - [Half a folder](half-a-folder.md): a store or a WAL that is swapped alone, and an anchor that cannot be written.
 - [A move begins a history](moves-begin-a-history.md): what replaced the lineage and the vouch counters.
 - [Whole backups](whole-backups.md): a replica that lacks part of the log refuses to give one.
-- [Epochs](epochs.md): how a follower knows that a source has its history.
+- [Epochs](epochs.md): how a follower knows that a source has its history. **Partly replaced:** [the hash chain](hash-chain.md) now names and merges them.
 - [The hash chain](hash-chain.md): comparing results, and any two histories at any distance, with a bounded table.
 - [Histories and bookmarks](bookmarks.md): jumps in positions, how readers cross them, and a history for scripts.
-- [Removed members](removed-members.md): a certificate outlives its membership.
+- [Removed members](removed-members.md): a certificate outlives its membership. **Partly replaced:** a replica that missed the removal now relies on [the roll call](roll-call.md).
 - [The cluster version](cluster-version.md): upgrades and rollbacks without an outage, and why messages are not protobuf.
-- [The roll call](roll-call.md): how a replica that missed a removal tells that member from the middle of a chain.
+- [The roll call](roll-call.md): how a replica that missed a removal tells that member from the middle of a chain. **Partly replaced:** [signed lists](signed-lists.md) replaced its reference list.
 - [Signed lists of members](signed-lists.md): how a replica that missed several changes tells the new voters from thieves.
 - [WAL and store](wal-and-store.md): two things on disk, and only one is waited for.
 
 ## The network and overload
 
 - [One owner for each link](one-owner-for-each-link.md): what replaced nine controllers, and the count before and after.
-- [Estimating a link](estimating-a-link.md): a probe, and paying for a queue once.
-- [One uplink](one-uplink.md): six links take turns at one wire, and a crowded one routes through peers.
+- [Estimating a link](estimating-a-link.md): a probe, and paying for a queue once. **Partly replaced:** its controllers were merged into [one rate](one-rate.md).
+- [One uplink](one-uplink.md): six links take turns at one wire, and a crowded one routes through peers. **Partly replaced:** the estimate is now [one rate](one-rate.md).
 - [Grants for a downlink](downlink-grants.md): only the receiver sees the sum, so it shares it out.
 - [Tunnels](tunnels.md): neighbours forward encrypted packets, in place of a relay for each kind of message.
 - [One transport](one-transport.md): copies of the state are the lowest class on the links, with no controller of their own.
 - [Lagging voters](lagging-voters.md): when half the replicas are catching up, and what multiplied the load.
 - [Large values ahead](values-ahead.md): six copies of one value no longer hold up the lane.
-- [Late calls](late-calls.md): a client's overdue appends yield to its fresh ones.
+- [Late calls](late-calls.md): a client's overdue appends yield to its fresh ones. **Partly replaced:** calls that run out of time are now [promoted](promoted-calls.md).
 - [Around thin links](around-thin-links.md): the owner routes each batch.
 - [Outcomes ahead of values](outcomes-ahead-of-values.md): a replica that lags still answers, so clients stay at home.
-- [Peer links](peer-links.md): QUIC without its congestion control and timeouts.
+- [Peer links](peer-links.md): QUIC without its congestion control and timeouts. **Partly replaced:** [flow control](one-owner-for-each-link.md) took the place of the throttle, and catch-ups [share the links](one-transport.md).
 - [One supplier for each batch](one-supplier.md): second copies kept full wires full, and what each rule against them gains.
-- [Estimates on full wires](estimates-on-full-wires.md): what the estimates misread once the waste was gone.
+- [Estimates on full wires](estimates-on-full-wires.md): what the estimates misread once the waste was gone. **Partly replaced:** its plateau and spare rate were merged into [one rate](one-rate.md).
 - [One rate for each wire](one-rate.md): every cut is an experiment, in place of four controllers.
 - [Hidden queues](hidden-queues.md): what a spike hid, how a busy host is told from a thin link, and why `shared-uplink` is slow.
 - [Promoted calls](promoted-calls.md): why a backlog ran out of time beside fresh appends.
 - [Storms](storms.md): what kept spikes of delay from passing, and why patience beats a handover.
-- [Full links](full-links.md): why the cluster stopped when it should have slowed.
+- [Full links](full-links.md): why the cluster stopped when it should have slowed. **Replaced** by [one owner for each link](one-owner-for-each-link.md).
 - [A lane that is nearly empty](least-lane.md): no link's wait can shut appends out.
-- [Admission](admission.md): how much to let into a lane.
+- [Admission](admission.md): how much to let into a lane. **Partly replaced:** the windows now follow [the links](one-owner-for-each-link.md) and [what has been decided](admission-by-decisions.md).
 - [Admission by what has been decided](admission-by-decisions.md): bursts, slow stores, and why the links still have a say.
-- [Overload](overload.md): heavy writers, clients that flee, and relays that feed on themselves.
-- [The backlog](backlog.md): newest first, and giving up in time to know that an append failed.
-- [Paced subscriptions](paced-subscriptions.md): a subscriber gets what its link has to spare, and lags.
+- [Overload](overload.md): heavy writers, clients that flee, and relays that feed on themselves. **Replaced** by [one owner for each link](one-owner-for-each-link.md) and [the backlog](backlog.md).
+- [The backlog](backlog.md): newest first, and giving up in time to know that an append failed. **Partly replaced:** calls that run out of time are now [promoted](promoted-calls.md).
+- [Paced subscriptions](paced-subscriptions.md): a subscriber gets what its link has to spare, and lags. **Partly replaced:** heavy subscriptions now use [QUIC](subscribers-over-quic.md).
 - [Idle clients](idle-clients.md): three connections, and what limited 100,000 writers.
-- [The client port](client-port.md): bounding what clients can make a replica hold.
+- [The client port](client-port.md): bounding what clients can make a replica hold. **Partly replaced:** limits are now [charged to services](fair-port.md).
 - [A fair client port](fair-port.md): charging services, and not connections.
 - [Subscribers over QUIC](subscribers-over-quic.md): why a subscriber lagged by 24 s after a failover, and its five cures.
 - [Many watchers](fan-out.md): pages that are encoded once, and turns in place of evictions.
-- [One tail for all subscribers](shared-tail.md): a subscription that is not read costs the others nothing.
+- [One tail for all subscribers](shared-tail.md): a subscription that is not read costs the others nothing. **Partly replaced:** pages are now [encoded once](fan-out.md) too.
 - [A budget for handshakes](handshake-budget.md): strangers get a bounded part of the links' thread.
 
 ## Inside a replica
 
-- [The engine](engine.md): threads, queues and stopping.
+- [The engine](engine.md): threads, queues and stopping. **Partly replaced:** [who takes a turn](who-takes-a-turn.md) changed which thread runs the logic.
 - [The server's modules](module-order.md): one direction, checked by a lint.
 - [Who takes a turn](who-takes-a-turn.md): fewer wake-ups, in one room and across regions.
 - [Where the processor goes at 50,000 a second](fifty-thousand.md): mostly into single gRPC messages. Also the tail of `weather`.
@@ -97,11 +120,11 @@ An entry is true as of its writing; [docs](../docs) describes the present.
 - [A connection that woke itself](needless-wake-ups.md): a cost that no profile of processor time showed.
 - [A lone put in one room](a-lone-put.md): a trace, and why neither spinning nor fewer threads wins much.
 - [One sync for a small group](one-sync.md): a second copy in place of a second sync.
-- [The write-ahead log](write-ahead-log.md): telling a torn tail from damage.
-- [The store](store-layout.md): one log, thinned, with an index of positions.
-- [Catch-up](catch-up.md): returning without a snapshot.
-- [Returning at peak](returning-at-peak.md): why catch-ups looped and crawled, and 8 GB on whole replicas.
-- [No second copies](no-second-copies.md): relays and short deadlines starved a catch-up on full links.
+- [The write-ahead log](write-ahead-log.md): telling a torn tail from damage. **Partly replaced:** a small group now takes [one sync](one-sync.md).
+- [The store](store-layout.md): one log, thinned, with an index of positions. **Partly replaced:** [history](store-history.md) and [the work on scale](store-at-scale.md) changed the index and trimming.
+- [Catch-up](catch-up.md): returning without a snapshot. **Partly replaced:** [skipped entries](skipped-entries.md) changed what is fetched first, and an empty store takes [whole files](whole-files.md).
+- [Returning at peak](returning-at-peak.md): why catch-ups looped and crawled, and 8 GB on whole replicas. **Partly replaced:** the window for transfers gave way to [one transport](one-transport.md).
+- [No second copies](no-second-copies.md): relays and short deadlines starved a catch-up on full links. **Replaced** by [one supplier for each batch](one-supplier.md), which applies the idea to every replica.
 - [Store format 6](store-format-6.md): a manifest that can grow, and one migration for everything older.
 - [History in the store](store-history.md): a floor for each key, snapshots for long listings, and format 7.
 - [The store at scale](store-at-scale.md): filters, merges in steps, and a set of live positions.
@@ -121,22 +144,22 @@ An entry is true as of its writing; [docs](../docs) describes the present.
 - [Importing etcd](etcd-import.md): each key keeps its revisions, with no new command in the log.
 - [Reads in one room](reads-in-one-room.md): gets from the cache stay on their thread, and what else the comparison with etcd showed.
 - [Request IDs](request-ids.md): at most once, in bounded memory.
-- [Leases and rights](leases-and-rights.md): both are entries.
-- [Quotas](quotas.md): charging each key to its writer, and stopping before the disks are full.
-- [The disk budget](disk-budget.md): every write pays, and appends are admitted on credit from a majority.
+- [Leases and rights](leases-and-rights.md): both are entries. **Partly replaced:** a write of the key now [revokes the lease](revoked-leases.md), and a lease [needs no key](granted-leases.md).
+- [Quotas](quotas.md): charging each key to its writer, and stopping before the disks are full. **Partly replaced:** the guard for disks gave way to [the disk budget](disk-budget.md).
+- [The disk budget](disk-budget.md): every write pays, and appends are admitted on credit from a majority. **Partly replaced:** a low disk [no longer trims the log](bugs/l4-low-disk-trimmed-the-log.md).
 - [Waits for room](waits-for-room.md): no wait for room may need room to end, and a refused write is a reason to wait.
 - [Unequal disks and a lost one](unequal-disks.md): how a full replica gives an emptied peer its vote back.
 - [Denied requests](denied-requests.md): why a denial is not recorded.
 - [Forwarded requests](forwarded-requests.md): who pays when a follower names the author.
 - [The memory limit](memory-limit.md): measuring memory, where we had added up caps; and a flood at a follower.
 - [Shares of quotas](shares-of-quotas.md): default quotas that add up to more than the cluster has.
-- [Locks](locks.md): telling a holder to stop before its lease can have ended.
+- [Locks](locks.md): telling a holder to stop before its lease can have ended. **Partly replaced:** waiters now [queue](lock-queue.md), and [a sweeper](lock-sweeper.md) covers the death of both guards.
 - [A queue for each lock](lock-queue.md): order of arrival at one commit each, without waiting a whole TTL for a dead waiter.
 - [Revoked leases](revoked-leases.md): one holder, whoever writes or deletes the key.
 - [Leases across a restore](leases-across-restores.md): a hold-back, and a fence that sorts.
 - [The lease clock](lease-clock.md): ticks in the log, for replicas that restart.
 - [The sweeper](lock-sweeper.md): ending a command's children when both of its guards are killed.
-- [Followers](followers.md): a client in front of a store.
+- [Followers](followers.md): a client in front of a store. **Partly replaced:** the feed now uses [QUIC](lossy-followers.md), and large snapshots come [by position](snapshot-by-position.md).
 - [Idle followers](idle-followers.md): what one costs, and how it could cost less.
 - [Followers across lossy links](lossy-followers.md): QUIC in place of TCP, for the log alone.
 - [Three clients](three-clients.md): Go and Python ports that must behave as the Rust one does.
@@ -166,7 +189,7 @@ An entry is true as of its writing; [docs](../docs) describes the present.
 - [Mutation testing](mutants.md): breaking the code in every small way, to test the tests.
 - [Relaxed tests](relaxed-tests.md): a second reader's verdict on each.
 - [The lab's checker](lab-checker.md): following positions instead of searching.
-- [The lab's network](lab-network.md): delaying real packets without root.
+- [The lab's network](lab-network.md): delaying real packets without root. **Partly replaced:** TCP now runs through [a model](tcp-model.md).
 - [A model of TCP](tcp-model.md): making calls suffer loss and back-off, and how it compares with the kernel.
 - [A silent power loss](silent-power-loss.md): killing a process without closing its sockets.
 - [The check of progress](progress-check.md): excusing an append by the offered load, never by the system's behaviour.
@@ -180,6 +203,9 @@ An entry is true as of its writing; [docs](../docs) describes the present.
 - [A check that caused its own stalls](independent-check-relay.md): why its relay is now a process, and the rules that changed with it.
 - [Past runs of the independent check](independent-check-runs.md), and [the early ones in detail](independent-check-early-runs.md).
 - [Runs up to 0.1.0](runs-up-to-0.1.0.md): every long check of the first release.
+- [Runs up to 0.2.0](runs-up-to-0.2.0.md): the measurements of earlier commits that the manual once listed.
+- [Upgrading to 0.1.0](upgrading-to-0.1.0.md): the notes for the one upgrade before the first release.
+- [Following the runbooks](following-the-runbooks.md): what a user met in each, and what was changed.
 - [Suites written for etcd](etcd-suites.md): how they run against us unchanged, what they found, and what keeps their verdict steady.
 - [The baseline](baseline.md): the first version and etcd, measured.
 
@@ -210,6 +236,8 @@ or client, and T is a fault of the tests. Those without a letter were found whil
 
 ## Bugs that are fixed
 
+[What the fixes cost together](cost-of-the-fixes.md) has the measurements.
+
 - [M11: A short fault gets appends refused when each site has one wire](bugs/m11-backlog-refused.md)
 - [After a pause on full wires, a retry waits behind fresh appends](bugs/retries-wait-behind-fresh-appends.md)
 - [Spikes of delay stall a cluster whose wires are half full](bugs/spikes-of-delay.md)
@@ -217,8 +245,6 @@ or client, and T is a fault of the tests. Those without a letter were found whil
 - [Entries' times were seconds too early](bugs/early-times.md)
 - [Reads of the past named wrong revisions](bugs/wrong-revisions.md)
 - [A follower answered a revision that had been compacted](bugs/follower-missed-a-compaction.md)
-[What the fixes cost together](cost-of-the-fixes.md) has the measurements.
-
 - [Long keys with short values take over twice their size on disk](bugs/long-keys-outgrow-the-bound.md)
 - [A listing that is slower than the horizon never succeeds](bugs/slow-listing-expires.md)
 - [On a busy host, a flood holds up appends and a new feed stays slow](bugs/busy-hosts.md)

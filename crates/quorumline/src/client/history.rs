@@ -133,7 +133,10 @@ impl RollbackCommand {
             true => {
                 print_json(&json!({ "changed_keys": done.changed_keys, "as_of": done.as_of, "seen": seen }))
             }
-            false => writeln!(io::stdout(), "changed {} keys; `--to {seen}` undoes that", done.changed_keys),
+            false => {
+                let keys = if done.changed_keys == 1 { "key" } else { "keys" };
+                writeln!(io::stdout(), "changed {} {keys}; `--to {seen}` undoes that", done.changed_keys)
+            }
         };
         after_write(done.as_of, printed)
     }
