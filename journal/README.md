@@ -131,6 +131,7 @@ Older entries use words that the code and [the glossary](../docs/glossary.md) ha
 - [A cheaper apply](cheaper-apply.md): hashed tables, prefetching, and a checkpoint that does not stall it.
 - [Writing each payload once](writing-payloads-once.md): the options, and why none was built.
 - [Whole files](whole-files.md): an empty store copies a peer's index, and a damaged one keeps its sound files.
+- [Only the gap](only-the-gap.md): a lagging replica keeps the slots that it has, and catches up to where they begin.
 - [A follower's snapshot in order of position](snapshot-by-position.md): cheaper for both ends, and it outlasts the log.
 - [Retention for each prefix](retention.md): streams with a replicated floor, and rolling back from two positions.
 - [Purge](purge.md): erasing a value from every file, without letting a lagging replica fork.
@@ -230,8 +231,6 @@ or client, and T is a fault of the tests. Those without a letter were found whil
 - [Two stalls that were each seen once](bugs/two-stalls-seen-once.md)
 - [Two old stores wait for each other if the one that must go first retains most](bugs/longest-log-must-go-first.md)
 - [A crowded replica deletes its store, and then answers no stale read](bugs/discard-stops-stale-reads.md)
-- [At a replica that cannot catch up, appends that the log refused keep their credit](bugs/refusals-keep-their-credit.md)
-- [A replica that fetches old slots loses ground while a fifth of all messages are lost](bugs/fetching-under-heavy-loss.md)
 - [Seen once, and not shown](bugs/suspected-by-reading.md)
 
 ## Bugs that are fixed
@@ -297,6 +296,7 @@ or client, and T is a fault of the tests. Those without a letter were found whil
 - [A slot that trickles in ends a copy of the state](bugs/trickle-ends-a-copy.md)
 - [A lagger that hears only laggers stalls a star or a chain](bugs/chain-of-laggers.md)
 - [A chain is slow after a restart, and a lagger passes on no outcomes](bugs/chains-are-slow.md)
+- [A replica that fetched old slots lost ground while a fifth of all messages were lost](bugs/fetching-under-heavy-loss.md)
 - [A misled lagger could mislead every replica](bugs/hearsay-spread-a-false-log.md)
 - [The simulator had no operator for a disk that a twin had accused](bugs/twin-needed-an-operator.md)
 - [A new disk asked for its vote without end](bugs/vote-asked-for-without-end.md)
@@ -374,6 +374,8 @@ or client, and T is a fault of the tests. Those without a letter were found whil
 - [Half of a catch-up from a copy of the cluster was joined to the original's state](bugs/half-a-catch-up-from-a-copy.md)
 - [A replica whose disk had hung said that it was ready](bugs/hung-disk-was-ready.md)
 - [A replica that was behind when every disk filled gave up its store, and did not say why reads failed](bugs/lagger-among-full-disks.md)
+- [At a replica that could not catch up, appends that the log refused kept their credit](bugs/refusals-keep-their-credit.md)
+- [Small simulated disks could not delete every key](bugs/long-keys-on-small-disks.md)
 - [A majority that lagged waited for a current peer that crawled](bugs/lagging-majority-waits-for-a-crawler.md)
 - [A majority waited for batches that a deaf peer would never send](bugs/unsent-at-a-deaf-owner.md)
 - [The last member of a cluster deleted its damaged store](bugs/last-member-deleted-its-store.md)

@@ -716,6 +716,8 @@ The tenants' keys used to stop at 1 KiB. With 4 KiB on every disk, two seeds fai
   So keys of 4 KiB are now drawn only where every disk has 2 MiB, which is the ratio that 1 KiB had before. Smaller disks keep their earlier lengths.
   Before that change, seeds 18047, 18102 and 18150 of 200 stalled at the same line, the first on a disk of 2 MiB. With keys of 1 KiB, at `7e217ada`, 18093 did. Those are not traced.
 
+**The narrowing is undone.** Every disk gets keys of 4 KiB again, and [the stalls are fixed](bugs/long-keys-on-small-disks.md).
+
 ## Strictness that was lost while races were cured
 
 A second reader found these checks weaker than at `7e217ada`. No product logic and no seed's history changed with their repair.

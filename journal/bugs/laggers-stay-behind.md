@@ -40,6 +40,6 @@ Neither was kept, or played in the two worlds. Without that wait, a majority can
 **A faster copy does not cure the first.** Since copies became [a class on the links](../one-transport.md), the test's copy gets 13 to 14 Mbit/s, which is nearly all that the log leaves of its wire. But the second copy is 36 MB, all that has changed since the first gap.
 With the whole wire it would still end at about second 27, and the test allows 26.
 
-**Toward a cure.** Fetch only the gap, from a peer's log, and go on with the shelves.
+**The first, second and fourth are fixed** by [fetching only the gap](../only-the-gap.md), and the test passes.
 
-**A fifth cause** is that the catch-up [gave way to its own site's subscribers](../hidden-queues.md#a-laggers-own-subscribers). That is partly cured. The two worlds above have not been played since.
+**A fifth cause** is that the catch-up [gave way to its own site's subscribers](../hidden-queues.md#a-laggers-own-subscribers). That is partly cured. World 52036 now keeps every promise. In 88011 [this cause remains](stale-reads-behind-laggers.md).

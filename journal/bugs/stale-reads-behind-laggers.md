@@ -17,4 +17,14 @@ From second 50 to 150, the mean site sent 11 Mbit/s to readers and subscribers, 
 It was made just after [copies moved to the links](../one-transport.md), before tails were skipped and before the links had one rate. It is one run against one, with many other changes between them, so we do not know whether the new path is the cause.
 A copy is the lowest class on its link, while subscribers and reads are not on the links at all, so it may now get less of a downlink that they fill.
 
-**Toward a cure.** First play that world with and without subscribers, on both paths. If they starve the copy, a site's own copy should go before them, since it is what brings them home. There is no test yet.
+**The subscribers are what is left.** Since laggers [fetch only their gaps](../only-the-gap.md), this world keeps every promise without subscribers, and its last catch-up ends at second 74.
+With them no append is refused any more, but stale reads still wait 20 s, and two replicas are not current at second 150. Three things add up:
+
+1. A lagger's subscriber reads the log from another site, and offers up to 47 Mbit/s to a downlink that has 23 to spare. It cannot keep up either, and ends 500,000 entries behind. The catch-up gets about 10 Mbit/s, and at times 2.
+2. The first laggers are therefore still behind when the next faults come, and in the end six of seven are.
+3. Too few stores then hold the log, so no catch-up may skip an entry. Each fetches its gap twice, compacted and then whole: 23 MB and 52,000 entries for one of 12 s.
+
+**No short test shows it.** That world takes over ten minutes of one core. With one lagger, values of one size and no loss, the subscriber gave way: the catch-up ended at second 16, against 15 without it.
+
+**Toward a cure.** A heavy subscriber that gets under half of the log's rate elsewhere should wait at its own site's replica. That rule would be in all three client libraries, and would stall a subscriber whose replica never returns.
+Or a catch-up that must fetch its whole gap could skip the compacted pass, which would save about 30%. Neither was built.

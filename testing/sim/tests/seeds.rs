@@ -348,3 +348,9 @@ fn no_other_history_of_the_world_with_the_removed_member_stalls() {
 fn three_small_full_disks_delete_their_keys_in_time() {
     does_not_stall(Plan::from_seed(98_008_384).with_old_disks());
 }
+
+/// These replay whole seeds, so a change of the code can make one pass by chance.
+#[test]
+fn seeds_that_once_could_not_delete_every_key_can() {
+    keeps_every_promise([18_047, 18_093, 18_102, 18_150].into_iter().map(Plan::from_seed));
+}

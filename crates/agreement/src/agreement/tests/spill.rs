@@ -363,3 +363,21 @@ fn no_catch_up_begins_between_the_read_of_a_spilled_range_and_the_next_tick() {
     copying.turn();
     assert!(!copying.agreement.is_slot_spilled(11) && copying.agreement.is_getting_on());
 }
+
+#[test]
+fn another_laggers_slots_are_not_asked_for_while_a_catch_up_delivers() {
+    let mut copying = Copying::beside(3);
+    let wants_first_batch = |copying: &mut Copying| {
+        copying.hear_of(1, LAST - 1);
+        copying.agreement.hear(Status { history_from: 1, ..status(6, 20) });
+        let is_awaited =
+            copying.agreement.awaited_items().contains(&crate::backstop::Awaited::Missing(LANE, 0));
+        assert_eq!(copying.agreement.is_behind(), !is_awaited);
+        is_awaited
+    };
+    assert!(wants_first_batch(&mut copying));
+    copying.agreement.handle_catch_up_bytes(1 << 20);
+    assert!(!wants_first_batch(&mut copying));
+    copying.agreement.now += std::time::Duration::from_secs(5);
+    assert!(wants_first_batch(&mut copying), "its sources have stopped");
+}
