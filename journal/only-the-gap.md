@@ -58,3 +58,11 @@ A faulty source that keeps just above that rate can hold a replica to it.
 - We wanted a design that removes rules, and this one adds four.
 
 **Not tried.** With many overwrites, a catch-up at once would be quicker than 12 s of fetching slots first. But a replica does not know how much its gap overwrites, and each catch-up costs a backfill.
+
+## On real processes
+
+`long-cut` with a cut of 60 s, at `c3e1d9b8`, once, on a busy machine but with real-time priority: the replica returned 300,640 entries behind, was current after 3.4 s and whole after 11.6 s.
+The others' p99 stretch meanwhile was 1.35, as before the cut, and every promise was kept.
+
+**The full `long-cut` has no result for this code.** We stopped it after nine minutes, on a host with a load of 500 that gave each replica a tenth of a core. Two replicas that were never cut off had fallen behind by then,
+and their catch-ups got only 0.1 to 0.2 MB/s. The worlds above were also played before the last changes to flow control.

@@ -13,3 +13,4 @@ The third could happen on real disks. The first could not: the smallest that the
 
 A put must fit in half a share, so a key can now be deleted while about a quarter of the space that its put needed is spare. Below that, a disk of 512 KiB still refuses it.
 We did not give one lane more than two shares, since several lanes could then overrun every disk at once. Seeds 18000 to 18199 passed with the second fix alone, and 8000 to 8099 pass with all three.
+The seeds 18047 and 8044 were seen to fail before their fixes. The two scripted tests were written with theirs, and not run without them.

@@ -24,3 +24,5 @@ The second plan takes several seconds for each history, and has no such test.
 
 **Seed 97052938 itself was the simulator's own fault.** Replica 2 was rolled back, and the simulator then dropped every packet for it that did not come from a witness of that. Its only witness was then removed.
 At `04e1767b`, a trace of five seconds with every link healed shows 2,723 messages for it from the removed member, and none from any other.
+
+**Since laggers [fetch only their gaps](../only-the-gap.md),** histories 200 to 233 of the second plan all pass. Of histories 0 to 39 of the third, 21 is "stuck before writes resume" at `b94697c8`. It is not traced.
