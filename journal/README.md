@@ -183,6 +183,8 @@ Older entries use words that the code and [the glossary](../docs/glossary.md) ha
 - [The scenario player](player.md): the whole system on a virtual clock, and how it compares with the lab.
 - [The player's tests](player-tests.md): where the cases of two smaller virtual worlds went, and which are not met.
 - [The search](search.md): breeding the faults with which a minority makes the majority wait.
+- [Import cycles](import-cycles.md): three kinds and their cures, and one driver for both simulated worlds.
+- [Names](names.md): the field's words in place of our own, with a table from old to new. Older entries use the old ones.
 - [A sharper simulator](sharper-simulator.md): checking the votes behind each decision, and fewer excuses.
 - [Any strategy](any-strategy.md): idle, random and spiteful strategies against agreement's backstop.
 - [A network adversary](network-adversary.md): it stalls fixed priorities, and fails against random ones.
