@@ -10,7 +10,8 @@ use crate::Mark;
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Bookmark {
     pub position: u64,
-    /// It ends earlier for a write that was acknowledged ahead of the replica's store, and may end later for an entry.
+    /// The history's mark. It ends before `position` for a write that was acknowledged ahead of the replica's store,
+    /// and may end after it for an entry.
     pub mark: Option<Mark>,
 }
 

@@ -66,7 +66,8 @@ impl<T, U: Message + Default + 'static> Decoder for Codec<T, U> {
     }
 }
 
-/// Without details, since on a stream it says nothing of the calls that came before.
+/// The status for an undecodable message. It has no details, since on a stream the error says nothing of the calls that
+/// came before.
 fn garbled(error: DecodeError) -> Status {
     Status::internal(error.to_string())
 }

@@ -1,4 +1,4 @@
-//! Telling a cluster's log from that of a copy of its folders.
+//! Telling a cluster's log from that of a clone that runs on copies of its folders.
 
 use crate::Mark;
 

@@ -25,7 +25,7 @@ impl Keys {
         Self { kind: Some(keys::Kind::Range(KeyRange { start: copy(start), end: copy(end) })) }
     }
 
-    /// Those of them from `next_key` on, which is one of them.
+    /// The keys from `next_key` on, which must be one of these keys.
     #[must_use]
     pub fn from_next(&self, next_key: &[u8]) -> Self {
         match &self.kind {
@@ -141,7 +141,7 @@ impl Txn {
         !self.any_op(&|kind| matches!(kind, op::Kind::Put(_) | op::Kind::Delete(_)))
     }
 
-    /// Its comparisons and operations, at any depth.
+    /// How many comparisons and operations the transaction has, at any depth.
     pub fn parts(&self) -> usize {
         let parts = |op: &Op| if let Some(op::Kind::Txn(nested)) = &op.kind { 1 + nested.parts() } else { 1 };
         self.compares.len() + self.then.iter().chain(&self.otherwise).map(parts).sum::<usize>()
@@ -149,7 +149,7 @@ impl Txn {
 }
 
 impl crate::TxnResult {
-    /// Its results and their entries, at any depth.
+    /// How many results and entries there are, at any depth.
     pub fn parts(&self) -> usize {
         self.results.iter().map(|it| 1 + it.entries.len() + it.txn.as_ref().map_or(0, Self::parts)).sum()
     }

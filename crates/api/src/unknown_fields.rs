@@ -18,7 +18,7 @@ const APPEND_FIELD: u32 = 2;
 /// that it alone is refused.
 pub fn screen(message: &mut (impl Message + Any), bytes: &[u8]) -> Result<(), Error> {
     let message: &mut dyn Any = message;
-    // What was dropped shows in the length, so most messages need no second look.
+    // A dropped field makes the decoded message shorter, so most messages need no second pass.
     if let Some(append) = message.downcast_ref::<AppendRequest>()
         && append.encoded_len() != bytes.len()
         && let Some(number) = of::AppendRequest.unknown_field(bytes)

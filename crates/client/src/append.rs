@@ -67,7 +67,7 @@ impl Append {
             .require(lease.token != 0, NO_TOKEN)
     }
 
-    /// The same with a lease from [`Client::grant`].
+    /// Puts a key that is deleted when this lease from [`Client::grant`] ends.
     pub fn put_granted(
         self,
         key: impl Into<String>,
@@ -87,8 +87,8 @@ impl Append {
     /// Uses an ID from [`Client::request_id`] or [`Error::OutcomeUnknown`]. However often the same
     /// append is sent under one ID, it is written once at most and gets the same outcome.
     ///
-    /// The client cannot know what became of earlier calls with the ID. So unless the cluster gives the ID's
-    /// outcome, a failure is [`Error::OutcomeUnknown`], even if this call sent nothing.
+    /// Sets the request ID, to retry an earlier call safely. The client cannot know what became of that call. So unless
+    /// the cluster gives the ID's outcome, a failure is [`Error::OutcomeUnknown`], even if this call sent nothing.
     pub fn with_id(self, id: RequestId) -> Self {
         Self { id: Some(id), is_retry: true, ..self }
     }
@@ -174,7 +174,7 @@ pub struct OrderedStream {
 }
 
 impl OrderedStream {
-    /// Waits only for room. The append is then on its way, and the returned future gives its position.
+    /// Sends an append, waiting only while too many bytes are in flight. The returned future gives its position.
     pub async fn send(
         &mut self,
         append: Append,

@@ -172,7 +172,7 @@ impl Client {
                 if error.code() == Code::IdTooOld {
                     self.shared.last_id.lock().take();
                 }
-                // What is invalid now was so in any earlier call.
+                // An invalid request was also invalid in any earlier call, so that call wrote nothing either.
                 let was_sent = may_have_happened || pending.is_retry && error.code() != Code::Invalid;
                 let in_doubt = was_sent && !is_settled(&error);
                 (error.into(), in_doubt)

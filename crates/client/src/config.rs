@@ -53,7 +53,7 @@ impl Credentials {
 pub struct Session {
     pub cluster: u64,
     pub position: u64,
-    /// Tells the cluster from a copy of its folders, which has the same ID.
+    /// Tells the cluster from a clone that runs on copies of its folders, and so has the same ID.
     pub mark: Mark,
 }
 

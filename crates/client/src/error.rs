@@ -11,7 +11,7 @@ use crate::RequestId;
 #[derive(Clone, Debug, PartialEq, thiserror::Error)]
 #[non_exhaustive]
 pub enum Error {
-    /// It may have been written, or may yet be. Sending it again with [`crate::Append::with_id`] is safe.
+    /// The append may have been written, or may yet be. Sending it again with [`crate::Append::with_id`] is safe.
     #[error("the outcome of append {id} is unknown: {reason}")]
     OutcomeUnknown { id: RequestId, reason: String },
     /// No replica took the call before the client's patience ran out.
@@ -28,7 +28,7 @@ pub enum Error {
     /// The cluster holds as many leased keys, or services with rights, as it can.
     #[error("{0}")]
     TableFull(String),
-    /// It would take this service, or the cluster, over a quota. Deletes still work.
+    /// The append would take this service, or the cluster, over a quota. Deletes still work.
     #[error("{0}")]
     QuotaExceeded(String),
     /// The replicas' disks are nearly full, and take no more values. Reads and deletes still work.

@@ -22,6 +22,6 @@ pub enum Event {
     SnapshotBegin,
     /// Some of the keys, as of `position`.
     Snapshot { entries: Vec<Entry>, position: u64 },
-    /// Those were all the keys. The log goes on after `position`.
+    /// The snapshot is complete. The log goes on after `position`.
     SnapshotEnd { position: u64 },
 }

@@ -21,7 +21,7 @@ impl Client {
         self.grant_as(LeaseId(0), ttl).await
     }
 
-    /// The same with an ID of the caller's, or [`Error::LeaseExists`].
+    /// Like [`Self::grant`], with an ID of the caller's choice. Fails with [`Error::LeaseExists`] if that is taken.
     pub async fn grant_as(&self, LeaseId(id): LeaseId, ttl: Duration) -> Result<LeaseId, Error> {
         let ttl_ms = ttl.as_millis().try_into().unwrap_or(u64::MAX);
         Ok(LeaseId(self.submit(Append::of(Operation::Grant(Grant { ttl_ms, id }))).await?.lease_id))

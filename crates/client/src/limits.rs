@@ -8,7 +8,7 @@ const fn ms(milliseconds: u64) -> Duration {
     Duration::from_millis(milliseconds)
 }
 
-/// Further calls wait for room.
+/// The bytes of all open calls. Further calls wait.
 pub const OPEN_BYTES_MAX: usize = 64 << 20;
 /// What a call counts for beyond its encoded size.
 pub const CALL_OVERHEAD_BYTES: usize = 512;
@@ -33,9 +33,10 @@ pub const SLACK_MAX: Duration = ms(250);
 pub const SLACK_MEMORY: Duration = ms(10_000);
 /// A large message is given time to cross a link this slow.
 pub const THIN_LINK_BYTES_PER_S: f64 = 8e6;
-/// It is also given a round trip for each time that TCP's window must double from this size.
+/// A large message is also given a round trip for each time that TCP's window must double from this size.
 pub const TCP_FIRST_WINDOW_BYTES: usize = 14_000;
-/// If our own timer is this late we were not listening, and take as long again to read what came.
+/// If our own timer fires this late, the client itself was stalled. It then waits as long again before it judges any
+/// replica silent.
 pub const OWN_STALL: Duration = ms(5);
 /// A replica that is nearer than this is at the client's own site, and its cost is divided by the discount.
 pub const LOCAL_ROUND_TRIP_MAX: Duration = ms(5);
@@ -57,7 +58,7 @@ pub const LONE_CALL_GAP: Duration = ms(5_000);
 /// A client keeps only so many connections, once it has had no trouble, no subscription and few calls for `REST_DELAY`.
 pub const IDLE_CONNECTIONS: usize = 3;
 pub const REST_DELAY: Duration = ms(10_000);
-/// Its calls are few unless it has made `BUSY_CALLS` more than one in each `BUSY_CALL_GAP`.
+/// A client counts as busy once it has made `BUSY_CALLS` calls beyond a rate of one per `BUSY_CALL_GAP`.
 pub const BUSY_CALL_GAP: Duration = ms(500);
 pub const BUSY_CALLS: u32 = 10;
 
@@ -106,7 +107,8 @@ pub const AWAY_TIME_MIN: Duration = ms(2_000);
 pub const HOME_TIME_MIN: Duration = ms(20_000);
 /// A subscription is heavy once it has taken a second's worth more than this rate. TCP may carry no more across an ocean.
 pub const HEAVY_BYTES_PER_S: f64 = 128e3;
-/// It stays heavy for this long, and a connection over QUIC is kept for as long after it was last asked for.
+/// How long a subscription stays classed as heavy, and how long a connection over QUIC is kept after it was last
+/// needed.
 pub const HEAVY_MEMORY: Duration = ms(30_000);
 /// Between a heavy subscription's probes of its source and of the favourite.
 pub const PROBE_HEAVY: Duration = ms(200);

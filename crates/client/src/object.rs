@@ -169,7 +169,7 @@ impl Client {
                         Err(error) => break error,
                     },
                     waited = timeout(stall, progress.notified()) => match waited {
-                        // A watch may have been well for days.
+                        // Reset the limits after progress, since a watch may have been healthy for days.
                         Ok(()) if began.elapsed() > STALL_MIN => (failures, deadline) = (0, self.deadline()),
                         Ok(()) => {}
                         Err(_) => {

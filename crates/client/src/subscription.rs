@@ -44,7 +44,7 @@ pub struct Subscription {
     heard_on: Option<ConnectionId>,
     stream: Option<(Feed, ConnectionId)>,
     fed_by: Option<FedBy>,
-    /// Of the last response. The session's may lie too far ahead for a replica to check.
+    /// The mark of the last response. The session's mark may be too far ahead for a replica to check.
     mark: Option<Mark>,
     gaps: Vec<api::Gap>,
     moves: u64,
@@ -140,8 +140,8 @@ impl Subscription {
         self.heard_at.elapsed()
     }
 
-    /// If the last word came from a follower: it had every append acknowledged longer ago than this,
-    /// not counting the time that the word took to reach [`Self::next`].
+    /// If the last response came from a follower, a bound on its staleness: it had every append that was acknowledged
+    /// longer ago than this. The time that the response took to reach [`Self::next`] is not counted.
     pub fn staleness(&self) -> Option<Duration> {
         self.staleness.map(|staleness| staleness + self.heard_at.elapsed())
     }

@@ -33,8 +33,8 @@ impl From<Txn> for Append {
 impl Client {
     /// Commits a [`Txn`], or an [`Append`] that was made from one. A comparison that fails is no error.
     ///
-    /// It fetches every page of the results. The transaction has been committed by then, so a result whose pages cannot be had
-    /// is marked `expired`.
+    /// Commits a transaction, and fetches every page of its results. The transaction has been committed by then, so a
+    /// result whose pages cannot be fetched is marked `expired`.
     pub async fn txn(&self, txn: impl Into<Append>) -> Result<Committed, Error> {
         let append = txn.into();
         let Some(Operation::Txn(txn)) = append.request.operation.clone() else {

@@ -152,7 +152,7 @@ impl Upstream {
         })
     }
 
-    /// The same for a read of something that the follower lacks.
+    /// Forwards a read of something that the follower lacks.
     pub fn read(
         &self,
         request: Request,
@@ -190,7 +190,8 @@ impl Upstream {
             }
             match reply.await.map(|reply| reply.map(unwrap)) {
                 Ok(Ok(Some(response))) => Ok(response),
-                // To its caller all our attempts are one, which "too old" would say was not written. A read leaves no doubt.
+                // The caller sees all our attempts as one, so "too old" would wrongly tell it that nothing was written.
+                // A read has no such doubt.
                 Ok(Err(Failure::Refused { error, may_have_happened }))
                     if !is_append
                         || !may_have_happened

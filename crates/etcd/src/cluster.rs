@@ -47,7 +47,7 @@ pub async fn status(node: Arc<dyn Node>, _: StatusRequest) -> Result<StatusRespo
     let (cluster, (_, me)) = (node.cluster()?, node.ids());
     let mut errors = Vec::from_iter((!cluster.is_serving).then(|| errors::NO_LEADER.message.into_owned()));
     errors.extend(cluster.are_disks_full.then(|| format!("memberID:{me} alarm:NOSPACE")));
-    // etcdctl divides by it.
+    // Never report 0, since etcdctl divides by the size.
     let db_size = cluster.disk_bytes.max(1).cast_signed();
     Ok(StatusResponse {
         header: node.current_header()?,
@@ -66,7 +66,7 @@ pub async fn status(node: Arc<dyn Node>, _: StatusRequest) -> Result<StatusRespo
     })
 }
 
-/// The alarm for full disks ends by itself once they have room, so there is never one to disarm.
+/// Lists alarms. The alarm for full disks ends by itself once they have space, so there is never one to disarm.
 pub async fn alarm(node: Arc<dyn Node>, request: AlarmRequest) -> Result<AlarmResponse> {
     let is_raised = match request.action() {
         AlarmAction::Get => request.alarm() != AlarmType::Corrupt && node.cluster()?.are_disks_full,

@@ -6,12 +6,12 @@ const KIB: usize = 1 << 10;
 const MIB: usize = 1 << 20;
 
 pub const TXN_OPS_MAX: usize = 128;
-/// Of a request that writes.
+/// The largest request that writes.
 pub const WRITE_BYTES_MAX: usize = 3 * MIB / 2;
-/// Of any request, and of a fragment of a watch's response.
+/// The largest request of any kind, and the largest fragment of a watch's response.
 pub const MESSAGE_BYTES_MAX: usize = 2 * MIB;
 pub const JSON_BYTES_MAX: usize = 2 * MESSAGE_BYTES_MAX;
-/// Of one of a stream's requests in JSON, which holds two keys at most.
+/// The largest JSON request on a stream, which holds two keys at most.
 pub const STREAMED_JSON_BYTES_MAX: usize = 16 * KIB;
 /// An empty operation takes two bytes on the wire and over a hundred once decoded, so they are counted first.
 pub const REQUEST_PARTS_MAX: usize = 16 << 10;
@@ -31,12 +31,12 @@ pub const LEASE_SECONDS_MIN: i64 = 2;
 pub const KEEP_ALIVE_GROUPS_MAX: usize = 4096;
 /// What such a group takes beyond its leases.
 pub const KEEP_ALIVE_OVERHEAD_BYTES: usize = 2 * KIB;
-/// Of the lease that a lock or a campaign gets if it names none.
+/// The time to live of the lease that a lock or a campaign gets if it names none.
 pub const LOCK_LEASE_SECONDS: i64 = 60;
 
 /// What a watch takes beyond its keys.
 pub const WATCH_OVERHEAD_BYTES: usize = 512;
-/// Of one stream, before its connection takes them.
+/// How many responses of one stream may wait for its connection.
 pub const QUEUED_RESPONSES_MAX: usize = 4;
 /// A watch's response ends with the first revision that brings it to this size.
 pub const EVENTS_BYTES: usize = MIB;

@@ -165,7 +165,7 @@ struct Place {
 }
 
 impl Place {
-    /// Also says whether it is the first.
+    /// Joins the queue, and also returns whether this place is the first.
     async fn take(
         node: Arc<dyn Node>,
         first: RangeRequest,
@@ -249,7 +249,8 @@ async fn only_if(node: Arc<dyn Node>, key: Bytes, revision: TargetUnion, op: Req
     kv::txn(node, TxnRequest { compare, success, failure: Vec::new() }).await.map_err(without_code)
 }
 
-/// It ends if they have been compacted, and the caller must then read afresh.
+/// The events of these keys after `revision`. The stream ends if they have been compacted, and the caller must then
+/// read afresh.
 fn events_after(node: &Arc<dyn Node>, key: Bytes, range_end: Bytes, revision: i64) -> Messages<Event> {
     let create = WatchCreateRequest { key, range_end, start_revision: revision + 1, ..Default::default() };
     let request = WatchRequest { request_union: Some(RequestUnion::CreateRequest(create)) };
@@ -258,7 +259,7 @@ fn events_after(node: &Arc<dyn Node>, key: Bytes, range_end: Bytes, revision: i6
     responses.map_ok(|response| stream::iter(response.events).map(Ok)).try_flatten().boxed()
 }
 
-/// It also ends when the key is deleted.
+/// The key's puts after `revision`. The stream ends when the key is deleted, or its history is compacted.
 fn puts_after(node: &Arc<dyn Node>, key: Bytes, revision: i64) -> Messages<KeyValue> {
     let events = events_after(node, key, Bytes::new(), revision);
     let puts = events.try_take_while(|event| std::future::ready(Ok(event.r#type() == EventType::Put)));

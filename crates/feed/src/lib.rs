@@ -45,7 +45,7 @@ pub struct FeedWindow {
 
 struct Awaited {
     sent_at: Duration,
-    /// Of this response, and of those before it that asked for nothing.
+    /// The size of this response, and of the earlier ones that asked for no acknowledgement.
     bytes: u64,
 }
 

@@ -1,8 +1,8 @@
 //! Taking in what a source sends, and knowing how stale the result is.
 //!
-//! Staleness is proved, not estimated. A barrier that was asked for at time `t` returns a position that
-//! includes everything acknowledged before `t`, so a copy that has reached it was *current at* `t`. That
-//! compares no two hosts' clocks, and holds however long the chain of sources, even if it is a circle.
+//! Staleness is proved, not estimated. A barrier that was requested at time `t` returns a position that includes
+//! everything acknowledged before `t`, so a mirror that has reached it was *current at* `t`. That compares no two
+//! hosts' clocks, and holds however long the chain of sources, even if it is a circle.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -68,7 +68,7 @@ impl Follower {
         Ok(follower)
     }
 
-    /// Makes an empty copy in place of any on this disk. It is the cure for a damaged one.
+    /// Makes an empty mirror in place of any on this disk, such as a damaged one.
     pub fn create(disk: Arc<dyn Disk>, limits: Limits, prefixes: &Prefixes) -> Result<Self, Error> {
         let note =
             Note { prefixes: with_rights(prefixes), cluster: 0, current_at: None, current_at_uptime: None };
@@ -183,8 +183,8 @@ impl Follower {
         Ok(())
     }
 
-    /// Takes all the wanted entries after the mirror's position, up to and including `position`, and the epochs from the
-    /// copy's position to there. Readers see them at once, so they must not end within a command.
+    /// Takes all the wanted entries after the mirror's position, up to and including `position`, and the epochs from
+    /// the mirror's position to there. Readers see them at once, so they must not end within a command.
     pub fn handle_entries(
         &mut self,
         epochs: &[Epoch],
@@ -234,7 +234,8 @@ impl Follower {
         self.snapshot.as_ref().map(|snapshot| &snapshot.log)
     }
 
-    /// Notes the jumps that come with the next entries or part of a snapshot. They are kept only if that is.
+    /// Notes the jumps that come with the next entries or part of a snapshot. They are kept only if those entries are
+    /// accepted.
     pub fn expect_jumps(&mut self, jumps: Vec<Jump>) {
         self.jumps = jumps;
     }
@@ -301,7 +302,7 @@ impl Follower {
 
     /// This barrier was asked for no earlier than `asked_at`.
     pub fn handle_barrier(&mut self, asked_at: Duration, barrier: Barrier) -> Result<(), Error> {
-        // Trading an awaited barrier for a later one would keep it out of a lagging copy's reach for ever.
+        // Keep the barrier that is already awaited. A lagging mirror would never reach one that kept being replaced.
         self.awaited.get_or_insert((asked_at, barrier));
         self.review_barrier()
     }

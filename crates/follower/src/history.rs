@@ -18,7 +18,7 @@ pub struct Barrier {
     pub revisions: Option<Revisions>,
 }
 
-/// Where a copy stands against a barrier.
+/// Whether a mirror has reached a barrier.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Standing {
     Behind,

@@ -62,7 +62,8 @@ impl Moves {
         self.claims.iter().filter(|claim| **claim == history).count()
     }
 
-    /// Goes along without a vote. That is right for a replica that has been running since it passed a barrier which the mirror admitted.
+    /// Accepts a history without a majority of the sources. That is safe for a replica that has been running since it
+    /// passed a barrier which the mirror accepted.
     pub fn take(&mut self, history: u64) {
         if self.is_refused(history) {
             self.earlier = self.taken.replace(history).unwrap_or(0).max(self.earlier);

@@ -10,16 +10,16 @@ use crate::Prefixes;
 const LATEST: &[u8] = b"follower 5\n";
 /// These end with one more field, which is no longer read.
 const LONGER: [&[u8]; 2] = [b"follower 4\n", b"follower 3\n"];
-/// It does not say when it was current by any clock but the wall clock, so the mirror may be of any age.
+/// This format recorded only the wall-clock time at which it was current, so its mirror may be of any age.
 const BEFORE_BOOTS: &[u8] = b"follower 2\n";
-/// Such a copy may stand within a request, and the entries that it lacks do not say where theirs end. So it is read
-/// only once it has passed another barrier, which lies beyond all of those.
+/// A mirror of this format may end within a request, and the entries that it lacks do not say where theirs end. So it
+/// is read only once it has passed another barrier, which lies beyond all of those.
 const BEFORE_WHOLE_REQUESTS: &[u8] = b"follower 1\n";
 
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Note {
     pub prefixes: Prefixes,
-    /// Whose log this is a copy of; 0 until a source has said.
+    /// The ID of the mirrored cluster, or 0 until a source has given it.
     pub cluster: u64,
     /// By the wall clock, as that last stood.
     pub current_at: Option<Duration>,
@@ -30,7 +30,7 @@ pub struct Note {
 /// A reading of the clock that counts from the machine's boot.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Uptime {
-    /// Two readings can be compared only if this is the same.
+    /// The ID of the boot. Two uptimes can be compared only within one boot.
     pub boot: u64,
     pub elapsed: Duration,
 }

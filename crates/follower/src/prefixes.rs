@@ -30,7 +30,7 @@ impl Prefixes {
         &self.0
     }
 
-    /// Its prefix if it has only one, and otherwise the empty one.
+    /// The prefix if there is only one, and otherwise the empty prefix.
     fn sole(&self) -> &[u8] {
         if let [prefix] = self.as_slice() { prefix.as_bytes() } else { b"" }
     }

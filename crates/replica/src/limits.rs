@@ -104,7 +104,8 @@ pub const OUTCOMES_SPARE_BYTES_MAX: usize = 2 * MIB;
 pub const OUTCOMES_ASK_INTERVAL: Duration = Duration::from_millis(500);
 pub const OUTCOMES_ASKED_GAPS_MAX: usize = 128;
 pub const OUTCOMES_ANSWER_BYTES_MAX: usize = 16 << 10;
-/// After this many requests in vain, it takes the outcomes for forgotten, and submits their commands again.
+/// After this many unanswered requests, the replica assumes that the outcomes are forgotten, and submits their commands
+/// again.
 pub const OUTCOMES_ASKS_MAX: usize = 3;
 /// What one message of outcomes holds: so many of them, with so many numbers in all. No one outcome has more.
 pub const OUTCOMES_PER_MESSAGE_MAX: usize = 256;

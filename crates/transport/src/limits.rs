@@ -67,5 +67,6 @@ pub const STREAM_SILENCE_MAX: Duration = Duration::from_secs(4);
 /// Packets that neighbours have forwarded to us, and that wait for the transport's thread. More are dropped.
 pub const FORWARDED_PACKETS_MAX: usize = 4096;
 
-/// Of the keys that we make. With P-384, which is the library's default, a TLS handshake takes several times as long.
+/// The algorithm of the keys that we make. With P-384, which is the library's default, a TLS handshake takes several
+/// times as long.
 pub(crate) static KEY_ALGORITHM: &rcgen::SignatureAlgorithm = &rcgen::PKCS_ECDSA_P256_SHA256;

@@ -1,7 +1,7 @@
 //! How QUIC and TLS are set up, and why the defaults will not do.
 //!
-//! A live connection has no congestion window, no pacing and few acknowledgements. Its timers
-//! decide nothing: QUIC never resends a datagram, and the idle timeout only clears away the dead.
+//! A live connection has no congestion window, no pacing and few acknowledgements. Its timers do not affect delivery:
+//! QUIC never resends a datagram, and the idle timeout only removes dead connections.
 
 use std::any::Any;
 use std::io;

@@ -29,7 +29,8 @@ pub struct Signatures {
 }
 
 impl Signatures {
-    /// The same key signs TLS 1.3 handshakes, so a statement must not begin with spaces, as those do.
+    /// Signs a statement. The same key signs TLS 1.3 handshakes, so a statement must not begin with spaces, as those
+    /// do.
     pub fn sign(&self, statement: &[u8]) -> Option<Vec<u8>> {
         let signer = self.key.key.choose_scheme(&self.algorithms.supported_schemes())?;
         let (signature, chain) = (signer.sign(statement).ok()?, self.key.cert.iter().map(|it| &it[..]));

@@ -85,8 +85,8 @@ impl Transport {
 
     /// Sends datagrams together, without blocking.
     ///
-    /// They may be lost or reordered, but never cut short or repeated. They are dropped if there is no
-    /// connection to the peer, or if they are longer than it takes.
+    /// Sends datagrams, which may be lost or reordered, but never truncated or repeated. They are dropped if there is
+    /// no connection to the peer, or if they exceed its datagram size.
     pub fn send(&self, to: PeerId, datagrams: Vec<Bytes>) {
         if let Some(node) = self.node.upgrade()
             && let Some(link) = node.link(to)

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 pub struct ClusterVersion(pub u32);
 
 impl ClusterVersion {
-    /// That of release 0.2.0. Data from earlier releases is moved to it at the first start.
+    /// The cluster version of release 0.2.0. Data from earlier releases is moved to it at the first start.
     pub const FIRST: Self = Self(2);
     /// The oldest that this release can write. Every peer that it works with reads these formats.
     pub const OLDEST: Self = Self::FIRST;

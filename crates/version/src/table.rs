@@ -45,7 +45,7 @@ pub struct Constants {
     /// The cluster's quota, unless an operator has set one.
     pub cluster_live_bytes: u64,
     pub cluster_uncompacted_bytes: u64,
-    /// Likewise each service's: its live bytes, its leased keys, and the services that it may grant rights to.
+    /// Each service's default quota: its live bytes, its leased keys, and the services that it may grant rights to.
     pub service_quota: [u64; 3],
     /// The most that a transaction may scan and delete, and what one comparison may read of values for free.
     pub allowance_max: u64,

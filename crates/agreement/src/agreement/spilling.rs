@@ -79,8 +79,8 @@ impl Agreement {
         self.spilled_ranges.end_of_gap(first).filter(|_| !self.disk_space.is_pressed)
     }
 
-    /// While our store copies a peer, the first batch of this lane that is still worth fetching. No vote needs one that
-    /// a peer has applied. But if we are to go on from the copy, the slots since it began must have no gap.
+    /// During a catch-up, the first batch of this lane that is still worth fetching. No vote needs a batch that a peer
+    /// has applied, but to continue after the catch-up the replica needs every slot since it began.
     pub fn first_recent_batch(&self, incarnation: Incarnation) -> u64 {
         let applied = self.lanes.get(incarnation).map_or(0, |lane| lane.applied_somewhere());
         let recent = self.spilled_ranges.recent_point().filter(|_| !self.disk_space.is_pressed);

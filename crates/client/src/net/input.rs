@@ -50,7 +50,7 @@ pub struct Reply {
     pub to: oneshot::Sender<Result<Response, Failure>>,
     /// The call's share of `OPEN_BYTES_MAX`.
     pub _room: OwnedSemaphorePermit,
-    /// Of a forwarded append: takes the connections over which an outcome came.
+    /// For a forwarded append, receives the connections over which an outcome came.
     pub answered_over: Option<Arc<Mutex<Vec<ConnectionId>>>>,
 }
 

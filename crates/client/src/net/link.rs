@@ -149,7 +149,7 @@ impl Link {
             opened = self.open_afresh(endpoint), if *patience > CONNECTION_PATIENCE => Ok(Ok(opened)),
         };
         let Ok(opened) = opened else {
-            // The network may merely be slow, and then no fixed limit would do.
+            // Double the timeout, since the network may merely be slow and no fixed limit would suit it.
             *patience = patience.saturating_mul(2);
             return Err("no answer to the handshake".into());
         };

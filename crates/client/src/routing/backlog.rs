@@ -1,8 +1,8 @@
 //! Keeps retries from feeding an overload.
 //!
-//! If every call refused as busy came back when told to, the load would grow with the backlog, to many
-//! times what the callers offer. So they take turns, in a window that each refusal halves and each answer
-//! widens. They use whatever capacity is spare, and one may always try.
+//! If every call refused as busy came back when told to, the load would grow with the backlog, to many times what the
+//! callers offer. So refused calls take turns, in a window that each refusal halves and each answer widens. They use
+//! whatever capacity is spare, and one may always try.
 //!
 //! The newest go first, or a call that met one bad moment would wait behind a whole outage. But a call that has
 //! used half of its time goes before them, or the oldest would run out of time while there was room for all. Calls in
@@ -49,7 +49,7 @@ impl Backlog {
         self.window /= 2;
     }
 
-    /// A replica that refuses even fresh calls has no room to spare.
+    /// Holds back all retries until this time. A replica that refuses even new calls has no capacity for them.
     pub fn close(&mut self, until: Duration) {
         self.closed_until = until;
     }

@@ -1,8 +1,7 @@
 //! Keeps hedges from feeding an overload.
 //!
-//! Each call earns a share of a hedge, and savings fade. So the balance settles at about two seconds'
-//! worth of calls, enough to move everything that is open in one go, while trouble that lasts adds only
-//! that share to the load.
+//! Each call adds a fraction of a hedge to a balance that decays. So the balance settles at about two seconds' worth of
+//! calls, enough to move all open calls at once, while lasting trouble adds only that fraction to the load.
 //!
 //! A client that has only just begun to make calls has as many open as an old one, but no savings. So to
 //! leave a replica that has failed, it may borrow what it would have saved had it always called at this rate:
@@ -56,7 +55,7 @@ impl Budget {
         allowed
     }
 
-    /// For a hedge that cannot wait. Later ones wait until the debt is paid.
+    /// Pays for a hedge that cannot wait, even if the balance goes negative. Later hedges then wait until it recovers.
     pub fn spend(&mut self, now: Duration, bytes: usize) {
         self.advance(now);
         self.balance -= weight(bytes);

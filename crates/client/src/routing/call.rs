@@ -53,16 +53,16 @@ pub struct Call {
     /// An attempt ended without our learning what became of it.
     pub in_doubt: bool,
     pub refusal: Option<api::Error>,
-    /// It is running out of time, so its next attempt is not marked as backlog.
+    /// Whether the call is running out of time, so that its next attempt is not marked as backlog.
     pub is_promoted: bool,
     sent: u16,
     refusals: u32,
     refused_by: Vec<usize>,
-    /// Those that do not have what it reads.
+    /// The replicas that lack what the call reads.
     lacked_by: Vec<usize>,
     /// Every replica that it has been sent to, the most recent last.
     tried: Vec<usize>,
-    /// Its latest attempt at a new replica, or as an overdue call. Others do not put off its deadline.
+    /// The latest attempt at a new replica, or as an overdue call. Other attempts do not postpone the call's deadline.
     trial: Option<Attempt>,
     pub not_before: Duration,
     pub made_at: Duration,
@@ -74,7 +74,7 @@ pub struct Call {
 pub enum Next {
     /// No replica holds the call.
     Send(usize),
-    /// A second copy, if the budget allows or it [moves freely](Call::moves_freely).
+    /// Send another attempt, if the budget allows or the call [moves freely](Call::moves_freely).
     Hedge(usize),
     /// The call is overdue, and this replica is the next to be tried.
     Rescue(usize),
@@ -140,13 +140,13 @@ impl Call {
         self.attempts.is_empty() && self.last_heard_busy()
     }
 
-    /// Whether it must wait in the backlog. It then rests while it holds its turn: otherwise the next would
-    /// try at once, and be refused, and so on without pause.
+    /// Whether the call must wait in the backlog. It then holds its turn during its back-off, or the next call would
+    /// try at once and be refused too, without pause.
     pub fn needs_turn(&self) -> bool {
         self.is_turned_away() && self.is_unordered()
     }
 
-    /// It was turned away, and is known not to have happened.
+    /// Whether the call was refused as busy, and is known not to have been applied.
     pub fn is_shed(&self) -> bool {
         self.is_turned_away() && !self.in_doubt
     }
@@ -189,18 +189,21 @@ impl Call {
     /// max(when it was made + grace, when the latest new replica was tried) + 1.25 × min(its cost, the majority's)
     /// ```
     ///
-    /// So the first faulty replica can hold it for the grace, and each further one only for about one commit.
-    /// Time without a sound majority does not count, since the call could have done no better elsewhere. For the same
-    /// reason a cost that has grown since the attempt counts, as all do while the whole cluster stalls.
+    /// When the call becomes overdue. The first faulty replica can hold it for the grace period, and each further one
+    /// only for about one commit. Time without a sound majority does not count, since the call could have done no
+    /// better elsewhere. For the same reason the deadline follows a cost that has grown since the attempt, as all costs
+    /// do while the whole cluster stalls.
     pub fn overdue_at(&self, replicas: &Replicas) -> Duration {
         let Some(trial) = self.trial.filter(|_| self.order.pinned.is_none()) else { return Duration::MAX };
         let start = match replicas.majority() {
-            // What an outage has left behind stays at home while it drains there. Elsewhere it would only be copied.
+            // A call from before an outage stays at its replica while the backlog drains there. Sending it elsewhere
+            // would only duplicate it.
             Some(majority) if self.made_at < majority.since => {
                 trial.sent_at.max(majority.since + majority.grace).max(majority.drained_at + OVERDUE)
             }
             Some(majority) => trial.sent_at.max(self.made_at + majority.grace),
-            // Each retry gets the whole time. Otherwise every retry of an old call would at once be copied across full links.
+            // Each retry gets the whole time. Otherwise every retry of an old call would at once be hedged across full
+            // links.
             None => match self.attempts.last() {
                 Some(attempt) => attempt.sent_at + CONNECTION_PATIENCE,
                 None => return Duration::MAX,
@@ -231,8 +234,9 @@ impl Call {
         is_taken
     }
 
-    /// Whether a hedge to this replica needs no budget. A call may leave a replica that is gone, but only once: after that
-    /// our own links are the likelier cause, and more copies would fill them. And a late call may go home, which takes no link.
+    /// Whether a hedge to this replica needs no budget. A call may leave a replica that is gone, but only once: after
+    /// that our own links are the likelier cause, and more attempts would fill them. A late call may also go to a
+    /// replica at the client's own site, which uses no wide-area link.
     pub fn moves_freely(&self, now: Duration, to: usize, replicas: &Replicas) -> bool {
         let is_gone = |attempt: &Attempt| replicas[attempt.replica].is_gone(now);
         (self.attempts.len() < 2 && self.attempts.iter().all(is_gone))
@@ -293,12 +297,12 @@ impl Call {
         };
         let hope = self.attempts.iter().rfind(|attempt| serving(attempt.replica));
         let hedge_at = hope.map_or(now, |attempt| match target == replicas.favourite() {
-            // An ordered stream can only move as a whole, so its head leads the way.
+            // An ordered stream can only move as a whole, so its first call moves at once.
             true if self.followed_by.is_some() => now,
-            // Typically a false alarm sent it far away, and home is back in time to win the race.
+            // Typically a false alarm sent the call far away, and the nearby replica is back in time to answer first.
             true if now + replicas.cost(target) + MOVE_GAIN_MIN < attempt.sent_at + attempt.expected => now,
             true => attempt.sent_at + attempt.expected * 5 / 4,
-            // Nobody is known to do better: probably the whole cluster is slow, and a copy would add to it.
+            // No replica is known to be better. The whole cluster is probably slow, and a hedge would add to its load.
             false => Duration::MAX,
         });
         let due = hedge_at.max(replicas[target].busy_until);
@@ -364,7 +368,8 @@ impl Call {
                 && (refusal.not_kept || earlier.first_position < refusal.first_position)
         });
         let refusal = longer_log.unwrap_or(refusal);
-        // Every replica has every key, so one is worth waiting for. That it has a longer log is only a chance.
+        // Waiting for another replica is worthwhile for a key, which every replica has. A longer log is only a
+        // possibility.
         let is_worth_asking = |other: usize| {
             // One late heartbeat may be just why the call has left the replica that has the entries.
             let health = &replicas[other];

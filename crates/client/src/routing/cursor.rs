@@ -41,7 +41,7 @@ pub trait Routes {
 /// What the router knows of a replica as a source.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Prospect {
-    /// It is silent, or says that it cannot commit.
+    /// Whether the replica is silent, or says that it cannot commit.
     pub is_failing: bool,
     /// The least round trip, and the latest.
     pub distance: Duration,
@@ -90,9 +90,9 @@ pub struct Cursor {
     /// The first position not yet delivered; 0 until we know where "now" is.
     next: u64,
     head: u64,
-    /// That of the latest response. It may be a guess, so it is not kept.
+    /// The peers' head position in the latest response. It may be a guess, so a later response may lower it.
     peers_head: u64,
-    /// Those of the latest response.
+    /// The epochs in the latest response.
     epochs: Vec<api::Epoch>,
     /// The connection that the stream is open on, or is being opened on.
     source: Option<ConnectionId>,
@@ -301,7 +301,7 @@ impl Cursor {
         let can_go_home = best.is_local() && is_ready && !ours.is_local();
         // A lost heartbeat makes a replica silent too, but its entries then keep coming.
         let is_quiet = now >= self.heard_at.max(self.moved_at) + PROBE_EAGER + ours.distance;
-        // After several moves in vain it is probably our own link that is slow.
+        // After several moves that did not help, our own link is probably the slow one.
         let is_patient = self.trial.is_some_and(|(at, time)| now < at + time && time > 8 * FOLLOWER_LAG_MAX);
         !can_go_home && (!ours.is_failing || !is_quiet || is_patient)
     }

@@ -4,7 +4,8 @@
 //! So a pause, a crash and a spiking link all look the same, as a heartbeat that is late, and show in a
 //! fraction of the time that it takes to notice a late answer.
 //!
-//! A heartbeat is only the replica's own word. One that heartbeats on time and lets an append become overdue is *distrusted*.
+//! A heartbeat is only the replica's own claim. A replica that sends heartbeats on time and yet lets an append become
+//! overdue is *distrusted*.
 
 use std::{collections::VecDeque, time::Duration};
 
@@ -19,9 +20,9 @@ use crate::limits::{
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Standing {
     Serving,
-    /// It says that it can commit, but has let an append become overdue.
+    /// The replica says that it can commit, but has let an append become overdue.
     Distrusted,
-    /// It answers, but says that it cannot commit.
+    /// The replica answers, but says that it cannot commit.
     Stranded,
     Silent,
     #[default]
@@ -135,7 +136,8 @@ impl Health {
         }
     }
 
-    /// It has let an append become overdue, by holding the attempt with this tag or by refusing it as busy.
+    /// Distrusts a replica that has let an append become overdue, by holding the attempt with this tag or by refusing
+    /// it as busy.
     pub fn distrust(&mut self, now: Duration, held: Option<u64>) {
         if self.standing == Standing::Serving {
             self.standing = Standing::Distrusted;
@@ -150,9 +152,9 @@ impl Health {
         }
     }
 
-    /// Whether it gets an overdue call that was made at `made_at`, even if the hedging budget is spent. It does if it has
-    /// answered a later call, which shows that it does better. Otherwise it gets one in each `OVERDUE`, to find that out.
-    /// So a stall of the whole cluster, in which nobody answers, adds almost no copies.
+    /// Whether this replica gets an overdue call that was made at `made_at`, even if the hedging budget is spent. It
+    /// does if it has answered a later call, which shows that it does better. Otherwise it gets one call in each
+    /// `OVERDUE`, as a trial. So a stall of the whole cluster adds almost no attempts.
     pub fn takes_overdue_call(&self, now: Duration, made_at: Duration) -> bool {
         self.answered_up_to > made_at || now >= self.next_trial
     }
@@ -165,7 +167,7 @@ impl Health {
         self.is_overloaded || now < self.busy_until
     }
 
-    /// By its own word it can commit and has room, and we have no reason to think that it is gone.
+    /// Whether the replica says that it can commit and is not overloaded, and does not seem to be gone.
     pub fn is_sound(&self, now: Duration) -> bool {
         self.says_serving && !self.is_full(now) && !self.is_gone(now)
     }

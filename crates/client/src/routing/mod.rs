@@ -379,8 +379,8 @@ impl Router {
 pub struct Source {
     /// An index into [`Config::addresses`].
     pub address: usize,
-    /// It answers promptly, and says that it can commit.
+    /// Whether the source answers promptly, and says that it can commit.
     pub serving: bool,
-    /// Of an append, with the way there and back.
+    /// How long an append should take, including the round trip.
     pub expected_wait: Duration,
 }

@@ -20,7 +20,7 @@ use crate::limits::{
 /// More than half of the replicas are sound.
 #[derive(Clone, Copy)]
 pub struct Majority {
-    /// That has been so without a break since this time.
+    /// Since when a majority has been sound without a break.
     pub since: Duration,
     /// More than half of the replicas are sound and cost no more than this.
     pub cost: Duration,

@@ -1,6 +1,6 @@
 //! From the results of our transaction to etcd's response.
 //!
-//! The reads are in boxes, since each of thousands of waiting puts would otherwise have room for them.
+//! The reads' futures are boxed, or each of thousands of waiting puts would reserve space for them.
 
 use bytes::Bytes;
 use quorumline_api::{OpResult, ReadOp, TxnResult};

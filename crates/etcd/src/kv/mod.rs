@@ -69,7 +69,7 @@ pub async fn txn(node: Arc<dyn Node>, request: TxnRequest) -> Result<TxnResponse
     let written = node.append(Operation::Txn(Box::new(txn))).await?;
     let result = *written.txn.unwrap_or_default();
     let answer = Answer::to(&*node, &request, result, written.revision, &mut Memory::default()).await;
-    // It has taken effect, and any other error would say that it has not.
+    // The transaction has taken effect, and any error but a timeout would say that it has not.
     answer.map_err(|failure| {
         errors::TIMED_OUT.because(&format!("applied, but its results cannot be read: {}", failure.message))
     })

@@ -49,7 +49,7 @@ pub fn to_read(request: &RangeRequest) -> ReadOp {
     }
 }
 
-/// Without its header. `first` is the result of [`to_read`].
+/// The response to a range request, without its header. `first` is the result of [`to_read`].
 pub async fn answer(
     node: &dyn Node,
     request: &RangeRequest,
@@ -64,7 +64,7 @@ pub async fn answer(
         let mut counted = kvs.len();
         kvs.reserve(page.len());
         kvs.extend(page.into_iter().filter(|kv| passes(request, kv)));
-        // So the first few of a large range take little memory.
+        // Sort and truncate as we go, so that the first few keys of a large range take little memory.
         if pages.is_at_end() || kvs.len() / 2 > limit {
             if !is_sorted {
                 kvs.sort_by(|a, b| order(request, a, b));
@@ -122,7 +122,7 @@ impl Pages {
             return Ok(None);
         }
         if std::mem::replace(&mut self.is_taken, true) {
-            // A follower's source made the first page of a write's results.
+            // Wait for the page's position, since at a follower the source made the first page of a write's results.
             node.reach(self.page.position).await;
             let page = sole_result(node.query(self.next_query()).await?.txn)?;
             (self.page.entries, self.page.next_key) = (page.entries, page.next_key);

@@ -40,7 +40,7 @@ fn op(op: &RequestOp) -> Result<api::Op> {
     })
 }
 
-/// etcd does not refuse a target or a result that it does not know. It takes the two sides of the first for equal, and lets the second hold.
+/// Translates a comparison. As in etcd, an unknown target makes both sides equal, and an unknown result always holds.
 fn compare(compare: &Compare) -> api::Compare {
     let (always, never) = ((Relation::Greater, Operand::Version(-1)), (Relation::Less, Operand::Version(0)));
     let (relation, operand) = match (CompareResult::try_from(compare.result), operand(compare)) {

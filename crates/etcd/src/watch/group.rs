@@ -19,7 +19,7 @@ use crate::node::{Batch, Cursor, Held, Node};
 pub struct Group {
     pub watchers: Watchers,
     cursor: Box<dyn Cursor>,
-    /// Its watches have been sent everything up to here.
+    /// The revision up to which the group's watches have been sent everything.
     pub revision: u64,
 }
 

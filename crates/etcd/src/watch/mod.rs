@@ -34,7 +34,7 @@ use crate::pb::watch_request::RequestUnion;
 use crate::pb::{WatchCreateRequest, WatchRequest, WatchResponse};
 use crate::wire::Messages;
 
-/// It goes on after the last request. Only an error ends it.
+/// Serves a stream of watches. It goes on after the client's last request, and only an error ends it.
 pub fn watch(node: Arc<dyn Node>, requests: Messages<WatchRequest>) -> Messages<WatchResponse> {
     let (queue, mut responses) = mpsc::channel(QUEUED_RESPONSES_MAX);
     let mut session = Session {
@@ -71,7 +71,7 @@ struct Session {
     replay_goal: u64,
     waiting: Watchers,
     next_id: i64,
-    /// For each, the log's revision when it came. The answer must not name an earlier one.
+    /// For each pending progress request, the log's revision when it came. The answer must not name an earlier one.
     progress_requests: VecDeque<u64>,
 }
 

@@ -88,7 +88,7 @@ pub fn requests<Q: Name + Default + 'static>(body: Body) -> BoxStream<'static, R
     requests.boxed()
 }
 
-/// Its length, if all of it is there.
+/// The length of the first JSON value, if all of it has arrived.
 fn first_value(text: &[u8]) -> Result<Option<usize>> {
     let mut values = Deserializer::from_slice(text).into_iter::<IgnoredAny>();
     match values.next() {

@@ -284,7 +284,7 @@ impl DelayWindow {
         let pace_min = (PACE_MIN + excess / round_trip / 4.0).min(PACE_MAX);
         self.pace = match (was_queueing, is_queueing) {
             (false, true) => PACE_MIN,
-            // Were it as slow after a long retreat, queues that come often would ratchet the window down.
+            // Grow faster after a long retreat, or frequent queues would ratchet the window down.
             (true, false) => pace_min.max((1.0 - self.full_bytes / self.retreat.from_bytes) / 4.0),
             _ => (self.pace * share.exp2()).min(PACE_MAX),
         };

@@ -1,8 +1,9 @@
 //! Notices that the path has become much longer, as when a route fails over.
 //!
-//! The window takes such an RTT jump of the delay for its own queue, and collapses. But a queue of ours drains once we send
-//! less. So if the window has shrunk to a fraction and the delay has not fallen, the delay is the path's, and all that
-//! the window knew is of another path. It then starts again. That does no more harm than a subscriber that reconnects.
+//! The window mistakes such a jump in delay for its own queue, and collapses. But our own queue would drain once we
+//! send less. So if the window has shrunk to a fraction and the delay has not fallen, the delay is the path's, and the
+//! window's estimates are of another path. It then starts again, which does no more harm than a subscriber that
+//! reconnects.
 
 use super::rtt_probes::Sample;
 

@@ -10,7 +10,7 @@
 
 use std::collections::VecDeque;
 
-/// It is no round number, so that a delay which comes every second is not always missed.
+/// The period of RTT probes. It is not a round number, so that a delay which comes every second is not always missed.
 const PERIOD_S: f64 = 1.22;
 /// RTT probes are this many round trips apart at least. A long path leaves out every other one, or more.
 const PERIOD_ROUND_TRIPS_MIN: f64 = 2.5;

@@ -203,7 +203,8 @@ impl Credit {
         let is_lane_empty = self.lane_bytes + self.decided_bytes == 0;
         let price_max = terms.price_max.saturating_mul(if is_lane_empty { shares } else { 1 });
         let fits = self.window_left() > 0 && bytes <= price_max && length <= terms.command_max;
-        // Only what can be split stops waiting for maintenance. A renewal that was refused for good would end its lock.
+        // Give up waiting for maintenance only if the client can split the append. A lease renewal that was refused for
+        // good would end its lock.
         let is_too_large = bytes > terms.price_max_later.saturating_mul(shares)
             || (*is_divisible && self.peak.is_short_of(bytes));
         if terms.is_full(*purpose) || (terms.is_confirmed && is_too_large) {

@@ -128,7 +128,7 @@ impl Limits {
         self.memtable_bytes.max(64 << 10) as usize
     }
 
-    /// Every key can be read as of any position since which writes have superseded less than this.
+    /// How many bytes of superseded versions are kept behind the head, so that keys can be read as of past positions.
     pub(super) fn history_bytes(&self) -> u64 {
         self.retained_bytes / 8
     }

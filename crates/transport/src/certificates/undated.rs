@@ -18,7 +18,8 @@ use crate::limits::INTERMEDIATES_MAX;
 #[derive(Debug)]
 pub struct Undated<Verifier: ?Sized>(pub Arc<Verifier>);
 
-/// Each refusal for a date names the nearest time at which that certificate is valid, so one retry for each is enough.
+/// Verifies a chain regardless of its dates. Each refusal for a date names the nearest time at which that certificate
+/// is valid, so one retry per certificate is enough.
 fn at_any_time<T>(now: UnixTime, verify: impl Fn(UnixTime) -> Result<T, Error>) -> Result<T, Error> {
     (0..=INTERMEDIATES_MAX).fold(verify(now), |verdict, _| match verdict {
         Err(Error::InvalidCertificate(

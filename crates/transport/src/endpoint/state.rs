@@ -174,7 +174,8 @@ impl Shared {
 
     pub fn close(&self, code: VarInt, reason: &[u8]) {
         let mut state = self.state.lock();
-        // Or a peer could leave its datagrams behind on connection after connection, for a slow reader to drain.
+        // Drop unread datagrams, or a peer could leave them behind on connection after connection, for a slow reader to
+        // drain.
         (state.inbox, state.inbox_bytes) = (VecDeque::new(), 0);
         if state.error.is_none() {
             state.end(ConnectionError::LocallyClosed);
@@ -249,7 +250,7 @@ impl State {
     fn take_datagrams(&mut self, packet_bytes: usize) {
         let mut late = self.late.as_ref().map(Late::take).unwrap_or_default().into_iter();
         if late.len() > 0 {
-            // QUIC has no news of these.
+            // QUIC does not know of late datagrams, so wake the reader here.
             self.wake(Wait::Datagram);
         }
         // A stranger has the final keys too, before it has shown a certificate.

@@ -33,7 +33,7 @@ static LIMITED_PIECES: AtomicU64 = AtomicU64::new(0);
 
 #[derive(Default)]
 pub struct Usage {
-    /// Those that began with a long header, which only a handshake uses.
+    /// How many datagrams began with a long header, which only a handshake uses.
     pub handshake_datagrams: u64,
     pub pieces: Pieces,
     /// Each write that QUIC still keeps holds a clone.

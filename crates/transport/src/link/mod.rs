@@ -135,7 +135,7 @@ impl Link {
         self.address.lock().is_none() && self.connections().is_empty()
     }
 
-    /// Those that are open.
+    /// The link's open connections.
     pub fn connections(&self) -> Vec<Connection> {
         self.tally.lock().open().to_vec()
     }

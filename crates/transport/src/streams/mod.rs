@@ -82,7 +82,8 @@ impl Drop for QuicStream {
 /// The settings of an end that buffers up to `receive_bytes` for its reader.
 fn settings(receive_bytes: u32) -> TransportConfig {
     let mut settings = common_settings(16, Duration::from_millis(1));
-    // Mostly time tells that a packet is lost. By the usual count, a few milliseconds of reordering look like heavy loss.
+    // Detect loss mainly by time. With the usual packet threshold, a few milliseconds of reordering look like heavy
+    // loss.
     settings
         .packet_threshold(REORDERED_PACKETS_MAX)
         .time_threshold(1.25)

@@ -16,8 +16,8 @@ impl ControllerFactory for Windows {
     }
 }
 
-/// The clock of every [`DelayWindow`], by which those that share a link hold their lulls together. It is set once from the
-/// time of day, so that other machines' agree with it, and never jumps.
+/// The clock of every [`DelayWindow`], by which those that share a link synchronise their RTT probes. It is set once
+/// from the time of day, so that other machines' agree with it, and never jumps.
 pub fn window_time(time: Instant) -> Duration {
     static SET: OnceLock<(Instant, Duration)> = OnceLock::new();
     let (set_at, set_to) =

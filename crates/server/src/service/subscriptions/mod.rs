@@ -203,7 +203,7 @@ impl Subscriptions {
         if position > self.all.position.get() {
             return Err(errors::future_position(from, self.all.position.get()));
         }
-        // The session may be further on than the subscription, and than the whole log of a copy.
+        // The session may be ahead of the subscription, and of a clone's whole log.
         settle_marks(&*self.all.role, &self.all.position, &self.barriers, &marks).await?;
         let gap_end = with_summary(self.all.role.store(), |summary| summary.histories.end_of_gap(position))?;
         if let Some(first) = gap_end.filter(|_| !snapshot) {

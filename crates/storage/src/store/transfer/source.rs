@@ -145,8 +145,8 @@ impl Store {
                 }
             };
         drop((snapshots, table, files));
-        // The receiver will jump to this head and let go of the slots before it. If we then crashed back
-        // to an earlier one, we would have to jump too, and the entries between would be on no disk.
+        // Make the head durable first. The receiver will drop the slots before it, so if we crashed back to an earlier
+        // head, the entries in between could be on no disk.
         if !more {
             self.write_applied(&mut self.0.committer.lock(), None, false)?;
         }

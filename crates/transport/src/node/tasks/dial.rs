@@ -75,7 +75,7 @@ fn probe(path: &Path, now: Instant) {
 
 /// Which of the addresses this attempt goes to, and its lifetime. Each address gets the whole sequence of lifetimes.
 fn plan(attempt: u32, addresses: u32) -> (usize, Duration) {
-    // The first counts as having the most trailing zeros, so a slow path is not dialled in vain.
+    // Attempt 0 has the most trailing zeros, and so the longest lifetime. A slow path thus connects on the first try.
     let doublings = (attempt / addresses).trailing_zeros().min(10);
     ((attempt % addresses) as usize, ATTEMPT_LIFETIME_MIN * (1 << doublings))
 }
