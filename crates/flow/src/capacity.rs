@@ -1,4 +1,4 @@
-//! What the links could take now: each on its own, and all together of one lane.
+//! The bytes that the links can accept now, for each link and for the lane as a whole.
 
 use std::time::Duration;
 
@@ -28,7 +28,7 @@ pub struct Capacity {
     pub uplink_bytes_per_s: f64,
     /// How many bytes it would take within the spare rates.
     pub spare_bytes: usize,
-    /// How much of the lane's next batches the peer has been sent ahead of them. That much costs no time.
+    /// The bytes of the lane's next batches that the peer has already been sent. They add no wait.
     pub prepaid_bytes: usize,
     /// The link, the uplink or the peer's downlink is busy, so whatever we save on statuses goes to batches.
     pub is_rationed: bool,
@@ -36,7 +36,7 @@ pub struct Capacity {
     pub idle_bytes_per_s: f64,
     /// Each message that the link pulled before this time has arrived, or the link has given up on it.
     pub in_flight_from: Duration,
-    /// The peer has lately reported on it. Otherwise its rates are what they were when the reports ended.
+    /// The peer has recently reported on the link. Otherwise the rates are those from the last report.
     pub is_heard: bool,
     /// The round trip of its late packets, while many come far too late. Heartbeats measure only the early ones.
     pub late_round_trip: Duration,
@@ -70,7 +70,7 @@ impl Default for Capacity {
 }
 
 impl Capacity {
-    /// The room that is left behind a queue of this many bytes.
+    /// The capacity that is left behind a queue of this many bytes.
     pub fn behind(self, bytes: usize) -> Self {
         let (bytes, prepaid_bytes) =
             (bytes.saturating_sub(self.prepaid_bytes), self.prepaid_bytes.saturating_sub(bytes));
@@ -83,7 +83,8 @@ impl Capacity {
         }
     }
 
-    /// The least time between two statuses while the link is full or rationed. Each makes up for those before it.
+    /// The minimum time between two statuses while the link is full or rationed. A status supersedes all earlier ones,
+    /// so skipping is safe.
     pub fn status_spacing(&self) -> Duration {
         let least = if self.is_rationed { STATUS_SPACING_RATIONED } else { Duration::ZERO };
         time_for(BYTES_PER_STATUS, self.bytes_per_s).clamp(least, LANE_WAIT_MAX)
@@ -98,24 +99,25 @@ impl Capacity {
 /// How much more the links would take of our lane.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Allowance {
-    /// Before the lane would wait too long for them.
+    /// The bytes that can be added before the lane would wait too long for the links.
     pub bytes: usize,
-    /// Within their spare rate.
+    /// The bytes that can be added within the links' spare rate.
     pub spare_bytes: usize,
-    /// How much they would take of large values, which are sent ahead of the lane. With `None`, those go in the lane.
+    /// The same as `bytes`, for large values that are sent ahead of the lane. With `None`, large values go in the lane.
     pub ahead_bytes: Option<usize>,
-    /// The rate at which they take it.
+    /// The rate at which the links carry the lane.
     pub bytes_per_s: f64,
-    /// The lane already waits for them.
+    /// The lane is already waiting for the links.
     pub has_wait: bool,
-    /// They reach no majority, so what is offered now will be a backlog by the time that they do.
+    /// The links reach no majority. Appends that are offered now will be a backlog once they do.
     pub is_cut_off: bool,
     /// The round trip to a majority.
     pub round_trip: Duration,
 }
 
 impl Allowance {
-    /// A lane runs at the pace of the best `needed` of its ways to the peers. Also returns whether even those are full.
+    /// The allowance of the best `needed` links, which set the lane's pace. Also returns whether even those links are
+    /// full.
     pub fn of(mut capacities: Vec<Capacity>, needed: usize) -> (Self, bool) {
         // With too few links for a majority, the lane reaches one only through a neighbour that relays it. Any other
         // link may be to a faulty minority, so only the best counts.
@@ -131,7 +133,8 @@ impl Allowance {
         capacities.sort_by_key(|capacity| std::cmp::Reverse(capacity.spare_bytes));
         let spare_bytes = capacities[last].spare_bytes;
         capacities.sort_by_key(|capacity| std::cmp::Reverse(capacity.lane_bytes()));
-        // A slot needs one majority that holds every lane. So once even our best links wait, we keep to the worst.
+        // A slot needs one majority that holds every lane. So once even the best links have a queue, the slowest link
+        // sets the pace.
         let is_tight = capacities.iter().filter(|capacity| capacity.wait <= WAIT_NORMAL).count() <= last;
         let capacity = capacities[if is_tight { capacities.len() - 1 } else { last }];
         (

@@ -8,7 +8,7 @@ use std::ops::AddAssign;
 pub struct Ledger {
     /// Whole packets, with the headers of QUIC, UDP and IP.
     pub total: u64,
-    /// Batches that the replica lacked.
+    /// Batches that the replica did not have yet.
     pub first_copies: u64,
     /// Batches and resent packets that it already had.
     pub second_copies: u64,
@@ -16,7 +16,7 @@ pub struct Ledger {
     pub control: u64,
     /// Packets of forward error correction.
     pub error_correction: u64,
-    /// Copies of a store's state and of its old log.
+    /// Transfers of a store's state and of its old log.
     pub transfers: u64,
 }
 

@@ -42,8 +42,8 @@ pub const OVERTAKING_PACKETS_MAX: u64 = 32 << 10;
 /// How many symbols one message may span.
 pub const PIECES_MAX: usize = 64;
 
-/// QUIC remembers each packet until one after it is acknowledged. Once a silent peer owes us word
-/// of this many symbols, we send it only a trickle.
+/// QUIC remembers each packet until a later one is acknowledged. To bound that memory, we send only a trickle to a
+/// silent peer that has left this many symbols unacknowledged.
 pub const UNANSWERED_SYMBOLS_MAX: u64 = 32 << 10;
 
 // The largest message fits even if it starts in a symbol's last byte and each header takes 16 bytes.
@@ -65,12 +65,12 @@ pub const LIGHT_BYTES_MAX: usize = 64 * KIB;
 pub const WRITER_BYTES_MAX: usize = MIB;
 /// The same, for a writer that has passed that bound, while the lane waits for the links.
 pub const FLOOD_BYTES_MAX: usize = 256 * KIB;
-/// Appends that were refused before get at least one byte for so many of fresh ones.
+/// Appends that were refused before get at least one byte for this many bytes of new appends.
 pub const SPARE_SHARE_DIVISOR: usize = 4;
 /// The lane's window, at its least and at its most.
 pub const WINDOW_BYTES_MIN: usize = 4 * MIB;
 pub const WINDOW_BYTES_MAX: usize = 20 * MIB;
-/// What the appends in the lane may count beyond their bytes, however slow the stores are. It is about 2,000 lookups.
+/// The minimum window for extra work, however slow the stores are. It equals about 2,000 lookups.
 pub const EXTRA_WORK_MIN: usize = MIB;
 /// With this much in the lane, even light writers queue.
 pub const ADMITTED_BYTES_MAX: usize = 28 * MIB;

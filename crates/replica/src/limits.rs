@@ -79,7 +79,7 @@ pub const OPEN_MIN: u64 = 2;
 /// Up to this round trip to a majority, a replica spends processor time and disk writes to shorten an append's wait.
 pub const NEAR_ROUND_TRIP_MAX: Duration = Duration::from_millis(5);
 
-/// The status is refreshed no more often than the first, and no less often than the second.
+/// The bounds on the time between two refreshes of the replica's status.
 pub const STATUS_AGE_MIN: Duration = Duration::from_millis(10);
 pub const STATUS_AGE_MAX: Duration = Duration::from_millis(50);
 /// A replica that has had work waiting, and has seen no slot decided for this long, reports that it is not serving.

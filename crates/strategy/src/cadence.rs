@@ -1,7 +1,8 @@
 //! When to send. All peers are sent to together: news at most once in each slot spacing, and a heartbeat
 //! when there has been none for a while.
 //!
-//! Spacing saves work only if much is under way. While little is, as in one room, news leaves at once.
+//! Spacing saves work only under load. While few slots and batches are pending, as on a local network, news is sent at
+//! once.
 
 use std::time::Duration;
 
@@ -67,8 +68,8 @@ impl Cadence {
         self.worked_at = Some(now);
     }
 
-    /// Openings are spaced from our own last one. So a new first proposer, for which every append has waited
-    /// since its predecessor's last opening, does not wait for its turn as well.
+    /// Records whether we are the first proposer. A new first proposer may open a slot at once, without the usual
+    /// spacing, because appends have already waited since its predecessor's last opening.
     pub fn note_first_proposer(&mut self, is_us: bool) {
         if is_us && !self.is_first_proposer {
             self.flushed_at = Duration::ZERO;
@@ -76,8 +77,9 @@ impl Cadence {
         self.is_first_proposer = is_us;
     }
 
-    /// We have learnt of a handover. The appends that it has held up are the slowest of all, and each hop's spacing would
-    /// add to their wait. Their votes are sent within a round trip, so hastening for that long costs little.
+    /// Shortens the spacing for one round trip after we learn of a handover. The appends that a handover has delayed
+    /// are the slowest of all, and each hop's spacing would add to their wait. Their votes are sent within a round
+    /// trip.
     pub fn note_handover(&mut self, situation: &Situation) {
         self.hastens_until = situation.now + situation.pace.floor;
     }
@@ -145,7 +147,7 @@ impl Cadence {
         true
     }
 
-    /// Not all the news fitted into this transmission.
+    /// Schedules an early tick, because not all the news fitted into this transmission.
     pub fn expect_more(&mut self, situation: &Situation) {
         self.next_tick = situation.now + situation.spacing.max(HEARTBEAT / 32).min(self.promised);
     }

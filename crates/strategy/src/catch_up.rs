@@ -7,7 +7,7 @@ use quorumline_agreement::{Agreement, MemberId};
 
 use crate::peers::{Peer, Peers};
 
-/// As long as a transfer waits for one response.
+/// The first timeout of a catch-up. It equals a transfer's timeout for one response.
 const PATIENCE_MIN: Duration = Duration::from_secs(10);
 
 /// If the store must copy a peer, the peers that it could copy, best first. Those that are ahead may die
@@ -42,8 +42,8 @@ fn sources_if(is_wanted: bool, agreement: &Agreement, peers: &Peers) -> Option<V
     })
 }
 
-/// Whether to give up copying the peers that were `asked`. None of them may ever help: they may be waiting
-/// for us, or be members no longer. So the peer that is furthest ahead must be among them.
+/// Whether to abandon a catch-up from the peers that were `asked`. Those peers may be waiting for us or may have been
+/// removed, so the catch-up goes on only if the peer that is furthest ahead is among them.
 pub(crate) fn should_abandon(asked: &[MemberId], agreement: &Agreement, peers: &Peers) -> bool {
     let ranks =
         ahead(agreement, peers).map(|(id, peer)| (peer.applied(), peer.is_current(), asked.contains(&id)));
@@ -53,8 +53,9 @@ pub(crate) fn should_abandon(asked: &[MemberId], agreement: &Agreement, peers: &
         || ranks.max().is_some_and(|(.., is_asked)| !is_asked)
 }
 
-/// Whether the slots that our store could take are only a trickle. All that a catch-up has fetched is lost if it takes one, and
-/// it could answer no recent append for it. Agreement goes on applying, so if slots do bring us near, the store has them then.
+/// Whether slots reach the store too slowly for it to catch up by them. Giving the store such a slot would discard all
+/// that a catch-up has fetched, and would still answer no recent append. Agreement keeps applying slots, so the store
+/// can take them later if they do close the gap.
 pub(crate) fn stays_far_behind(agreement: &Agreement, peers: &Peers) -> bool {
     let far = agreement.applied().slot() + LAG_SLOTS_MAX;
     agreement.outrun_by() > 0
@@ -62,13 +63,15 @@ pub(crate) fn stays_far_behind(agreement: &Agreement, peers: &Peers) -> bool {
         && !agreement.is_waiting_for_store()
 }
 
-/// How long a catch-up may keep the store from a slot that is at hand. The peers that are ahead may be unable to serve, and
-/// be waiting for this store. Each time that ends a catch-up the next gets twice as long, so a copy of any length ends.
+/// Limits how long a catch-up may keep the store from applying an available slot. The peers that are ahead may be
+/// unable to serve, and be waiting for this store. The timeout doubles each time it ends a catch-up, so a transfer of
+/// any length eventually completes.
 #[derive(Debug, Default)]
 pub(crate) struct CatchUpTimeout {
-    /// The store's last slot while the next is at hand, and when it must take that, unless it must at once.
+    /// While the next slot is available: the store's last slot, and the deadline for taking the next (`None` means at
+    /// once).
     waiting: Option<(u64, Option<Duration>)>,
-    /// How often that time has come since we were last current.
+    /// How often the timeout has expired since we were last current.
     doublings: u32,
     has_run_out: bool,
 }
@@ -87,7 +90,7 @@ impl CatchUpTimeout {
         self.has_run_out = self.waiting.is_some_and(|(_, due_at)| due_at.is_none_or(|at| now >= at));
     }
 
-    /// Whether it has ended a catch-up since we were last current.
+    /// Whether the timeout has ended a catch-up since we were last current.
     pub fn has_ever_run_out(&self) -> bool {
         self.doublings > 0 || self.has_run_out && self.waiting.is_some_and(|(_, due_at)| due_at.is_some())
     }

@@ -1,4 +1,5 @@
-//! What strategies tell each other. Each message makes up for all of its kind that were lost before it.
+//! The messages that strategies exchange. Each supersedes all earlier ones of its kind, so lost messages are not
+//! resent.
 
 use std::time::Duration;
 
@@ -94,7 +95,7 @@ pub(crate) struct Headroom {
 }
 
 impl Default for Headroom {
-    /// A link that nobody has measured holds nothing back.
+    /// An unmeasured link is assumed to have unlimited headroom.
     fn default() -> Self {
         Self { idle_kb_per_s: u32::MAX, is_busy: false }
     }

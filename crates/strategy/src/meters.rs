@@ -1,4 +1,4 @@
-//! What we measure of ourselves, for the others to rank us by.
+//! This replica's measurements of itself, which peers use to rank it in the hedging order.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -86,7 +86,7 @@ impl Meters {
                 headroom: supplies.headroom(to),
             })
         });
-        // A sync that hangs counts before it returns.
+        // A sync that is still running counts with its time so far, so that a hung disk shows.
         let hanging = self.syncing.front().map_or(Duration::ZERO, |(_, began)| now.saturating_sub(*began));
         Measurements {
             links: links.collect(),

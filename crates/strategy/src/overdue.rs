@@ -1,7 +1,7 @@
 //! The one timeout for proposers that are alive but leave batches out.
 //!
-//! The clock belongs to the batch and not to the proposer. So it does not start again with each heir, and a
-//! proposer cannot put it off by covering some other batch.
+//! The timeout is kept for each batch and not for each proposer. So it does not restart when the first proposer
+//! changes, and a proposer cannot postpone it by covering some other batch.
 
 use std::collections::VecDeque;
 use std::time::Duration;

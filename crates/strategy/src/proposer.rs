@@ -1,7 +1,7 @@
 //! When to propose: as the first in the hedging order, as a hedger, or as one of equals.
 //!
-//! Every delay here only saves redundant work. When one incarnations out we add a vote, and no vote can undo the
-//! work of another proposer or keep a slot from being decided.
+//! Every delay here only saves redundant work. When a delay expires we add a vote, and no vote can undo the work of
+//! another proposer or keep a slot from being decided.
 
 use std::time::Duration;
 
@@ -41,8 +41,8 @@ impl Proposer {
 
     /// Joins the tip if its first proposer is not doing the job, and so on down the order.
     ///
-    /// Once a batch is overdue we hedge against every proposer that is left, and propose it ourselves as one of equals.
-    /// Giving each heir a turn would let a minority's turns add up.
+    /// Once a batch is overdue we hedge against every remaining proposer, and propose the batch ourselves in a
+    /// symmetric era. If each successor got its own timeout, a faulty minority's timeouts would add up.
     pub fn hedge(&mut self, moves: &mut Moves, evidence: &Evidence) {
         let Situation { now, connected, .. } = *evidence.situation;
         self.tip.take_if(|(slot, _)| *slot != moves.tip().slot());
@@ -64,7 +64,7 @@ impl Proposer {
                 }
                 Some(first) => self.overdue.is_any(moves) || evidence.has_failed(first, moves),
             };
-            // The heir's removal can leave a first proposer as its own heir.
+            // If the successor has been removed from the members, a first proposer can be its own successor.
             let is_heir = !moves.may_open()
                 && after_notice(&moves.tip().era.order).is_some_and(|next| next[0] == moves.incarnation());
             let tip = moves.tip().number;
@@ -170,7 +170,8 @@ impl Evidence<'_> {
                 && peers.responsive().all(|(id, peer)| id == first.member || peer.held(first) <= held)
         };
         if agreement.oldest_uncovered().is_none() {
-            // With nothing to do, clear the way for the next append if all can see that it is blocked.
+            // No batch is waiting. Replace the first proposer now, ahead of the next append, only if its failure is
+            // evident to all.
             let is_blocked = peers.is_lost(first.member) && self.is_silent(first, agreement);
             return (is_gone || is_blocked) && is_replaceable();
         }
@@ -179,8 +180,8 @@ impl Evidence<'_> {
         self.hedging_delay.is_zero() || (seems_down && is_replaceable())
     }
 
-    /// The first proposer talks, but its links drop its batches, and no repair has come in time. If the links to us are
-    /// full, they drop everyone's, and its heir would do no better.
+    /// Whether the first proposer is heard, but its links drop its batches and no repair has come in time. False if the
+    /// links to us are full, since those drop every peer's batches and a successor would do no better.
     fn is_losing_batches(&self, first: Incarnation, agreement: &Agreement) -> bool {
         if !self.situation.has_idle_links {
             return false;

@@ -1,4 +1,4 @@
-//! Makes up for lost messages and dead proposers in the slots before the tip.
+//! Recovers from lost messages and dead proposers in the slots before the tip.
 
 use std::time::Duration;
 
@@ -8,7 +8,7 @@ use quorumline_agreement::{Agreement, MemberId, Moves};
 use crate::peers::{Pace, Peers};
 use crate::situation::Situation;
 
-/// For how many retry delays a peer's claim to be ahead may keep us from helping ourselves.
+/// For how many retry delays we wait on a peer that claims to be ahead, before we decide the slots again ourselves.
 const CLAIM_DELAY_FACTOR: u32 = 2;
 
 #[derive(Debug, Default)]

@@ -19,7 +19,7 @@ pub(crate) struct Situation {
     pub now: Duration,
     /// We hear a majority, or a peer that does.
     pub connected: bool,
-    /// A majority says that it hears us, or a peer does that hears one.
+    /// A majority says that it hears us, or we are heard by a peer that hears a majority.
     pub is_heard: bool,
     /// We are keeping up with the log.
     pub current: bool,

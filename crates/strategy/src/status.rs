@@ -1,4 +1,4 @@
-//! How things seem to stand, for people and clients.
+//! A replica's view of itself and its peers, as reported to operators and clients.
 
 use std::time::Duration;
 
@@ -6,26 +6,28 @@ use quorumline_agreement::{Doubt, MemberId, Proof};
 
 use crate::peers::Peer;
 
-/// A replica's account of itself.
+/// A replica's status.
 #[derive(Clone, Debug, Default)]
 pub struct Status {
-    /// Its votes count.
+    /// The replica's votes count.
     pub voting: bool,
     /// How many votes its disk has synced, as it tells its peers; `None` just after a start.
     pub votes: Option<u64>,
-    /// It hears a majority, or a peer that does.
+    /// The replica hears a majority, or hears a peer that does.
     pub connected: bool,
-    /// That holds even without the voters that have lost their votes or await their proof, so the log cannot grow unheard.
+    /// Like `connected`, but without counting voters that have lost their votes or await their proof. While this holds,
+    /// the log cannot grow without the replica hearing of it.
     pub has_quorum: bool,
-    /// It is not catching up.
+    /// The replica is not catching up.
     pub current: bool,
-    /// It is no longer a member: the log says so, or a peer does and it hears no majority.
+    /// The replica is no longer a member. Either the log says so, or a peer says so and the replica hears no majority.
     pub removed: bool,
     /// A majority of the voters have the present list of members on disk.
     pub members_are_durable: bool,
     /// Peers have confirmed that its history is the cluster's. Until then nobody may read its store.
     pub verified: bool,
-    /// Why its disk may be old. It waits until a majority works without it, or an operator vouches for it.
+    /// Why the replica's disk may be out of date. The replica waits until a majority works without it, or an operator
+    /// vouches for it.
     pub doubt: Option<Doubt>,
     /// Whether its disk has been proven since its machine last rebooted.
     pub proof: Proof,
@@ -35,7 +37,7 @@ pub struct Status {
     pub missed_a_move: bool,
     /// How often an operator has vouched for a move, as far as it has heard.
     pub moves_vouched: u64,
-    /// The peers that have accepted that history too.
+    /// The peers that have accepted the same history as this replica.
     pub speaks_to: Vec<MemberId>,
     /// The peers that a membership check has confirmed to be members still.
     pub confirmed: Vec<MemberId>,
@@ -73,11 +75,11 @@ pub struct PeerStatus {
     pub id: MemberId,
     /// The last round trip measured.
     pub round_trip: Option<Duration>,
-    /// Its heartbeat is overdue on our link.
+    /// The peer's heartbeat is overdue on our link.
     pub late: bool,
     /// It is late, but we hear it through a tunnel.
     pub tunnelled: bool,
-    /// It said that it is not catching up.
+    /// The peer said that it is not catching up.
     pub current: bool,
     /// The last slot that it said it had applied.
     pub applied_slot: u64,

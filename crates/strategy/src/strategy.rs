@@ -208,7 +208,8 @@ impl Strategy {
         orphaned.map(order).collect()
     }
 
-    /// An earlier process knew that this member was removed. Like a peer's word, that holds until we hear a majority.
+    /// Notes that an earlier process knew of this member's removal. As when a peer says so, we believe it until we hear
+    /// a majority.
     pub fn handle_removal_remembered(&mut self) {
         self.is_told_removed = true;
     }
@@ -224,8 +225,8 @@ impl Strategy {
         self.meters.handle_synced(now, end);
     }
 
-    /// This many more of our commands should draw the first proposer our way. The caller leaves out a
-    /// flood's, which would take it from everyone else, and a backlog's, which will soon be gone.
+    /// Counts commands towards this site's demand, by which the first proposer is chosen. The caller leaves out floods,
+    /// which would take the first proposer from all other writers, and backlogs, which are short-lived.
     pub fn handle_demand(&mut self, commands: usize) {
         self.meters.count_commands(commands);
     }
@@ -238,7 +239,7 @@ impl Strategy {
     /// How much more our lane should be given, and whether the links to a majority are full.
     pub fn allowance(&self, agreement: &Agreement) -> (Allowance, bool) {
         let (mut allowance, is_tight) = self.supplies.allowance(agreement, &self.peers);
-        // What can wait must never put a fresh append off beyond the next flush.
+        // Lower-class appends must never delay a new append beyond the next flush.
         allowance.spare_bytes = allowance.spare_bytes.min(FLUSH_BYTES_MAX);
         allowance.round_trip = allowance.round_trip.max(self.situation.pace.floor);
         if !self.lane_has_room(agreement) {
@@ -288,7 +289,8 @@ impl Strategy {
         self.fetcher.tick(situation, moves, arrivals, peers);
 
         let voters = evidence.awaited_voters(moves);
-        // A split opening is rare, and waiting may still settle it at once. Every symmetric slot waits, so it gets less.
+        // How long to wait for votes beyond a majority. A split opening is rare, and more votes may decide it at once.
+        // In a symmetric era every slot waits, so the wait is shorter.
         let Pace { retry_delay, floor, slack, .. } = situation.pace;
         let patience = if moves.applied().era().first().is_some() { retry_delay } else { floor + slack };
         moves.await_voters(voters, now.saturating_sub(patience));
@@ -347,11 +349,11 @@ impl Strategy {
         if first.is_some_and(|first| !first.is_up()) {
             self.stormy_until = now;
         }
-        // While we still lack a majority on idle links, we may be the deaf one, and must give way at once.
+        // If we still lack a majority on idle links, the fault may be ours, so we must not wait longer as in a storm.
         self.situation.is_stormy =
             now < self.stormy_until && (self.situation.connected || !self.situation.has_idle_links);
         if self.situation.connected {
-            // A replica that hears a majority needs nobody's word, so one faulty peer cannot depose it.
+            // Hearing a majority overrides a peer's claim that we are removed, so one faulty peer cannot depose us.
             (self.connected_at, self.is_told_removed) = (Some(now), false);
             if hears_majority_of(|id| !agreement.is_known_not_to_count(id), agreement, &self.peers) {
                 self.had_quorum_at = Some(now);
@@ -388,7 +390,8 @@ impl Strategy {
         count.saturating_sub(agreement.lanes().applied_somewhere().count(incarnation))
     }
 
-    /// A sudden leap in delay is a short silence for us, and then as long again for the peers' word that they hear us.
+    /// Whether we have been without a majority for longer than a sudden rise in delay explains. Such a rise is a short
+    /// silence for us, and the peers' confirmation that they hear us takes as long again.
     fn is_cut_off(&self) -> bool {
         let Situation { now, pace: Pace { retry_delay, .. }, .. } = self.situation;
         self.connected_at.is_none_or(|at| now > at + retry_delay) || now > self.heard_at + 2 * retry_delay

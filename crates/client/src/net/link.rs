@@ -31,7 +31,7 @@ use super::input::{Connection, Input};
 use crate::Source;
 use crate::limits::{CONNECTION_PATIENCE, CROWDED_PAUSE_MAX, REDIAL, STRANDED_PAUSE_MAX, backoff};
 
-/// With its responses, and a sender that closes when the connection is dropped.
+/// A new connection, its responses, and a sender that closes when the connection is dropped.
 type Opened = (Connection, Streaming<PipelineResponse>, mpsc::Sender<()>);
 
 pub struct Link {
@@ -56,7 +56,7 @@ impl Link {
         loop {
             _ = self.is_resting.clone().wait_for(|is_resting| !is_resting).await;
             let (began, mut pause) = (Instant::now(), Duration::ZERO);
-            // In a box, so that a link that rests takes no room for it.
+            // Box this future, so that a resting link reserves no memory for it.
             if let Err(error) = Box::pin(self.connect_and_listen(&mut patience)).await {
                 pause = error.downcast_ref().map_or(pause, crowded_pause);
                 let reason = root_cause(&*error);

@@ -142,7 +142,7 @@ impl Router {
         self.handle_doubt_of(now, self.favourite());
     }
 
-    /// The same for another replica, such as the source of a subscription.
+    /// Probes a replica other than the favourite, such as the source of a subscription.
     pub fn handle_doubt_of(&mut self, now: Duration, replica: usize) {
         self.handle_use(now, false);
         self.rest.wake_all(now);

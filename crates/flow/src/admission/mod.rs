@@ -1,4 +1,4 @@
-//! Which append enters the lane next, which waits and which is refused.
+//! Admission control: decides which append enters the lane next, which waits and which is refused.
 //!
 //! An append enters when the links to a majority have room for it (the [`Allowance`]), and the replicas are
 //! keeping up with the lane (the [`Window`]). Until then it waits in a queue that serves writers equally by
@@ -8,9 +8,10 @@
 //! and whatever one writer has under way beyond [`WRITER_BYTES_MAX`]. So neither a backlog nor a flood delays
 //! anybody else.
 //!
-//! The links carry an append's bytes. Everywhere else it counts by its *weight*, which is more if applying it takes
-//! more work than its bytes suggest. So the lane holds little of what would keep every replica's store busy.
-//! Neither a window that has grown nor a caller with many names may undo that, so such extra work has a bound of its own.
+//! An append uses up the links' allowance by its size in bytes. The window and the queue count its *weight*, which is
+//! larger if applying the append takes more work than its size suggests. This keeps appends that are expensive for
+//! every replica's store from filling the lane. The extra work also has a separate bound, which holds even if the
+//! window has grown or a caller uses many writer names.
 //!
 //! A writer past its share of the queue is refused at once, and so is an append that has queued for too long,
 //! so no backlog outlives an overload.
@@ -31,25 +32,26 @@ use crate::limits::*;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Urgency {
     Fresh,
-    /// It was refused before or has sat out an outage, so it is late already. It need not keep its place among its writer's appends.
+    /// The append was refused before or has waited through an outage, so it is already late. It may be reordered with
+    /// its writer's other appends.
     Backlog,
 }
 
-/// What an append asks of the links, and of the stores.
+/// The load that an append puts on the links and on the stores.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Size {
     pub bytes: usize,
-    /// The work of applying it, as the bytes of ordinary appends that would take as long.
+    /// The work of applying the append, expressed as the bytes of ordinary appends that would take as long.
     pub work: usize,
 }
 
 impl Size {
-    /// What it takes of the links.
+    /// The bytes that are charged to the links' allowance.
     fn cost(self) -> usize {
         self.bytes + COMMAND_OVERHEAD_BYTES
     }
 
-    /// What it takes of the window, of the queue and of its writer's share.
+    /// The bytes that are charged to the window, the queue and the writer's share.
     fn weight(self) -> usize {
         self.cost() + self.extra_work()
     }
@@ -61,9 +63,9 @@ impl Size {
 
 #[derive(Debug, PartialEq, Eq)]
 pub enum Verdict<T> {
-    /// Submit it now.
+    /// The caller should submit the append now.
     Admitted(T),
-    /// It will come out of `poll_admitted` or `poll_expired`.
+    /// `poll_admitted` or `poll_expired` will return the append later.
     Queued,
     Refused,
 }
@@ -78,13 +80,13 @@ pub struct Admission<W, T> {
     allowance: Allowance,
     window: Window,
     writers: BTreeMap<W, Usage>,
-    /// By ticket.
+    /// The commands in the lane, by ticket.
     lane: BTreeMap<u64, InLane<W>>,
     lane_bytes: usize,
     lane_extra_work: usize,
     /// One for each class.
     queues: [Queue<W, T>; 2],
-    /// What the lower class has had beyond its least share.
+    /// The bytes that the lower class has been given beyond its minimum share.
     spare_debt: usize,
     recent_wait: Duration,
 }
@@ -92,17 +94,18 @@ pub struct Admission<W, T> {
 #[derive(Clone, Copy, Default)]
 struct Usage {
     lane_bytes: usize,
-    /// How much of that is backlog, which must not make its fresh appends seem a flood.
+    /// The part of `lane_bytes` that is backlog. It does not count when we decide whether the writer is flooding.
     backlog_bytes: usize,
-    /// In each class: its bytes in the queue, and the virtual time at which the last of them would finish.
+    /// For each class: the writer's bytes in the queue, and the virtual time at which the last of them would finish.
     queued_bytes: [usize; 2],
     finish: [u64; 2],
-    /// How many of its fresh appends are in the lower class. Later ones must follow them there.
+    /// How many of the writer's new appends are in the lower class. Later ones must go there too, to stay in order.
     demoted: usize,
 }
 
 impl Usage {
-    /// One append of any size is within the bound.
+    /// Whether this weight would take the writer past its bound. A single append of any size is always within the
+    /// bound.
     fn is_heavy_with(&self, weight: usize) -> bool {
         let bytes = self.lane_bytes - self.backlog_bytes + self.queued_bytes[0];
         bytes > 0 && bytes + weight > WRITER_BYTES_MAX
@@ -116,13 +119,13 @@ struct InLane<W> {
     class: Class,
     backlog_bytes: usize,
     since: Duration,
-    /// What the lane held once it had entered.
+    /// The bytes in the lane just after this command entered.
     lane_bytes: usize,
     lane_extra_work: usize,
 }
 
 struct Queue<W, T> {
-    /// By the virtual time at which each would finish, then by ticket.
+    /// Ordered by virtual finish time, then by ticket.
     appends: BTreeMap<(u64, u64), Queued<W, T>>,
     bytes: usize,
     extra_work: usize,
@@ -192,7 +195,8 @@ impl<W: Clone + Ord, T> Admission<W, T> {
 
         let budget = (self.allowance.bytes_per_s * QUEUE_TIME.as_secs_f64()) as usize;
         let (queue, queued) = (&mut self.queues[index], usage.queued_bytes[index]);
-        // More than the links take in half the longest wait would often be refused only after all of that wait.
+        // Queue no more than the links carry in half the longest wait. Any more would often wait in full and still be
+        // refused.
         let least = (self.allowance.bytes_per_s * QUEUE_WAIT_MAX.as_secs_f64() / 2.0) as usize;
         let least = if self.allowance.is_cut_off { WRITER_BYTES_MAX } else { least.min(WRITER_BYTES_MAX) };
         let budget = budget.clamp(least, QUEUED_BYTES_MAX / 8 * 7);
@@ -211,7 +215,8 @@ impl<W: Clone + Ord, T> Admission<W, T> {
         Verdict::Queued
     }
 
-    /// Counts one of the replica's own commands, such as a barrier. Those never wait: their makers keep them few.
+    /// Counts one of the replica's own commands, such as a barrier. These are never queued, because the callers limit
+    /// their number.
     pub fn admit_own(&mut self, now: Duration, ticket: u64, bytes: usize) {
         self.enter_lane(now, None, (Class::Urgent, false), ticket, Size { bytes, work: 0 });
     }
@@ -265,8 +270,8 @@ impl<W: Clone + Ord, T> Admission<W, T> {
         }
     }
 
-    /// Whether it should draw the first proposer our way. A flood would take that from everyone else, and a
-    /// backlog is late already and will soon be gone.
+    /// Whether the command counts as demand when the first proposer is chosen. A flood does not, because it would take
+    /// the first proposer from all other writers. A backlog does not, because it is already late and short-lived.
     pub fn is_demand(&self, ticket: u64) -> bool {
         self.lane.get(&ticket).is_some_and(|command| command.class == Class::Urgent)
     }
@@ -296,13 +301,13 @@ impl<W: Clone + Ord, T> Admission<W, T> {
         self.lane.get(&ticket).map(|command| command.since)
     }
 
-    /// By then the lane will have turned over once.
+    /// When a refused writer should retry: after about the time that a command now spends in the lane.
     pub fn retry_after(&self) -> Duration {
         self.recent_wait.clamp(RETRY_AFTER_MIN, RETRY_AFTER_MAX)
     }
 
-    /// Any allowance admits an append, so no size is shut out. A writer with little in the lane need not wait for
-    /// the window, which others have filled.
+    /// Any allowance above zero admits an append, so that large appends are not starved. A writer with few bytes in the
+    /// lane is admitted even if others have filled the window.
     fn has_room(&self, class: Class, writer: &W, size: Size, is_demoted: bool) -> bool {
         let is_light = || self.writers.get(writer).is_none_or(|usage| usage.lane_bytes < LIGHT_BYTES_MAX);
         let fits_window = self.lane_bytes < self.window.bytes(self.allowance.round_trip);
@@ -319,14 +324,14 @@ impl<W: Clone + Ord, T> Admission<W, T> {
         }
     }
 
-    /// Whether the extra work that is admitted or urgent is less than so many times its window.
+    /// Whether the extra work that is admitted or urgent is less than `windows` times the window for work.
     fn has_room_for_work(&self, size: Size, windows: usize) -> bool {
         let extra_work = self.lane_extra_work + self.queues[Class::Urgent as usize].extra_work;
         size.extra_work() == 0 || extra_work < windows * self.window.extra_work()
     }
 
-    /// Whether an append of the lower class may go as if it were urgent: a flood's once its writer is within its
-    /// bound again, and a backlog's while backlogs have had less than their least share.
+    /// Whether an append of the lower class is treated as urgent. A demoted append is, once its writer is back within
+    /// its bound. A backlog append is, while backlogs have had less than their minimum share.
     fn is_owed(&self, writer: &W, demoted_weight: Option<usize>) -> bool {
         let usage = self.writers.get(writer).copied().unwrap_or_default();
         let keeps_lane_waiting =

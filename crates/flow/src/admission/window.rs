@@ -1,8 +1,8 @@
-//! How much this replica's lane should hold, going by how soon its commands have been decided.
+//! Sizes this replica's lane from the time that its commands take to be decided.
 //!
-//! A lane is first in, first out, so whatever it holds beyond what the processors and disks handle in one
-//! wait delays everyone behind it. Nobody knows that capacity, but each command measures it: what was
-//! ahead of it, over its wait. A window is what would pass at that rate in a tolerable wait:
+//! A lane is first in, first out, so bytes beyond what the processors and disks can handle delay every later command.
+//! That capacity is not known in advance, but each command gives a sample of it: the bytes ahead of the command,
+//! divided by its wait. A window is the amount that would pass at that rate in a tolerable wait:
 //!
 //! ```text
 //! window for bytes      = bytes ahead      × (1.5 × base + SLACK) / wait      squared while that ratio is over 1
@@ -18,11 +18,12 @@ use crate::limits::{EXTRA_WORK_MIN, WINDOW_BYTES_MAX, WINDOW_BYTES_MIN};
 
 /// The base is the least wait of the last two epochs that had a sample, so it follows a slower network.
 const EPOCH: Duration = Duration::from_secs(1);
-/// On a fast network, half the base would be less than the noise of a busy machine.
+/// Added to the tolerable wait, because on a fast network half the base is less than the scheduling noise of a busy
+/// machine.
 const SLACK: Duration = Duration::from_millis(25);
 /// How long the stores may take over the work in the lane.
 const WORK_SLACK: Duration = Duration::from_millis(250);
-/// The least window is meant for round trips up to this. It holds three of them at 6 MB/s.
+/// The minimum window is sized for round trips up to this long: it holds three of them at 6 MB/s.
 const ROUND_TRIP_USUAL: Duration = Duration::from_millis(220);
 
 pub struct Window {
@@ -48,7 +49,7 @@ impl Window {
         self.bytes.max(least(round_trip))
     }
 
-    /// What the commands in the lane may count beyond their bytes.
+    /// The window for extra work, which is the commands' weight beyond their bytes.
     pub fn extra_work(&self) -> usize {
         self.extra_work
     }
@@ -56,7 +57,8 @@ impl Window {
     /// A command that found `lane_bytes` in the lane has waited this long. The base is at least the `round_trip`
     /// to a majority, so that it follows a network that has slowed at once.
     pub fn handle_decided(&mut self, now: Duration, wait: Duration, lane_bytes: usize, round_trip: Duration) {
-        // Taking the base from a longer lane would let it creep up with the very queue that it should reveal.
+        // Sample the base only in a short lane. Otherwise the base would grow with the queue that it is meant to
+        // detect.
         if lane_bytes <= WINDOW_BYTES_MIN / 4 || self.bytes == WINDOW_BYTES_MIN {
             if now - self.epoch_began >= EPOCH {
                 self.least_waits = [wait, self.least_waits[0]];
@@ -77,7 +79,8 @@ impl Window {
     }
 }
 
-/// When a round trip leaps, nothing may be decided for three of the new ones, so the least window follows it without waiting for a measurement.
+/// The minimum window, which scales with the round trip. After a sudden rise no command may be decided for three round
+/// trips, so the window cannot wait for a measurement.
 fn least(round_trip: Duration) -> usize {
     let least = WINDOW_BYTES_MIN as f64 * round_trip.div_duration_f64(ROUND_TRIP_USUAL);
     (least as usize).clamp(WINDOW_BYTES_MIN, WINDOW_BYTES_MAX)

@@ -1,4 +1,4 @@
-//! The receiver's counts of what has arrived, as of a time of sending from which nothing more is expected.
+//! The receiver's counts of arrived packets, up to a send time from which no more packets are expected.
 //!
 //! The sender compares the counts with what it had sent by the report's stamp, and takes the difference for loss. On a
 //! link that reorders, much of that is still on its way, and more whenever the sender speeds up. So each packet is counted
@@ -7,7 +7,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-/// At one transmit in a millisecond, these last for as long as we ever wait.
+/// At one transmit a millisecond, this many steps cover the longest wait for a late packet.
 const STEPS_MAX: usize = 4096;
 
 #[derive(Clone, Copy, Default)]
@@ -24,7 +24,7 @@ pub struct Counts {
 #[derive(Default)]
 pub struct Arrivals {
     settled: Counts,
-    /// What each later stamp adds to them, and when it was first seen.
+    /// What each later stamp adds to the settled counts, and when the stamp was first seen.
     steps: VecDeque<(Duration, Counts)>,
 }
 

@@ -16,7 +16,7 @@ use std::time::Duration;
 /// The delay without a queue creeps up by this much each second, which absorbs the drift of the clocks. A queue that
 /// grows more slowly stays unseen.
 const CREEP_PER_S: f64 = 0.001;
-/// A full packet takes this long at 0.5 Mbit/s.
+/// A rise in delay between two packets that counts as a leap. A full packet takes this long at 0.5 Mbit/s.
 const LEAP_MICROS: i64 = 25_000;
 /// A delay that is within this of what it was before a leap has fallen back, since a queue explains the rest. A longer leap
 /// may be a spike that will overflow that queue.
@@ -25,7 +25,7 @@ const QUEUE_MICROS_MAX: i64 = 150_000;
 const STORM_TIME: Duration = Duration::from_secs(1);
 /// A wire that delivers less than this, which is 0.1 Mbit/s, is taken to be idle and not thin.
 const THIN_BYTES_PER_S_MIN: f64 = 12e3;
-/// How many times the jitter that span is, and its longest.
+/// The span over which the minimum delay is taken, as a multiple of the jitter, and the span's upper limit.
 const SPAN_JITTERS: i64 = 8;
 const SPAN_MICROS_MAX: i64 = 1_000_000;
 
@@ -37,7 +37,7 @@ pub struct Delay {
     /// When the delay last leapt, and how much has arrived since.
     leapt_at: Option<Duration>,
     bytes_since_leap: usize,
-    /// The least in the present span and in the one before, and when the present one began.
+    /// The minimum delay in the present span and in the one before, and when the present one began.
     least_micros: [Option<i64>; 2],
     span_began: Duration,
     /// The most by which a packet has lately been overtaken. It halves with each span.
@@ -91,7 +91,8 @@ impl Delay {
         true
     }
 
-    /// If only the fall at a stall's end counted, that much of any real queue would stay unseen.
+    /// Ignores the fall in delay at a stall's end, as the rise at its start was ignored. Counting only the fall would
+    /// hide that much of a real queue.
     fn leave_out_end_of_stall(&mut self) {
         let Some((leaps, before)) = self.stall else { return };
         let fallen = before.saturating_sub(self.micros).clamp(0, leaps);

@@ -13,12 +13,13 @@ use crate::limits::{LATE_SYMBOLS_MAX, LATENESS_MAX, MISSING_RUNS_MAX};
 /// Repairs that keep up leave fewer symbols missing than this, and none for this long.
 const OVERWHELMED_SYMBOLS: usize = 4;
 const REPAIR_WAIT: Duration = Duration::from_millis(25);
-/// We wait for longer than this only if more than this share of about so many originals has taken longer.
+/// A symbol that is later than this is a straggler. We wait for stragglers only if they exceed the share below,
+/// averaged over about the number of symbols below.
 const STRAGGLER_WAIT: Duration = Duration::from_millis(100);
 const STRAGGLER_SHARE: f64 = 1.0 / 16.0;
 const STRAGGLER_MEMORY_SYMBOLS: f64 = 128.0;
-/// While we wait, reports are that much older and nothing is asked for. So we wait for longer than this only if
-/// repairs can hardly replace so many.
+/// Waiting delays reports and requests for resending. So we wait for longer than this only if the share of stragglers
+/// is too large for repairs to replace.
 const LONG_WAIT: Duration = Duration::from_millis(1500);
 const LONG_WAIT_SHARE: f64 = 0.45;
 /// We remember how late an original was for one or two of these.
@@ -27,13 +28,13 @@ const PERIOD: Duration = Duration::from_millis(1500);
 #[derive(Default)]
 pub struct Gaps {
     missing: Runs,
-    /// Those of them that the sender has not withdrawn. The rest are still welcome, but we do not ask for them.
+    /// The missing symbols that the sender has not withdrawn. Withdrawn ones are still accepted, but not asked for.
     wanted: Runs,
-    /// Those whose original has not come, even if a repair or a copy has.
+    /// The symbols whose original has not arrived, even if they have been rebuilt or resent.
     overtaken: Runs,
-    /// The end of those that a report has named.
+    /// One past the last missing symbol that a report has named.
     reported_end: u64,
-    /// The latest that an original was in the present period and in the one before, and when the present one ends.
+    /// The greatest lateness of an original in the present period and in the one before, and when the present one ends.
     lateness: [Duration; 2],
     period_end: Duration,
     /// The stragglers' share of what arrives, which leaps when the sender slows down.
@@ -106,7 +107,7 @@ impl Gaps {
             let runs = self.overdue(now, 0).take_while(|run| run.start < end).take(MISSING_RUNS_MAX);
             wanted.extend(runs.map(|run| run.start..run.end.min(end)));
         }
-        // A report that is full has no room for news, so there is no haste with the next.
+        // After a full report, the next one could not name newer gaps either, so it need not be sent early.
         let is_full = wanted.len() == MISSING_RUNS_MAX;
         self.reported_end =
             wanted.last().map_or(self.reported_end, |last| if is_full { end } else { last.end });
@@ -146,7 +147,7 @@ impl Gaps {
     }
 }
 
-/// Runs of symbols among the last [`LATE_SYMBOLS_MAX`]. By its end, each has its start and when it was skipped.
+/// Runs of symbols among the last [`LATE_SYMBOLS_MAX`]. Maps a run's end to its start and the time when it was skipped.
 #[derive(Default)]
 struct Runs(BTreeMap<u64, (u64, Duration)>);
 
@@ -166,7 +167,7 @@ impl Runs {
         }
     }
 
-    /// Returns when it was skipped, if it was here.
+    /// Removes the symbol and returns when it was skipped, or `None` if it is in no run.
     fn remove(&mut self, number: u64) -> Option<Duration> {
         let (_, since) = self.from(number).next().filter(|(run, _)| run.start == number)?;
         self.remove_all(number..number + 1);

@@ -15,11 +15,12 @@ const SPAN: Duration = Duration::from_millis(200);
 const SPAN_SYMBOLS_MIN: u64 = 32;
 /// A longer run of lost symbols is one event, which says nothing of the next symbol's chances.
 const RUN_SYMBOLS_MAX: u64 = 3;
-/// Packets that arrive in this much less time than they were sent in were held up together. They fill a queue, which counts
-/// as our own doing once it has stood for the second time.
+/// Packets that arrive over this much less time than they were sent in were delayed together. The queue that they fill
+/// is blamed on our sending rate only after the time below.
 const BUNCHING_MIN: Duration = Duration::from_millis(60);
 const DRAIN_TIME_MAX: Duration = Duration::from_secs(1);
-/// The standing queue is the least delay among so many symbols, since jitter delays fewer by chance. Each report has one at least.
+/// The standing queue is the minimum delay over this many symbols, and over at least one report. Jitter could delay a
+/// smaller number by chance.
 const STANDING_SYMBOLS: u64 = 12;
 const TRANSMITS_MAX: usize = 4096;
 /// A new link is protected as if it were this lossy, until it proves better.
@@ -111,12 +112,13 @@ impl Gauge {
         self.train_at = Some(now);
     }
 
-    /// What has been lost up to this report may have been dropped for want of room.
+    /// Notes that losses up to this report may be drops by a full queue, and not random loss.
     pub fn handle_queueing(&mut self, report: &Report) {
         self.queued_end = report.end + 1;
     }
 
-    /// The repairs were too few. Waiting for spans to show it would take seconds.
+    /// Raises the loss estimate at once when a report shows that the repairs were too few. Counting by spans would take
+    /// seconds.
     pub fn handle_missing(&mut self, Report { end, missing, .. }: &Report) {
         // What an outage or a full queue took falls into many short runs as it is resent, and those prove nothing.
         if let Some(burst) = missing.iter().rfind(|run| !is_scattered(run)) {

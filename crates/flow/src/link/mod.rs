@@ -54,7 +54,7 @@ use crate::ledger::Ledger;
 use crate::limits::{DATAGRAM_BYTES_MIN, MESSAGE_BYTES_MAX, UNANSWERED_SYMBOLS_MAX};
 use crate::rate::{Budget, Grant, LEAD, Load, Noise, Pacer, Sample, Tier, time_for};
 
-/// How long the link may be kept busy with packets that go again only for the sake of their control messages.
+/// The limit on the link time spent resending packets of which only the control messages are still needed.
 const CONTROL_RESEND_TIME_MAX: Duration = Duration::from_millis(100);
 /// Our reports take at most this share of the link's capacity.
 const REPORT_SHARE: f64 = 0.04;
@@ -66,9 +66,10 @@ const LOSS_NEGLIGIBLE: f64 = 0.0005;
 const SCATTERED_RUNS_MIN: usize = 8;
 /// A link with no idle capacity resends a symbol as if its loss were at most this, which takes two copies.
 const LOSS_OF_TWO_COPIES: f64 = 0.07;
-/// The most repairs, two for each symbol, stand in for this share of late packets.
+/// The largest share of late packets that repairs can replace, at their maximum of two for each symbol.
 const LATE_SHARE_MAX: f64 = 0.62;
-/// The round trip is the least of so many reports. A spike lets few through, and a delay that lasts soon fills them all.
+/// The round trip is the minimum over this many reports. A spike affects few of them, while a lasting delay soon
+/// affects all.
 const ROUND_TRIPS_MAX: usize = 8;
 /// A peer that has not reported for this long, on too many symbols, gets one packet in each spacing.
 const TRICKLE_AFTER: Duration = Duration::from_secs(1);
@@ -108,7 +109,7 @@ impl LinkStats {
 #[derive(Debug, Default)]
 pub struct Control {
     pub messages: Vec<Bytes>,
-    /// These go last, and make up for all of their kind before them. So a full link may leave them out.
+    /// Statuses are sent last. Each supersedes all earlier ones, so a full link may skip them.
     pub status: Vec<Bytes>,
 }
 
@@ -118,7 +119,7 @@ pub struct Feedback {
     pub is_first: bool,
     /// The peer has restarted since its last report.
     pub is_afresh: bool,
-    /// It is for [`Link::handle_sample`], once the uplink's part has been taken out.
+    /// To be passed to [`Link::handle_sample`] after the uplink's part of the delay has been subtracted.
     pub sample: Option<Sample>,
     /// What arrived of our last train, once all of it has had the time to.
     pub train: Option<Train>,
@@ -484,12 +485,12 @@ impl Link {
         }
     }
 
-    /// The memory of what waits for a late symbol, or for a late request for one.
+    /// The bytes that are kept for resending, and for messages that still lack a symbol.
     pub fn kept_bytes(&self) -> usize {
         self.sender.sent.kept_bytes() + self.receiver.kept_bytes()
     }
 
-    /// Frees some of that, in the direction that keeps more. It can cost a message, as a loss can.
+    /// Frees some of the kept bytes, in the direction that keeps more. This can lose a message, as packet loss can.
     pub fn forget_oldest(&mut self) {
         if self.sender.sent.kept_bytes() > self.receiver.kept_bytes() {
             self.sender.sent.forget_oldest();

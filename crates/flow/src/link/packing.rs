@@ -13,9 +13,9 @@ use super::wire::{HEADER_BYTES, Malformed};
 use crate::limits::{KEPT_OVERHEAD_BYTES, LATE_SYMBOLS_MAX, MESSAGE_BYTES_MAX, PIECES_MAX};
 
 const PIECE_HEADER_BYTES: usize = 3;
-/// What the table of one message's pieces takes, however few they are.
+/// The fixed memory cost of an incomplete message's table of pieces.
 const PARTIAL_BYTES: usize = 512;
-/// A shorter piece would pin a packet that is mostly headers.
+/// Shorter pieces are copied, because a reference would keep alive a packet that is mostly other data.
 const UNCOPIED_BYTES_MIN: usize = 1000;
 const LAST: u16 = 1 << 15;
 

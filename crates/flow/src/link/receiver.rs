@@ -14,9 +14,9 @@ use super::wire::{Datagram, Malformed, PREFIX_BYTES, Report, packet_bytes};
 use crate::ledger::Ledger;
 use crate::rate::{Grant, REPORT_SPACING, time_for};
 
-/// While there are new symbols to ask for.
+/// The time between reports while there are newly missing symbols to ask for.
 const REPORT_SPACING_URGENT: Duration = Duration::from_millis(8);
-/// However thin the way back is, since the sender steers by the reports.
+/// The longest time between reports, however slow the return path is. The sender's rate control depends on them.
 const REPORT_SPACING_MAX: Duration = Duration::from_millis(120);
 
 /// A sender that we have not heard for this long has fallen silent.
@@ -39,7 +39,7 @@ pub struct Receiver {
     next_report: Duration,
     /// When the last report will have left, at the reports' share of the link.
     paid_until: Duration,
-    /// Only symbols ask for a report, so an idle link falls silent.
+    /// Set only when symbols arrive, so an idle link sends no reports.
     owes_report: bool,
     recovered: u64,
     ledger: Ledger,

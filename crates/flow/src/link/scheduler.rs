@@ -56,7 +56,7 @@ impl Class {
 pub struct Scheduler {
     /// When the control messages will have left at their share of the capacity.
     control_until: Duration,
-    /// The bytes that each class has had beyond its least share. One with no debt goes first.
+    /// The bytes that each class has sent beyond its minimum share. A class with no debt goes first.
     debts: [f64; Class::ALL.len()],
     /// The highest tier that may have had more to send than the last pull had room for.
     lack: Option<Tier>,

@@ -84,7 +84,8 @@ impl Sender {
         self.next_repair
     }
 
-    /// The next lost symbol, in enough copies for this much random `loss` if that took it. They will have left by `leaves_at`.
+    /// The next lost symbol. If random loss took it, it is repeated often enough for this much `loss`. The datagrams
+    /// will have left by `leaves_at`.
     pub fn poll_resend(
         &mut self,
         leaves_at: Duration,
@@ -126,12 +127,12 @@ pub fn repairs_per_symbol(loss: f64) -> f64 {
     ((1.5 * loss + 0.9 * loss.sqrt()) / (1.0 - loss * loss)).clamp(1.0 / 32.0, 2.0)
 }
 
-/// No repair covers a resent symbol, and losing it again would cost another round trip.
+/// How many copies of a resent symbol to send. No repair covers it, and losing it again would cost another round trip.
 fn copies(loss: f64) -> usize {
     RESIDUAL_LOSS_RESENT.log(loss.clamp(CLEAN_LOSS_MAX, 0.5)).ceil().min(COPIES_MAX) as usize
 }
 
-/// A symbol stays lost if it and all these repairs are.
+/// How many repairs follow the last symbol: the least `n` with `loss^(n + 1) ≤ RESIDUAL_LOSS`, up to a limit.
 fn tail_repairs(loss: f64) -> u32 {
     (RESIDUAL_LOSS.log(loss.clamp(CLEAN_LOSS_MAX, 0.5)) - 1.0).ceil().min(TAIL_REPAIRS_MAX) as u32
 }

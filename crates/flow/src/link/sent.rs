@@ -15,11 +15,12 @@ use crate::limits::{KEPT_OVERHEAD_BYTES, LATE_SYMBOLS_MAX, LATENESS_MAX, MISSING
 /// A symbol that is not acknowledged within this time is forgotten.
 const AGE_MAX: Duration = LATENESS_MAX.saturating_mul(4);
 
-/// Later control messages make up for those that are this much older than the newest packet that has arrived.
+/// Control messages that are this much older than the newest arrived packet are not resent, because later ones
+/// supersede them.
 const CONTROL_AGE_MAX: Duration = Duration::from_secs(1);
 /// A longer run of needless batches is not sent again for the sake of the control messages between them.
 const CONTROL_RUN_SYMBOLS_MAX: u64 = 64;
-/// A longer run of lost symbols is the work of an outage or a full queue.
+/// A longer run of lost symbols is attributed to an outage or a full queue, and not to random loss.
 const SCATTERED_RUN_SYMBOLS_MAX: u64 = 16;
 
 /// Whether random loss explains this run of lost symbols.
@@ -30,10 +31,10 @@ pub fn is_scattered(run: &Range<u64>) -> bool {
 #[derive(Default)]
 pub struct Sent {
     symbols: VecDeque<Symbol>,
-    /// The number of the oldest.
+    /// The number of the oldest symbol.
     first: u64,
     kept_bytes: usize,
-    /// The lost symbols, each with why it goes again, and their bytes for each reason.
+    /// The lost symbols, each with the reason to resend it, and their total bytes for each reason.
     lost: BTreeMap<u64, Reason>,
     lost_bytes: [usize; 2],
     /// The messages that were pulled from this time on are still needed, if any are.

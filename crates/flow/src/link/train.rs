@@ -39,15 +39,16 @@ impl Trains {
             return;
         };
         (*gap, *last) = (arrived_at.saturating_sub(*last).max(*gap), arrived_at);
-        // A wire spaces packets evenly, so a gap that makes up most of the time is a stall of ours.
+        // A wire spaces packets evenly, so a gap that makes up most of the time means that this process stalled.
         let span = last.saturating_sub(*first);
         let is_stall = *gap > span / 2 && self.latest.bytes as usize > 4 * bytes;
         self.latest.micros = (if is_stall { span.saturating_sub(*gap) } else { span }).as_micros() as u32;
         self.latest.bytes = self.latest.bytes.saturating_add(bytes as u32);
     }
 
-    /// Without the time that `reordering` explains. A link that this makes seem too fast soon shows its queue or its loss,
-    /// while one that seems too slow would hold appends back for seconds. But such a guess must not replace a true timing.
+    /// The latest train, less the time that `reordering` explains. This errs towards a rate that is too high, which
+    /// queueing or loss soon corrects, whereas one that is too low would hold appends back for seconds. Such an
+    /// estimate never replaces a timing taken without reordering.
     pub fn latest(&mut self, reordering: Duration) -> Train {
         if reordering < REORDERING_DEEP {
             self.timed_in_order = self.times.map(|_| self.latest.stamp);

@@ -42,7 +42,7 @@ const SOURCE: u8 = 0;
 const PADDING: u8 = 254;
 const REPORT: u8 = 255;
 
-/// A peer sent bytes that no version of us would send.
+/// A peer sent bytes that no release of Quorumline would send.
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
 #[error("malformed {0}")]
 pub struct Malformed(pub(super) &'static str);
@@ -83,14 +83,15 @@ pub struct Report {
     pub end: u64,
     /// How many symbols arrived, without those that were rebuilt.
     pub symbols: u64,
-    /// Of all packets.
+    /// The bytes of all packets that arrived.
     pub bytes: u64,
     /// The receiver's clock when the newest packet arrived, and that packet's stamp.
     pub micros: u64,
     pub stamp: u32,
     /// How much longer the least one-way delay since the last report was than the least lately.
     pub queue_micros: i64,
-    /// How much of that may be the queue of the receiver's downlink, for which its grants answer.
+    /// How much of that delay may be queueing on the receiver's downlink, which the receiver controls through its
+    /// grants.
     pub hidden_micros: u16,
     /// The rates up to which the receiver's downlink has room for repairs and relays, and for what can wait.
     pub grant_bytes_per_s: u32,

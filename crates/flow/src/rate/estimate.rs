@@ -38,9 +38,10 @@ const LOSS_LIGHT: f64 = 0.15;
 const LOSS_HEAVY: f64 = 0.6;
 /// Loss is judged by about this many bytes, since among fewer, chance would look like an overflow.
 const LOSS_MEMORY_BYTES: f64 = 32e3;
-/// Heavy loss counts as normal for this long. Then we cut again, in case the last test was fooled.
+/// Heavy loss counts as normal for this long. Then we cut again, in case the last test gave a wrong result.
 const HEAVY_LOSS_TRUSTED: Duration = Duration::from_secs(8);
-/// Control messages go on during a pause, so it lasts so many times the queue. No report causes a longer one than the second.
+/// A pause lasts this multiple of the queue's delay, because control messages continue during it. The limit on one
+/// pause follows.
 const PAUSE_GAIN: f64 = 1.25;
 const PAUSE_MAX_S: f64 = 0.2;
 /// The share of the measured rate that a cut leaves, and the share of the rate that traffic which can wait may fill.
@@ -56,10 +57,11 @@ const LIMIT_GONE: f64 = 1.15;
 /// Beyond what the wire is known to carry, a rate grows to at most this many times what was just delivered. So going too
 /// far builds a queue of no more than a fifth of a round trip.
 pub const UNPROVEN_GAIN: f64 = 1.2;
-/// Rates are averaged over about the first time. The peak of what we send, and loss that has ended, fade over the second.
+/// The time over which rates are averaged. The time below is that over which the peak sending rate, and loss that has
+/// ended, decay.
 const AVERAGE_S: f64 = 0.15;
 const MEMORY_S: f64 = 1.0;
-/// A wire is busy once we use the first share of its capacity, and has none idle from the second on.
+/// A wire is busy once we use this share of its capacity. It has no idle capacity from the share below.
 const BUSY_SHARE: f64 = 0.65;
 const FULL_SHARE: f64 = 0.8;
 
@@ -98,7 +100,7 @@ pub struct Estimate {
     busy: Sum,
     cut: Option<Cut>,
     queues: Queues,
-    /// The delay that we have already paid for.
+    /// The queueing delay for which we have already cut the rate, and which causes no further cut.
     normal_queue_s: f64,
     /// The last sample met a long queue, on this wire or at the receiver's downlink.
     is_full: bool,
@@ -320,7 +322,8 @@ impl Estimate {
             (self.excess_loss(&self.busy), self.busy.carried_bytes_per_s(self.normal_share));
         let Some(cut) = &mut self.cut else { return };
         cut.longest_queue_s = cut.longest_queue_s.max(sample.queue_s);
-        // A queue that goes away before our cut can have helped, and drops nothing, was a burst's or a busy processor's.
+        // A queue that goes away before the cut can have helped, and drops nothing, was caused by a burst or a busy
+        // processor. Undo the cut.
         if sample.queue_s < cut.queue_s + QUEUE_SHORT_S / 2.0 && loss < LOSS_LIGHT / 2.0 {
             (self.rate, self.limit, self.cut) = (cut.rate, cut.limit, None);
             self.losses = self.busy;

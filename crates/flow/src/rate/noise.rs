@@ -1,4 +1,4 @@
-//! Keeps a noisy delay from passing for a queue, so that a busy host is not taken for a thin wire.
+//! Tells a noisy delay from a queue, so that a busy host is not mistaken for a slow link.
 //!
 //! A bottleneck spaces packets out, and its queue drains no faster than its rate. A host that waits for a core, or a path whose
 //! delay wanders, bunches them instead: they arrive faster than we ever send. For a while after that is seen, a queue counts

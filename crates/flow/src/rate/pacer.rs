@@ -7,8 +7,8 @@ use super::sample::Sample;
 
 /// How far ahead of the wire we run, so that a late timer does not leave it idle.
 pub const LEAD: Duration = Duration::from_millis(5);
-/// Statuses do not wait for a pacer, and may exceed an estimate that is too low. Debt beyond this and one message would
-/// only keep the lane shut long after the estimate has recovered.
+/// The limit on a pacer's debt, beyond one message. Statuses bypass the pacer and may exceed an estimate that is too
+/// low. Without a limit, their debt would block the lane long after the estimate had recovered.
 const DEBT_MAX: Duration = Duration::from_secs(1);
 /// However far the urgent classes have exceeded the spare rate, the rest waits no longer than this after them.
 const SPARE_DEBT_MAX: Duration = Duration::from_millis(250);
@@ -20,7 +20,7 @@ const SCARCE_BYTES_PER_S: f64 = 5e6;
 pub enum Tier {
     /// The capacity, for what must arrive in any case: the lane, and the packets of it that were lost.
     Needed,
-    /// The receiver's grant, for what makes up for a loss or a slow way, and so may be a second copy.
+    /// The receiver's grant, for repairs and relays. These replace lost or delayed batches, and so may be duplicates.
     Extra,
     /// The spare rate, for what can wait.
     Spare,

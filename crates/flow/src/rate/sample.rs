@@ -9,7 +9,7 @@ pub const REPORT_SPACING: Duration = Duration::from_millis(30);
 pub const QUEUE_SHORT_S: f64 = 0.015;
 const QUEUES_MAX: usize = 256;
 
-/// How the datagrams between two reports fared.
+/// The measurements of the datagrams between two reports.
 #[derive(Clone, Copy, Debug)]
 pub struct Sample {
     /// When the first of them was sent, and the last.
@@ -25,7 +25,8 @@ pub struct Sample {
     pub hidden_s: f64,
     /// The delay is so noisy that a rate must be measured over this long. It is 0 on a quiet link.
     pub span_s: f64,
-    /// They met a spike of delay or a burst of padding, or the queue that it left. So they say nothing of the wire's rate.
+    /// The datagrams met a spike of delay, a burst of padding, or the queue left by either. Such a sample does not
+    /// measure the wire's rate.
     pub is_disturbed: bool,
 }
 

@@ -26,7 +26,7 @@ pub struct Common<P> {
 #[derive(Default)]
 struct Reported {
     samples: VecDeque<Sample>,
-    /// How many of the latest of them the link has not been given yet.
+    /// How many of the latest samples have not yet been passed to the link's own estimate.
     pending: usize,
 }
 
@@ -54,7 +54,7 @@ impl<P: Copy + Ord> Common<P> {
         push(&mut reported.samples, sample);
         reported.pending = reported.samples.len().min(reported.pending + 1);
 
-        // A link that is new takes whatever queue it began in for normal, so it is no witness.
+        // New links are ignored, because a new link treats whatever queue it started in as its base delay.
         let witnesses = self.links.values().filter(|link| link.samples.len() > SAMPLES_MAX / 4);
         let links = links.min(witnesses.clone().count());
         let mut ends: Vec<_> =
@@ -63,7 +63,7 @@ impl<P: Copy + Ord> Common<P> {
         let (first_sent_at, earlier_queue_s) =
             self.judged.back().map_or_else(Default::default, |last| (last.last_sent_at, last.queue_s));
         let last_sent_at = *ends.get(links / 2).filter(|end| **end > first_sent_at)?;
-        // A host of ours that waits for a core makes most links noisy.
+        // If this host is waiting for a core, most of its links are noisy.
         let mut spans_s: Vec<_> =
             witnesses.clone().filter_map(|link| Some(link.samples.back()?.span_s)).collect();
         spans_s.sort_by(|a, b| b.total_cmp(a));
@@ -91,7 +91,7 @@ impl<P: Copy + Ord> Common<P> {
             is_disturbed,
         };
         push(&mut self.judged, judged);
-        // The first covers all the time since our start, and would outweigh those that follow.
+        // Skip the first sample: it covers all the time since our start, and would outweigh those that follow.
         (self.judged.len() > 1).then_some(judged)
     }
 

@@ -14,8 +14,8 @@
 //! Every sender may have a backlog at once, so the spare grants add up to the total. But a lane that has lost its link is
 //! relayed by only one or two, and must leap at once. So for repairs and relays each sender is offered half of what is free.
 //!
-//! The grants answer for the downlink's queue, so the reports leave it out. Otherwise each sender would cut its link's
-//! rate to what it happened to be sending, and its lane would suffer for seconds from another's burst.
+//! Reports leave out the downlink's queue, because the grants control it. Otherwise each sender would cut its link's
+//! rate to whatever it happened to be sending, and one sender's burst would slow the others' lanes for seconds.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -26,10 +26,12 @@ use crate::rate::{GROWTH_TIME_S, Grant, UNPROVEN_GAIN};
 const WINDOW: Duration = Duration::from_millis(15);
 /// A queue is drained over this long, which is more than a round trip. The inflow is averaged over a quarter of it.
 const DRAIN_TIME: Duration = Duration::from_millis(400);
-/// If the queue grows beyond this, the lanes alone are too much. The reports show the rest, so that those slow down too.
+/// The most queueing delay that reports leave out. A longer queue means that the lanes alone overload the downlink, so
+/// the excess is reported and the lanes slow down too.
 const HIDDEN_QUEUE_MAX: Duration = Duration::from_millis(60);
-/// The grants keep this share of the peak beside a shorter queue. Our site's subscribers fetch the log from other sites while we lag.
-/// If we gave way to their queue, we would never catch up, and they would never come back.
+/// While the queue is short, the grants keep at least this share of the peak. While this replica lags, its site's
+/// subscribers fetch the log from other sites over the same downlink. If the grants yielded to that traffic, the
+/// replica would never catch up and the subscribers would never return to it.
 const KEPT_SHARE: f64 = 0.85;
 /// Without a queue they reach this share. A catch-up gets only what the lanes leave of it, so each percent counts twice or more.
 const GRANTED_SHARE: f64 = 0.95;
@@ -103,7 +105,7 @@ impl<P: Copy + Ord> Downlink<P> {
     }
 
     pub fn grant(&self, to: P) -> Grant {
-        // A lone sender sees the whole downlink for itself.
+        // A single sender needs no grant, since its link's estimate already covers the whole downlink.
         if self.senders.len() < 2 {
             return Grant::UNLIMITED;
         }

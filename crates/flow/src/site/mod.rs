@@ -46,7 +46,7 @@ pub struct Links<P> {
     members: Option<BTreeSet<P>>,
     /// In the order of their next turns, each with how much more it has lately sent than the link that has sent least.
     turns: Vec<(P, usize)>,
-    /// Starts at a random number, so that no link has the ID of one from an earlier run.
+    /// Starts at a random number, so that no link reuses an ID from before a restart.
     next_id: u32,
     probe: Probe,
     uplink: Uplink<P>,
@@ -98,8 +98,8 @@ impl<P: Copy + Ord> Links<P> {
         self.links.get(&peer).is_some_and(|(link, _)| link.is_connected())
     }
 
-    /// A random number that names the process which sent this peer's last datagram. It outlasts a connection. The roll call
-    /// tells a peer from a thief of its key by this, so it must be stored nowhere.
+    /// A random number that identifies the process which sent this peer's last datagram. It outlasts a connection. The
+    /// membership check uses it to tell a peer from someone who has stolen the peer's key, so it must never be stored.
     pub fn process_of(&self, peer: P) -> Option<u32> {
         self.links.get(&peer)?.0.peer_id()
     }
@@ -250,7 +250,7 @@ impl<P: Copy + Ord> Links<P> {
         self.links.values().map(|(link, _)| link.kept_bytes()).sum()
     }
 
-    /// The link that keeps the most gives way, so no peer can take another's equal share.
+    /// Drops data from the link that keeps the most, so that no peer can take another's equal share of the memory.
     fn bound_memory(&mut self) {
         while self.kept_bytes() > KEPT_BYTES_MAX
             && let Some((link, _)) = self.links.values_mut().max_by_key(|(link, _)| link.kept_bytes())

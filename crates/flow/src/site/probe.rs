@@ -13,8 +13,8 @@ use crate::link::Train;
 const TRAIN_BYTES: [usize; 3] = [32 << 10, 128 << 10, 384 << 10];
 /// A round that ends sooner than this is not timed exactly, and the next may be four times as long.
 const SPAN_MIN_S: f64 = 0.015;
-/// A train that arrives within the first of these shows only jitter, and counts as having taken the second,
-/// which for the longest train is 1 Gbit/s.
+/// A train that arrives within the first time is too fast to measure, and counts as having taken the second. For the
+/// longest train that gives 1 Gbit/s.
 const BLURRED_S: [f64; 2] = [0.008, 0.003];
 
 /// A busy processor at either end makes a wire seem slow, so a slow one is measured again, and the best counts.
@@ -124,7 +124,8 @@ impl Probe {
         self.is_settled
     }
 
-    /// Traffic now fills most of the uplink as we know it. That measures it better than padding, and would wait for any.
+    /// Ends the probing once real traffic fills most of the uplink. Traffic measures the uplink better than padding,
+    /// and padding would delay it.
     pub fn handle_busy(&mut self) {
         if self.is_settled {
             self.measurements = 0;

@@ -92,8 +92,9 @@ impl<P: Copy + Ord> Uplink<P> {
         self.pacer.estimate.capacity_bytes_per_s() / self.sharers.unwrap_or(1) as f64
     }
 
-    /// Links that are all thin have a queue in common too. So the uplink is blamed only while we press against it,
-    /// and until the queue that it has paid for is gone. Otherwise it and the links would pay for that queue by turns.
+    /// Whether a queue common to the links is attributed to the uplink. Links that are all slow also show a common
+    /// queue. So the uplink is blamed only while we send near its rate, and then until the queue that caused its cut
+    /// has drained. Otherwise the uplink and the links would take turns cutting their rates for the same queue.
     fn is_to_blame(&self) -> bool {
         self.sharers > Some(1) && (self.pacer.estimate.is_pressed() || self.pacer.estimate.has_paid_queue())
     }

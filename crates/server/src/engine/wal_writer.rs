@@ -48,7 +48,7 @@ pub fn run(shared: &Shared, turns: &Turns, mut wal: Wal, writes: &Receiver<Write
         }
         wal.set_hurried(shared.status().is_near_majority());
         let started = Instant::now();
-        // Without room the votes wait, as they would for a slow disk.
+        // On a full disk the votes wait, as they would for a slow one.
         while !shared.disk_calls.watch(|| wal.try_append(&records))? {
             if !shared.halt.sleep(CHORE_INTERVAL) {
                 return Ok(());

@@ -70,7 +70,7 @@ impl StoreReader {
     ) -> Result<T, Error> {
         match self.read_in_place(&read) {
             Some(read) => read.inspect(|it| caller.meter.handle_outbound(it.encoded_len())),
-            // In a box, since every read that waits for a barrier would otherwise have room for it.
+            // Box this future, or every read that waits for a barrier would reserve space for it.
             None => Box::pin(self.read_for(caller, read)).await,
         }
     }
@@ -84,7 +84,7 @@ impl StoreReader {
         Some(read.map_err(errors::unreadable))
     }
 
-    /// Reads on nobody's account.
+    /// Runs a read that no caller is charged for.
     pub async fn read<T: Send + 'static>(
         &self,
         read: impl FnOnce(&Store) -> Result<T, ReadError> + Send + 'static,

@@ -129,7 +129,7 @@ impl Wal {
         self.is_hurried = is_hurried;
     }
 
-    /// Gives back the space that was written ahead of the records. Otherwise the next start would.
+    /// Closes the log, and frees the filler after the last record. Otherwise the next start would free it.
     pub fn close(self) -> io::Result<()> {
         let is_sound = !self.failed && self.unsettled.is_none();
         let filled = self.newest.filter(|newest| is_sound && newest.length() > newest.size());

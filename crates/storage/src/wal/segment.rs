@@ -164,7 +164,7 @@ pub struct Segment {
     size: u64,
     /// Where its filler ends, if it has any.
     filled_to: u64,
-    /// Which mark was written last. A group's spare has the turn of its sync point.
+    /// Which of the two sync points was written last. A group's spare has the same index as its sync point.
     turn: usize,
     spares: Spares,
 }

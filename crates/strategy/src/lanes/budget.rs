@@ -16,7 +16,7 @@ const SAVING_TIME: Duration = Duration::from_millis(250);
 
 #[derive(Debug)]
 pub(super) struct Budget {
-    /// One hedge may overdraw it.
+    /// The bytes left in the bucket. One hedge may make this negative.
     bytes: f64,
     filled_at: Duration,
 }

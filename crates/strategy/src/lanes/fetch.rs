@@ -18,8 +18,8 @@ use crate::message::RelayOrder;
 use crate::peers::{Peer, Peers};
 use crate::situation::Situation;
 
-/// A relay runs for a round trip before it can be stopped, so starting one costs this many batches. It starts only if the
-/// budget has as many again.
+/// The cost of starting a relay, in batches, since a relay runs for a round trip before it can be stopped. A relay
+/// starts only if the budget holds twice this.
 const RELAY_START_BATCHES: u64 = 32;
 /// A supplier that has left a batch missing for so many retry delays loses its claim to that one and to the next few,
 /// whatever the budget. So a faulty supplier cannot hold a lane up, and waiting adds only a trickle of second copies.
@@ -93,9 +93,10 @@ impl Fetcher {
                 self.lanes.values().filter(|fetch| fetch.relay.is_doubling()).count() < doubling_max;
             let fetch = self.lanes.entry(incarnation).or_default();
             let detour = peers.get(incarnation.member).map_or(Duration::ZERO, Peer::detour);
-            // Asking for what waits at its owner would only double it on a link that is full.
-            // If we have that batch already, the news has come over a slow link, and is no guide.
-            // An owner that cannot hear us gets no reports, so its link has stopped and what waits there will never leave.
+            // Do not ask for batches that are still queued at their owner, which would send them twice over a full
+            // link. The owner's claim is ignored in two cases. If we already have the batch that it names, the claim is
+            // stale. If the owner cannot hear us, it gets no reports, so its link has stopped and the queued batches
+            // will never leave.
             let owner = peers.get(incarnation.member).filter(|owner| !owner.cannot_hear_us(now));
             let unsent = owner.and_then(|owner| owner.unsent(incarnation));
             let sent = unsent.filter(|index| *index >= lane.first_missing()).unwrap_or(u64::MAX);
@@ -159,7 +160,8 @@ fn suppliers<'a>(situation: &Situation, peers: &'a Peers) -> impl Iterator<Item 
 }
 
 impl Fetch {
-    /// Pays for the batches that a hedging relay doubles. There is no `lane_budget` if their owner is lost.
+    /// Charges the budget for the batches that a hedging relay duplicates. `lane_budget` is `None` if their owner is
+    /// lost.
     fn pay_for_relay(&mut self, lane: &Lane, was_hedge: bool, lane_budget: Option<&mut LaneBudget>) {
         let grown = lane.end().saturating_sub(std::mem::replace(&mut self.paid_end, lane.end()));
         if let Some(lane_budget) = lane_budget.filter(|_| self.relay.is_hedge()) {

@@ -81,7 +81,8 @@ impl Outbox {
         flights.map(|flight| &flight.batch_ref).chain(self.first_unsent())
     }
 
-    /// The batches of this lane that a request would only double, in order.
+    /// The batches of this lane that are already queued or in flight, in order. A request for them would only cause
+    /// duplicates.
     pub fn under_way(&self, incarnation: Incarnation) -> Vec<u64> {
         let batch_refs =
             self.flights.range(self.needless..).map(|flight| &flight.batch_ref).chain(self.sole.iter());

@@ -1,8 +1,8 @@
-//! A lane must not depend on one link: when its owner's link is slow, a neighbour passes it on.
+//! Chooses a neighbour to relay a lane when the link from the lane's owner is slow.
 //!
-//! The choice needs no map. Silence from the owner is the earliest sign, and then we ask the
-//! nearest peer, who can start soonest. After that, whoever's status shows batches well before we
-//! get them has just proved a better route, and takes over.
+//! The choice needs no knowledge of the topology. If the owner falls silent we ask the nearest peer, which can start
+//! soonest. Later, a peer whose status shows batches well before we get them evidently has a better route, and takes
+//! over.
 //!
 //! While the owner's link still delivers, a relay doubles the lane's traffic. Busy processors make
 //! every link look slow, and relaying them all would make that worse. So few such relays may run at
@@ -104,7 +104,7 @@ impl Relay {
         } else if now > kept_until {
             (self.source, self.previous, self.settled_at) = (None, None, now);
         }
-        // A relay that only changes its source keeps its place among those that double a lane.
+        // A relay that only changes its source still counts as the same duplicating relay, and needs no new permission.
         let may_double = may_double || self.source.is_some();
         if now >= self.settled_at {
             self.previous = None;

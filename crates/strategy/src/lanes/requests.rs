@@ -4,9 +4,10 @@
 //! a replica that was away fills all of its links. Each peer has at most one request at a time, and its *window*,
 //! the most batches in that request, follows the speed at which it has answered.
 //!
-//! Every request has a deadline that its progress does not move. Otherwise a peer that sent one batch now and
-//! then could hold us to its own speed for ever. For the same reason a peer that keeps failing gets the batches that we
-//! need last, or two such peers could pass the first ones back and forth while a sound one was busy.
+//! Every request has a fixed deadline, which partial answers do not extend. Otherwise a peer that sent one batch now
+//! and then could slow us down indefinitely. For the same reason a peer that keeps failing is asked for the batches
+//! that we need last. Two such peers could otherwise take turns holding up the first batches while a healthy peer was
+//! busy.
 //!
 //! What a late peer has already sent will arrive twice if its request moves, so a move is a hedge. Without the budget for
 //! one, we repeat the request in case it was lost. That costs nothing, since a peer skips what it has in flight.
@@ -21,7 +22,8 @@ use quorumline_agreement::{Incarnation, Lane, MemberId};
 use super::budget::LaneBudget;
 use crate::peers::{Peer, Peers};
 
-/// A peer's first window. More missing batches than this are an absence, and not a loss.
+/// A peer's first window. If more batches than this are missing, we assume that we were away, and not that packets were
+/// lost.
 const WINDOW_AT_FIRST: u64 = 64;
 
 /// After this many failures in a row, a peer leaves the first batches to one that has done better.
@@ -55,7 +57,7 @@ pub(super) struct Requests {
 #[derive(Debug)]
 struct Source {
     window: u64,
-    /// How many requests in a row it has failed to answer in time.
+    /// How many requests in a row the peer has failed to answer in time.
     failures: u32,
     request: Option<Request>,
 }
@@ -65,7 +67,7 @@ struct Request {
     asked_at: Duration,
     repeated_at: Duration,
     batches: u64,
-    /// What it has yet to bring, and when the first of that last changed.
+    /// The requested batches that have not arrived, and when the first of them last changed.
     gaps: Gaps,
     progress_at: Duration,
     /// One past the last batch that it names, and when that batch came.
@@ -173,8 +175,8 @@ impl Requests {
         self.sources.values().filter_map(|source| source.request.as_ref())
     }
 
-    /// Anyone may get the only request, since the one holder may be late or may have sealed the lane. Further
-    /// requests go only to peers that surely have the batch.
+    /// Whether to send this peer a request. If none is pending, any peer may get it, since the only holder may be late
+    /// or may have sealed the lane. Further requests go only to peers that certainly have the batch.
     fn may_ask(&self, id: MemberId, peer: &Peer, incarnation: Incarnation, index: u64) -> bool {
         let is_free = self.sources.get(&id).is_none_or(|source| source.request.is_none());
         let is_sure = !peer.is_suspected() && peer.surely_has(incarnation, index);

@@ -47,7 +47,7 @@ impl Route {
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Via {
     pub peer: MemberId,
-    /// For our link to it.
+    /// The wait on our link to that peer.
     pub wait: Duration,
     /// How much longer the way is from there on than the direct one.
     pub detour: Distance,

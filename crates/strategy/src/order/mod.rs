@@ -1,9 +1,9 @@
 //! The hedging order that we would like. The first proposer names it in a slot when it differs from the one
 //! in force, and the new first proposer goes on from the next slot without waiting.
 //!
-//! News of that takes one way to reach the new first, and nobody opens a slot meanwhile. To halve this gap, the old first
-//! gives *notice*: it names itself followed by the new order, and half of that way later opens one last slot, which
-//! hands over. The new first starts on hearing the notice.
+//! No slot is opened during the one-way delay in which that news reaches the new first proposer. To halve this gap, the
+//! old first proposer gives *notice*: it names itself followed by the new order, and half a one-way delay later opens
+//! one last slot, which hands over. The new first proposer starts when it hears the notice.
 
 mod ranking;
 #[cfg(test)]
@@ -31,7 +31,8 @@ const WAIT_NORMAL_WHEN_FULL: Duration = Duration::from_millis(240);
 /// A replica that failed must be back for this long before it gets a place again.
 const PROBATION: Duration = Duration::from_millis(500);
 
-/// The order that follows, if the first proposer of this one has given notice. It then has a second place in it.
+/// The next order, if this order's first proposer has given notice. A notice is an order in which the first proposer
+/// appears twice.
 pub(crate) fn after_notice(order: &[Incarnation]) -> Option<&[Incarnation]> {
     order.split_first().filter(|(first, rest)| rest.contains(first)).map(|(_, rest)| rest)
 }
@@ -95,7 +96,8 @@ impl Ordering {
             Mode::Hedged if situation.connected => {
                 rank(&map, &era.order, candidates(agreement, peers, situation))
             }
-            // We cannot rank those whom we do not hear. But they may hear us, and wait for us to give way.
+            // Move on to the next in the order, since we cannot rank peers that we do not hear. They may still hear us,
+            // and be waiting for us to step down.
             Mode::Hedged => era.order.iter().skip(1).copied().collect(),
         };
 
@@ -167,7 +169,7 @@ fn map(
         sync_s: f64::from(measured.sync_us) / 1e6,
         commands_per_s: f64::from(measured.commands_per_s),
     };
-    // A suspected peer's measurements are stale, so the other end of each link speaks for it.
+    // A suspected peer's measurements are stale, so we use those from the other end of each of its links.
     let measured_s = |from: MemberId, to: MemberId| {
         let is_fresh = peers.get(from).is_none_or(|peer| peer.is_reachable());
         let (_, measured) = sites.iter().find(|(id, _)| *id == from && is_fresh)?;

@@ -81,8 +81,10 @@ impl Map {
         Some(self.delay_s[site][first] + votes.get(self.quorum - 1)?).filter(|wait| *wait < UNREACHABLE_S)
     }
 
-    /// The traffic's mean of wait times stretch. The wait alone would let the central sites take
-    /// twice their round trip to save the far ones a few milliseconds; the stretch alone, the reverse.
+    /// The cost of making `first` the first proposer: the traffic-weighted mean of wait × stretch. A site's *stretch*
+    /// is its wait divided by the wait that it would have as first proposer itself. Minimising the wait alone would
+    /// double the central sites' waits to save the far sites a few milliseconds, and minimising the stretch alone would
+    /// do the reverse.
     pub fn cost_s(&self, first: MemberId) -> f64 {
         let cost = |site: &Site| {
             let (wait, floor) = (self.wait_s(site.id, first)?, self.wait_s(site.id, site.id)?);

@@ -43,7 +43,7 @@ impl Link {
 
     pub fn handle_round_trip(&mut self, sample: Duration) {
         self.round_trip = Some(match self.round_trip {
-            // The end of a spike is believed at once, and a rise only as it lasts.
+            // A sharp fall, as at the end of a spike, is adopted at once. Other samples are smoothed.
             Some(old) if sample > old / 2 => (old * 3 + sample) / 4,
             _ => sample,
         });
@@ -55,7 +55,7 @@ impl Link {
         self.woken_at = waking.then(|| self.woken_at.unwrap_or(now));
     }
 
-    /// We were not running for `stall`, so the silence in that time was our own.
+    /// This process was not running for `stall`, so that time does not count as the peer's silence.
     pub fn handle_own_stall(&mut self, now: Duration, stall: Duration) {
         for time in [&mut self.heard_at, &mut self.woken_at].into_iter().flatten() {
             *time = now.min(*time + stall);

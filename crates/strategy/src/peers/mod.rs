@@ -39,13 +39,13 @@ pub(crate) struct Peer {
     pace: Pace,
     pub status: Option<Arc<Status>>,
     pub measurements: Measurements,
-    /// What it last said that its link to us has left. It says nothing of that while it suspects us.
+    /// The headroom that the peer last reported for its link to us. It reports none while it suspects us.
     headroom: Headroom,
     pub is_member: bool,
     /// Its latest heartbeat, and when that arrived.
     heartbeat: Option<(Heartbeat, Duration)>,
     suspected_since: Option<Duration>,
-    /// Since when we have heard it say, without a break, that it does not hear us.
+    /// Since when the peer's heartbeats have all said that it does not hear us.
     missing_us_since: Option<Duration>,
     is_up: bool,
     /// It no longer has our next slot, and another peer does.

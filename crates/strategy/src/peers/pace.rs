@@ -1,9 +1,9 @@
-//! The times from which every wait of the strategy is made. No minority of the replicas can lengthen them.
+//! The base times from which the strategy derives all its timeouts. No minority of the replicas can lengthen them.
 //!
-//! An adaptive timeout is a timeout that the peer sets: one that stutters or crawls can teach it any length. So
-//! each figure here is an *order statistic*, the value within which a majority of the voters lies, counting
-//! ourselves as zero. With seven voters that is the third-lowest of six peers. While four are sound, it is at
-//! most the worst of those four, whatever the other three do.
+//! A timeout that adapts to one peer can be stretched to any length if that peer is slow or erratic. So each figure
+//! here is an *order statistic*: the value within which a majority of the voters lies, counting ourselves as zero. With
+//! seven voters that is the third-lowest of six peers. While four voters are healthy, it is at most the worst of those
+//! four, whatever the other three do.
 //!
 //! What we have measured of one peer is a [`Distance`]. It can rank peers, but it cannot be added to a time
 //! except through [`Pace::bound`].
@@ -14,7 +14,7 @@ use std::time::Duration;
 /// A heartbeat may always be this late.
 pub(crate) const SLACK_MIN: Duration = Duration::from_millis(12);
 
-/// A delay that one peer can make as long as it likes.
+/// A delay measured for one peer, and therefore unbounded if that peer is faulty.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct Distance(Duration);
 

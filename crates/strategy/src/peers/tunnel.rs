@@ -18,7 +18,7 @@ pub struct Tunnel {
 #[derive(Debug, Default)]
 pub(crate) struct Tunnelled {
     pub tunnel: Option<Tunnel>,
-    /// The latest heartbeat that has come this way, and when. It is forgotten once it is no guide.
+    /// The latest heartbeat that came through the tunnel, and when. It is dropped once it is stale.
     heartbeat: Option<(Heartbeat, Duration)>,
     is_overdue: bool,
 }

@@ -53,7 +53,7 @@ impl Decoder {
         }
         self.history[place(number)] = Some(symbol.clone());
         if self.equations.iter().any(|equation| equation.row[place(number)] != 0) {
-            // It was late, not lost. It may have been a pivot, so the equations go in afresh.
+            // The symbol was late and not lost. It may have been a pivot, so the equations are inserted again.
             let mut known = [&[0; HISTORY_SYMBOLS], &symbol[..]].concat();
             known[place(number)] = 1;
             for Equation { mut row, .. } in std::mem::take(&mut self.equations) {

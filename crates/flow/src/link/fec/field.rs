@@ -45,7 +45,7 @@ pub fn combine(terms: &[(u8, &[u8])]) -> Vec<u8> {
     sum
 }
 
-/// It goes by whole words, so that it is quick even where the compiler uses no vector instructions.
+/// XORs by whole words, which is fast even where the compiler uses no vector instructions.
 fn add(sum: &mut [u8], bytes: &[u8]) {
     let ((sum_words, sum_rest), (words, rest)) = (sum.as_chunks_mut::<16>(), bytes.as_chunks::<16>());
     for (sum, word) in sum_words.iter_mut().zip(words) {
