@@ -61,7 +61,7 @@ pub fn with_position<T>(client: &Client, result: Result<T, Error>) -> anyhow::Re
     })
 }
 
-/// For a command that only reads, it is no failure that the reader of its output has had enough, as `head` does.
+/// Treats a closed pipe as success for a command that only reads, since a reader such as `head` closes it on purpose.
 pub fn of_read(result: anyhow::Result<()>) -> anyhow::Result<()> {
     let is_broken_pipe = |error: &io::Error| error.kind() == io::ErrorKind::BrokenPipe;
     result.or_else(|error| if error.downcast_ref().is_some_and(is_broken_pipe) { Ok(()) } else { Err(error) })

@@ -124,7 +124,7 @@ impl ObjectCommand {
     }
 }
 
-/// One byte too many is read, so that the client refuses it.
+/// Reads up to one byte more than the limit, so that the client refuses an object that is too large.
 fn read(file: Option<&Path>) -> anyhow::Result<Vec<u8>> {
     let mut data = Vec::new();
     let mut take = |input: &mut dyn Read| input.take(OBJECT_BYTES_MAX + 1).read_to_end(&mut data);

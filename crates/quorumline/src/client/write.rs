@@ -138,7 +138,8 @@ impl AppendCommand {
         let send = async {
             let (mut lines, sent) = (input::lines(), sent);
             loop {
-                // Room comes first, so that nothing that is sent goes unreported.
+                // Reserve a place in the channel of answers first, so that no append is sent without its answer being
+                // reported.
                 let next = async { Some((sent.reserve().await.ok()?, lines.recv().await?)) };
                 let (room, line) = tokio::select! {
                     biased;

@@ -42,7 +42,7 @@ pub struct KeyArgument {
 impl KeyArgument {
     pub fn load(&self) -> Result<Option<Keys>> {
         let Some(path) = &self.key else { return Ok(None) };
-        // An error would otherwise print it.
+        // Refuse a key that was given in place of a file name, which the error for a missing file would print.
         ensure!(
             !path.to_string_lossy().contains("AGE-SECRET-KEY-"),
             "--key takes the name of a file, and not the key itself"

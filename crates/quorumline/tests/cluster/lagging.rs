@@ -95,7 +95,7 @@ async fn a_copying_voter_that_the_majority_needs_keeps_its_slots_in_the_wal_acro
     let is_thin = Arc::default();
     let mut cluster = with_a_copier(&is_thin).await;
     cluster.kill(&[1]);
-    // Each turn fills a shelf, and waits for a checkpoint at which that can end.
+    // Each turn fills a spilled range, and waits for a checkpoint at which that can end.
     let (client, note) = (cluster.client_of(0), cluster.data(0).join("store/manifest"));
     for turn in 0..8 {
         client.append(Append::new().put(format!("new-{turn}"), vec![turn; 48 << 10])).await.unwrap();

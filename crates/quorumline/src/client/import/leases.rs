@@ -94,7 +94,7 @@ impl<'a> Leases<'a> {
         let ended = self.held.lock().keys().filter(|id| !live.contains(&id.0)).copied().collect();
         for_each(ended, async |id| self.revoke_if_unused(id).await.map(drop)).await?;
         self.copy(live.iter().copied()).await?;
-        // Each holder then has its whole time to live to come over.
+        // Renew all leases, so that each holder has its whole time to live in which to switch to Quorumline.
         ensure!(self.renew(|_| true).await?, "an imported lease has expired. Run this again");
         Ok(live.len())
     }

@@ -17,7 +17,7 @@ use tonic::metadata::AsciiMetadataValue;
 use tonic::transport::{Certificate, Channel, ClientTlsConfig, Endpoint, Identity};
 use tonic::{Code, Request, Response, Status, Streaming};
 
-/// As a key it is the first, and as the end of a range it stands for no end.
+/// In etcd's API this is the first possible key, and as the end of a range it means "no end".
 pub const NUL: Bytes = Bytes::from_static(b"\0");
 const PAGE_BYTES: usize = 16 << 20;
 const PAGE_KEYS_MIN: usize = 100;

@@ -22,8 +22,8 @@ use nix::{
 /// Every sweeper carries this in place of a tag. So where locks are nested, the outer sweeper spares the inner.
 const SWEEPER_TAG: rlim_t = rlim_t::MAX / 4 - 1;
 
-/// It avoids the word "lock", which someone may give to `pkill -f`.
-/// It repeats until it finds the same processes twice: any may have forked meanwhile, and zombies stay in the list.
+/// The script avoids the word "lock", which someone may give to `pkill -f`. It repeats until it finds the same
+/// processes twice: any may have forked meanwhile, and zombies stay in the list.
 const SCRIPT: &str = r#"trap '' HUP INT QUIT TERM USR1 USR2 ALRM TSTP TTIN TTOU
 read -r line
 before=unknown
