@@ -161,6 +161,8 @@ Older entries use words that the code and [the glossary](../docs/glossary.md) ha
 - [The lease clock](lease-clock.md): ticks in the log, for replicas that restart.
 - [The sweeper](lock-sweeper.md): ending a command's children when both of its guards are killed.
 - [Followers](followers.md): a client in front of a store. **Partly replaced:** the feed now uses [QUIC](lossy-followers.md), and large snapshots come [by position](snapshot-by-position.md).
+- [Followers](followers.md): a client in front of a store.
+- [At full size](full-size.md): why 100,000 writers, 1,000 followers and listings of 10 million keys failed.
 - [Idle followers](idle-followers.md): what one costs, and how it could cost less.
 - [Followers across lossy links](lossy-followers.md): QUIC in place of TCP, for the log alone.
 - [Three clients](three-clients.md): Go and Python ports that must behave as the Rust one does.

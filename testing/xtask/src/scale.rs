@@ -1,5 +1,6 @@
 //! Runs one test of `crates/quorumline/tests/scale` at a chosen size.
 
+use std::path::PathBuf;
 use std::process::Stdio;
 
 use anyhow::{Result, ensure};
@@ -19,6 +20,12 @@ pub struct Arguments {
     /// For `keys`: the size of each value
     #[arg(long, default_value_t = 64, value_parser = clap::value_parser!(u32).range(16..=4000))]
     value_bytes: u32,
+    /// For `writers` and `followers`: the client addresses of replicas that run elsewhere, joined by commas
+    #[arg(long, requires = "cluster")]
+    replicas: Option<String>,
+    /// The folder that `quorumline init` wrote for those
+    #[arg(long, requires = "replicas")]
+    cluster: Option<PathBuf>,
 }
 
 #[derive(Clone, Copy, ValueEnum)]
@@ -39,13 +46,23 @@ enum Kind {
     Followers = 1000,
 }
 
-pub fn measure(Arguments { kind, size, rate, value_bytes }: Arguments) -> Result<()> {
+pub fn measure(Arguments { kind, size, rate, value_bytes, replicas, cluster }: Arguments) -> Result<()> {
+    if let Some(count) = replicas.as_ref().map(|replicas| replicas.split(',').count()) {
+        let is_usable = matches!((kind, count), (Kind::Followers, 3..) | (Kind::Writers, 7));
+        ensure!(
+            is_usable,
+            "`--replicas` takes seven addresses for `writers`, or at least three for `followers`"
+        );
+    }
+    let cluster = cluster.map(std::path::absolute).transpose()?;
     let name = kind.to_possible_value().expect("no kind is hidden");
     let output = cargo("test --profile sim --package quorumline --test scale -- --nocapture --quiet")
         .arg(format!("{}::", name.get_name()))
         .env("QUORUMLINE_SIZE", size.unwrap_or(kind as u32).to_string())
         .env("QUORUMLINE_VALUE_BYTES", value_bytes.to_string())
         .envs(rate.map(|rate| ("QUORUMLINE_KEYS_PER_SECOND", rate.to_string())))
+        .envs(replicas.map(|replicas| ("QUORUMLINE_SCALE_REPLICAS", replicas)))
+        .envs(cluster.map(|cluster| ("QUORUMLINE_SCALE_FOLDER", cluster)))
         .stderr(Stdio::inherit())
         .output()?;
     // Without the test runner's own lines, so that the figures come last.

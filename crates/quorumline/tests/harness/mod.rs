@@ -181,6 +181,19 @@ impl Cluster {
         cluster
     }
 
+    /// Replicas with TLS that someone else runs. `init` wrote `folder` for them.
+    pub fn elsewhere(folder: &Path, addresses: &[&str]) -> Cluster {
+        let dir = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
+        succeed(Command::new("cp").arg("-rT").args([folder, dir.path()]));
+        let replica = |address: &&str| Replica {
+            name: String::new(),
+            address: (*address).into(),
+            process: None,
+            boot: 0,
+        };
+        Cluster { dir, is_open: false, replicas: addresses.iter().map(replica).collect() }
+    }
+
     /// Makes a place for one more replica: its index, and the argument that names it to the binary.
     pub fn plan_replica(&mut self, name: &str) -> (usize, String) {
         let address = fresh_address();

@@ -11,7 +11,7 @@ use tokio::task::JoinSet;
 use tokio::time::sleep;
 
 use crate::harness::eventually;
-use crate::site::quantiles;
+use crate::site::{OWN_PREFIX, quantiles};
 
 /// Each prefix has so many keys before anyone watches it.
 const SNAPSHOT_KEYS: usize = 100;
@@ -34,7 +34,7 @@ struct Seen {
 }
 
 pub fn prefix(number: usize) -> String {
-    format!("crowd/{number}/")
+    format!("{}{number}/", *OWN_PREFIX)
 }
 
 impl Audience {

@@ -54,7 +54,7 @@ async fn watchers_behind_two_tiers_get_every_entry_while_hubs_and_a_replica_fail
     delays.push(publish(&site, "with a hub killed").await);
     hubs[2].signal(Signal::SIGSTOP);
     delays.push(publish(&site, "with another frozen").await);
-    site.cluster.kill(&[0]);
+    site.kill_first_replica().await;
     delays.push(publish(&site, "with a replica killed").await);
     site.report(&format!(
         "{count} followers, {} watchers: an idle edge takes {edge}, and a hub {hub}. Append to watcher, p99 (and longest): {}",

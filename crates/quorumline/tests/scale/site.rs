@@ -1,7 +1,8 @@
 //! A cluster with two services: `crowd` makes the load, and `other` appends beside it and times that.
 
+use std::hash::{BuildHasher, RandomState};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, LazyLock, Mutex};
 use std::time::{Duration, Instant};
 
 use nix::sys::resource::{Resource, getrlimit, setrlimit};
@@ -12,6 +13,9 @@ use crate::harness::{Cluster, eventually, quorumline, succeed};
 use crate::process::Follower;
 
 const SIZE: &str = "QUORUMLINE_SIZE";
+/// These are set if the replicas run on other machines: the folder that `init` wrote, and their addresses.
+const FOLDER: &str = "QUORUMLINE_SCALE_FOLDER";
+const REPLICAS: &str = "QUORUMLINE_SCALE_REPLICAS";
 /// Between the other service's appends. It does not wait for their answers, so a stall counts for as long as it lasts.
 const APPEND_INTERVAL: Duration = Duration::from_millis(5);
 
@@ -28,6 +32,12 @@ pub fn setting(variable: &str, default: usize) -> usize {
 pub fn phase_time() -> Duration {
     Duration::from_secs(if std::env::var(SIZE).is_ok() { 10 } else { 1 })
 }
+
+/// Begins the crowd's keys. Several machines may play against one cluster, so each has its own.
+pub static OWN_PREFIX: LazyLock<String> = LazyLock::new(|| match std::env::var(REPLICAS) {
+    Ok(_) => format!("crowd/{:08x}/", RandomState::new().hash_one(()) as u32),
+    Err(_) => "crowd/".into(),
+});
 
 pub struct Site {
     /// It goes first, so that its appends are answered.
@@ -50,7 +60,12 @@ impl Site {
     pub async fn of(cluster: Cluster) -> Self {
         let (_, files_max) = getrlimit(Resource::RLIMIT_NOFILE).unwrap();
         setrlimit(Resource::RLIMIT_NOFILE, files_max, files_max).unwrap();
-        let cluster = cluster.with_peer_ports().started().await;
+        let cluster = match std::env::var(FOLDER).ok().zip(std::env::var(REPLICAS).ok()) {
+            Some((folder, replicas)) => {
+                Cluster::elsewhere(folder.as_ref(), &Vec::from_iter(replicas.split(',')))
+            }
+            None => cluster.with_peer_ports().started().await,
+        };
         let mut rights = Append::new().put(".quotas/services/crowd", "leased_keys 1000000");
         for service in ["crowd", "other"] {
             let mut certify = quorumline(["certify", service, "--cluster"]);
@@ -62,6 +77,16 @@ impl Site {
         eventually("the other service appends", async || site.other.waits.lock().unwrap().pop()).await;
         site.phase("alone", sleep(phase_time())).await;
         site
+    }
+
+    /// If it runs on another machine, this waits for the operator to do it.
+    pub async fn kill_first_replica(&mut self) {
+        if self.cluster.running().next().is_some() {
+            return self.cluster.kill(&[0]);
+        }
+        let address = self.cluster.address(0);
+        eprintln!("now kill the replica at {address}");
+        eventually("it is killed", async || tokio::net::TcpStream::connect(address).await.err()).await;
     }
 
     pub fn config(&self) -> Config {

@@ -13,7 +13,7 @@ use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
 use crate::harness::{Cluster, PATIENCE, connections_to};
-use crate::site::{Site, Usage, phase_time, quantiles, size};
+use crate::site::{OWN_PREFIX, Site, Usage, phase_time, quantiles, size};
 
 const GROUP: &str = "QUORUMLINE_WRITERS_GROUP";
 const GROUP_WRITERS: usize = 5000;
@@ -57,7 +57,7 @@ async fn run_group(([first, end], credentials, replicas, followers): Group) {
         let (delay, stopped) = (interval() * (number - first) as u32 / (end - first) as u32, stopped.clone());
         tokio::spawn(async move {
             sleep(delay).await;
-            write(config, format!("crowd/{number}"), stopped).await
+            write(config, format!("{}{number}", *OWN_PREFIX), stopped).await
         })
     });
     println!("\n{}", serde_json::to_string(&try_join_all(writers).await.unwrap().concat()).unwrap());
@@ -92,12 +92,10 @@ async fn each_append_of_many_idle_writers_is_made_once_also_when_a_replica_is_ki
         .map(|number| (replicas[number % 5..][..3].to_vec(), "crowd/".into()));
     let followers = site.followers("edge", sources).await;
     let edges = Vec::from_iter(followers.iter().map(|follower| follower.address.clone()));
-    let usage = {
-        let processes = [site.cluster.process_id(6), followers[0].process_id()];
-        move || processes.map(Usage::of)
-    };
+    let replica = site.cluster.running().last().map(|index| site.cluster.process_id(index));
+    let usage = || (Usage::of(followers[0].process_id()), replica.map(Usage::of));
 
-    let (empty, credentials) = (usage()[1], site.cluster.dir().join("crowd"));
+    let (empty, credentials) = (usage().0, site.cluster.dir().join("crowd"));
     let groups = (0..count).step_by(GROUP_WRITERS).map(|first| [first, count.min(first + GROUP_WRITERS)]);
     let groups = Vec::from_iter(
         groups.map(|it| start_group(&(it, credentials.clone(), replicas.clone(), edges.clone()))),
@@ -106,16 +104,19 @@ async fn each_append_of_many_idle_writers_is_made_once_also_when_a_replica_is_ki
     let before = usage();
     site.phase("beside them", sleep(phase_time())).await;
     let (after, direct) = (usage(), connections_to(&replicas) as f64 / count.div_ceil(5) as f64);
-    let kib = ((after[1].peak_mib - empty.peak_mib) << 10) / connections_to(&edges[..1]).max(1) as u64;
-    site.cluster.kill(&[0]);
+    let kib = ((after.0.peak_mib - empty.peak_mib) << 10) / connections_to(&edges[..1]).max(1) as u64;
+    site.kill_first_replica().await;
     site.phase("with a replica killed", sleep(phase_time())).await;
 
     let waits = join_all(groups.into_iter().map(waits_of)).await.concat();
     assert!(waits.len() >= count);
     let [p99, longest] = quantiles(waits, [0.99, 1.0]);
-    let [replica, follower] = [0, 1].map(|it| after[it].describe(before[it], phase_time()));
+    let follower = after.0.describe(before.0, phase_time());
+    let replica = after.1.zip(before.1).map_or(String::new(), |(after, before)| {
+        let usage = after.describe(before, phase_time());
+        format!("; {direct:.1} connections for each that knows seven replicas; a replica takes {usage}")
+    });
     site.report(&format!(
-        "{count} writers: p99 {p99:.0?}, longest {longest:.0?}; {direct:.1} connections for each that knows seven replicas; a replica \
-         takes {replica}; a follower {follower}, or {kib} KiB a connection"
+        "{count} writers: p99 {p99:.0?}, longest {longest:.0?}; a follower takes {follower}, or {kib} KiB a connection{replica}"
     ));
 }
