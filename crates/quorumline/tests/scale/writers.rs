@@ -86,13 +86,17 @@ async fn each_append_of_many_idle_writers_is_made_once_also_when_a_replica_is_ki
     }
     let count = size(200);
     let mut site = Site::of(Cluster::found(7, &["init"]).with("memory", "limit_bytes", 4i64 << 30)).await;
-    site.cluster.shell(&format!("quorumline quota request-ids --clients {}", (count * 3 / 2).max(50_000)));
+    let replica = site.cluster.running().last().map(|index| site.cluster.process_id(index));
+    // With replicas elsewhere, only the operator knows how many writers there are in all.
+    if replica.is_some() {
+        site.cluster
+            .shell(&format!("quorumline quota request-ids --clients {}", (count * 3 / 2).max(50_000)));
+    }
     let replicas = site.cluster.addresses();
     let sources = (0..count.div_ceil(FOLLOWER_WRITERS))
         .map(|number| (replicas[number % 5..][..3].to_vec(), "crowd/".into()));
     let followers = site.followers("edge", sources).await;
     let edges = Vec::from_iter(followers.iter().map(|follower| follower.address.clone()));
-    let replica = site.cluster.running().last().map(|index| site.cluster.process_id(index));
     let usage = || (Usage::of(followers[0].process_id()), replica.map(Usage::of));
 
     let (empty, credentials) = (usage().0, site.cluster.dir().join("crowd"));
@@ -103,7 +107,8 @@ async fn each_append_of_many_idle_writers_is_made_once_also_when_a_replica_is_ki
     site.phase("while they connect", sleep(interval() + phase_time())).await;
     let before = usage();
     site.phase("beside them", sleep(phase_time())).await;
-    let (after, direct) = (usage(), connections_to(&replicas) as f64 / count.div_ceil(5) as f64);
+    let (after, direct) =
+        (usage(), replica.map_or(0, |_| connections_to(&replicas)) as f64 / count.div_ceil(5) as f64);
     let kib = ((after.0.peak_mib - empty.peak_mib) << 10) / connections_to(&edges[..1]).max(1) as u64;
     site.kill_first_replica().await;
     site.phase("with a replica killed", sleep(phase_time())).await;
