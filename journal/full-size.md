@@ -52,3 +52,23 @@ Hashing took a seventh of the follower's time, for an index that nobody reads un
 
 1. Do 1,000 followers keep their half second when they do not share cores? On 32 cores they use 26. One run held it; two others, on a noisier host, were cut off at 125 s.
 2. Do 100,000 writers keep their wait when their handshakes do not share the replicas' cores, and one address's ports?
+
+**Both do.** We used 11 virtual machines of 8 cores: three for seven replicas, and eight that each ran an eighth of the load, with a service of its own beside it. So the followers had 32 hubs, of which eight were killed and
+eight frozen, and the writers had 16 followers. Each edge reached its hub over loopback. These are single runs, and each range is over the eight machines.
+
+| p99 from append to watcher, ms | all is well | hubs killed | hubs frozen | a replica killed |
+|---|--:|--:|--:|--:|
+| 32 cores, about 80% busy | 404 | 504 | 400 | 349 |
+| 64 cores, about 35% busy | 46 to 72 | 46 to 63 | 47 to 89; longest 458 | 50 to 58 |
+
+So nearly all of the one machine's delay was waiting for a core. What is left fits the 20 ms for which each of the two hops gathers entries.
+
+The writers' p99 was 31 to 50 ms, and the longest wait 0.9 s. While they connected, all machines together used about 40 cores, so one machine of 32 is probably still too small. We did not try it again after the last change, and did not
+measure any of the four changes alone. Two earlier attempts ended on mistakes in the test's new mode: it had no address for the `quota` command, and could not count connections to a host name.
+
+## Not measured
+
+- A whole run of `keys` at 100 million. It takes over a quarter of an hour, and the one run ended in the listings before it printed its last line. So the restart, the longest stall and the other service's p99 are unknown at that size.
+- The gain of the flat buffer. The manual's figures for filling a follower are from before it.
+- 20,000 watchers against etcd. `cargo xtask versus -crowd 20000 -only burst` should do it.
+- Memory over hours.

@@ -25,3 +25,4 @@ Past the limit a service's clients used to evict each other in turn, each seeing
 
 **Connecting was the real limit.** On a busy machine one follower took in only about 100 connections a second, and then clients timed out faster than it served them. Two thirds of its time was P-384 arithmetic:
 `rcgen::KeyPair::generate()` makes P-384 keys, where we had assumed P-256, and `ring` has no assembly for that curve. New keys are on P-256. The port also no longer signs for a client that has already hung up.
+That was only half of it: [the key exchange was on P-384 too](full-size.md#writers).

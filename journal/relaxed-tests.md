@@ -730,3 +730,12 @@ A second reader found these checks weaker than at `7e217ada`. No product logic a
 | `/readyz` without a majority | Any interim reason | Four are listed. |
 | Commands that a copy must refuse | A command that was merely slow | It must give a replica's refusal. Otherwise it runs again with more time, and must fail again. A limit of 2 s on the successes would depend on the machine. |
 | A restart waits for nobody | Only two replicas were killed together | The third returns first, and all three are killed. |
+
+## Two tests of scale, made strict again
+
+| Check | What could pass | Now |
+|---|---|---|
+| `scale/leases` | An early end, if the read that showed it was slow. Only the first lease was checked. | Each lease's end is compared with its own last renewal, by the time in the delete's entry, to within 25 ms. |
+| `scale/keys` | A store that could keep only four listings | Sixteen at each node, after [the store was mended](full-size.md#listings). |
+
+`a_snapshot_is_sorted_in_pieces_into_files_of_bounded_size` now sets 780 bytes where it set 1,660. Each is the memory of ten keys, and its assertions are unchanged.

@@ -84,8 +84,7 @@ pub fn tls(protocol: &str, credentials: Option<&Credentials>) -> Arc<ClientConfi
 }
 
 fn provider() -> rustls::crypto::CryptoProvider {
-    #[allow(deprecated, reason = "it is the provider that the ports use")]
-    rustls::crypto::ring::default_provider()
+    (*quorumline_transport::crypto_provider()).clone()
 }
 
 fn socket_to(address: SocketAddr) -> UdpSocket {
