@@ -233,6 +233,8 @@ async fn a_crowded_replica_keeps_the_entries_that_only_it_is_asked_to_retain() {
     let mut cramped = Cramped::start([1, 10, 10]).await;
     cramped.cluster.until_ready(0).await;
     assert_eq!(send(&cramped.root, 0..diskfuls(1) * 60 / 100, large_value).await, []);
+    // A replica that lagged now could skip the next entry in a catch-up.
+    cramped.cluster.client_of(0).get("flags/a", Linearizable).await.unwrap();
     let position = cramped.root.append(Append::new().value("only here")).await.unwrap();
     cramped.cluster.client_of(0).get("flags/a", Linearizable).await.unwrap();
     cramped.cluster.stop(0).await;
