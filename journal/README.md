@@ -119,6 +119,7 @@ Older entries use words that the code and [the glossary](../docs/glossary.md) ha
 - [The highest rate on separate machines](rate-on-separate-machines.md): what gives way when replicas share no cores.
 - [A connection that woke itself](needless-wake-ups.md): a cost that no profile of processor time showed.
 - [A lone put in one room](a-lone-put.md): a trace, and why neither spinning nor fewer threads wins much.
+- [Against etcd](against-etcd.md): every row in one room, stock clients across regions, and what limits each miss.
 - [One sync for a small group](one-sync.md): a second copy in place of a second sync.
 - [The write-ahead log](write-ahead-log.md): telling a torn tail from damage. **Partly replaced:** a small group now takes [one sync](one-sync.md).
 - [The store](store-layout.md): one log, thinned, with an index of positions. **Partly replaced:** [history](store-history.md) and [the work on scale](store-at-scale.md) changed the index and trimming.

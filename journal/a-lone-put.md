@@ -4,7 +4,7 @@
 
 ## Where the time goes
 
-`perf record` of every system call of the three replicas, on a virtual machine with 32 cores. This is one put at the first proposer, of 2.4 ms under the trace, with the first three changes below.
+`perf record` of every system call of the three replicas, on a virtual machine with 32 cores. This is one put at the first proposer, of 2.4 ms under the trace, with the three changes that are kept below.
 
 | step | µs |
 |---|--:|
@@ -36,7 +36,7 @@ The machine ran nothing else, but its host was busy, so differences under 5% are
 | All three, and small slots are applied within the turn | 1.78 | 1.55 | No. Applying reads the disk, so a hung disk would silence the replica. |
 | All three, and a group's second copy lies right behind it | 1.82, with the row above | | No. One lost write would take both copies. |
 | The replica's thread takes all turns, and spins for 1 ms before it sleeps | 1.77 | 1.60 | No. It doubles the processor time. |
-| The WAL's thread and the applier spin too | 1.86 | 1.79 | No. Five times the processor time. |
+| The WAL's thread and the applier spin too | 1.86 | 1.79 | No. Four to five times the processor time. |
 | etcd 3.7.4 | 1.56 | 1.42 | |
 
 We had guessed that wake-ups were the cause. Spinning removes most of them, and gains a tenth at best. With the data in memory a put is hardly faster, since the next one then waits for turns that the sync used to hide.
