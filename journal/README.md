@@ -93,6 +93,8 @@ Older entries use words that the code and [the glossary](../docs/glossary.md) ha
 - [Estimates on full wires](estimates-on-full-wires.md): what the estimates misread once the waste was gone. **Partly replaced:** its plateau and spare rate were merged into [one rate](one-rate.md).
 - [One rate for each wire](one-rate.md): every cut is an experiment, in place of four controllers.
 - [Hidden queues](hidden-queues.md): what a spike hid, how a busy host is told from a thin link, and why `shared-uplink` is slow.
+- [Tolls and predictions](tolls-and-predictions.md): where the slowest appends of `shared-uplink` waited, and two rules that need no timers.
+- [Full wires, measured](full-wires-measured.md): every aim for full wires, what was reached, and the bottleneck of each miss.
 - [Promoted calls](promoted-calls.md): why a backlog ran out of time beside fresh appends.
 - [Storms](storms.md): what kept spikes of delay from passing, and why patience beats a handover.
 - [Full links](full-links.md): why the cluster stopped when it should have slowed. **Replaced** by [one owner for each link](one-owner-for-each-link.md).
