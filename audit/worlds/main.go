@@ -303,12 +303,12 @@ func (s *summary) add(r *Record) (clean bool) {
 	if r.Torn != nil {
 		return s.addTorn(r)
 	}
+	r.printUsage()
 	m, label := newModel(r), fmt.Sprintf("%s (seed %d)", r.World, r.Seed)
 	verdict, clean := judge(m), m.holes == 0 && len(r.Unplayed) == 0
 	fmt.Printf("%s: %d appends, %d views, %d entries, %d faults; at p99 the relay was %v late, and the clients %v\n",
 		label, len(r.Appends), len(r.Views), m.end, len(r.Faults), r.RelayLate, r.Late)
 	r.printOverload()
-	r.printUsage()
 	if m.holes > 0 {
 		s.Unsure = append(s.Unsure, fmt.Sprintf("%s: no replica showed %d of the entries", label, m.holes))
 	}
