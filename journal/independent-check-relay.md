@@ -33,7 +33,7 @@ Their disks are loop devices, whose kernel threads did not share the run's prior
 |---|---|---|
 | D30 in the upgrades | The worlds skipped the changelog's `QUORUMLINE_FOUNDED_BY`, got the documented `TRIMMED` from a follower, and repeated that read for a minute. | Three worlds set the variable, and keep the old rule. `upgrade-in-repair` does not, and must get every entry from the error's `first_position` on. |
 | D17, D20 | They expected rights in a listing without a prefix, which 0.2.0 leaves out. | They demand exactly the other keys. |
-| D20 | It counted 22 bytes beside each key and value, where format 7 stores about 36. So `refills`, with small entries, seemed to keep 93% of the retention. | It counts 36, and allows 3% of slack in place of 5%. For the usual entries that is the same limit. |
+| D20 | It counted 22 bytes beside each key and value, where format 7 stores about 36. So `refills`, with small entries, seemed to keep 93% of the retention. | It counts those 14 bytes more, and demands 97% of the retention in place of 95%. For the usual entries that is the same limit. |
 | D7 | It counted only plain appends' identities towards the 50,000. In the first soak, transactions' and locks' identities filled the table sooner. | It counts those too. |
 
 ## A second reading of four earlier changes
