@@ -19,17 +19,18 @@ fn fetch(cluster: &Cluster, path: &str) -> (u16, String) {
 }
 
 pub fn fetch_from(cluster: &Cluster, index: usize, path: &str) -> (u16, String) {
+    try_fetch_from(cluster, index, path).unwrap_or_else(|| panic!("replica {index} gave no answer to {path}"))
+}
+
+/// `None` if the port is closed, or the connection ends before the answer.
+pub fn try_fetch_from(cluster: &Cluster, index: usize, path: &str) -> Option<(u16, String)> {
     let url = format!("http://{}{path}", cluster.address(index));
-    let text = succeed(Command::new("curl").args([
-        "--silent",
-        "--noproxy",
-        "*",
-        "--write-out",
-        "%{http_code}",
-        &url,
-    ]));
+    let arguments = ["--silent", "--noproxy", "*", "--write-out", "%{http_code}", &url];
+    let output =
+        Some(Command::new("curl").args(arguments).output().unwrap()).filter(|it| it.status.success())?;
+    let text = String::from_utf8(output.stdout).unwrap();
     let (body, code) = text.split_at(text.len() - 3);
-    (code.parse().unwrap(), body.into())
+    Some((code.parse().unwrap(), body.into()))
 }
 
 #[tokio::test(flavor = "multi_thread")]

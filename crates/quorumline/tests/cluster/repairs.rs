@@ -8,7 +8,7 @@ use quorumline_client::{Append, Consistency, Range};
 
 use crate::catching_up::{CAUGHT_UP, ENTRIES, check_log_alone, with_a_long_gap};
 use crate::harness::{Cluster, eventually, succeed};
-use crate::observing::fetch_from;
+use crate::observing::{fetch_from, try_fetch_from};
 
 const STALE_READ: &str = "/v1/keys/key?stale=true";
 
@@ -19,8 +19,8 @@ fn wipe(cluster: &Cluster, index: usize) {
 
 /// Reads at replica 2 from the moment that it listens, and returns the first answer that is no refusal.
 async fn first_answer(cluster: &Cluster) -> (u16, String) {
-    eventually("it listens", async || cluster.status(2).await).await;
-    eventually("it answers", async || Some(fetch_from(cluster, 2, STALE_READ)).filter(|it| it.0 != 503)).await
+    // It closes its port for a moment if it sets aside a store that no peer can check.
+    eventually("it answers", async || try_fetch_from(cluster, 2, STALE_READ).filter(|it| it.0 != 503)).await
 }
 
 #[tokio::test(flavor = "multi_thread")]
