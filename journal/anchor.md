@@ -52,3 +52,8 @@ in a lasting place. If not, its loss counts as a reboot. An anchor that cannot b
 The player's founders start proven, so that its figures stay comparable with earlier ones. The seed simulator and the process tests found clusters as users do.
 
 **What it cannot see.** An anchor that is put back together with the data. For a whole machine that is a reboot. Without a reboot, as when both lie in one ZFS dataset, only the peers' counts are left.
+
+**Drawn in the lab.** `draw.py SEED --machines` draws reboots, rollbacks, moved volumes and machines from a clone for real processes. Seeds 35001 to 35005 were played at a tenth of their load, on a busy machine.
+Four kept every promise, one of them with a gap of 5.8 s. **35005 stopped for good.** Three disks gave up their votes at once, and had no new ones when a fourth replica was killed 5.4 s later. The next fault moved a fourth
+volume, so a majority of the disks was lost, which needs an operator. No answer was wrong, but the log could not be read back. The draw had taken a replica for sound 5 s after its return. In the player the same three need 4.1 to 5.0 s, at 351 ms to a
+majority. The draw now allows 15 s, which gives these seeds other faults. We did not try to shorten the rejoining.
