@@ -31,7 +31,7 @@ It also hit every site that returned from a fault, and those sites make up most 
 | instead, name every batch at once | 416 | 523 | 3.33, 2.99, 3.72, 2.13, 8.08 |
 
 We did not play the toll alone on these. With one site's links throttled, the prediction alone left the stretch at 6.8, the toll alone made it 7.3, and both 12.2: a peer that was stuck got a round trip's credit for ever.
-Hence the factor of two, which gave 5.9. A sixth excerpt, in which three sites return at once, got worse, from 13.5 to between 15 and 23. It has stayed so.
+Hence the factor of two, which gave 5.9. A sixth excerpt, in which three sites return at once, got worse, from 13.5 to between 15 and 23. Its whole world went from 11 to 64 in one variant, which led to the second of the unmeasured changes below. Neither was played on the final code.
 
 ## Smaller causes
 
@@ -56,7 +56,7 @@ Three more follow from traces, and were not measured alone:
 - **A floor under the lane's rate**, which only loss or a long queue could lower. A subscriber's slow start had cut an uplink from 54 to 33 Mbit/s for 2 s. But with the toll such a cut costs little: 508, 473, 458 and 521 ms without the floor, and 512, 474, 459 and 526 with it.
 - **A gentler slow start for subscribers:** 467, 468 and 502 ms, against 480, 463 and 495.
 - **Ending a claim on a lagger after 300 ms**, so that six backlogs do not overflow its downlink. It took the sixth excerpt from 15.6 to 10.8, but a majority of laggers then waited 6 s for a peer that crawled.
-- **Promoting the appends of a cut's last 250 ms.** It removed stretches over 8, and gave half again as many over 4.
+- **Promoting the appends of a cut's last 250 ms.** Beside other changes, it removed stretches over 8, and gave half again as many over 4.
 - **Letting links see their own queues while the uplink is being cut** changed nothing.
 
 ## What could not be deleted
@@ -66,7 +66,7 @@ Three more follow from traces, and were not measured alone:
 | the detection of noise | Three tests of copies failed. |
 | the deeper second cut | An uplink of 20 Mbit/s overflowed. |
 | the slow growth near a limit (2 in place of 8) | Three tests of copies kept longer queues. |
-| the proposer's push of a thin lane | The other sites waited 339 ms beside it, against a bound of 310. |
+| the proposer's push of a thin lane | The other sites waited 339 ms beside it, against a bound of 310. Other rules were out too. |
 | fifteen small rules at once | 409 ms against 390 on calm wires at 80%, and 2,669 against 1,245 with a cut. |
 
 ## The price
