@@ -6,3 +6,5 @@ It also cannot say whether the collapse that it shows beyond its limit is the re
 
 **The machines.** Seven for the replicas and seven for the load, which is the fewest that keep the two apart at every site.
 By the profile, 150,000 a second need about 7 cores at a replica and 3 at a site's clients. So they have 8 and 4.
+
+**A second question**, after the first runs had named the applying thread: did [a cheaper table of request IDs](cheaper-apply.md#the-table-of-request-ids) move that limit?
