@@ -1,4 +1,4 @@
-//! The data folders and backups of every earlier store format open whole.
+//! The data folders and backups of every store format open whole.
 //!
 //! The real binaries of those formats wrote the archives in `../fixtures`. `make.sh` there says what they hold.
 
@@ -20,7 +20,7 @@ use crate::harness::{Cluster, eventually, refuse, succeed};
 struct Fixture(TempDir);
 
 impl Fixture {
-    fn unpack(format: u32) -> Self {
+    fn unpack(format: &str) -> Self {
         let folder = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
         let archive = format!("{}/tests/fixtures/format-{format}.tar.gz", env!("CARGO_MANIFEST_DIR"));
         succeed(Command::new("tar").args(["-xzf", &archive, "-C"]).arg(folder.path()));
@@ -65,9 +65,9 @@ impl Fixture {
     /// The node at `address` must print all that the old release printed at that `moment`.
     fn check(&self, moment: &str, cluster: &Cluster, address: &str, subjects: &[&str]) {
         for subject in subjects {
-            // Format 1 had no quotas.
+            // Format 1 had no quotas, and formats 1 to 6 had no streams.
             let name = format!("{moment}/{subject}");
-            if *subject == "quotas" && !self.path(&name).exists() {
+            if ["quotas", "streams"].contains(subject) && !self.path(&name).exists() {
                 continue;
             }
             let mut old = json_lines(&self.text(&name));
@@ -78,6 +78,7 @@ impl Fixture {
                 "log" => vec!["read", "--from", &from],
                 "keys" => vec!["list"],
                 "rights" => vec!["rights", "list"],
+                "streams" => vec!["stream", "list"],
                 _ => {
                     // A restore makes the position jump.
                     old[0].as_object_mut().unwrap().remove("position");
@@ -85,14 +86,15 @@ impl Fixture {
                 }
             };
             let mut new = json_lines(&succeed(cluster.command(command).args(["--json", "-e", address])));
-            // The old releases listed rights and quotas among the keys.
-            if *subject == "keys" {
+            // The older releases listed rights and quotas among the keys.
+            if *subject == "keys" && old[0]["key"].as_str().unwrap().starts_with('.') {
                 let controls = succeed(cluster.command(["list", "."]).args(["--json", "-e", address]));
                 new.splice(..0, json_lines(&controls));
             }
             // The table of leases grows with this release's first command, and the cluster's default quota with it.
-            if let Some(limit) =
-                new[0].pointer_mut("/cluster/limits/leased_keys").filter(|it| **it == 300_000)
+            let leased_keys = "/cluster/limits/leased_keys";
+            if let Some(limit) = new[0].pointer_mut(leased_keys).filter(|it| **it == 300_000)
+                && old[0].pointer(leased_keys).is_some_and(|old| *old == 50_000)
             {
                 *limit = 50_000.into();
             }
@@ -101,7 +103,7 @@ impl Fixture {
     }
 }
 
-const EVERYTHING: &[&str] = &["log", "keys", "rights", "quotas"];
+const EVERYTHING: &[&str] = &["log", "keys", "rights", "quotas", "streams"];
 
 fn json_lines(text: &str) -> Vec<Value> {
     text.lines().map(|line| serde_json::from_str(line).unwrap()).collect()
@@ -143,7 +145,7 @@ async fn check_batches(client: &Client, from: u64, may_join: bool) {
     }
 }
 
-/// The request ID is remembered, and the lease is held with the key that is tied to it.
+/// The request ID is remembered, and each lease is held with the key that is tied to it.
 fn check_tables(fixture: &Fixture, cluster: &Cluster) {
     let (id, token) = (fixture.text("request-id"), fixture.text("token"));
     let position = succeed(&mut cluster.command(["append", "--key", "once", "--id", &id, "once"]));
@@ -151,13 +153,17 @@ fn check_tables(fixture: &Fixture, cluster: &Cluster) {
     succeed(&mut cluster.command(["lease", "renew", &token]));
     succeed(&mut cluster.command(["lease", "release", &token]));
     assert_eq!(cluster.command(["get", "tied"]).output().unwrap().status.code(), Some(3));
+    if fixture.path("lease-id").exists() {
+        succeed(&mut cluster.command(["lease", "revoke", &fixture.text("lease-id")]));
+        assert_eq!(cluster.command(["get", "granted"]).output().unwrap().status.code(), Some(3));
+    }
 }
 
 fn open_store(folder: &Path) -> Store {
     Store::open(Arc::new(RealDisk::lock(folder).unwrap()), Limits::new(1 << 20)).unwrap()
 }
 
-async fn check_folders(format: u32, is_trusted: bool) {
+async fn check_folders(format: &str, is_trusted: bool) {
     let (fixture, spare) = (Fixture::unpack(format), Fixture::unpack(format));
     let (saved, killed) = (fixture.positions("saved"), fixture.positions("killed"));
     assert!(killed[0] > 1, "the fixture's log is not trimmed");
@@ -183,7 +189,7 @@ async fn check_folders(format: u32, is_trusted: bool) {
         eventually("the follower serves", async || client.get("once", Consistency::Linearizable).await.ok())
             .await;
         fixture.check("killed", &cluster, &follower.address, &["log", "keys"]);
-        check_batches(&client, killed[12], format <= 5 && !is_trusted).await;
+        check_batches(&client, killed[12], ["1", "2", "3", "4", "5"].contains(&format) && !is_trusted).await;
         assert!(!follower.log().contains("damaged"));
         follower.stop();
         if is_last {
@@ -193,7 +199,7 @@ async fn check_folders(format: u32, is_trusted: bool) {
     }
 }
 
-async fn check_backup(format: u32) {
+async fn check_backup(format: &str) {
     let fixture = Fixture::unpack(format);
     let file = fixture.path("backup");
     let cluster = Cluster::found(1, &["restore", file.to_str().unwrap(), "--open"]).started().await;
@@ -219,11 +225,21 @@ macro_rules! formats {
     )*};
 }
 
-formats! { format_1: 1, format_2: 2, format_3: 3, format_4: 4, format_5: 5, format_6: 6, }
+formats! {
+    format_1: "1",
+    format_2: "2",
+    format_3: "3",
+    format_4: "4",
+    format_5: "5",
+    format_6: "6",
+    format_7: "7",
+    format_7b: "7b",
+    format_7c: "7c",
+}
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_follower_of_a_cluster_that_release_0_1_0_founded_keeps_the_ends_of_its_batches() {
-    check_folders(5, true).await;
+    check_folders("5", true).await;
 }
 
 /// Protobuf merges what is appended to a message, so this can set any field of a stopped replica's manifest.

@@ -280,7 +280,7 @@ fn emptied(seed: u8) -> (Consensus, Space) {
     (Consensus::start(start, Duration::ZERO).unwrap(), Space::new(budget, 0))
 }
 
-/// The reports of two such runs, in the order of the incarnations. The first had been up for a month, and the second for a second.
+/// The reports of two such incarnations, in their sort order. The first had been up for a month, and the second for a second.
 fn reports_of_two_incarnations() -> [Report; 2] {
     let mut incarnations = [1, 2].map(emptied);
     incarnations.sort_by_key(|(consensus, _)| consensus.agreement().incarnation());
