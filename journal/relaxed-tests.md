@@ -739,3 +739,14 @@ A second reader found these checks weaker than at `7e217ada`. No product logic a
 | `scale/keys` | A store that could keep only four listings | Sixteen at each node, after [the store was mended](full-size.md#listings). |
 
 `a_snapshot_is_sorted_in_pieces_into_files_of_bounded_size` now sets 780 bytes where it set 1,660. Each is the memory of ten keys, and its assertions are unchanged.
+
+## A stalled WAL counted as a sound disk
+
+Seed 7588 passed the bound on work. A world with a copy first waits until the original's disks are sound, and then replaces a minority of them. But that wait overlooked a stalled WAL.
+Here one of four voters was stalled until second 1,641, so replacing a second left no majority for 1,000 s, and looking at the open slots used up the bound at second 1,569.
+
+| option | verdict |
+|---|---|
+| Raise the bound, or count no work without a majority | It would hide real storms. |
+| End the stall when the faults end | It shortens a fault. |
+| **Wait until the stall has ended, as for every other fault of a disk** | Chosen. The seeds, the faults and the bound are unchanged. A copy's disk no longer arrives while a voter that stayed has a stalled WAL. |
