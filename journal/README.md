@@ -204,6 +204,7 @@ Older entries use words that the code and [the glossary](../docs/glossary.md) ha
 - [The lab's disk](lab-disk.md): power loss in FUSE, slow syncs in seccomp.
 - [The lab's runs](lab-runs.md): whether it can be believed.
 - [Real machines](real-machines.md): the same load and checker, outside the lab.
+- [Runs on separate machines, before release 0.1.0](real-machines-runs.md): single faults, an hour of random ones, capped links, and etcd.
 - [The cost of 0.2.0's guards](cost-of-the-guards.md): `weather` before and after, run by run.
 - [Quick tests](quick-tests.md): running the tests side by side, and what that costs.
 - [Races in the tests](races-in-tests.md): what an acknowledgement does not show, and how to make the rare order certain.

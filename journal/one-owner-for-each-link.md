@@ -71,5 +71,5 @@ In the simulator, one run each. "Before" is the flow control of `5005cc1`. Times
   Up to 6,000 appends were refused in its first 30 s, depending on the commit, against 5,243 before; and 24,541 in the whole minute. The remedy should be one estimate for links whose queues move together (RFC 8382). It is not built.
 - `thin-link`'s own site waits over 2 s when its links first shrink. What was in flight is lost, and is sent again at 2 Mbit/s.
 - **On separate machines `narrow` has a p99 of 721 to 824 ms**, where 42% of its appends used never to be written, and the aim is 600. A replica that was paused stays behind for up to a minute, although links to it
-  are idle. We suspect that it asks one peer at a time for each lane, and too little at once, but have not traced it. [The runs](../docs/real-machines.md#capped-links-and-three-power-losses).
+  are idle. We suspect that it asks one peer at a time for each lane, and too little at once, but have not traced it. [The runs](real-machines-runs.md#capped-links-and-three-power-losses).
 - On a host whose processors are oversubscribed, the estimate takes late turns for a queue. [The estimate's entry](estimating-a-link.md) has the figures.

@@ -1,7 +1,7 @@
 # Leaving the lab
 
 **The problem.** The lab's clients have no TLS, its TCP is a relay that loses nothing, and all of its processes share one
-clock. We wanted the same load and the same checker on separate machines. [The figures](../docs/real-machines.md).
+clock. We wanted the same load and the same checker on separate machines. [The figures](real-machines-runs.md).
 
 ## One load from seven processes
 

@@ -19,7 +19,7 @@ Each row speaks only for its commit.
 | `9ee8435` | [The check of the promises](../audit/README.md): 104 worlds of real processes, 4.3 million appends | 93 passed. Only a rolled-back volume lost data or gave a wrong answer. The other ten had stalls, refusals or a late status. |
 | `9ee8435` | [The audit](../audit/torn/README.md), twice: 396,711 appends, 349 faults | No breach. |
 | `88b654b` | [The audit](independent-check-early-runs.md#the-audit), seven times: 1.3 million appends, 1,132 faults | No breach. Three runs left one rule with nothing to check. |
-| `88b654b` | [An hour on separate machines](../docs/real-machines.md): 16.7 million appends, 267 faults | No breach. Memory peaked at 733 MiB. |
+| `88b654b` | [An hour on separate machines](real-machines-runs.md): 16.7 million appends, 267 faults | No breach. Memory peaked at 733 MiB. |
 | `88b654b` | [The simulator](../journal/runs-up-to-0.2.0.md#seeds-of-the-simulator): 260,000 seeds, 2.5 million crashes | None failed. |
 | `a836830` | A second independent client and checker, through replicas that lag, also at `80f096a`: 1.37 million appends | No breach. |
 | `94aa2ee` | Nearly 50,000 leases of 1 KB keys, under one service's attack | Memory peaked at 768 MiB. |
