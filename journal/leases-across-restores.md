@@ -26,7 +26,10 @@ A plain lease is a token, whose holder is stopped by fencing. A lock promises th
 
 We weighed that again for the last release, and kept it. Release 0.1.0 said that a plain lease can end early, and that only writes which name it are fenced. A restore is one more early end,
 and the fence holds. Holding plain leases back would break scripts that follow that manual, and would still leave the case below.
-`a_long_lease_that_the_backup_lacks_can_be_granted_again_and_its_old_holder_is_fenced` shows both cases, and that leases of the etcd API are not held back at all.
+`a_long_lease_that_the_backup_lacks_can_be_granted_again_and_its_old_holder_is_fenced` shows both cases.
+
+**Open: etcd's leases are not held back.** They name no key, so a grant does not show that a lock will be built on it. We first filed that among the limits, but it can be cured: hold every grant back for the first 30 s.
+That would also delay keys with a time to live, such as those of Kubernetes. It was found too late to try. `a_new_history_holds_back_the_leases_of_etcds_locks` is expected to fail.
 
 What stays is a key whose old holder had a longer TTL than both the backup and the new holder know. Only a day without locks covers that.
 `a_new_history_holds_a_longer_lock_back_for_its_own_time_to_live` fails without the stages.

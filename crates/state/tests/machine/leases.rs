@@ -293,8 +293,6 @@ fn a_long_lease_that_the_backup_lacks_can_be_granted_again_and_its_old_holder_is
     let (mut old, mut restored) = (Log::default(), Log::default());
     assert_eq!(old.ask("root", acquire(3_600_000, true)), held(1));
     restored.machine.begin_history(History { id: 1, began_at_micros: 100 }, Cause::Move);
-    let granted = restored.clone().ask("root", Operation::Grant { id: None, ttl_ms: 60_000 });
-    assert!(matches!(granted, Outcome::Granted { .. }), "{granted:?}");
     expire(&mut restored, HOLD_BACK_TOKEN, 99);
     for successor in [acquire(3_600_000, false), acquire(30_000, true)] {
         let mut restored = restored.clone();
@@ -303,6 +301,16 @@ fn a_long_lease_that_the_backup_lacks_can_be_granted_again_and_its_old_holder_is
         let fenced = Batch { holding: Some(1), ..batch([put("work", "")]) };
         assert_eq!(restored.ask("root", Operation::Append(fenced)), Outcome::LeaseGone);
     }
+}
+
+/// etcd's locks are keys on such leases, so one from after the backup can get a second holder at once.
+#[test]
+#[should_panic(expected = "known issue: a granted lease is not held back")]
+fn a_new_history_holds_back_the_leases_of_etcds_locks() {
+    let mut log = Log::default();
+    log.machine.begin_history(History { id: 1, began_at_micros: 100 }, Cause::Move);
+    let outcome = log.ask("root", Operation::Grant { id: None, ttl_ms: 10_000 });
+    assert!(matches!(outcome, Outcome::HeldBack { .. }), "known issue: a granted lease is not held back");
 }
 
 #[test]
