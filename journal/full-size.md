@@ -69,6 +69,7 @@ measure any of the four changes alone. Two earlier attempts ended on mistakes in
 ## Not measured
 
 - A whole run of `keys` at 100 million. It takes over a quarter of an hour, and the one run ended in the listings before it printed its last line. So the restart, the longest stall and the other service's p99 are unknown at that size.
+- The mended listings at 10 million keys, and `retries` at its full size. On an overloaded machine both were cut off after seven minutes, with no failure until then.
 - The gain of the flat buffer. The manual's figures for filling a follower are from before it.
 - 20,000 watchers against etcd. `cargo xtask versus -crowd 20000 -only burst` should do it.
 - Memory over hours.
