@@ -384,6 +384,7 @@ or client, and T is a fault of the tests. Those without a letter were found whil
 - [A replica that was behind when every disk filled gave up its store, and did not say why reads failed](bugs/lagger-among-full-disks.md)
 - [At a replica that could not catch up, appends that the log refused kept their credit](bugs/refusals-keep-their-credit.md)
 - [Small simulated disks could not delete every key](bugs/long-keys-on-small-disks.md)
+- [A read by time was answered as of a much earlier position](bugs/time-fell-back-to-a-kept-position.md)
 - [A majority that lagged waited for a current peer that crawled](bugs/lagging-majority-waits-for-a-crawler.md)
 - [A majority waited for batches that a deaf peer would never send](bugs/unsent-at-a-deaf-owner.md)
 - [The last member of a cluster deleted its damaged store](bugs/last-member-deleted-its-store.md)

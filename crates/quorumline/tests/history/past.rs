@@ -120,3 +120,26 @@ async fn the_shell_and_curl_show_the_past_and_return_to_it() {
     assert_eq!(call(&cluster, "POST", "rollback?prefix=&to_position=0")["code"], "INVALID");
     assert_eq!(keys(&client, "").await, "flag=off");
 }
+
+#[tokio::test]
+async fn a_time_whose_entries_are_gone_is_not_answered_from_an_earlier_readers_position() {
+    let cluster = Cluster::found(1, &["init", "--open"]).forgetful().started().await;
+    let client = cluster.client();
+    let early = put(&client, "flags/a", "1").await;
+    put(&client, "flags/b", "1").await;
+    let then = Past::Time(time_of(&client, "flags/b").await);
+    put(&client, "flags/b", "2").await;
+
+    let keep_reading = async {
+        loop {
+            _ = client.query(Txn::new().then(ReadOp::new("flags/a")), Some(early), Stale).await;
+        }
+    };
+    let flood_twice = async { (flood(&cluster).await, flood(&cluster).await) };
+    tokio::select!(_ = keep_reading => (), _ = flood_twice => ());
+    let found = client.position_of(Keys::prefix("flags/"), then, Linearizable).await;
+    assert!(matches!(found, Err(Error::Trimmed { .. })), "{found:?}");
+    let at_revision = Txn::new().then(ReadOp { at_revision: 3, ..ReadOp::new("flags/b") });
+    let found = client.query(at_revision, None, Linearizable).await;
+    assert!(matches!(found, Err(Error::Trimmed { .. })), "{found:?}");
+}

@@ -54,7 +54,12 @@ impl Reads {
                 (Some(self.reader.read_for(caller, find).await?), self.role.check_keeps("").is_ok())
             }
         };
-        let mut response = self.run_query(caller, &outline, txn, position).await;
+        // A time whose entries are gone resolves to some earlier position. Another reader may have kept that one readable.
+        let gone = (at_time_ms != 0).then(|| self.history_gone(&txn));
+        let mut response = match gone.filter(|gone| position < Some(gone.first_position)) {
+            Some(gone) => Err(gone),
+            None => self.run_query(caller, &outline, txn, position).await,
+        };
         let source_may_know_more = match &response {
             Ok(found) => found.revision == 0 || !is_exact,
             Err(error) => error.code() == Code::Trimmed,

@@ -146,8 +146,17 @@ impl Reading {
         entries_max: usize,
         deadline: Instant,
     ) -> Result<(), ReadError> {
-        if let Some(revision) = job.read.at_revision.take() {
-            job.result.position = store.position_at_revision(revision)?.min(self.seen_position);
+        if let Some(revision) = job.read.at_revision {
+            let found = store.position_at_revision(revision)?;
+            // Below the keys' floor the search may end too early, at a position that another reader has kept readable.
+            let mut keys =
+                job.parts.iter().map(|it| store::Keys { start: &it.start, end: it.end.as_deref() });
+            if keys.any(|keys| found < store.history_start(keys))
+                && store.revision_at(found)? != Some(revision)
+            {
+                return Err(ReadError::Expired);
+            }
+            (job.read.at_revision, job.result.position) = (None, found.min(self.seen_position));
         }
         if job.result.more && job.result.last_key.is_empty() {
             let last = store.entry_at(job.result.position + job.result.count)?.and_then(|entry| entry.key);
