@@ -3,7 +3,7 @@
 The baseline is `d6215f9`, the first commit that we saw run under the lab from start to finish. `64041b8`, seven commits
 earlier, has all the parts but failed when we tried to build and run it; we did not try those between. **It already had the
 hedged design**, so it shows what later work changed, not what the design is worth. Each commit ran under its own lab
-and client, on the machine that [performance.md](../docs/performance.md) describes. Times are in milliseconds.
+and client, on the machine that [performance.md](runs-up-to-0.2.0.md) describes. Times are in milliseconds.
 
 | scenario | p50 | p99 | p99 stretch | longest gap | etcd 3.7.4: p50 | p99 | p99 stretch | longest gap |
 |---|---|---|---|---|---|---|---|---|

@@ -13,7 +13,7 @@ Someone who had not seen the code played 25 of the 87 worlds. **Only four ran at
 
 | world | commit | relay late, ms | what broke | why |
 |---|---|--:|---|---|
-| `upgrade` | `2fd3561b` | 5 | D30: in the end, neither follower gave a page of its log from the oldest position for a minute. | **Not settled.** A migrated follower [may answer that read with `TRIMMED`](../docs/storage.md#unmarked-entries), and the check would then repeat it until its time is up. The record does not say whether they did, or were silent. |
+| `upgrade` | `2fd3561b` | 5 | D30: in the end, neither follower gave a page of its log from the oldest position for a minute. | **Not settled.** A migrated follower [may answer that read with `TRIMMED`](../docs/storage.md#undelimited-entries), and the check would then repeat it until its time is up. The record does not say whether they did, or were silent. |
 | `reboots` | `1753a5f6` | 444 | A25: 3 s after a restart, a replica twice told a subscriber that its lag was 0. It lacked entries that were acknowledged 20 s before. | **Open.** The rule allows 5 s of such claims, and counted from one that the replica's previous process had made. |
 | same | | | B7, B13, A15: ten stalls, one of 39 s, and a replica that still caught up after 90 s. | See below. |
 | `shared-wires` | `1753a5f6` | 1,502 | B7, B13, D30: only 606 entries were committed in five minutes. It began before any fault. | See below. |
@@ -133,7 +133,7 @@ On real processes at `a6c5ebe`, in the runs above. "Kept" means as far as the ru
 | Kept in the audit, in part | D11 for `BUSY` and its time to retry, not equal shares. D27 for damage that is found at a start or a read. D43. D50, D52 and D53 for the forbidden calls that it tries. |
 | **No verdict** | D44: no caller can put a garbled command into a slot. The documents name the project's own `a_garbled_command_is_skipped_and_changes_nothing`. |
 
-B12 and B16 at their full scale have only [the lab's runs](../docs/performance.md) of earlier commits.
+B12 and B16 at their full scale have only [the lab's runs](runs-up-to-0.2.0.md) of earlier commits.
 
 ## Every run
 

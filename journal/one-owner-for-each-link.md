@@ -50,7 +50,7 @@ In the simulator, one run each. "Before" is the flow control of `5005cc1`. Times
 | `weather` in the symmetric mode, its first 70 s | 1,442 | 524† |
 | Worlds 9001 to 9040: the median p99 stretch, and the worst | 3.37; over 1% unanswered | about 2.15; 4.9†, for the first 38 |
 
-† At earlier commits of the same work. We worked on those worlds, so they prove little: [the page on performance](../docs/performance.md) has fresh ones.
+† At earlier commits of the same work. We worked on those worlds, so they prove little: [the page on performance](runs-up-to-0.2.0.md) has fresh ones.
 
 ## What failed, and wrong guesses
 

@@ -70,7 +70,7 @@ On a machine with 32 virtual cores `tenfold` uses 20 to 22 of them, a third for 
 
 ## On a quiet machine
 
-Played alternately against the commit before all this, three times each ([figures](../docs/performance.md#fairness-and-overload)),
+Played alternately against the commit before all this, three times each ([figures](runs-up-to-0.2.0.md#fairness-and-overload)),
 `overload` and `large-values` gained as above. **`flood` did not**: the old code gave 272 to 274 there. Its 375 above came from a busy
 machine, and already had the marked retries, which let a flood's backlog flow on after it ends.
 

@@ -8,13 +8,13 @@ Each row speaks only for its commit.
 | `a6c5ebe` | [The audit](independent-check-early-runs.md#the-audit), once: 202,672 appends, 170 faults | No breach. In a second run, which was stopped unjudged, a backfill had not ended after 100 s, so a lone founder could not be removed. The cause is not known. |
 | `a6c5ebe` | [The simulator](../journal/runs-up-to-0.2.0.md#seeds-of-the-simulator): 10,000 seeds with copied files | Four stalled. None lost data or gave a wrong answer. |
 | `f468917` | The simulator: 57,500 seeds | 30 failed: 29 stalled, and one let a rolled-back volume vote with no witness. |
-| `f468917` | [Nine scenarios in the lab](../docs/performance.md#the-latest-runs) | Eight kept every promise. `shared-uplink` refused 11% of its appends. |
+| `f468917` | [Nine scenarios in the lab](runs-up-to-0.2.0.md#the-latest-runs) | Eight kept every promise. `shared-uplink` refused 11% of its appends. |
 | `f468917` | The check of the promises: all 49 worlds of real processes, 1.6 million appends | 45 passed. Only a rolled-back volume lost data or gave a wrong answer. Deletes stalled beside a small disk, a star's leaf answered no append for over 20 s, and a replica with a full disk no stale read for 8.5 s. |
 | `f468917` | The audit, twice: 410,995 appends, 350 faults | No breach. |
 | `d4c6884` | The check of the promises: 110 worlds, 3.8 million appends | 103 passed. Only a rolled-back volume lost data or gave a wrong answer, twice. Deletes stalled twice beside a small disk, commits all but stopped for six minutes on shared wires, and two failures were the check's own. |
 | `d4c6884` | The audit, twice: 407,137 appends, 349 faults | No breach. |
 | `d4c6884` | In the simulator, 30 fresh worlds with one wire a site | Two broke progress. |
-| `d4c6884` | In the simulator, the [five worlds with one wire a site](../docs/performance.md#one-wire-for-each-site) that once broke progress, and `overload` | No breach. Appends waited up to 11.8 s in the five, and `overload` shed 31% of its load. |
+| `d4c6884` | In the simulator, the [five worlds with one wire a site](runs-up-to-0.2.0.md#one-wire-for-each-site) that once broke progress, and `overload` | No breach. Appends waited up to 11.8 s in the five, and `overload` shed 31% of its load. |
 | `d4c6884` | [The upgrade from `4bda1e4`](../journal/upgrading-to-0.1.0.md) of three replicas and a follower, after a stop and after a kill | Log, keys, leases, rights and request IDs were kept. |
 | `9ee8435` | [The check of the promises](../audit/README.md): 104 worlds of real processes, 4.3 million appends | 93 passed. Only a rolled-back volume lost data or gave a wrong answer. The other ten had stalls, refusals or a late status. |
 | `9ee8435` | [The audit](../audit/torn/README.md), twice: 396,711 appends, 349 faults | No breach. |

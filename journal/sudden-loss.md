@@ -41,7 +41,7 @@ own links are sound, in ms, as a mean of three seeds. Healthy, it is 269.
 
 At 50% the old code had simply written the site off: its own appends waited 4.5 s, and now 211 ms at p99. The price is bytes in the first seconds,
 because the new estimate overshoots and then sinks. At 1% it does not stir: `lossy` sends 8.74 bytes a payload byte, against 8.72.
-[The lab's figures](../docs/performance.md#sudden-faults).
+[The lab's figures](runs-up-to-0.2.0.md#sudden-faults).
 
 **What we had got wrong.** [The first entry](packet-loss.md) dismissed resending because it costs a round trip. It does, and that is still the
 cheapest thing to do about the packets that were lost before anybody knew.
