@@ -130,13 +130,12 @@ async fn a_time_whose_entries_are_gone_is_not_answered_from_an_earlier_readers_p
     let then = Past::Time(time_of(&client, "flags/b").await);
     put(&client, "flags/b", "2").await;
 
-    let keep_reading = async {
-        loop {
-            _ = client.query(Txn::new().then(ReadOp::new("flags/a")), Some(early), Stale).await;
-        }
-    };
-    let flood_twice = async { (flood(&cluster).await, flood(&cluster).await) };
-    tokio::select!(_ = keep_reading => (), _ = flood_twice => ());
+    // This is enough for merges to drop the first version of `flags/b`, while the reads keep `early` readable.
+    for _ in 0..100 {
+        _ = client.query(Txn::new().then(ReadOp::new(Keys::prefix("flags/"))), Some(early), Stale).await;
+        client.append(Append::new().put("noise", vec![0; 200_000])).await.unwrap();
+    }
+    flood(&cluster).await;
     let found = client.position_of(Keys::prefix("flags/"), then, Linearizable).await;
     assert!(matches!(found, Err(Error::Trimmed { .. })), "{found:?}");
     let at_revision = Txn::new().then(ReadOp { at_revision: 3, ..ReadOp::new("flags/b") });
