@@ -294,9 +294,12 @@ func documents(w *world) {
 		dev := w.commandOn(w.ctx, "dev", []string{"dev"})
 		dev.Dir = must(os.MkdirTemp(w.dir, "dev"))
 		ensure(dev.Start())
-		w.expect(w.within(patience, direct(w.briefly(patience), "127.0.0.1:7401").ready), "quorumline dev starts")
+		w.probe("D63", w.within(patience, direct(w.briefly(patience), "127.0.0.1:7401").ready), "quorumline dev starts")
 		env := []string{"PATH=" + bin + ":" + os.Getenv("PATH"), "Q=http://127.0.0.1:7401/v1"}
 		for _, line := range regexp.MustCompile(`(?m)^(?:    )?((?:\w+=\$\()?(?:quorumline|curl) .*?)(?:  +# (\{.*\})?.*)?$`).FindAllStringSubmatch(project(page), -1) {
+			if line[1] == "quorumline dev" { // It was started above.
+				continue
+			}
 			limit := map[bool]string{false: "30", true: "2"}[strings.Contains(line[1], "tail -f") || strings.Contains(line[1], "curl -N")]
 			script := strings.Replace(line[1], "curl", "curl -sf", 1)
 			variable, _, assigns := strings.Cut(script, "=$(")
