@@ -5,6 +5,24 @@ A *world* is one cluster of real processes under one kind of fault. The *relay* 
 
 ## Verdicts
 
+### `a70d0df7` to `5158cc2b`
+
+**FAIL: a revoked key got in, a follower gave the revision 0 for an entry that it had, and three worlds stalled with no sign of overload. No world lost data.**
+All worlds but `symmetric`, `volumes` and `torn-short` were played, nearly all on the seeds 40117 to 40121. The load average was 90 to 280. These are all the breaches:
+
+| world | what broke | why |
+|---|---|---|
+| `revocation` | A37: a replica that returned on an empty or old disk answered a revoked key, three times of four. | It served before it had read the list again. Fixed, and passed twice since. |
+| `model-streams` | A32: a follower gave the revision 0 for an entry that it still had. | Its source had trimmed there. It did not recur in three runs after a fix. |
+| `jitter` | B7, B12, B13: a p99 of 26 to 46 s, in three of five runs of one seed. | Open. The first guess, a regression, was wrong: release 0.1.0 fails too, and so does a run with the old relay. |
+| `reboots` | B13: no commit for 10.4 s, of which 7 are the wait after a reboot. | The rest waited for voters that had answered and then died. It did not recur in one run after a fix. |
+| `limit-small-disk-needed` | B7: deletes stalled for 40 s. | A known issue. |
+| `peak`, `model-power` | Stalls. Both passed in a replay. | [Probably the check's relay, and its disks](independent-check-relay.md). |
+| `upgrade`, `revocation`, `refills`, a soak of ten minutes | D30; D17 and D20; D20; D7. | [The rules were wrong](independent-check-relay.md#rules-that-changed). |
+| `histories`, `rolling-upgrade`, `guarded-locks`, `upgrade`, `upgrade-in-repair`, `power-loss`, `power-loss-after-move`, `disks`, `crashes`, `chaos` | B7, B11, B13, D12, D30, D31, D41: stalls. | Programs at real-time priority had taken the cores, during or just before each. The check itself froze for up to 18 s. Each passed later, which cancels no failure. |
+
+A first start on `0276e646`, with the seed 60311, was stopped after one world, because six worlds together got only 3.5 cores.
+
 ### `1753a5f6`, `edb00a96` and `2fd3561b`
 
 **FAIL: nine worlds stalled on a starved machine, a replica briefly claimed a lag of 0 that was false, and two upgraded followers' logs could not be read back. No world lost data, or showed a wrong key, value, revision or time.**
