@@ -35,4 +35,6 @@ pub(crate) enum Rules {
     V0_2 = 5,
     /// The rules of release 0.2.0: transactions and granted leases. From the first such command on, entries have metadata.
     Revisions = 6,
+    /// The rules of release 0.3.0, from cluster version 3 on.
+    V0_3 = 7,
 }

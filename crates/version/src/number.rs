@@ -11,10 +11,12 @@ pub struct ClusterVersion(pub u32);
 impl ClusterVersion {
     /// The cluster version of release 0.2.0. Data from earlier releases is moved to it at the first start.
     pub const FIRST: Self = Self(2);
+    /// The cluster version of release 0.3.0.
+    pub const V3: Self = Self(3);
     /// The oldest that this release can write. Every peer that it works with reads these formats.
     pub const OLDEST: Self = Self::FIRST;
     /// The newest that this release knows.
-    pub const NEWEST: Self = Self::FIRST;
+    pub const NEWEST: Self = Self::V3;
 }
 
 impl Default for ClusterVersion {

@@ -83,11 +83,14 @@ const V2: Formats = Formats {
     },
 };
 
+const V3: Formats = Formats { version: ClusterVersion::V3, command: 7, consensus: 6, ..V2 };
+
 /// One row for each cluster version, oldest first. A row never changes once it has been released.
 pub const TABLE: &[Formats] = &[
     V2,
+    V3,
     #[cfg(feature = "rehearsal")]
-    Formats { version: rehearsal::NEXT, command: V2.command + 1, consensus: V2.consensus + 1, ..V2 },
+    Formats { version: rehearsal::NEXT, command: V3.command + 1, consensus: V3.consensus + 1, ..V3 },
 ];
 
 impl Formats {

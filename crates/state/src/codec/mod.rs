@@ -330,8 +330,9 @@ impl Reader {
             5 => Rules::V0_2,
             number => match Formats::find(|formats| formats.command == number) {
                 Some(ClusterVersion::FIRST) => Rules::Revisions,
+                Some(ClusterVersion::V3) => Rules::V0_3,
                 Some(next) if rehearsal::is_next(next) && self.number()? == rehearsal::MARKER.into() => {
-                    Rules::Revisions
+                    Rules::V0_3
                 }
                 _ => return Err(Malformed::Version(number)),
             },

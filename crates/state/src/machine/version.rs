@@ -47,7 +47,7 @@ impl Machine {
     /// log's first command from 0.2.0. That is the same place for every replica.
     pub(super) fn decode(&mut self, bytes: &Bytes) -> Result<Option<(Command, u64, Rules)>, Malformed> {
         if self.is_unversioned {
-            if ![Rules::V0_2, Rules::Revisions]
+            if ![Rules::V0_2, Rules::Revisions, Rules::V0_3]
                 .iter()
                 .any(|rules| codec::claimed_version(bytes) == Some(*rules as u64))
             {
