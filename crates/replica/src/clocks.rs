@@ -129,10 +129,10 @@ impl Clocks {
 
     /// Offers a [`Command::Time`] and its ticket to `submit`, unless the lane has had one just now. Call it before each
     /// command that may make an entry. If it returns false, that command must wait, or it would get an old time.
-    pub fn stamp(&mut self, now: Duration, quorum: usize, submit: impl FnOnce(u64, Bytes) -> bool) -> bool {
+    pub fn stamp(&mut self, now: Duration, quorum: usize, submit: impl FnOnce(u64, Command) -> bool) -> bool {
         let Some(own) = self.read(now).filter(|own| own.steady >= self.stamp_due) else { return true };
         let time = self.checked(own, quorum).map(|time| Command::Time { ms: time.max(0) as u64 });
-        let is_stamped = time.is_some_and(|time| submit(FIRST_TICKET + self.stamps, time.encode()));
+        let is_stamped = time.is_some_and(|time| submit(FIRST_TICKET + self.stamps, time));
         if is_stamped {
             (self.stamp_due, self.stamps) = (own.steady + ms(STAMP_INTERVAL), self.stamps + 1);
         }
@@ -228,7 +228,7 @@ mod tests {
             let may_go =
                 self.clocks[host].stamp(time(self.now), quorum, |_, it| stamped.replace(it).is_none());
             assert_eq!(may_go, stamped.is_some());
-            let Command::Time { ms } = Command::decode(&stamped?).unwrap() else { panic!("it is no time") };
+            let Command::Time { ms } = stamped? else { panic!("it is no time") };
             Some(ms as i64 - RIGHT - self.now)
         }
     }

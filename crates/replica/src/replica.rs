@@ -334,7 +334,10 @@ impl<T> Replica<T> {
         if !self.unsynced.is_full() {
             self.waiters.feed_lane(|ticket, command, is_demand| {
                 let quorum = self.consensus.members().quorum();
-                let submit = |ticket, time| self.consensus.submit(now, ticket, time).is_ok();
+                let version = self.consensus.agreement().cluster_version();
+                let submit = |ticket, time: quorumline_state::Command| {
+                    self.consensus.submit(now, ticket, time.encode_at(version)).is_ok()
+                };
                 if !command.is_empty() && !self.clocks.stamp(now, quorum, submit) {
                     return false;
                 }

@@ -84,6 +84,11 @@ impl Handle {
         self.0.mailbox.post_call(call, Box::new(reply));
     }
 
+    /// Submits a command of the replica's own, under the rules of the cluster's version.
+    pub fn submit(&self, command: &quorumline_state::Command, reply: impl FnOnce(Reply) + Send + 'static) {
+        self.call(Call::Own(command.encode_at(self.store().versions().cluster)), reply);
+    }
+
     /// Replies once the store is recent enough for a linearizable read that began before this call. This thread may take the
     /// replica's turn, so it must hold no lock.
     pub fn read(&self, reply: impl FnOnce(Reply) + Send + 'static) {

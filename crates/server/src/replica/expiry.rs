@@ -22,7 +22,7 @@ use parking_lot::Mutex;
 use quorumline_state::limits::LEASE_TICK_MS;
 use quorumline_state::{Command, HOLD_BACK_TOKEN, Lease, LeaseId, Machine};
 
-use crate::engine::{Call, Handle};
+use crate::engine::Handle;
 use crate::limits::{EXPIRIES_PER_STEP_MAX, LEASE_STEP, LEASE_STEP_CREDIT_MAX};
 use crate::service::{Barriers, with_machine};
 
@@ -179,7 +179,7 @@ pub async fn run(engine: Handle, barriers: Arc<Barriers>, timers: Arc<Mutex<Time
             timers.lock().step(now - std::mem::replace(&mut last_step_at, now), machine)
         });
         for command in commands.unwrap_or_default() {
-            engine.call(Call::Own(command.encode()), drop);
+            engine.submit(&command, drop);
         }
     }
 }

@@ -8,7 +8,7 @@ use quorumline_state::Command;
 use tokio::sync::oneshot;
 use tokio::time::sleep;
 
-use crate::engine::{Call, Handle};
+use crate::engine::Handle;
 use crate::limits::CHECKPOINT_INTERVAL;
 
 /// Never returns. A start does it again, since the last run may have ended halfway.
@@ -22,7 +22,7 @@ pub async fn clear_wal(engine: Handle) {
         engine.close_wal_segment();
         let (reply, replied) = oneshot::channel();
         // Submit a command that changes nothing, so that the WAL moves on.
-        engine.call(Call::Own(Command::Time { ms: 0 }.encode()), move |answer| drop(reply.send(answer)));
+        engine.submit(&Command::Time { ms: 0 }, move |answer| drop(reply.send(answer)));
         if replied.await == Ok(Reply::Applied) {
             cleared = last;
         }

@@ -8,7 +8,7 @@ use quorumline_version::ClusterVersion;
 use tokio::sync::oneshot;
 use tokio::time::sleep;
 
-use crate::engine::{Call, Handle};
+use crate::engine::Handle;
 use crate::errors;
 use crate::limits::{ADVERTISE_INTERVAL, CHANGE_REFUSAL_DELAY, STATUS_AGE_MAX};
 
@@ -50,6 +50,6 @@ pub async fn raise(engine: &Handle, to: ClusterVersion) -> Result<(), Error> {
 /// Returns once the command is applied, refused or given up. The state machine shows what came of it.
 async fn submit(engine: &Handle, command: &Command) {
     let (reply, replied) = oneshot::channel();
-    engine.call(Call::Own(command.encode()), move |answer| drop(reply.send(answer)));
+    engine.submit(command, move |answer| drop(reply.send(answer)));
     _ = replied.await;
 }

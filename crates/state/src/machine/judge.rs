@@ -49,7 +49,7 @@ impl Machine {
     pub fn denies(&self, request: &Request) -> bool {
         let rights = self.rights(&request.service);
         !rights.write_any()
-            || self.judge_without_keys(&rights, request, Rules::Revisions) == Some(Outcome::Denied)
+            || self.judge_without_keys(&rights, request, self.rules()) == Some(Outcome::Denied)
     }
 
     /// All that can be told without the ledger, which includes every denial.
@@ -63,7 +63,9 @@ impl Machine {
             | Operation::Withdraw { key, .. } => unless(rights.allow(Level::Write, key)),
             Operation::Renew { token } => self.judge_lease(service, rights, LeaseId::Token(*token)),
             Operation::Release { token, .. } => self.judge_release(rights, request, *token),
-            Operation::Txn { txn, holding, .. } => unless(self.allows_txn(service, rights, txn, *holding)),
+            Operation::Txn { txn, holding, .. } => {
+                unless(self.allows_txn(service, rights, txn, *holding, rules))
+            }
             Operation::Grant { id, .. } => self.judge_grant(*id),
             Operation::KeepAlive { .. } => None,
             Operation::Revoke { id } => self.judge_lease(service, rights, LeaseId::Granted(*id)),

@@ -65,9 +65,10 @@ impl Machine {
         rights: &Rights,
         txn: &Txn,
         holding: Option<u64>,
+        rules: Rules,
     ) -> bool {
         let mut fixed = BTreeMap::new();
-        let mut allows = |write: &Write| self.allows(rights, write, Rules::Revisions, &mut fixed);
+        let mut allows = |write: &Write| self.allows(rights, write, rules, &mut fixed);
         let mut leases = txn.all_puts().filter_map(Write::named_lease).chain(holding.map(LeaseId::Token));
         txn.all_read().all(|keys| rights.allow(Level::Read, keys.common_prefix()))
             && txn.all_puts().all(&mut allows)

@@ -17,6 +17,11 @@ impl Machine {
         self.versions.cluster
     }
 
+    /// The rules of the commands that are submitted now.
+    pub(super) fn rules(&self) -> Rules {
+        if self.cluster_version() >= ClusterVersion::V3 { Rules::V0_3 } else { Rules::Revisions }
+    }
+
     pub fn versions(&self) -> &Arc<Versions> {
         &self.versions
     }

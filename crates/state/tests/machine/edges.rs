@@ -97,7 +97,7 @@ fn the_changed_rows_are_enough_after_each_command_alone() {
     save(&mut log.machine);
     log.ask("root", acquire("k"));
     save(&mut log.machine);
-    log.machine.apply(&Command::Expire { token: 1, renewals: 0 }.encode(), &mut log.ledger).unwrap();
+    log.run(&Command::Expire { token: 1, renewals: 0 });
     save(&mut log.machine);
     let grant = Entry {
         position: 9,

@@ -121,7 +121,7 @@ impl Workload {
 /// Applies the workload, and notes running hashes of its commands, and of their outcomes and entries.
 fn replay(page: &mut Page, version: u8, encode: impl Fn(Command) -> Bytes) -> Machine {
     let (mut log, mut workload) =
-        (Log::with(TABLES), Workload { state: 1, sequence: 0, issued_at: 0, version });
+        (Log::at(ClusterVersion::FIRST, TABLES), Workload { state: 1, sequence: 0, issued_at: 0, version });
     let (mut commands, mut results) = (Xxh3::new(), Xxh3::new());
     for count in 1..=COMMANDS {
         let before = log.machine.position();

@@ -15,12 +15,8 @@ fn lock(key: &str) -> Operation {
 }
 
 impl Log {
-    fn expiry_of(&self, lease: LeaseId) -> Bytes {
-        Command::expiry(lease, self.machine.lease(lease).unwrap().renewals).encode()
-    }
-
-    fn run(&mut self, command: &Bytes) {
-        self.machine.apply(command, &mut self.ledger).unwrap();
+    fn expiry_of(&self, lease: LeaseId) -> Command {
+        Command::expiry(lease, self.machine.lease(lease).unwrap().renewals)
     }
 
     fn last_meta(&self) -> Meta {

@@ -13,7 +13,7 @@ fn fenced(token: u64) -> Operation {
 }
 
 fn expire(log: &mut Log, token: u64, renewals: u64) {
-    log.machine.apply(&Command::Expire { token, renewals }.encode(), &mut log.ledger).unwrap();
+    log.run(&Command::Expire { token, renewals });
 }
 
 #[test]
@@ -223,7 +223,7 @@ fn a_new_history_grants_no_lease_for_the_longest_time_to_live_that_the_log_has_s
     log.ask("root", release(100, false));
     log.ask("root", append(put(".rights/app", "write")));
     for ticks in [0, 1, 1, 2, 0] {
-        log.machine.apply(&Command::Tick { ticks }.encode(), &mut log.ledger).unwrap();
+        log.run(&Command::Tick { ticks });
     }
     let age = |log: &Log| log.machine.age_in_ticks(log.machine.leases().next().unwrap().1);
     assert_eq!(age(&log), 2);

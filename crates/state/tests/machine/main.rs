@@ -18,7 +18,7 @@ mod waiters;
 use bytes::Bytes;
 use quorumline_state::*;
 
-#[derive(Clone, Default)]
+#[derive(Clone)]
 struct Log {
     machine: Machine,
     ledger: MemoryLedger,
@@ -26,14 +26,32 @@ struct Log {
     sequence: u64,
 }
 
+impl Default for Log {
+    fn default() -> Self {
+        Self::with(Limits::default())
+    }
+}
+
 impl Log {
     fn with(limits: Limits) -> Self {
-        Self { machine: Machine::new(limits), ..Self::default() }
+        Self::at(ClusterVersion::NEWEST, limits)
+    }
+
+    /// An empty log, whose commands are encoded at this cluster version.
+    fn at(version: ClusterVersion, limits: Limits) -> Self {
+        let mut machine = Machine::new(limits);
+        machine.adopt_cluster_version(version).unwrap();
+        Self { machine, ledger: MemoryLedger::default(), sequence: 0 }
+    }
+
+    /// Applies a command that is not a request.
+    fn run(&mut self, command: &Command) {
+        self.machine.apply(&command.encode_at(self.machine.cluster_version()), &mut self.ledger).unwrap();
     }
 
     fn apply(&mut self, request: &Request) -> Outcome {
         request.validate().unwrap();
-        let (key, command) = request.encode();
+        let (key, command) = request.encode_at(self.machine.cluster_version());
         let answer = self.machine.apply(&command, &mut self.ledger).unwrap().unwrap();
         assert_eq!(answer.request, key);
         answer.outcome

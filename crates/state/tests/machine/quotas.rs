@@ -110,7 +110,7 @@ fn one_service_cannot_take_all_the_leased_keys() {
         assert_eq!(outcome == over(false, Resource::LeasedKeys, 2500), request >= 2);
     }
     assert_written(log.ask("other", acquire("leader")));
-    log.machine.apply(&Command::Expire { token, renewals: 0 }.encode(), &mut log.ledger).unwrap();
+    log.run(&Command::Expire { token, renewals: 0 });
     assert_eq!(log.machine.usage(&Scope::Service(name("greedy"))), Amounts::default());
 }
 
@@ -263,7 +263,7 @@ proptest! {
         }
         ["a", "b", "c", "d", "e"].into_iter().for_each(|key| _ = log.ask("root", delete(key)));
         for token in Vec::from_iter(log.machine.timed_leases().map(|(token, _)| token)) {
-            log.machine.apply(&Command::Expire { token, renewals: 0 }.encode(), &mut log.ledger).unwrap();
+            log.run(&Command::Expire { token, renewals: 0 });
         }
         prop_assert_eq!(log.machine.metered_services(), [name("root")].into());
     }

@@ -103,7 +103,7 @@ proptest! {
     #[test]
     fn commands_survive_encoding_and_damaged_ones_never_panic(request in request(), at: Index, byte: u8) {
         let command = Command::Request(request);
-        let encoded = command.encode();
+        let encoded = command.encode_at(ClusterVersion::NEWEST);
         prop_assert_eq!(Command::decode(&encoded), Ok(command));
 
         let mut damaged = encoded.to_vec();

@@ -66,7 +66,7 @@ fn time_alone_trims_a_stream() {
     log.ask("owner", retain("a/", MB));
     log.ask("other", append(put("a/1", "")));
     for (ms, entries) in [(999, 1), (1000, 0)] {
-        log.machine.apply(&Command::Time { ms }.encode(), &mut log.ledger).unwrap();
+        log.run(&Command::Time { ms });
         assert_eq!(log.machine.streams().get(b"a/").unwrap().entries(), entries);
     }
 }
@@ -81,7 +81,7 @@ fn a_purge_takes_an_admin_and_is_remembered_for_an_hour_at_least() {
             .all(|number| matches!(log.ask("admin", purge(number)), Outcome::Written { .. }))
     );
     assert_eq!(log.ask("admin", purge(9999)), Outcome::TooManyPurges);
-    log.machine.apply(&Command::Time { ms: 3_600_000 }.encode(), &mut log.ledger).unwrap();
+    log.run(&Command::Time { ms: 3_600_000 });
     assert_eq!(log.ask("admin", purge(9999)), written(log.machine.position()));
     let loaded = Machine::load(log.machine.rows()).unwrap();
     assert_eq!(

@@ -66,7 +66,7 @@ fn an_entry_has_its_author_and_a_time_that_never_falls() {
     let mut log = Log::default();
     log.ask("root", append(put(".rights/app", "write")));
     for ms in [500, 300, 700] {
-        log.machine.apply(&Command::Time { ms }.encode(), &mut log.ledger).unwrap();
+        log.run(&Command::Time { ms });
         log.ask("app", append(put("a", "")));
     }
     let noted = log.ledger.log.iter().map(|entry| (entry.metadata().author, entry.time_ms()));

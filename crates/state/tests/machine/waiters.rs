@@ -38,7 +38,7 @@ impl Log {
     }
 
     fn obey(&mut self, command: Command) {
-        self.machine.apply(&command.encode(), &mut self.ledger).unwrap();
+        self.run(&command);
     }
 
     fn called(&self) -> Vec<u64> {
