@@ -1,5 +1,6 @@
 //! A replica whose disk is empty, old, damaged, full or failing, comes back right.
 
+use std::collections::BTreeMap;
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::process::Command;
@@ -7,8 +8,10 @@ use std::time::Duration;
 
 use quorumline_client::{Append, Consistency, Range};
 use quorumline_lab::disk::Gate;
+use quorumline_storage::store::{MANIFEST_NAME, is_numbered_file};
 
 use crate::harness::{BINARY, Cluster, Load, eventually, quorumline, refuse, succeed};
+use crate::members::admit;
 
 const SET_ASIDE: &str = "setting damaged data aside";
 
@@ -188,6 +191,83 @@ async fn a_cluster_of_one_keeps_its_damaged_data_and_says_to_restore() {
     rot(&segment);
     refuse(&mut cluster.command_for("serve", 0), "quorumline restore");
     assert!(segment.exists());
+}
+
+/// Each file's name and length.
+fn listing(folder: &Path) -> BTreeMap<String, u64> {
+    let files = fs::read_dir(folder).unwrap().map(|file| file.unwrap());
+    files.map(|file| (file.file_name().into_string().unwrap(), file.metadata().unwrap().len())).collect()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_cluster_of_one_that_misses_a_file_of_its_store_changes_nothing_and_starts_once_it_is_back() {
+    let mut cluster = Cluster::start(1).await;
+    let (store, found) = (cluster.data(0).join("store"), cluster.folder(0).join("found"));
+    // At first the store has only its tables.
+    for has_entries in [false, true] {
+        if has_entries {
+            cluster.client().append(Append::new().put("key", "kept")).await.unwrap();
+        }
+        cluster.stop(0).await;
+        let before = listing(&store);
+        let files = before.keys().filter(|name| *name == MANIFEST_NAME || is_numbered_file(name));
+        for lost in files.map(|name| store.join(name)).chain([store.clone()]) {
+            fs::rename(&lost, &found).unwrap();
+            refuse(&mut cluster.command_for("serve", 0), "quorumline restore");
+            fs::rename(&found, &lost).unwrap();
+            assert_eq!(listing(&store), before, "without {lost:?}");
+        }
+        cluster.spawn(0);
+        cluster.until_ready(0).await;
+    }
+    assert_eq!(
+        cluster.client().get("key", Consistency::Linearizable).await.unwrap().entry.unwrap().value,
+        "kept"
+    );
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_store_without_its_manifest_is_kept_until_it_is_repaired_though_its_successor_is_damaged_too() {
+    let mut cluster = Cluster::start(3).await;
+    cluster.client_of(0).append(Append::new().put("key", "kept")).await.unwrap();
+    cluster.until_applied().await;
+    cluster.stop(0).await;
+    cluster.kill(&[1, 2]);
+    let (store, aside) = (cluster.data(0).join("store"), cluster.data(0).join("store.damaged"));
+    fs::remove_file(store.join(MANIFEST_NAME)).unwrap();
+    let before = listing(&store);
+    for _ in 0..2 {
+        cluster.spawn(0);
+        eventually("it answers", async || cluster.status(0).await).await;
+        cluster.kill(&[0]);
+        assert!(aside.exists() && listing(&aside) == before, "the first store is gone");
+        rot(&store.join(MANIFEST_NAME));
+    }
+    (0..3).for_each(|index| cluster.spawn(index));
+    let is_clean = || listing(&cluster.data(0)).keys().all(|name| !name.contains("damaged"));
+    eventually("the damaged copies are deleted", async || is_clean().then_some(())).await;
+    let found = cluster.client_of(0).get("key", Consistency::Linearizable).await.unwrap();
+    assert_eq!(found.entry.unwrap().value, "kept");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_founder_of_a_cluster_that_has_grown_is_repaired_by_members_that_its_configuration_lacks() {
+    let mut cluster = Cluster::found(1, &["init"]).started().await;
+    for name in ["a", "b"] {
+        let index = admit(&mut cluster, &["add"], name);
+        cluster.spawn(index);
+        cluster.until_ready(index).await;
+    }
+    cluster.client().append(Append::new().put("key", "kept")).await.unwrap();
+    cluster.until_applied().await;
+    let note = cluster.data(0).join("replicated");
+    eventually("it knows of its peers", async || note.exists().then_some(())).await;
+    cluster.stop(0).await;
+    rot(&cluster.data(0).join("store").join(MANIFEST_NAME));
+    cluster.spawn(0);
+    cluster.until_ready(0).await;
+    let found = cluster.client_of(0).get("key", Consistency::Stale).await.unwrap();
+    assert_eq!(found.entry.unwrap().value, "kept");
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -13,7 +13,7 @@ use tokio::net::{TcpListener, TcpStream};
 use crate::harness::{Cluster, Flow, Load, Proxy, eventually, fresh_address, refuse, succeed};
 
 /// Runs `member add` or `member replace NAME`, and returns the newcomer's index.
-fn admit(cluster: &mut Cluster, action: &[&str], name: &str) -> usize {
+pub fn admit(cluster: &mut Cluster, action: &[&str], name: &str) -> usize {
     let (index, member) = cluster.plan_replica(name);
     succeed(cluster.command(["member"]).args(action).args([&member, "--cluster"]).arg(cluster.dir()));
     index

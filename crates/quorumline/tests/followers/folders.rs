@@ -62,3 +62,30 @@ async fn a_follower_that_has_lost_its_note_is_in_doubt_at_every_start_until_it_i
     follower.spawn();
     assert_eq!(follower.client().get("k", Stale).await.unwrap().entry.unwrap().value, "kept");
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_follower_keeps_a_copy_that_misses_a_file_until_a_source_has_replaced_it() {
+    let mut cluster = Cluster::found(1, &["init", "--open"]).started().await;
+    let mut follower = Follower::start(&cluster, "edge", &cluster.addresses(), &[]);
+    put(&cluster.client(), "k", "kept").await;
+    let (data, aside) = (follower.folder.join("data"), follower.folder.join("data/store.damaged"));
+    for kind in ["manifest", "rows-"] {
+        follower.client().get("k", Linearizable).await.unwrap();
+        follower.stop();
+        cluster.stop(0).await;
+        let names = || fs::read_dir(&data).unwrap().map(|it| it.unwrap().file_name().into_string().unwrap());
+        fs::remove_file(data.join(names().find(|name| name.starts_with(kind)).unwrap())).unwrap();
+        let entries = names().find(|name| name.starts_with("log-")).unwrap();
+        let bytes = fs::read(data.join(&entries)).unwrap();
+        for _ in 0..2 {
+            follower.spawn();
+            follower.until_status("it answers", |_| true).await;
+            follower.stop();
+            assert_eq!(fs::read(aside.join(&entries)).ok().as_ref(), Some(&bytes), "without {kind}");
+        }
+        cluster.spawn(0);
+        follower.spawn();
+        eventually("the old copy is deleted", async || (!aside.exists()).then_some(())).await;
+        assert_eq!(follower.client().get("k", Linearizable).await.unwrap().entry.unwrap().value, "kept");
+    }
+}

@@ -1,10 +1,18 @@
-//! Keeps a follower out of folders where it would harm what is there.
+//! Keeps a follower out of folders where it would harm what is there, and keeps a damaged copy until there is a new one.
 
 use std::fs;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Result, ensure};
 use quorumline_storage::store::is_numbered_file;
+use tokio::task::block_in_place;
+use tokio::time::sleep;
+
+use super::handle::Handle;
+use crate::limits::MAINTENANCE_INTERVAL;
+use crate::setup::link_store;
+
+const DAMAGED: &str = "store.damaged";
 
 /// Fails unless a follower may use this folder. The check only reads: opening a store would remove leftover files, and
 /// replace a damaged store.
@@ -25,4 +33,23 @@ pub fn check_is_ours(folder: &Path) -> Result<()> {
         folder.display()
     );
     Ok(())
+}
+
+/// Links the copy's files into a folder of their own, since the sources may turn out to be gone. It keeps what the file
+/// system lets it. An earlier one stays instead, since its successor was never complete.
+pub fn keep_damaged(folder: &Path) {
+    let aside = folder.join(DAMAGED);
+    _ = fs::create_dir(&aside).and_then(|()| link_store(folder, &aside));
+}
+
+pub fn delete_damaged(folder: &Path) {
+    _ = fs::remove_dir_all(folder.join(DAMAGED));
+}
+
+/// Deletes the damaged copy once the new one has been current, or needs the space.
+pub async fn delete_damaged_once_replaced(folder: PathBuf, handle: Handle) {
+    while handle.current_at().is_none() && !handle.is_out_of_space() {
+        sleep(MAINTENANCE_INTERVAL).await;
+    }
+    block_in_place(|| delete_damaged(&folder));
 }

@@ -96,6 +96,7 @@ pub fn run(options: &Options) -> Result<()> {
                 &prefixes,
             ) {
                 Err(Error::Store(store::Error::OutOfSpace)) => {
+                    folder::delete_damaged(&options.data_dir);
                     Err(io::Error::from(ErrorKind::StorageFull).into())
                 }
                 opened => opened.with_context(|| format!("cannot use {}", options.data_dir.display())),
@@ -111,8 +112,13 @@ pub fn run(options: &Options) -> Result<()> {
         let outcome = runtime()?.block_on(serve(options, open));
         match outcome.as_ref().map_err(|error| error.downcast_ref()) {
             Err(Some(Error::Store(damage @ store::Error::Damaged { .. }))) => {
-                warn!(%damage, "the copy is damaged: fetching it again");
-                is_damaged = true;
+                is_damaged = !disk.as_ref().is_some_and(|disk| damage.has_passed(&**disk));
+                if is_damaged {
+                    warn!(%damage, "the copy is damaged: fetching it again");
+                    folder::keep_damaged(&options.data_dir);
+                } else {
+                    warn!(%damage, "the file can be read again, so the copy is kept");
+                }
             }
             // Restart the service, because it caches pages of the old mirror, which lack the new prefixes.
             Ok(End::GainedPrefixes) => is_damaged = false,
@@ -157,6 +163,7 @@ async fn serve(
     if let Some(anchor) = doubted {
         tokio::spawn(doubt::renew_once_confirmed(anchor, handle.clone()));
     }
+    tokio::spawn(folder::delete_damaged_once_replaced(options.data_dir.clone(), handle.clone()));
     let position = Position::default();
     let tls = folder()
         .map(|folder| credentials::for_clients(folder, handle.store.clone(), certificates.clone()))

@@ -12,6 +12,7 @@
 //! | a damaged or missing WAL      | set it aside. The consensus takes a new disk ID, and does not vote until the log names it |
 //! | a WAL that is old or moved    | the [`Anchor`] says so. It has no vote until a majority works without it, or `vouch` is run |
 //! | a damaged or missing Store    | set it aside. The consensus finds itself behind and catches up  |
+//! | either, with no other member  | refuse, and change nothing. Without its WAL it starts, so that a backup can be taken |
 //! | a Store that has run with another WAL | as for an old WAL                                       |
 //! | a Store that has gone back    | count it as lost, so that it is not read until it has caught up |
 //!
@@ -27,7 +28,7 @@ use quorumline_replica::consensus::{
     Checkpoint, DiskState, Doubt, Members, doubt_after, genesis_record, vouch_record,
 };
 use quorumline_replica::{Anchor, AnchorPlace};
-use quorumline_storage::disk::{Disk, RealDisk, make_durable};
+use quorumline_storage::disk::{self, Disk, RealDisk, make_durable};
 use quorumline_storage::store::{self, Store};
 use quorumline_storage::wal::{self, Recovered, Wal};
 
@@ -280,6 +281,11 @@ impl DataFolder {
             "{path} was retired for a move, or is a copy of a folder that was. If the replica is to run here from now on, \
              run `quorumline vouch` for it"
         );
+        // A new Store would take the place of the only one, whose manifest may yet be found.
+        let manifest = self.path.join(STORE).join(store::MANIFEST_NAME);
+        if self.path.join(WAL).exists() && !manifest.exists() {
+            self.check_has_peers(config, &format!("{} is missing", manifest.display()))?;
+        }
         let (store, wal) = thread::scope(|scope| {
             let store = scope.spawn(|| self.open_store(config));
             let wal = self.open_wal(config);
@@ -343,7 +349,13 @@ impl DataFolder {
             Wal::open(disk.clone(), wal::SEGMENT_BYTES).map(|opened| (disk, opened))
         };
         let mut opened = open();
-        if let Err(damage @ wal::OpenError::Damaged { .. }) = &opened {
+        let is_damage = |error: &&wal::OpenError| match error {
+            wal::OpenError::Damaged { .. } => true,
+            // A write or a sync fails with the same error.
+            wal::OpenError::Io(error) if disk::is_decay(error) => self.has_decayed(WAL),
+            _ => false,
+        };
+        if let Some(damage) = opened.as_ref().err().filter(is_damage) {
             self.set_aside(config, WAL, &damage.to_string())?;
             opened = open();
         }
@@ -378,20 +390,25 @@ impl DataFolder {
         Ok(Arc::new(RealDisk::lock(self.path.join(name))?))
     }
 
+    fn has_decayed(&self, part: &str) -> bool {
+        let Ok(folder) = self.part(part) else { return false };
+        folder.list().is_ok_and(|names| names.iter().any(|name| disk::has_decayed(&*folder, name)))
+    }
+
     /// The WAL goes first. A Store that a crash leaves behind is checked again, but nothing can check a WAL alone.
     fn parts(&self) -> impl Iterator<Item = &'static str> + '_ {
         [WAL, STORE].into_iter().filter(|part| self.path.join(part).exists())
     }
 
     fn start_afresh(&self, config: &Config, why: &str) -> Result<()> {
-        self.parts().try_for_each(|part| self.set_aside(config, part, why))?;
+        self.parts().try_for_each(|part| self.set_aside(config, part, why).map(drop))?;
         Ok(self.write_identity()?)
     }
 
     /// Sets the WAL and the store aside because peers have rejected them. Those peers will dial again, even if the
     /// configuration does not list them.
     pub fn give_up(&self, why: &str) -> Result<()> {
-        self.parts().try_for_each(|part| self.move_aside(part, why))
+        self.parts().try_for_each(|part| self.move_aside(part, why).map(drop))
     }
 
     fn write_identity(&self) -> io::Result<()> {
@@ -431,10 +448,14 @@ impl DataFolder {
 
     /// The Store that takes its place shares its sound files, so that the peers need send only the rest.
     pub fn set_store_aside(&self, config: &Config, damage: &store::Error) -> Result<()> {
-        self.set_aside(config, STORE, &damage.to_string())?;
+        if self.part(STORE).is_ok_and(|disk| damage.has_passed(&*disk)) {
+            tracing::warn!(%damage, "the file can be read again, so the Store is kept");
+            return Ok(());
+        }
+        let aside = self.set_aside(config, STORE, &damage.to_string())?;
         let salvage = || {
             let (disk, unknown) = (self.part(STORE)?, Checkpoint::unknown(config.contacts()));
-            super::links::link_store(&self.path.join(damaged(STORE)), &self.path.join(STORE))?;
+            super::links::link_store(&aside, &self.path.join(STORE))?;
             let limits = super::store_limits(config.storage.retained_bytes);
             Store::replace_damaged(disk, limits, damage, unknown.slot(), unknown.encode())
         };
@@ -451,43 +472,58 @@ impl DataFolder {
     }
 
     /// Keeps a damaged part until its replacement is synced, in case the peers turn out to have none.
-    fn set_aside(&self, config: &Config, part: &str, why: &str) -> Result<()> {
-        ensure!(
-            config.members.len() > 1,
-            "{why}, and the configuration lists no other member to repair it from. List them if there are \
-             any; otherwise use `quorumline restore`"
-        );
+    fn set_aside(&self, config: &Config, part: &str, why: &str) -> Result<PathBuf> {
+        self.check_has_peers(config, why)?;
         self.move_aside(part, why)
     }
 
-    fn move_aside(&self, part: &str, why: &str) -> Result<()> {
+    /// Members that were added later dial this one, though its configuration does not list them.
+    fn check_has_peers(&self, config: &Config, why: &str) -> Result<()> {
+        ensure!(
+            config.members.len() > 1 || self.is_replicated(),
+            "{why}, and the configuration lists no other member to repair it from. List them if there are \
+             any; otherwise put back what is missing, or use `quorumline restore`"
+        );
+        Ok(())
+    }
+
+    /// Returns where the part is now. One whose repair has not ended stays, since its successor may hold next to nothing.
+    fn move_aside(&self, part: &str, why: &str) -> Result<PathBuf> {
         tracing::error!(part, why, "setting damaged data aside, to be repaired from peers");
-        remove_folder(&self.path.join(damaged(part)))?;
-        self.root.rename(part, &damaged(part))?;
-        Ok(self.root.sync()?)
+        let [first, latest] = damaged(part);
+        let name = if self.path.join(&first).exists() { latest } else { first };
+        remove_folder(&self.path.join(&name))?;
+        self.root.rename(part, &name)?;
+        self.root.sync()?;
+        Ok(self.path.join(name))
     }
 
     /// A crash halfway leaves what counts as a damaged part, and is deleted like one.
     pub fn discard_store(&self) -> io::Result<()> {
         tracing::warn!("deleting the Store, to make room for a copy of the peers' state");
-        remove_folder(&self.path.join(damaged(STORE)))?;
-        self.root.rename(STORE, &damaged(STORE))?;
+        self.delete_damaged(STORE)?;
+        self.root.rename(STORE, &damaged(STORE)[0])?;
         self.root.sync()?;
-        remove_folder(&self.path.join(damaged(STORE)))
+        self.delete_damaged(STORE)
     }
 
     pub fn has_damaged_parts(&self) -> bool {
-        [WAL, STORE].iter().any(|part| self.path.join(damaged(part)).exists())
+        [WAL, STORE].into_iter().flat_map(damaged).any(|name| self.path.join(name).exists())
     }
 
     pub fn delete_damaged_parts(&self) -> io::Result<()> {
         tracing::info!("deleting the damaged data");
-        [WAL, STORE].iter().try_for_each(|part| remove_folder(&self.path.join(damaged(part))))
+        [WAL, STORE].iter().try_for_each(|part| self.delete_damaged(part))
+    }
+
+    fn delete_damaged(&self, part: &str) -> io::Result<()> {
+        damaged(part).iter().try_for_each(|name| remove_folder(&self.path.join(name)))
     }
 }
 
-fn damaged(part: &str) -> String {
-    format!("{part}.damaged")
+/// Where a part is set aside: the first time, and the latest time during that one's repair.
+fn damaged(part: &str) -> [String; 2] {
+    [format!("{part}.damaged"), format!("{part}.damaged-again")]
 }
 
 fn remove_folder(path: &Path) -> io::Result<()> {

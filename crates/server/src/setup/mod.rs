@@ -30,6 +30,7 @@ pub use data::DataFolder;
 pub use identity::Membership;
 pub(crate) use identity::random_bytes;
 pub use in_use::{InUse, date};
+pub(crate) use links::link_store;
 pub use restore::Backup;
 pub(crate) use revocations::Revocations;
 pub(crate) use store_limits::store_limits;

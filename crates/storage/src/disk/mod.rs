@@ -19,12 +19,37 @@ use std::fmt::Debug;
 use std::io;
 use std::sync::Arc;
 
+use nix::errno::Errno;
 pub use real::{RealDisk, make_durable};
 pub use simulated::{Fault, SimDisk};
 
 /// Whether the file system refused a change for lack of blocks or inodes, or for a quota.
 pub fn is_full(error: &io::Error) -> bool {
     matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded)
+}
+
+/// Whether a read has met a bad sector, or a file system's own checksum that is wrong. ext4 and XFS say `EBADMSG` or
+/// `EUCLEAN` if that is in the file's metadata.
+pub fn is_decay(error: &io::Error) -> bool {
+    let code = error.raw_os_error().map(Errno::from_raw);
+    #[cfg(target_os = "linux")]
+    if code == Some(Errno::EUCLEAN) {
+        return true;
+    }
+    matches!(code, Some(Errno::EIO | Errno::EBADMSG))
+}
+
+/// Reads all of a file, and says whether that meets [decay](is_decay).
+pub fn has_decayed(disk: &dyn Disk, name: &str) -> bool {
+    const PIECE_BYTES: usize = 1 << 20;
+    let read = || {
+        let (file, mut buffer) = (disk.open(name)?, vec![0; PIECE_BYTES]);
+        let size = file.size()?;
+        (0..size).step_by(PIECE_BYTES).try_for_each(|offset| {
+            file.read_at(offset, &mut buffer[..(size - offset).min(PIECE_BYTES as u64) as usize])
+        })
+    };
+    read().is_err_and(|error| is_decay(&error))
 }
 
 /// A folder of files. Names have no slashes.

@@ -1,10 +1,14 @@
 //! What can go wrong, and what to do about it.
 
-use std::io;
+use std::io::{self, ErrorKind};
 use std::sync::Arc;
 
 use quorumline_state::Malformed;
 use quorumline_version::TooOld;
+
+use crate::disk::{self, Disk};
+
+const UNREADABLE: &str = "the disk cannot read it";
 
 pub(super) type Result<T, E = Error> = std::result::Result<T, E>;
 
@@ -47,6 +51,22 @@ pub enum Error {
 impl Error {
     pub(super) fn damaged(file: &str, detail: &'static str) -> Self {
         Self::Damaged { file: file.to_owned(), detail }
+    }
+
+    /// What it means that opening or reading a file of the store has failed so.
+    pub(super) fn of_reading(file: &str, error: io::Error) -> Self {
+        match error.kind() {
+            ErrorKind::NotFound => Self::damaged(file, "it is missing"),
+            ErrorKind::UnexpectedEof => Self::damaged(file, "it has been cut short"),
+            _ if disk::is_decay(&error) => Self::damaged(file, UNREADABLE),
+            _ => error.into(),
+        }
+    }
+
+    /// Whether this damage was a failed read of a file that the disk now reads whole. The store can then be opened again.
+    /// Storage that replicas share may fail a read at all of them at once, and must not cost them all their stores.
+    pub fn has_passed(&self, disk: &dyn Disk) -> bool {
+        matches!(self, Self::Damaged { file, detail: UNREADABLE } if !disk::has_decayed(disk, file))
     }
 }
 

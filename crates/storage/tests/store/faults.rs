@@ -1,12 +1,14 @@
 //! Crashes, failing disks and damage: the store may fail, but never answers wrongly.
 
+use std::sync::Arc;
+
 use quorumline_storage::disk::{Disk, Fault, SimDisk};
 use quorumline_storage::store::{Backfill, CatchUp, Error, Limits, ReadError, Store};
 use rand::RngExt;
 
 use crate::network::Network;
 use crate::plain;
-use crate::spy::Spy;
+use crate::spy::{Op, Spy};
 use crate::twin::*;
 
 /// Runs `work` on a copy of `disk` that fails at each of its operations in turn, and in each way.
@@ -182,6 +184,9 @@ fn a_lost_or_shortened_file_is_damage_and_a_new_store_replaces_it() {
     let mut history = History::new(5);
     history.grow(60);
     let (disk, healthy) = follower(&history);
+    let lost = disk.copy();
+    lost.remove("manifest").unwrap();
+    assert!(matches!(open(&lost), Err(Error::Damaged { file, .. }) if file == "manifest"));
     for name in disk.list().unwrap().iter().filter(|name| *name != "manifest") {
         let (lost, shortened) = (disk.copy(), disk.copy());
         let store = open(&shortened).unwrap();
@@ -238,5 +243,23 @@ fn a_whole_entry_in_the_wrong_place_is_damage() {
         file.write_at(100, &written(&[stray]).1.read_all().unwrap()[..100]).unwrap();
         let found = store.get(&plain::name(key));
         assert!(matches!(found, Err(ReadError::Failed(Error::Damaged { .. }))), "{found:?}");
+    }
+}
+
+#[test]
+fn a_file_that_the_disk_cannot_read_is_damaged() {
+    let unreadable = || Err(std::io::Error::from(nix::errno::Errno::EIO));
+    for kind in ["manifest", "rows", "log"] {
+        let (spy, store) = Spy::create(plain::roomy());
+        plain::put(&store, 0..10, 100);
+        store.checkpoint().unwrap();
+        spy.before(Op::Read, kind, unreadable);
+        let Err(damage) = Store::open(Arc::new(spy.clone()), plain::roomy()) else {
+            panic!("{kind} was read")
+        };
+        assert!(matches!(&damage, Error::Damaged { file, .. } if file.starts_with(kind)), "{damage}");
+        assert!(damage.has_passed(&spy));
+        spy.before(Op::Read, kind, unreadable);
+        assert!(!damage.has_passed(&spy));
     }
 }

@@ -1,6 +1,5 @@
 //! Numbered files of blocks: making them, reading them back checked, and clearing them away.
 
-use std::io::ErrorKind;
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
@@ -80,14 +79,16 @@ impl Folder {
     /// Opens a file that the manifest says holds at least this much.
     pub fn open(&self, name: &str, bytes: u64) -> Result<Arc<BlockFile>> {
         let number = number_in(name).ok_or_else(|| Error::damaged(name, "its name is not one of ours"))?;
-        let file = self.disk.open(name).map_err(|error| match error.kind() {
-            ErrorKind::NotFound => Error::damaged(name, "it is missing"),
-            _ => error.into(),
-        })?;
+        let file = self.disk.open(name).map_err(|error| Error::of_reading(name, error))?;
         if file.size()? < bytes {
             return Err(Error::damaged(name, "it has been cut short"));
         }
         Ok(self.wrap(name.to_owned(), number, file, false))
+    }
+
+    /// Whether any file has entries or keys. A store gets those only after its first manifest.
+    pub fn has_entries(&self) -> Result<bool> {
+        Ok(self.disk.list()?.iter().any(|name| is_numbered_file(name) && kind::of(name) != Some(kind::ROWS)))
     }
 
     /// Removes what a crash, or an earlier store, left behind.
@@ -161,13 +162,8 @@ impl BlockFile {
     pub(super) fn read(&self, range: Range<u64>) -> Result<Bytes> {
         let mut bytes = BytesMut::zeroed(range.end.saturating_sub(range.start) as usize);
         let read = if cached::is_cached_only() { File::read_cached_at } else { File::read_at };
-        match read(&*self.file, range.start, &mut bytes) {
-            Ok(()) => Ok(bytes.freeze()),
-            Err(error) if error.kind() == ErrorKind::UnexpectedEof => {
-                Err(self.damaged("it has been cut short"))
-            }
-            Err(error) => Err(error.into()),
-        }
+        read(&*self.file, range.start, &mut bytes).map_err(|error| Error::of_reading(&self.name, error))?;
+        Ok(bytes.freeze())
     }
 }
 

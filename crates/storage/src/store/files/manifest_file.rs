@@ -34,11 +34,13 @@ pub(in crate::store) fn decode_runs(bytes: &[u8]) -> Option<Runs> {
 
 impl Manifest {
     pub fn read(folder: &Folder) -> Result<Self> {
-        let file = folder.disk.open(NAME).map_err(|error| match error.kind() {
-            ErrorKind::NotFound => Error::Missing,
-            _ => error.into(),
-        })?;
-        let block = Block::split_from(&mut file.read_all()?.into());
+        let bytes = match folder.disk.open(NAME).and_then(|file| file.read_all()) {
+            Err(error) if error.kind() == ErrorKind::NotFound && !folder.has_entries()? => {
+                return Err(Error::Missing);
+            }
+            read => read.map_err(|error| Error::of_reading(NAME, error))?,
+        };
+        let block = Block::split_from(&mut bytes.into());
         Self::decode(&block.ok_or_else(|| Error::damaged(NAME, "its checksum is wrong"))?, NAME)
     }
 
@@ -55,7 +57,7 @@ impl Manifest {
         Ok(folder.disk.sync()?)
     }
 
-    /// The folder then holds no store, whichever other files are left.
+    /// The folder then holds no store that can be opened.
     pub fn remove(folder: &Folder) -> Result<()> {
         match folder.disk.remove(NAME) {
             Err(error) if error.kind() != ErrorKind::NotFound => Err(error.into()),
