@@ -45,7 +45,7 @@ pub enum StoreJob {
     Discard,
 }
 
-/// Writes a founder's WAL and store, as `quorumline init` does.
+/// Writes a founder's WAL and store, as `quorumline init` does. If `is_old`, as that of the previous release does.
 pub fn found(
     wal: Arc<dyn Disk>,
     segment_bytes: u64,
@@ -53,10 +53,12 @@ pub fn found(
     store: Arc<dyn Disk>,
     limits: Limits,
     genesis: &Checkpoint,
+    is_old: bool,
 ) {
     let (mut wal, _) = Wal::open(wal, segment_bytes).expect("a new disk works");
     wal.append(&[genesis_record(disk)]).expect("a new disk works");
-    Store::create(store, limits, genesis.slot(), genesis.encode()).expect("a new disk works");
+    let make = if is_old { Store::create } else { Store::found };
+    make(store, limits, genesis.slot(), genesis.encode()).expect("a new disk works");
 }
 
 /// Where a machine keeps its anchors. `boot` counts its reboots.

@@ -85,7 +85,7 @@ impl Host {
             ..Self::new(id, genesis.members().clone())
         };
         let [wal, store] = [&host.disks.wal, &host.disks.store].map(|it| Arc::new(it.clone()));
-        driver::found(wal, u64::MAX, disk, store, env.plan.store, genesis);
+        driver::found(wal, u64::MAX, disk, store, env.plan.store, genesis, env.plan.mixes_releases);
         host
     }
 

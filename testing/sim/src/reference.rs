@@ -61,8 +61,14 @@ pub struct Reference {
 }
 
 impl Reference {
-    pub fn new(genesis: Checkpoint, limits: Limits) -> Self {
-        let machine = Machine::new(limits);
+    /// `is_old` is as in [`crate::driver::found`].
+    pub fn new(genesis: Checkpoint, limits: Limits, is_old: bool) -> Self {
+        let mut machine = Machine::new(limits);
+        if !is_old {
+            machine
+                .adopt_cluster_version(quorumline_version::ClusterVersion::NEWEST)
+                .expect("it is supported");
+        }
         Self {
             memberships: vec![(0, genesis.members().clone())],
             slots: vec![Slot {

@@ -80,7 +80,7 @@ impl World {
             let delay = env.up_to(env.plan.chaos / 2);
             env.schedule(delay, Event::FailedSync);
         }
-        let reference = Reference::new(genesis, env.plan.store.machine);
+        let reference = Reference::new(genesis, env.plan.store.machine, env.plan.mixes_releases);
         Self {
             followers: Followers::new(&mut env),
             env,

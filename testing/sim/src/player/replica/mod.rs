@@ -110,7 +110,15 @@ impl Host {
         let host = |founder: &Member| {
             let disks = Disks::default();
             let (disk, limits) = (founder.disk.expect("a founder votes"), Limits::new(RETAINED_BYTES));
-            driver::found(disks.wal.clone(), wal::SEGMENT_BYTES, disk, disks.store.clone(), limits, &genesis);
+            driver::found(
+                disks.wal.clone(),
+                wal::SEGMENT_BYTES,
+                disk,
+                disks.store.clone(),
+                limits,
+                &genesis,
+                false,
+            );
             let mut host = Host {
                 site: site_of(founder),
                 member: founder.id,

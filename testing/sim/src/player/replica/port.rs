@@ -168,7 +168,7 @@ impl Port {
         append: AppendRequest,
     ) {
         let request = calls::request(append);
-        let append = Append::of(&request);
+        let append = Append::at(backend.store.versions().cluster, &request);
         env.tracer.handle_call_received(
             env.now,
             backend.site,
