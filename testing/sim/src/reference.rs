@@ -58,12 +58,15 @@ pub struct Reference {
     values: BTreeSet<Bytes>,
     holders: Holders,
     keyspace: Keyspace,
+    /// A hash of the rows of a machine that has been told nothing.
+    blank_rows: u64,
 }
 
 impl Reference {
     /// `is_old` is as in [`crate::driver::found`].
     pub fn new(genesis: Checkpoint, limits: Limits, is_old: bool) -> Self {
         let mut machine = Machine::new(limits);
+        let blank_rows = hash(&machine);
         if !is_old {
             machine
                 .adopt_cluster_version(quorumline_version::ClusterVersion::NEWEST)
@@ -88,6 +91,7 @@ impl Reference {
             values: BTreeSet::new(),
             holders: Holders::default(),
             keyspace: Keyspace::default(),
+            blank_rows,
         }
     }
 
@@ -325,10 +329,11 @@ impl Reference {
         let head = store.head();
         let slot = self.slots.get(head.slot as usize).expect("a store is ahead of the log");
         assert_eq!(head.position, slot.position, "a store's position is wrong at slot {}", head.slot);
-        assert_eq!(store.with_machine(hash)?, slot.rows, "a store's machine is wrong at slot {}", head.slot);
-        if head.slot > 0 {
-            assert_eq!(head.checkpoint, slot.checkpoint.encode(), "a store's checkpoint is wrong");
-        }
+        // A store that waits for its first catch-up knows neither the members nor the cluster version.
+        let is_blank = head.checkpoint != slot.checkpoint.encode();
+        assert!(!is_blank || head.slot == 0, "a store's checkpoint is wrong");
+        let rows = if is_blank { self.blank_rows } else { slot.rows };
+        assert_eq!(store.with_machine(hash)?, rows, "a store's machine is wrong at slot {}", head.slot);
         if let Some(page) = answered(list_all(store))? {
             let expected = self.keys_at(page.position);
             let (shown, right) = (positions(&page.entries), positions(expected.values().copied()));
