@@ -6,6 +6,8 @@ folder that `init` wrote, deployed a second time, lost the whole log in the same
 fencing token twice. Release 0.1.0 called all this [incurable](bugs/snapshot-of-a-volume.md), but its argument assumed that a replica
 remembers nothing outside its volume.
 
+The anchor has since come to be [synced before each vote](bugs/106-anchor-was-not-synced.md), which overturns the choice below, and is no longer emptied when it cannot be written.
+
 **Decision.** Each data folder has an *anchor*, 128 bytes in the host's state folder: the boot's ID, the name of the latest start, the number
 of synced WAL records and the store's slot. The folder has a note that names the same start. The verdict is a pure table in
 `replica/src/anchor/verdict.rs`: proven, rebooted, old or moved. [Rebooted voters](rebooted-voters.md) and [moves](moves-begin-a-history.md) have their own entries.

@@ -14,3 +14,5 @@ written again, which matters only if a power loss and damage to its group follow
 
 **Attacked.** A second reader found no hole. `what_a_settled_log_holds_outlasts_any_run_of_refusals_failed_syncs_and_crashes` ran 20,000 seeds of 30 starts each. It fails if `settle` answers yes too early.
 By reading: a peer that was hung up on has no link, so its datagrams are dropped and nothing is sent to it, and the test for a lone voter comes after the WAL's replay. No process test reached the hanging up, so `a_replica_that_cannot_mark_its_last_votes_shuns_its_peers_and_returns_when_it_can` now does. The world `refused-writes` passes.
+
+**Since then** the trusted mark has been shown to lose an append, and [its cure](108-unsynced-mark-was-trusted.md) has replaced the hanging up.

@@ -166,6 +166,7 @@ pub(crate) struct Wal {
     syncing: VecDeque<(Place, u64)>,
     synced_after_slot: u64,
     keep_from: u64,
+    has_synced: bool,
 }
 
 impl Wal {
@@ -225,7 +226,14 @@ impl Wal {
         assert!(end <= self.written.number, "synced a record that we never wrote");
         while let Some(write) = self.syncing.pop_front_if(|(place, _)| place.number <= end) {
             (self.synced, self.synced_after_slot) = write;
+            self.has_synced = true;
         }
+    }
+
+    /// Whether a write of this process has been synced. Until then the votes that it found at its start are neither
+    /// shown nor counted: a failed sync leaves records readable, and the anchor may not have them yet.
+    pub fn has_synced(&self) -> bool {
+        self.has_synced
     }
 
     /// Whether no write is under way or due.

@@ -106,12 +106,39 @@ fn a_disk_that_refuses_even_to_overwrite_only_makes_the_log_wait() {
         let (mut wal, recovered) = open(&disk, 1000).unwrap();
         assert!(!wal.try_append(&record(0)).unwrap());
         if !wal.settle().unwrap() {
-            assert_eq!(wal.end(), u64::from(end) + 2, "only a record beyond the mark is in doubt");
             disk.heal();
             assert!(wal.settle().unwrap());
         }
         assert_eq!(open(&disk.after_power_loss(step), 1000).unwrap().1, recovered);
     }
+}
+
+#[test]
+fn a_mark_whose_sync_may_have_failed_settles_nothing_until_it_is_written_again() {
+    let mut doubted = 0;
+    for step in 0..6 {
+        let disk = SimDisk::new();
+        let (mut wal, _) = open(&disk, 1_000).unwrap();
+        wal.append(&["first".into()]).unwrap();
+        disk.fail_after(step, Fault::SyncFails);
+        doubted += u64::from(wal.append(&["voted".into()]).is_err());
+        disk.fail_after(0, Fault::Refuses);
+        let (mut wal, recovered) = open(&disk, 1_000).unwrap();
+        if !wal.settle().unwrap() {
+            disk.heal();
+            assert!(wal.settle().unwrap());
+        }
+        for seed in 0..8 {
+            let damaged = disk.after_power_loss(seed);
+            let name = damaged.list().unwrap().pop().unwrap();
+            damaged.flip_bit(&name, damaged.open(&name).unwrap().size().unwrap() * 8 - 1);
+            match open(&damaged, 1_000) {
+                Ok((_, found)) => assert_eq!(found, recovered, "step {step}: damage passes for a torn tail"),
+                Err(error) => assert!(matches!(error, OpenError::Damaged { .. }), "{error}"),
+            }
+        }
+    }
+    assert!(doubted >= 2, "the sync of the group and that of its mark must each fail");
 }
 
 #[test]

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use quorumline_replica::consensus::{
-    Checkpoint, DiskId, DiskState, MemberId, Members, SimulatedKeyring, Start, vouch_record,
+    Checkpoint, DiskId, MemberId, Members, SimulatedKeyring, Start, vouch_record,
 };
 use quorumline_replica::{Anchor, AnchorPlace};
 use quorumline_storage::disk::{Disk, SimDisk};
@@ -119,8 +119,6 @@ impl Host {
 
     /// Recovers both disks as the server does, replacing whatever is damaged, and starts a process.
     pub fn start(&mut self, env: &mut Env, reference: &Reference) -> Result<(), Exit> {
-        // Taking hold of a folder syncs it.
-        self.write_anchor_back();
         let segment_bytes = env.plan.wal_segment_bytes;
         let open_wal = || self.without_budget(|| Wal::open(self.mount(&self.disks.wal), segment_bytes));
         let (mut wal, recovered) = match open_wal() {
@@ -206,14 +204,6 @@ impl Host {
         driver::anchor_place(Arc::new(self.anchors.clone()), self.boot)
     }
 
-    /// Whether this stopped machine's anchor would show that such a WAL is old. After a power loss it may not.
-    pub fn would_notice(&self, env: &Env, folder: &SimDisk) -> bool {
-        let folder = Arc::new(folder.copy());
-        let (wal, _) = Wal::open(folder.clone(), env.plan.wal_segment_bytes).expect("a backup is sound");
-        let anchor = Anchor::open(self.anchor_place(), folder, None, wal.end(), 0).expect("its disk works");
-        matches!(anchor.verdict(), DiskState::Old | DiskState::Moved)
-    }
-
     fn open_anchor(&self, env: &mut Env, wal: &Wal) -> std::io::Result<Anchor> {
         // The note and the tag have no budget, so a full volume refuses them as a real one would.
         let mount =
@@ -225,14 +215,6 @@ impl Host {
     /// Boots another machine, or an image of this one, with these anchors.
     pub fn replace_machine(&mut self, anchors: SimDisk) {
         (self.anchors, self.boot) = (anchors, self.boot + 1);
-    }
-
-    /// The kernel writes the anchor back, as it does within half a minute and at every clean shutdown.
-    pub fn write_anchor_back(&self) {
-        self.anchors.heal();
-        for name in self.anchors.list().expect("listing works") {
-            _ = self.anchors.open(&name).and_then(|file| file.sync());
-        }
     }
 
     /// What `quorumline vouch --accept-data-loss` does to a stopped replica's folder. The clock is set to just after 1970, since

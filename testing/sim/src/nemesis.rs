@@ -171,21 +171,14 @@ impl World {
                 self.promise.backups.remove(&id).expect("it is covered");
             let how = self.env.rng.pick(&[Stop::Kill, Stop::PowerLoss]);
             self.stop(id, how);
-            let is_noticed = self.hosts[&id].would_notice(&self.env, &disks.wal);
-            if self.env.plan.restores_images() && is_noticed && self.env.rng.random_ratio(7, 8) {
+            if self.env.plan.restores_images() && self.env.rng.random_ratio(7, 8) {
                 self.replace_disks(id, "is restored from an image", disks, None);
                 self.hosts.get_mut(&id).expect("a victim exists").replace_machine(anchors);
                 self.witness.may_rename.insert(disk);
-            } else if is_noticed {
+            } else {
                 let what =
                     if how == Stop::Kill { "is rolled back" } else { "is rolled back after a power loss" };
                 self.replace_disks(id, what, disks, Some(disk));
-            } else if self.env.plan.restores_images() {
-                self.replace_disks(id, "is rolled back by less than its anchor has lost", disks, None);
-                self.witness.may_rename.insert(disk);
-            } else {
-                // That is as good as a restored machine, which only the endless wait or a witness is safe against.
-                return;
             }
             self.promise.losses.entry(id).and_modify(|loss| loss.back_at = Some(slot));
             return;

@@ -82,6 +82,7 @@ fn old_and_moved_volumes_need_no_witness_and_no_grace() {
     let tally = keeps_every_promise((2_000..2_200).map(Plan::from_seed).map(Plan::with_old_disks));
     let rollbacks = tally["is rolled back"] + tally["is rolled back after a power loss"];
     assert!(rollbacks >= 50 && tally["is moved"] >= 50, "{tally:?}");
+    assert!(tally["is rolled back after a power loss"] >= 20, "{tally:?}");
 }
 
 #[test]
@@ -90,7 +91,6 @@ fn machines_that_are_restored_from_images_lose_nothing_if_the_wait_is_endless() 
     for what in ["is restored from an image", "is restored under the default grace", "returns as a witness"] {
         assert!(tally.get(what).is_some_and(|count| *count >= 50), "too seldom: a replica {what}; {tally:?}");
     }
-    assert!(tally["is rolled back by less than its anchor has lost"] >= 20, "{tally:?}");
 }
 
 #[test]

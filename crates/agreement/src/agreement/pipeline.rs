@@ -91,7 +91,7 @@ impl Agreement {
             slot,
             era: &self.tip.era,
             own_disk: self.disk(),
-            own_trust: self.identity.trust(),
+            own_trust: self.wal.has_synced().then(|| self.identity.trust()),
             peers: &self.peers,
         };
         match self.tally.next_move(&ballot, || self.rng.next_u64()) {

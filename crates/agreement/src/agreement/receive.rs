@@ -264,7 +264,7 @@ impl Agreement {
         let slot = self.recorder.get(id).expect("it was just heard");
         if let Some(value) = slot.decided.clone() {
             self.peers.send(from, &Message::Decided { slot: id, value });
-        } else if slot.synced.step > 0 {
+        } else if slot.synced.step > 0 && self.wal.has_synced() {
             self.peers.send(from, &Message::Register(self.own_vote(id, slot.synced.clone())));
         }
     }

@@ -104,7 +104,7 @@ impl Agreement {
             members_version: applied.members().version,
             history_from: self.history.first_number(),
             lanes: holdings.collect(),
-            backed: self.recorder.backed().clone(),
+            backed: if self.wal.has_synced() { self.recorder.backed().clone() } else { Default::default() },
             backers: self.tally.backers().clone(),
             decided: self.tally.decided().clone(),
             is_idle: self.is_idle(),

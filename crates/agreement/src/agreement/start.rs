@@ -27,7 +27,7 @@ use crate::standing::{DiskState, Standing};
 use crate::store::StoreProgress;
 use crate::wal::{Base, Place, Record, Wal};
 
-/// What a replica starts from. All of it must be synced, not merely readable.
+/// What a replica starts from. The records need only be readable, but all must be synced along with its first write.
 #[derive(Debug)]
 pub struct Start {
     /// Which member we are.

@@ -82,6 +82,21 @@ async fn a_copy_that_was_taken_while_the_replica_ran_shows_though_no_start_came_
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_volume_that_is_rolled_back_with_its_anchor_inside_shows_that_it_is_old() {
+    let mut cluster = Cluster::start(3).await;
+    let parts = [(cluster.data(1), "old-data"), (cluster.anchors(1), "old-anchors")]
+        .map(|(part, name)| (part, cluster.folder(1).join(name)));
+    cluster.kill(&[1, 2]);
+    parts.iter().for_each(|(part, snapshot)| copy(part, snapshot));
+    cluster.spawn(1);
+    put(&cluster, 0, "acknowledged").await;
+    cluster.kill(&[0, 1]);
+    parts.iter().for_each(|(part, snapshot)| copy(snapshot, part));
+    cluster.spawn(1);
+    until_in_doubt(&cluster, 1).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_cluster_that_is_moved_by_copying_waits_for_an_operator_and_one_that_is_renamed_does_not() {
     let mut cluster = Cluster::start(3).await;
     put(&cluster, 0, "kept").await;

@@ -140,13 +140,14 @@ async fn a_replica_whose_disk_refuses_every_write_serves_stale_reads_also_after_
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_replica_that_cannot_mark_its_last_votes_shuns_its_peers_and_returns_when_it_can() {
+async fn a_replica_that_cannot_mark_its_last_votes_serves_stale_reads_and_votes_when_it_can() {
     let cluster = Cluster::found(3, &["init", "--open"]);
     let disk = move_to_disk(&cluster, 0);
     let segment = cluster.data(0).join(format!("wal/wal-{:020}", 0));
     let as_founded = fs::read(&segment).unwrap();
     let mut cluster = cluster.started().await;
     cluster.client_of(0).append(Append::new().put("key", "value")).await.unwrap();
+    cluster.until_applied().await;
     cluster.stop(0).await;
     // With its first marks back, every later record lies beyond them, as after a crash between a group's two syncs.
     fs::OpenOptions::new().write(true).open(&segment).unwrap().write_all_at(&as_founded, 0).unwrap();
@@ -154,9 +155,9 @@ async fn a_replica_that_cannot_mark_its_last_votes_shuns_its_peers_and_returns_w
     disk.set_refusing(true);
     let mut serve = cluster.command_for("serve", 0);
     cluster.spawn_by(0, |_| serve.stderr(Stdio::null()).spawn().unwrap());
-    let hung_up = async || cluster.log(1).contains("too full for it to start voting").then_some(());
-    eventually("it hangs up", hung_up).await;
-    eventually("it gives its status", async || cluster.status(0).await).await;
+    let alone = cluster.client_of(0);
+    eventually("it serves a stale read", async || alone.get("key", Stale).await.ok()?.entry).await;
+    assert!(!eventually("it gives its status", async || cluster.status(0).await).await.voting);
 
     disk.set_refusing(false);
     cluster.until_ready(0).await;

@@ -4,10 +4,13 @@
 //! elsewhere on its host, which says how far the folder has come. The folder has a *note* that names the same start.
 //! [`verdict`] compares the two.
 //!
+//! An anchor that lies on the folder's own volume would be put back with it. It then has an *echo*: a copy in the host's
+//! memory, which shows such a rollback until the next reboot. Without its echo such a folder is never proven.
+//!
 //! Invariants:
-//! - The anchor never claims more than the folder has synced, so an honest folder is never behind it.
-//! - Nothing that the folder has synced is shown to anyone until the anchor records it or has been emptied. That write
-//!   needs no sync: within one boot the page cache is exact, and after a reboot the anchor is still a lower bound.
+//! - The anchor never claims more than the folder has synced, so an honest folder is never behind it. That is why it is
+//!   synced after the WAL, and not beside it.
+//! - No vote is shown until the anchor that records it is synced. While the anchor cannot be written, the votes wait.
 //! - The anchor and the note stay as they were found until the WAL has synced the verdict, so that no crash loses the
 //!   evidence.
 
@@ -28,15 +31,13 @@ use verdict::{Evidence, Found, Note, Record, StartId};
 
 const ANCHOR: &str = AnchorPlace::FILE;
 const NOTE: &str = "last-start";
-/// An empty file that replaces the first note when the disk is full, since it needs no block. It says only that the
-/// folder has a lasting anchor.
+/// Release 0.2.0 wrote this empty file in place of a first note that did not fit. It says only that the folder has a
+/// lasting anchor.
 const STAND_IN: &str = "anchored";
 /// The fixed size of an anchor or a note. It fits in one sector, so no crash tears it, and overwriting it needs no free
 /// space.
 const FILE_BYTES: usize = 128;
 const FORMAT: u8 = quorumline_version::same_at_every_version!(anchor);
-/// An anchor or a note that could not be written is tried again after this many checkpoints. Each try takes a few syncs.
-const RETRY_CHECKPOINTS: u32 = 5;
 
 /// Where a host keeps one data folder's anchor, and what else the host knows of that folder.
 #[derive(Clone, Debug, Default)]
@@ -45,6 +46,10 @@ pub struct AnchorPlace {
     pub disk: Option<Arc<dyn Disk>>,
     /// Whether the anchor's folder survives a reboot, and the replacement of our container.
     pub is_lasting: bool,
+    /// Whether a snapshot of the data's volume would hold the anchor too.
+    pub shares_volume: bool,
+    /// A folder in the host's memory, for the echo of an anchor that shares the data's volume.
+    pub echo: Option<Arc<dyn Disk>>,
     /// The contents of the host's anchors for other folders of the same replica.
     pub others: Vec<Vec<u8>>,
     /// The folder has a stamp of release 0.1.0 that shows it to be a copy.
@@ -69,17 +74,15 @@ pub struct Anchor {
     folder: Arc<dyn Disk>,
     store: Option<Arc<dyn Disk>>,
     /// What the start found.
-    verdict: DiskState,
     evidence: Evidence,
-    /// The random ID of this start, until it has been written to the note and the anchor.
+    /// The random ID of this start, until it has been written to the note.
     unwritten_start: Option<u64>,
-    /// The anchor's file, while it is whole.
+    /// The anchor's file, if it has its full size.
     file: Option<Arc<dyn File>>,
+    echo: Option<Arc<dyn File>>,
     record: Record,
-    /// For how many checkpoints the anchor has not described the folder, because a write has failed.
-    lapsed_for: Option<u32>,
-    /// The folder has neither a note nor the stand-in, so on another host it would pass for one that has never run.
-    lacks_stand_in: bool,
+    /// The last write was refused for lack of space.
+    is_refused: bool,
     problem: Option<io::Error>,
 }
 
@@ -97,9 +100,12 @@ impl Anchor {
         let note: Found<Note> = read(open_if_there(&*folder, NOTE)?.as_deref())?;
         let tags = store.as_deref().map_or(Ok(Vec::new()), tag::read)?;
         let others = place.others.iter().map(|bytes| decode::<Record>(bytes).whole().unwrap_or_default());
+        let echo = place.echo.as_deref().map_or(Ok(None), |disk| open_if_there(disk, ANCHOR))?;
         let evidence = Evidence {
             note,
             anchor: read(file.as_deref())?,
+            needs_echo: place.shares_volume,
+            echo: read::<Record>(echo.as_deref())?.whole().filter(|echo| echo.boot == place.boot),
             wal_end,
             boot: place.boot,
             other: others.max_by_key(|other| (other.start.count, other.wal_end)),
@@ -117,13 +123,12 @@ impl Anchor {
             place,
             folder,
             store,
-            verdict,
             evidence,
             unwritten_start: Some(random),
-            file: record.and(file),
-            record: Record { wal_end, ..record.unwrap_or(unknown) },
-            lapsed_for: None,
-            lacks_stand_in: false,
+            file: file.filter(|file| file.size().is_ok_and(|size| size == FILE_BYTES as u64)),
+            echo: None,
+            record: record.unwrap_or(unknown),
+            is_refused: false,
             problem: None,
         };
         // The previous start may have crashed after writing its note and before updating the anchor.
@@ -136,7 +141,7 @@ impl Anchor {
 
     /// What the folder was found to be.
     pub fn verdict(&self) -> DiskState {
-        self.verdict
+        self.evidence.verdict()
     }
 
     /// Whether this is the very folder that the anchor describes.
@@ -161,7 +166,7 @@ impl Anchor {
     /// Retires the folder whose anchor is in `disk`.
     pub fn retire(disk: &dyn Disk) -> io::Result<()> {
         let record: Record = read(open_if_there(disk, ANCHOR)?.as_deref())?.whole().unwrap_or_default();
-        replace(disk, ANCHOR, &Record { is_retired: true, ..record }).map(drop)
+        replace(disk, ANCHOR, &encode(&Record { is_retired: true, ..record })).map(drop)
     }
 
     /// A slot that the store is known to have synced. A store below it was rolled back, since no crash loses synced
@@ -170,170 +175,116 @@ impl Anchor {
         self.record.store_slot
     }
 
-    /// The error that has just kept the anchor from being updated. The replica keeps running, and the write is retried.
+    /// The error that has just begun to keep the anchor or the note from being written.
     pub fn take_problem(&mut self) -> Option<io::Error> {
         self.problem.take()
     }
 
-    /// Records that the WAL has synced this many records. Call it before they are shown to anyone, including those
-    /// found at the start. After an error the anchor could match an old folder, so the replica must stop.
+    /// Records that the WAL has synced this many records. Call it first with those found at the start, and then after
+    /// each sync. After an error the replica must stop.
     pub fn handle_synced(&mut self, wal_end: u64) -> io::Result<()> {
-        // An incarnation's first write records the verdict, so the evidence may now be replaced.
-        if wal_end > self.evidence.wal_end {
-            self.renew_at(wal_end)?;
-        }
-        if self.lacks_stand_in {
-            self.write_stand_in()?;
-        }
-        self.record.wal_end = wal_end;
-        self.write_progress()
+        // An incarnation's first write records the verdict, so the evidence may then be replaced.
+        self.update(wal_end, wal_end > self.evidence.wal_end)
     }
 
-    /// Whether the records that [`Self::handle_synced`] was told of may be shown. If not, call that again later: on another host
-    /// the folder would still pass for one that has never voted.
+    /// Whether the records that [`Self::handle_synced`] was told of may be shown. If not, call that again later, and add
+    /// nothing to the WAL meanwhile: a WAL that grows beside a half-recorded start looks like a clone's.
     pub fn allows_votes(&self) -> bool {
-        !self.lacks_stand_in
-    }
-
-    fn write_stand_in(&mut self) -> io::Result<()> {
-        match self.folder.create(STAND_IN).and_then(|file| file.sync()).and_then(|()| self.folder.sync()) {
-            Ok(()) => self.lacks_stand_in = false,
-            Err(error) if disk::is_full(&error) => {}
-            Err(error) => return Err(error),
-        }
-        Ok(())
+        // A host that has no place for an anchor counts every start as a reboot.
+        !self.is_refused || self.place.disk.is_none()
     }
 
     /// Records that the store has synced this slot. The anchor's slot is lowered only if the store `is_repaired`, since
     /// the higher slot may have been another log's.
     pub fn handle_stored(&mut self, slot: u64, is_repaired: bool) -> io::Result<()> {
-        self.lapsed_for = self.lapsed_for.map(|checkpoints| checkpoints.wrapping_add(1));
-        if self.lapsed_for.is_some_and(|checkpoints| checkpoints % RETRY_CHECKPOINTS == 0) {
-            self.retry()?;
-        }
         let is_news = slot > self.record.store_slot || (slot < self.record.store_slot && is_repaired);
         if !is_news {
             return Ok(());
         }
         self.record.store_slot = slot;
-        self.write_progress()
+        // If there is no space, the next write brings the slot along.
+        self.write().or_else(|error| if disk::is_full(&error) { Ok(()) } else { Err(error) })
     }
 
-    /// Opens and renews the anchor again, as a start does. Otherwise one failed write would leave the folder unguarded
-    /// until the next restart.
-    fn retry(&mut self) -> io::Result<()> {
-        if self.place.disk.is_none() || self.unwritten_start.is_some() {
-            return Ok(());
+    /// Rewrites the note and the anchor to match the folder as it was found, which erases any evidence against it. This
+    /// is for a folder without a WAL.
+    pub fn renew(&mut self) -> io::Result<()> {
+        self.update(self.evidence.wal_end, true)
+    }
+
+    fn update(&mut self, wal_end: u64, may_renew: bool) -> io::Result<()> {
+        let unwritten_start = self.unwritten_start.filter(|_| may_renew);
+        let written = unwritten_start.map_or(Ok(()), |random| self.write_note(random, wal_end));
+        let written = written.and_then(|()| {
+            self.record.wal_end = wal_end;
+            self.write()
+        });
+        let was_refused = std::mem::replace(&mut self.is_refused, written.is_err());
+        match written {
+            Err(error) if disk::is_full(&error) && was_refused => {}
+            Err(error) if disk::is_full(&error) => self.problem = Some(error),
+            written => return written,
         }
-        let (place, folder, store) = (self.place.clone(), self.folder.clone(), self.store.clone());
-        let random = self.record.start.random.wrapping_add(1);
-        let mut next = Self::open(place, folder, store, self.record.wal_end, random)?;
-        (next.verdict, next.record.store_slot) = (self.verdict, self.record.store_slot);
-        next.renew()?;
-        *self = Self { problem: None, ..next };
         Ok(())
     }
 
-    fn write_progress(&mut self) -> io::Result<()> {
-        match self.evidence.anchor.whole() {
-            _ if self.unwritten_start.is_none() => self.overwrite(false),
-            // Complete an interrupted start durably before the WAL grows.
-            Some(found) if self.is_matched() => self.overwrite(found.start != self.record.start),
-            _ => Ok(()),
-        }
-    }
-
-    /// Rewrites the note and the anchor to match the folder as it is now, which erases any evidence against it. A
-    /// second call does nothing.
-    pub fn renew(&mut self) -> io::Result<()> {
-        self.renew_at(self.record.wal_end)
-    }
-
-    fn renew_at(&mut self, wal_end: u64) -> io::Result<()> {
-        let Some(random) = self.unwritten_start.take() else { return Ok(()) };
-        let noted = self.evidence.note.whole();
-        let known = [noted.map(|note| note.start), self.evidence.other.map(|other| other.start)];
+    /// Names this start in the folder. If a disk is full, this may be tried again.
+    fn write_note(&mut self, random: u64, wal_end: u64) -> io::Result<()> {
+        let Evidence { note, other, echo, .. } = self.evidence;
+        let noted = note.whole();
+        let known = [noted.map(|it| it.start), other.map(|it| it.start), echo.map(|it| it.start)];
         let count = known.iter().flatten().fold(self.record.start.count, |count, it| count.max(it.count));
         let start = StartId { count: count.saturating_add(1), random };
         // A crash after the note must find the anchor as the note describes it, or the folder would look moved.
-        if self.is_matched() {
-            self.overwrite(true)?;
-        }
-        let is_reserved =
-            self.reserve().map(|()| true).or_else(|error| self.give_up(error).map(|()| false))?;
+        self.write()?;
+        self.reserve()?;
         let old_tag = self.store.as_deref().map_or(Ok(None), tag::settle)?;
-        let proven = noted.filter(|_| self.evidence.verdict() == DiskState::Proven);
+        let proven = noted.filter(|_| self.verdict() == DiskState::Proven);
         let new_tag = proven.and_then(|note| note.tags[1]).unwrap_or(random);
         let note = Note {
             start,
             previous: self.is_matched().then_some((self.record.start, self.record.wal_end)),
-            has_lasting_anchor: is_reserved && self.place.is_lasting,
+            has_lasting_anchor: self.file.is_some() && self.place.is_lasting,
             tags: [old_tag, Some(new_tag)],
             wal_end: Some(wal_end),
         };
-        self.record.is_retired = false;
-        match replace(&*self.folder, NOTE, &note) {
-            Ok(_) => {
-                self.record.start = start;
-                self.store.as_deref().map_or(Ok(()), |store| tag::replace(store, old_tag, new_tag))?;
-            }
-            Err(error) if !disk::is_full(&error) => return Err(error),
+        let start = match replace(&*self.folder, NOTE, &encode(&note)) {
             // With no space for a new note, keep using the previous start's ID.
-            Err(_) if self.is_matched() => {}
-            // An emptied anchor would let this folder's snapshots pass as merely rebooted. So give it a start ID that
-            // no folder has.
-            Err(error) if self.is_refuted() => {
-                self.record.start.random = random;
-                (self.lapsed_for, self.problem) = (Some(0), Some(error));
+            Err(error) if disk::is_full(&error) && self.is_matched() => self.record.start,
+            replaced => {
+                replaced?;
+                self.store.as_deref().map_or(Ok(()), |store| tag::replace(store, old_tag, new_tag))?;
+                start
             }
-            Err(error) => {
-                self.record.start.random = random;
-                self.lacks_stand_in =
-                    note.has_lasting_anchor && noted.is_none() && !self.evidence.has_stand_in;
-                return self.give_up(error);
-            }
-        }
-        self.record.boot = self.place.boot;
-        match self.place.disk.as_deref().filter(|_| is_reserved && self.file.is_none()) {
-            Some(disk) => match replace(disk, ANCHOR, &self.record) {
-                Ok(file) => self.file = Some(file),
-                Err(error) => self.give_up(error)?,
-            },
-            None => self.overwrite(true)?,
-        }
-        let is_outdated = |name: &String| {
-            name.starts_with(AnchorPlace::STAMP_PREFIX) || (name == STAND_IN && self.lapsed_for.is_none())
         };
+        self.record = Record { start, wal_end, boot: self.place.boot, is_retired: false, ..self.record };
+        self.unwritten_start = None;
+        // Without an echo the next start counts as a reboot, which is safe.
+        self.echo = self.place.echo.as_deref().and_then(|disk| disk.create(ANCHOR).ok());
+        let is_outdated = |name: &String| name.starts_with(AnchorPlace::STAMP_PREFIX) || name == STAND_IN;
         self.folder.list()?.into_iter().filter(is_outdated).try_for_each(|name| self.folder.remove(&name))
     }
 
-    /// Makes sure that there is an anchor, if only an empty one.
-    fn reserve(&self) -> io::Result<()> {
-        let disk = self.place.disk.as_ref().ok_or_else(|| io::Error::other("there is no folder for it"))?;
+    /// Makes sure that the anchor has its file and its space, if only filled with zeros.
+    fn reserve(&mut self) -> io::Result<()> {
+        let Some(disk) = &self.place.disk else { return Ok(()) };
         if self.file.is_none() {
-            disk.create(&draft(ANCHOR))?.sync()?;
-            disk.rename(&draft(ANCHOR), ANCHOR)?;
+            self.file = Some(replace(&**disk, ANCHOR, &[0; FILE_BYTES])?);
         }
         disk.sync()
     }
 
-    fn overwrite(&mut self, must_sync: bool) -> io::Result<()> {
-        let Some(file) = &self.file else { return Ok(()) };
-        let written = file.write_at(0, &encode(&self.record));
-        written
-            .and_then(|()| if must_sync { file.sync() } else { Ok(()) })
-            .or_else(|error| self.give_up(error))
-    }
-
-    /// Empties an anchor that cannot be updated. A stale one would match a folder that has lost the later votes.
-    fn give_up(&mut self, problem: io::Error) -> io::Result<()> {
-        (self.file, self.lapsed_for, self.problem) = (None, Some(0), Some(problem));
-        let file = self.place.disk.as_deref().map_or(Ok(None), |disk| open_if_there(disk, ANCHOR));
-        let emptied =
-            file.and_then(|file| file.map_or(Ok(()), |file| file.resize(0).and_then(|()| file.sync())));
-        emptied.map_err(|error| {
-            io::Error::other(format!("the anchor can be neither written nor emptied: {error}"))
-        })
+    /// Writes the anchor and syncs it, unless it is still evidence against the folder.
+    fn write(&self) -> io::Result<()> {
+        let may_write = self.unwritten_start.is_none() || self.is_matched();
+        let Some(file) = self.file.as_ref().filter(|_| may_write) else { return Ok(()) };
+        let bytes = encode(&self.record);
+        if let Some(echo) = &self.echo {
+            // A stale echo would prove a folder that has lost the later votes, and an empty one proves nothing.
+            echo.write_at(0, &bytes).or_else(|_| echo.resize(0))?;
+        }
+        file.write_at(0, &bytes)?;
+        file.sync()
     }
 }
 
@@ -349,9 +300,9 @@ fn draft(name: &str) -> String {
 }
 
 /// Puts a new file in place of any that has this name, atomically and durably.
-fn replace(disk: &dyn Disk, name: &str, content: &impl Serialize) -> io::Result<Arc<dyn File>> {
+fn replace(disk: &dyn Disk, name: &str, content: &[u8]) -> io::Result<Arc<dyn File>> {
     let file = disk.create(&draft(name))?;
-    file.write_at(0, &encode(content))?;
+    file.write_at(0, content)?;
     file.sync()?;
     disk.rename(&draft(name), name)?;
     disk.sync().map(|()| file)

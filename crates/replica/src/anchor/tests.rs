@@ -19,6 +19,8 @@ struct Host {
     boot: u64,
     starts: u64,
     is_fleeting: bool,
+    /// The host's memory, if its anchors share the data's volume.
+    echoes: Option<SimDisk>,
 }
 
 impl Host {
@@ -28,6 +30,8 @@ impl Host {
             disk: Some(Arc::new(self.anchors.clone())),
             is_lasting: !self.is_fleeting,
             boot: Some(self.boot),
+            shares_volume: self.echoes.is_some(),
+            echo: self.echoes.clone().map(|disk| Arc::new(disk) as _),
             ..AnchorPlace::default()
         };
         let (wal, store) = (Arc::new(folder.0.clone()), Arc::new(folder.2.clone()));
@@ -48,11 +52,12 @@ impl Host {
     }
 }
 
+/// Fails where a replica would stop, or wait for space.
 fn sync(anchor: &mut Anchor, folder: &mut Folder, records: u64) -> io::Result<()> {
-    anchor.handle_synced(folder.1)?;
-    (0..records).try_for_each(|_| {
-        folder.1 += 1;
-        anchor.handle_synced(folder.1)
+    (0..=records).try_for_each(|record| {
+        folder.1 += record.min(1);
+        anchor.handle_synced(folder.1)?;
+        anchor.allows_votes().then_some(()).ok_or_else(|| io::ErrorKind::StorageFull.into())
     })
 }
 
@@ -99,7 +104,7 @@ fn a_folder_is_moved_on_another_host_and_again_when_it_comes_back() {
 #[test]
 fn a_folder_that_has_run_once_on_a_clone_is_moved_though_its_own_host_has_done_nothing_since() {
     let (mut host, mut folder) = after_one_run();
-    Host { anchors: host.anchors.copy(), boot: 7, ..host }.run(&mut folder);
+    Host { anchors: host.anchors.copy(), boot: 7, echoes: None, ..host }.run(&mut folder);
     assert_eq!(host.open(&folder).verdict(), Moved);
 }
 
@@ -108,7 +113,8 @@ fn a_folder_from_a_clone_of_the_machine_is_not_proven_though_its_wal_is_longer()
     let (mut host, mut folder) = <(Host, Folder)>::default();
     let mut anchor = host.open(&folder);
     sync(&mut anchor, &mut folder, 1).unwrap();
-    let (mut clone, mut copy) = (Host { anchors: host.anchors.copy(), boot: 7, ..host }, folder.snapshot());
+    let (mut clone, mut copy) =
+        (Host { anchors: host.anchors.copy(), boot: 7, echoes: None, ..host }, folder.snapshot());
     sync(&mut anchor, &mut folder, 1).unwrap();
     for _ in 0..2 {
         clone.run(&mut copy);
@@ -131,6 +137,38 @@ fn a_power_loss_leaves_an_honest_folder_rebooted_and_one_of_an_earlier_run_old()
 }
 
 #[test]
+fn a_power_loss_hides_no_rollback_even_by_one_record_or_slot() {
+    for seed in 0..50 {
+        let (mut host, mut folder) = after_one_run();
+        let mut anchor = host.open(&folder);
+        sync(&mut anchor, &mut folder, 2).unwrap();
+        let snapshot = folder.snapshot();
+        sync(&mut anchor, &mut folder, 1).unwrap();
+        let stored = (seed % 2 == 0).then(|| anchor.handle_stored(7, false).unwrap());
+        host.lose_power(&mut folder, seed);
+        assert_eq!([&snapshot, &folder].map(|it| host.open(it).verdict()), [Old, Rebooted], "seed {seed}");
+        assert_eq!(host.open(&folder).store_slot(), stored.map_or(0, |()| 7), "seed {seed}");
+    }
+}
+
+#[test]
+fn votes_wait_for_an_anchor_that_is_refused_and_it_still_shows_what_came_before() {
+    let (mut host, mut folder) = after_one_run();
+    let mut anchor = host.open(&folder);
+    sync(&mut anchor, &mut folder, 1).unwrap();
+    let snapshot = folder.snapshot();
+    sync(&mut anchor, &mut folder, 1).unwrap();
+    host.anchors.fail_after(0, Fault::Refuses);
+    folder.1 += 1;
+    anchor.handle_synced(folder.1).unwrap();
+    assert!(!anchor.allows_votes());
+    host.anchors.heal();
+    assert_eq!([&snapshot, &folder].map(|it| host.open(it).verdict()), [Old, Proven]);
+    anchor.handle_synced(folder.1).unwrap();
+    assert!(anchor.allows_votes());
+}
+
+#[test]
 fn an_anchor_that_goes_with_its_container_asks_for_no_operator() {
     let (mut host, mut folder) = (Host { is_fleeting: true, ..Host::default() }, Folder::default());
     assert_eq!([host.run(&mut folder), host.run(&mut folder)], [Rebooted, Proven]);
@@ -138,30 +176,60 @@ fn an_anchor_that_goes_with_its_container_asks_for_no_operator() {
     assert_eq!(host.run(&mut folder), Rebooted);
 }
 
+#[test]
+fn an_anchor_that_is_put_back_with_its_folder_proves_nothing() {
+    let (mut host, mut folder) =
+        (Host { echoes: Some(SimDisk::new()), ..Host::default() }, Folder::default());
+    let mut snapshots = Vec::new();
+    for verdict in [Rebooted, Proven, Proven] {
+        let mut anchor = host.open(&folder);
+        assert_eq!(anchor.verdict(), verdict);
+        for _ in 0..2 {
+            snapshots.push((folder.snapshot(), host.anchors.copy()));
+            sync(&mut anchor, &mut folder, 1).unwrap();
+        }
+    }
+    let echoes = host.echoes.clone();
+    // The first is from before there was an anchor.
+    for (snapshot, anchors) in snapshots.drain(1..) {
+        host.anchors = anchors;
+        // A new container has lost the echo.
+        for (echoes, verdict) in [(echoes.clone(), Old), (Some(SimDisk::new()), Rebooted)] {
+            host.echoes = echoes;
+            for _ in 0..2 {
+                let mut anchor = host.open(&snapshot);
+                assert_eq!(anchor.verdict(), verdict);
+                anchor.handle_synced(snapshot.1).and_then(|()| anchor.handle_stored(9, true)).unwrap();
+            }
+        }
+    }
+}
+
 /// Each run ends at a random step, by a fault of any disk, and is followed by a restart or a power loss.
 #[test]
-fn no_series_of_crashes_makes_an_honest_folder_old_or_moved_or_proves_one_that_lacks_what_was_shown() {
+fn no_series_of_crashes_makes_an_honest_folder_old_or_moved_or_passes_one_that_lacks_what_was_shown() {
     for seed in 0..9_000u32 {
-        let (mut host, mut folder) = <(Host, Folder)>::default();
-        let mut outdated = Vec::new();
+        let mut host = Host { echoes: (seed % 4 == 0).then(SimDisk::new), ..Host::default() };
+        let (mut folder, mut outdated) = (Folder::default(), Vec::new());
         for run in 0..6 {
             let draw =
                 |of: u32, count: u32| crc32c::crc32c(format!("{seed} {run} {of}").as_bytes()) / 7 % count;
-            assert!(outdated.iter().all(|it| host.open(it).verdict() != Proven), "seed {seed}, run {run}");
+            assert!(outdated.iter().all(|it| host.open(it).verdict() == Old), "seed {seed}, run {run}");
             let mut anchor = host.open(&folder);
             assert!(matches!(anchor.verdict(), Proven | Rebooted), "seed {seed}, run {run}: {anchor:?}");
-            let fault = [Fault::Dead, Fault::Full, Fault::SyncFails][draw(0, 3) as usize];
-            [&host.anchors, &folder.0, &folder.2][draw(1, 3) as usize].fail_after(draw(2, 13).into(), fault);
-            let is_running = (0..3).all(|_| {
+            let fault = [Fault::Dead, Fault::Full, Fault::Refuses, Fault::SyncFails][draw(0, 4) as usize];
+            [&host.anchors, &folder.0, &folder.2][draw(1, 3) as usize].fail_after(draw(2, 17).into(), fault);
+            let ending = (0..3).try_for_each(|_| {
                 let before = folder.snapshot();
-                sync(&mut anchor, &mut folder, 1).map(|()| outdated.push(before)).is_ok()
+                sync(&mut anchor, &mut folder, 1).map(|()| outdated.push(before))
             });
-            // The anchor is tried again, and the fault may strike there too.
-            if is_running && draw(5, 2) == 0 {
+            // What found no space is tried again, and the fault may strike there too.
+            if ending.is_err_and(|error| disk::is_full(&error)) && draw(5, 2) == 0 {
                 [&host.anchors, &folder.0, &folder.2].into_iter().for_each(SimDisk::heal);
                 [&host.anchors, &folder.0, &folder.2][draw(6, 3) as usize]
                     .fail_after(draw(7, 13).into(), fault);
-                _ = (0..RETRY_CHECKPOINTS).try_for_each(|_| anchor.handle_stored(0, false));
+                let before = folder.snapshot();
+                _ = sync(&mut anchor, &mut folder, 1).map(|()| outdated.push(before));
             }
             [&host.anchors, &folder.0, &folder.2].into_iter().for_each(SimDisk::heal);
             if draw(3, 3) == 0 {
@@ -172,64 +240,47 @@ fn no_series_of_crashes_makes_an_honest_folder_old_or_moved_or_proves_one_that_l
 }
 
 #[test]
-fn a_full_disk_stops_nobody() {
-    for is_the_anchors in [false, true] {
-        let (mut host, mut folder) = <(Host, Folder)>::default();
-        let mut anchor = host.open(&folder);
-        let full = if is_the_anchors { host.anchors.clone() } else { folder.0.clone() };
-        full.fail_after(0, Fault::Full);
-        sync(&mut anchor, &mut folder, 3).unwrap();
-        assert!(anchor.take_problem().is_some_and(|problem| disk::is_full(&problem)));
-        full.heal();
-        assert_eq!([host.run(&mut folder), host.run(&mut folder)], [Rebooted, Proven]);
+fn a_full_disk_holds_up_no_folder_that_has_run_before_even_if_its_anchor_is_damaged() {
+    for (is_the_anchors, is_damaged) in [(false, false), (true, false), (true, true)] {
+        let (mut host, mut folder) = after_one_run();
+        is_damaged.then(|| host.anchors.flip_bit(ANCHOR, 0));
+        if is_the_anchors { &host.anchors } else { &folder.0 }.fail_after(0, Fault::Full);
+        let snapshot = folder.snapshot();
+        host.run(&mut folder);
+        assert_eq!([&snapshot, &folder].map(|it| host.open(it).verdict()), [Old, Proven]);
     }
 }
 
 #[test]
-fn an_anchor_that_a_full_disk_has_refused_is_written_once_there_is_space() {
-    for is_the_anchors in [false, true] {
+fn a_first_start_on_a_full_disk_votes_once_a_rollback_or_a_move_would_show() {
+    for (is_the_anchors, restarts) in [(false, 0), (false, 2), (true, 0), (true, 2)] {
         let (mut host, mut folder) = <(Host, Folder)>::default();
-        let mut anchor = host.open(&folder);
-        let full = if is_the_anchors { host.anchors.clone() } else { folder.0.clone() };
+        let (snapshot, full) =
+            (folder.snapshot(), if is_the_anchors { &host.anchors } else { &folder.0 }.clone());
         full.fail_after(0, Fault::Full);
-        sync(&mut anchor, &mut folder, 3).unwrap();
-        let snapshot = folder.snapshot();
+        let mut starts = (0..=restarts).map(|_| {
+            let mut anchor = host.open(&folder);
+            assert!(anchor.verdict() == Rebooted && sync(&mut anchor, &mut folder, 1).is_err());
+            assert!(anchor.take_problem().is_some_and(|problem| disk::is_full(&problem)));
+            assert!(sync(&mut anchor, &mut folder, 0).is_err() && anchor.take_problem().is_none());
+            anchor.handle_stored(7, false).map(|()| anchor).unwrap()
+        });
+        let mut anchor = starts.by_ref().last().unwrap();
         full.heal();
-        (0..RETRY_CHECKPOINTS).for_each(|_| anchor.handle_stored(7, false).unwrap());
+        sync(&mut anchor, &mut folder, 0).unwrap();
         assert_eq!([&snapshot, &folder].map(|it| host.open(it).verdict()), [Old, Proven]);
         assert_eq!(host.open(&folder).store_slot(), 7);
+        assert_eq!(Host { boot: 7, ..Host::default() }.open(&folder).verdict(), Moved);
     }
 }
 
 #[test]
-fn a_folder_that_had_no_room_for_its_first_note_is_moved_on_another_host() {
-    for (is_fleeting, elsewhere) in [(false, Moved), (true, Rebooted)] {
-        let (mut host, mut folder) = (Host { is_fleeting, ..Host::default() }, Folder::default());
-        let mut anchor = host.open(&folder);
-        folder.0.fail_after(0, Fault::Full);
-        sync(&mut anchor, &mut folder, 1).unwrap();
-        folder.0.heal();
-        sync(&mut anchor, &mut folder, 1).unwrap();
-        host.lose_power(&mut folder, 0);
-        assert_eq!(Host { boot: 7, ..Host::default() }.open(&folder).verdict(), elsewhere);
-        assert_eq!([host.run(&mut folder), host.run(&mut folder)], [Rebooted, Proven]);
-        assert_eq!(folder.0.list().unwrap(), [NOTE]);
-    }
-}
-
-#[test]
-fn a_folder_that_refuses_even_an_empty_file_votes_only_once_a_move_would_show() {
+fn a_folder_whose_first_note_did_not_fit_under_the_last_release_is_moved_on_another_host() {
     let (mut host, mut folder) = <(Host, Folder)>::default();
-    folder.0.fail_after(0, Fault::Full);
-    for has_room in [false, false, true] {
-        let mut anchor = host.open(&folder);
-        sync(&mut anchor, &mut folder, 1).unwrap();
-        (0..RETRY_CHECKPOINTS).for_each(|_| anchor.handle_stored(0, false).unwrap());
-        has_room.then(|| folder.0.heal());
-        sync(&mut anchor, &mut folder, 0).unwrap();
-        let elsewhere = Host { boot: 7, ..Host::default() }.open(&folder).verdict();
-        assert_eq!((anchor.allows_votes(), elsewhere == Moved), (has_room, has_room));
-    }
+    host.anchors.create(ANCHOR).and(folder.0.create(STAND_IN)).unwrap();
+    assert_eq!(Host { boot: 7, ..Host::default() }.open(&folder).verdict(), Moved);
+    assert_eq!([host.run(&mut folder), host.run(&mut folder)], [Rebooted, Proven]);
+    assert_eq!(folder.0.list().unwrap(), [NOTE]);
 }
 
 #[test]
@@ -240,11 +291,11 @@ fn an_old_folder_with_no_room_for_a_note_is_still_old_when_it_is_put_back_again(
     let mut full = snapshot.snapshot();
     let mut anchor = host.open(&full);
     full.0.fail_after(0, Fault::Full);
-    sync(&mut anchor, &mut full, 9).unwrap();
-    assert_eq!([&snapshot, &folder].map(|it| host.open(it).verdict()), [Old, Old]);
+    sync(&mut anchor, &mut full, 9).unwrap_err();
+    assert_eq!([&snapshot, &full].map(|it| host.open(it).verdict()), [Old, Old]);
     full.0.heal();
-    (0..RETRY_CHECKPOINTS).for_each(|_| anchor.handle_stored(0, false).unwrap());
-    assert_eq!([&snapshot, &full].map(|it| host.open(it).verdict()), [Old, Proven]);
+    sync(&mut anchor, &mut full, 0).unwrap();
+    assert_eq!([&snapshot, &folder, &full].map(|it| host.open(it).verdict()), [Old, Old, Proven]);
 }
 
 #[test]

@@ -44,7 +44,7 @@ pub struct Record {
 #[derive(Clone, Copy, Debug)]
 pub enum Found<T> {
     Nothing,
-    /// An empty or damaged file. An anchor that cannot be kept current is emptied.
+    /// A blank or damaged file.
     Unreadable,
     Whole(T),
 }
@@ -59,6 +59,10 @@ impl<T> Found<T> {
 pub struct Evidence {
     pub note: Found<Note>,
     pub anchor: Found<Record>,
+    /// The anchor could have been put back together with the folder.
+    pub needs_echo: bool,
+    /// The anchor's copy in memory, if it is from the present boot.
+    pub echo: Option<Record>,
     pub wal_end: u64,
     /// The present boot, if the system tells one from another.
     pub boot: Option<u64>,
@@ -74,8 +78,11 @@ pub struct Evidence {
 
 impl Evidence {
     pub fn verdict(&self) -> DiskState {
-        match self.verdict_on_wal() {
-            _ if self.has_strange_store => DiskState::Old,
+        // An echo speaks only against its own anchor. One that an operator has deleted was not put back.
+        let by_echo = self.anchor.whole().and(self.echo).map(|echo| self.verdict_on_wal(Found::Whole(echo)));
+        match self.verdict_on_wal(self.anchor) {
+            _ if self.has_strange_store || by_echo == Some(DiskState::Old) => DiskState::Old,
+            DiskState::Proven if self.needs_echo && by_echo != Some(DiskState::Proven) => DiskState::Rebooted,
             DiskState::Moved if self.is_behind_other() => DiskState::Old,
             verdict => verdict,
         }
@@ -87,9 +94,9 @@ impl Evidence {
         both.is_some_and(|(note, other)| self.compare(note, other) == DiskState::Old)
     }
 
-    fn verdict_on_wal(&self) -> DiskState {
+    fn verdict_on_wal(&self, anchor: Found<Record>) -> DiskState {
         use Found::{Nothing, Unreadable, Whole};
-        match (self.note, self.anchor) {
+        match (self.note, anchor) {
             (Whole(note), Whole(anchor)) => self.compare(note, anchor),
             // The folder is from before its first start here, like the one that `init` wrote.
             (Nothing, Whole(_)) => DiskState::Old,

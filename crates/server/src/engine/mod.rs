@@ -30,7 +30,6 @@ mod turns;
 mod wal_reader;
 mod wal_writer;
 
-use std::io;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::sync::{Arc, mpsc};
 use std::thread::{self, JoinHandle};
@@ -218,7 +217,7 @@ impl Engine {
         let (me, epoch) = (membership.member, Instant::now());
         let credentials = TlsFolder::of(config).peer()?;
         let keyring = Arc::new(PeerKeyring::new(&credentials).map_err(cannot_open_peer_port)?);
-        let (store, mut wal, recovered, mut anchor) = folder.open(config)?;
+        let (store, wal, recovered, mut anchor) = folder.open(config)?;
         let start = Start {
             me,
             keyring: keyring.clone(),
@@ -238,14 +237,6 @@ impl Engine {
                 }
                 started => started.context("cannot read the write-ahead log")?,
             };
-        let is_settled = wal.settle().map_err(Failure::from)?;
-        // A lone voter would act on unsynced votes without any peer, so it must not start on an unsettled WAL.
-        if !is_settled && replica.members().quorum() == 1 {
-            return Err(Failure::from(io::Error::from(io::ErrorKind::StorageFull)).into());
-        }
-        if is_settled {
-            anchor.handle_synced(wal.end()).map_err(Failure::from)?;
-        }
         report_findings(&mut replica, &folder, &store, &mut anchor, whole_under)?;
 
         let (mailbox, metrics) = (Arc::new(Mailbox::default()), Metrics::default());
@@ -277,7 +268,6 @@ impl Engine {
             barrier_cursor: u64::MAX.into(),
             is_lane_empty: Default::default(),
             is_wal_closing: Default::default(),
-            is_wal_settled: is_settled.into(),
             runtime: tokio::runtime::Handle::current(),
             draining: CancellationToken::new(),
             halt: Halt::default(),

@@ -4,7 +4,6 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::SeqCst;
 use std::sync::mpsc::Sender;
 use std::time::{Duration, Instant};
 
@@ -119,9 +118,6 @@ impl ReplicaLoop {
 
     fn handle_event(&self, replica: &mut Replica, now: Duration, peer: MemberId, event: Event) {
         match event {
-            Event::Connected { .. } if !self.shared.is_wal_settled.load(SeqCst) => {
-                self.shared.transport.disconnect(peer.0, "its disk is too full for it to start voting");
-            }
             Event::Connected { datagram_bytes } => replica.handle_connected(now, peer, datagram_bytes),
             Event::Disconnected => replica.handle_disconnected(peer),
             Event::Encrypted(packets) => packets.iter().for_each(|it| replica.send_encrypted(now, peer, it)),

@@ -45,8 +45,6 @@ pub struct Shared {
     pub status: Mutex<Arc<ReplicaStatus>>,
     pub heartbeat: Mutex<ClientHeartbeat>,
     pub metrics: Metrics,
-    /// Until the WAL is settled no peer may hear of our votes, so the replica runs as if it were cut off.
-    pub is_wal_settled: AtomicBool,
     /// The store's renewal cursor after the last slot that may have held a barrier. It is `u64::MAX` until one is applied.
     pub barrier_cursor: AtomicU64,
     /// None of this replica's commands is waiting for a decision.
@@ -66,7 +64,7 @@ impl Shared {
         let mut anchor = self.anchor.lock();
         self.disk_calls.watch(|| update(&mut anchor))?;
         if let Some(error) = anchor.take_problem() {
-            tracing::warn!(%error, "cannot write the data folder's anchor, and will try again. A start before then counts as a reboot, or keeps the folder's doubt");
+            tracing::warn!(%error, "there is no space for the data folder's anchor or for its note, and this replica's votes wait for them");
         }
         Ok(())
     }

@@ -1,4 +1,4 @@
-//! The one thread whose sync an append waits for. What arrives during a sync shares the next.
+//! The one thread whose syncs an append waits for: the WAL's, and then the anchor's. What arrives meanwhile shares the next.
 
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::mpsc::{Receiver, RecvTimeoutError};
@@ -19,8 +19,9 @@ pub fn run(shared: &Shared, turns: &Turns, mut wal: Wal, writes: &Receiver<Write
             return Ok(());
         }
     }
-    shared.update_anchor(|anchor| anchor.handle_synced(wal.end()))?;
-    shared.is_wal_settled.store(true, SeqCst);
+    if !record_in_anchor(shared, wal.end())? {
+        return Ok(());
+    }
     loop {
         let first = match writes.recv_timeout(CHECKPOINT_INTERVAL) {
             Ok(write) => write,
@@ -54,16 +55,25 @@ pub fn run(shared: &Shared, turns: &Turns, mut wal: Wal, writes: &Receiver<Write
                 return Ok(());
             }
         }
-        shared.update_anchor(|anchor| anchor.handle_synced(end))?;
-        while !shared.anchor.lock().allows_votes() {
-            if !shared.halt.sleep(CHORE_INTERVAL) {
-                return Ok(());
-            }
-            shared.update_anchor(|anchor| anchor.handle_synced(end))?;
+        if !record_in_anchor(shared, end)? {
+            return Ok(());
         }
         shared.metrics.wal_sync_seconds.observe(started.elapsed().as_secs_f64());
         shared.mailbox.post_synced(end);
         turns.take_or_wake();
         shared.disk_calls.watch(|| wal.trim(keep_from))?;
+    }
+}
+
+/// Waits until the anchor has synced that the WAL has this many records. Returns false if the replica stops first.
+fn record_in_anchor(shared: &Shared, end: u64) -> Result<bool, Failure> {
+    loop {
+        shared.update_anchor(|anchor| anchor.handle_synced(end))?;
+        if shared.anchor.lock().allows_votes() {
+            return Ok(true);
+        }
+        if !shared.halt.sleep(CHORE_INTERVAL) {
+            return Ok(false);
+        }
     }
 }

@@ -23,6 +23,8 @@ use xxhash_rust::xxh3::xxh3_64;
 const DIR_VARIABLE: &str = "QUORUMLINE_ANCHOR_DIR";
 /// Any change of its value counts as a reboot, for tests and drills. It cannot hide a real one.
 const BOOT_VARIABLE: &str = "QUORUMLINE_BOOT";
+/// A folder that no volume holds, and that lasts until the next reboot.
+const MEMORY: &str = "/dev/shm";
 
 /// A folder that may hold anchors.
 struct Root {
@@ -33,25 +35,51 @@ struct Root {
 
 /// Finds or makes the place for the anchor of the folder `data`, and locks it. `chosen` is the operator's folder for anchors.
 pub fn find_anchor(owner: &str, data: &Path, chosen: Option<&Path>) -> Result<AnchorPlace> {
-    find_among(owner, data, chosen, |_| true)
+    let (place, root) = find_among(owner, data, chosen, |_| true)?;
+    let Some(root) = root.filter(|root| device(root) == device(data)) else { return Ok(place) };
+    if device(data) != device(Path::new("/")) && !is_volatile(data) {
+        warn!(
+            anchors = %root.display(),
+            "the data folder's anchor lies on the data's own volume, so a snapshot of that volume which is put back across a \
+             reboot looks like a power loss. Set `anchor_dir` or {DIR_VARIABLE} to a folder of the host, outside that volume"
+        );
+    }
+    let echo = lock_echo(owner, data, &root).inspect_err(|error| {
+        warn!(%error, "the anchor shares the data's volume and cannot be copied to {MEMORY}, so every start counts as a reboot");
+    });
+    Ok(AnchorPlace { shares_volume: true, echo: echo.ok().map(|disk| Arc::new(disk) as _), ..place })
+}
+
+/// Locks the folder for the echo of an anchor in `root`. It goes by paths alone, since a rollback may change devices and inodes.
+fn lock_echo(owner: &str, data: &Path, root: &Path) -> io::Result<RealDisk> {
+    let [data_hash, ..] = Name::of(owner, data)?.place;
+    let Name { owner, place: [root_hash, ..] } = Name::of(owner, root)?;
+    let memory =
+        Root { path: format!("{MEMORY}/quorumline-echoes-{}", geteuid()).into(), is_temporary: true };
+    memory.create(&format!("{owner}.{data_hash}.{root_hash}"))
+}
+
+fn device(path: &Path) -> Option<u64> {
+    path.metadata().ok().map(|metadata| metadata.dev())
 }
 
 /// The same for a follower. All followers count as one owner, and in containers several may have their data at one path. So an
 /// anchor that has another name is taken only by a folder that has run before, and only if nobody holds it.
 pub fn find_followers_anchor(data: &Path, is_empty: bool) -> Result<AnchorPlace> {
-    find_among("follower", data, None, may_follower_adopt(is_empty))
+    Ok(find_among("follower", data, None, may_follower_adopt(is_empty))?.0)
 }
 
 fn may_follower_adopt(is_empty: bool) -> impl Fn(&Path) -> bool {
     move |anchor| !is_empty && fs::File::open(anchor).is_ok_and(|folder| folder.try_lock().is_ok())
 }
 
+/// Also gives the folder of anchors that the place lies in.
 fn find_among(
     owner: &str,
     data: &Path,
     chosen: Option<&Path>,
     may_adopt: impl Fn(&Path) -> bool,
-) -> Result<AnchorPlace> {
+) -> Result<(AnchorPlace, Option<PathBuf>)> {
     let (roots, is_chosen) = roots(chosen);
     let name = Name::of(owner, data)?;
     let known: Vec<_> = roots.iter().flat_map(|root| root.anchors_of(&name.owner)).collect();
@@ -85,13 +113,16 @@ fn find_among(
              like a reboot. Set `anchor_dir` or {DIR_VARIABLE} to a lasting folder of the host, outside the data's volume"
         );
     }
-    Ok(AnchorPlace {
+    let root = locked.as_ref().map(|(root, _)| root.path.clone());
+    let place = AnchorPlace {
         disk: locked.map(|(_, disk)| Arc::new(disk) as _),
         is_lasting,
         others,
         is_stamped_clone: is_stamped_clone(data),
         boot: boot(),
-    })
+        ..AnchorPlace::default()
+    };
+    Ok((place, root))
 }
 
 /// Locks the anchors of this host's other folders of the same owner, or gives `None` if one of them is in use. Call
@@ -144,8 +175,8 @@ fn default_roots() -> Vec<Root> {
     let homes = homes.into_iter().flatten().filter(|path| path.is_absolute());
     let lasting =
         ["/var/lib".into()].into_iter().chain(homes).map(|path| (path.join("quorumline-anchors"), false));
-    let temporary = ["/var/tmp", "/dev/shm"]
-        .map(|path| (format!("{path}/quorumline-anchors-{}", geteuid()).into(), true));
+    let temporary =
+        ["/var/tmp", MEMORY].map(|path| (format!("{path}/quorumline-anchors-{}", geteuid()).into(), true));
     let mut roots: Vec<_> = lasting.chain(temporary).collect();
     roots.dedup();
     roots.into_iter().map(|(path, is_temporary)| Root { path, is_temporary }).collect()
@@ -154,7 +185,7 @@ fn default_roots() -> Vec<Root> {
 fn first_that_works<'a>(roots: &'a [Root], name: &Name) -> io::Result<(&'a Root, RealDisk)> {
     let mut outcome = Err(io::ErrorKind::NotFound.into());
     for root in roots {
-        outcome = outcome.or_else(|_| root.create(name).map(|disk| (root, disk)));
+        outcome = outcome.or_else(|_| root.create(&name.to_string()).map(|disk| (root, disk)));
     }
     outcome
 }
@@ -185,19 +216,18 @@ impl Root {
         ours.map(|entry| (self, entry.path())).collect()
     }
 
-    fn create(&self, name: &Name) -> io::Result<RealDisk> {
+    fn create(&self, name: &str) -> io::Result<RealDisk> {
         fs::DirBuilder::new().recursive(true).mode(0o700).create(&self.path)?;
         if !self.is_safe() {
             return Err(io::ErrorKind::PermissionDenied.into());
         }
-        RealDisk::lock(self.path.join(name.to_string()))
+        RealDisk::lock(self.path.join(name))
     }
 
     fn is_lasting(&self) -> bool {
         let is_in_container =
             ["/.dockerenv", "/run/.containerenv"].iter().any(|mark| Path::new(mark).exists())
                 || env::var_os("KUBERNETES_SERVICE_HOST").is_some();
-        let device = |path: &Path| path.metadata().ok().map(|metadata| metadata.dev());
         let is_in_image = is_in_container && device(&self.path) == device(Path::new("/"));
         let mounts = fs::read("/proc/self/mountinfo").unwrap_or_default();
         let is_in_scratch_volume = is_in_container
@@ -316,7 +346,8 @@ mod tests {
         let start = |volume: &str, is_empty| {
             let volume = host.path().join(volume);
             fs::create_dir_all(&volume).and_then(|()| fs::rename(&volume, &data)).unwrap();
-            let place = find_among("follower", &data, Some(&anchors), may_follower_adopt(is_empty)).unwrap();
+            let (place, _) =
+                find_among("follower", &data, Some(&anchors), may_follower_adopt(is_empty)).unwrap();
             fs::rename(&data, &volume).unwrap();
             let mut anchor =
                 Anchor::open(place, Arc::new(RealDisk::lock(volume).unwrap()), None, 0, 1).unwrap();

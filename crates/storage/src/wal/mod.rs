@@ -109,7 +109,7 @@ impl Wal {
         if self.failed {
             return Err(io::Error::other(FAILED_EARLIER));
         }
-        if !self.settle()? || self.unsettled.is_some() {
+        if !self.settle()? {
             return Ok(false);
         }
         if records.is_empty() {

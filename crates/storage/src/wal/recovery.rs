@@ -14,8 +14,8 @@
 //! | a whole head of another version | another release wrote it | refuse |
 //!
 //! Records beyond the sync point may exist only in the page cache, and [writing them again in place](crate::disk) may not save them.
-//! Nor can they be dropped: formats 1 and 2 acknowledged a record before its sync point was synced, and so does a start on a disk
-//! that refuses to overwrite the sync point. So recovery moves them to a new segment.
+//! Nor can they be dropped: formats 1 and 2 acknowledged a record before its sync point was synced, and so does a group with a
+//! spare. So recovery moves them to a new segment.
 
 use std::collections::VecDeque;
 use std::io;
@@ -111,12 +111,11 @@ impl Wal {
             return Err(io::Error::other(FAILED_EARLIER));
         }
         let written = self.write_unsettled();
-        let (Some(unsettled), Some(newest)) = (&self.unsettled, &self.newest) else { return Ok(true) };
+        let Some(unsettled) = &self.unsettled else { return Ok(true) };
         let written = self.budget.unless_full(&self.disk, unsettled.frames.len(), written);
         if written.inspect_err(|_| self.failed = true)?.is_none() {
-            // The sync point that we read claims only what is synced, but may not be synced itself.
-            newest.sync().inspect_err(|_| self.failed = true)?;
-            return Ok(unsettled.frames.is_empty());
+            // Even the sync point that we read may be one whose sync has failed, and only writing it again saves it.
+            return Ok(false);
         }
         self.unsettled = None;
         self.measure()?;

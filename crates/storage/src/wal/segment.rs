@@ -268,10 +268,6 @@ impl Segment {
         self.file.resize(self.size + bytes as u64)
     }
 
-    pub fn sync(&self) -> io::Result<()> {
-        self.file.sync()
-    }
-
     pub fn drop_cache(&self) {
         self.file.drop_cache();
     }

@@ -137,8 +137,6 @@ impl World {
             host.disks = disks;
             if self.env.rng.random() {
                 host.replace_machine(anchors);
-            } else if !host.would_notice(&self.env, &host.disks.wal) {
-                self.env.note(id, "is rolled back by less than its anchor has lost", format_args!(""));
             }
             self.lose_store(id);
             self.promise.handle_loss(&self.reference, id, None);

@@ -98,6 +98,36 @@ fn a_vote_is_written_once_shown_after_its_sync_and_remembered_after_a_restart() 
     }
 }
 
+/// A sync that failed leaves its bytes readable, so a start cannot tell that what it reads is on the disk.
+#[test]
+fn a_vote_that_a_start_has_found_is_neither_shown_nor_counted_until_that_start_has_synced() {
+    let (mut agreement, slot) = (voter(3, &[]), first_slot());
+    agreement.keep(&batch(LANE, 0), None);
+    agreement.hear_register(1, backer());
+    agreement.deliver();
+    let records = [vec![genesis_record(DiskId(0))], agreement.sync()].concat();
+    let mut restarted = start(after(0), 0, records.clone());
+    restarted.hear(status(2, 0));
+    for is_synced in [false, true] {
+        restarted.receive(2, &Message::Question(vote(2, hedger())));
+        let (_, sent) = restarted.take_messages().into_iter().find(|(to, _)| to.0 == 2).unwrap();
+        let shows_vote = |bytes: &&Bytes| match Message::decode(bytes).unwrap() {
+            Message::Status(status) => status.backed.contains(slot),
+            message => matches!(message, Message::Register(_)),
+        };
+        assert_eq!(sent.iter().filter(shows_vote).count(), if is_synced { 2 } else { 0 });
+        restarted.sync();
+    }
+
+    let mut restarted = start(after(0), 0, records);
+    restarted.hear_register(1, backer());
+    for applied in [0, 1] {
+        restarted.advance(NOW);
+        assert_eq!(restarted.applied().slot, applied);
+        restarted.sync();
+    }
+}
+
 #[test]
 fn all_four_fields_of_a_register_come_back_after_a_restart() {
     let mut agreement = voter(3, &[]);
