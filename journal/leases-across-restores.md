@@ -28,8 +28,7 @@ We weighed that again for the last release, and kept it. Release 0.1.0 said that
 and the fence holds. Holding plain leases back would break scripts that follow that manual, and would still leave the case below.
 `a_long_lease_that_the_backup_lacks_can_be_granted_again_and_its_old_holder_is_fenced` shows both cases.
 
-**Open: etcd's leases are not held back.** They name no key, so a grant does not show that a lock will be built on it. We first filed that among the limits, but it can be cured: hold every grant back for the first 30 s.
-That would also delay keys with a time to live, such as those of Kubernetes. It was found too late to try. `a_new_history_holds_back_the_leases_of_etcds_locks` is expected to fail.
+Release 0.3.0 reversed that, and holds back etcd's leases and the renewals of the backup's leases too: see [its entry](bugs/218-two-holders-after-a-restore.md).
 
 What stays is a key whose old holder had a longer TTL than both the backup and the new holder know. Only a day without locks covers that.
 `a_new_history_holds_a_longer_lock_back_for_its_own_time_to_live` fails without the stages.
@@ -45,7 +44,7 @@ It costs other appends nothing.
 by itself, so its caller would get an unknown outcome in place of the cause. `CONDITION_FAILED` is final and recorded, and every loop around a lock already handles it. Its `current` is empty,
 since no key is at fault. The libraries' `acquire` waits on that for as long as its patience lasts. These were settled by reading the routers, not by a trial.
 
-Leases in the backup can still be renewed, as documented, and a moved cluster's holders need that. It leaves one hole: a plain lease that the old cluster has since passed on,
+Up to 0.2.0, leases in the backup could still be renewed. That left one hole: a plain lease that the old cluster has since passed on,
 whose first holder takes it up again after its own deadline. The libraries' locks never do.
 
 ## The fence

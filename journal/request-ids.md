@@ -23,7 +23,7 @@ Two traps showed up on paper, and each has a test. An identity that claims a pos
 evicted, put the horizon beyond every honest identity, so it is refused. And failed conditions fill the table without
 moving the log: evicting a client born at the log's last position would leave nobody able to make a valid identity, and
 so nobody able to move the log, for good. Such a client is not evicted, and until the log moves, only requests that
-write may add another.
+write may add another. That refused renewals on a quiet log, so [the machine now moves the log itself](bugs/110-quiet-log-refuses-renewals.md).
 
 The fingerprint that tells "same ID, other content" is a 64-bit hash that is not cryptographic. IDs are scoped by
 service, so a forged collision could only fool its forger.

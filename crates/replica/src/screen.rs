@@ -59,6 +59,9 @@ pub fn screen(machine: &Machine, request: &Request, append: Append) -> Screened 
             );
             Screened::Denied
         }
+        None if let Some(refusal) = machine.unrecorded_hold_back(&request.operation) => {
+            Screened::Settled(refusal)
+        }
         // An operator must be able to revoke rights and lower quotas when tenants have filled the disks.
         None if append.price.purpose == Purpose::Grow && is_administration(machine, request) => {
             Screened::Submit(Append {

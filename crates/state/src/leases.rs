@@ -114,6 +114,15 @@ pub(crate) struct LeaseClock {
     history_began_at_tick: u64,
     /// The longest time to live that was ever granted to a lock.
     longest_ttl_ms: u64,
+    /// The same for a lease without a key. It follows the other fields in the row, unless it is 0.
+    #[serde(skip)]
+    pub longest_granted_ttl_ms: u64,
+}
+
+impl LeaseClock {
+    pub fn decode(row: &[u8]) -> Result<Self, Malformed> {
+        rows::decode_with(row).map(|(clock, longest_granted_ttl_ms)| Self { longest_granted_ttl_ms, ..clock })
+    }
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -266,15 +275,24 @@ impl Leases {
         }
     }
 
+    pub fn remember_granted_ttl(&mut self, ttl_ms: u64, dirty: &mut Dirty) {
+        if ttl_ms > self.clock.longest_granted_ttl_ms {
+            self.clock.longest_granted_ttl_ms = ttl_ms;
+            dirty.insert(Row::LeaseClock);
+        }
+    }
+
     /// Reserves every key for this long, and starts the time of every lease again. `name` must differ from that of
-    /// each earlier hold-back, so that a late expiry of one of those is void.
-    pub fn hold_back(&mut self, ttl_ms: u64, has_stages: bool, name: u64, dirty: &mut Dirty) {
+    /// each earlier hold-back, so that a late expiry of one of those is void. The first stage is `guarded` if it stops the
+    /// renewals of guarded locks too.
+    pub fn hold_back(&mut self, ttl_ms: u64, has_stages: bool, guarded: bool, name: u64, dirty: &mut Dirty) {
         if std::mem::replace(&mut self.clock.history_began_at_tick, self.clock.ticks) != self.clock.ticks {
             dirty.insert(Row::LeaseClock);
         }
         self.remove(HOLD_BACK, dirty);
         if ttl_ms > 0 {
-            self.begin_stage(ttl_ms, name, has_stages.then_some(0), dirty);
+            let stage = Lease { ttl_ms, renewals: name, guarded, ..Lease::default() };
+            self.begin_stage(stage, has_stages.then_some(0), dirty);
         }
     }
 
@@ -284,13 +302,15 @@ impl Leases {
         let served_ms = self.hold_back_served_ms.map(|ms| ms + ttl_ms).filter(|ms| *ms < LEASE_TTL_MS_MAX);
         self.remove(HOLD_BACK, dirty);
         if let Some(ms) = served_ms {
-            self.begin_stage(ms / 4, renewals.wrapping_add(STAGE_STEP), served_ms, dirty);
+            let stage =
+                Lease { ttl_ms: ms / 4, renewals: renewals.wrapping_add(STAGE_STEP), ..Lease::default() };
+            self.begin_stage(stage, served_ms, dirty);
         }
     }
 
-    fn begin_stage(&mut self, ttl_ms: u64, name: u64, served_ms: Option<u64>, dirty: &mut Dirty) {
+    fn begin_stage(&mut self, stage: Lease, served_ms: Option<u64>, dirty: &mut Dirty) {
         let state = State::Revoked { payer: None };
-        self.start(HOLD_BACK, Lease { ttl_ms, renewals: name, state, ..Lease::default() }, dirty);
+        self.start(HOLD_BACK, Lease { state, ..stage }, dirty);
         self.hold_back_served_ms = served_ms;
         dirty.insert(Row::HoldBackServed);
     }
@@ -397,7 +417,8 @@ impl Leases {
     }
 
     pub fn clock_row(&self) -> Option<Bytes> {
-        (self.clock != LeaseClock::default()).then(|| rows::encode(&self.clock))
+        (self.clock != LeaseClock::default())
+            .then(|| rows::encode_with(&self.clock, &self.clock.longest_granted_ttl_ms))
     }
 
     /// A lease and its key share their bytes, whichever comes first.

@@ -58,7 +58,7 @@ pub use purges::Purges;
 pub use quorumline_version::ClusterVersion;
 pub use quotas::{Amounts, Quota, Resource};
 pub use request_id::{ClientId, RequestId, RequestKey};
-pub use request_limits::{REQUEST_IDS_KEY, RequestIdLimits};
+pub use request_limits::{FILLER_KEY, REQUEST_IDS_KEY, RequestIdLimits};
 pub use retention::{Floors, Retention, Stream, Streams, Uncompacted};
 pub use revocations::{REVOKED_KEY, revoked_in};
 pub use rights::{Level, RIGHTS_PREFIX, Rights, ServiceName};

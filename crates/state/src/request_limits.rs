@@ -5,6 +5,8 @@ use std::fmt;
 use crate::{Invalid, Limits};
 
 pub const REQUEST_IDS_KEY: &str = ".quotas/request_ids";
+/// The machine deletes this key, which never exists, to move a quiet log on.
+pub const FILLER_KEY: &str = ".quotas/request_ids/filler";
 
 const RULE: &str = "the value of .quotas/request_ids is \"outcomes N clients M\", with 1,400,000 to 100,000,000 outcomes \
                     and 50,000 to 5,000,000 clients";

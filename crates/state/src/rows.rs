@@ -73,6 +73,20 @@ pub(crate) fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, Malformed> 
     }
 }
 
+/// Encodes a row that has gained a field. While that `tail` has its default, the row is as earlier releases wrote it.
+pub(crate) fn encode_with<U: Serialize + Default + PartialEq>(value: &impl Serialize, tail: &U) -> Bytes {
+    if *tail == U::default() { encode(value) } else { encode(&(value, tail)) }
+}
+
+pub(crate) fn decode_with<T: DeserializeOwned, U: DeserializeOwned + Default>(
+    bytes: &[u8],
+) -> Result<(T, U), Malformed> {
+    match decode_prefix(bytes)? {
+        (value, []) => Ok((value, U::default())),
+        (value, tail) => Ok((value, decode(tail)?)),
+    }
+}
+
 /// Decodes the start of `bytes`, and returns the rest too.
 pub(crate) fn decode_prefix<T: DeserializeOwned>(bytes: &[u8]) -> Result<(T, &[u8]), Malformed> {
     postcard::take_from_bytes(bytes).map_err(|_| Malformed::Garbled)

@@ -96,7 +96,7 @@ impl Machine {
             Row::Lease(token) => self.leases.load_lease(LeaseId::Token(token), Lease::decode(value)?),
             Row::GrantedLease(id) => self.leases.load_lease(LeaseId::Granted(id), rows::decode(value)?),
             Row::Revisions => self.revisions = Some(rows::decode(value)?),
-            Row::LeaseClock => self.leases.clock = rows::decode(value)?,
+            Row::LeaseClock => self.leases.clock = crate::leases::LeaseClock::decode(value)?,
             Row::HoldBackServed => self.leases.hold_back_served_ms = Some(rows::decode(value)?),
             Row::LeasedKey(key) => self.leases.load_key(key, value)?,
             Row::Rights(service) => {

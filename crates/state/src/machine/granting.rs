@@ -7,6 +7,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::Machine;
 use crate::LeaseId::Granted;
+use crate::format::Rules;
 use crate::leases::State;
 use crate::usage::RESERVATION;
 use crate::{Lease, Level, Outcome, Request, Rights, ServiceName};
@@ -26,7 +27,10 @@ impl Machine {
         (!self.leases.has_room(1, 0, &self.limits)).then_some(Outcome::TableFull)
     }
 
-    pub(super) fn grant(&mut self, request: &Request, id: Option<u64>, ttl_ms: u64) -> Outcome {
+    pub(super) fn grant(&mut self, request: &Request, id: Option<u64>, ttl_ms: u64, rules: Rules) -> Outcome {
+        if rules >= Rules::V0_3 {
+            self.remember_grant(ttl_ms);
+        }
         let (renewal, client) = (self.renewal(), request.id.client);
         // Hash the request's ID too, so that a cluster and its restored clone choose different lease IDs.
         let drawn =

@@ -1,6 +1,9 @@
 //! Beginning a new [history](crate::history).
 
+use std::ops::Range;
+
 use super::Machine;
+use crate::format::Rules;
 use crate::limits::FIRST_POSITION_MAX;
 use crate::rows::Row;
 use crate::{Cause, Histories, History, Jump};
@@ -24,7 +27,7 @@ impl Machine {
     /// so one whose ID the log has had already changes nothing.
     ///
     /// The time is raised above that of the history before, and the jump always skips at least one position.
-    /// The revision jumps as far and is compacted, so a client that has seen a revision of another history must read afresh.
+    /// The revision jumps too and is compacted, so a client that has seen a revision of another history must read afresh.
     /// New leases are [held back](Self::hold_back_leases).
     pub fn begin_history(&mut self, proposed: History, cause: Cause) -> History {
         let is_repeat = |jump: &Jump| jump.history.id == proposed.id && jump.history != History::default();
@@ -41,13 +44,30 @@ impl Machine {
         };
         let gap = self.position + 1..first.max(self.position + 2);
         self.chain.begin_history(history, self.position, self.limits.recent_epochs_max(), &mut self.dirty);
+        // One binary restores all members' folders, so a restore need not follow the rules of the backup's version.
+        let is_restore = matches!(cause, Cause::Restore { .. });
+        if is_restore {
+            self.begin_revisions();
+        }
+        let has_new_rules = is_restore || self.rules() >= Rules::V0_3;
         self.position = gap.end - 1;
-        self.change_revisions(|revisions| revisions.current += gap.end - gap.start);
+        self.change_revisions(|revisions| match has_new_rules {
+            true => revisions.current = revision_after(revisions.current, &gap),
+            false => revisions.current += gap.end - gap.start,
+        });
         self.compact(self.revisions().current);
         self.dirty.extend([Row::Header, self.histories.insert(Jump { history, gap })]);
-        self.hold_back_leases(None);
+        self.begin_hold_back(None, false);
         history
     }
+}
+
+/// A cluster makes at most one revision for each position. So a history whose revision begins at its position sorts after every
+/// earlier one, whatever backups they came from. An import can put the revision ahead of the position. It then stays as far ahead,
+/// unless the gap is so long that no cluster can have made that many revisions.
+fn revision_after(revision: u64, gap: &Range<u64>) -> u64 {
+    let position = gap.end - 1;
+    if revision < position >> 10 { position } else { position.max(revision + (gap.end - gap.start)) }
 }
 
 #[cfg(test)]

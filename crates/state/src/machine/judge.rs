@@ -31,14 +31,16 @@ impl Machine {
         if rules >= Rules::Forwarders && !self.allows_forwarders(request) {
             return Ok(Some(Outcome::Denied));
         }
-        let refusal = match (self.judge_without_keys(&rights, request, rules), &request.operation) {
-            (None, Operation::Append(batch)) => judge_conditions(batch, ledger)?,
-            (None, Operation::Acquire { key, ttl_ms, guarded, .. }) => {
-                self.judge_acquire(key, guarded.then_some(*ttl_ms), ledger)?
-            }
-            (None, Operation::Claim(claim)) => self.judge_claim(request, claim, rules, ledger)?,
-            (refusal, _) => refusal,
-        };
+        let refusal = self.judge_without_keys(&rights, request, rules);
+        let refusal =
+            match (refusal.or_else(|| self.judge_hold_back(&request.operation, rules)), &request.operation) {
+                (None, Operation::Append(batch)) => judge_conditions(batch, ledger)?,
+                (None, Operation::Acquire { key, ttl_ms, guarded, .. }) => {
+                    self.judge_acquire(key, (*guarded || rules >= Rules::V0_3).then_some(*ttl_ms), ledger)?
+                }
+                (None, Operation::Claim(claim)) => self.judge_claim(request, claim, rules, ledger)?,
+                (refusal, _) => refusal,
+            };
         match refusal {
             None if rules >= Rules::Quotas => self.judge_growth(request, rules, ledger),
             refusal => Ok(refusal),

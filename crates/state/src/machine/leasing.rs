@@ -22,7 +22,7 @@ use super::{Machine, Terms};
 use crate::LeaseId::{self, Granted, Token};
 use crate::format::Rules;
 use crate::leases::{Renewal, State};
-use crate::limits::{LEASE_HOLD_BACK_MS_MIN, LEASE_TICK_MS, LEASE_TTL_MS_MAX};
+use crate::limits::{LEASE_TICK_MS, LEASE_TTL_MS_MAX};
 use crate::rows::Row;
 use crate::{
     Batch, Charge, Fence, HOLD_BACK_TOKEN, Lease, LeaseEnd, Ledger, Level, Operation, Outcome, Request,
@@ -89,9 +89,11 @@ impl Machine {
         self.leases.age_in_ticks(lease)
     }
 
-    /// Whether the log would show the lease to be no younger if it were renewed again now.
+    /// Whether the log would take a renewal of this granted lease now, and then show it to be no younger.
     pub fn is_unaged(&self, lease: &Lease) -> bool {
-        lease.renewed_at_tick == self.ticks() && lease.ttl_ms <= LEASE_TTL_MS_MAX
+        lease.renewed_at_tick == self.ticks()
+            && lease.ttl_ms <= LEASE_TTL_MS_MAX
+            && self.grant_held_back_ms(0).is_none()
     }
 
     /// How old a lease that outlasts a day is by the log's time, and 0 for any other.
@@ -104,14 +106,6 @@ impl Machine {
         }
         let age_ms = self.revisions().time_ms.saturating_sub(lease.renewal.time_ms);
         age_ms.min(self.age_in_ticks(lease).saturating_mul(2 * LEASE_TICK_MS))
-    }
-
-    /// Grants no lease for this long, because holders from another history may still be acting. By default that is the
-    /// longest time to live that this log has granted, and at least [`LEASE_HOLD_BACK_MS_MIN`]. A longer lock then
-    /// waits for its own time to live, since its program may have come into use after the backup.
-    pub fn hold_back_leases(&mut self, chosen_ms: Option<u64>) {
-        let ms = chosen_ms.unwrap_or_else(|| self.leases.longest_ttl_ms().max(LEASE_HOLD_BACK_MS_MIN));
-        self.leases.hold_back(ms, chosen_ms.is_none(), self.position, &mut self.dirty);
     }
 
     pub(super) fn judge_acquire<L: Ledger>(
@@ -242,20 +236,9 @@ impl Machine {
         if id == Token(HOLD_BACK_TOKEN) {
             self.leases.end_stage(&mut self.dirty);
         } else {
-            let (author, lease_end) = (&Bytes::new(), Some(LeaseEnd::Expired));
-            self.end_lease(
-                id,
-                Terms {
-                    rules,
-                    writer: None,
-                    frees: Some(id),
-                    author,
-                    lease_end,
-                    purges: false,
-                    keeps_history: false,
-                },
-                ledger,
-            )?;
+            let terms =
+                Terms { frees: Some(id), lease_end: Some(LeaseEnd::Expired), ..Terms::of_nobody(rules) };
+            self.end_lease(id, terms, ledger)?;
         }
         self.dirty.insert(Row::Header);
         Ok(())

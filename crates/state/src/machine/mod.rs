@@ -6,6 +6,7 @@ mod checkpoint;
 mod follow;
 mod granting;
 mod history;
+mod holding_back;
 mod judge;
 mod leasing;
 mod meter;
@@ -100,6 +101,23 @@ struct Terms<'a> {
     /// The writes are deletes that purge their keys.
     purges: bool,
     keeps_history: bool,
+}
+
+impl Terms<'_> {
+    /// For the entries that no request has asked for.
+    fn of_nobody(rules: Rules) -> Self {
+        static NOBODY: Bytes = Bytes::new();
+        let author = &NOBODY;
+        Self {
+            rules,
+            writer: None,
+            frees: None,
+            author,
+            lease_end: None,
+            purges: false,
+            keeps_history: false,
+        }
+    }
 }
 
 /// What a command's writes have come to so far.
@@ -325,6 +343,11 @@ impl Machine {
             self.requests.close_accounts(&self.rights.granted, &self.limits, self.position, &mut self.dirty);
         }
         self.requests.trim(&self.limits, self.position, &mut self.dirty);
+        if rules >= Rules::V0_3 && self.requests.needs_later_position(&self.limits, self.position) {
+            let filler = Write::delete(Bytes::from_static(crate::FILLER_KEY.as_bytes()));
+            self.write(vec![filler], Terms::of_nobody(rules), ledger)?;
+            self.requests.trim(&self.limits, self.position, &mut self.dirty);
+        }
         self.dirty.insert(Row::Header);
         Ok(outcome)
     }
@@ -364,7 +387,7 @@ impl Machine {
                 self.withdraw(&request, key, waiter, releasing, ledger)?
             }
             Operation::Renew { token } => return Ok(self.renew(token, terms.rules)),
-            Operation::Grant { id, ttl_ms } => return Ok(self.grant(&request, id, ttl_ms)),
+            Operation::Grant { id, ttl_ms } => return Ok(self.grant(&request, id, ttl_ms, terms.rules)),
             Operation::KeepAlive { ids } => return Ok(self.keep_alive(&request.service, &ids)),
             Operation::Revoke { id } => _ = self.end_lease(LeaseId::Granted(id), releasing, ledger)?,
             Operation::Compact { revision } => self.compact(revision),

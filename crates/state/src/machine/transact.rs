@@ -55,6 +55,9 @@ impl Machine {
             return Ok(Err(refusal));
         }
         request.operation = Operation::Append(batch);
+        if let Some(refusal) = self.judge_hold_back(&request.operation, rules) {
+            return Ok(Err(refusal));
+        }
         Ok(self.judge_growth(request, rules, ledger)?.map_or(Ok(plan.steps), Err))
     }
 

@@ -104,7 +104,9 @@ impl Machine {
         }
         let payer = request.payer();
         Ok(match (self.step_of(&request.service, claim, ledger)?, self.leases.held_back_ms(claim.ttl_ms)) {
-            (Step::Renew(_), _) | (Step::Stay, None) => None,
+            // After a new history has begun, a lock that the waiter never heard of may have passed on in the old one.
+            (Step::Renew(_), _) if rules < Rules::V0_3 => None,
+            (Step::Renew(_) | Step::Stay, None) => None,
             // Give the waiter no place in the queue, where it would block one whose shorter lock is no longer held
             // back.
             (_, Some(total_ms)) => Some(Outcome::HeldBack { total_ms }),

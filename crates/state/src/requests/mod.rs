@@ -13,6 +13,9 @@
 //! Within that service, it is of the *source* that has brought the most: the service itself, or one of the
 //! followers that forward in its name. So a follower that floods in another's name evicts its own IDs first.
 //!
+//! A client that was born at the log's last position cannot be forgotten: the watermark would pass the log's end, and nobody could
+//! make a valid identity. So if requests that write nothing bring many such clients, the machine moves the log itself.
+//!
 //! A fair share is large enough only while accounts are few. So a denied request opens none, and the accounts of
 //! services that have lost their rights are closed once there are many of them.
 
@@ -43,6 +46,8 @@ pub(crate) struct Requests {
     /// The sums over all accounts.
     weight: usize,
     client_count: usize,
+    /// The latest position that a client was born at, and how many were. That is exact while the log ends there.
+    newest: (u64, usize),
 }
 
 impl Requests {
@@ -75,21 +80,36 @@ impl Requests {
         self.clock += 1;
         let unsealed = self.clock - self.unsealed_count..=self.clock;
         self.unsealed_count += 1;
+        let known = self.client_count;
         self.update(&request.service, |account| account.record(request, source, outcome, unsealed, dirty));
+        if self.client_count > known {
+            self.count_birth(request.id.client.issued_at);
+        }
     }
 
-    /// Whether there is room for a request that will write nothing.
+    fn count_birth(&mut self, position: u64) {
+        self.newest = self.newest.max((position, 0));
+        self.newest.1 += usize::from(self.newest.0 == position);
+    }
+
+    /// Whether the log must move on from `position`, so that the clients born there can be forgotten. Call it after [`Self::trim`].
+    /// Moving at half of the table lets the identities that were just given out be used before the watermark passes them.
+    pub fn needs_later_position(&self, limits: &Limits, position: u64) -> bool {
+        self.client_count > limits.clients_max
+            || self.newest.0 == position && self.newest.1 > limits.clients_max / 2
+    }
+
+    /// Whether there is room for a request that will write nothing, under the rules that never move the log for it.
     ///
-    /// A client whose identity carries the log's last position cannot be forgotten: the watermark
-    /// would pass the log's end, nobody could make a valid identity, and so the log would never move
-    /// again. While that blocks the table, a service that holds its share may add a client only with a
+    /// While a client that cannot be forgotten blocks the table, a service that holds its share may add a client only with a
     /// request that moves the log. The others' shares can take the table to about twice its limit, or three
     /// times with followers, whose clients do not count against a service that calls directly.
     pub fn has_room(&self, request: &RequestKey, source: &Source, limits: &Limits, rules: Rules) -> bool {
         let account = self.accounts.get(&request.service);
         let share = || limits.clients_max / self.accounts.len();
         let held = if source.is_some() { Account::client_count } else { Account::direct_client_count };
-        self.client_count <= limits.clients_max
+        rules >= Rules::V0_3
+            || self.client_count <= limits.clients_max
             || account.is_some_and(|account| account.knows(request.id.client))
             || rules >= Rules::Quotas && account.map_or(0, held) < share()
     }
@@ -175,6 +195,9 @@ impl Requests {
     }
 
     pub fn load(&mut self, service: &ServiceName, row: &Row, value: &[u8]) -> Result<(), Malformed> {
+        if let Row::Client(_, client) = row {
+            self.count_birth(client.issued_at);
+        }
         self.update(service, |account| account.load(row, value))
     }
 }

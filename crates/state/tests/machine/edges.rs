@@ -138,8 +138,8 @@ fn a_follower_forwards_only_what_lies_under_its_prefix() {
 }
 
 #[test]
-fn a_table_of_clients_that_cannot_be_forgotten_takes_only_what_moves_the_log() {
-    let mut log = Log::with(Limits { clients_max: 2, ..Limits::default() });
+fn at_version_2_a_table_of_clients_that_cannot_be_forgotten_takes_only_what_moves_the_log() {
+    let mut log = Log::at(ClusterVersion::FIRST, Limits { clients_max: 2, ..Limits::default() });
     log.ask("root", acquire("k"));
     let renew = |nonce, sequence| request(id(1, nonce, sequence), None, Operation::Renew { token: 1 });
     for nonce in 1..=3 {

@@ -230,8 +230,7 @@ fn a_new_history_grants_no_lease_for_the_longest_time_to_live_that_the_log_has_s
 
     begin(&mut log, 200);
     assert_eq!(age(&log), 0, "the old history may have renewed it");
-    let fence = Fence { began_at_micros: 100, token: 101 };
-    assert_eq!(log.ask("root", Operation::Renew { token: 101 }), Outcome::Held { fence });
+    assert_eq!(log.ask("root", Operation::Renew { token: 101 }), Outcome::HeldBack { total_ms: 90_000 });
     expire(&mut log, HOLD_BACK_TOKEN, 99);
     assert_eq!(log.ask("app", release(HOLD_BACK_TOKEN, true)), Outcome::Denied);
     for operation in [release(HOLD_BACK_TOKEN, false), Operation::Renew { token: HOLD_BACK_TOKEN }] {
@@ -239,6 +238,8 @@ fn a_new_history_grants_no_lease_for_the_longest_time_to_live_that_the_log_has_s
     }
     assert_eq!(rival(&log), Outcome::HeldBack { total_ms: 90_000 });
     log.ask("root", release(HOLD_BACK_TOKEN, true));
+    let fence = Fence { began_at_micros: 100, token: 101 };
+    assert_eq!(log.ask("root", Operation::Renew { token: 101 }), Outcome::Held { fence });
     assert_eq!(rival(&log), Outcome::Held { fence: Fence { began_at_micros: 200, token: 200 } });
 }
 
@@ -294,23 +295,13 @@ fn a_long_lease_that_the_backup_lacks_can_be_granted_again_and_its_old_holder_is
     assert_eq!(old.ask("root", acquire(3_600_000, true)), held(1));
     restored.machine.begin_history(History { id: 1, began_at_micros: 100 }, Cause::Move);
     expire(&mut restored, HOLD_BACK_TOKEN, 99);
-    for successor in [acquire(3_600_000, false), acquire(30_000, true)] {
+    for successor in [acquire(30_000, false), acquire(30_000, true)] {
         let mut restored = restored.clone();
         let fence = Fence { began_at_micros: 100, token: 100 };
         assert_eq!(restored.ask("root", successor), Outcome::Held { fence });
         let fenced = Batch { holding: Some(1), ..batch([put("work", "")]) };
         assert_eq!(restored.ask("root", Operation::Append(fenced)), Outcome::LeaseGone);
     }
-}
-
-/// etcd's locks are keys on such leases, so one from after the backup can get a second holder at once.
-#[test]
-#[should_panic(expected = "known issue: a granted lease is not held back")]
-fn a_new_history_holds_back_the_leases_of_etcds_locks() {
-    let mut log = Log::default();
-    log.machine.begin_history(History { id: 1, began_at_micros: 100 }, Cause::Move);
-    let outcome = log.ask("root", Operation::Grant { id: None, ttl_ms: 10_000 });
-    assert!(matches!(outcome, Outcome::HeldBack { .. }), "known issue: a granted lease is not held back");
 }
 
 #[test]

@@ -4,6 +4,7 @@ mod chain;
 mod edges;
 mod golden;
 mod granted;
+mod histories;
 mod leases;
 mod quotas;
 mod random;

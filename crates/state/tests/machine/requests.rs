@@ -57,7 +57,8 @@ fn no_identity_can_push_the_watermark_past_the_log() {
     for nonce in 0..10 {
         log.apply(&Request { operation: put_if("k", 9), ..request(id(0, nonce, 1)) });
     }
-    assert_eq!(log.apply(&request(id(0, 99, 1))), written(1));
+    let position = log.machine.position();
+    assert_eq!(log.apply(&request(id(position, 99, 1))), written(position + 1));
 }
 
 #[test]
@@ -97,4 +98,23 @@ fn an_operator_can_have_more_ids_remembered() {
     }
     log.ask("root", append(Write::delete(bytes(REQUEST_IDS_KEY))));
     assert_eq!(log.apply(&Request::append(id(1, 1, 1), vec![put("k", "")])), Outcome::TooOld);
+}
+
+/// Each identity is used a little after it was given out, as by clients that run side by side.
+#[test]
+fn a_quiet_log_takes_any_number_of_clients_that_write_nothing() {
+    let mut log = Log::with(Limits { clients_max: 20, ..Limits::default() });
+    log.ask("root", Operation::Acquire { key: bytes("k"), value: bytes(""), ttl_ms: 1000, guarded: false });
+    let renew = |id| Request { operation: Operation::Renew { token: 1 }, ..request(id) };
+    let (revision, mut given_out) = (log.machine.revisions().current, std::collections::VecDeque::new());
+    for nonce in 1..=1000 {
+        given_out.push_back(id(log.machine.position(), nonce, 1));
+        if given_out.len() > 3 {
+            assert_eq!(log.apply(&renew(given_out.pop_front().unwrap())), held(1), "client {nonce}");
+            log.machine = Machine::load(log.machine.rows()).unwrap();
+        }
+    }
+    assert_eq!(log.apply(&renew(id(1, 1, 1))), Outcome::TooOld);
+    assert_eq!((log.keys(), log.machine.revisions().current), (vec!["k"], revision));
+    assert!(log.machine.position() <= 100 && log.machine.rows().count() < 60);
 }

@@ -1,0 +1,89 @@
+//! The wait for leases after a restore or a move.
+//!
+//! The cluster that this one was copied from may have gone on. It may have granted leases that this one knows nothing of, and
+//! ended the ones that this one has. Those holders act until their leases would run out. So until then this cluster tells
+//! nobody that they hold a lease: it grants none, and it neither renews one from before nor takes a write that names one.
+//!
+//! | lease | waits for |
+//! |---|---|
+//! | With a token | The first stage, which covers every such lease that this log has seen. A new one also waits for its own time to live. |
+//! | Granted | The first stage, and the longest time to live of any granted lease. A new one waits for its own too. |
+//! | A guarded lock, after a move | Nothing. Its holder never renews it after its own deadline, so it has had no successor. |
+//! | A key's time to live | Nothing. It excludes nobody. |
+//!
+//! A granted lease names no key, but etcd's locks are keys on such leases. One that outlasts the longest lock lengthens no wait.
+
+use super::Machine;
+use crate::LeaseId::{self, Granted, Token};
+use crate::format::Rules;
+use crate::limits::{LEASE_HOLD_BACK_MS_MIN, LEASE_TTL_MS_MAX, LEASE_TTL_MS_MIN};
+use crate::{ClusterVersion, HOLD_BACK_TOKEN, Operation, Outcome, Write};
+
+impl Machine {
+    /// Begins the wait after a restore. By default it lasts for the longest time to live that this log has granted, and at least
+    /// [`LEASE_HOLD_BACK_MS_MIN`]. A longer lease then waits for its own, since its program may have come into use after the backup.
+    pub fn hold_back_leases(&mut self, chosen_ms: Option<u64>) {
+        self.begin_hold_back(chosen_ms, self.cluster_version() >= ClusterVersion::V3);
+    }
+
+    pub(super) fn begin_hold_back(&mut self, chosen_ms: Option<u64>, stops_guarded: bool) {
+        if self.cluster_version() >= ClusterVersion::V3 {
+            // Those from before the raise have left no mark.
+            let granted = self.leases.from(Granted(0)).filter(|(_, lease)| lease.is_held());
+            let longest_ms = granted.map(|(_, lease)| as_lock(lease.ttl_ms)).max();
+            self.remember_grant(longest_ms.unwrap_or(0));
+        }
+        let ms = chosen_ms.unwrap_or_else(|| self.leases.longest_ttl_ms().max(LEASE_HOLD_BACK_MS_MIN));
+        self.leases.hold_back(ms, chosen_ms.is_none(), stops_guarded, self.position, &mut self.dirty);
+    }
+
+    pub(super) fn remember_grant(&mut self, ttl_ms: u64) {
+        self.leases.remember_granted_ttl(as_lock(ttl_ms), &mut self.dirty);
+    }
+
+    /// At cluster version 2, applying a command holds back only a new lease with a token. This gives the refusal that a replica
+    /// makes by itself there. It is not recorded, so it is given only where a second attempt can add nothing but time to a lease.
+    pub fn unrecorded_hold_back(&self, operation: &Operation) -> Option<Outcome> {
+        let adds_time = matches!(
+            operation,
+            Operation::Grant { .. } | Operation::KeepAlive { .. } | Operation::Renew { .. }
+        );
+        (adds_time && self.rules() < Rules::V0_3).then(|| self.judge_hold_back(operation, Rules::V0_3))?
+    }
+
+    /// A transaction is judged once it has become a batch, and an acquisition or a claim once its key is known to be free.
+    pub(super) fn judge_hold_back(&self, operation: &Operation, rules: Rules) -> Option<Outcome> {
+        self.leases.get(Token(HOLD_BACK_TOKEN)).filter(|_| rules >= Rules::V0_3)?;
+        let total_ms = match operation {
+            Operation::Grant { ttl_ms, .. } => self.grant_held_back_ms(as_lock(*ttl_ms)),
+            Operation::KeepAlive { ids } => ids.iter().find_map(|id| self.use_held_back_ms(Granted(*id))),
+            Operation::Renew { token } => self.use_held_back_ms(Token(*token)),
+            Operation::Append(batch) => {
+                let named = batch.writes.iter().filter_map(Write::named_lease);
+                named.chain(batch.holding.map(Token)).find_map(|id| self.use_held_back_ms(id))
+            }
+            _ => None,
+        };
+        total_ms.map(|total_ms| Outcome::HeldBack { total_ms })
+    }
+
+    /// For how long after the history began this lease cannot be renewed or named, unless it can now. No lease of its kind
+    /// is granted for that long, so one that must wait is from before.
+    fn use_held_back_ms(&self, id: LeaseId) -> Option<u64> {
+        let (stage, lease) = (self.leases.get(Token(HOLD_BACK_TOKEN))?, self.leases.held(id)?);
+        match id {
+            Granted(_) => self.grant_held_back_ms(0),
+            Token(_) if !lease.is_lock() || lease.guarded && !stage.guarded => None,
+            Token(_) => self.leases.held_back_ms(LEASE_TTL_MS_MIN),
+        }
+    }
+
+    pub(super) fn grant_held_back_ms(&self, ttl_ms: u64) -> Option<u64> {
+        self.leases.held_back_ms(ttl_ms.max(self.leases.clock.longest_granted_ttl_ms).max(LEASE_TTL_MS_MIN))
+    }
+}
+
+/// How long a lock on a granted lease is worth waiting for. Users of etcd ask for a longer time when they mean for ever.
+fn as_lock(ttl_ms: u64) -> u64 {
+    if ttl_ms <= LEASE_TTL_MS_MAX { ttl_ms } else { 0 }
+}

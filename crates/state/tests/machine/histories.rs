@@ -1,0 +1,147 @@
+//! What a restore or a move does to leases and revisions.
+
+use super::*;
+
+const HOLD_BACK: LeaseId = LeaseId::Token(HOLD_BACK_TOKEN);
+
+fn grant(id: u64, ttl_ms: u64) -> Operation {
+    Operation::Grant { id: Some(id), ttl_ms }
+}
+
+fn acquire(key: &str, ttl_ms: u64, guarded: bool) -> Operation {
+    Operation::Acquire { key: bytes(key), value: bytes(""), ttl_ms, guarded }
+}
+
+fn fenced(token: u64) -> Operation {
+    Operation::Append(Batch { holding: Some(token), ..batch([put("work", "")]) })
+}
+
+impl Log {
+    fn restored(&self, first_position: u64) -> Self {
+        let mut log = self.clone();
+        let history = History { id: first_position, began_at_micros: first_position };
+        log.machine.begin_history(history, Cause::Restore { first_position });
+        log.machine.hold_back_leases(None);
+        Self { machine: Machine::load(log.machine.rows()).unwrap(), ..log }
+    }
+
+    fn moved(&self) -> Self {
+        let mut log = self.clone();
+        log.machine.begin_history(History { id: 1, began_at_micros: 1000 }, Cause::Move);
+        Self { machine: Machine::load(log.machine.rows()).unwrap(), ..log }
+    }
+
+    /// The seconds of the stages that end before this operation is taken. No other lease runs out meanwhile.
+    fn wait_for(&self, operation: &Operation) -> u64 {
+        let (mut log, mut served_ms) = (self.clone(), 0);
+        while let Outcome::HeldBack { .. } = log.ask("root", operation.clone()) {
+            let stage = log.machine.lease(HOLD_BACK).unwrap().clone();
+            log.run(&Command::expiry(HOLD_BACK, stage.renewals));
+            served_ms += stage.ttl_ms;
+        }
+        served_ms / 1000
+    }
+}
+
+#[test]
+fn a_new_lease_of_any_kind_waits_for_its_own_time_to_live() {
+    for log in [Log::default().restored(1000), Log::default().moved()] {
+        for (seconds, waits) in [(5, 30..31), (3600, 3600..4500)] {
+            let ms = 1000 * seconds;
+            for operation in [grant(1, ms), acquire("job", ms, false), acquire("job", ms, true)] {
+                assert!(waits.contains(&log.wait_for(&operation)), "{operation:?}");
+            }
+        }
+        assert_eq!(log.wait_for(&grant(1, limits::GRANTED_TTL_MS_MAX)), 30);
+    }
+}
+
+#[test]
+fn a_granted_lease_waits_for_the_longest_that_the_log_has_seen_and_a_lock_does_not() {
+    let (mut ended, mut from_before_the_raise) =
+        (Log::default(), Log::at(ClusterVersion::FIRST, Limits::default()));
+    for log in [&mut ended, &mut from_before_the_raise] {
+        log.ask("root", grant(1, 100_000));
+        log.ask("root", grant(2, limits::GRANTED_TTL_MS_MAX));
+    }
+    ended.ask("root", Operation::Revoke { id: 1 });
+    from_before_the_raise.machine.adopt_cluster_version(ClusterVersion::V3).unwrap();
+    for log in [ended.restored(1000), from_before_the_raise.restored(1000)] {
+        assert!((100..125).contains(&log.wait_for(&grant(3, 2000))));
+        assert_eq!(log.wait_for(&acquire("job", 2000, true)), 30);
+    }
+}
+
+/// The old cluster may have ended each of these, and given its lock to another.
+#[test]
+fn nobody_is_told_that_they_hold_a_lease_from_before() {
+    let mut old = Log::default();
+    let claim = Operation::Claim(Claim {
+        key: bytes("c"),
+        value: bytes(""),
+        ttl_ms: 9000,
+        waiter: 8,
+        place_ttl_ms: 1000,
+    });
+    for operation in [acquire("a", 9000, false), acquire("b", 9000, true), claim.clone(), grant(7, 9000)] {
+        old.ask("root", operation);
+    }
+    let expiring = Write { lease: Some(Tie::Ttl(9000)), ..put("d", "") };
+    old.ask("root", append(expiring.clone()));
+    let tied = Write { lease: Some(Tie::Granted(7)), ..put("lock/7", "") };
+    let in_txn =
+        transact(Txn::of(vec![Op::Put { write: tied.clone(), keeps_value: false, keeps_lease: false }]));
+    let keep_alive = Operation::KeepAlive { ids: vec![7] };
+    let uses = [Operation::Renew { token: 1 }, fenced(1), claim, keep_alive, append(tied), in_txn];
+    let others = [
+        append(expiring),
+        Operation::Renew { token: 4 },
+        Operation::Release { token: 1, force: false },
+        Operation::Revoke { id: 7 },
+    ];
+    for (log, guarded_wait) in [(old.restored(1000), 30), (old.moved(), 0)] {
+        assert_eq!(uses.each_ref().map(|it| log.wait_for(it)), [30; 6]);
+        assert_eq!(others.each_ref().map(|it| log.wait_for(it)), [0; 4]);
+        assert_eq!([Operation::Renew { token: 2 }, fenced(2)].map(|it| log.wait_for(&it)), [guarded_wait; 2]);
+        assert!(!log.machine.is_unaged(log.machine.lease(LeaseId::Granted(7)).unwrap()));
+    }
+}
+
+#[test]
+fn at_version_2_a_replica_holds_grants_and_renewals_back_by_itself() {
+    let mut old = Log::at(ClusterVersion::FIRST, Limits::default());
+    old.ask("root", acquire("a", 9000, false));
+    old.ask("root", grant(7, 9000));
+    let log = old.restored(1000);
+    for operation in [grant(8, 9000), Operation::KeepAlive { ids: vec![7] }, Operation::Renew { token: 1 }] {
+        assert_eq!(
+            log.machine.unrecorded_hold_back(&operation),
+            Some(Outcome::HeldBack { total_ms: 30_000 })
+        );
+        assert_eq!((old.machine.unrecorded_hold_back(&operation), log.wait_for(&operation)), (None, 0));
+    }
+}
+
+#[test]
+fn a_later_restore_has_higher_revisions_whichever_backup_it_is_of() {
+    const NOW: u64 = 1_800_000_000_000_000;
+    for (version, imported) in
+        [(ClusterVersion::FIRST, 0), (ClusterVersion::V3, 0), (ClusterVersion::V3, 1 << 32)]
+    {
+        let mut older = Log::at(version, Limits::default());
+        older.ask("root", Operation::SkipToRevision { revision: imported });
+        let mut newer = older.clone();
+        newer.ask("root", Operation::Append(batch(vec![put("k", ""); 1000])));
+        let backups = [older.clone(), newer.clone(), newer.restored(NOW - 500), older];
+        let revision = |(log, later): (&Log, u64)| log.restored(NOW + 10 * later).machine.revisions().current;
+        let revisions = Vec::from_iter(backups.iter().zip(0..).map(revision));
+        assert!(revisions.is_sorted_by(|earlier, later| earlier + 5 < *later), "{revisions:?}");
+    }
+}
+
+#[test]
+fn a_short_jump_keeps_an_imported_revision_ahead() {
+    let mut log = Log::default();
+    log.ask("root", Operation::SkipToRevision { revision: 900 });
+    assert_eq!(log.restored(1000).machine.revisions().current, 1899);
+}

@@ -1,0 +1,16 @@
+# 212: A later restore began at lower revisions
+
+**Found by** an independent tester (a model). An older backup was restored, and then a newer one. A watcher that came from the first restore was not told "compacted" by the second, and heard nothing.
+
+**Cause.** The revision rose by the gap's length. A backup with many entries for each revision has a shorter gap, and so ended lower, by more than the microseconds between the restores.
+
+**Fix.** The revision begins at the new position, which is the time. A cluster makes at most one revision for each position, so that orders all restores as it does their positions.
+`max(old rule, position)` was the first idea. It fails for an imported cluster, whose revision is ahead of its position by an amount that differs from backup to backup. So that lead is dropped
+when the position is over a thousand times the revision, and kept for a short jump from `--first-position`.
+
+By reading, a backup from before there were revisions got no compaction. A restore now begins revisions first. No test covers that by itself.
+
+**Cost.** None. A restore follows the rule at every cluster version, since one binary writes all the folders. A move follows it from version 3 on.
+An imported cluster that 0.2.0 has already restored keeps its lead, and with it the old behaviour.
+
+**Test.** `a_later_restore_has_higher_revisions_whichever_backup_it_is_of`, seen to fail with the old rule.

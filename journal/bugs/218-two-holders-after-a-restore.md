@@ -1,0 +1,29 @@
+# 218: A lock had two holders after a restore or a move
+
+**Found by** an independent tester (a model), in three ways: `etcdctl lock` got a lock at once, even with `--hold-leases 1h`. The first holder of a plain lease that the backup had
+renewed it, although the old cluster had passed it on. And a plain lease of an hour waited for only 30 s.
+
+**Cause.** [The wait](../leases-across-restores.md) was asked only when a key was acquired. Granting, renewing and naming a lease ignored it.
+
+**Fix.** One rule, in `machine/holding_back.rs`: during the wait nobody is told that they hold a lease. Grants, renewals, keep-alives, writes that name a lease, and a waiter's claim of
+a lock that was handed to it all get `HeldBack`. So does the keep-alive that a replica answers without a commit. No lease needs a mark: none of its kind is granted during its wait, so one that exists is from before.
+
+| option | verdict |
+|---|---|
+| Hold back only grants | Misses a lock that is taken on a lease from the backup. |
+| Hold back only conditional writes on a lease | etcd's older recipes put without a condition, and then read. Kubernetes' creates look just like Patroni's lock. |
+| Let a lease be renewed if the log's time shows that it cannot have run out | It may have been released and passed on. And a slow clock would give two holders. |
+| Revoke the backup's leases | Then `lease resume` could not save them, and their keys would go at once. |
+| One longest time to live for all kinds | Kubernetes' events would delay native locks by an hour. Granted leases have their own figure, at the end of the clock's row. |
+
+A guarded lock can still be renewed after a move, since its holder never renews after its own deadline. After a restore it cannot, which costs nothing: the old sessions are refused anyway.
+A key's own time to live is not held back, because it excludes nobody.
+
+**Cost.** Availability. After a restore or a move, etcd's clients get no lease for at least 30 s, and for an hour if Kubernetes' events have used the cluster. Their leases, and plain ones,
+mostly run out meanwhile. A script that takes a plain lease of an hour waits for that hour, which an earlier commit had undone for that reason. `lease resume` ends all of it.
+Other appends pay one lookup in the table of leases.
+
+**What is left.** At cluster version 2 the rules cannot change, so the replica refuses grants and renewals before it submits them, and writes that name an old lease still pass.
+A granted lease of over a day waits only as long as the others do. A program that takes the mere presence of its key for its lock is not stopped until that key's lease runs out.
+
+**Tests.** `histories.rs` in the machine's tests. Three of them were seen to fail under version 2's rules. Two older tests asserted the bug, and now assert the wait.
