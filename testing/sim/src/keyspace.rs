@@ -60,11 +60,15 @@ fn selects(keys: &Keys, key: &Bytes) -> bool {
 
 impl Keyspace {
     /// The log has moved between these positions without an entry.
-    pub fn handle_jump(&mut self, from: u64, to: u64) {
+    pub fn handle_jump(&mut self, from: u64, to: u64, version: quorumline_state::ClusterVersion) {
         if !self.has_revisions {
             self.revision = to.max(1);
         } else if to > from {
+            let is_far = self.revision < to / 1024;
             self.revision += to - from;
+            if version >= quorumline_state::ClusterVersion::V3 && (is_far || self.revision < to) {
+                self.revision = to;
+            }
             self.compacted = self.revision;
         }
     }

@@ -203,7 +203,7 @@ impl Reference {
         let before = self.machine.position();
         self.machine.end_slot(parting);
         let position = self.machine.position();
-        self.keyspace.handle_jump(before, position);
+        self.keyspace.handle_jump(before, position, self.machine.cluster_version());
         let names = (self.epoch_names.len() as u64..=position).map(|at| self.machine.epochs(at, at)[0].name);
         self.epoch_names.extend(names);
         if checkpoint.members() != self.members() {
@@ -235,7 +235,7 @@ impl Reference {
         let answer = self.apply_and_check(bytes, &command);
         // A lock that is handed over begins as a request of the heir's own.
         let heir = self.holders.heir.take();
-        let end = self.ledger.log.len() - usize::from(heir.is_some());
+        let end = before + asked_for(&self.ledger.log[before..]).len() - usize::from(heir.is_some());
         self.keyspace.handle_entries(&command, &self.ledger.log[before..end]);
         if let (Some(service), Command::Request(request)) = (heir, &command) {
             let claim = Command::Request(Request { service, ..request.clone() });
@@ -261,7 +261,7 @@ impl Reference {
         let allowed = batch.is_none_or(|batch| self.allows(batch));
         let before = self.ledger.log.len();
         let answer = self.machine.apply(bytes, &mut self.ledger).expect("a submitted command decodes");
-        let written = &self.ledger.log[before..];
+        let written = asked_for(&self.ledger.log[before..]);
         assert!(allowed || written.is_empty(), "a write got past its condition or its lease");
         let is_own = |value: &Bytes| match command {
             Command::Request(Request { operation: operation @ Operation::Txn { .. }, .. }) => {
@@ -483,4 +483,12 @@ pub fn check_store(reference: &Reference, store: &Store, prefix: &str) -> Result
         assert!(reference.is_mirror(entry, &Entry { continued, ..all[index].clone() }), "a stream is wrong");
     }
     Ok(())
+}
+
+/// A command's entries, unless it has written nothing and the machine has moved the log on by itself.
+fn asked_for(written: &[Entry]) -> &[Entry] {
+    match written {
+        [Entry { key: Some(key), value: None, .. }] if key == quorumline_state::FILLER_KEY => &[],
+        written => written,
+    }
 }
