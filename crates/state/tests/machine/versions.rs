@@ -23,7 +23,7 @@ fn old(request: &Request) -> Bytes {
 /// An unknown version, kind and operation, a field too many, every truncation, and noise.
 fn unreadable(command: &Bytes) -> Vec<Bytes> {
     let mut all =
-        [(0, 7), (0, 8), (0, 0), (1, 99), (18, 99)].map(|(at, byte)| with_byte(command, at, byte)).to_vec();
+        [(0, 8), (0, 9), (0, 0), (1, 99), (18, 99)].map(|(at, byte)| with_byte(command, at, byte)).to_vec();
     all.extend((1..command.len()).map(|length| command.slice(..length)));
     all.extend([[command, &[0][..]].concat().into(), Bytes::from("garbage"), vec![0xff; 20].into()]);
     all
