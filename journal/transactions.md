@@ -92,7 +92,7 @@ Metadata would add about 30 bytes to each entry of a subscription, which is a th
 - **Each query looked like a listing to the store**, since it names its position. A few thousand of them filled the table by which real listings keep their positions. The oldest positions now win.
 - The fuzzer found that skipping to revision 2⁶⁴ − 1 overflowed. The API refused that already, and now the decoder does too.
 
-## Left open
+## Deleted keys
 
 An allowance counts the keys that exist, since replicas differ in which deleted ones their indexes still hold. So a comparison or a delete over a range of a million freshly deleted keys is cheap to ask for,
-and every replica scans them under its lock. That lasts until the store's horizon has passed the deletes.
+and every replica scanned them under its lock, for each comparison. The store [now remembers such ranges](bugs/307-deleted-keys-stalled-every-replica.md).

@@ -20,6 +20,10 @@ pub(super) const LISTED_KEYS_MAX: usize = 1 << 14;
 pub(super) const COUNTED_KEYS_MAX: usize = 1 << 11;
 /// How many keys a reader copies from a memtable at once, while apply waits.
 pub(super) const EXCERPT_KEYS_MAX: usize = 1 << 14;
+/// So many deleted keys in a row are remembered as one range, which is about what a jump over them costs.
+pub(super) const HOLLOW_KEYS_MIN: usize = 16;
+/// The memory of those ranges. All are forgotten when it is full.
+pub(super) const HOLLOWS_BYTES_MAX: usize = 16 << 20;
 /// How many entries a checkpoint takes from memory at once, while apply waits.
 pub(super) const CHECKPOINT_STEP_ENTRIES: usize = 1 << 10;
 /// How many keys of a memtable a reader puts in order at once, while apply waits.

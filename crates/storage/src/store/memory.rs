@@ -16,9 +16,9 @@ use super::error::{Error, Result};
 use super::file_sizes::FileSizes;
 use super::files::Files;
 use super::head::Head;
-use super::index::{self, Excerpt, Key, LatestVersions, Memtable, NodeCache, Version};
+use super::index::{self, Deleted, Excerpt, Hollows, Key, LatestVersions, Memtable, NodeCache, Version};
 use super::key_range::Keys;
-use super::limits::{ENTRY_OVERHEAD_BYTES, EXCERPT_KEYS_MAX, Limits};
+use super::limits::{ENTRY_OVERHEAD_BYTES, EXCERPT_KEYS_MAX, HOLLOW_KEYS_MIN, Limits};
 use super::liveness::Liveness;
 
 /// How many entries a reader takes from the tail at once, while apply waits.
@@ -87,6 +87,7 @@ pub(super) struct Recent {
     /// The positions of those puts.
     pub superseded: Vec<u64>,
     latest: LatestVersions,
+    hollows: Hollows,
     pub memtable: Memtable,
     /// The previous memtable, while a checkpoint writes it.
     pub frozen: Option<Arc<Memtable>>,
@@ -226,6 +227,9 @@ impl<'a> Appender<'a> {
                 Some(_) => self.recent.latest.set(key, version, self.latest_bytes),
                 None => self.absent.clear(),
             }
+            if !version.is_delete && previous.is_none_or(|previous| previous.is_delete) {
+                self.recent.hollows.fill(key);
+            }
             self.recent.memtable.insert_version(key, version);
         }
         self.recent.push(entry, frame, previous);
@@ -255,18 +259,28 @@ impl View for Appender<'_> {
 
     fn range(&mut self, start: &[u8], end: Option<&[u8]>, count: usize) -> Result<Vec<(Bytes, Latest)>> {
         let (mut found, mut next) = (Vec::new(), Some(Key::from_slice(start)));
-        while let Some(start) = next.filter(|_| found.len() < count) {
-            let (keys, wanted) =
-                (Keys { start: &start, end }, (count - found.len()).clamp(8, EXCERPT_KEYS_MAX));
+        let mut deleted = Deleted::default();
+        while let Some(start) =
+            next.filter(|next| found.len() < count && end.is_none_or(|end| next[..] < *end))
+        {
+            let wanted =
+                (count - found.len()).max(deleted.count).clamp(2 * HOLLOW_KEYS_MIN, EXCERPT_KEYS_MAX);
+            let (keys, mut jump) = (Keys { start: &start, end }, None);
             let excerpt = Excerpt::take(self.recent.memtables(), keys, u64::MAX, wanted, usize::MAX);
+            let hollows = &mut self.recent.hollows;
             excerpt.scan(&self.files.runs, self.cache, keys, |key, version| {
-                found.extend(
-                    version.and_then(Version::live).map(|latest| (Bytes::copy_from_slice(key), latest)),
-                );
-                found.len() < count
+                match version.and_then(Version::live) {
+                    Some(latest) => {
+                        deleted.end(hollows);
+                        found.push((Bytes::copy_from_slice(key), latest));
+                    }
+                    None => jump = deleted.pass(key, hollows),
+                }
+                found.len() < count && jump.is_none()
             })?;
-            next = excerpt.rest;
+            next = jump.or(excerpt.rest);
         }
+        deleted.end(&mut self.recent.hollows);
         Ok(found)
     }
 }

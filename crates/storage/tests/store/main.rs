@@ -3,6 +3,7 @@
 mod backup;
 mod bounds;
 mod costs;
+mod deleted;
 mod faults;
 mod history;
 mod meanwhile;

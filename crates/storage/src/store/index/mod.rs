@@ -7,6 +7,7 @@
 mod cursor;
 mod draft;
 mod filter;
+mod hollows;
 mod latest;
 mod memtable;
 mod merge;
@@ -20,6 +21,7 @@ mod version;
 use std::hint::black_box;
 
 pub(super) use self::draft::Draft;
+pub(super) use self::hollows::{Deleted, Hollows};
 pub(super) use self::latest::LatestVersions;
 pub(super) use self::memtable::{Key, Memtable, RunBuilder};
 pub(super) use self::merge::{bytes_in_progress, merge_in_bulk, merge_step, ripe, unfinished};
