@@ -66,6 +66,8 @@ pub const ACCEPT_BACKLOG: u32 = 4096;
 
 /// How long the replica makes request IDs under one identity.
 pub const IDENTITY_AGE_MAX: Duration = Duration::from_secs(10);
+/// And for how many positions. The log forgets no client until twice as many others have come.
+pub const IDENTITY_LAG_MAX: u64 = 25_000;
 /// For how long a write of etcd's API is tried again after its first refusal. etcd gives a request as long.
 pub const ETCD_RETRY_TIME: Duration = Duration::from_secs(7);
 /// Appends that seem to be denied, and wait for a barrier to confirm that. One caller can have half of it.

@@ -79,8 +79,8 @@ func (x *Grant) GetId() int64 {
 	return 0
 }
 
-// Starts the time of up to 1,000 granted leases again. The response has `ttls_ms`. It is always safe to repeat, so its
-// request ID is not used: a replica joins one service's keep-alives into one command.
+// Starts the time of up to 1,000 granted leases again. The response has `ttls_ms`. It is always safe to repeat, so it
+// needs no request ID. A node joins one service's keep-alives that have none into one command.
 type KeepAlive struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Ids           []int64                `protobuf:"fixed64,1,rep,packed,name=ids,proto3" json:"ids,omitempty"`

@@ -7,7 +7,7 @@ use quorumline_client::{Client, Config, Credentials};
 use super::harness::{quorumline, succeed};
 use super::*;
 
-fn certify(cluster: &Cluster, service: &str) -> PathBuf {
+pub fn certify(cluster: &Cluster, service: &str) -> PathBuf {
     let out = cluster.dir().join(service);
     succeed(quorumline(["certify", service, "--cluster"]).arg(cluster.dir()).arg("--out").arg(&out));
     out

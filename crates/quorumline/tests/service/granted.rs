@@ -38,7 +38,7 @@ async fn a_lease_lasts_while_it_is_kept_alive_and_then_takes_its_keys_along() {
 }
 
 #[tokio::test]
-async fn many_callers_keep_alives_share_commands_and_each_gets_its_own_answer() {
+async fn many_leases_are_each_kept_alive_and_outlast_a_restart() {
     let mut cluster = Cluster::start(1).await;
     let client = cluster.client();
     let ttl = |id: i64| YEAR - Duration::from_secs(id as u64);

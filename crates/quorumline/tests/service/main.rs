@@ -12,6 +12,7 @@ mod errors;
 mod events;
 mod granted;
 mod http;
+mod keep_alives;
 mod leases;
 mod pacing;
 mod preconditions;

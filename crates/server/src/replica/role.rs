@@ -134,6 +134,7 @@ impl ReplicaRole {
     fn submit_after_barrier(&self, caller: &Caller, call: Checked) {
         let Checked { writer, urgency, request, version, question, reply } = call;
         let (_, command) = request.encode();
+        let is_keep_alive = matches!(request.operation, Operation::KeepAlive { .. });
         let bytes = command.len() + question.memory_bytes() + READ_OVERHEAD_BYTES;
         let room = match self.denied_bytes.take(&caller.account.owner, bytes) {
             Ok(room) => room,
@@ -142,7 +143,7 @@ impl ReplicaRole {
         let (role, (passed, barrier)) = (self.clone(), oneshot::channel());
         self.engine.call(Call::Read, move |answer| drop(passed.send((answer, room))));
         // The engine answers on the threads that vote and apply. Judging may be slow, so it waits for the caller's own turn.
-        caller.spawn(async move {
+        let judging = async move {
             let Ok((answer, _room)) = barrier.await else { return };
             match (answer, Command::decode(&command)) {
                 (quorumline_replica::Reply::Applied, Ok(Command::Request(request))) => {
@@ -151,7 +152,9 @@ impl ReplicaRole {
                 (quorumline_replica::Reply::Unknown { reason }, _) => reply(Err(errors::unavailable(reason))),
                 _ => reply(Err(errors::busy(RETRY_AFTER_MIN))),
             }
-        });
+        };
+        // A keep-alive may speak for many callers, so it must outlast this one's connection.
+        if is_keep_alive { drop(tokio::spawn(judging)) } else { drop(caller.spawn(judging)) }
     }
 }
 

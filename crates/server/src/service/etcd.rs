@@ -86,7 +86,8 @@ impl Node for Agent {
         loop {
             let (sender, answer) = oneshot::channel();
             let append = AppendRequest {
-                id: Some(id),
+                // A keep-alive is safe to repeat, and without an ID it shares a command with others.
+                id: (!matches!(operation, Operation::KeepAlive(_))).then_some(id),
                 operation: Some(operation.clone()),
                 keeps_history: matches!(operation, Operation::Txn(_)),
                 ..AppendRequest::default()
@@ -101,7 +102,7 @@ impl Node for Agent {
                     }
                     return Ok(response);
                 }
-                Err(error) => error,
+                Err(error) => appends.handle_refusal(id, error),
             };
             let is_passing = matches!(error.code(), Code::Busy | Code::Unavailable | Code::OutcomeUnknown);
             if error.code() == Code::OutcomeUnknown {

@@ -66,7 +66,7 @@ fn a_command_that_this_release_cannot_read_stops_the_machine_and_is_never_skippe
     for bytes in [unreadable(&command), unreadable(&old(&request(1)))].concat() {
         assert!(log.take(&bytes).is_err(), "{bytes:?} was skipped");
     }
-    assert_eq!(log.take(&with_byte(&command, 0, 7)), Err(Malformed::Version(7)));
+    assert_eq!(log.take(&with_byte(&command, 0, 9)), Err(Malformed::Version(9)));
     assert_eq!(log.take(&with_byte(&command, 1, 99)), Err(Malformed::Unknown { what: "kind", number: 99 }));
     let error = log.take(&with_byte(&command, 18, 99)).unwrap_err();
     assert_eq!(error.to_string(), "a command has operation 99, which this release does not know");

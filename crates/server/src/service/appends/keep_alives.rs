@@ -40,9 +40,11 @@ struct Gathered {
     replies: Vec<(usize, Reply)>,
 }
 
-/// Takes the IDs out of a valid keep-alive. Anything else goes the usual way, which says what is wrong with it.
+/// Takes the leases' IDs out of a valid keep-alive that has no request ID. Anything else goes the usual way, which records its
+/// outcome or says what is wrong with it.
 pub fn take_ids(append: &mut AppendRequest) -> Option<Vec<i64>> {
     let AppendRequest {
+        id: None,
         writes,
         conditions,
         after: 0,
@@ -150,12 +152,12 @@ impl KeepAlives {
             share_out(replies, &result);
             drop(answered);
         });
-        let append = AppendRequest {
-            id: Some(self.ids.next_own_id()),
+        let mut append = AppendRequest {
             forwarded_for: forwarded_for.into(),
             operation: Some(Operation::KeepAlive(KeepAlive { ids })),
             ..AppendRequest::default()
         };
+        let reply = self.ids.fill_in(&mut append.id, reply);
         self.role.append(&caller, append, Urgency::Fresh, reply);
         receiver
     }

@@ -71,13 +71,18 @@ impl Appends {
             Some(Operation::Txn(txn)) => self.results.with_reads(caller, &append.forwarded_for, txn, reply),
             _ => reply,
         };
-        append.id.get_or_insert_with(|| self.ids.next_own_id());
+        let reply = self.ids.fill_in(&mut append.id, reply);
         self.role.append(caller, append, urgency, reply);
     }
 
     /// A request ID for a caller that brings none.
     pub fn next_own_id(&self) -> RequestId {
         self.ids.next_own_id()
+    }
+
+    /// What an error means to a caller that has made every attempt of a request under one of those IDs.
+    pub fn handle_refusal(&self, id: RequestId, error: Error) -> Error {
+        self.ids.handle_refusal(id, error)
     }
 
     /// The first request ID of a new client identity.

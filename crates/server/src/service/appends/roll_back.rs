@@ -48,7 +48,7 @@ impl Appends {
         if append.id.is_some() && roll_back.seen_position.is_none() {
             return reply(Err(invalid("a rollback with a request ID needs `seen_position`")));
         }
-        append.id.get_or_insert_with(|| self.ids.next_own_id());
+        let reply = self.ids.fill_in(&mut append.id, reply);
         let (reads, role, owned) = (self.reads.clone(), self.role.clone(), caller.clone());
         let held =
             caller.charge(prost::Message::encoded_len(&append) + super::translate::parts_bytes(&append));
