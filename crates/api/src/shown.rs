@@ -90,6 +90,10 @@ impl SubscribeResponse {
             cluster_version: _,
             revision: _,
             compacted_revision: _,
+            stop_position: _,
+            stop_revision: _,
+            is_checked: _,
+            time_ms: _,
         } = self;
         *position.max(head)
     }

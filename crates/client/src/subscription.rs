@@ -30,6 +30,15 @@ impl Watch {
     }
 }
 
+/// A position, and what a response has said of the log there.
+#[derive(Clone, Copy, Default)]
+struct AsOf {
+    position: u64,
+    revision: u64,
+    compacted_revision: u64,
+    time_ms: Option<u64>,
+}
+
 pub struct Subscription {
     client: Client,
     view: watch::Receiver<View>,
@@ -50,8 +59,11 @@ pub struct Subscription {
     moves: u64,
     cluster_version: u32,
     watch: Option<Watch>,
-    /// Of the last response: the log's revision, and its compaction point.
-    revisions: (u64, u64),
+    /// As of the last event, and of the last response. They differ while the end of a snapshot is the last event, since it
+    /// takes the first response of the tail to show that.
+    as_of: AsOf,
+    received_as_of: AsOf,
+    is_checked: bool,
     /// What the last response said.
     staleness: Option<Duration>,
 }
@@ -91,7 +103,9 @@ impl Subscription {
             watch: None,
             with_meta: false,
             is_idle: false,
-            revisions: (0, 0),
+            as_of: AsOf::default(),
+            received_as_of: AsOf::default(),
+            is_checked: false,
             staleness: None,
         }
     }
@@ -146,14 +160,25 @@ impl Subscription {
         self.staleness.map(|staleness| staleness + self.heard_at.elapsed())
     }
 
-    /// For a watch or a follower: the log's revision at the end of the last response.
+    /// For a watch or a follower: the log's revision at the position of the last event, or 0 if that is not known.
     pub fn revision(&self) -> u64 {
-        self.revisions.0
+        self.as_of.revision
     }
 
     /// Likewise, the compaction point.
     pub fn compacted_revision(&self) -> u64 {
-        self.revisions.1
+        self.as_of.compacted_revision
+    }
+
+    /// For a follower, in a snapshot: a time that no wanted entry up to its position is later than.
+    pub fn snapshot_time_ms(&self) -> Option<u64> {
+        self.as_of.time_ms
+    }
+
+    /// For a follower: whether the latest event's source is a replica, or a follower that has checked its copy for what
+    /// earlier releases got wrong.
+    pub fn is_source_checked(&self) -> bool {
+        self.is_checked
     }
 
     /// For a follower: the epochs that came with the latest event.
@@ -209,7 +234,7 @@ impl Subscription {
                 self.mark = response.mark.or(self.mark);
                 self.gaps.clone_from(&response.gaps);
                 self.moves = response.moves;
-                self.revisions = (response.revision, response.compacted_revision);
+                self.is_checked = response.is_checked || response.staleness_ms.is_none();
                 self.cluster_version = response.cluster_version;
                 Ok(response)
             });
@@ -233,6 +258,9 @@ impl Subscription {
             Event::SnapshotEnd { position } => position,
             Event::SnapshotBegin | Event::Snapshot { .. } => 0,
         };
+        if !matches!(event, Event::SnapshotEnd { .. }) {
+            self.as_of = self.received_as_of;
+        }
         let is_progress = matches!(&event, Event::Entries(entries) if entries.is_empty());
         (self.reports_progress || !is_progress).then_some(event)
     }
@@ -240,6 +268,10 @@ impl Subscription {
     fn handle_response(&mut self, response: SubscribeResponse) {
         (self.staleness, self.heard_at) = (response.staleness_ms.map(Duration::from_millis), Moment::now());
         self.heard_on = self.stream.as_ref().map(|(_, connection)| *connection);
+        let SubscribeResponse { position, revision, compacted_revision, time_ms, .. } = response;
+        let known = Some(self.received_as_of).filter(|known| known.position == position && revision == 0);
+        let revision = known.map_or(revision, |known| known.revision);
+        self.received_as_of = AsOf { position, revision, compacted_revision, time_ms };
         self.cursor.handle_response(self.client.clock(), self.client.seen(), response);
     }
 
@@ -336,6 +368,27 @@ pub struct FedBy {
 mod tests {
     use super::*;
     use crate::{Config, moment::SUSPENDED};
+
+    #[tokio::test]
+    async fn the_end_of_a_snapshot_has_the_snapshots_revision() {
+        use api::subscribe_response::Part::{Snapshot, Tail};
+        let client = Client::new(Config::new(["127.0.0.1:1"])).unwrap();
+        let (mut subscription, mut seen) =
+            (client.subscribe(Start::Snapshot, "").with_progress(), Vec::new());
+        for (part, position, revision) in [(Snapshot, 7, 5), (Snapshot, 7, 0), (Tail, 9, 6)] {
+            let part = part.into();
+            subscription.handle_response(SubscribeResponse {
+                part,
+                position,
+                revision,
+                ..Default::default()
+            });
+            while subscription.poll_event().is_some() {
+                seen.push((subscription.position(), subscription.revision()));
+            }
+        }
+        assert_eq!(seen, [(0, 5), (0, 5), (0, 5), (7, 5), (9, 6)]);
+    }
 
     #[tokio::test]
     async fn a_subscriptions_staleness_counts_a_suspension() {

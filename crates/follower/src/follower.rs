@@ -12,6 +12,7 @@ use quorumline_state::{Entry, Epoch, Jump, RIGHTS_PREFIX, Revisions};
 use quorumline_storage::disk::Disk;
 use quorumline_storage::store::{self, Limits, Rebuild, Store};
 
+use crate::audit::looks_old;
 use crate::history::{self, Barrier, Standing};
 use crate::limits::CLOCK_NOISE;
 use crate::note::{Note, Uptime};
@@ -26,15 +27,25 @@ pub struct Follower {
     note: Note,
     /// What it was told to keep. The mirror holds the note's prefixes, which may be fewer.
     wanted: Prefixes,
-    /// The present subscription is for all of `wanted`, although the mirror holds less.
+    /// The present subscription is for a snapshot of all of `wanted`, since the mirror holds less, or is wrong.
     is_gaining: bool,
+    has_gained: bool,
+    is_audited: bool,
+    /// Its [audit](crate::audit) has failed.
+    is_wrong: bool,
+    /// The last position with something that an audit must look at.
+    suspect_until: u64,
+    /// Whether the source of the next message is a replica, or a follower that [is checked](Self::is_checked).
+    is_source_checked: bool,
+    /// The mirror's revision is from such a source. Release 0.2.0 may have left one that is too high.
+    is_revision_checked: bool,
     position: u64,
     /// The note has the same moment by the wall clock, from which the next run's steady clock starts.
     current_at: Option<Duration>,
     /// One moment by the steady clock and by the wall clock.
     clocks: (Duration, Duration),
-    /// The start, by the steady clock and by the machine's uptime.
-    start: Option<(Duration, Uptime)>,
+    /// One moment by the steady clock and by the machine's uptime.
+    uptime: Option<(Duration, Uptime)>,
     snapshot: Option<Snapshot>,
     jumps: Vec<Jump>,
     revisions: Option<Revisions>,
@@ -48,11 +59,12 @@ struct Snapshot {
     log: Barrier,
     /// The position of its first part. If it has moved on since, its log has the epochs on the way too.
     first_position: u64,
+    is_source_checked: bool,
 }
 
 impl Follower {
-    /// Opens the mirror on this disk, or makes an empty one if there is none. The mirror may [lack](Self::lacks_prefixes)
-    /// some of the prefixes.
+    /// Opens the mirror on this disk, or makes an empty one if there is none. The mirror may lack some of the prefixes,
+    /// and then [wants a snapshot](Self::wants_snapshot).
     pub fn open(disk: Arc<dyn Disk>, limits: Limits, prefixes: &Prefixes) -> Result<Self, Error> {
         let mut follower = match Store::open(disk.clone(), limits) {
             Err(store::Error::Missing) => return Self::create(disk, limits, prefixes),
@@ -70,9 +82,9 @@ impl Follower {
 
     /// Makes an empty mirror in place of any on this disk, such as a damaged one.
     pub fn create(disk: Arc<dyn Disk>, limits: Limits, prefixes: &Prefixes) -> Result<Self, Error> {
-        let note =
-            Note { prefixes: with_rights(prefixes), cluster: 0, current_at: None, current_at_uptime: None };
-        Self::over(Store::create(disk, limits, 0, note.encode())?)
+        let prefixes = with_rights(prefixes);
+        let note = Note { prefixes, cluster: 0, current_at: None, current_at_uptime: None };
+        Self::over(Store::create(disk, limits, 0, note.encode_marked(true))?)
     }
 
     fn over(store: Store) -> Result<Self, Error> {
@@ -83,10 +95,16 @@ impl Follower {
             store,
             wanted: note.prefixes.clone(),
             is_gaining: false,
+            has_gained: false,
+            is_audited: Note::is_marked_audited(&head.checkpoint),
+            is_wrong: false,
+            suspect_until: 0,
+            is_source_checked: true,
+            is_revision_checked: false,
             note,
             current_at,
             clocks,
-            start: None,
+            uptime: None,
             position: head.position,
             snapshot: None,
             jumps: Vec::new(),
@@ -107,15 +125,40 @@ impl Follower {
         &self.note.prefixes
     }
 
-    /// Whether it was opened with more prefixes than the mirror holds.
-    pub fn lacks_prefixes(&self) -> bool {
-        self.wanted != self.note.prefixes
+    /// Whether it was opened with more prefixes than the mirror holds, or the mirror has been found wrong.
+    pub fn wants_snapshot(&self) -> bool {
+        self.wanted != self.note.prefixes || self.is_wrong
     }
 
-    /// Says whether the next subscription is to gain the prefixes that the mirror lacks, if any. Such a one must begin with a
+    /// Says whether the next subscription is to gain the snapshot that it wants, if any. Such a one must begin with a
     /// snapshot. Hand over nothing more of earlier subscriptions.
     pub fn set_gaining(&mut self, is_gaining: bool) {
-        (self.is_gaining, self.snapshot) = (is_gaining && self.lacks_prefixes(), None);
+        (self.is_gaining, self.snapshot) = (is_gaining && self.wants_snapshot(), None);
+    }
+
+    /// Whether it has installed such a snapshot. Nothing that was read from the mirror before may be used any more.
+    pub fn has_gained(&self) -> bool {
+        self.has_gained
+    }
+
+    /// Whether the mirror is known to hold nothing that an earlier release got wrong.
+    pub fn is_checked(&self) -> bool {
+        self.is_audited && self.is_revision_checked
+    }
+
+    pub fn wants_audit(&self) -> bool {
+        !self.is_audited && !self.is_wrong
+    }
+
+    /// The result of an [audit](crate::audit) that began when the mirror was at this position.
+    pub fn handle_audit(&mut self, position: u64, is_sound: bool) {
+        self.is_wrong = !is_sound;
+        self.is_audited = is_sound && self.suspect_until <= position;
+    }
+
+    /// Says whether the source of the next messages is a replica, or a follower that [is checked](Self::is_checked).
+    pub fn expect_checked_source(&mut self, is_checked: bool) {
+        self.is_source_checked = is_checked;
     }
 
     pub fn is_gaining(&self) -> bool {
@@ -154,7 +197,12 @@ impl Follower {
         let age = uptime.zip(self.note.current_at_uptime).filter(|(now, then)| now.boot == then.boot);
         let age = age.and_then(|(now, then)| now.elapsed.checked_sub(then.elapsed)).unwrap_or(now);
         self.current_at = self.current_at.map(|at| at.min(now.saturating_sub(age)));
-        self.start = uptime.map(|uptime| (now, uptime));
+        self.handle_uptime(now, uptime);
+    }
+
+    /// Call it before each barrier if the steady clock may have counted a pause that the uptime has not.
+    pub fn handle_uptime(&mut self, now: Duration, uptime: Option<Uptime>) {
+        self.uptime = uptime.map(|uptime| (now, uptime));
     }
 
     /// Call it at the start, and then often: the wall clock may be set at any time.
@@ -173,7 +221,7 @@ impl Follower {
 
     fn save_current_at(&mut self) -> Result<(), Error> {
         self.note.current_at = self.current_by_wall_clock();
-        Ok(self.store.extend(&[], &[], self.position, self.note.encode())?)
+        Ok(self.store.extend(&[], &[], self.position, self.note.encode_marked(self.is_audited))?)
     }
 
     /// Call it before handing over anything from a source.
@@ -201,22 +249,32 @@ impl Follower {
             return Err(Error::Unchecked { position: self.position });
         }
         self.snapshot = None;
+        let revisions = self.revisions.take();
+        if !self.is_source_checked {
+            self.is_revision_checked = false;
+            if entries.iter().any(looks_old) {
+                (self.is_audited, self.suspect_until) = (false, position);
+            }
+        } else if let Some(revisions) = revisions.filter(|_| !self.is_revision_checked) {
+            self.store.limit_revision(revisions.current)?;
+        }
         if position > self.position {
             self.store.extend_across(
                 &jumps,
                 epochs,
                 entries,
-                (position, self.revisions.take()),
-                self.note.encode(),
+                (position, revisions),
+                self.note.encode_marked(self.is_audited),
             )?;
-        } else if let Some(revisions) = self.revisions.take() {
-            self.store.follow_revisions(revisions)?;
+        } else if let Some(revisions) = revisions {
+            self.store.confirm_revisions(revisions)?;
         }
+        self.is_revision_checked |= self.is_source_checked && revisions.is_some();
         self.position = position;
         self.review_barrier()
     }
 
-    /// Notes the log's revision and compaction point at the position of the next entries, or of the snapshot that ends next.
+    /// Notes the log's revision and compaction point at the position of the next entries, or part of a snapshot.
     /// Entries of other prefixes raise the revision too. Readers see both move together.
     pub fn expect_revisions(&mut self, current: u64, compacted: u64) -> Result<(), Error> {
         ensure(current < REVISION_END, "a revision that no log reaches")?;
@@ -275,6 +333,7 @@ impl Follower {
             rebuild: Rebuild::new(self.store.clone(), &all_epochs, position),
             log: Barrier::new(position, epochs.to_vec()),
             first_position,
+            is_source_checked: true,
         };
         let snapshot = self.snapshot.get_or_insert_with(start);
         if position != snapshot.log.position {
@@ -285,17 +344,21 @@ impl Follower {
             log.position = position;
         }
         snapshot.rebuild.add_jumps(&jumps);
+        self.revisions.take().into_iter().for_each(|revisions| snapshot.rebuild.set_revisions(revisions));
+        snapshot.is_source_checked &= self.is_source_checked;
         Ok(snapshot.rebuild.push(entries).inspect_err(|_| self.snapshot = None)?)
     }
 
     /// Puts the snapshot in the place of the mirror, on the disk too. Its keys and its prefixes are one commit.
     pub fn handle_snapshot_end(&mut self) -> Result<(), Error> {
-        let Snapshot { mut rebuild, log, .. } =
+        let Snapshot { rebuild, log, is_source_checked, .. } =
             self.snapshot.take().ok_or(Error::BadFeed("the end of no snapshot"))?;
-        self.revisions.take().into_iter().for_each(|revisions| rebuild.set_revisions(revisions));
         let note = Note { prefixes: self.subscribed().clone(), ..self.note };
-        rebuild.install(note.encode())?;
+        rebuild.install(note.encode_marked(is_source_checked))?;
+        self.has_gained |= self.is_gaining || self.is_wrong;
         (self.note, self.is_gaining) = (note, false);
+        (self.is_audited, self.is_wrong) = (is_source_checked, false);
+        (self.suspect_until, self.is_revision_checked) = (log.position, false);
         self.position = log.position;
         self.review_barrier()
     }
@@ -314,8 +377,8 @@ impl Follower {
             Ok(Standing::Behind) => self.awaited = Some((asked_at, barrier)),
             Ok(Standing::Passed) => {
                 self.current_at = Some(asked_at);
-                self.note.current_at_uptime = self.start.and_then(|(start, Uptime { boot, elapsed })| {
-                    Some(Uptime { boot, elapsed: (elapsed + asked_at).checked_sub(start)? })
+                self.note.current_at_uptime = self.uptime.and_then(|(then, Uptime { boot, elapsed })| {
+                    Some(Uptime { boot, elapsed: (elapsed + asked_at).checked_sub(then)? })
                 });
                 self.save_current_at()?;
             }

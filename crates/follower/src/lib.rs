@@ -9,10 +9,11 @@
 //!
 //! - The store is the log as of its position, less the entries outside the prefixes. That includes
 //!   every service's rights, so they are never older than the entries that they guard.
-//! - It has all or none of each command's entries under those prefixes.
+//! - It has all or none of each command's entries under those prefixes, and its revision is that of its position.
 //! - It is of one history: nothing is added to it from a source whose epoch at its position is another.
 //! - It holds every append that was acknowledged before [`Follower::current_at`].
 
+pub mod audit;
 mod error;
 mod follower;
 mod history;

@@ -8,6 +8,8 @@ use serde::{Deserialize, Serialize};
 use crate::Prefixes;
 
 const LATEST: &[u8] = b"follower 5\n";
+/// This follows a note whose mirror needs no [audit](crate::audit). Release 0.2.0 ignores it, and drops it.
+const AUDITED: &[u8] = b"audited";
 /// These end with one more field, which is no longer read.
 const LONGER: [&[u8]; 2] = [b"follower 4\n", b"follower 3\n"];
 /// This format recorded only the wall-clock time at which it was current, so its mirror may be of any age.
@@ -38,6 +40,16 @@ pub struct Uptime {
 impl Note {
     pub fn encode(&self) -> Bytes {
         postcard::to_extend(self, LATEST.to_vec()).expect("a vector has room").into()
+    }
+
+    pub fn encode_marked(&self, is_audited: bool) -> Bytes {
+        if is_audited { [&self.encode(), AUDITED].concat().into() } else { self.encode() }
+    }
+
+    pub fn is_marked_audited(bytes: &[u8]) -> bool {
+        let taken =
+            bytes.strip_prefix(LATEST).and_then(|bytes| postcard::take_from_bytes::<Self>(bytes).ok());
+        taken.is_some_and(|(_, rest)| rest == AUDITED)
     }
 
     pub fn decode(bytes: &[u8]) -> Option<Self> {

@@ -80,32 +80,52 @@ impl Prefixes {
     /// [`Store::read_prefix`], less the entries that are not included. Also returns the position to go on from,
     /// which moves on even if none is.
     ///
-    /// An entry stays `continued` only if its command made another that is included.
+    /// An entry stays `continued` only if its command made another that is included. Unless the last one is, the page
+    /// ends between two commands, so that the revision there is one of which the reader lacks nothing.
     pub fn read(
         &self,
         store: &Store,
-        from: u64,
+        mut from: u64,
         count_max: usize,
         bytes_max: usize,
     ) -> Result<(Page, u64), ReadError> {
-        let mut page = self.read_page(store, from, count_max, bytes_max)?;
-        let next = match page.more {
-            true => page.entries.last().map_or(from, |last| last.position + 1),
-            false => page.position + 1,
-        };
-        let mut kept = Vec::<Entry>::new();
-        for entry in page.entries {
-            if self.include(&entry) {
-                kept.push(entry);
-            } else if let Some(last) = kept.last_mut() {
-                last.continued &= entry.continued;
+        let leaves_some_out = !self.cover(b"");
+        loop {
+            let mut page = self.read_page(store, from, count_max, bytes_max)?;
+            let last_end = page.entries.iter().rposition(|entry| !entry.continued);
+            if let Some(last_end) = last_end.filter(|_| page.more && leaves_some_out) {
+                page.entries.truncate(last_end + 1);
             }
+            let mut next = match page.more {
+                true => page.entries.last().map_or(from, |last| last.position + 1),
+                false => page.position + 1,
+            };
+            // Entries from before revisions may pass for one command that is as long as their log.
+            let splits_revision =
+                page.entries.last().is_some_and(|last| last.continued && last.meta.is_some());
+            let mut kept = Vec::<Entry>::new();
+            for entry in page.entries {
+                if self.include(&entry) {
+                    kept.push(entry);
+                } else if let Some(last) = kept.last_mut() {
+                    last.continued &= entry.continued;
+                }
+            }
+            if leaves_some_out && (splits_revision || kept.last().is_some_and(|last| last.continued)) {
+                let is_continued;
+                (next, is_continued) = self.skip_in_command(store, next)?;
+                match kept.last_mut() {
+                    Some(last) => last.continued = is_continued,
+                    None if is_continued => {
+                        from = next;
+                        continue;
+                    }
+                    None => {}
+                }
+            }
+            page.entries = kept;
+            return Ok((page, next));
         }
-        if let Some(last) = kept.last_mut().filter(|last| last.continued && !self.cover(b"")) {
-            last.continued = self.include_rest_of_command(store, next)?;
-        }
-        page.entries = kept;
-        Ok((page, next))
     }
 
     /// A watch wants only entries with keys, so their history will do where the log is gone.
@@ -126,13 +146,16 @@ impl Prefixes {
         }
     }
 
-    /// Whether any entry is included from `from` to the end of the command that is under way there.
-    fn include_rest_of_command(&self, store: &Store, mut from: u64) -> Result<bool, ReadError> {
+    /// Passes over what is not included of the command that is under way at `from`. Returns the position after that, and
+    /// whether the command goes on there.
+    fn skip_in_command(&self, store: &Store, mut from: u64) -> Result<(u64, bool), ReadError> {
         loop {
             let entries = self.read_page(store, from, LOOK_AHEAD_ENTRIES, LOOK_AHEAD_BYTES)?.entries;
             match (entries.iter().find(|entry| self.include(entry) || !entry.continued), entries.last()) {
+                (Some(found), _) if self.include(found) => return Ok((found.position, true)),
+                (Some(end), _) => return Ok((end.position + 1, false)),
                 (None, Some(last)) => from = last.position + 1,
-                (found, _) => return Ok(found.is_some_and(|entry| self.include(entry))),
+                (None, None) => return Ok((from, false)),
             }
         }
     }

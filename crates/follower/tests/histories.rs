@@ -59,3 +59,27 @@ fn a_jump_is_kept_with_the_entries_that_cross_it_and_not_with_those_of_another_h
     let machine = open(&folder).store().with_machine(Machine::clone).unwrap();
     assert_eq!(machine.histories().jumps(), [ours]);
 }
+
+#[test]
+fn a_snapshot_has_the_revision_of_its_own_position() {
+    let folder = tempdir().unwrap();
+    let mut follower = open(&folder);
+    follower.expect_revisions(5, 0).unwrap();
+    follower.handle_snapshot(&[epoch(1)], &[], 9).unwrap();
+    // It is the first response of the tail that shows the snapshot to have ended.
+    follower.expect_revisions(8, 7).unwrap();
+    follower.handle_snapshot_end().unwrap();
+    let revisions = follower.store().with_machine(Machine::revisions).unwrap();
+    assert_eq!((revisions.current, revisions.compacted), (5, 0));
+}
+
+#[test]
+fn a_revision_that_no_source_has_named_is_not_remembered() {
+    let folder = tempdir().unwrap();
+    let mut follower = open(&folder);
+    for (position, revision) in [(2, 2), (5, 0), (9, 7)] {
+        follower.expect_revisions(revision, 0).unwrap();
+        follower.handle_entries(&[Epoch::START, epoch(1)], &[], position).unwrap();
+    }
+    assert_eq!([2, 5].map(|position| follower.store().revision_at(position).unwrap()), [Some(2), None]);
+}

@@ -157,6 +157,8 @@ pub const SMALL_RESPONSE_BYTES_MAX: usize = 2 * KIB;
 pub const SLICE_BYTES_MIN: usize = 16 * KIB;
 /// A subscriber that has waited this long for an acknowledgement gives back its page of the store.
 pub const IDLE_LOAN_TIME_MAX: Duration = Duration::from_millis(250);
+/// A page of the store is read again after this time, so that a purged value leaves the subscribers' pages too.
+pub const PAGE_AGE_MAX: Duration = Duration::from_secs(2);
 /// While others wait for memory, a response that the socket has not taken in this time costs its connection.
 pub const UNSENT_TIME_MAX: Duration = Duration::from_secs(10);
 /// A connection with so many subscriptions, or after so many requests, gathers its writes, up to so many bytes.

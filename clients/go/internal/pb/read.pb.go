@@ -957,7 +957,9 @@ type ReadRequest struct {
 	// In place of `from`, if not 0: begins with the first entry of this time or later, in milliseconds since 1970.
 	FromTimeMs uint64 `protobuf:"varint,6,opt,name=from_time_ms,json=fromTimeMs,proto3" json:"from_time_ms,omitempty"`
 	// Set by followers: how many of them have passed the call on. Only a stream is then read, and all else is `TRIMMED`.
-	Forwards      uint32 `protobuf:"varint,7,opt,name=forwards,proto3" json:"forwards,omitempty"`
+	Forwards uint32 `protobuf:"varint,7,opt,name=forwards,proto3" json:"forwards,omitempty"`
+	// With `forwards`: a prefix that is no stream is read too.
+	BeyondStreams bool `protobuf:"varint,20,opt,name=beyond_streams,json=beyondStreams,proto3" json:"beyond_streams,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1039,6 +1041,13 @@ func (x *ReadRequest) GetForwards() uint32 {
 		return x.Forwards
 	}
 	return 0
+}
+
+func (x *ReadRequest) GetBeyondStreams() bool {
+	if x != nil {
+		return x.BeyondStreams
+	}
+	return false
 }
 
 type ReadResponse struct {
@@ -1274,7 +1283,8 @@ type SubscribeRequest struct {
 	// If not 0, the cluster that `from` belongs to. Any other refuses with `WRONG_CLUSTER`.
 	Cluster uint64 `protobuf:"fixed64,4,opt,name=cluster,proto3" json:"cluster,omitempty"`
 	// For followers, in place of `prefix`: entries whose keys begin with any of these, up to 64. The position
-	// is then reported every 20 ms while it moves, with or without entries.
+	// is then reported every 20 ms while it moves, with or without entries. If they include `.rights/`, set `with_meta`: a
+	// follower that does not know of metadata would store entries without it, and is refused.
 	Prefixes []string `protobuf:"bytes,5,rep,name=prefixes,proto3" json:"prefixes,omitempty"`
 	// Up to two: the last that this subscription has had, and the session's. A replica of another history ends the
 	// call with `UNAVAILABLE`.
@@ -1478,7 +1488,8 @@ type SubscribeResponse struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Part    SubscribeResponse_Part `protobuf:"varint,1,opt,name=part,proto3,enum=quorumline.v1.SubscribeResponse_Part" json:"part,omitempty"`
 	Entries []*Entry               `protobuf:"bytes,2,rep,name=entries,proto3" json:"entries,omitempty"`
-	// In the tail, everything wanted up to here has been sent. In a snapshot, the snapshot's position.
+	// In the tail, everything wanted up to here has been sent. Unless the response is a piece, that includes all that is wanted
+	// of the request here. In a snapshot, the snapshot's position.
 	Position uint64 `protobuf:"varint,3,opt,name=position,proto3" json:"position,omitempty"`
 	// Set by a follower: it has every append that was acknowledged longer ago than this. A subscriber that
 	// is reading its way up to the follower's position is staler.
@@ -1506,8 +1517,16 @@ type SubscribeResponse struct {
 	// With `with_meta`, and for followers: the log's revision at `position`, or 0 as in `QueryResponse`, and its compaction point.
 	Revision          uint64 `protobuf:"varint,13,opt,name=revision,proto3" json:"revision,omitempty"`
 	CompactedRevision uint64 `protobuf:"varint,14,opt,name=compacted_revision,json=compactedRevision,proto3" json:"compacted_revision,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Only with `prefixes`, in the tail: the last position up to `position` at which a follower may stand, and the revision
+	// there. It lies between two requests. It is 0 if the source knows of none yet, and absent from a source of release 0.2.0.
+	StopPosition *uint64 `protobuf:"varint,40,opt,name=stop_position,json=stopPosition,proto3,oneof" json:"stop_position,omitempty"`
+	StopRevision uint64  `protobuf:"varint,41,opt,name=stop_revision,json=stopRevision,proto3" json:"stop_revision,omitempty"`
+	// Only with `prefixes`, from a follower: it knows that no earlier release has left wrong data in its copy.
+	IsChecked bool `protobuf:"varint,42,opt,name=is_checked,json=isChecked,proto3" json:"is_checked,omitempty"`
+	// Only with `prefixes`, in a snapshot: no entry with those prefixes up to `position` has a later time than this.
+	TimeMs        *uint64 `protobuf:"varint,43,opt,name=time_ms,json=timeMs,proto3,oneof" json:"time_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SubscribeResponse) Reset() {
@@ -1638,6 +1657,34 @@ func (x *SubscribeResponse) GetCompactedRevision() uint64 {
 	return 0
 }
 
+func (x *SubscribeResponse) GetStopPosition() uint64 {
+	if x != nil && x.StopPosition != nil {
+		return *x.StopPosition
+	}
+	return 0
+}
+
+func (x *SubscribeResponse) GetStopRevision() uint64 {
+	if x != nil {
+		return x.StopRevision
+	}
+	return 0
+}
+
+func (x *SubscribeResponse) GetIsChecked() bool {
+	if x != nil {
+		return x.IsChecked
+	}
+	return false
+}
+
+func (x *SubscribeResponse) GetTimeMs() uint64 {
+	if x != nil && x.TimeMs != nil {
+		return *x.TimeMs
+	}
+	return 0
+}
+
 var File_quorumline_v1_read_proto protoreflect.FileDescriptor
 
 const file_quorumline_v1_read_proto_rawDesc = "" +
@@ -1713,7 +1760,7 @@ const file_quorumline_v1_read_proto_rawDesc = "" +
 	"\rawaited_moves\x18\x06 \x01(\x04R\fawaitedMoves\x12\x1a\n" +
 	"\brevision\x18\a \x01(\x04R\brevision\x12-\n" +
 	"\x12compacted_revision\x18\b \x01(\x04R\x11compactedRevisionB\x0f\n" +
-	"\r_staleness_ms\"\xe8\x01\n" +
+	"\r_staleness_ms\"\x8f\x02\n" +
 	"\vReadRequest\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\rR\x05limit\x12\x16\n" +
@@ -1722,7 +1769,8 @@ const file_quorumline_v1_read_proto_rawDesc = "" +
 	"\twith_meta\x18\x05 \x01(\bR\bwithMeta\x12 \n" +
 	"\ffrom_time_ms\x18\x06 \x01(\x04R\n" +
 	"fromTimeMs\x12\x1a\n" +
-	"\bforwards\x18\a \x01(\rR\bforwards\"\xa7\x01\n" +
+	"\bforwards\x18\a \x01(\rR\bforwards\x12%\n" +
+	"\x0ebeyond_streams\x18\x14 \x01(\bR\rbeyondStreams\"\xa7\x01\n" +
 	"\fReadResponse\x12.\n" +
 	"\aentries\x18\x01 \x03(\v2\x14.quorumline.v1.EntryR\aentries\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12\x12\n" +
@@ -1758,7 +1806,7 @@ const file_quorumline_v1_read_proto_rawDesc = "" +
 	"\ais_idle\x18\x14 \x01(\bR\x06isIdle\x120\n" +
 	"\x14snapshot_by_position\x18\x1e \x01(\bR\x12snapshotByPosition\"V\n" +
 	"\x15SubscribePacedRequest\x12=\n" +
-	"\tsubscribe\x18\x01 \x01(\v2\x1f.quorumline.v1.SubscribeRequestR\tsubscribe\"\xcc\x04\n" +
+	"\tsubscribe\x18\x01 \x01(\v2\x1f.quorumline.v1.SubscribeRequestR\tsubscribe\"\xf6\x05\n" +
 	"\x11SubscribeResponse\x129\n" +
 	"\x04part\x18\x01 \x01(\x0e2%.quorumline.v1.SubscribeResponse.PartR\x04part\x12.\n" +
 	"\aentries\x18\x02 \x03(\v2\x14.quorumline.v1.EntryR\aentries\x12\x1a\n" +
@@ -1775,11 +1823,19 @@ const file_quorumline_v1_read_proto_rawDesc = "" +
 	"\x04gaps\x18\v \x03(\v2\x12.quorumline.v1.GapR\x04gaps\x12\x14\n" +
 	"\x05moves\x18\f \x01(\x04R\x05moves\x12\x1a\n" +
 	"\brevision\x18\r \x01(\x04R\brevision\x12-\n" +
-	"\x12compacted_revision\x18\x0e \x01(\x04R\x11compactedRevision\"\x1e\n" +
+	"\x12compacted_revision\x18\x0e \x01(\x04R\x11compactedRevision\x12(\n" +
+	"\rstop_position\x18( \x01(\x04H\x01R\fstopPosition\x88\x01\x01\x12#\n" +
+	"\rstop_revision\x18) \x01(\x04R\fstopRevision\x12\x1d\n" +
+	"\n" +
+	"is_checked\x18* \x01(\bR\tisChecked\x12\x1c\n" +
+	"\atime_ms\x18+ \x01(\x04H\x02R\x06timeMs\x88\x01\x01\"\x1e\n" +
 	"\x04Part\x12\b\n" +
 	"\x04TAIL\x10\x00\x12\f\n" +
 	"\bSNAPSHOT\x10\x01B\x0f\n" +
-	"\r_staleness_msb\x06proto3"
+	"\r_staleness_msB\x10\n" +
+	"\x0e_stop_positionB\n" +
+	"\n" +
+	"\b_time_msb\x06proto3"
 
 var (
 	file_quorumline_v1_read_proto_rawDescOnce sync.Once

@@ -6,7 +6,7 @@
 //! only a user that stays slower than the log holds it up. What arrives meanwhile is merged, so that a user who pays
 //! for each event, by syncing a disk for example, gets larger events and not more of them.
 //!
-//! A large request comes in pieces. They are put together here, and are lost with the call, so no user sees part of one.
+//! What the [`Assembly`] holds back is lost with the call, so no user sees part of a request.
 
 use std::{convert::Infallible, sync::Arc, time::Duration};
 
@@ -21,8 +21,9 @@ use tokio::{
 use tokio_stream::{StreamExt, wrappers::ReceiverStream};
 use tonic::{Streaming, transport::Channel};
 
+use super::assembly::{Assembly, bytes_of, merge};
 use super::link;
-use crate::limits::{ENTRY_OVERHEAD_BYTES, READ_AHEAD_BYTES, REQUEST_BYTES_MAX};
+use crate::limits::READ_AHEAD_BYTES;
 
 /// A replica asks for at most a few dozen before it waits for one.
 const UNSENT_ACKS_MAX: usize = 64;
@@ -73,7 +74,7 @@ async fn run(
         sleep(pause).await;
     }
     let (acks, unsent_acks) = mpsc::channel(UNSENT_ACKS_MAX);
-    let mut log = link::log(channel);
+    let (mut log, mut assembly) = (link::log(channel), Assembly::new(&request));
     let opened = if is_quic {
         log.subscribe(request).await
     } else {
@@ -82,7 +83,6 @@ async fn run(
     };
     let mut responses = opened?.into_inner();
     let (mut held, mut held_bytes) = (None::<SubscribeResponse>, 0);
-    let (mut pieces, mut pieces_bytes) = (None, 0);
     loop {
         let received = tokio::select! {
             biased;
@@ -106,32 +106,13 @@ async fn run(
         if response.wants_ack {
             let _ = acks.send(SubscribePacedRequest::default()).await;
         }
-        let bytes =
-            response.entries.iter().map(|entry| entry.key.len() + entry.value.len() + ENTRY_OVERHEAD_BYTES);
-        pieces_bytes = bytes.sum::<usize>() + if pieces.is_some() { pieces_bytes } else { 0 };
-        let response = merge(pieces.take(), response);
-        let is_piece = response.entries.last().is_some_and(|last| last.continued);
-        *piece_at.lock() = is_piece.then(Instant::now);
-        if !is_piece {
-            held_bytes = pieces_bytes + if held.is_some() { held_bytes } else { 0 };
-            held = Some(merge(held, response));
-        } else if pieces_bytes <= REQUEST_BYTES_MAX {
-            pieces = Some(response);
-        } else {
-            return Err(Error::new(Code::Unavailable, "the replica sent a request that does not end"));
+        let whole = assembly.push(response)?;
+        *piece_at.lock() = assembly.holds_entries().then(Instant::now);
+        if let Some(whole) = whole {
+            held_bytes = bytes_of(&whole.entries) + if held.is_some() { held_bytes } else { 0 };
+            held = Some(merge(held, whole));
         }
     }
-}
-
-fn merge(earlier: Option<SubscribeResponse>, mut response: SubscribeResponse) -> SubscribeResponse {
-    if let Some(mut earlier) = earlier {
-        earlier.entries.append(&mut response.entries);
-        // Each response begins with the epoch that the one before ended in.
-        earlier.epochs.extend(response.epochs.iter().skip(1));
-        earlier.gaps.append(&mut response.gaps);
-        (response.entries, response.epochs, response.gaps) = (earlier.entries, earlier.epochs, earlier.gaps);
-    }
-    response
 }
 
 async fn receive(responses: &mut Streaming<SubscribeResponse>) -> Received {

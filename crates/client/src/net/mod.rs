@@ -1,5 +1,6 @@
 //! The client's I/O: a [`link`] task for each replica, and one [`driver`] task that runs the router.
 
+mod assembly;
 pub mod driver;
 pub mod endpoint;
 pub mod feed;

@@ -10,7 +10,7 @@ use super::*;
 const HOUR_MS: u64 = 3_600_000;
 
 /// While the file `fast` exists, the wall clock is an hour ahead. `slept` stands for a suspension of an hour, which the
-/// monotonic clock does not count.
+/// monotonic clock does not count, and `paused` for a virtual machine's pause, which the boot clock does not count either.
 const CLOCKS: &str = r#"
     #include <sys/syscall.h>
     #include <time.h>
@@ -18,6 +18,7 @@ const CLOCKS: &str = r#"
     int clock_gettime(clockid_t clock, struct timespec *time) {
         int result = syscall(SYS_clock_gettime, clock, time);
         if (clock == CLOCK_REALTIME && access("fast", F_OK) == 0) time->tv_sec += 3600;
+        if (clock == CLOCK_REALTIME && access("paused", F_OK) == 0) time->tv_sec += 3600;
         if ((clock == CLOCK_REALTIME || clock == CLOCK_BOOTTIME) && access("slept", F_OK) == 0) time->tv_sec += 3600;
         return result;
     }"#;
@@ -57,6 +58,14 @@ async fn staleness_counts_a_suspension() {
     let (_cluster, follower) = cut_off_follower().await;
     follower.until_status("it is cut off", |status| status["source"].is_null()).await;
     fs::write(follower.folder.join("slept"), "").unwrap();
+    assert!(staleness_ms(&follower).await >= HOUR_MS);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn staleness_counts_a_pause_that_only_the_wall_clock_shows() {
+    let (_cluster, follower) = cut_off_follower().await;
+    follower.until_status("it is cut off", |status| status["source"].is_null()).await;
+    fs::write(follower.folder.join("paused"), "").unwrap();
     assert!(staleness_ms(&follower).await >= HOUR_MS);
 }
 

@@ -40,7 +40,7 @@ pub async fn write(cluster: &Cluster, value: &str, more: usize, bytes: usize) {
 }
 
 /// Writes until the log begins after `position`, and returns where it ends.
-async fn trim_past(cluster: &Cluster, position: u64) -> u64 {
+pub async fn trim_past(cluster: &Cluster, position: u64) -> u64 {
     let client = cluster.client();
     eventually("the log is trimmed", async || {
         let last = put(&client, "same", &"x".repeat(64 << 10)).await;

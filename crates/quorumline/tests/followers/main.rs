@@ -3,6 +3,7 @@
 #[path = "../harness/mod.rs"]
 mod harness;
 
+mod audits;
 mod batches;
 mod clocks;
 mod commands;
@@ -11,12 +12,14 @@ mod firewall;
 mod folders;
 mod gains;
 mod histories;
+mod lacking;
 mod listing;
 mod moves;
 mod outages;
 mod partings;
 mod process;
 mod prometheus;
+mod revisions;
 mod rights;
 mod transactions;
 mod transports;

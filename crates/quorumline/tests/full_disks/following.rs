@@ -113,7 +113,7 @@ async fn a_full_follower_tells_its_own_sessions_from_those_of_another_history() 
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_full_follower_acknowledges_nothing_while_its_sources_differ_beyond_its_copy() {
+async fn a_full_follower_acknowledges_nothing_at_a_source_that_differs_beyond_its_copy() {
     let mut cluster = Cluster::found(1, &["init", "--open"]).started().await;
     let (root, (mut follower, disk)) = (cluster.client(), start_follower(&cluster));
     copy_first_key(&root, &mut follower, &disk).await;
@@ -134,7 +134,7 @@ async fn a_full_follower_acknowledges_nothing_while_its_sources_differ_beyond_it
     let end = root.append(entries(999)).await.unwrap() + 998;
     let (copy, mut keys) = (copy.started().await, (0..).map(|number| format!("flags/{number}")));
     assert_eq!(copy.client().append(entries(1000)).await.unwrap() + 999, end);
-    eventually("an append's outcome is unknown", async || {
+    eventually("it has left the copy", async || {
         let key = keys.next()?;
         let url = format!("http://{}/v1/keys/{key}", follower.address);
         let mut curl = tokio::process::Command::new("curl");
@@ -152,9 +152,56 @@ async fn a_full_follower_acknowledges_nothing_while_its_sources_differ_beyond_it
         let answer = curl.output().await.unwrap();
         let is_written = root.get(key, Linearizable).await.unwrap().entry.is_some();
         assert!(is_written || !answer.status.success(), "only the copy has an acknowledged append");
-        String::from_utf8(answer.stdout).unwrap().find("not known to be in its history")
+        follower.log().find("has another history").filter(|_| answer.status.success())
     })
     .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_follower_that_has_acknowledged_at_a_clone_acknowledges_nothing_more_at_the_original() {
+    use crate::harness::{Flow, Proxy, succeed};
+    for is_full in [true, false] {
+        let mut cluster = Cluster::found(1, &["init", "--open"]).started().await;
+        cluster.stop(0).await;
+        let (clone, cluster) = (cluster.snapshot(), cluster.started().await);
+        let near = Proxy::to(cluster.address(0)).await;
+        let far = Proxy::delayed(clone.address(0), std::time::Duration::from_millis(30)).await;
+        let (root, (mut follower, disk)) = (cluster.client(), start_follower(&cluster));
+        follower.arguments[1] = format!("--sources={},{}", near.address, far.address);
+        copy_first_key(&root, &mut follower, &disk).await;
+        // This proves its connection to the original.
+        follower.client().append(Append::new().put("flags/b", "on")).await.unwrap();
+        if is_full {
+            disk.take_every_byte();
+            root.append(large_value(0)).await.unwrap();
+            until_obstacle(&follower, "out of disk space").await;
+        }
+
+        cluster.pause(0);
+        std::fs::remove_dir_all(clone.data(0)).unwrap();
+        succeed(std::process::Command::new("cp").arg("-r").arg(cluster.data(0)).arg(clone.folder(0)));
+        cluster.resume(0);
+        clone.pass_for_whole_machine(0);
+        let clone = clone.started().await;
+        // The connection to the original should outlast its silence, so the other is opened first.
+        eventually("it has reached the clone", async || {
+            (crate::harness::connections_to(&clone.addresses()) > 0).then_some(())
+        })
+        .await;
+        near.set(Flow::Frozen);
+        let client = follower.client();
+        client.append(Append::new().put("switched", "")).await.unwrap();
+        near.set(Flow::Both);
+        let at_clone = async |key: &str| clone.client().get(key, Linearizable).await.unwrap().entry.is_some();
+        assert!(at_clone("switched").await);
+        eventually("it has left the original", async || {
+            let key = format!("later/{}", client.session().position);
+            client.append(Append::new().put(&key, "")).await.unwrap();
+            assert!(at_clone(&key).await, "only the original has an acknowledged append");
+            follower.log().find("has another history")
+        })
+        .await;
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]

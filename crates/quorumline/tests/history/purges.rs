@@ -110,3 +110,38 @@ async fn a_secret_leaves_trimmed_files_a_stream_and_nodes_that_missed_the_purge(
         purge
     );
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_secret_leaves_the_page_that_subscribers_share() {
+    let cluster = Cluster::start(1).await;
+    let client = cluster.client();
+    let first = put(&client, "s/key", "SECRET").await;
+    client.append((0..200).fold(Append::new(), |all, _| all.put("s/other", vec![0; 1000]))).await.unwrap();
+    // A far subscriber needs many round trips for the page, so another always begins before the last is done with it.
+    let link = harness::Proxy::delayed(cluster.address(0), Duration::from_millis(50)).await;
+    let far = Client::new(quorumline_client::Config::new([link.address.clone()])).unwrap();
+    let (firsts, mut found) = tokio::sync::mpsc::unbounded_channel();
+    let subscribe = async || {
+        for _ in 0..1200 {
+            let (mut subscription, firsts) = (far.subscribe(Start::Position(first), "s/"), firsts.clone());
+            tokio::spawn(async move {
+                while let Ok(Event::Entries(entries)) = subscription.next().await {
+                    _ = firsts.send(entries[0].clone());
+                    if entries.last().unwrap().position == first + 200 {
+                        break;
+                    }
+                }
+            });
+            tokio::time::sleep(Duration::from_millis(50)).await;
+        }
+    };
+    let purge = async {
+        assert_eq!(found.recv().await.unwrap().value, "SECRET");
+        client.purge("s/key").await.unwrap();
+        while found.recv().await.unwrap().purged_by == 0 {}
+    };
+    tokio::select! {
+        () = subscribe() => panic!("new subscribers still get the secret"),
+        () = purge => {}
+    }
+}

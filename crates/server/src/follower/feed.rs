@@ -10,17 +10,20 @@ use quorumline_state::{Entry, History, Jump};
 use quorumline_storage::store;
 use tokio::task::block_in_place;
 use tokio::time::{Instant, interval, sleep, sleep_until};
+use tokio_util::task::AbortOnDropHandle;
 use tracing::{info, warn};
 
 use super::handle::Handle;
-use super::{ask, history, moves};
+use super::{ask, audit, history, moves};
 use crate::clock::{self, Clock};
 use crate::limits::{
     CHORE_INTERVAL, FOLLOWER_IDLE_DELAY, GAIN_RETRY_INTERVAL, PROOF_INTERVAL, REFUSED_PAUSE, SPACE_PAUSE_MAX,
 };
 use crate::service::Position;
 
-/// Returns once the mirror has gained prefixes. Fails if the store does, or holds another history than every source.
+type Audit = Option<AbortOnDropHandle<(u64, bool)>>;
+
+/// Returns once the mirror has gained prefixes, or has been mended. Fails if the store does, or holds another history than every source.
 pub async fn run(follower: Follower, handle: Handle, copied: Position) -> Result<(), Error> {
     tokio::spawn(log_sources(handle.clone()));
     tokio::select! {
@@ -31,12 +34,12 @@ pub async fn run(follower: Follower, handle: Handle, copied: Position) -> Result
 }
 
 async fn keep_following(mut follower: Follower, handle: &Handle, copied: &Position) -> Result<(), Error> {
-    let mut gain_at = Instant::now();
-    while *follower.prefixes() == handle.prefixes {
+    let (mut gain_at, mut audit) = (Instant::now(), None);
+    while !follower.has_gained() {
         let began = Instant::now();
         tell_time(&mut follower, handle.clock)?;
         follower.set_gaining(began >= gain_at);
-        match follow(&mut follower, handle, copied, gain_at).await {
+        match follow(&mut follower, handle, copied, gain_at, &mut audit).await {
             Ok(Some(refusal)) if follower.is_gaining() => {
                 gain_at = postpone_gain(began, &refusal);
                 continue;
@@ -67,7 +70,7 @@ async fn keep_following(mut follower: Follower, handle: &Handle, copied: &Positi
 
 /// Returns when to try again. The mirror stands still during an attempt, so attempts get at most a tenth of the time.
 fn postpone_gain(began: Instant, reason: &dyn std::fmt::Display) -> Instant {
-    warn!(%reason, "cannot gain the new prefixes yet: following the old ones meanwhile");
+    warn!(%reason, "cannot gain a new copy yet: following with the old one meanwhile");
     Instant::now() + GAIN_RETRY_INTERVAL.max(9 * began.elapsed())
 }
 
@@ -81,16 +84,17 @@ async fn wait_for_room(handle: &Handle, position: u64, began: Instant) {
 }
 
 /// Follows the log from the mirror's position, through any outage or change of source. Returns when the follower is
-/// refused, has shunned a source, has gained the prefixes that the mirror lacked, or should try to gain them.
+/// refused, has shunned a source, has gained the snapshot that it wanted, or should try to gain it.
 async fn follow(
     follower: &mut Follower,
     handle: &Handle,
     copied: &Position,
     gain_at: Instant,
+    audit: &mut Audit,
 ) -> Result<Option<quorumline_client::Error>, Error> {
     let mut feed = handle.upstream.follow(follower.subscribed().as_slice().to_vec(), follower.position());
     if follower.is_gaining() {
-        info!(wanted = %follower.subscribed(), "asking for a snapshot, to gain prefixes");
+        info!(wanted = %follower.subscribed(), "asking for a snapshot, to replace the copy");
         feed.start_over();
     }
     let mut barriers = std::pin::pin!(barriers(handle));
@@ -143,16 +147,35 @@ async fn follow(
             Ok(handled) => handled?,
             Err(refusal) => return Ok(Some(refusal)),
         }
+        handle.is_checked.store(follower.is_checked(), Relaxed);
         *handle.fed_by.lock() = feed.fed_by();
         // The source that was too new may have been a clone of the cluster.
         handle.is_too_old.store(false, Relaxed);
         handle.has_news.fetch_or(!(is_empty && is_idle), Relaxed);
         copied.advance(follower.position());
         *handle.current_at.lock() = follower.current_at();
-        let is_gain_due = follower.lacks_prefixes() && !follower.is_gaining() && Instant::now() >= gain_at;
-        if is_gain_due || *follower.prefixes() != handle.prefixes {
+        review_audit(follower, handle, audit).await;
+        let is_gain_due = follower.wants_snapshot() && !follower.is_gaining() && Instant::now() >= gain_at;
+        if is_gain_due || follower.has_gained() {
             return Ok(None);
         }
+    }
+}
+
+/// Takes the result of an audit that has ended, and begins one if that is wanted.
+async fn review_audit(follower: &mut Follower, handle: &Handle, audit: &mut Audit) {
+    if let Some(ended) = audit.take_if(|audit| audit.is_finished()) {
+        let (position, is_sound) = ended.await.expect("a panic ends the process");
+        // A snapshot may have replaced what was audited.
+        if follower.wants_audit() {
+            follower.handle_audit(position, is_sound);
+            if !is_sound {
+                warn!("release 0.1.0 may have dropped parts of the entries in this copy: replacing it");
+            }
+        }
+    }
+    if follower.wants_audit() && audit.is_none() {
+        *audit = Some(AbortOnDropHandle::new(tokio::spawn(audit::run(handle.clone()))));
     }
 }
 
@@ -161,9 +184,11 @@ fn is_unwanted(copied: &Position, since: Instant) -> bool {
 }
 
 pub fn tell_time(follower: &mut Follower, clock: Clock) -> Result<(), Error> {
-    // In this order, a delay between the two readings only overstates the staleness.
-    let wall = clock::wall();
-    follower.handle_wall_clock(clock.now(), wall)
+    // In this order, a delay between the readings only overstates the staleness.
+    let (wall, uptime) = (clock::wall(), clock.uptime());
+    let now = clock.now_with_pauses();
+    follower.handle_uptime(now, uptime);
+    follower.handle_wall_clock(now, wall)
 }
 
 fn handle_event(
@@ -189,6 +214,7 @@ fn handle_event(
         gap: gap.first..gap.end,
     };
     follower.expect_jumps(feed.gaps().iter().map(jump).collect());
+    follower.expect_checked_source(feed.is_source_checked());
     follower.expect_revisions(feed.revision(), feed.compacted_revision())?;
     match event {
         Event::Entries(entries) => follower.handle_entries(&epochs, &from_api(entries), feed.position()),
@@ -212,7 +238,7 @@ fn handle_event(
 fn barriers(handle: &Handle) -> impl Stream<Item = (Duration, Barrier)> {
     let answers = stream::unfold(Instant::now(), async move |due| {
         sleep_until(due).await;
-        let (asked_at, next_due) = (handle.clock.now(), Instant::now() + PROOF_INTERVAL);
+        let (asked_at, next_due) = (handle.clock.now_with_pauses(), Instant::now() + PROOF_INTERVAL);
         Some((history::barrier(handle).await.map(|barrier| (asked_at, barrier)), next_due))
     });
     answers.filter_map(std::future::ready)

@@ -40,6 +40,8 @@ pub struct Shared {
     pub(super) sources: Vec<String>,
     /// One for each source.
     pub(super) proofs: Vec<Proof>,
+    /// How many connections have been proven. Each may have taken the follower to another history than the others'.
+    pub(super) proven_count: AtomicU64,
     pub(super) moves: Mutex<Moves>,
     pub clock: Clock,
     pub draining: CancellationToken,
@@ -52,6 +54,8 @@ pub struct Shared {
     pub(super) admitted_position: AtomicU64,
     /// Some barrier since the start has agreed with the mirror.
     pub(super) is_confirmed: AtomicBool,
+    /// See [`Follower::is_checked`].
+    pub(super) is_checked: AtomicBool,
     /// Whether the folder was found to be restored or copied at the start.
     is_clone: bool,
     /// Some barrier has not agreed.
@@ -81,8 +85,11 @@ pub(super) struct Proof {
     /// Appends may be forwarded over this connection. With it goes where the source's log ended at its first barrier.
     pub trusted: Mutex<Option<(ConnectionId, u64)>>,
     pub has_trusted: Notify,
-    /// The mirror holds entries that the source gained while this connection was open.
+    /// The mirror holds entries that the source gained while this connection was open, and the source had all of the
+    /// mirror's history when it was last checked.
     pub connection: Mutex<Option<ConnectionId>>,
+    /// The last connection that was proven, even if that has been withdrawn.
+    once_proven: Mutex<Option<ConnectionId>>,
     /// Until then, each outcome waits here for the next check. The space for forwarded appends bounds them.
     pub waiting: Mutex<Vec<oneshot::Sender<()>>>,
     pub is_wanted: Notify,
@@ -97,13 +104,6 @@ pub(super) struct Seen {
     pub connection: Option<ConnectionId>,
     /// Another source had shown a longer log before this was asked for, so they are two clusters.
     pub is_short: bool,
-}
-
-impl Proof {
-    pub fn handle_proven(&self, connection: ConnectionId) {
-        *self.connection.lock() = Some(connection);
-        self.waiting.lock().drain(..).for_each(|waiter| _ = waiter.send(()));
-    }
 }
 
 impl Deref for Handle {
@@ -129,6 +129,7 @@ impl Handle {
             prefixes: follower.prefixes().clone(),
             upstream,
             proofs: sources.iter().map(|_| Proof::default()).collect(),
+            proven_count: AtomicU64::new(0),
             moves: Mutex::new(Moves::new(follower.history(), sources.len())),
             sources,
             clock,
@@ -138,6 +139,7 @@ impl Handle {
             barrier_wait: Mutex::default(),
             admitted_position: AtomicU64::new(0),
             is_confirmed: AtomicBool::new(false),
+            is_checked: AtomicBool::new(false),
             is_clone,
             doubt: Notify::new(),
             pending_barrier: watch::Sender::new(
@@ -168,7 +170,7 @@ impl Handle {
     }
 
     pub fn staleness(&self) -> Option<Duration> {
-        Some(self.clock.now().saturating_sub(self.current_at()?))
+        Some(self.clock.now_with_pauses().saturating_sub(self.current_at()?))
     }
 
     /// Whether the mirror has stopped for lack of space.
@@ -193,6 +195,20 @@ impl Handle {
             (Some(staleness), _) if staleness > usual => Some("behind the log"),
             _ => (!self.can_forward()).then_some("checking its sources"),
         }
+    }
+
+    /// A connection's first proof withdraws all others. If its source is a clone, theirs looks no different until it is
+    /// checked against what the follower has taken from this one.
+    pub(super) fn handle_proven(&self, connection: ConnectionId) {
+        let proof = &self.proofs[connection.replica];
+        if proof.once_proven.lock().replace(connection) != Some(connection) {
+            self.proven_count.fetch_add(1, Relaxed);
+            for other in &self.proofs {
+                other.connection.lock().take().inspect(|_| other.has_trusted.notify_one());
+            }
+        }
+        *proof.connection.lock() = Some(connection);
+        proof.waiting.lock().drain(..).for_each(|waiter| _ = waiter.send(()));
     }
 
     /// The pending barrier, until the mirror has come that far.

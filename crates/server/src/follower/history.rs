@@ -5,10 +5,12 @@
 //!
 //! An append cannot be taken back, so it is forwarded only over a connection that has been checked. That cannot
 //! tell two clusters apart while their logs are the same. So until the mirror holds something new from a connection, an
-//! outcome that comes over it is passed on only after another check. Neither waits for a slow feed: see [`pending_barrier`].
+//! outcome that comes over it is passed on only after another check. The connection is then *proven*, until another one
+//! is proven for the first time. Neither waits for a slow feed: see [`pending_barrier`].
 
 use std::convert::Infallible;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 use futures::future::{join_all, select_all};
 use quorumline_api::Mark;
@@ -20,7 +22,7 @@ use tokio::time::{Instant, sleep, timeout};
 use tracing::warn;
 
 use super::ask::{ask, from_api};
-use super::handle::{Handle, Seen};
+use super::handle::Handle;
 use super::pending_barrier;
 use crate::limits::{MIRROR_WAIT_MAX, PROOF_INTERVAL, SHUN_TIME, SOURCE_CHECK_INTERVAL};
 use crate::service::Position;
@@ -109,8 +111,10 @@ async fn check_source(handle: &Handle, copied: &Position, source: usize) -> Erro
     let proof = &handle.proofs[source];
     // The trusted connection is kept with the position at which its source's log ended when it was first checked.
     let (mut connection, mut trusted) = (None, None::<(ConnectionId, u64)>);
+    let mut waiting = Vec::new();
     loop {
-        let waiting = std::mem::take(&mut *proof.waiting.lock());
+        waiting.append(&mut proof.waiting.lock());
+        let proven_count = handle.proven_count.load(Relaxed);
         let is_proven = connection == *proof.connection.lock();
         trusted.take_if(|(old, _)| Some(*old) != connection);
         let first_end = trusted.map(|(_, end)| end);
@@ -121,7 +125,7 @@ async fn check_source(handle: &Handle, copied: &Position, source: usize) -> Erro
             _ if is_proven => pending_barrier::ask_source(handle, source, None).await.map(|_| Some(0)),
             _ => tokio::select! {
                 biased;
-                checked = has_our_history(handle, copied, source, first_end) => checked,
+                checked = has_our_history(handle, copied, source, first_end, !waiting.is_empty()) => checked,
                 // Stop if the connection changes, since barriers over the next one would prove nothing about this one.
                 _ = handle.upstream.connection_after(source, connection) => Ok(None),
             },
@@ -132,15 +136,19 @@ async fn check_source(handle: &Handle, copied: &Position, source: usize) -> Erro
                 handle.upstream.trust(connection).await;
                 *proof.trusted.lock() = trusted;
                 proof.has_trusted.notify_one();
-                waiting.into_iter().for_each(|waiter| _ = waiter.send(()));
+                // The follower may have gone with another source during the check.
+                if proven_count != handle.proven_count.load(Relaxed) {
+                    continue;
+                }
                 let is_open = handle.upstream.connection(source) == Some(connection);
                 if is_open && (first_end + 1..=handle.known_position()).contains(&end) {
-                    proof.handle_proven(connection);
+                    handle.handle_proven(connection);
                 }
+                waiting.drain(..).for_each(|waiter| _ = waiter.send(()));
             }
-            (Ok(_), _) => drop(waiting),
+            (Ok(_), _) => waiting.clear(),
             (Err(difference @ Error::OtherHistory { .. }), _) => {
-                drop(waiting);
+                waiting.clear();
                 if let Err(difference) = shun(handle, source, difference).await {
                     return difference;
                 }
@@ -175,15 +183,21 @@ async fn prove_by_growth(handle: &Handle, copied: &Position, source: usize) -> I
             () = copied.reached(first_end + 1) => {}
             () = proof.has_trusted.notified() => continue,
         }
-        let (position, deadline) = (handle.store.head().position, Instant::now() + SOURCE_CHECK_INTERVAL);
+        let (proven_count, ahead) = (handle.proven_count.load(Relaxed), handle.pending_barrier_ahead());
+        let position = ahead.as_ref().map_or(handle.store.head().position, |ahead| ahead.position);
+        let deadline = Instant::now() + SOURCE_CHECK_INTERVAL;
         let found = handle.upstream.epochs_from(RIGHTS_PREFIX, position, source, deadline).await;
+        if proven_count != handle.proven_count.load(Relaxed) {
+            continue;
+        }
         // A difference is left for the next barrier to find.
         let is_shared = found.is_ok_and(|found| {
             let theirs = Barrier::new(position, from_api(&found.epochs));
-            found.position >= position && matches!(theirs.check(&handle.store), Ok(Standing::Passed))
+            let is_held = || matches!(theirs.check(&handle.store), Ok(Standing::Passed));
+            found.position >= position && ahead.map_or_else(is_held, |ahead| theirs.includes(&ahead))
         });
         if is_shared && position > first_end && is_open(connection) {
-            proof.handle_proven(connection);
+            handle.handle_proven(connection);
         } else {
             sleep(PROOF_INTERVAL).await;
         }
@@ -201,11 +215,10 @@ async fn has_our_history(
     copied: &Position,
     source: usize,
     first_end: Option<u64>,
+    has_outcomes: bool,
 ) -> Result<Option<u64>, Error> {
-    let Some(Seen { log: barrier, .. }) = pending_barrier::ask_source(handle, source, None).await? else {
-        return Ok(None);
-    };
-    let end = barrier.position;
+    let Some(seen) = pending_barrier::ask_source(handle, source, None).await? else { return Ok(None) };
+    let (barrier, end) = (seen.log.clone(), seen.log.position);
     loop {
         let mut courses = handle.pending_barrier.subscribe();
         handle.check_pending_barrier(&barrier)?;
@@ -228,6 +241,12 @@ async fn has_our_history(
             Standing::Behind if handle.is_out_of_space() => {
                 let is_ours = Epoch::at(&barrier.epochs, handle.store.head().position).is_some()
                     && no_other_source_differs(handle, source, &barrier).await;
+                handle.check_pending_barrier(&barrier)?;
+                // What it acknowledges binds it to this log, as the entries would if it had room for them.
+                if is_ours && has_outcomes {
+                    pending_barrier::set(handle, seen);
+                    pending_barrier::save(handle, end).await;
+                }
                 return Ok(is_ours.then_some(end));
             }
             Standing::Behind => tokio::select! {

@@ -10,6 +10,7 @@
 //! All that a follower holds can be fetched again, so it replaces a damaged mirror with an empty one.
 
 mod ask;
+mod audit;
 mod credentials;
 mod doubt;
 mod feed;
@@ -120,7 +121,7 @@ pub fn run(options: &Options) -> Result<()> {
                     warn!(%damage, "the file can be read again, so the copy is kept");
                 }
             }
-            // Restart the service, because it caches pages of the old mirror, which lack the new prefixes.
+            // Restart the service, because it caches pages of the old mirror, which lack the new prefixes or are wrong.
             Ok(End::GainedPrefixes) => is_damaged = false,
             _ => return outcome.map(drop),
         }
@@ -156,8 +157,7 @@ async fn serve(
         tokio::spawn(credentials::run_reload(renewal, upstream.clone()));
     }
     let clock = Clock::start();
-    let (started_at, uptime) = clock.started();
-    follower.handle_start(started_at, uptime);
+    follower.handle_start(clock.now_with_pauses(), clock.uptime());
     feed::tell_time(&mut follower, clock)?;
     let handle = Handle::new(&follower, upstream, options.sources.clone(), found, clock);
     if let Some(anchor) = doubted {
@@ -187,7 +187,7 @@ async fn serve(
         () = &mut serving => return Ok(End::Stopped),
         fed = feeding => match fed? {
             Ok(()) => {
-                info!("the copy has gained prefixes: reopening the port once open calls are answered");
+                info!("the copy has been replaced: reopening the port once open calls are answered");
                 handle.draining.cancel();
                 let _ = timeout(DRAIN_TIME_MAX, serving).await;
                 return Ok(signalled.now_or_never().map_or(End::GainedPrefixes, |()| End::Stopped));

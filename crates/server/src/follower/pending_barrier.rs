@@ -4,7 +4,8 @@
 //! differs from it. So for the checks of [`super::history`], having a log on its pending barrier is as good as holding that log.
 //!
 //! A pending barrier must not tie the follower to a clone of the cluster. So it is taken from a proven connection, or else it is
-//! a log that most of the sources have. Failing both, the mirror has to catch up.
+//! a log that most of the sources have. Failing both, the mirror has to catch up. One that is out of space cannot, so
+//! it takes the log in which it is about to acknowledge an append.
 //!
 //! Nor may a restart forget it, so it is [saved](save) before it counts for a connection's check.
 //!
@@ -43,8 +44,11 @@ pub async fn ask_source(
     let proof = &handle.proofs[source];
     proof.seen.lock().replace(seen.clone());
     let is_proven = *proof.connection.lock() == connection;
-    let pending_barrier =
-        if is_proven { Some(seen.clone()) } else { of_most(&logs(handle), handle.sources.len()) };
+    let pending_barrier = match is_proven {
+        true => Some(seen.clone()),
+        // A mirror that is out of space would never reach the barrier, and is checked by other rules.
+        false => of_most(&logs(handle), handle.sources.len()).filter(|_| !handle.is_out_of_space()),
+    };
     pending_barrier.into_iter().for_each(|pending_barrier| set(handle, pending_barrier));
     Ok(Some(seen))
 }
@@ -64,12 +68,10 @@ fn of_most(logs: &[Seen], sources: usize) -> Option<Seen> {
     held.max_by_key(|seen| (seen.log.position, seen.asked_at)).cloned()
 }
 
-fn set(handle: &Handle, Seen { asked_at, log, .. }: Seen) {
+pub fn set(handle: &Handle, Seen { asked_at, log, .. }: Seen) {
     let continues_mirror =
         Epoch::at(&log.epochs, handle.store.head().position).is_some() && log.check(&handle.store).is_ok();
-    // A mirror that is out of space would never reach the barrier, and is checked by other rules.
     if continues_mirror
-        && !handle.is_out_of_space()
         && handle.pending_barrier_ahead().is_none_or(|pending_barrier| log.includes(&pending_barrier))
     {
         // The new barrier includes the previous one, and so all that was acknowledged before that was requested.

@@ -138,6 +138,10 @@ impl Role for FollowerRole {
         }
     }
 
+    fn is_checked(&self) -> bool {
+        self.follower.is_checked.load(Relaxed)
+    }
+
     fn history(&self) -> Result<u64, Error> {
         Ok(self.follower.moves.lock().taken().unwrap_or(0))
     }

@@ -4,7 +4,7 @@ use quorumline_api::{Code, Error, ReadRequest, ReadResponse};
 use quorumline_follower::Prefixes;
 use quorumline_storage::store::Store;
 
-use super::lacking::read_stream;
+use super::lacking::{Asked, read_at_source, read_before_store};
 use super::pages::{count_max, read_log};
 use super::role::Role;
 use super::store_reader::StoreReader;
@@ -23,14 +23,8 @@ pub async fn read_page(
     if from != 0 && from_time_ms != 0 {
         return Err(errors::invalid("give `from` or `from_time_ms`, not both"));
     }
-    // A mirror cannot tell whether a stream begins before its own first entry, so the source must answer.
-    let is_from_oldest = (from, from_time_ms) == (0, 0) && role.forwards() && role.store().status().first > 1;
-    let is_for_source = forwards > 0 || is_from_oldest;
-    if is_for_source && let Some(page) = Box::pin(read_stream(role, caller, request)).await? {
+    if let Some(page) = Box::pin(read_before_store(role, caller, request)).await? {
         return Ok(page);
-    }
-    if forwards > 0 && role.store().stream_start(prefix.as_bytes()).map_err(errors::unreadable)?.is_none() {
-        return Err(Error::new(Code::Trimmed, "no stream has this prefix"));
     }
     let prefixes = Prefixes::new([prefix]);
     let read = move |store: &Store| {
@@ -46,8 +40,11 @@ pub async fn read_page(
         false => reader.read_for(caller, read).await,
     };
     match page {
-        Err(error) if error.code() == Code::Trimmed && !is_for_source => {
-            Box::pin(read_stream(role, caller, request)).await?.ok_or(error)
+        Err(error) if error.code() == Code::Trimmed && forwards == 0 => {
+            match Box::pin(read_at_source(role, caller, request)).await? {
+                Asked::Answer(page) => Ok(page),
+                Asked::NoMore | Asked::Silence => Err(error),
+            }
         }
         page => page,
     }

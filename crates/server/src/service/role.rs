@@ -95,6 +95,11 @@ pub trait Role: Send + Sync {
         Ok(())
     }
 
+    /// Whether the store is known to hold nothing that an earlier release of a follower got wrong.
+    fn is_checked(&self) -> bool {
+        true
+    }
+
     /// When the history that the role is part of began. Followers [vote](quorumline_follower::Moves) on it.
     fn history(&self) -> Result<u64, Error> {
         with_machine(self.store(), |machine| machine.history().began_at_micros)

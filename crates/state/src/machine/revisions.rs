@@ -35,6 +35,16 @@ impl Machine {
         self.dirty.insert(Row::Header);
     }
 
+    /// For a follower whose revision may be too high: its source has this one at a position that is no earlier.
+    pub fn limit_revision(&mut self, revision: u64) {
+        let ours = self.revisions();
+        if ours.current > revision {
+            self.revisions =
+                Some(Revisions { current: revision, compacted: ours.compacted.min(revision), ..ours });
+            self.dirty.insert(Row::Header);
+        }
+    }
+
     /// Revisions begin with the first command whose rules have them. No earlier build applies that command, so every
     /// replica begins at the same one, however much of the log it applies again after its upgrade.
     pub(super) fn begin_revisions(&mut self) {

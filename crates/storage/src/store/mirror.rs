@@ -13,12 +13,13 @@ use quorumline_version::ClusterVersion;
 
 use super::blocks::{Folder, Frame, Segment, SegmentWriter, kind};
 use super::cost::cost_of_entry;
-use super::error::{Error, Result};
+use super::error::{Error, ReadError, Result};
 use super::files::{Bounds, Files};
 use super::head::Head;
 use super::index::{self, Memtable, Run, RunBuilder};
 use super::limits::ENTRY_OVERHEAD_BYTES;
 use super::memory::{Appender, Memory};
+use super::read::Density;
 use super::retention::{Floors, Retention};
 use super::rows::RowTable;
 use super::{Limits, Store};
@@ -37,6 +38,33 @@ impl Store {
     pub fn follow_revisions(&self, revisions: Revisions) -> Result<()> {
         let memory = &mut *self.0.memory.write();
         memory.check().map(|()| memory.machine.follow_revisions(revisions))
+    }
+
+    /// The source has these revisions at the mirror's very position.
+    pub fn confirm_revisions(&self, revisions: Revisions) -> Result<()> {
+        let memory = &mut *self.0.memory.write();
+        memory.check().map(|()| memory.note_head(revisions))
+    }
+
+    /// Takes back a revision that is later than this, which the log has at or after the mirror's position.
+    pub fn limit_revision(&self, revision: u64) -> Result<()> {
+        let memory = &mut *self.0.memory.write();
+        memory.check()?;
+        memory.machine.limit_revision(revision);
+        memory.copied_heads.retain(|(_, there)| *there <= revision);
+        Ok(())
+    }
+
+    /// The last position up to this one at which the mirror remembers to have stood, and the revision there.
+    pub fn last_head_until(&self, position: u64) -> Result<Option<(u64, u64)>> {
+        let heads = &self.memory()?.copied_heads;
+        Ok(heads.partition_point(|(head, _)| *head <= position).checked_sub(1).map(|index| heads[index]))
+    }
+
+    /// Some of the entries that the store holds from this position on, in the log or before it, and where to go on.
+    pub fn held_from(&self, position: u64) -> Result<(Vec<Entry>, u64), ReadError> {
+        let chunk = self.watch_read(|| self.chunk(position, Density::Compacted))?;
+        Ok((chunk.frames.iter().map(Frame::entry).collect(), chunk.end))
     }
 
     /// Advances a mirror to `position`, adding these epochs and entries. Both must be in order.
@@ -74,18 +102,28 @@ impl Store {
         }
         assert!(last <= position, "a copy never goes back");
         if position > memory.head.position {
-            if memory.copied_heads.len() == COPIED_HEADS_MAX {
-                memory.copied_heads.pop_front();
-            }
-            memory.copied_heads.push_back((memory.head.position, memory.machine.revisions().current));
             memory.machine.follow_epochs(epochs);
             memory.machine.follow_jumps(jumps);
         }
         memory.machine.follow(entries, position);
-        revisions.into_iter().for_each(|revisions| memory.machine.follow_revisions(revisions));
+        revisions.into_iter().for_each(|revisions| memory.note_head(revisions));
         memory.head = Head { slot: memory.head.slot + 1, position, checkpoint: note };
         self.budget().set_store_needs(memory.needs());
         Ok(())
+    }
+}
+
+impl Memory {
+    /// Only a revision that a source has named is remembered: that of the mirror's last entry may be too low.
+    fn note_head(&mut self, revisions: Revisions) {
+        self.machine.follow_revisions(revisions);
+        let position = self.machine.position();
+        if self.copied_heads.back().is_none_or(|(last, _)| *last < position) {
+            if self.copied_heads.len() == COPIED_HEADS_MAX {
+                self.copied_heads.pop_front();
+            }
+            self.copied_heads.push_back((position, revisions.current));
+        }
     }
 }
 
@@ -99,6 +137,7 @@ pub struct Rebuild {
     folder: Folder,
     position: u64,
     machine: Machine,
+    revisions: Option<Revisions>,
     unsorted: Vec<Frame>,
     unsorted_bytes: u64,
     /// No manifest names these, so their files go when they are dropped.
@@ -118,6 +157,7 @@ impl Rebuild {
             folder,
             position,
             machine,
+            revisions: None,
             unsorted: Vec::new(),
             unsorted_bytes: 0,
             pieces: Vec::new(),
@@ -125,14 +165,15 @@ impl Rebuild {
         }
     }
 
+    /// The source's revisions at the snapshot's present position.
     pub fn set_revisions(&mut self, revisions: Revisions) {
-        self.machine.follow_revisions(revisions);
+        self.revisions = Some(revisions);
     }
 
     /// The snapshot has moved on to this later position. Its entries from now on may supersede the earlier ones.
     pub fn move_on(&mut self, epochs: &[Epoch], position: u64) {
         self.machine.follow_epochs(epochs);
-        self.position = position;
+        (self.position, self.revisions) = (position, None);
     }
 
     pub fn add_jumps(&mut self, jumps: &[Jump]) {
@@ -157,6 +198,7 @@ impl Rebuild {
         self.write_piece()?;
         let output = self.output.take().map_or_else(|| self.merge(), Ok)?;
         self.machine.follow(&[], self.position);
+        self.revisions.into_iter().for_each(|revisions| self.machine.follow_revisions(revisions));
         self.machine.adopt_cluster_version(self.store.with_machine(Machine::cluster_version)?)?;
         let (store, position) = (&self.store, self.position);
         let head = Head { slot: store.head().slot + 1, position, checkpoint: note };
@@ -172,7 +214,8 @@ impl Rebuild {
         store.commit(committer, files, |memory| {
             assert!(memory.head.position <= position, "a copy never goes back");
             let new = Memory::new(Arc::clone(&memory.files), self.machine, Memtable::default());
-            let new = Memory { failure: memory.failure.take(), ..new };
+            let mut new = Memory { failure: memory.failure.take(), ..new };
+            new.copied_heads.extend(self.revisions.map(|revisions| (position, revisions.current)));
             (std::mem::replace(memory, new), std::mem::replace(&mut *table, rows))
         })?;
         Ok(())

@@ -13,7 +13,7 @@ impl Site {
         let Some(follower) = &self.follower else { return Ok(()) };
         let (store, position, name) = (follower.store(), follower.position(), self.name);
         assert_eq!(store.head().position, position);
-        let due = if follower.lacks_prefixes() { &self.initial_prefixes } else { &self.prefixes };
+        let due = if follower.wants_snapshot() { &self.initial_prefixes } else { &self.prefixes };
         assert!(
             due.as_slice().iter().all(|prefix| follower.prefixes().cover(prefix.as_bytes())),
             "follower {name} keeps {}, which does not cover {due}",

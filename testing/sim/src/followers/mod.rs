@@ -166,7 +166,7 @@ impl Followers {
             10 if env.rng.random_ratio(1, 3) => {
                 site.disconnect();
                 // A source may refuse it the new prefixes for a while.
-                if let Some(follower) = site.follower.as_mut().filter(|follower| follower.lacks_prefixes()) {
+                if let Some(follower) = site.follower.as_mut().filter(|follower| follower.wants_snapshot()) {
                     follower.set_gaining(!around.chaotic || site.connection.is_multiple_of(2));
                 }
             }

@@ -152,7 +152,7 @@ class GetResponse(_message.Message):
     def __init__(self, entry: _Optional[_Union[Entry, _Mapping]] = ..., position: _Optional[int] = ..., staleness_ms: _Optional[int] = ..., epochs: _Optional[_Iterable[_Union[Epoch, _Mapping]]] = ..., moves: _Optional[int] = ..., awaited_moves: _Optional[int] = ..., revision: _Optional[int] = ..., compacted_revision: _Optional[int] = ...) -> None: ...
 
 class ReadRequest(_message.Message):
-    __slots__ = ("limit", "prefix", "consistency", "with_meta", "from_time_ms", "forwards")
+    __slots__ = ("limit", "prefix", "consistency", "with_meta", "from_time_ms", "forwards", "beyond_streams")
     FROM_FIELD_NUMBER: _ClassVar[int]
     LIMIT_FIELD_NUMBER: _ClassVar[int]
     PREFIX_FIELD_NUMBER: _ClassVar[int]
@@ -160,13 +160,15 @@ class ReadRequest(_message.Message):
     WITH_META_FIELD_NUMBER: _ClassVar[int]
     FROM_TIME_MS_FIELD_NUMBER: _ClassVar[int]
     FORWARDS_FIELD_NUMBER: _ClassVar[int]
+    BEYOND_STREAMS_FIELD_NUMBER: _ClassVar[int]
     limit: int
     prefix: str
     consistency: Consistency
     with_meta: bool
     from_time_ms: int
     forwards: int
-    def __init__(self, limit: _Optional[int] = ..., prefix: _Optional[str] = ..., consistency: _Optional[_Union[Consistency, _Mapping]] = ..., with_meta: _Optional[bool] = ..., from_time_ms: _Optional[int] = ..., forwards: _Optional[int] = ..., **kwargs) -> None: ...
+    beyond_streams: bool
+    def __init__(self, limit: _Optional[int] = ..., prefix: _Optional[str] = ..., consistency: _Optional[_Union[Consistency, _Mapping]] = ..., with_meta: _Optional[bool] = ..., from_time_ms: _Optional[int] = ..., forwards: _Optional[int] = ..., beyond_streams: _Optional[bool] = ..., **kwargs) -> None: ...
 
 class ReadResponse(_message.Message):
     __slots__ = ("entries", "position", "next", "staleness_ms")
@@ -242,7 +244,7 @@ class SubscribePacedRequest(_message.Message):
     def __init__(self, subscribe: _Optional[_Union[SubscribeRequest, _Mapping]] = ...) -> None: ...
 
 class SubscribeResponse(_message.Message):
-    __slots__ = ("part", "entries", "position", "staleness_ms", "head", "peers_head", "wants_ack", "cluster_version", "epochs", "mark", "gaps", "moves", "revision", "compacted_revision")
+    __slots__ = ("part", "entries", "position", "staleness_ms", "head", "peers_head", "wants_ack", "cluster_version", "epochs", "mark", "gaps", "moves", "revision", "compacted_revision", "stop_position", "stop_revision", "is_checked", "time_ms")
     class Part(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
         __slots__ = ()
         TAIL: _ClassVar[SubscribeResponse.Part]
@@ -263,6 +265,10 @@ class SubscribeResponse(_message.Message):
     MOVES_FIELD_NUMBER: _ClassVar[int]
     REVISION_FIELD_NUMBER: _ClassVar[int]
     COMPACTED_REVISION_FIELD_NUMBER: _ClassVar[int]
+    STOP_POSITION_FIELD_NUMBER: _ClassVar[int]
+    STOP_REVISION_FIELD_NUMBER: _ClassVar[int]
+    IS_CHECKED_FIELD_NUMBER: _ClassVar[int]
+    TIME_MS_FIELD_NUMBER: _ClassVar[int]
     part: SubscribeResponse.Part
     entries: _containers.RepeatedCompositeFieldContainer[Entry]
     position: int
@@ -277,4 +283,8 @@ class SubscribeResponse(_message.Message):
     moves: int
     revision: int
     compacted_revision: int
-    def __init__(self, part: _Optional[_Union[SubscribeResponse.Part, str]] = ..., entries: _Optional[_Iterable[_Union[Entry, _Mapping]]] = ..., position: _Optional[int] = ..., staleness_ms: _Optional[int] = ..., head: _Optional[int] = ..., peers_head: _Optional[int] = ..., wants_ack: _Optional[bool] = ..., cluster_version: _Optional[int] = ..., epochs: _Optional[_Iterable[_Union[Epoch, _Mapping]]] = ..., mark: _Optional[_Union[Mark, _Mapping]] = ..., gaps: _Optional[_Iterable[_Union[Gap, _Mapping]]] = ..., moves: _Optional[int] = ..., revision: _Optional[int] = ..., compacted_revision: _Optional[int] = ...) -> None: ...
+    stop_position: int
+    stop_revision: int
+    is_checked: bool
+    time_ms: int
+    def __init__(self, part: _Optional[_Union[SubscribeResponse.Part, str]] = ..., entries: _Optional[_Iterable[_Union[Entry, _Mapping]]] = ..., position: _Optional[int] = ..., staleness_ms: _Optional[int] = ..., head: _Optional[int] = ..., peers_head: _Optional[int] = ..., wants_ack: _Optional[bool] = ..., cluster_version: _Optional[int] = ..., epochs: _Optional[_Iterable[_Union[Epoch, _Mapping]]] = ..., mark: _Optional[_Union[Mark, _Mapping]] = ..., gaps: _Optional[_Iterable[_Union[Gap, _Mapping]]] = ..., moves: _Optional[int] = ..., revision: _Optional[int] = ..., compacted_revision: _Optional[int] = ..., stop_position: _Optional[int] = ..., stop_revision: _Optional[int] = ..., is_checked: _Optional[bool] = ..., time_ms: _Optional[int] = ...) -> None: ...

@@ -22,7 +22,7 @@ const HEADER: &str = "quorumline-bookmark";
 /// What a request shows its caller to have seen.
 #[derive(Default)]
 pub struct Seen {
-    position: u64,
+    pub position: u64,
     pub marks: Vec<Mark>,
 }
 

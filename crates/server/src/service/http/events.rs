@@ -73,8 +73,10 @@ pub async fn subscribe(
         start = last.ok_or_else(|| invalid("Last-Event-ID must be an event's ID, or a position"))?;
         (request.from, request.snapshot) = (start.position.saturating_add(1), false);
     }
-    request.marks = seen.and_history_of(start).marks;
-    let responses = match service.subscriptions.subscribe(caller, request, Format::Json).await {
+    let seen = seen.and_history_of(start);
+    request.marks = seen.marks;
+    let opening = service.subscriptions.subscribe_having_seen(caller, request, seen.position, Format::Json);
+    let responses = match opening.await {
         Ok(responses) => responses.left_stream(),
         // An `EventSource` gives up for good on any status but 200, and reconnects when a stream ends.
         Err(error) if is_transient(&error) && is_event_source(&headers) => {

@@ -115,6 +115,7 @@ pub async fn read(
                 consistency,
                 with_meta,
                 forwards: 0,
+                beyond_streams: false,
             },
         )
     };

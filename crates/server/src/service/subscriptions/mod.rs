@@ -7,6 +7,7 @@
 //! | `feeds` | the newest pages of the log, which are read once for everyone |
 //! | `page_cache` | the pages that are read from the store, for snapshots and for subscribers that are behind |
 //! | `page`, `selection`, `delivery` | encoded entries, those of them that go into a response, and its bytes |
+//! | `stops` | where a follower may stand |
 //! | `memory_pool` | the memory of all those, for which subscribers wait their turn |
 //! | `watch` | what a subscriber may ask for beside the plain entries |
 //! | `freshness` | whether a subscriber may be told that its lag is 0 |
@@ -30,6 +31,7 @@ mod pacing;
 mod page;
 mod page_cache;
 mod selection;
+mod stops;
 mod subscription;
 mod watch;
 
@@ -37,11 +39,12 @@ use std::sync::Arc;
 
 use futures::Stream;
 use quorumline_api::limits::HEARTBEAT_INTERVAL;
-use quorumline_api::{Code, Error, ReadRequest, SubscribePacedRequest, SubscribeRequest};
+use quorumline_api::{Code, Error, Mark, ReadRequest, SubscribePacedRequest, SubscribeRequest};
 use quorumline_follower::Prefixes;
 use quorumline_follower::limits::PREFIXES_MAX;
-use quorumline_state::Level;
+use quorumline_state::{Level, RIGHTS_PREFIX};
 use quorumline_storage::store::ReadError;
+use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
 use tonic::Streaming;
 
@@ -125,7 +128,22 @@ impl Subscriptions {
         request: SubscribeRequest,
         format: Format,
     ) -> Result<impl Stream<Item = Result<Delivery, Error>> + use<>, Error> {
-        caller.counted(Kind::Subscribe, || self.open(caller.clone(), request, format)).await?.start().await
+        self.subscribe_having_seen(caller, request, 0, format).await
+    }
+
+    /// A snapshot is taken no earlier than the position `seen`, or than any of the request's marks.
+    pub async fn subscribe_having_seen(
+        &self,
+        caller: Caller,
+        request: SubscribeRequest,
+        seen: u64,
+        format: Format,
+    ) -> Result<impl Stream<Item = Result<Delivery, Error>> + use<>, Error> {
+        caller
+            .counted(Kind::Subscribe, || self.open(caller.clone(), request, seen, format))
+            .await?
+            .start()
+            .await
     }
 
     pub async fn subscribe_paced(
@@ -137,7 +155,7 @@ impl Subscriptions {
         let request = first.and_then(|first| first.subscribe);
         let request = request.ok_or_else(|| errors::invalid("the first message must have `subscribe`"))?;
         let mut subscription =
-            caller.counted(Kind::Subscribe, || self.open(caller.clone(), request, Format::Grpc)).await?;
+            caller.counted(Kind::Subscribe, || self.open(caller.clone(), request, 0, Format::Grpc)).await?;
         subscription.pacing = Some(Pacing::start(&caller, requests));
         subscription.start().await
     }
@@ -153,6 +171,7 @@ impl Subscriptions {
         &self,
         caller: Caller,
         request: SubscribeRequest,
+        seen: u64,
         format: Format,
     ) -> Result<Box<Subscription>, Error> {
         validate(&request)?;
@@ -181,13 +200,9 @@ impl Subscriptions {
         caller.meter.handle_subscription(SUBSCRIPTION_OVERHEAD_BYTES, &caller.tally);
         check_marks(self.all.role.store(), &marks)?;
         self.all.check_can_feed()?;
-        // A replica that is merely behind must not deny a new right, or a position that exists.
-        for prefix in prefixes.as_slice() {
-            if self.all.access.check(&caller, Level::Read, prefix).is_err() {
-                self.all.access.check_after_barrier(&caller, Level::Read, prefix).await?;
-            }
-        }
-        let position = match from {
+        self.authorize(&caller, &prefixes, is_follower && !request.with_meta && !snapshot_by_position)
+            .await?;
+        let mut position = match from {
             0 if from_time_ms != 0 => {
                 let request =
                     ReadRequest { from_time_ms, prefix: prefix.clone(), limit: 1, ..Default::default() };
@@ -205,6 +220,9 @@ impl Subscriptions {
         }
         // The session may be ahead of the subscription, and of a clone's whole log.
         settle_marks(&*self.all.role, &self.all.position, &self.barriers, &marks).await?;
+        if snapshot && !is_follower {
+            position = self.until_seen(position.max(seen), &marks).await?;
+        }
         let gap_end = with_summary(self.all.role.store(), |summary| summary.histories.end_of_gap(position))?;
         if let Some(first) = gap_end.filter(|_| !snapshot) {
             return Err(errors::unreadable(ReadError::Trimmed { first }));
@@ -227,6 +245,29 @@ impl Subscriptions {
             _interest,
         };
         Ok(Box::new(Subscription::new(self.all.clone(), terms, feed, position, snapshot)))
+    }
+
+    /// A follower of release 0.1.0 `drops_fields`. It is told from other callers by asking for the rights, as every follower does.
+    async fn authorize(&self, caller: &Caller, prefixes: &Prefixes, drops_fields: bool) -> Result<(), Error> {
+        // A replica that is merely behind must not deny a new right, or a position that exists.
+        for prefix in prefixes.as_slice() {
+            if self.all.access.check(caller, Level::Read, prefix).is_err() {
+                self.all.access.check_after_barrier(caller, Level::Read, prefix).await?;
+            }
+        }
+        if drops_fields && prefixes.cover(RIGHTS_PREFIX.as_bytes()) {
+            return Err(errors::invalid(
+                "this follower would drop the entries' metadata, binary keys and purges: upgrade it, or set `with_meta`",
+            ));
+        }
+        Ok(())
+    }
+
+    /// A snapshot is a stale read, so it waits a little for all that its session has seen, and returns how far that is.
+    async fn until_seen(&self, position: u64, marks: &[Mark]) -> Result<u64, Error> {
+        let seen = marks.iter().map(|mark| mark.position).fold(position, u64::max);
+        let reached = timeout(self.barriers.read_timeout(), self.all.position.reached(seen)).await;
+        reached.map(|()| seen).map_err(|_| errors::unavailable("behind this session"))
     }
 
     async fn until_reached_or_current(&self, position: u64) -> Result<(), Error> {

@@ -2,6 +2,8 @@
 //!
 //! A page is read in its owner's turn for memory. Subscribers of that owner who want the same page meanwhile, or while
 //! any of them still has it, share it. So thousands that start at once read it once.
+//!
+//! A page is used only for a short time, since a purge may have erased one of its values from the store meanwhile.
 
 use std::collections::HashMap;
 use std::sync::{Arc, Weak};
@@ -13,13 +15,14 @@ use quorumline_feed::limits::SUBSCRIPTION_BYTES_MAX;
 use quorumline_follower::Prefixes;
 use quorumline_storage::store::{ReadError, Scan, Store};
 use tokio::sync::OnceCell;
+use tokio::time::Instant;
 
 use super::memory_pool::MemoryPool;
 use super::page::Page;
 use super::watch::Watch;
-use crate::limits::{PAGE_OVERHEAD_BYTES, RESPONSE_BYTES_MAX, RESPONSE_ENTRIES_MAX};
+use crate::limits::{PAGE_AGE_MAX, PAGE_OVERHEAD_BYTES, RESPONSE_BYTES_MAX, RESPONSE_ENTRIES_MAX};
 use crate::port::{Caller, Owner};
-use crate::service::lacking::read_stream;
+use crate::service::lacking::{Asked, read_at_source};
 use crate::service::pages::{NextPage, list_keys, to_api_with_meta};
 use crate::service::role::Role;
 use crate::service::store_reader::StoreReader;
@@ -58,7 +61,8 @@ pub struct PageCache {
 }
 
 struct Place {
-    page: OnceCell<Arc<Page>>,
+    /// With the time at which it was read.
+    page: OnceCell<(Arc<Page>, Instant)>,
     key: Key,
     places: Arc<Places>,
 }
@@ -66,7 +70,14 @@ struct Place {
 /// Others can find the page for as long as this is kept.
 pub struct Loan {
     pub page: Arc<Page>,
+    read_at: Instant,
     _place: Arc<Place>,
+}
+
+impl Loan {
+    pub fn has_expired(&self) -> bool {
+        self.read_at.elapsed() > PAGE_AGE_MAX
+    }
 }
 
 impl PageCache {
@@ -87,10 +98,12 @@ impl PageCache {
         let mut stale = None;
         loop {
             let place = self.find(&key, stale.as_ref());
-            let page = place.page.get_or_try_init(|| self.read(caller, &key)).await?.clone();
+            let read = async || Ok::<_, Error>((self.read(caller, &key).await?, Instant::now()));
+            let (page, read_at) = place.page.get_or_try_init(read).await?.clone();
+            let loan = Loan { page, read_at, _place: place.clone() };
             // On the second try the cache entry was made after this call began, so its page is recent enough.
-            if page.position >= position_min || stale.is_some() {
-                return Ok(Loan { page, _place: place });
+            if loan.page.position >= position_min && !loan.has_expired() || stale.is_some() {
+                return Ok(loan);
             }
             stale = Some(Arc::downgrade(&place));
         }
@@ -164,7 +177,7 @@ impl PageCache {
         }
     }
 
-    /// At a follower whose mirror no longer has this part of a stream, fetches whole requests of it from the source.
+    /// At a follower whose mirror no longer has this part of a prefix's log, fetches whole requests of it from the source.
     async fn read_source(
         &self,
         caller: &Caller,
@@ -180,7 +193,9 @@ impl PageCache {
             ReadRequest { from, prefix: prefix.clone(), with_meta: watch.with_meta, ..Default::default() };
         let mut entries = Vec::new();
         loop {
-            let Some(more) = read_stream(&*self.role, caller, &request).await? else { return Ok(None) };
+            let Asked::Answer(more) = read_at_source(&*self.role, caller, &request).await? else {
+                return Ok(None);
+            };
             entries.extend(more.entries);
             request.from = more.next;
             if entries.last().is_none_or(|last| !last.continued) {

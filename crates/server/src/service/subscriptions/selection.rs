@@ -3,6 +3,7 @@
 use std::ops::Range;
 use std::sync::{Arc, Weak};
 
+use quorumline_api::Entry;
 use quorumline_follower::Prefixes;
 
 use super::page::Page;
@@ -37,7 +38,8 @@ impl<P> Run<P> {
 #[derive(Default)]
 pub struct Selection {
     pub runs: Vec<Run<Weak<Page>>>,
-    /// Everything wanted up to here is in it, or was sent before.
+    /// Everything wanted up to here is in it, or was sent before. Unless it ends within a request, so is all that is wanted of
+    /// the request here.
     pub position: u64,
     /// With metadata, the log's revision at `position`, if the pages tell it.
     pub revision: Option<u64>,
@@ -60,56 +62,48 @@ impl Selection {
     /// The wanted entries beyond `after` in consecutive pages of the log: whole requests, or else a piece of one.
     pub fn of_log(pages: &[Arc<Page>], after: u64, prefixes: &Prefixes, budget: Budget) -> Selection {
         let (mut picks, mut bytes) = (Vec::<Pick>::new(), 0);
-        // So many of the picks make up whole requests.
-        let mut whole = 0;
+        // The last entry that ended a request, if there are picks up to it, and how many.
+        let mut whole = None::<(&Entry, usize)>;
         for (number, page) in pages.iter().enumerate() {
             let unsent = page.entries.partition_point(|entry| entry.position <= after);
             for (index, entry) in page.entries.iter().enumerate().skip(unsent) {
                 if prefixes.cover(entry.key_bytes()) {
                     let more = page.encoded(&(index..index + 1)).len();
-                    let is_over = bytes + more > budget.bytes || picks.len() >= RESPONSE_ENTRIES_MAX;
-                    if is_over && (whole > 0 || !picks.is_empty() && bytes >= budget.request_bytes) {
-                        picks.push(Pick { page: number, entry: index, ends_request: false });
-                        return Selection::cut(
-                            pages,
-                            &picks,
-                            if whole > 0 { whole } else { picks.len() - 1 },
-                            whole == 0,
-                        );
+                    if bytes + more > budget.bytes || picks.len() >= RESPONSE_ENTRIES_MAX {
+                        let piece = picks.last().filter(|_| bytes >= budget.request_bytes);
+                        let piece = piece.map(|last| (&pages[last.page].entries[last.entry], picks.len()));
+                        if let Some((end, count)) = whole.or(piece) {
+                            return Selection::cut(pages, &picks[..count], end);
+                        }
                     }
                     bytes += more;
                     picks.push(Pick { page: number, entry: index, ends_request: false });
-                } else if let Some(last) = picks[whole..].last_mut() {
+                } else if let Some(last) = picks[whole.map_or(0, |(_, count)| count)..].last_mut() {
                     last.ends_request = !entry.continued;
                 }
-                if !entry.continued {
-                    whole = picks.len();
+                if !entry.continued && !picks.is_empty() {
+                    whole = Some((entry, picks.len()));
                 }
             }
         }
-        if whole > 0 && whole < picks.len() {
-            return Selection::cut(pages, &picks, whole, false);
+        if let Some((end, count)) = whole.filter(|(_, count)| *count < picks.len()) {
+            return Selection::cut(pages, &picks[..count], end);
         }
         let last = pages.last().filter(|last| last.position >= after);
         let empty =
             last.map_or(Selection::empty(after, None), |last| Selection::empty(last.position, last.revision));
-        Selection { runs: runs_of(pages, &picks), ends_within_request: whole < picks.len(), ..empty }
+        let ends_within_request = whole.is_none() && !picks.is_empty();
+        Selection { runs: runs_of(pages, &picks), ends_within_request, ..empty }
     }
 
-    /// The first `count` of the picks, which are more than that.
-    fn cut(pages: &[Arc<Page>], picks: &[Pick], count: usize, ends_within_request: bool) -> Selection {
-        let Pick { page, entry, .. } = picks[count];
-        let position = pages[page].entries[entry].position - 1;
-        let before = pages[page].entries[..entry].last().or_else(|| pages[..page].last()?.entries.last());
-        let revision = before
-            .filter(|before| before.position == position)
-            .and_then(|before| Some(before.meta.as_ref()?.revision));
+    /// The picks up to this entry, although more are wanted.
+    fn cut(pages: &[Arc<Page>], picks: &[Pick], end: &Entry) -> Selection {
         Selection {
-            runs: runs_of(pages, &picks[..count]),
-            position,
-            revision,
+            runs: runs_of(pages, picks),
+            position: end.position,
+            revision: end.meta.as_ref().map(|meta| meta.revision),
             is_full: true,
-            ends_within_request,
+            ends_within_request: end.continued,
         }
     }
 
@@ -169,21 +163,23 @@ fn runs_of(pages: &[Arc<Page>], picks: &[Pick]) -> Vec<Run<Weak<Page>>> {
 #[cfg(test)]
 mod tests {
     use bytes::Bytes;
-    use quorumline_api::Entry;
+    use quorumline_api::Meta;
 
     use super::*;
 
     /// A letter is an entry with that key, a space ends a request, and a bar ends a page.
     fn pages(log: &str) -> Vec<Arc<Page>> {
-        let mut position = 0;
+        let (mut position, mut revision) = (0, 1);
         let mut page = |requests: &str| {
             let mut entries = Vec::new();
             for request in requests.split(' ') {
+                revision += 1;
                 for (index, key) in request.char_indices() {
                     position += 1;
                     let (key, value, continued) =
-                        (key.to_string(), vec![0; 90].into(), index + 1 < request.len());
-                    entries.push(Entry { position, key, value, continued, ..Entry::default() });
+                        (key.to_string(), vec![0; 86].into(), index + 1 < request.len());
+                    let meta = Some(Box::new(Meta { revision, ..Meta::default() }));
+                    entries.push(Entry { position, key, value, continued, meta, ..Entry::default() });
                 }
             }
             Arc::new(Page::new(entries, position, Bytes::new()))
@@ -223,6 +219,15 @@ mod tests {
         assert_eq!(responses("a aaa|a", "", 2, 0), ["1.", "2+3+", "4.5."]);
         assert_eq!(responses("a aaa|a", "", 2, 9), ["1.", "2+3+4.", "5."]);
         assert_eq!(responses("aaaaa", "", 0, 3), ["1+2+3+", "4+5."]);
+    }
+
+    #[test]
+    fn a_response_that_is_full_ends_before_the_next_request_begins() {
+        let budget = Budget { bytes: 105, request_bytes: 0 };
+        for (log, end) in [("a bba", (1, 2)), ("ab b|bba", (3, 3)), ("bab ba", (3, 2))] {
+            let selection = Selection::of_log(&pages(log), 0, &Prefixes::new(["a"]), budget);
+            assert_eq!((selection.position, selection.revision), (end.0, Some(end.1)), "{log}");
+        }
     }
 
     #[test]

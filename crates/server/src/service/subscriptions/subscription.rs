@@ -20,6 +20,7 @@ use super::freshness::Interest;
 use super::pacing::Pacing;
 use super::page_cache::{Loan, Wanted, expired_as_trimmed};
 use super::selection::{Budget, Selection};
+use super::stops::Stops;
 use super::watch::{Watch, previous_gone};
 use crate::errors;
 use crate::limits::{FOLLOWER_SPACING, IDLE_FOLLOWER_SPACING, IDLE_LOAN_TIME_MAX};
@@ -56,6 +57,7 @@ pub struct Subscription {
     sent: u64,
     /// The last entry that was sent is `continued`, so another is certain to follow.
     is_within_request: bool,
+    stops: Stops,
     /// A page of the store that has not all been sent, and how many of a snapshot's entries have. It can be dropped at
     /// any time, and is then read again.
     loan: Option<(Loan, usize)>,
@@ -76,6 +78,7 @@ impl Subscription {
             position,
             sent: position,
             is_within_request: false,
+            stops: Stops::default(),
             loan: None,
             heartbeat_due: Instant::now(),
             batch_due: Instant::now(),
@@ -105,6 +108,7 @@ impl Subscription {
         }
         self.all.check_can_feed()?;
         self.wait_for_window().await?;
+        self.loan.take_if(|(loan, _)| loan.has_expired());
         let part = if self.snapshot.is_some() { Part::Snapshot } else { Part::Tail };
         let (selection, runs, mut receipt) = loop {
             let selection = if part == Part::Snapshot {
@@ -129,6 +133,10 @@ impl Subscription {
         let mut header = self.header(part)?;
         if self.terms.watch.with_meta {
             (header.revision, header.compacted_revision) = self.revisions(&selection).await?;
+        }
+        if self.terms.is_follower && part == Part::Tail {
+            let (position, revision) = self.stops.last(&*self.all.role, &selection, header.revision)?;
+            (header.stop_position, header.stop_revision) = (Some(position), revision);
         }
         if let Some(pacing) = &self.pacing {
             header.wants_ack = pacing.handle_sent(header.encoded_len() + selection.bytes());
@@ -189,7 +197,8 @@ impl Subscription {
             let selection = self.look().await?;
             let now = Instant::now();
             if selection.runs.is_empty() {
-                (self.position, self.loan) = (selection.position, None);
+                self.move_to(&selection);
+                self.loan = None;
                 if self.terms.is_follower && self.position > self.sent {
                     let later = (IDLE_FOLLOWER_SPACING - FOLLOWER_SPACING) * u32::from(self.terms.is_idle);
                     self.heartbeat_due = self.heartbeat_due.min(self.batch_due + later);
@@ -260,11 +269,20 @@ impl Subscription {
         if !selection.is_full {
             self.batch_due = now + FOLLOWER_SPACING;
         }
+        self.move_to(selection);
         // Keep the page only for a paced subscriber. Without acknowledgements nothing shows when to give it back.
         self.loan.take_if(|_| !selection.is_full || self.pacing.is_none());
-        (self.position, self.is_within_request) = (selection.position, selection.ends_within_request);
-        self.is_after_snapshot = is_snapshot;
+        (self.is_within_request, self.is_after_snapshot) = (selection.ends_within_request, is_snapshot);
         Ok(())
+    }
+
+    fn move_to(&mut self, selection: &Selection) {
+        if selection.position > self.position {
+            // A page of the store has only the wanted entries, so it does not tell where their requests end.
+            let is_guess = selection.is_full && self.loan.is_some() && !self.terms.prefixes.cover(b"");
+            self.stops.handle_moved(!selection.ends_within_request && !is_guess);
+        }
+        self.position = selection.position;
     }
 
     /// The log's revision at the selection's position, and its compaction point.
@@ -272,13 +290,15 @@ impl Subscription {
         let Selection { position, revision, .. } = *selection;
         let (head, revisions) =
             with_machine(self.all.role.store(), |machine| (machine.position(), machine.revisions()))?;
-        let revision = match revision.or((position == head).then_some(revisions.current)) {
+        // A subscription may begin inside a request, and then lacks some of that revision.
+        let may_be_inside = selection.runs.is_empty() && !self.is_after_snapshot;
+        let find = move |store: &Store| match may_be_inside {
+            true if store.entry_at(position)?.is_some_and(|entry| entry.continued) => Ok(None),
+            _ => store.revision_at(position),
+        };
+        let revision = match (position == head).then_some(revisions.current).or(revision) {
             Some(revision) => revision,
-            None => Box::pin(
-                self.all.reader.read_in_turn(&self.terms.caller, move |store| store.revision_at(position)),
-            )
-            .await?
-            .unwrap_or(0),
+            None => Box::pin(self.all.reader.read_in_turn(&self.terms.caller, find)).await?.unwrap_or(0),
         };
         Ok((revision, revisions.compacted))
     }
@@ -299,6 +319,10 @@ impl Subscription {
             header.gaps = gaps(store, first..=position)?;
             header.moves = all.role.history()?;
             header.cluster_version = store.versions().cluster.0;
+            header.is_checked = all.role.is_checked();
+            if part == Part::Snapshot {
+                header.time_ms = Some(with_machine(store, |machine| machine.revisions().time_ms)?);
+            }
         } else {
             check_marks(store, &self.terms.marks)?;
             header.mark = mark_at(store, position)?;

@@ -91,7 +91,11 @@ impl Watch {
         entries.retain(|entry| entry.meta.as_ref().is_none_or(|meta| meta.revision >= self.from_revision));
         if self.with_previous {
             let completed = add_previous(store, &mut entries)?;
-            next = entries.drain(completed..).next().map_or(next, |unsent| unsent.position);
+            if completed < entries.len() {
+                // The first that is left out may be from the middle of a request.
+                entries.truncate(completed);
+                next = entries[completed - 1].position + 1;
+            }
         }
         if !self.with_meta {
             entries.iter_mut().for_each(|entry| entry.meta = None);

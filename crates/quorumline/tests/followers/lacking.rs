@@ -1,0 +1,54 @@
+//! A follower that began with a snapshot lacks the older log, and never passes its own first entry off as the oldest.
+
+use quorumline_client::{Config, Retention};
+
+use super::harness::{Flow, Proxy};
+use super::*;
+
+/// The replica has all of the log. Both followers have only what comes after `ev/a` and `plain/a`, whose positions it gives.
+async fn behind_snapshots(cluster: &Cluster, link: &Proxy) -> (Follower, Follower, [u64; 2]) {
+    let client = cluster.client();
+    client.retain("ev/", Retention { bytes: 1 << 20, age: None }).await.unwrap();
+    let old = [put(&client, "ev/a", "").await, put(&client, "plain/a", "").await];
+    let mut hub = Follower::start(cluster, "hub", std::slice::from_ref(&link.address), &["ev/"]);
+    hub.client().get("ev/a", Linearizable).await.unwrap();
+    hub.stop();
+    hub.arguments.push("--prefix=plain/".into());
+    hub.spawn();
+    eventually("it has gained the prefix", async || hub.client().list("plain/", Stale).await.ok()).await;
+    let edge = Follower::start(cluster, "edge", &hub.as_source(), &["ev/", "plain/"]);
+    client.append(Append::new().put("ev/b", "").put("plain/b", "")).await.unwrap();
+    edge.client().get("ev/b", Linearizable).await.unwrap();
+    (hub, edge, old)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_new_consumer_at_a_follower_begins_where_it_would_at_a_replica() {
+    let cluster = Cluster::start(1).await;
+    let link = Proxy::to(cluster.address(0)).await;
+    let (hub, edge, old) = behind_snapshots(&cluster, &link).await;
+    for follower in [&hub, &edge] {
+        for (prefix, key, oldest) in [("ev/", "plain/done", old[0]), ("plain/", "ev/done", old[1])] {
+            let first = eventually("the source answers in time", async || {
+                follower.client().consumer(prefix, key).await.ok()?.next().await.ok()
+            });
+            assert_eq!(first.await[0].position, oldest, "{prefix}");
+        }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_follower_that_cannot_ask_for_the_oldest_entries_does_not_skip_them() {
+    let cluster = Cluster::start(1).await;
+    let link = Proxy::to(cluster.address(0)).await;
+    let (hub, edge, _) = behind_snapshots(&cluster, &link).await;
+    link.set(Flow::Frozen);
+    for follower in [&hub, &edge] {
+        let patience = Some(std::time::Duration::from_secs(2));
+        let client = Client::new(Config { patience, ..Config::new(follower.as_source()) }).unwrap();
+        follower.until_status("it notices", |status| status["obstacle"] != "").await;
+        let page = client.read(Range::from(0).prefix("ev/"), Stale).await;
+        assert!(page.is_err(), "{page:?}");
+        assert_eq!(follower.client().list("ev/", Stale).await.unwrap().entries.len(), 2);
+    }
+}
