@@ -9,6 +9,7 @@ import (
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
 
 	"quorumline.example/quorumline/internal/limits"
 	"quorumline.example/quorumline/internal/pb"
@@ -40,6 +41,9 @@ func (c *Client) PutObject(ctx context.Context, upload Upload) (position uint64,
 		return 0, err
 	}
 	first := &pb.Upload{Key: upload.Key, IfAt: upload.IfAt, Holding: uint64(upload.Holding), Id: id.String()}
+	if err := c.claim(ctx, first); err != nil {
+		return 0, err
+	}
 	failure, inDoubt := c.transfer(ctx, upload.Key, "Put", func(call grpc.ClientStream, progress func()) *pb.Error {
 		for start, message := 0, (&pb.PutObjectRequest{Upload: first}); ; message = (&pb.PutObjectRequest{}) {
 			end := min(start+limits.ObjectMessageBytes, len(upload.Data))
@@ -64,6 +68,27 @@ func (c *Client) PutObject(ctx context.Context, upload Upload) (position uint64,
 		return 0, unknown(id, failure)
 	}
 	return 0, failure
+}
+
+// claim comes before any data is sent. So whatever we write to the key later ends every attempt of this upload.
+func (c *Client) claim(ctx context.Context, upload *pb.Upload) error {
+	claim := proto.CloneOf(upload)
+	claim.ClaimOnly = true
+	failure, _ := c.transfer(ctx, upload.Key, "Put", func(call grpc.ClientStream, _ func()) *pb.Error {
+		_ = call.SendMsg(&pb.PutObjectRequest{Upload: claim})
+		_ = call.CloseSend()
+		info := &pb.ObjectInfo{}
+		if err := call.RecvMsg(info); err != nil {
+			return refusalIn(status.Convert(err))
+		}
+		c.see(info.AsOf)
+		return nil
+	})
+	// Release 0.2.0 takes the call for an upload that was cut short. Any other cause will show again.
+	if failure == nil || failure.Kind == ErrInvalid {
+		return nil
+	}
+	return failure
 }
 
 // GetObject returns nil if the key is absent.

@@ -115,7 +115,7 @@ func (c *Client) Compact(ctx context.Context, revision uint64) error {
 
 // Query runs a transaction that only compares and reads. It costs what a read does, and needs only the right to read.
 func (c *Client) Query(ctx context.Context, txn Txn, view View) (QueryResult, error) {
-	response, err := c.query(ctx, txn, view)
+	response, err := c.query(ctx, txn, view, false)
 	if err != nil {
 		return QueryResult{}, err
 	}
@@ -158,13 +158,13 @@ func (c *Client) GetMany(ctx context.Context, view View, keys ...string) ([]*Ent
 	return entries, nil
 }
 
-func (c *Client) query(ctx context.Context, txn Txn, view View) (*pb.QueryResponse, error) {
+func (c *Client) query(ctx context.Context, txn Txn, view View, isNextPage bool) (*pb.QueryResponse, error) {
 	op, err := txn.message(0)
 	if err != nil {
 		return nil, err
 	}
 	request := view.request(c)
-	request.Txn = op.GetTxn()
+	request.Txn, request.IsNextPage = op.GetTxn(), isNextPage
 	return ask(ctx, c, &pb.Call{Request: &pb.Call_Query{Query: request}}, (*pb.Answer).GetQuery)
 }
 
@@ -208,7 +208,7 @@ func (c *Client) addPage(ctx context.Context, read ReadOp, result *OpResult) err
 	if read.Limit > 0 {
 		rest.Limit = read.Limit - uint32(len(result.Entries))
 	}
-	response, err := c.query(ctx, Txn{Then: []Op{rest}}, AtPosition(result.Position))
+	response, err := c.query(ctx, Txn{Then: []Op{rest}}, AtPosition(result.Position), true)
 	if err != nil {
 		return err
 	}

@@ -28,6 +28,13 @@ class BlockingClient(unittest.TestCase):
         with self.assertRaises(errors.ConditionFailed):
             self.client.append(Batch().put("count", b"").if_absent("count"))
 
+    def test_an_object_can_be_anything_like_bytes(self):
+        for data in bytearray(b"one"), memoryview(b"t-w-o")[::2]:
+            self.client.put_object("object", data)
+            self.assertEqual(self.client.get_object("object").data, bytes(data))
+        with self.assertRaises(TypeError):
+            self.client.put_object("object", "text")
+
     def test_a_watch_loses_nothing_to_a_timeout(self):
         stream = self.client.ordered()
         with self.client.watch("line") as changes:

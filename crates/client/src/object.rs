@@ -65,6 +65,7 @@ impl Client {
         }
         let id = self.request_id().await?;
         let upload = Upload { id: id.to_string(), holding: holding.map_or(0, |lease| lease.token), ..upload };
+        self.claim(&upload).await?;
         // Only an attempt that has sent its last message can have published.
         let has_sent_all = Arc::new(AtomicBool::new(false));
         let attempt = |channel, progress: Arc<Notify>| {
@@ -89,6 +90,22 @@ impl Client {
             }
             Err((error, _)) => Err(error),
         }
+    }
+
+    /// No data is sent before the key is claimed. So whatever we write to the key later ends every attempt of this upload.
+    async fn claim(&self, upload: &Upload) -> Result<(), Error> {
+        let attempt = |channel, _| {
+            let upload = Some(Upload { claim_only: true, ..upload.clone() });
+            let message = tokio_stream::once(PutObjectRequest { upload, ..PutObjectRequest::default() });
+            async move { Ok(ObjectsClient::new(channel).put(message).await?.into_inner().as_of) }
+        };
+        match self.transfer(&upload.key, Consistency::Stale, |_| false, attempt).await {
+            Ok(as_of) => self.shared.seen.raise(as_of),
+            // Release 0.2.0 takes the call for an upload that was cut short. Any other cause will show again.
+            Err((Error::Invalid(_), _)) => {}
+            Err((error, _)) => return Err(error),
+        }
+        Ok(())
     }
 
     /// `None` if the key is absent.
@@ -180,6 +197,10 @@ impl Client {
                 }
             };
             let code = error.code();
+            self.shared.seen.raise(error.position_shown());
+            if code == Code::IdTooOld {
+                self.shared.last_id.lock().take();
+            }
             in_doubt |= code == Code::OutcomeUnknown;
             let is_passing =
                 matches!(code, Code::OutcomeUnknown | Code::Unavailable | Code::Busy) || is_passing(code);

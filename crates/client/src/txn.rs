@@ -53,6 +53,7 @@ impl Client {
     }
 
     /// Runs a transaction that only compares and reads, as of `at_position` or else the latest. It costs what a read does.
+    /// A position within a request, such as the one that a batch returns, stands for that request's last.
     /// The results hold about 2 MiB: see `next_key`, or use [`Self::query_whole`].
     pub async fn query(
         &self,
@@ -61,12 +62,15 @@ impl Client {
         consistency: Consistency,
     ) -> Result<QueryResponse, Error> {
         check_levels(&txn, TXN_LEVELS_MAX)?;
-        let request = QueryRequest {
-            txn: Some(txn),
-            consistency: self.demand(consistency),
-            at_position,
-            ..QueryRequest::default()
-        };
+        self.ask_query(QueryRequest { txn: Some(txn), at_position, ..Default::default() }, consistency).await
+    }
+
+    async fn ask_query(
+        &self,
+        request: QueryRequest,
+        consistency: Consistency,
+    ) -> Result<QueryResponse, Error> {
+        let request = QueryRequest { consistency: self.demand(consistency), ..request };
         let Response::Query(response) = self.ask(Request::Query(request)).await? else {
             return Err(mismatch());
         };
@@ -101,8 +105,9 @@ impl Client {
                 keys_only: read.keys_only,
                 ..ReadOp::default()
             };
-            let page = self.query(Txn::new().then(rest), Some(result.position), Consistency::Stale).await?;
-            let page = only_result(page)?;
+            let (txn, at_position) = (Some(Txn::new().then(rest)), Some(result.position));
+            let request = QueryRequest { txn, at_position, is_next_page: true, ..QueryRequest::default() };
+            let page = only_result(self.ask_query(request, Consistency::Stale).await?)?;
             result.entries.extend(page.entries);
             result.next_key = page.next_key;
         }

@@ -170,6 +170,9 @@ pub const TURN_BYTES_MAX: usize = 8 * MIB;
 /// A response that has not left by then no longer counts. So clients that do not read still leave the rest 160 MB/s.
 pub const TURN_TIME_MAX: Duration = Duration::from_millis(50);
 
+/// How many pages a node remembers having left out of transactions' results.
+pub const NEXT_PAGES_MAX: usize = 4096;
+
 // Large objects.
 
 /// Another service's append may wait behind one chunk on a link: 10 ms at 100 Mbit/s.
@@ -179,6 +182,8 @@ pub const OBJECT_CHUNKS_IN_FLIGHT: usize = 8;
 pub const OBJECT_CHUNKS_PER_READ: u32 = 4;
 pub const OBJECT_KEY_BYTES_MAX: usize = KIB;
 pub const OBJECT_ID_BYTES_MAX: usize = 64;
+/// The caller of an upload whose claim takes longer than this may have given up.
+pub const OBJECT_CLAIM_PROMPT: Duration = Duration::from_millis(500);
 
 // Followers.
 

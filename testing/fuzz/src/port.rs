@@ -206,6 +206,7 @@ fn history_calls(consistency: Option<Consistency>) -> Vec<(&'static str, Vec<u8>
             "Objects/Put",
             quorumline_api::PutObjectRequest {
                 upload: Some(quorumline_api::Upload {
+                    claim_only: false,
                     key: "a".into(),
                     if_at: Some(0),
                     holding: 0,

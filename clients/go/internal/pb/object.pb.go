@@ -94,8 +94,12 @@ type Upload struct {
 	IfAt *uint64 `protobuf:"varint,2,opt,name=if_at,json=ifAt,proto3,oneof" json:"if_at,omitempty"`
 	// If not 0, the token of a lease that must still be held.
 	Holding uint64 `protobuf:"varint,3,opt,name=holding,proto3" json:"holding,omitempty"`
-	// Up to 64 random characters. If the key's object was uploaded under the same, this is a retry, and gets that one's answer.
-	Id            string `protobuf:"bytes,4,opt,name=id,proto3" json:"id,omitempty"`
+	// A request ID as text: `client` in 16 hexadecimal digits, `born` and `sequence`, with hyphens between. A retry then gets
+	// the first outcome. Any other text, of up to 64 random characters, marks a retry only while that version is the latest.
+	Id string `protobuf:"bytes,4,opt,name=id,proto3" json:"id,omitempty"`
+	// Only claims the key for the upload with this request ID, and takes no data. If the data is sent only after this has been
+	// answered, no attempt can be published after a later upload or delete, however long it is delayed.
+	ClaimOnly     bool `protobuf:"varint,5,opt,name=claim_only,json=claimOnly,proto3" json:"claim_only,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -156,6 +160,13 @@ func (x *Upload) GetId() string {
 		return x.Id
 	}
 	return ""
+}
+
+func (x *Upload) GetClaimOnly() bool {
+	if x != nil {
+		return x.ClaimOnly
+	}
+	return false
 }
 
 type ObjectInfo struct {
@@ -369,12 +380,14 @@ const file_quorumline_v1_object_proto_rawDesc = "" +
 	"\x10PutObjectRequest\x12-\n" +
 	"\x06upload\x18\x01 \x01(\v2\x15.quorumline.v1.UploadR\x06upload\x12\x12\n" +
 	"\x04data\x18\x02 \x01(\fR\x04data\x12\x12\n" +
-	"\x04last\x18\x03 \x01(\bR\x04last\"h\n" +
+	"\x04last\x18\x03 \x01(\bR\x04last\"\x87\x01\n" +
 	"\x06Upload\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x18\n" +
 	"\x05if_at\x18\x02 \x01(\x04H\x00R\x04ifAt\x88\x01\x01\x12\x18\n" +
 	"\aholding\x18\x03 \x01(\x04R\aholding\x12\x0e\n" +
-	"\x02id\x18\x04 \x01(\tR\x02idB\b\n" +
+	"\x02id\x18\x04 \x01(\tR\x02id\x12\x1d\n" +
+	"\n" +
+	"claim_only\x18\x05 \x01(\bR\tclaimOnlyB\b\n" +
 	"\x06_if_at\"z\n" +
 	"\n" +
 	"ObjectInfo\x12\x1a\n" +

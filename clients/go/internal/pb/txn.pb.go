@@ -735,7 +735,8 @@ type OpResult struct {
 	Position uint64 `protobuf:"varint,1,opt,name=position,proto3" json:"position,omitempty"`
 	// What a read found, or what a put or a delete replaced. Each has its `meta`.
 	Entries []*Entry `protobuf:"bytes,2,rep,name=entries,proto3" json:"entries,omitempty"`
-	// Empty, unless a limit or the response's size has left out entries. They begin at this key: query again `at_position`.
+	// Empty, unless a limit or the response's size has left out entries. They begin at this key: query again `at_position`,
+	// with `is_next_page`.
 	NextKey []byte `protobuf:"bytes,3,opt,name=next_key,json=nextKey,proto3" json:"next_key,omitempty"`
 	// How many keys a delete deleted, or a read counted.
 	Count uint64 `protobuf:"varint,4,opt,name=count,proto3" json:"count,omitempty"`
@@ -844,11 +845,14 @@ type QueryRequest struct {
 	Txn         *Txn                   `protobuf:"bytes,1,opt,name=txn,proto3" json:"txn,omitempty"`
 	Consistency *Consistency           `protobuf:"bytes,2,opt,name=consistency,proto3" json:"consistency,omitempty"`
 	// Sees the keys as of this position, in place of the latest. If they are no longer kept the error is `TRIMMED`.
+	// A position within a request, such as the one that a batch returns, stands for that request's last.
 	AtPosition *uint64 `protobuf:"varint,3,opt,name=at_position,json=atPosition,proto3,oneof" json:"at_position,omitempty"`
 	// In place of `at_position`, if not 0: sees the keys as of this time, in milliseconds since 1970.
 	AtTimeMs uint64 `protobuf:"varint,4,opt,name=at_time_ms,json=atTimeMs,proto3" json:"at_time_ms,omitempty"`
 	// Set by followers: how many of them have passed the call on.
-	Forwards      uint32 `protobuf:"varint,5,opt,name=forwards,proto3" json:"forwards,omitempty"`
+	Forwards uint32 `protobuf:"varint,5,opt,name=forwards,proto3" json:"forwards,omitempty"`
+	// The query goes on from a result's `next_key`. So `at_position` is taken as it is, even between two writes of a transaction.
+	IsNextPage    bool `protobuf:"varint,6,opt,name=is_next_page,json=isNextPage,proto3" json:"is_next_page,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -916,6 +920,13 @@ func (x *QueryRequest) GetForwards() uint32 {
 		return x.Forwards
 	}
 	return 0
+}
+
+func (x *QueryRequest) GetIsNextPage() bool {
+	if x != nil {
+		return x.IsNextPage
+	}
+	return false
 }
 
 type QueryResponse struct {
@@ -1063,7 +1074,7 @@ const file_quorumline_v1_txn_proto_rawDesc = "" +
 	"\x04more\x18\x05 \x01(\bR\x04more\x12\x19\n" +
 	"\blast_key\x18\b \x01(\fR\alastKey\x12\x18\n" +
 	"\aexpired\x18\x06 \x01(\bR\aexpired\x12*\n" +
-	"\x03txn\x18\a \x01(\v2\x18.quorumline.v1.TxnResultR\x03txn\"\xe2\x01\n" +
+	"\x03txn\x18\a \x01(\v2\x18.quorumline.v1.TxnResultR\x03txn\"\x84\x02\n" +
 	"\fQueryRequest\x12$\n" +
 	"\x03txn\x18\x01 \x01(\v2\x12.quorumline.v1.TxnR\x03txn\x12<\n" +
 	"\vconsistency\x18\x02 \x01(\v2\x1a.quorumline.v1.ConsistencyR\vconsistency\x12$\n" +
@@ -1071,7 +1082,9 @@ const file_quorumline_v1_txn_proto_rawDesc = "" +
 	"atPosition\x88\x01\x01\x12\x1c\n" +
 	"\n" +
 	"at_time_ms\x18\x04 \x01(\x04R\batTimeMs\x12\x1a\n" +
-	"\bforwards\x18\x05 \x01(\rR\bforwardsB\x0e\n" +
+	"\bforwards\x18\x05 \x01(\rR\bforwards\x12 \n" +
+	"\fis_next_page\x18\x06 \x01(\bR\n" +
+	"isNextPageB\x0e\n" +
 	"\f_at_position\"\xdb\x01\n" +
 	"\rQueryResponse\x12*\n" +
 	"\x03txn\x18\x01 \x01(\v2\x18.quorumline.v1.TxnResultR\x03txn\x12\x1a\n" +

@@ -1,7 +1,7 @@
 """The client's calls for values of up to 256 MiB, which are published and read whole."""
 
 import asyncio
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Iterable, Iterator
 from contextlib import suppress
 from dataclasses import dataclass
 from datetime import datetime
@@ -37,55 +37,83 @@ class Objects(Past):
     """A part of `Client`."""
 
     async def put_object(
-        self, key: str, data: bytes, *, if_at: int | None = None, holding: Lease | None = None
+        self,
+        key: str,
+        data: bytes | bytearray | memoryview,
+        *,
+        if_at: int | None = None,
+        holding: Lease | None = None,
     ) -> int:
         """Returns the new version's position. If a replica fails, the upload begins again at another.
 
         `if_at` and `holding` are as in a `Batch`. `ConditionFailed` can also mean that another upload of the
         key has begun since.
         """
-        if len(data) > limits.OBJECT_BYTES_MAX:
+        try:
+            content = data if isinstance(data, bytes) else memoryview(data).tobytes()
+        except TypeError:
+            raise TypeError(f"an object's data must be like bytes, not {type(data).__name__}") from None
+        if len(content) > limits.OBJECT_BYTES_MAX:
             raise errors.Invalid(f"an object may have up to {limits.OBJECT_BYTES_MAX} bytes")
         id, step = await self._calls.request_id(self._calls.deadline()), limits.OBJECT_MESSAGE_BYTES
         upload = Upload(key=key, if_at=if_at, holding=lease_fields(holding)["lease"], id=str(id))
+
+        # No data is sent before the key is claimed. So whatever we write to the key later ends every attempt
+        # of this upload.
+        claim = PutObjectRequest(upload=upload)
+        claim.upload.claim_only = True
+        # Release 0.2.0 takes the call for an upload that was cut short. Any other cause will show again.
+        with suppress(errors.Invalid):
+            await self._transfer(key, lambda channel, progress: self._put(channel, progress, [claim]))
 
         # Only an attempt that got as far as its last message can have published. That matters here, since
         # gRPC may replace an early refusal by an error of its own if a write fails first.
         has_sent_last = False
 
+        def messages() -> Iterator[PutObjectRequest]:
+            nonlocal has_sent_last
+            for start in range(0, len(content) + 1, step):
+                has_sent_last = start + step > len(content)
+                first = upload if start == 0 else None
+                yield PutObjectRequest(upload=first, data=content[start : start + step], last=has_sent_last)
+
         async def attempt(channel: Any, progress: _Progress) -> int:
             nonlocal has_sent_last
             has_sent_last = False
-            method = "/quorumline.v1.Objects/Put"
-            call = channel.stream_stream(method, PutObjectRequest.SerializeToString, ObjectInfo.FromString)()
-            # The answer is awaited from the start, since a refusal may come long before the last message.
-            sender = asyncio.create_task(send(call, progress))
-            try:
-                info = await call.read()
-                if not isinstance(info, ObjectInfo):
-                    await call.read()
-                    raise _CutShort
-                self._calls.seen.handle_position(info.as_of)
-                return info.position
-            finally:
-                sender.cancel()
-                call.cancel()
+            return await self._put(channel, progress, messages())
 
-        async def send(call: Any, progress: _Progress) -> None:
-            nonlocal has_sent_last
-            with suppress(
-                grpc.RpcError, grpc.aio.UsageError, asyncio.InvalidStateError
-            ):  # Reading tells why.
-                for start in range(0, len(data) + 1, step):
-                    message = PutObjectRequest(data=data[start : start + step], last=start + step > len(data))
-                    if start == 0:
-                        message.upload.CopyFrom(upload)
-                    has_sent_last = message.last
+        return await self._transfer(key, attempt, lambda: id if has_sent_last else None)
+
+    async def _put(self, channel: Any, progress: _Progress, messages: Iterable[PutObjectRequest]) -> int:
+        method = "/quorumline.v1.Objects/Put"
+        call = channel.stream_stream(method, PutObjectRequest.SerializeToString, ObjectInfo.FromString)()
+
+        async def send() -> None:
+            # Reading tells why.
+            with suppress(grpc.RpcError, grpc.aio.UsageError, asyncio.InvalidStateError):
+                for message in messages:
                     await call.write(message)
                     progress()
                 await call.done_writing()
 
-        return await self._transfer(key, attempt, lambda: id if has_sent_last else None)
+        def end_if_failed(sender: asyncio.Task[None]) -> None:
+            if not sender.cancelled() and sender.exception():
+                call.cancel()
+
+        # The answer is awaited from the start, since a refusal may come long before the last message.
+        sender = asyncio.create_task(send())
+        sender.add_done_callback(end_if_failed)
+        try:
+            info = await call.read()
+            if not isinstance(info, ObjectInfo):
+                await call.read()
+                raise _CutShort
+            self._calls.seen.handle_position(info.as_of)
+            return info.position
+        finally:
+            call.cancel()
+            if not sender.cancel() and not sender.cancelled():
+                sender.result()
 
     async def get_object(
         self,

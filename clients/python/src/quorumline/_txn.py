@@ -158,10 +158,18 @@ class Transactions:
         return [result.entries[0] if result.entries else None for result in found.results]
 
     async def _query(
-        self, txn: Txn, stale: bool, at_position: int | None, at_time: datetime | None = None
+        self,
+        txn: Txn,
+        stale: bool,
+        at_position: int | None,
+        at_time: datetime | None = None,
+        is_next_page: bool = False,
     ) -> txn_pb2.QueryResponse:
         request = txn_pb2.QueryRequest(
-            txn=txn_message(txn), at_position=at_position, at_time_ms=unix_ms(at_time)
+            txn=txn_message(txn),
+            at_position=at_position,
+            at_time_ms=unix_ms(at_time),
+            is_next_page=is_next_page,
         )
         seen = request.consistency.min_position = self._calls.seen.position
         # The past never changes, so only a position that we have not seen needs the word of a majority.
@@ -178,7 +186,8 @@ class Transactions:
                 limit = max(read.limit - len(entries), 0)
                 rest = ReadOp(rest_of(read.keys, next_key), limit=limit, keys_only=read.keys_only)
                 try:
-                    (page,) = (await self._query(Txn(then=[rest]), False, result.position)).txn.results
+                    answer = await self._query(Txn(then=[rest]), False, result.position, is_next_page=True)
+                    (page,) = answer.txn.results
                     entries, next_key = entries + entries_of(page.entries), page.next_key
                 except errors.Error as error:
                     failures.append(error)

@@ -147,6 +147,7 @@ impl Pages {
             txn: Some(Txn::new().then(read)),
             consistency: Some(Consistency { stale: true, min_position: self.page.position }),
             at_position: Some(self.page.position),
+            is_next_page: true,
             ..QueryRequest::default()
         }
     }

@@ -82,6 +82,7 @@ mod client {
         model::a_transaction_in_doubt_takes_effect_once_and_repeats_its_reads,
         objects::an_object_is_published_and_read_whole,
         objects::an_upload_and_a_wait_outlast_their_replica,
+        objects::a_failed_upload_advances_the_session,
         past::a_key_has_a_history_and_can_be_rolled_back,
         past::a_purged_value_reads_as_purged,
         past::a_stream_is_consumed_exactly_once,

@@ -76,3 +76,24 @@ pub async fn an_upload_and_a_wait_outlast_their_replica(language: Language) {
     let (position, found, ()) = tokio::join!(app.ok("put_object", upload(REPEATS)), wait, crash);
     assert_is(&found, &position, REPEATS);
 }
+
+/// The delete comes after the library's last call on the pipeline, so only the upload's own error shows it.
+pub async fn a_failed_upload_advances_the_session(language: Language) {
+    let cluster = Cluster::start(1).await;
+    let (mut app, other) = (language.client(&cluster).await, cluster.client());
+    let deleted = eventually("an upload is overtaken", async || {
+        other.delete_object("t/table").await.unwrap();
+        let overtake = async {
+            let chunks = ReadOp { count_only: true, ..ReadOp::new(Keys::prefix("t/table/.object/0")) };
+            let has_begun =
+                async || other.range(chunks.clone(), Consistency::Stale).await.ok().filter(|it| it.count > 0);
+            eventually("the upload has begun", has_begun).await;
+            other.delete_object("t/table").await.unwrap();
+            other.session().position
+        };
+        let (reply, deleted) = tokio::join!(app.ask("put_object", upload(3_000_000)), overtake);
+        (reply["error"] == "ConditionFailed").then_some(deleted)
+    })
+    .await;
+    assert!(number(&app.ok("session", json!({})).await["position"]) >= deleted);
+}

@@ -10,6 +10,8 @@ mod objects;
 mod past;
 mod purges;
 mod streams;
+mod uploads;
+mod whole_requests;
 
 use std::process::Command;
 use std::time::{Duration, SystemTime};

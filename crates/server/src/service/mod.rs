@@ -17,6 +17,7 @@ mod etcd;
 mod grpc;
 mod history;
 mod http;
+mod id_text;
 mod lacking;
 mod leases;
 mod log_reader;

@@ -22,11 +22,12 @@ impl Reads {
     }
 
     async fn answer_query(&self, caller: &Caller, request: QueryRequest) -> Result<QueryResponse, Error> {
-        let QueryRequest { txn, consistency, at_position, at_time_ms, forwards } = request;
+        let QueryRequest { txn, consistency, at_position, at_time_ms, forwards, is_next_page } = request;
         if at_position.is_some() && at_time_ms != 0 {
             return Err(invalid("give `at_position` or `at_time_ms`, not both"));
         }
         let txn = txn.ok_or_else(|| invalid("a query needs `txn`"))?;
+        let is_next_page = is_next_page || at_position.is_some_and(|at| self.next_pages.has(&txn, at));
         let for_source = self.role.forwards().then(|| txn.clone());
         let (outline, txn) = (Outline::of(&txn)?, translate::txn(txn)?);
         txn.validate().map_err(invalid)?;
@@ -44,6 +45,10 @@ impl Reads {
         let staleness_ms = staleness_ms(&*self.role);
         self.authorize_early(caller, prefixes.as_slice())?;
 
+        let at_position = match at_position {
+            Some(position) if !is_next_page => Some(self.end_of_request(caller, position).await?),
+            at_position => at_position,
+        };
         let (position, is_exact) = match at_time_ms {
             0 => (at_position, true),
             _ => {
@@ -74,19 +79,12 @@ impl Reads {
                     at_position,
                     at_time_ms,
                     forwards,
+                    is_next_page,
                 })
             };
             match ask_source(&*self.role, caller, forwards, ask).await {
-                Ok(Some(Response::Query(mut theirs))) if theirs.position <= head => {
-                    // The source may have the keys and have trimmed the entry, while we have only the entry.
-                    if theirs.revision == 0 {
-                        let position = theirs.position;
-                        let ours = self
-                            .reader
-                            .read_in_turn(caller, move |store: &Store| store.revision_at(position));
-                        theirs.revision = Box::pin(ours).await?.unwrap_or(0);
-                    }
-                    response = Ok(theirs);
+                Ok(Some(Response::Query(theirs))) if theirs.position <= head => {
+                    response = Ok(Box::pin(self.with_revision(caller, theirs)).await?);
                 }
                 Ok(_) => {}
                 Err(error) => response = response.or(Err(error)),
@@ -94,7 +92,21 @@ impl Reads {
         }
         let response = response?;
         self.authorize(caller, prefixes.as_slice())?;
+        response.txn.iter().filter(|_| is_next_page).for_each(|txn| self.next_pages.note(txn, 0));
         Ok(QueryResponse { staleness_ms: staleness_ms(), ..response })
+    }
+
+    /// The source may have the keys and have trimmed the entry, while we have only the entry.
+    async fn with_revision(&self, caller: &Caller, theirs: QueryResponse) -> Result<QueryResponse, Error> {
+        let QueryResponse { revision: 0, position, .. } = theirs else { return Ok(theirs) };
+        let ours = self.reader.read_in_turn(caller, move |store: &Store| store.revision_at(position)).await?;
+        Ok(QueryResponse { revision: ours.unwrap_or(0), ..theirs })
+    }
+
+    /// Nobody may see a part of a request, and a batch is known by its first position.
+    async fn end_of_request(&self, caller: &Caller, position: u64) -> Result<u64, Error> {
+        self.check_has_position(position)?;
+        self.reader.read_for(caller, move |store: &Store| store.end_of_request(position)).await
     }
 
     /// Fails unless the log has stood at this position.

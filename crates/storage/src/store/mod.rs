@@ -48,6 +48,7 @@ mod mirror;
 mod open;
 mod overview;
 mod read;
+mod request_end;
 mod retention;
 mod rows;
 mod salvage;

@@ -25,7 +25,7 @@ _sym_db = _symbol_database.Default()
 from quorumline.v1 import read_pb2 as quorumline_dot_v1_dot_read__pb2
 
 
-DESCRIPTOR = _descriptor_pool.Default().AddSerializedFile(b'\n\x1aquorumline/v1/object.proto\x12\rquorumline.v1\x1a\x18quorumline/v1/read.proto\"U\n\x10PutObjectRequest\x12%\n\x06upload\x18\x01 \x01(\x0b\x32\x15.quorumline.v1.Upload\x12\x0c\n\x04\x64\x61ta\x18\x02 \x01(\x0c\x12\x0c\n\x04last\x18\x03 \x01(\x08\"P\n\x06Upload\x12\x0b\n\x03key\x18\x01 \x01(\t\x12\x12\n\x05if_at\x18\x02 \x01(\x04H\x00\x88\x01\x01\x12\x0f\n\x07holding\x18\x03 \x01(\x04\x12\n\n\x02id\x18\x04 \x01(\tB\x08\n\x06_if_at\"^\n\nObjectInfo\x12\x10\n\x08position\x18\x01 \x01(\x04\x12\x0c\n\x04size\x18\x02 \x01(\x04\x12\r\n\x05\x61s_of\x18\x03 \x01(\x04\x12!\n\x04meta\x18\x04 \x01(\x0b\x32\x13.quorumline.v1.Meta\"\xb4\x01\n\x10GetObjectRequest\x12\x0b\n\x03key\x18\x01 \x01(\t\x12/\n\x0b\x63onsistency\x18\x02 \x01(\x0b\x32\x1a.quorumline.v1.Consistency\x12\x16\n\tunless_at\x18\x03 \x01(\x04H\x00\x88\x01\x01\x12\x18\n\x0b\x61t_position\x18\x04 \x01(\x04H\x01\x88\x01\x01\x12\x12\n\nat_time_ms\x18\x05 \x01(\x04\x42\x0c\n\n_unless_atB\x0e\n\x0c_at_position\"J\n\x11GetObjectResponse\x12\'\n\x04info\x18\x01 \x01(\x0b\x32\x19.quorumline.v1.ObjectInfo\x12\x0c\n\x04\x64\x61ta\x18\x02 \x01(\x0c\x32\x9a\x01\n\x07Objects\x12\x43\n\x03Put\x12\x1f.quorumline.v1.PutObjectRequest\x1a\x19.quorumline.v1.ObjectInfo(\x01\x12J\n\x03Get\x12\x1f.quorumline.v1.GetObjectRequest\x1a .quorumline.v1.GetObjectResponse0\x01\x62\x06proto3')
+DESCRIPTOR = _descriptor_pool.Default().AddSerializedFile(b'\n\x1aquorumline/v1/object.proto\x12\rquorumline.v1\x1a\x18quorumline/v1/read.proto\"U\n\x10PutObjectRequest\x12%\n\x06upload\x18\x01 \x01(\x0b\x32\x15.quorumline.v1.Upload\x12\x0c\n\x04\x64\x61ta\x18\x02 \x01(\x0c\x12\x0c\n\x04last\x18\x03 \x01(\x08\"d\n\x06Upload\x12\x0b\n\x03key\x18\x01 \x01(\t\x12\x12\n\x05if_at\x18\x02 \x01(\x04H\x00\x88\x01\x01\x12\x0f\n\x07holding\x18\x03 \x01(\x04\x12\n\n\x02id\x18\x04 \x01(\t\x12\x12\n\nclaim_only\x18\x05 \x01(\x08\x42\x08\n\x06_if_at\"^\n\nObjectInfo\x12\x10\n\x08position\x18\x01 \x01(\x04\x12\x0c\n\x04size\x18\x02 \x01(\x04\x12\r\n\x05\x61s_of\x18\x03 \x01(\x04\x12!\n\x04meta\x18\x04 \x01(\x0b\x32\x13.quorumline.v1.Meta\"\xb4\x01\n\x10GetObjectRequest\x12\x0b\n\x03key\x18\x01 \x01(\t\x12/\n\x0b\x63onsistency\x18\x02 \x01(\x0b\x32\x1a.quorumline.v1.Consistency\x12\x16\n\tunless_at\x18\x03 \x01(\x04H\x00\x88\x01\x01\x12\x18\n\x0b\x61t_position\x18\x04 \x01(\x04H\x01\x88\x01\x01\x12\x12\n\nat_time_ms\x18\x05 \x01(\x04\x42\x0c\n\n_unless_atB\x0e\n\x0c_at_position\"J\n\x11GetObjectResponse\x12\'\n\x04info\x18\x01 \x01(\x0b\x32\x19.quorumline.v1.ObjectInfo\x12\x0c\n\x04\x64\x61ta\x18\x02 \x01(\x0c\x32\x9a\x01\n\x07Objects\x12\x43\n\x03Put\x12\x1f.quorumline.v1.PutObjectRequest\x1a\x19.quorumline.v1.ObjectInfo(\x01\x12J\n\x03Get\x12\x1f.quorumline.v1.GetObjectRequest\x1a .quorumline.v1.GetObjectResponse0\x01\x62\x06proto3')
 
 _globals = globals()
 _builder.BuildMessageAndEnumDescriptors(DESCRIPTOR, _globals)
@@ -35,13 +35,13 @@ if not _descriptor._USE_C_DESCRIPTORS:
   _globals['_PUTOBJECTREQUEST']._serialized_start=71
   _globals['_PUTOBJECTREQUEST']._serialized_end=156
   _globals['_UPLOAD']._serialized_start=158
-  _globals['_UPLOAD']._serialized_end=238
-  _globals['_OBJECTINFO']._serialized_start=240
-  _globals['_OBJECTINFO']._serialized_end=334
-  _globals['_GETOBJECTREQUEST']._serialized_start=337
-  _globals['_GETOBJECTREQUEST']._serialized_end=517
-  _globals['_GETOBJECTRESPONSE']._serialized_start=519
-  _globals['_GETOBJECTRESPONSE']._serialized_end=593
-  _globals['_OBJECTS']._serialized_start=596
-  _globals['_OBJECTS']._serialized_end=750
+  _globals['_UPLOAD']._serialized_end=258
+  _globals['_OBJECTINFO']._serialized_start=260
+  _globals['_OBJECTINFO']._serialized_end=354
+  _globals['_GETOBJECTREQUEST']._serialized_start=357
+  _globals['_GETOBJECTREQUEST']._serialized_end=537
+  _globals['_GETOBJECTRESPONSE']._serialized_start=539
+  _globals['_GETOBJECTRESPONSE']._serialized_end=613
+  _globals['_OBJECTS']._serialized_start=616
+  _globals['_OBJECTS']._serialized_end=770
 # @@protoc_insertion_point(module_scope)

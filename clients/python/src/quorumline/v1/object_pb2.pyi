@@ -17,16 +17,18 @@ class PutObjectRequest(_message.Message):
     def __init__(self, upload: _Optional[_Union[Upload, _Mapping]] = ..., data: _Optional[bytes] = ..., last: _Optional[bool] = ...) -> None: ...
 
 class Upload(_message.Message):
-    __slots__ = ("key", "if_at", "holding", "id")
+    __slots__ = ("key", "if_at", "holding", "id", "claim_only")
     KEY_FIELD_NUMBER: _ClassVar[int]
     IF_AT_FIELD_NUMBER: _ClassVar[int]
     HOLDING_FIELD_NUMBER: _ClassVar[int]
     ID_FIELD_NUMBER: _ClassVar[int]
+    CLAIM_ONLY_FIELD_NUMBER: _ClassVar[int]
     key: str
     if_at: int
     holding: int
     id: str
-    def __init__(self, key: _Optional[str] = ..., if_at: _Optional[int] = ..., holding: _Optional[int] = ..., id: _Optional[str] = ...) -> None: ...
+    claim_only: bool
+    def __init__(self, key: _Optional[str] = ..., if_at: _Optional[int] = ..., holding: _Optional[int] = ..., id: _Optional[str] = ..., claim_only: _Optional[bool] = ...) -> None: ...
 
 class ObjectInfo(_message.Message):
     __slots__ = ("position", "size", "as_of", "meta")

@@ -135,18 +135,20 @@ class OpResult(_message.Message):
     def __init__(self, position: _Optional[int] = ..., entries: _Optional[_Iterable[_Union[_read_pb2.Entry, _Mapping]]] = ..., next_key: _Optional[bytes] = ..., count: _Optional[int] = ..., more: _Optional[bool] = ..., last_key: _Optional[bytes] = ..., expired: _Optional[bool] = ..., txn: _Optional[_Union[TxnResult, _Mapping]] = ...) -> None: ...
 
 class QueryRequest(_message.Message):
-    __slots__ = ("txn", "consistency", "at_position", "at_time_ms", "forwards")
+    __slots__ = ("txn", "consistency", "at_position", "at_time_ms", "forwards", "is_next_page")
     TXN_FIELD_NUMBER: _ClassVar[int]
     CONSISTENCY_FIELD_NUMBER: _ClassVar[int]
     AT_POSITION_FIELD_NUMBER: _ClassVar[int]
     AT_TIME_MS_FIELD_NUMBER: _ClassVar[int]
     FORWARDS_FIELD_NUMBER: _ClassVar[int]
+    IS_NEXT_PAGE_FIELD_NUMBER: _ClassVar[int]
     txn: Txn
     consistency: _read_pb2.Consistency
     at_position: int
     at_time_ms: int
     forwards: int
-    def __init__(self, txn: _Optional[_Union[Txn, _Mapping]] = ..., consistency: _Optional[_Union[_read_pb2.Consistency, _Mapping]] = ..., at_position: _Optional[int] = ..., at_time_ms: _Optional[int] = ..., forwards: _Optional[int] = ...) -> None: ...
+    is_next_page: bool
+    def __init__(self, txn: _Optional[_Union[Txn, _Mapping]] = ..., consistency: _Optional[_Union[_read_pb2.Consistency, _Mapping]] = ..., at_position: _Optional[int] = ..., at_time_ms: _Optional[int] = ..., forwards: _Optional[int] = ..., is_next_page: _Optional[bool] = ...) -> None: ...
 
 class QueryResponse(_message.Message):
     __slots__ = ("txn", "position", "revision", "compacted_revision", "staleness_ms")

@@ -180,20 +180,6 @@ pub fn set_bytes(json: &mut Value, name: &str, bytes: &[u8]) {
     }
 }
 
-pub fn format_id(id: api::RequestId) -> String {
-    format!("{:016x}-{}-{}", id.client, id.born, id.sequence)
-}
-
-pub fn parse_id(text: &str) -> Result<api::RequestId, Error> {
-    let parse = || {
-        let (client, rest) = text.split_once('-')?;
-        let (born, sequence) = rest.split_once('-')?;
-        let client = u64::from_str_radix(client, 16).ok()?;
-        Some(api::RequestId { client, born: born.parse().ok()?, sequence: sequence.parse().ok()? })
-    };
-    parse().ok_or_else(|| invalid(format!("{text:?} is not a request ID: POST /v1/ids gives one")))
-}
-
 pub fn entry(entry: &api::Entry) -> Value {
     let mut json = json!({ "position": entry.position });
     if !entry.key_bytes().is_empty() {

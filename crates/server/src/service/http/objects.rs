@@ -63,7 +63,8 @@ pub async fn put(
     let data = body
         .into_data_stream()
         .map_err(|error| invalid(format!("not published: cannot read the body: {error}")));
-    let info = objects::put(&service, &caller, Upload { key, if_at, holding, id }, data).await?;
+    let upload = Upload { key, if_at, holding, id, claim_only: false };
+    let info = objects::put(&service, &caller, upload, data).await?;
     let body = Json(json!({ "position": info.position, "size": info.size }));
     Ok((etag_header(info.position), json::as_of_header(info.as_of), body).into_response())
 }

@@ -23,6 +23,7 @@ use super::writes::Id;
 use crate::errors::invalid;
 use crate::port::Caller;
 use crate::service::Service;
+use crate::service::id_text::parse_id;
 
 type Answered = Result<Response, Refusal>;
 
@@ -47,6 +48,7 @@ with_keys!(RangeOptions {
     count_only: bool,
     at_revision: u64,
     at_position: Option<u64>,
+    is_next_page: bool,
     #[serde(deserialize_with = "json::time")]
     at_time: u64,
     stale: bool,
@@ -81,7 +83,8 @@ pub async fn txn(
     let txn = txn_json::parse(&body)?;
     if txn.is_read_only() && id.is_none() && holding == 0 {
         let response =
-            query(&service, &caller, seen.and(min_position), stale, &txn, (at_position, at_time)).await?;
+            query(&service, &caller, seen.and(min_position), stale, &txn, (at_position, at_time, false))
+                .await?;
         return Ok(queried(
             txn_json::results(&txn, response.txn.as_ref().unwrap_or(&Default::default())),
             &response,
@@ -112,6 +115,7 @@ pub async fn range(
         count_only,
         at_revision,
         at_position,
+        is_next_page,
         at_time,
         stale,
         min_position,
@@ -119,7 +123,8 @@ pub async fn range(
     } = options;
     let txn = Txn::new().then(ReadOp { keys, limit, keys_only, count, count_only, at_revision });
     let response =
-        query(&service, &caller, seen.and(min_position), stale, &txn, (at_position, at_time)).await?;
+        query(&service, &caller, seen.and(min_position), stale, &txn, (at_position, at_time, is_next_page))
+            .await?;
     let results = response.txn.iter().flat_map(|txn| &txn.results);
     Ok(queried(txn.then.iter().zip(results).map(txn_json::op_result).next().unwrap_or_default(), &response))
 }
@@ -184,7 +189,7 @@ pub async fn submit(
     holding: u64,
     operation: Operation,
 ) -> Result<AppendResponse, Error> {
-    let id = id.as_deref().map(json::parse_id).transpose()?;
+    let id = id.as_deref().map(parse_id).transpose()?;
     let append = AppendRequest { id, holding, operation: Some(operation), ..AppendRequest::default() };
     service.appends.append(caller, append).await
 }
@@ -202,7 +207,7 @@ async fn query(
     seen: Seen,
     stale: bool,
     txn: &Txn,
-    (at_position, at_time_ms): (Option<u64>, u64),
+    (at_position, at_time_ms, is_next_page): (Option<u64>, u64, bool),
 ) -> Result<QueryResponse, Error> {
     let request = |consistency| QueryRequest {
         txn: Some(txn.clone()),
@@ -210,6 +215,7 @@ async fn query(
         at_position,
         at_time_ms,
         forwards: 0,
+        is_next_page,
     };
     seen.read(service, stale, |consistency| service.reads.query(caller, request(consistency))).await
 }

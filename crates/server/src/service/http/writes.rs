@@ -17,6 +17,7 @@ use crate::errors;
 use crate::limits::RETRY_AFTER_MIN;
 use crate::port::Caller;
 use crate::service::Service;
+use crate::service::id_text::{format_id, parse_id};
 
 /// How often a write whose preconditions allow several positions follows a key that keeps moving. Then it is `BUSY`.
 const TRIES_MAX: usize = 8;
@@ -126,7 +127,7 @@ pub async fn release(
 
 /// A new identity's first ID. The caller may count on from it.
 pub async fn new_id(State(service): State<Arc<Service>>, _: Caller, _: NoInput) -> Reply {
-    Ok(Json(json!({ "id": json::format_id(service.appends.new_identity()) })))
+    Ok(Json(json!({ "id": format_id(service.appends.new_identity()) })))
 }
 
 fn on_lease(lease: Lease) -> AppendRequest {
@@ -134,7 +135,7 @@ fn on_lease(lease: Lease) -> AppendRequest {
 }
 
 fn on_key(id: Option<String>, write: Write, holding: u64) -> Result<AppendRequest, Error> {
-    let id = id.as_deref().map(json::parse_id).transpose()?;
+    let id = id.as_deref().map(parse_id).transpose()?;
     Ok(AppendRequest { id, writes: vec![write], holding, ..AppendRequest::default() })
 }
 
@@ -175,7 +176,7 @@ async fn submit(
     append: AppendRequest,
     field: &str,
 ) -> Written {
-    let id = id.as_deref().map(json::parse_id).transpose()?;
+    let id = id.as_deref().map(parse_id).transpose()?;
     let response = service.appends.append(caller, AppendRequest { id, ..append }).await?;
     Ok(written(&response, field))
 }

@@ -4,8 +4,9 @@
 //! |---|---|
 //! | `KEY` | The [`Manifest`] of the published version |
 //! | `KEY/.object/UPLOAD/NUMBER` | A chunk |
-//! | `KEY/.object/upload` | Empty. It exists during an upload, and its position is that upload's number. |
+//! | `KEY/.object/upload` | The marker of the upload that has claimed the key. Its first position is that upload's number. |
 
+mod data;
 mod get;
 mod grpc;
 mod put;
@@ -29,6 +30,8 @@ struct Manifest {
     xxh3: String,
     /// The uploader's, by which a retry is known.
     id: String,
+    /// The upload's `if_at` and `holding`. Release 0.2.0 did not record them.
+    guards: Option<(Option<u64>, u64)>,
 }
 
 impl Manifest {

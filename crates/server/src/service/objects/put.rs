@@ -1,35 +1,57 @@
-//! An upload: claim the key, append the chunks at low priority, and publish them with one transaction.
+//! An upload: claim the key, append the chunks at low priority, seal them, and publish them with one transaction.
 //!
-//! Every step is conditional on the claim. So the latest upload ends all earlier ones, and can delete whatever they left.
+//! Every step is conditional on the claim. So the latest upload or delete ends all earlier uploads, and can delete whatever
+//! they left.
+//!
+//! With a request ID, the claim and the publication are the same two requests in every attempt, so the log applies each
+//! once and remembers its outcome. The steps between are each attempt's own. The marker's value says whose the claim is and
+//! what has been sealed, and its position says which attempt may write chunks.
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant, SystemTime};
 
-use bytes::{Bytes, BytesMut};
-use futures::{Stream, TryStreamExt, stream};
+use bytes::Bytes;
+use futures::{FutureExt, Stream, TryStreamExt};
 use quorumline_api::append_request::Operation;
 use quorumline_api::compare::{Operand, Relation};
-use quorumline_api::object::{INFIX, OBJECT_BYTES_MAX};
+use quorumline_api::object::INFIX;
 use quorumline_api::*;
 use quorumline_replica::Urgency;
 use tokio::sync::oneshot;
-use xxhash_rust::xxh3::Xxh3;
+use xxhash_rust::xxh3::xxh3_64;
 
+use super::data::Data;
 use super::{Manifest, check_key, chunks_of, chunks_prefix};
 use crate::errors::{self, invalid};
-use crate::limits::{OBJECT_CHUNK_BYTES, OBJECT_CHUNKS_IN_FLIGHT, OBJECT_ID_BYTES_MAX, RETRY_AFTER_MIN};
+use crate::limits::{
+    OBJECT_CHUNK_BYTES, OBJECT_CHUNKS_IN_FLIGHT, OBJECT_CLAIM_PROMPT, OBJECT_ID_BYTES_MAX, RETRY_AFTER_MIN,
+};
 use crate::port::Caller;
 use crate::service::Service;
+use crate::service::id_text::{format_id, parse_id};
 
-/// The right to publish a key's next version. Dropping it deletes the chunks, unless they have been published.
-struct Claim {
+const OVER_QUOTA: &str = "not published: this upload was refused because it would have passed a quota";
+const OTHER_CONTENT: &str = "not published: this ID was used for another upload; take a new one";
+
+/// One attempt of an upload. Dropping it deletes what it has left.
+struct Attempt {
     service: Arc<Service>,
     caller: Caller,
-    key: String,
-    upload: u64,
-    /// The chunks of later uploads than this are no published version's.
-    published: u64,
-    is_spent: bool,
+    upload: Upload,
+    request_id: Option<RequestId>,
+    /// What the marker's value begins with while the claim holds. It is the same in every attempt.
+    tag: u64,
+    /// The position of the claim.
+    number: u64,
+    leftovers: Leftovers,
+}
+
+enum Leftovers {
+    None,
+    /// The chunks, if the marker is still at this position. The claim stays, for a retry.
+    Chunks(u64),
+    /// The chunks and the claim, since no attempt can publish any more.
+    All,
 }
 
 /// `data` must end with an error unless it is whole.
@@ -39,158 +61,317 @@ pub async fn put(
     upload: Upload,
     data: impl Stream<Item = Result<Bytes, Error>> + Send,
 ) -> Result<ObjectInfo, Error> {
-    let Upload { key, if_at, holding, id } = upload;
-    check_key(&key)?;
-    if id.len() > OBJECT_ID_BYTES_MAX {
+    check_key(&upload.key)?;
+    if upload.id.len() > OBJECT_ID_BYTES_MAX {
         return Err(invalid(format!("an upload's ID may have up to {OBJECT_ID_BYTES_MAX} bytes")));
     }
+    let request_id = parse_id(&upload.id).ok().filter(|id| format_id(*id) == upload.id);
+    if upload.claim_only && request_id.is_none() {
+        return Err(invalid("`claim_only` needs a request ID"));
+    }
     let _held = caller.charge(2 * (OBJECT_CHUNKS_IN_FLIGHT + 1) * OBJECT_CHUNK_BYTES);
-    let guard = Vec::from_iter(if_at.map(|position| is_at(&key, position)));
-    let begin = Txn { compares: guard.clone(), ..Txn::new() }
-        .then(ReadOp::new(&*key))
-        .then(PutOp::new(marker(&key), ""));
-    let begin = transaction(begin.otherwise(ReadOp::new(&*key)), holding);
-    let began = submit(service, caller, begin, Urgency::Fresh).await.map_err(unpublished)?;
-    let TxnResult { succeeded, results } = *began.txn.unwrap_or_default();
-    let read = results
-        .first()
-        .filter(|read| !read.expired)
-        .ok_or_else(|| errors::unavailable("behind its peers"))?;
-    let (entry, manifest) =
-        (read.entries.first(), read.entries.first().and_then(Manifest::of).unwrap_or_default());
-    let claim = succeeded.then(|| {
-        let (service, caller, upload) = (service.clone(), caller.clone(), read.position + 1);
-        Claim {
-            service,
-            caller,
-            key: key.clone(),
-            upload,
-            published: manifest.upload.min(upload - 1),
-            is_spent: false,
+    let tag = request_id
+        .map_or_else(rand::random, |_| xxh3_64(format!("{} {}", caller.service, upload.id).as_bytes()));
+    let (service, caller, mut data) = (service.clone(), caller.clone(), Data::new(data));
+    let mut attempt =
+        Attempt { service, caller, upload, request_id, tag, number: 0, leftovers: Leftovers::None };
+    // The log knows only request IDs.
+    if request_id.is_none()
+        && let Some(first) = attempt.published_before().await?
+    {
+        return attempt.repeat(first, &mut data).await;
+    }
+    match Box::pin(attempt.run(&mut data)).await {
+        Err(error) if may_follow_a_publication(&error) && !attempt.upload.claim_only => {
+            match attempt.published_before().await? {
+                Some(first) => attempt.repeat(first, &mut data).await,
+                None => Err(error),
+            }
         }
-    });
-    let position = entry.map_or(0, |entry| entry.position);
-    if !id.is_empty() && manifest.id == id {
-        return Ok(ObjectInfo { position, size: manifest.size, as_of: began.as_of, meta: None });
-    }
-    let Some(mut claim) = claim else { return Err(conflict(&key, position, began.as_of)) };
-    if !results_of(claim.submit(transaction(claim.sweep(), 0)).await.map_err(unpublished)?).succeeded {
-        return Err(conflict(&key, position, began.as_of));
-    }
-    let (size, xxh3) = claim.send_chunks(data).await.map_err(|error| match error.code() {
-        Code::ConditionFailed => conflict(&key, position, began.as_of),
-        _ => unpublished(error),
-    })?;
-
-    let manifest = Manifest { upload: claim.upload, size, xxh3: format!("{xxh3:016x}"), id };
-    let publish = Txn { compares: guard, ..Txn::new() }
-        .when(is_at(&marker(&key), claim.upload))
-        .then(PutOp::new(&key, serde_json::to_vec(&manifest).expect("it is plain data")))
-        .then(DeleteOp::new(chunks_of(&key, 0..claim.upload)))
-        .then(DeleteOp::new(&*marker(&key)))
-        .otherwise(ReadOp { keys_only: true, ..ReadOp::new(&*key) });
-    let response = claim.submit(transaction(publish, holding)).await?;
-    let (as_of, TxnResult { succeeded, mut results }) = (response.as_of, results_of(response));
-    let first = results.drain(..).next().unwrap_or_default();
-    claim.is_spent = succeeded;
-    match succeeded {
-        true => Ok(ObjectInfo { position: first.position + 1, size, as_of, meta: None }),
-        false => Err(conflict(&key, first.entries.first().map_or(0, |entry| entry.position), as_of)),
+        result => result,
     }
 }
 
-impl Claim {
-    async fn submit(&self, append: AppendRequest) -> Result<AppendResponse, Error> {
-        submit(&self.service, &self.caller, append, Urgency::Fresh).await
+/// The log may have forgotten the ID, or a node of release 0.2.0 may have published under an ID of its own.
+fn may_follow_a_publication(error: &Error) -> bool {
+    matches!(error.code(), Code::ConditionFailed | Code::IdTooOld | Code::LeaseGone | Code::QuotaExceeded)
+}
+
+impl Attempt {
+    async fn run(&mut self, data: &mut Data<'_>) -> Result<ObjectInfo, Error> {
+        let (published, as_of) = self.claim().await?;
+        if self.upload.claim_only {
+            return Ok(ObjectInfo { as_of, ..ObjectInfo::default() });
+        }
+        match self.store(published, data).await {
+            Err(error) if error.code() == Code::QuotaExceeded => match self.conclude(self.end(), 0).await {
+                Err(other) if other.code() == Code::IdReused => {}
+                result => return result.and(Err(error)),
+            },
+            result => result?,
+        }
+        self.publish(data.finish().await?).await
     }
 
-    /// Deletes the chunks of this upload and of those that were abandoned, if the claim still holds.
-    fn sweep(&self) -> Txn {
-        let unpublished = chunks_of(&self.key, self.published + 1..self.upload + 1);
-        Txn::new().when(is_at(&marker(&self.key), self.upload)).then(DeleteOp::new(unpublished))
+    /// Returns the number of an upload after which none was published, and a position that includes the claim.
+    async fn claim(&mut self) -> Result<(u64, u64), Error> {
+        let (began, arrival) =
+            (Instant::now(), (self.service.role.store().head().position, SystemTime::now()));
+        let read = || ReadOp::new(&*self.upload.key);
+        let claim = self.guarded().then(read()).then(self.mark("open")).otherwise(read());
+        let claim = AppendRequest { id: self.request_id, ..transaction(claim, self.upload.holding) };
+        let response = self.submit(claim, Urgency::Fresh).await.map_err(|error| match error.code() {
+            Code::IdTooOld if self.request_id.is_some() => error,
+            _ => unpublished(error),
+        })?;
+        let (as_of, succeeded, read) = first_result(response);
+        if !succeeded {
+            return Err(self.conflict(&read, as_of));
+        }
+        self.number = read.position + 1;
+        if self.request_id.is_none() {
+            self.leftovers = Leftovers::All;
+        }
+        if read.entries.iter().any(|entry| self.manifest_of_ours(entry).is_some()) {
+            self.leftovers = Leftovers::All;
+            return Err(self.conflict(&read, as_of));
+        }
+        // The caller may have given up long ago, and gone on to write the key elsewhere. If not, it tries again.
+        if began.elapsed() > OBJECT_CLAIM_PROMPT && self.was_written_since(arrival).await? {
+            return Err(errors::unavailable(
+                "so late with this upload that the key has been written meanwhile",
+            ));
+        }
+        let published = read.entries.first().and_then(Manifest::of).map_or(0, |manifest| manifest.upload);
+        Ok((if read.expired { read.position } else { published.min(read.position) }, as_of))
     }
 
-    /// Returns the data's size and hash.
-    async fn send_chunks(
-        &self,
-        data: impl Stream<Item = Result<Bytes, Error>> + Send,
-    ) -> Result<(u64, u64), Error> {
-        let (mut size, mut hash, prefix) = (0, Box::new(Xxh3::new()), chunks_prefix(&self.key, self.upload));
-        let appends = in_chunks(data).map_ok(|value| {
-            let key = format!("{prefix}{:06}", size / OBJECT_CHUNK_BYTES as u64);
-            size += value.len() as u64;
-            hash.update(&value);
+    /// Whether the key was put or deleted before the claim, and after this position and this time.
+    async fn was_written_since(&self, (position, time): (u64, SystemTime)) -> Result<bool, Error> {
+        if self.number <= position + 1 || self.upload.claim_only {
+            return Ok(false);
+        }
+        let request = HistoryRequest {
+            key: self.upload.key.clone().into(),
+            at_position: Some(self.number - 1),
+            limit: 1,
+            consistency: Some(Consistency { stale: true, min_position: self.number }),
+            forwards: 0,
+        };
+        let is_later = |entry: &Entry| {
+            let time_ms = entry.meta.as_ref().map_or(0, |meta| meta.time_ms);
+            entry.position > position && SystemTime::UNIX_EPOCH + Duration::from_millis(time_ms) > time
+        };
+        match self.service.reads.history(&self.caller, request).await {
+            Ok(page) => Ok(page.entries.iter().any(is_later)),
+            Err(error) if error.not_kept => Ok(false),
+            Err(_) => Err(errors::unavailable("behind its peers")),
+        }
+    }
+
+    /// Writes the chunks and seals them, unless the claim has ended or another attempt has done so.
+    async fn store(&mut self, published: u64, data: &mut Data<'_>) -> Result<(), Error> {
+        let unpublished_chunks = chunks_of(&self.upload.key, published + 1..self.number + 1);
+        let take_over = Txn::new().when(self.is_marked("open")).then(self.mark("open"));
+        let (true, turn) = self.step(take_over.then(DeleteOp::new(unpublished_chunks))).await? else {
+            return Ok(());
+        };
+        self.note_turn(turn);
+        match self.send_chunks(turn, data).await {
+            Err(error) if error.code() == Code::ConditionFailed => {}
+            result => result.map_err(unpublished)?,
+        }
+        let seal =
+            Txn::new().when(is_at(&self.marker(), turn)).then(self.mark(&sealed(&data.finish().await?)));
+        match self.step(seal).await? {
+            (true, turn) => self.note_turn(turn),
+            _ if self.step(Txn::new().when(self.is_marked("open"))).await?.0 => {
+                return Err(errors::outcome_unknown("leaving this upload to another attempt of it"));
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+
+    fn note_turn(&mut self, turn: u64) {
+        if self.request_id.is_some() {
+            self.leftovers = Leftovers::Chunks(turn);
+        }
+    }
+
+    async fn send_chunks(&self, turn: u64, data: &mut Data<'_>) -> Result<(), Error> {
+        let prefix = chunks_prefix(&self.upload.key, self.number);
+        let appends = data.map_ok(|(number, value)| {
             let append = AppendRequest {
-                writes: vec![Write { key, value, ..Write::default() }],
-                conditions: vec![Condition { key: marker(&self.key), position: self.upload }],
+                writes: vec![Write { key: format!("{prefix}{number:06}"), value, ..Write::default() }],
+                conditions: vec![Condition { key: self.marker(), position: turn }],
                 ..AppendRequest::default()
             };
-            let is_too_large = size > OBJECT_BYTES_MAX;
-            async move {
-                if is_too_large {
-                    return Err(invalid(format!(
-                        "not written: an object may have up to {OBJECT_BYTES_MAX} bytes"
-                    )));
-                }
-                submit(&self.service, &self.caller, append, Urgency::Backlog).await.map(drop)
-            }
+            async move { self.submit(append, Urgency::Backlog).await.map(drop) }
         });
-        appends.try_buffer_unordered(OBJECT_CHUNKS_IN_FLIGHT).try_collect::<()>().await?;
-        Ok((size, hash.digest()))
+        appends.try_buffer_unordered(OBJECT_CHUNKS_IN_FLIGHT).try_collect::<()>().boxed().await
     }
-}
 
-impl Drop for Claim {
-    fn drop(&mut self) {
-        if !self.is_spent {
-            let (service, caller) = (self.service.clone(), self.caller.clone());
-            let sweep = transaction(self.sweep().then(DeleteOp::new(&*marker(&self.key))), 0);
-            // The caller's connection may be gone. If this fails, the next upload deletes them.
-            tokio::spawn(async move { service.appends.append(&caller, sweep).await });
-        }
-    }
-}
-
-/// The same bytes, in pieces of which only the last is short.
-fn in_chunks(
-    data: impl Stream<Item = Result<Bytes, Error>> + Send,
-) -> impl Stream<Item = Result<Bytes, Error>> + Send {
-    let next = |(mut data, mut rest): (std::pin::Pin<Box<stream::Fuse<_>>>, Bytes)| async move {
-        let mut chunk = BytesMut::with_capacity(OBJECT_CHUNK_BYTES);
-        while chunk.len() < OBJECT_CHUNK_BYTES {
-            if rest.is_empty() {
-                let Some(more) = data.try_next().await? else { break };
-                rest = more;
+    async fn publish(&mut self, content: (u64, String)) -> Result<ObjectInfo, Error> {
+        let is_sealed = self.is_marked(&sealed(&content));
+        let (Upload { key, id, if_at, holding, .. }, (size, xxh3)) = (self.upload.clone(), content);
+        let manifest = Manifest { upload: self.number, size, xxh3, id, guards: Some((if_at, holding)) };
+        let publish = self
+            .guarded()
+            .when(is_sealed)
+            .then(PutOp::new(&key, serde_json::to_vec(&manifest).expect("it is plain data")))
+            .then(DeleteOp::new(chunks_of(&key, 0..self.number)))
+            .then(DeleteOp::new(&*self.marker()))
+            .otherwise(ReadOp { keys_only: true, ..ReadOp::new(&*key) });
+        match self.conclude(publish, holding).await.map(first_result) {
+            Ok((as_of, true, first)) => {
+                self.leftovers = Leftovers::None;
+                Ok(ObjectInfo { position: first.position + 1, size, as_of, meta: None })
             }
-            chunk.extend_from_slice(&rest.split_to(rest.len().min(OBJECT_CHUNK_BYTES - chunk.len())));
+            Ok((as_of, false, read)) => Err(self.conflict(&read, as_of)),
+            // An earlier attempt had other data, or it was ended for a quota.
+            Err(error) if error.code() == Code::IdReused => {
+                let as_of = self.conclude(self.end(), 0).await?.as_of;
+                Err(Error { as_of, ..Error::new(Code::QuotaExceeded, OVER_QUOTA) })
+            }
+            Err(error) => Err(error),
         }
-        Ok::<_, Error>((!chunk.is_empty()).then(|| (chunk.freeze(), (data, rest))))
-    };
-    stream::try_unfold((Box::pin(futures::StreamExt::fuse(data)), Bytes::new()), next)
-}
+    }
 
-/// An overload slows an upload down, and does not end it.
-async fn submit(
-    service: &Service,
-    caller: &Caller,
-    append: AppendRequest,
-    urgency: Urgency,
-) -> Result<AppendResponse, Error> {
-    loop {
-        let (sender, answer) = oneshot::channel();
-        service.appends.start(caller, append.clone(), urgency, Box::new(|result| drop(sender.send(result))));
-        match answer.await.unwrap_or_else(|_| Err(errors::outcome_unknown("shutting down"))) {
-            Err(error) if error.code() == Code::Busy => {
-                tokio::time::sleep(Duration::from_millis(error.retry_after_ms.into()).max(RETRY_AFTER_MIN))
+    /// Submits the request that decides the upload. Its identity is born with the claim, so it is never too old at first.
+    async fn conclude(&mut self, txn: Txn, holding: u64) -> Result<AppendResponse, Error> {
+        let id = self.request_id.map(|_| RequestId { client: self.tag, born: self.number, sequence: 1 });
+        // If the caller leaves now, deleting the chunks could make the request fail that a retry will ask about.
+        let before = id.map(|_| std::mem::replace(&mut self.leftovers, Leftovers::None));
+        let result = self.submit(AppendRequest { id, ..transaction(txn, holding) }, Urgency::Fresh).await;
+        match (before, result.as_ref().map_err(Error::code)) {
+            (None, _) | (_, Err(Code::OutcomeUnknown)) => {}
+            (Some(before), Err(Code::Unavailable | Code::Denied | Code::DiskFull)) => self.leftovers = before,
+            _ => self.leftovers = Leftovers::All,
+        }
+        result
+    }
+
+    /// The key's present version, if it was uploaded under our ID.
+    async fn published_before(&self) -> Result<Option<(Manifest, ObjectInfo)>, Error> {
+        if self.upload.id.is_empty() {
+            return Ok(None);
+        }
+        let read = transaction(Txn::new().then(ReadOp::new(&*self.upload.key)), 0);
+        let (as_of, _, read) = first_result(self.submit(read, Urgency::Fresh).await.map_err(unpublished)?);
+        if read.expired {
+            return Err(errors::unavailable("behind its peers"));
+        }
+        Ok(read.entries.first().and_then(|entry| {
+            let manifest = self.manifest_of_ours(entry)?;
+            let info = ObjectInfo { position: entry.position, size: manifest.size, as_of, meta: None };
+            Some((manifest, info))
+        }))
+    }
+
+    fn manifest_of_ours(&self, entry: &Entry) -> Option<Manifest> {
+        let is_callers = entry.meta.as_ref().is_some_and(|meta| meta.author == self.caller.service.as_str());
+        Manifest::of(entry).filter(|it| is_callers && !it.id.is_empty() && it.id == self.upload.id)
+    }
+
+    async fn repeat(
+        &self,
+        (first, info): (Manifest, ObjectInfo),
+        data: &mut Data<'_>,
+    ) -> Result<ObjectInfo, Error> {
+        let guards = (self.upload.if_at, self.upload.holding);
+        match first.guards.is_none_or(|it| it == guards) && data.finish().await? == (first.size, first.xxh3) {
+            true => Ok(info),
+            false => Err(Error { as_of: info.as_of, ..Error::new(Code::IdReused, OTHER_CONTENT) }),
+        }
+    }
+
+    /// Commits a step of this attempt. Returns whether its comparisons held, and the position of its first entry.
+    async fn step(&self, txn: Txn) -> Result<(bool, u64), Error> {
+        let response = self.submit(transaction(txn, 0), Urgency::Fresh).await.map_err(unpublished)?;
+        let (_, succeeded, first) = first_result(response);
+        Ok((succeeded, first.position + 1))
+    }
+
+    /// An overload slows an upload down, and does not end it.
+    async fn submit(&self, append: AppendRequest, urgency: Urgency) -> Result<AppendResponse, Error> {
+        loop {
+            let (sender, answer) = oneshot::channel();
+            let reply = Box::new(|result| drop(sender.send(result)));
+            self.service.appends.start(&self.caller, append.clone(), urgency, reply);
+            match answer.await.unwrap_or_else(|_| Err(errors::outcome_unknown("shutting down"))) {
+                Err(error) if error.code() == Code::Busy => {
+                    tokio::time::sleep(
+                        Duration::from_millis(error.retry_after_ms.into()).max(RETRY_AFTER_MIN),
+                    )
                     .await
+                }
+                result => return result,
             }
-            result => return result,
         }
+    }
+
+    fn guarded(&self) -> Txn {
+        let guard = self.upload.if_at.map(|position| is_at(&self.upload.key, position));
+        guard.into_iter().fold(Txn::new(), Txn::when)
+    }
+
+    /// Deletes the chunks and the claim, if that still holds.
+    fn end(&self) -> Txn {
+        let compare = |relation, bound: char| {
+            Compare::new(
+                &*self.marker(),
+                relation,
+                Operand::Value(format!("{:016x}{bound}", self.tag).into()),
+            )
+        };
+        let is_ours = Txn::new().when(compare(Relation::Greater, ' ')).when(compare(Relation::Less, '!'));
+        is_ours.then(self.delete_chunks()).then(DeleteOp::new(&*self.marker()))
+    }
+
+    fn delete_chunks(&self) -> DeleteOp {
+        DeleteOp::new(chunks_of(&self.upload.key, self.number..self.number + 1))
+    }
+
+    fn marker(&self) -> String {
+        format!("{}{INFIX}upload", self.upload.key)
+    }
+
+    fn mark(&self, stage: &str) -> PutOp {
+        PutOp::new(self.marker(), format!("{:016x} {stage}", self.tag))
+    }
+
+    fn is_marked(&self, stage: &str) -> Compare {
+        Compare::value_is(&*self.marker(), self.mark(stage).value)
+    }
+
+    fn conflict(&self, read: &OpResult, as_of: u64) -> Error {
+        let message = "not published: the key is not where it was required to be, or it was deleted or uploaded again meanwhile";
+        let position = read.entries.first().map_or(0, |entry| entry.position);
+        let current = (!read.expired).then(|| Condition { key: self.upload.key.clone(), position });
+        Error { current: Vec::from_iter(current), as_of, ..Error::new(Code::ConditionFailed, message) }
     }
 }
 
-fn marker(key: &str) -> String {
-    format!("{key}{INFIX}upload")
+impl Drop for Attempt {
+    fn drop(&mut self) {
+        let sweep = match self.leftovers {
+            Leftovers::None => return,
+            Leftovers::Chunks(turn) => Txn::new()
+                .when(is_at(&self.marker(), turn))
+                .then(self.delete_chunks())
+                .then(self.mark("open")),
+            Leftovers::All => self.end(),
+        };
+        let (service, caller) = (self.service.clone(), self.caller.clone());
+        // The caller's connection may be gone. If this fails, the next upload deletes them.
+        tokio::spawn(async move { service.appends.append(&caller, transaction(sweep, 0)).await });
+    }
+}
+
+/// The marker's stage once all the chunks of this content are written.
+fn sealed((size, xxh3): &(u64, String)) -> String {
+    format!("{size} {xxh3}")
 }
 
 fn is_at(key: &str, position: u64) -> Compare {
@@ -201,17 +382,13 @@ fn transaction(txn: Txn, holding: u64) -> AppendRequest {
     AppendRequest { operation: Some(Operation::Txn(Box::new(txn))), holding, ..AppendRequest::default() }
 }
 
-fn results_of(response: AppendResponse) -> TxnResult {
-    *response.txn.unwrap_or_default()
+/// With `as_of`, and whether the comparisons held.
+fn first_result(response: AppendResponse) -> (u64, bool, OpResult) {
+    let TxnResult { succeeded, results } = *response.txn.unwrap_or_default();
+    (response.as_of, succeeded, results.into_iter().next().unwrap_or_default())
 }
 
-fn conflict(key: &str, position: u64, as_of: u64) -> Error {
-    let message = "not published: the key is not where it was required to be, or it was deleted or uploaded again meanwhile";
-    let current = vec![Condition { key: key.into(), position }];
-    Error { current, as_of, ..Error::new(Code::ConditionFailed, message) }
-}
-
-/// Whatever became of a step before the last, nothing is published.
+/// Whatever became of a step before the last, this attempt has published nothing.
 fn unpublished(error: Error) -> Error {
     match error.code() {
         Code::OutcomeUnknown | Code::IdTooOld => errors::unavailable("unable to finish the upload"),

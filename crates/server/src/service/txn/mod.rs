@@ -5,10 +5,12 @@
 //! ```
 
 mod fetch;
+mod next_pages;
 mod outline;
 mod query;
 pub mod translate;
 
 pub use self::fetch::{any_expired, fetch, withhold_unreadable};
+pub use self::next_pages::NextPages;
 pub use self::outline::Outline;
 pub use self::query::evaluate;

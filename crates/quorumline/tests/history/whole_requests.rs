@@ -1,0 +1,72 @@
+//! No read of the past shows a part of a request, and no rollback publishes one.
+
+use quorumline_api::log_client::LogClient;
+use quorumline_api::{AppendRequest, QueryRequest, append_request::Operation};
+
+use super::*;
+
+async fn publish(client: &Client, version: &'static str) -> u64 {
+    let batch = Append::new().put("elsewhere", version).put("tls/cert", version).value("no key");
+    client.append(batch.put("other", version).put("tls/key", version)).await.unwrap()
+}
+
+async fn values_at(client: &Client, position: u64) -> String {
+    let read = Txn::new().then(ReadOp::new(Keys::prefix("tls/")));
+    let found = client.query(read, Some(position), Linearizable).await.unwrap();
+    values(&found.txn.unwrap().results[0].entries).join(" ")
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn every_position_of_a_batch_stands_for_the_whole_batch() {
+    let cluster = Cluster::start(1).await;
+    let (client, follower) =
+        (cluster.client(), Follower::start(&cluster, "edge", &cluster.addresses(), &["tls/"]));
+    let near = follower.client();
+    near.get("tls/cert", Linearizable).await.unwrap();
+    publish(&client, "1").await;
+    let (good, bad) = (publish(&client, "2").await, publish(&client, "3").await);
+    for node in [&client, &near] {
+        assert_eq!(values_at(node, good - 1).await, "1 1");
+        for position in good..bad {
+            assert_eq!(values_at(node, position).await, "2 2", "at {position}");
+        }
+    }
+    let found = call(&cluster, "GET", &format!("range?start=tls/cert&end=tls0&at_position={}", good + 1));
+    assert_eq!((&found["entries"][1]["value"], &found["position"]), (&json!("2"), &json!(bad - 1)));
+    assert_eq!(cluster.shell(&format!("quorumline get tls/key --at {good}")), "2");
+
+    let done = near.roll_back(Append::roll_back(Keys::prefix("tls/"), Past::Position(good + 1), bad)).await;
+    assert_eq!(values_at(&client, done.unwrap().as_of).await, "2 2");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_batch_stays_whole_in_a_stream_once_its_other_entries_are_trimmed() {
+    let cluster = Cluster::found(1, &["init", "--open"]).forgetful().started().await;
+    let client = cluster.client();
+    client.retain("tls/", Retention { bytes: 1 << 20, age: None }).await.unwrap();
+    publish(&client, "1").await;
+    let (good, bad) = (publish(&client, "2").await, publish(&client, "3").await);
+    flood(&cluster).await;
+    for position in good + 1..bad {
+        assert_eq!(values_at(&client, position).await, "2 2", "at {position}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_next_page_of_what_a_transaction_read_between_its_writes_is_as_of_then() {
+    let cluster = Cluster::start(3).await;
+    let client = cluster.client();
+    client.append(Append::new().put("k/1", "old").put("k/2", "old")).await.unwrap();
+    let read = ReadOp { limit: 1, ..ReadOp::new(Keys::prefix("k/")) };
+    let txn = Txn::new().then(PutOp::new("first", "")).then(read).then(PutOp::new("k/2", "new"));
+    let log = async |index| LogClient::new(cluster.client_of(index).channel().await.unwrap());
+    let append = AppendRequest { operation: Some(Operation::Txn(Box::new(txn))), ..Default::default() };
+    let page = log(0).await.append(append).await.unwrap().into_inner().txn.unwrap().results.remove(1);
+
+    let txn = Some(Txn::new().then(ReadOp::new(Keys::prefix("k/").from_next(&page.next_key))));
+    let query = QueryRequest { txn, at_position: Some(page.position), ..Default::default() };
+    for (index, is_next_page) in [(0, false), (1, true)] {
+        let found = log(index).await.query(QueryRequest { is_next_page, ..query.clone() }).await.unwrap();
+        assert_eq!(values(&found.into_inner().txn.unwrap().results[0].entries), ["old"]);
+    }
+}
