@@ -113,6 +113,12 @@ pub const OUTCOME_WORDS_MAX: usize = 4096;
 /// A peer's outcomes wait this long for us to apply their slot ourselves, so that a replica that keeps up answers
 /// only what its own store can already show.
 pub const OUTCOMES_GRACE: Duration = Duration::from_millis(5);
+/// A second opinion on an outcome is expected until only one peer has kept up with the log for this long.
+pub const OPINION_PATIENCE: Duration = Duration::from_secs(1);
+/// The longest that one outcome waits for it. That leaves time for a lost message to be [repeated](OUTCOMES_REPEAT).
+pub const OPINION_WAIT_MAX: Duration = Duration::from_millis(1_500);
+/// After two peers have sent different outcomes, no single opinion counts for this long.
+pub const OPINION_DISPUTE_LIFETIME: Duration = Duration::from_secs(10);
 /// Messages about sessions' marks that wait in any one queue, and the size of each. More are dropped.
 pub const MARKS_MESSAGES_MAX: usize = 64;
 pub const MARKS_MESSAGE_BYTES_MAX: usize = 4 << 10;

@@ -1,5 +1,6 @@
 //! [`Replica`], which combines the crate's parts. This is the only module that drives the consensus.
 
+mod forwarded;
 mod receive;
 mod send;
 mod transfer;
@@ -25,7 +26,7 @@ use crate::clocks::Clocks;
 use crate::disks::{Job, SlotAnswers, Unapplied, Unsynced};
 use crate::forwarding::Forwarding;
 use crate::limits::{OVERLOAD_MEMORY, STATUS_AGE_MAX, STATUS_AGE_MIN, STORE_PAUSE_MAX};
-use crate::outcomes::{Forwarded, Outcomes};
+use crate::outcomes::{Opinions, Outcomes};
 use crate::repair::Repairs;
 use crate::screen::Append;
 use crate::space::{Space, SpaceStatus};
@@ -66,6 +67,7 @@ pub struct Replica<T> {
     waiters: Waiters<T>,
     incoming: Incoming,
     outcomes: Outcomes,
+    opinions: Opinions,
     clocks: Clocks,
     unsynced: Unsynced,
     unapplied: Unapplied,
@@ -137,6 +139,7 @@ impl<T> Replica<T> {
             waiters: Waiters::default(),
             incoming: Incoming::default(),
             outcomes: Outcomes::default(),
+            opinions: Opinions::default(),
             clocks: Clocks::default(),
             unsynced: Unsynced::default(),
             unapplied: Unapplied::default(),
@@ -372,13 +375,7 @@ impl<T> Replica<T> {
             control.insert(to, Control { messages: [ours, messages].concat(), status });
         }
         self.transmit(now, control);
-        while let Some((from, Forwarded { part, skipped, outcomes, position })) = self.outcomes.poll_due(now)
-        {
-            let (commands, mut outcomes) = (skipped..skipped + outcomes.len(), outcomes.into_iter());
-            let answer =
-                |ticket| self.waiters.handle_forwarded(now, ticket, outcomes.next().flatten(), position);
-            self.consensus.handle_applied_elsewhere(from, &part, commands, answer);
-        }
+        self.pass_on_outcomes(now);
         if now >= self.status.as_of + STATUS_AGE_MIN {
             self.refresh_status(now);
         }
@@ -490,32 +487,6 @@ impl<T> Replica<T> {
     pub fn consensus_mut(&mut self) -> &mut Consensus {
         self.has_news = true;
         &mut self.consensus
-    }
-
-    /// Makes up for outcomes that were lost, on their way to a peer or to us.
-    fn review_outcomes(&mut self, now: Duration) {
-        let peers = &self.status.consensus.peers;
-        self.outcomes
-            .repeat(now, |id, slot| peers.iter().any(|peer| peer.id == id && peer.applied_slot < slot));
-        let agreement = self.consensus.agreement();
-        let ahead =
-            peers.iter().filter(|peer| peer.is_heard() && peer.applied_slot > agreement.applied().slot());
-        let incarnation = agreement.incarnation();
-        let forgotten = self.outcomes.ask_for_overdue(
-            now,
-            (
-                incarnation,
-                agreement.lanes().applied_somewhere().count(incarnation),
-                agreement.own_lane().count,
-            ),
-            agreement.batches_without_outcomes(),
-            ahead.map(|peer| peer.id),
-        );
-        if let Some(count) = forgotten {
-            self.consensus.repeat_without_outcomes(count, |ticket| self.waiters.awaits_outcome(ticket));
-            self.waiters.handle_repeated();
-            self.has_news = true;
-        }
     }
 
     /// Tells the consensus what our own disk can take, and admission what a majority of the disks can.

@@ -22,10 +22,7 @@ async fn a_replica_that_computes_another_result_stops_and_the_others_go_on() {
     cluster.client_of(2).append(Append::new().put("k", "the same everywhere")).await.unwrap();
     let client = cluster.client_of(0);
     cluster.until_applied().await;
-    // A sound replica whose store is late passes on the first outcome that a peer sends, so the faulty one must not be first.
-    cluster.pause(2);
     assert_eq!(client.append(Append::new().put(".rights/web", "read")).await, Ok(2));
-    cluster.resume(2);
     eventually("it stops", async || cluster.log(2).find("has forked")).await;
     assert_eq!(client.append(Append::new().put("k", "later")).await.unwrap(), 3);
     assert!((0..2).all(|index| !cluster.log(index).contains("log has forked")));

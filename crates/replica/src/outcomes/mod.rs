@@ -4,7 +4,8 @@
 //! To apply a slot, a replica needs every batch of every lane up to it. One that has just returned, or whose
 //! inbound links are thin, may lack those for a long time. But its own lane is decided all the same, and whoever
 //! applies a slot learns the outcomes. So each replica sends every peer the outcomes of that peer's commands, which
-//! take a few bytes each. An outcome is the same at every replica, and is as durable as its slot.
+//! take a few bytes each. An outcome is the same at every replica, and is as durable as its slot. The
+//! owner [asks for two that agree](opinions) where it can have them.
 //!
 //! A message names its commands by their place: the lane, the batches that the slot took from it, and an offset. A
 //! lane belongs to one incarnation and never forks, so a place means the same command to the sender and to the owner.
@@ -20,6 +21,7 @@
 //! A replica that lags also asks its peers about the marks of its clients' sessions. Only a store can answer that, so those
 //! messages are the driver's own, and are merely carried here.
 
+mod opinions;
 #[cfg(test)]
 mod tests;
 
@@ -34,6 +36,7 @@ use serde::{Deserialize, Serialize};
 use crate::consensus::{Incarnation, LanePart, Malformed, MemberId};
 use crate::disks::SlotAnswers;
 use crate::limits::*;
+pub use opinions::Opinions;
 
 /// The first byte of our messages, which no message of the consensus has.
 const TAG: u8 = 0xc0;

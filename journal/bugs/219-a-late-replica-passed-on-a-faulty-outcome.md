@@ -1,0 +1,19 @@
+# A sound replica that was late passed on a faulty peer's outcome
+
+**Found** first by [making a rare order certain](../races-in-tests.md), and then called a limit. An independent tester (a model) showed it on real processes, with a replica that was 40 ms late.
+
+**How it showed.** One replica of three miscomputed, and refused a write. A sound replica had not yet applied that slot, took the refusal that the faulty one forwarded, and told its caller "not written". The majority wrote it.
+
+**Cause.** The first outcome from any peer was believed. The reason given was that a bare majority may have only one replica that can apply the log. That is true only there, and the rule held everywhere.
+The test of forks had been made to pause the faulty replica, which hid it.
+
+**Options,** all judged on paper. Always asking for two opinions stops a bare majority with one current replica. Asking for two only of a refusal leaves wrong positions and false successes. A fixed wait for a second opinion adds that wait to each append of such a majority.
+
+**Fix.** An outcome counts once two peers have sent the same one (`replica/src/outcomes/opinions.rs`). One opinion does if, for a second, only one peer has been heard and kept up with the log. Our own start, pause or cut begins that second
+anew, since the first peer to be heard is seldom the only one. One also does after 1.5 s without a second, for a peer that looks current while its store hangs. After two peers have disagreed, no single opinion counts for 10 s. The replica's own store answers as soon as it can, as before.
+
+**What it costs.** Nothing at a replica that keeps up. One that lags answers at the pace of its second quickest peer. When its last but one current peer dies, its appends wait up to a second, once. No message has changed.
+
+**What is left.** If the only replica that can apply the log miscomputes, or the second is over 1.5 s later, its outcome is still passed on. The faulty replica's own clients get its results until it stops.
+
+**Tests.** `a_replica_that_computes_another_result_stops_and_the_others_go_on` no longer pauses the faulty replica. It meets the bad order only now and then, so the tests in `opinions.rs` play each order. Those were written with the module, and the tester's case is what failed before it.
