@@ -211,6 +211,14 @@ impl Handshakes {
         hellos.filter(|hello| !hello.is_in_doubt).any(|hello| self.side.has_missed(hello.side))
     }
 
+    /// The most moves that a confirmed peer counts, of those that have been vouched for and wait for their move.
+    pub fn furthest_vouched(&self) -> u64 {
+        let peers = self.peers.values().filter(|peer| peer.is_confirmed && !peer.has_diverged());
+        let hellos = peers.filter_map(|peer| peer.hello.as_ref()).filter(|hello| !hello.is_in_doubt);
+        let sides = hellos.map(|hello| hello.side).filter(|side| matches!(side, Side::Moving { .. }));
+        sides.map(Side::moves).max().unwrap_or(0)
+    }
+
     pub fn diverged(&self) -> impl Iterator<Item = MemberId> + '_ {
         self.peers.iter().filter(|(_, peer)| peer.has_diverged()).map(|(id, _)| *id)
     }

@@ -81,9 +81,11 @@ impl Agreement {
         };
         let judgement = knowledge.judge(hello);
         self.handshakes.handle_hello(self.now, from, hello.clone(), judgement);
+        // A rebooted disk has no other guard, and its only witness may never be confirmed.
+        let is_credible = self.is_confirmed(from) || self.proof() != Proof::Given;
         match is_accused && !is_slandered {
-            true if self.handshakes.has_same_log(from) => self.note_old_disk(),
-            // The logs are not known to match, so either disk may be from a clone of the cluster. Do not record the
+            true if is_credible && self.handshakes.has_same_log(from) => self.note_old_disk(),
+            // Either disk may be from a clone of the cluster, or the peer may have a removed member's key. Do not record the
             // accusation: only hold back for as long as the peer repeats it.
             true => self.identity.restart_grace(self.now),
             false => {}

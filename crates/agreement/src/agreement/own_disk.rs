@@ -162,8 +162,14 @@ impl Agreement {
     }
 
     /// Records in the WAL any cluster move that the log has applied.
+    ///
+    /// Disks that are vouched for together may have missed different numbers of earlier moves, so each takes the highest count.
     pub(super) fn follow_moves(&mut self) {
-        self.set_standing(self.identity.standing.after_applying(self.applied()));
+        let mut standing = self.identity.standing.after_applying(self.applied());
+        if standing.vouched_at_micros.is_some() && standing.doubt.is_none() {
+            standing.moves = standing.moves.max(self.handshakes.furthest_vouched());
+        }
+        self.set_standing(standing);
     }
 
     /// Records in the WAL that a peer remembers votes which our disk lacks. The finding must be durable, since that

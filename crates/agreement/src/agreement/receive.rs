@@ -68,7 +68,10 @@ impl Agreement {
                 return Err(Malformed::OutOfRange);
             }
             // This is no sign of life: a peer that has removed us must not count towards our majority.
-            Message::Removed if !self.handshakes.has_diverged(from) => return Ok(Heard::Removed),
+            Message::Removed if !self.handshakes.has_diverged(from) => {
+                let is_believed = self.membership_check.handle_notice(from, self.history.applied());
+                return Ok(if is_believed { Heard::Removed } else { Heard::Ignored });
+            }
             _ if !self.peers.admit(now, from) => return Ok(Heard::Ignored),
             _ => self.membership_check.handle_contact(now, from),
         }

@@ -98,6 +98,8 @@ pub(crate) struct MembershipCheck {
     processes: BTreeMap<MemberId, Process>,
     earlier: BTreeMap<MemberId, VecDeque<Process>>,
     witnesses: Witnesses,
+    /// The voters that have said that we are removed.
+    notifiers: BTreeSet<MemberId>,
     endorsement: Option<Endorsement>,
     outbox: Vec<(MemberId, Routed)>,
 }
@@ -113,6 +115,7 @@ impl MembershipCheck {
             processes: BTreeMap::new(),
             earlier: BTreeMap::new(),
             witnesses: Witnesses::default(),
+            notifiers: BTreeSet::new(),
             endorsement: None,
             outbox: Vec::new(),
         }
@@ -132,6 +135,17 @@ impl MembershipCheck {
     pub fn is_said_to_be_removed(&self, now: Duration, id: MemberId) -> bool {
         !self.believes(now, id)
             && self.witnesses.objections(id).any(|(objector, _)| self.believes(now, objector))
+    }
+
+    /// A peer says that we are removed. Returns whether to believe it. Nobody answers a removed member's calls, so a process
+    /// that was not confirmed before needs as many voters that say the same as a call would need answers.
+    pub fn handle_notice(&mut self, from: MemberId, applied: &Checkpoint) -> bool {
+        let own = MembershipView::of(applied);
+        self.notifiers.insert(from);
+        self.notifiers.retain(|id| own.voters.contains(id));
+        self.keyring.is_none()
+            || self.was_confirmed(from)
+            || own.rules_out_removal(from, |id| id == self.me || self.notifiers.contains(&id))
     }
 
     /// Notes that this peer's next messages come from the process with this name.

@@ -101,10 +101,47 @@ fn an_operators_word_lets_a_disk_start_with_any_peers_only_once() {
         (0..2).for_each(|index| machines[index] = restarted(&machines[index]));
         assert!(!is_anyone_voting(&mut machines) && machines[2].log() == ["shared"]);
     }
-    // Nor does a second word join them to a disk that has had only one.
+    // Nor does a second word for them alone.
     (0..2).for_each(|index| machines[index] = vouched(&machines[index]));
-    machines[2] = vouched(&machines[2]);
     assert!(!is_anyone_voting(&mut machines) && machines[2].log() == ["shared"]);
+}
+
+#[test]
+fn a_majority_that_is_vouched_for_meets_however_many_moves_each_has_missed() {
+    let founders = founders();
+    let mut moved = staging(&founders);
+    for moves in 2..=3 {
+        moved = Vec::from_iter(moved.iter().map(vouched));
+        let mut machines = [&moved[0], &moved[1], &founders[4]].map(vouched);
+        assert!(is_anyone_voting(&mut machines));
+        machines[2].append("later");
+        work(&mut machines, ms(2_000));
+        for machine in &machines {
+            assert_eq!(machine.log(), ["shared", "staging", "later"]);
+            assert!(machine.agreement.is_voter() && machine.agreement.applied().timeline.moves() == moves);
+        }
+        work(&mut moved, ms(2_000));
+    }
+}
+
+/// Had member 1 been copied for staging, and its original been alive, these would hold the same bytes and hear the same.
+#[test]
+#[should_panic(expected = "known issue: overlapping moves wait for an operator")]
+fn a_second_move_may_begin_before_the_first_replica_has_its_vote_back() {
+    let mut machines = founders();
+    machines.pop();
+    machines[0] = vouched(&machines[0]);
+    for _ in 0..200 {
+        if machines[0].agreement.is_moving() {
+            work(&mut machines, ms(50));
+        }
+    }
+    assert!(!machines[0].agreement.is_moving() && !machines[0].agreement.is_voter());
+    machines[1] = vouched(&machines[1]);
+    work(&mut machines, ms(20_000));
+    machines[2].append("later");
+    work(&mut machines, ms(20_000));
+    assert!(machines[2].log().len() == 2, "known issue: overlapping moves wait for an operator");
 }
 
 /// Of seven, a chain: staging's volume, two folders that never ran, and a replica that was away. The volume starts last, and

@@ -4,20 +4,35 @@ use super::*;
 use crate::message::{Answer, Finding, Hello};
 use crate::{DiskState, SimulatedKeyring};
 
-/// Member 0 of five has just started. For 20 s these peers, which answer no membership check, tell it of this finding.
-fn after_hellos(senders: &[u32], disk: DiskState, finding: Finding) -> Agreement {
-    let start = starting(Checkpoint::genesis(members(0..5)), 0, vec![genesis_record(DiskId(0))]);
+fn victim(voters: u32, disk: DiskState) -> Agreement {
+    let start = starting(Checkpoint::genesis(members(0..voters)), 0, vec![genesis_record(DiskId(0))]);
     let start = Start { keyring: Some(Arc::new(SimulatedKeyring(MemberId(0)))), disk, ..start };
     let mut victim = Agreement::start(start, NOW).unwrap();
     victim.play(|_| {});
+    victim
+}
+
+/// Member 0 of five has just started. For 20 s these peers, which answer no membership check, tell it of this finding.
+fn after_hellos(senders: &[u32], disk: DiskState, finding: Finding) -> Agreement {
+    after_hellos_with(senders, disk, finding, &[])
+}
+
+/// The same, and they say that they remember these votes.
+fn after_hellos_with(
+    senders: &[u32],
+    disk: DiskState,
+    finding: Finding,
+    vote_counts: &[(DiskId, VoteCount)],
+) -> Agreement {
+    let mut victim = victim(5, disk);
     let (_, sent) = victim.take_hellos().swap_remove(0);
     let Ok(Message::Hello(own)) = Message::decode(&sent) else { panic!("it is a hello") };
     let answer = Some(Answer { process: own.process, finding, has_diverged: finding.differs });
     for number in 1..=40 {
         for &sender in senders {
             let disk = DiskId(sender.into());
-            let hello =
-                Hello { number, disk, answer, has_majority: true, is_in_doubt: false, ..*own.clone() };
+            let hello = Hello { is_proven: true, vote_counts: vote_counts.into(), ..*own.clone() };
+            let hello = Hello { number, disk, answer, has_majority: true, is_in_doubt: false, ..hello };
             victim.receive(sender, &Message::Hello(hello.into()));
         }
         victim.tick(ms(500 * number), |_| {});
@@ -37,6 +52,37 @@ fn one_peer_that_no_membership_check_has_confirmed_cannot_make_a_replica_give_up
     let finding = Finding { is_spare: true, ..Finding::default() };
     let gives_up = |senders| after_hellos(senders, DiskState::Moved, finding).is_unprovable();
     assert_eq!([&[1][..], &[1, 2]].map(gives_up), [false, true]);
+}
+
+fn loses_its_vote_to_one_unconfirmed_accuser(disk: DiskState) -> bool {
+    let accusation = [(DiskId(0), VoteCount::new(incarnation(0, 0), 0..9))];
+    after_hellos_with(&[1], disk, Finding::default(), &accusation).doubt().is_some()
+}
+
+#[test]
+fn one_peer_that_no_membership_check_has_confirmed_cannot_cost_a_proven_disk_its_vote() {
+    assert!(!loses_its_vote_to_one_unconfirmed_accuser(DiskState::Proven));
+}
+
+/// The only witness of a restored machine's lost votes sends the same hellos, and must be believed.
+#[test]
+#[should_panic(expected = "known issue: a stolen key costs a rebooted disk its vote")]
+fn a_stolen_key_cannot_cost_a_rebooted_disk_its_vote() {
+    let is_lost = loses_its_vote_to_one_unconfirmed_accuser(DiskState::Rebooted);
+    assert!(!is_lost, "known issue: a stolen key costs a rebooted disk its vote");
+}
+
+#[test]
+fn a_replica_takes_itself_for_removed_only_on_the_word_of_peers_that_cannot_all_be_removed_themselves() {
+    for (voters, needed) in [(2, 1), (3, 1), (5, 2), (7, 3)] {
+        let mut victim = victim(voters, DiskState::Proven);
+        for sender in 1..=needed {
+            for _ in 0..3 {
+                let is_believed = matches!(victim.receive(sender, &Message::Removed), Heard::Removed);
+                assert_eq!(is_believed, sender == needed, "{sender} of {voters}");
+            }
+        }
+    }
 }
 
 /// Member 0 knows of members 0 to 4, of whom only 1 and 2 are left.

@@ -1,0 +1,18 @@
+# A removed member's key could stop stale reads, and cost a starting replica its vote
+
+**Found by** an independent tester (a model), in what [the roll call](../roll-call.md#hellos) and [the followers' QUIC](../lossy-followers.md#what-remains) had admitted. It had no case, so we reproduced the first two parts in tests of agreement.
+
+**A false notice of removal. Fixed.** Any member on a replica's list could say "you are removed". A replica that heard no majority then refused stale reads, also after restarts. The notice cannot wait for a membership check, since nobody answers a removed member's calls.
+It now counts from a process that was confirmed earlier, or once as many voters have said it as a call would need answers: one among three, two among five, three among seven. A truly removed replica that hears fewer, and only new processes, goes on as one that is cut off.
+
+**A false accusation. Fixed for a proven disk.** One hello that claimed to remember more votes put a starting disk in doubt for good. A proven disk has its anchor, which is [now synced](106-anchor-was-not-synced.md), so it records only the word of a confirmed peer.
+
+**Open for a rebooted disk.** There the witness is the only guard against a restored machine, and it may be heard for a moment, with too few others up to confirm it. Two cures were worked out on paper, and neither was built. Holding back until the accuser is
+confirmed or known to be removed forgets a true witness at the next restart. Lifting the doubt once the accuser turns out to be removed also lifts it after a true witness is removed. Both trade a possible loss for a delay that takes a stolen key, and that ends once a majority works without the replica.
+
+**Open: one service's QUIC connections slow all followers.** One thread serves a port's QUIC, and learns a connection's service only from the TLS inside it. It was neither reproduced nor tried.
+
+**What it costs.** Nothing for an append, and no message has changed.
+
+**Tests.** `a_replica_takes_itself_for_removed_only_on_the_word_of_peers_that_cannot_all_be_removed_themselves` and `one_peer_that_no_membership_check_has_confirmed_cannot_cost_a_proven_disk_its_vote` failed before.
+`a_stolen_key_cannot_cost_a_rebooted_disk_its_vote` is expected to fail.
