@@ -38,7 +38,7 @@ If all else fails, applying stops at an erased value and the store counts as dam
 
 ## Places that trimming never reaches
 
-- **The WAL** deletes a segment only once a later one exists, and the store has passed it. After a purge each replica closes its segment, and submits a command that changes nothing.
+- **The WAL** deletes a segment only once a later one exists, and the store has passed it. After a purge each replica closed its segment, and submitted a command that changes nothing. That [was not enough](bugs/311-purged-secrets-stayed-in-the-wals.md), and it now clears its WAL in rounds.
 - **The store's recent entries in memory**, and **the pages that subscribers share**, are evicted only by newer entries. Both are dropped at a purge.
 
 ## How it is checked

@@ -83,6 +83,10 @@ pub const PROBE_DELAY_MAX: Duration = Duration::from_millis(5);
 pub const STATUS_INTERVAL_MAX: Duration = Duration::from_millis(750);
 /// How long after a peer's last message its status still counts as a claim of what it can send us.
 pub const STATUS_LIFETIME: Duration = Duration::from_millis(1750);
+/// The time between two rounds of clearing the WAL, once the log has had a purge. Each costs the syncs of a new segment.
+pub const CLEARING_INTERVAL: Duration = Duration::from_secs(2);
+/// A lane whose owner is silent, and that has not grown for this long, is not expected to have its gaps filled.
+pub const ABANDONED_AFTER: Duration = Duration::from_secs(2);
 /// The bounds on the strategy's retry delay, from which the backstop takes its own.
 pub const RETRY_DELAY: Range<Duration> = Duration::from_millis(250)..Duration::from_secs(4);
 

@@ -137,6 +137,8 @@ pub struct Write {
     pub end: u64,
     /// Once these are synced, records numbered below this may be deleted.
     pub keep_from: u64,
+    /// The group in which these are synced must begin a new segment.
+    pub begins_segment: bool,
 }
 
 /// Where a record is: its number, and how many bytes of records come before it, of those that this incarnation has found or written.
@@ -159,6 +161,7 @@ pub(crate) struct Wal {
     pub cluster_version: ClusterVersion,
     unwritten: Vec<Bytes>,
     urgent: bool,
+    begins_segment: bool,
     end: Place,
     written: Place,
     synced: Place,
@@ -211,6 +214,16 @@ impl Wal {
         self.keep_from = self.keep_from.max(number);
     }
 
+    /// The first record that has not been released.
+    pub fn keep_from(&self) -> u64 {
+        self.keep_from
+    }
+
+    /// Has the next write begin a new segment, so that the records that are synced by now can leave the disk.
+    pub fn begin_segment(&mut self) {
+        self.begins_segment = true;
+    }
+
     pub fn wants_write(&self) -> bool {
         self.urgent || self.end.offset - self.written.offset >= UNWRITTEN_BYTES_MAX
     }
@@ -219,7 +232,8 @@ impl Wal {
         self.urgent = false;
         self.written = self.end;
         self.syncing.push_back((self.end, applied_slot));
-        Write { records: mem::take(&mut self.unwritten), end: self.end.number, keep_from: self.keep_from }
+        let (records, begins_segment) = (mem::take(&mut self.unwritten), mem::take(&mut self.begins_segment));
+        Write { records, end: self.end.number, keep_from: self.keep_from, begins_segment }
     }
 
     pub fn handle_synced(&mut self, end: u64) {

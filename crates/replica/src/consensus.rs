@@ -325,6 +325,11 @@ impl Consensus {
         self.agreement.handle_cluster_version(version);
     }
 
+    /// The store has written a purge, now or at any earlier time.
+    pub fn handle_purged(&mut self) {
+        self.agreement.handle_purged();
+    }
+
     /// Says what the disk can still take.
     pub fn handle_disk_space(&mut self, limits: DiskSpace) {
         self.agreement.handle_disk_space(limits);

@@ -83,6 +83,9 @@ impl<T> Driver<T> {
     /// If the disk lacks space it may not, and the caller tries the same group again later.
     pub fn sync(&mut self, group: &[Write]) -> io::Result<bool> {
         let (end, records) = (group.last().expect("a group is never empty").end, records(group));
+        if self.wal.end() < end && group.iter().any(|write| write.begins_segment) {
+            self.wal.close_segment();
+        }
         if (self.wal.end() < end || records.is_empty()) && self.wal.try_append(&records)? {
             assert_eq!(self.wal.end(), end, "the WAL and the consensus number records differently");
         }
@@ -112,6 +115,9 @@ impl<T> Driver<T> {
         let durable = self.store.checkpoint()?;
         self.anchor.handle_stored(durable, true).map_err(|error| store::Error::Io(error.into()))?;
         self.tell_stored();
+        if self.store.last_written_purge()? > 0 {
+            self.replica.consensus_mut().handle_purged();
+        }
         Ok(durable)
     }
 

@@ -14,6 +14,8 @@
 //! | `disk` | behaviour when the disk is nearly full |
 //! | `kept` | voting without batches that a majority of the others has synced |
 //! | `spilling` | keeping slots only in the WAL while the store catches up from a peer |
+//! | `trimming` | giving up the WAL's records, and clearing it of purged values |
+//! | `salvage` | what the WAL holds beyond the decided slots, for the last backup of a lost cluster |
 //! | `membership` | changes of members |
 //! | `own_disk` | our own incarnation and disk: new IDs, the proof after a reboot, and moves |
 //! | `moves`, `view` | all that a strategy can do, and all that it can see |
@@ -21,6 +23,7 @@
 
 mod ahead;
 mod announcer;
+mod clearing;
 mod disk;
 mod hello;
 mod kept;
@@ -31,6 +34,7 @@ mod own_disk;
 mod pipeline;
 mod reads;
 mod receive;
+mod salvage;
 mod send;
 mod spilling;
 mod start;
@@ -38,6 +42,7 @@ mod start;
 mod tests;
 mod tick;
 mod tip;
+mod trimming;
 mod trust;
 mod view;
 
@@ -57,6 +62,7 @@ pub use start::Start;
 pub use view::{VotedBatches, Votes};
 
 use self::announcer::Announcer;
+use self::clearing::Clearing;
 use crate::backstop::Backstop;
 use crate::batch::{self, Batch, Header};
 use crate::checkpoint::Checkpoint;
@@ -154,6 +160,7 @@ pub struct Agreement {
     history: History,
     store: StoreProgress,
     retirement: Retirement,
+    clearing: Clearing,
     spilled_ranges: SpilledSlots,
     /// When this replica last finished a catch-up, or applied a slot that a peer had already dropped.
     advanced_at: Option<Duration>,
@@ -303,33 +310,6 @@ impl Agreement {
         }
         let peers_applied = self.peers.claims(self.now).map(|status| status.applied);
         self.retirement.trim(&mut self.history, &mut self.lanes, peers_applied);
-    }
-
-    fn trim_wal(&mut self) {
-        let (retired, history_bytes) = (self.retirement.retired(), self.retirement.history_bytes());
-        self.recorder.retire(retired.slot);
-        self.spilled_ranges.retire(retired.slot, retired.slot);
-        let named = self.recorder.prefixes().chain(self.spilled_ranges.prefixes());
-        named.for_each(|prefix| self.lanes.note_voted(prefix));
-        let room = self.disk_space.wal_bytes;
-        let rewrite_after_bytes = (history_bytes as u64).min(room / 4);
-        let registers = self.recorder.oldest_record(
-            self.history.applied().slot,
-            &mut self.wal,
-            rewrite_after_bytes,
-            room,
-        );
-        if self.spilled_ranges.is_empty() {
-            self.lanes.rewrite_pinning(&retired.cut, registers, &mut self.wal, room);
-        }
-        let staying =
-            registers.map(|place| place.number).into_iter().chain(self.spilled_ranges.oldest_record()).min();
-        let oldest =
-            self.lanes.oldest_record(&retired.cut, staying, &mut self.wal, rewrite_after_bytes, room);
-        let base = self.write_base();
-        self.wal.add_standing(self.identity.standing);
-        self.wal.add_urgent(&Record::VoteCounts(self.vote_counts.take_record()));
-        self.wal.release_before(oldest.unwrap_or(base.number));
     }
 
     fn write_base(&mut self) -> Place {

@@ -110,6 +110,7 @@ impl Agreement {
             tip: Tip::after(&checkpoint),
             store: StoreProgress::new(&checkpoint),
             retirement: Retirement::new(retired.unwrap_or_else(|| checkpoint.point()), history_bytes),
+            clearing: Default::default(),
             spilled_ranges: Default::default(),
             advanced_at: None,
             catch_up_inflow: Default::default(),

@@ -14,6 +14,7 @@ impl Agreement {
         // In this order, a replica that has just fallen behind keeps the slots after its gap.
         self.spill();
         self.retire();
+        self.clear_wal();
     }
 
     /// The first half of a tick, after which new writes and applied slots can be polled. A tick must follow.

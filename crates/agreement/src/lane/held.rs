@@ -337,6 +337,20 @@ impl Lanes {
         (places, bytes)
     }
 
+    /// In the lanes that are `abandoned`, drops the batches that lie behind a gap or in an unfinished command, unless a vote
+    /// or a decision names them. Returns whether there were any.
+    pub(crate) fn drop_unheld(&mut self, is_abandoned: impl Fn(Incarnation, &Lane) -> bool) -> bool {
+        let before = self.bytes;
+        for (_, lane) in self.lanes.iter_mut().filter(|(incarnation, lane)| is_abandoned(**incarnation, lane))
+        {
+            for (index, held) in lane.batches.split_off(&lane.held.max(lane.voted).max(lane.decided)) {
+                self.bytes -= held.batch.memory_bytes();
+                lane.first_missing = lane.first_missing.min(index);
+            }
+        }
+        self.bytes < before
+    }
+
     /// Forgets every batch, and all that was heard of any lane, beyond the `applied` cut.
     pub(crate) fn keep_only(&mut self, applied: &Cut) {
         let Self { lanes, dropped, .. } = std::mem::take(self);
@@ -419,7 +433,8 @@ impl Lanes {
             })
         });
         let stays_from = staying.map(|(_, held)| held.place.number).chain(register).min().unwrap_or(u64::MAX);
-        for lane in self.lanes.values_mut() {
+        for (incarnation, lane) in &mut self.lanes {
+            let first_open = lane.applied_somewhere.max(retired.count(*incarnation));
             let first_unheld = lane.held.max(lane.voted);
             let is_dropped = |index: &u64, held: &mut HeldBatch| {
                 let is_held = *index < first_unheld;
@@ -430,7 +445,7 @@ impl Lanes {
                 }
                 is_due && !fits && !is_held
             };
-            for (index, held) in lane.batches.extract_if(lane.applied_somewhere.., is_dropped) {
+            for (index, held) in lane.batches.extract_if(first_open.., is_dropped) {
                 self.bytes -= held.batch.memory_bytes();
                 lane.first_missing = lane.first_missing.min(index);
             }

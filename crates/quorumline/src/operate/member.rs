@@ -2,19 +2,24 @@
 
 use std::io::{self, Write};
 use std::path::PathBuf;
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use clap::{Args, Subcommand};
 use quorumline_api::cluster_client::ClusterClient;
-use quorumline_api::{ChangeMembersRequest, Member, MembersRequest, MembersResponse};
+use quorumline_api::{ChangeMembersRequest, Member, MembersRequest, MembersResponse, StatusRequest};
 use quorumline_server::config::Contact;
 use quorumline_server::setup::ClusterFolder;
+use tokio::time::{Instant, sleep};
 
 use super::found::{MEMBER_SYNTAX, parse_member};
 use super::remote::{Remotes, explain};
 use super::table::print_table;
 use crate::client::{InDoubt, Target, of_read};
 use crate::text;
+
+/// How long a voter must be silent before a member with its name and addresses may replace it.
+const SILENCE_MIN: Duration = Duration::from_secs(3);
 
 #[derive(Args)]
 pub struct Arguments {
@@ -35,7 +40,7 @@ enum Action {
     Add(Newcomer),
     /// Remove a member for good. Refused if no live majority would remain.
     Remove(Leaver),
-    /// Remove one member and add another, in one step. The name and addresses may stay the same.
+    /// Remove one member and add another, in one step. The name and addresses may stay the same, if the old member is down.
     Replace {
         #[command(flatten)]
         leaver: Leaver,
@@ -93,16 +98,31 @@ pub async fn run(arguments: Arguments) -> Result<()> {
         }
         Action::Replace { leaver: Leaver { name, lost }, newcomer } => {
             // If the old member is gone and the new one is there, this repeats a replacement that has happened.
-            let remove = id_of(name).or_else(|absent| newcomer.among(&before).map(|_| 0).ok_or(absent))?;
+            let remove = match (id_of(name), newcomer.among(&before)) {
+                (Err(_), Some(_)) => 0,
+                // With the same name and addresses, only a voter that has fallen silent can be the one to replace.
+                (Ok(id), Some(same)) if same.id == id && (!same.voting || is_up(&remotes, id).await?) => {
+                    eprintln!(
+                        "{name} is {}, so it is kept.",
+                        if same.voting { "running" } else { "still joining" }
+                    );
+                    0
+                }
+                (id, _) => id?,
+            };
             let removal = ChangeMembersRequest { remove, add: None, lost: *lost };
             admit(&remotes, &arguments.target, &before, removal, newcomer).await?
         }
         Action::Remove(Leaver { name, lost }) => {
-            if id_of(name).is_err() {
-                until_durable(&remotes).await?;
-            }
-            let request = ChangeMembersRequest { remove: id_of(name)?, add: None, lost: *lost };
-            let after = change(&remotes, &arguments.target, &before, request).await?;
+            let after = match id_of(name) {
+                Ok(remove) => {
+                    let request = ChangeMembersRequest { remove, add: None, lost: *lost };
+                    change(&remotes, &arguments.target, &before, request).await?
+                }
+                Err(_) if before.former_names.contains(name) => until_durable(&remotes).await?,
+                // A replica of release 0.2.0 names no former member, so the operator may yet take this for done.
+                Err(absent) => return until_durable(&remotes).await.and(Err(absent)),
+            };
             eprintln!("Removed {name}. Stop it, and delete its folder once no replica is catching up.");
             after
         }
@@ -113,6 +133,20 @@ pub async fn run(arguments: Arguments) -> Result<()> {
         false => print_members(after.members),
     };
     of_read(printed.map_err(Into::into))
+}
+
+/// Whether a serving replica hears this member. One late heartbeat must not pass for its death, so this looks for a while.
+async fn is_up(remotes: &Remotes, id: u32) -> Result<bool> {
+    let status = async |mut cluster: ClusterClient<_>| cluster.status(StatusRequest {}).await;
+    let deadline = Instant::now() + SILENCE_MIN;
+    while Instant::now() < deadline {
+        let replicas = remotes.ask(status).await?.map_err(explain)?.replicas;
+        if replicas.iter().any(|it| !it.silent && it.member.as_ref().is_some_and(|member| member.id == id)) {
+            return Ok(true);
+        }
+        sleep(SILENCE_MIN / 20).await;
+    }
+    Ok(false)
 }
 
 /// Waits until a majority has the members on disk. A command that finds its change made may be repeating one whose answer was
@@ -169,13 +203,16 @@ async fn admit(
         "{} belongs to {ours}, but the endpoints to {theirs}",
         newcomer.cluster.display()
     );
-    let has_folder = |member: &Member| member.voting || folder.config_path(&name).exists();
-    if removal.remove == 0 && newcomer.among(before).is_some_and(has_folder) {
+    let present = newcomer.among(before).filter(|_| removal.remove == 0);
+    if present.is_some_and(|member| member.voting || folder.has_whole_member(&name)) {
         let after = until_durable(remotes).await?;
         eprintln!("{name} is a member already. Nothing has changed.");
         return Ok(after);
     }
-    folder.check_room_for(&name)?;
+    // An earlier attempt may have left part of the folder, which is then written again.
+    if present.is_none() {
+        folder.check_room_for(&name)?;
+    }
 
     let add = Some(Member { name: name.clone(), peer_address, client_address, ..Member::default() });
     let after = change(remotes, target, before, ChangeMembersRequest { add, ..removal }).await?;

@@ -19,6 +19,7 @@ mod forgeries;
 mod forks;
 mod formats;
 mod lagging;
+mod leftovers;
 mod members;
 mod moves;
 mod observing;

@@ -1,5 +1,6 @@
 //! Members change through the log, under load.
 
+use std::fs;
 use std::process::Command;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
@@ -10,7 +11,7 @@ use serde_json::Value;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 
-use crate::harness::{Cluster, Flow, Load, Proxy, eventually, fresh_address, refuse, succeed};
+use crate::harness::{Cluster, Flow, Load, Proxy, eventually, fresh_address, quorumline, refuse, succeed};
 
 /// Runs `member add` or `member replace NAME`, and returns the newcomer's index.
 pub fn admit(cluster: &mut Cluster, action: &[&str], name: &str) -> usize {
@@ -135,6 +136,68 @@ async fn a_finished_replacement_can_be_repeated_and_changes_nothing() {
     assert_eq!(voters(&cluster), ["r1", "r2", "new"]);
     let mut mistyped = cluster.command(["member", "replace", "r9", "other=a:1,a:2", "--cluster"]);
     refuse(mistyped.arg(cluster.dir()), "no member is named r9");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_repeated_replacement_under_the_same_name_spares_the_new_member_until_that_is_lost_too() {
+    let mut cluster = Cluster::start_secure(3).await;
+    let (folder, moved) = (cluster.folder(2), cluster.dir().join("moved"));
+    let member = format!("r2={0},{0}", cluster.address(2));
+    let replace = |cluster: &Cluster| {
+        let mut replace = cluster.command(["member", "replace", "r2", &member, "--json", "--cluster"]);
+        let list: Value = serde_json::from_str(&succeed(replace.arg(cluster.dir()))).unwrap();
+        list["members"][2]["id"].as_u64().unwrap()
+    };
+    cluster.kill(&[2]);
+    fs::remove_dir_all(&folder).unwrap();
+    assert_eq!([replace(&cluster), replace(&cluster)], [4, 4]);
+
+    // The operator has moved the folder to its host.
+    fs::rename(&folder, &moved).unwrap();
+    assert_eq!(replace(&cluster), 4);
+    let mut serve = quorumline(["serve", "--config"]);
+    serve.arg(moved.join("config.toml"));
+    cluster.spawn_as(2, serve);
+    eventually("it votes", async || (voters(&cluster).len() == 3).then_some(())).await;
+    fs::remove_dir_all(&folder).unwrap();
+    assert_eq!((replace(&cluster), folder.exists()), (4, false));
+
+    cluster.kill(&[2]);
+    cluster.until_missed(2).await;
+    assert_eq!(replace(&cluster), 5);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_removal_can_be_repeated_also_after_restarts_and_a_mistyped_name_still_fails() {
+    let mut cluster = Cluster::start_secure(2).await;
+    admit(&mut cluster, &["add"], "added");
+    for name in ["added", "r1"] {
+        succeed(&mut cluster.command(["member", "remove", name, "--endpoints", cluster.address(0)]));
+    }
+    cluster.kill(&[0, 1]);
+    cluster.spawn(0);
+    cluster.until_ready(0).await;
+    for name in ["added", "r1"] {
+        succeed(&mut cluster.command(["member", "remove", name]));
+    }
+    refuse(&mut cluster.command(["member", "remove", "r9"]), "no member is named r9");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_addition_that_could_not_write_its_folder_is_finished_by_a_repeat() {
+    let mut cluster = Cluster::start_secure(1).await;
+    let (index, member) = cluster.plan_replica("new");
+    let mut add = cluster.command(["member", "add", &member, "--cluster"]);
+    add.arg(cluster.dir());
+    succeed(&mut add);
+    // This is what a full disk leaves.
+    ["data", "tls"]
+        .into_iter()
+        .for_each(|part| fs::remove_dir_all(cluster.folder(index).join(part)).unwrap());
+    succeed(&mut add);
+    assert!(cluster.data(index).exists());
+    cluster.spawn(index);
+    cluster.until_ready(index).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

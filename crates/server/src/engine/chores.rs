@@ -20,7 +20,7 @@ use crate::setup::{DataFolder, Renewal, Revocations};
 /// Syncs the Store little and often, which is what lets the WAL forget.
 pub fn checkpoint(shared: &Shared) -> Result<(), Failure> {
     shared.mailbox.post_stored(shared.store.status());
-    let mut version = shared.store.status().cluster_version;
+    let (mut version, mut has_purged) = (shared.store.status().cluster_version, false);
     let (mut started, mut noted) = (Instant::now(), shared.store.whole_under()?);
     while shared.halt.sleep(CHORE_INTERVAL) {
         // If this fails, as on a full disk, the next round tries again. Without the note a restart only waits for a
@@ -40,6 +40,10 @@ pub fn checkpoint(shared: &Shared) -> Result<(), Failure> {
                 tracing::info!(%version, "the cluster version was raised");
             }
             shared.mailbox.post_stored(stored);
+            if !has_purged && shared.store.last_written_purge()? > 0 {
+                has_purged = true;
+                shared.replica.lock().consensus_mut().handle_purged();
+            }
             shared.metrics.checkpoint_seconds.observe(started.elapsed().as_secs_f64());
         }
     }

@@ -68,7 +68,7 @@ use replica_loop::ReplicaLoop;
 use shared::{Replica, Shared};
 use turns::Turns;
 
-/// What the services see of the engine. No call waits for the replica loop.
+/// What the services see of the engine. No call waits for the replica loop, unless it says so.
 #[derive(Clone)]
 pub struct Handle(Arc<Shared>, Arc<Turns>);
 
@@ -114,9 +114,9 @@ impl Handle {
         self.0.barrier_cursor.load(SeqCst)
     }
 
-    /// Has the WAL begin a new segment with its next write.
-    pub fn close_wal_segment(&self) {
-        self.0.is_wal_closing.store(true, SeqCst);
+    /// See [`Agreement::salvage`](quorumline_replica::consensus::Agreement::salvage). It waits for the replica's turn to end.
+    pub fn salvage(&self, stored: &Checkpoint) -> Vec<Vec<bytes::Bytes>> {
+        self.0.replica.lock().consensus().agreement().salvage(stored)
     }
 
     pub fn disk_calls(&self) -> &DiskCalls {
@@ -267,7 +267,6 @@ impl Engine {
             applied: Mutex::default(),
             barrier_cursor: u64::MAX.into(),
             is_lane_empty: Default::default(),
-            is_wal_closing: Default::default(),
             runtime: tokio::runtime::Handle::current(),
             draining: CancellationToken::new(),
             halt: Halt::default(),

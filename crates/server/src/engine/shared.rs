@@ -49,7 +49,6 @@ pub struct Shared {
     pub barrier_cursor: AtomicU64,
     /// None of this replica's commands is waiting for a decision.
     pub is_lane_empty: AtomicBool,
-    pub is_wal_closing: AtomicBool,
     pub runtime: tokio::runtime::Handle,
     pub draining: CancellationToken,
     pub halt: Halt,

@@ -1,6 +1,5 @@
 //! The one thread whose syncs an append waits for: the WAL's, and then the anchor's. What arrives meanwhile shares the next.
 
-use std::sync::atomic::Ordering::SeqCst;
 use std::sync::mpsc::{Receiver, RecvTimeoutError};
 use std::time::Instant;
 
@@ -37,6 +36,9 @@ pub fn run(shared: &Shared, turns: &Turns, mut wal: Wal, writes: &Receiver<Write
         };
         let group: Vec<Write> = std::iter::once(first).chain(writes.try_iter()).collect();
         let &Write { end, keep_from, .. } = group.last().expect("a group is never empty");
+        if group.iter().any(|write| write.begins_segment) {
+            wal.close_segment();
+        }
         let records: Vec<Bytes> = group.into_iter().flat_map(|write| write.records).collect();
         assert_eq!(
             wal.end() + records.len() as u64,
@@ -44,9 +46,6 @@ pub fn run(shared: &Shared, turns: &Turns, mut wal: Wal, writes: &Receiver<Write
             "the WAL and the consensus number records differently"
         );
 
-        if shared.is_wal_closing.swap(false, SeqCst) {
-            wal.close_segment();
-        }
         wal.set_hurried(shared.status().is_near_majority());
         let started = Instant::now();
         // On a full disk the votes wait, as they would for a slow one.

@@ -75,10 +75,21 @@ fn client_tls(config: &Config, engine: &Handle) -> Result<Tls> {
     Tls::load(TlsFolder::of(config), cluster, engine.store().clone(), engine.certificates().clone())
 }
 
-fn operators_routes(engine: &Handle, service: &Arc<Service>, tasks: &mut JoinSet<()>) -> axum::Router {
+fn operators_routes(
+    config: &Config,
+    engine: &Handle,
+    service: &Arc<Service>,
+    tasks: &mut JoinSet<()>,
+) -> axum::Router {
     let observer = observe::Observer::new(engine.clone(), service.clone());
     tasks.spawn(observer.clone().run());
-    observe::routes(observer.clone()).merge(admin::routes(engine.clone(), service.clone(), observer))
+    observe::routes(observer.clone()).merge(admin::routes(
+        config,
+        engine.clone(),
+        service.clone(),
+        observer,
+        tasks,
+    ))
 }
 
 async fn serve(config: &Config, folder: Arc<DataFolder>, mut last_failure: Option<&Failure>) -> Result<()> {
@@ -123,9 +134,8 @@ async fn serve(config: &Config, folder: Arc<DataFolder>, mut last_failure: Optio
         let (timers, service) = (role.timers.clone(), Service::new(Arc::new(role), position));
         let mut tasks = JoinSet::new();
         tasks.spawn(expiry::run(handle.clone(), service.barriers.clone(), timers));
-        tasks.spawn(super::purges::clear_wal(handle.clone()));
         tasks.spawn(versions::advertise(handle.clone()));
-        let routes = operators_routes(&handle, &service, &mut tasks);
+        let routes = operators_routes(config, &handle, &service, &mut tasks);
         if config.access.open && !address.ip().is_loopback() {
             warn!(%address, "`access.open` is set: anyone who reaches this port has every right");
         }

@@ -12,7 +12,6 @@ mod admin;
 mod expiry;
 mod lifecycle;
 mod observe;
-mod purges;
 mod quotas;
 mod role;
 mod versions;

@@ -188,6 +188,11 @@ impl ClusterFolder {
         self.path.join(member).join("config.toml")
     }
 
+    /// Whether this member's folder is here, and was written to its end.
+    pub fn has_whole_member(&self, member: &str) -> bool {
+        self.path.join(member).join("data").join(super::data::IDENTITY).exists()
+    }
+
     /// Whether a new member's folder can go here under this name.
     pub fn check_room_for(&self, member: &str) -> Result<()> {
         ensure!(![AUTHORITY, ROOT].contains(&member), "a member cannot be named {member:?}");

@@ -40,7 +40,7 @@ use crate::config::Config;
 use crate::failure::{Failure, Forked};
 use crate::space;
 
-const IDENTITY: &str = "identity";
+pub(super) const IDENTITY: &str = "identity";
 const FORKED: &str = "forked";
 const FORKED_BACKUP: &str = "forked.backup";
 const WAL: &str = "wal";

@@ -1,78 +1,129 @@
 //! Streams the Store's export to a client, no faster than the client takes it.
 
-use std::io::{self, BufWriter, Write};
+use std::io::{self, BufReader, BufWriter, Write};
+use std::path::PathBuf;
 use std::sync::Arc;
+use std::{fs, thread};
 
 use anyhow::{bail, ensure};
 use bytes::Bytes;
-use quorumline_api::{BackupResponse, Code, Error};
+use quorumline_api::{BackupRequest, BackupResponse, Code, Error};
 use quorumline_replica::consensus::Checkpoint;
-use quorumline_storage::store::Store;
+use quorumline_storage::disk::RealDisk;
+use quorumline_storage::store::{Export, Limits, Store};
 use tokio::sync::mpsc::error::TrySendError;
 use tokio::sync::{Semaphore, mpsc};
 use tokio_stream::wrappers::ReceiverStream;
 use tonic::Status;
 
+use crate::config::Config;
+use crate::engine::Handle;
 use crate::limits::{BACKUP_CHUNK_BYTES, BACKUP_POLL_INTERVAL, BACKUPS_MAX};
+use crate::setup::store_limits;
 
 pub type Chunks = ReceiverStream<Result<BackupResponse, Status>>;
 
+/// The folder, within the data folder, in which a backup is extended by what only the WAL has.
+const DRAFT: &str = "backup.draft";
+const NO_ROOM_FOR_DRAFT: &str = "this replica's last appends are only in its write-ahead log, and adding them takes a second \
+    copy of its store. Make room for that, or add `--partial`, which takes a backup without them";
+
+#[derive(Clone)]
 pub struct Backups {
-    store: Store,
+    engine: Handle,
     turns: Arc<Semaphore>,
+    draft: PathBuf,
+    limits: Limits,
 }
 
 impl Backups {
-    pub fn new(store: Store) -> Self {
-        Self { store, turns: Arc::new(Semaphore::new(BACKUPS_MAX)) }
+    pub fn new(engine: Handle, config: &Config) -> Self {
+        let (draft, limits) = (config.data_dir.join(DRAFT), store_limits(config.storage.retained_bytes));
+        // A crash may have left one, which no purge would reach.
+        _ = fs::remove_dir_all(&draft);
+        Self { engine, turns: Arc::new(Semaphore::new(BACKUPS_MAX)), draft, limits }
     }
 
     /// `verified` says why the data may not be this cluster's present data, if that is so and the caller minds.
-    pub fn start(&self, allows_partial: bool, verified: Result<(), Error>) -> Result<Chunks, Error> {
+    pub fn start(&self, request: BackupRequest, verified: Result<(), Error>) -> Result<Chunks, Error> {
         let turn = (self.turns.clone().try_acquire_owned()).map_err(|_| {
             Error::new(Code::Busy, "this replica is taking other backups: use another replica")
         })?;
         let (sender, receiver) = mpsc::channel(4);
-        let store = self.store.clone();
+        let this = self.clone();
         tokio::task::spawn_blocking(move || {
-            let out = BufWriter::with_capacity(BACKUP_CHUNK_BYTES, ChunkWriter(&sender, &store));
-            if let Err(error) = export(&store, allows_partial, verified, out) {
+            let out = BufWriter::with_capacity(BACKUP_CHUNK_BYTES, ChunkWriter(&sender, this.engine.store()));
+            if let Err(error) = this.export(request, verified, out) {
+                let error = format!("{error:#}");
                 tracing::warn!(%error, "a backup failed");
-                let _ = sender.blocking_send(Err(Error::new(Code::Unavailable, error.to_string()).into()));
+                let _ = sender.blocking_send(Err(Error::new(Code::Unavailable, error).into()));
             }
             drop(turn);
         });
         Ok(ReceiverStream::new(receiver))
     }
-}
 
-/// Judges the very instant that it writes, since a catch-up can open a gap in the log at any time.
-fn export(
-    store: &Store,
-    allows_partial: bool,
-    verified: Result<(), Error>,
-    out: impl Write,
-) -> anyhow::Result<()> {
-    let export = store.start_export()?;
-    ensure!(
-        Checkpoint::decode(&export.head().checkpoint)?.is_known(),
-        "this replica has no data yet, because it is still copying its peers' state: use another replica"
-    );
-    if let Err(Error { message, .. }) = verified {
-        bail!(
-            "{message}. If no other survives, and you know that this disk is neither old nor from a copy of the \
-             cluster, `--unverified` takes a backup of it"
+    /// Judges the very instant that it writes, since a catch-up can open a gap in the log at any time.
+    fn export(
+        &self,
+        request: BackupRequest,
+        verified: Result<(), Error>,
+        out: impl Write,
+    ) -> anyhow::Result<()> {
+        let export = self.engine.store().start_export()?;
+        let stored = Checkpoint::decode(&export.head().checkpoint)?;
+        ensure!(
+            stored.is_known(),
+            "this replica has no data yet, because it is still copying its peers' state: use another replica"
         );
+        if let Err(Error { message, .. }) = verified {
+            bail!(
+                "{message}. If no other survives, and you know that this disk is neither old nor from a copy of the \
+                 cluster, `--unverified` takes a backup of it"
+            );
+        }
+        let contents = export.contents();
+        ensure!(
+            request.partial || !contents.is_partial(),
+            "this replica is still fetching the log between positions {} and {}: use another replica, or wait. If \
+             no other has that part, `--partial` takes a backup without it",
+            contents.retained_from,
+            contents.first - 1
+        );
+        let slots =
+            if request.stale && request.unverified { self.engine.salvage(&stored) } else { Vec::new() };
+        if slots.is_empty() {
+            return Ok(export.write(out)?);
+        }
+        let disk = RealDisk::lock(&self.draft).map(Arc::new).map_err(anyhow::Error::from);
+        // Keep the lock until the folder is gone.
+        let held = disk.as_ref().ok().cloned();
+        let written = match disk.and_then(|disk| self.extend(&export, &slots, disk)) {
+            Ok(extended) => extended.export(out).map(drop).map_err(Into::into),
+            Err(_) if request.partial => export.write(out).map_err(Into::into),
+            Err(error) => Err(error.context(NO_ROOM_FOR_DRAFT)),
+        };
+        held.inspect(|_| _ = fs::remove_dir_all(&self.draft));
+        written
     }
-    let contents = export.contents();
-    ensure!(
-        allows_partial || !contents.is_partial(),
-        "this replica is still fetching the log between positions {} and {}: use another replica, or wait. If \
-         no other has that part, `--partial` takes a backup without it",
-        contents.retained_from,
-        contents.first - 1
-    );
-    Ok(export.write(out)?)
+
+    /// A copy of the store that has applied these slots too. They are not known to be decided, so the store itself must not.
+    fn extend(&self, export: &Export, slots: &[Vec<Bytes>], disk: Arc<RealDisk>) -> anyhow::Result<Store> {
+        let ((reader, writer), head) = (io::pipe()?, export.head());
+        let copy = thread::scope(|scope| {
+            scope.spawn(|| export.write(BufWriter::new(writer)));
+            Store::import(disk, self.limits, BufReader::new(reader), head.slot, head.checkpoint.clone())
+        })?;
+        for (slot, commands) in (head.slot + 1..).zip(slots) {
+            copy.apply(slot, None, head.checkpoint.clone(), commands)?;
+        }
+        tracing::warn!(
+            decided_through = head.position,
+            position = copy.head().position,
+            "the backup goes on with what the write-ahead log holds, in its likeliest order: no majority can confirm that"
+        );
+        Ok(copy)
+    }
 }
 
 struct ChunkWriter<'a>(&'a mpsc::Sender<Result<BackupResponse, Status>>, &'a Store);

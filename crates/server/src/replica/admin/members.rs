@@ -14,6 +14,7 @@ use quorumline_api::{ChangeMembersRequest, Code, Error, MembersResponse};
 use quorumline_replica::consensus::{ChangeRefused, ChangeTerms, Member, MemberId, Members};
 use tokio::time::sleep;
 
+use super::names::Names;
 use crate::config::Contact;
 use crate::engine::{Handle, ReplicaStatus};
 use crate::limits::{CHANGE_REFUSAL_DELAY, STATUS_AGE_MAX, STATUS_AGE_MIN};
@@ -22,11 +23,12 @@ use crate::setup::check_new_addresses;
 
 pub struct MemberChanges {
     engine: Handle,
+    names: Arc<Names>,
 }
 
 impl MemberChanges {
-    pub fn new(engine: Handle) -> Self {
-        Self { engine }
+    pub fn new(engine: Handle, names: Arc<Names>) -> Self {
+        Self { engine, names }
     }
 
     /// A status that was taken after the call. After a barrier, it shows every change that was acknowledged.
@@ -42,6 +44,7 @@ impl MemberChanges {
         barrier_time: Duration,
     ) -> Result<Arc<Members>, Error> {
         let mut status = self.next_status().await;
+        self.names.note(&status.members).await;
         let refuse_at = Instant::now() + CHANGE_REFUSAL_DELAY + 2 * barrier_time;
         let terms =
             ChangeTerms { synced_after_slot: status.consensus.applied_slot, is_leaver_lost: request.lost };
@@ -97,6 +100,7 @@ impl MemberChanges {
             cluster: self.engine.cluster_name().into(),
             version: members.version,
             members: members.list.iter().map(describe_member).collect(),
+            former_names: self.names.former(members),
         }
     }
 }

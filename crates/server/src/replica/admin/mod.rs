@@ -3,6 +3,7 @@
 
 mod backup;
 mod members;
+mod names;
 
 use std::sync::Arc;
 use std::time::Instant;
@@ -19,10 +20,13 @@ use quorumline_api::{
     StatusResponse,
 };
 use quorumline_state::{ClusterVersion, Level, RIGHTS_PREFIX};
+use tokio::task::JoinSet;
 use tonic::{Request, Response, Status};
 
 use self::backup::Backups;
 use self::members::MemberChanges;
+use self::names::Names;
+use crate::config::Config;
 use crate::engine::Handle;
 use crate::errors;
 use crate::port::Caller;
@@ -30,8 +34,17 @@ use crate::replica::{observe, quotas, versions};
 use crate::service::{NoInput, Refusal, Service};
 use crate::traffic::Kind;
 
-pub fn routes(engine: Handle, service: Arc<Service>, observer: observe::Observer) -> axum::Router {
-    let (members, backups) = (MemberChanges::new(engine.clone()), Backups::new(engine.store().clone()));
+pub fn routes(
+    config: &Config,
+    engine: Handle,
+    service: Arc<Service>,
+    observer: observe::Observer,
+    tasks: &mut JoinSet<()>,
+) -> axum::Router {
+    let names = Arc::new(Names::load(config));
+    tasks.spawn(names.clone().follow(engine.clone()));
+    let (members, backups) =
+        (MemberChanges::new(engine.clone(), names), Backups::new(engine.clone(), config));
     let admin = Arc::new(Admin { engine, service, observer, members, backups });
     axum::Router::new()
         .route_service("/quorumline.v1.Cluster/{method}", ClusterServer::from_arc(admin.clone()))
@@ -159,7 +172,7 @@ impl Cluster for Admin {
     }
 
     async fn backup(&self, request: Request<BackupRequest>) -> Result<Response<Self::BackupStream>, Status> {
-        let BackupRequest { stale, partial, unverified } = *request.get_ref();
+        let BackupRequest { stale, unverified, .. } = *request.get_ref();
         let caller = self.authorize(&request, stale).await?;
         caller.tally.audit.log_start(caller.service.as_str(), "take a backup");
         // A stale backup is a stale read of every key.
@@ -168,6 +181,6 @@ impl Cluster for Admin {
         // A backup can outlast its caller's rights, or this replica's membership.
         let authorized =
             move |chunk| access.check(&caller, Level::Admin, "").map_err(Status::from).and(chunk);
-        Ok(Response::new(self.backups.start(partial, verified)?.map(authorized).boxed()))
+        Ok(Response::new(self.backups.start(*request.get_ref(), verified)?.map(authorized).boxed()))
     }
 }

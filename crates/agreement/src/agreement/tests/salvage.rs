@@ -1,0 +1,19 @@
+//! What a survivor of a crash adds to its last backup.
+
+use super::*;
+
+#[test]
+fn voted_slots_come_first_and_then_each_lane_up_to_its_first_gap() {
+    let (mut agreement, other) = (voter(3, &[]), incarnation(2, 1));
+    for (lane, index, text) in [(LANE, 0, "unvoted"), (LANE, 2, "behind a gap"), (other, 0, "voted")] {
+        agreement.keep(&Batch::new(header(lane, index), &[text.as_bytes()]), None);
+    }
+    agreement.hear_register(2, Register::opened(Some(value(other, 1))));
+    agreement.deliver();
+    assert!(agreement.salvage(&after(0)).is_empty(), "a majority can still decide these");
+
+    let mut restarted = start(after(0), 0, [vec![genesis_record(DiskId(0))], agreement.sync()].concat());
+    restarted.advance(NOW);
+    assert_eq!(restarted.salvage(&after(0)), [["voted"], ["unvoted"]]);
+    assert_eq!(restarted.applied().slot, 0);
+}

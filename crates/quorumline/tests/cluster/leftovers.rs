@@ -1,0 +1,73 @@
+//! What a write-ahead log holds beyond its store: values that a purge must reach, and appends that a last backup must have.
+
+use std::process::Command;
+
+use quorumline_client::{Append, Consistency};
+
+use crate::harness::{Cluster, eventually, succeed};
+
+const SECRET: &str = "SECRET";
+
+fn wal_has_secret(cluster: &Cluster, index: usize) -> bool {
+    let mut search = Command::new("grep");
+    search.args(["--recursive", "--quiet", "--no-messages", "--text", SECRET]);
+    search.arg(cluster.data(index).join("wal")).status().unwrap().success()
+}
+
+async fn until_no_wal_has_secret(cluster: &Cluster) {
+    let is_gone = async || cluster.running().into_iter().all(|it| !wal_has_secret(cluster, it)).then_some(());
+    eventually("the value has left every WAL", is_gone).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_purged_value_leaves_the_wals_after_a_member_has_been_removed() {
+    let mut cluster = Cluster::start(3).await;
+    cluster.client_of(2).append(Append::new().put("other", "value")).await.unwrap();
+    succeed(&mut cluster.command(["member", "remove", "r2", "--endpoints", cluster.address(0)]));
+    cluster.kill(&[2]);
+    let client = cluster.client_of(0);
+    client.append(Append::new().put("key", SECRET)).await.unwrap();
+    assert!(wal_has_secret(&cluster, 0));
+    client.purge("key").await.unwrap();
+    until_no_wal_has_secret(&cluster).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_purged_value_that_comes_back_in_a_command_that_writes_nothing_leaves_the_wals_again() {
+    let cluster = Cluster::start(3).await;
+    let client = cluster.client_of(0);
+    let position = client.append(Append::new().put("key", SECRET)).await.unwrap();
+    client.purge("key").await.unwrap();
+    until_no_wal_has_secret(&cluster).await;
+    // Twice, since the rest of the purge's own work might clear the first. A late retry takes the same path.
+    for _ in 0..2 {
+        client.append(Append::new().put("key", SECRET).if_at("key", position)).await.unwrap_err();
+        until_no_wal_has_secret(&cluster).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_last_backup_of_a_survivor_that_has_crashed_too_has_all_that_it_acknowledged() {
+    let mut cluster = Cluster::start(3).await;
+    // Each append then needs the survivor's vote.
+    cluster.kill(&[2]);
+    let (client, mut position) = (cluster.client_of(0), 0);
+    for value in ["first", "second", "last"] {
+        let append = Append::new().put("key", value);
+        position =
+            client.append(if position == 0 { append } else { append.if_at("key", position) }).await.unwrap();
+    }
+    cluster.kill(&[0, 1]);
+    cluster.spawn(0);
+    let before = eventually("it answers", async || cluster.status(0).await).await;
+    let file = cluster.dir().join("backup");
+    succeed(cluster.command(["backup", "--stale", "--unverified"]).arg(&file));
+
+    let restored = Cluster::found(1, &["restore", file.to_str().unwrap(), "--open"]).started().await;
+    let entry = restored.client().get("key", Consistency::Linearizable).await.unwrap().entry.unwrap();
+    assert_eq!((entry.position, entry.value), (position, "last".into()));
+    // The guess is only in the backup, so the survivor can still go on with the others.
+    assert!(before.position <= position && !cluster.data(0).join("backup.draft").exists());
+    cluster.spawn(2);
+    assert_eq!(cluster.client_of(2).append(Append::new().put("key", "later")).await, Ok(position + 1));
+}
