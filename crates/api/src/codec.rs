@@ -114,11 +114,14 @@ mod tests {
         let (writes, conditions) = (vec![Default::default(); 3], vec![Default::default(); 4]);
         let append = AppendRequest { writes, conditions, ..AppendRequest::default() };
         assert_eq!(count_parts::<AppendRequest>(&append.encode_to_vec()), 7);
-        let calls =
-            vec![
-                crate::Call { tag: 1, request: Some(crate::call::Request::Append(append)), backlog: false };
-                2
-            ];
+        let calls = vec![
+            crate::Call {
+                tag: 1,
+                request: Some(crate::call::Request::Append(append)),
+                ..Default::default()
+            };
+            2
+        ];
         assert_eq!(
             count_parts::<PipelineRequest>(&PipelineRequest { calls, ..Default::default() }.encode_to_vec()),
             16

@@ -155,7 +155,14 @@ impl Client {
         let call = self.shared.calls.fetch_add(1, Relaxed);
         let give_up_at = deadline.map(|deadline| deadline - self.shared.driver.began);
         let writes = if let Request::Append(append) = &request { append.writes.len() } else { 0 };
-        let order = Order { request, pinned: self.pinned, follows, give_up_at, origin: Origin::Own };
+        let order = Order {
+            request,
+            pinned: self.pinned,
+            follows,
+            give_up_at,
+            origin: Origin::Own,
+            forwarded_keys: Vec::new(),
+        };
         let (to, reply) = oneshot::channel();
         let input = Input::Order { id: call, order, reply: Reply { to, _room, answered_over: None } };
         self.shared.driver.inputs.send(input).await.map_err(|_| Error::Unavailable(STOPPED.into()))?;

@@ -124,7 +124,7 @@ impl Client {
 
     /// The streams that have some of the keys with this prefix, and that this service may read.
     pub async fn streams(&self, prefix: &str) -> Result<Vec<StreamInfo>, Error> {
-        let request = Request::Streams(StreamsRequest { prefix: prefix.into(), forwards: 0 });
+        let request = Request::Streams(StreamsRequest { prefix: prefix.into(), ..Default::default() });
         let Response::Streams(response) = self.ask(request).await? else { return Err(mismatch()) };
         Ok(response.streams)
     }

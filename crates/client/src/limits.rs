@@ -120,6 +120,8 @@ pub const TRIAL_ROUND_TRIPS: u32 = 10;
 pub const FOLLOWER_LAG_MAX: Duration = ms(500);
 /// A follower that has changed its source again and again without catching up gives the next one this long.
 pub const FOLLOWER_TRIAL_MAX: Duration = ms(16_000);
+/// How long a follower tries a call that it passes on. Its caller may have left, and otherwise retries.
+pub const FORWARD_PATIENCE: Duration = ms(20_000);
 /// How often a listing starts again because its position can no longer be listed.
 pub const LIST_RESTARTS_MAX: usize = 8;
 

@@ -1,7 +1,7 @@
 //! A cluster as a follower uses it. Other programs want [`Client`].
 //!
 //! It is the same router underneath, so a follower changes its source just as a client changes its
-//! replica. But it passes on others' calls as they are, and gives up only on one refused as busy.
+//! replica. But it passes on others' calls as they are, and leaves it to them to retry one that is refused as busy.
 
 use std::{
     sync::{Arc, atomic::Ordering::Relaxed},
@@ -15,7 +15,7 @@ use quorumline_api::{
 };
 use tokio::{sync::oneshot, time::Instant};
 
-use crate::limits::{BACKOFF_MAX, CALL_OVERHEAD_BYTES};
+use crate::limits::{BACKOFF_MAX, CALL_OVERHEAD_BYTES, FORWARD_PATIENCE};
 use crate::net::input::{Input, Reply};
 use crate::read::mismatch;
 use crate::routing::Source;
@@ -140,13 +140,15 @@ impl Upstream {
 
     /// Passes on a valid append that has an ID. Appends leave in the order of these calls, over [trusted](Self::trust)
     /// connections only.
-    /// `backlog` is the mark that its author gave it. With the answer come the connections that gave an outcome.
+    /// `backlog` is the mark that its author gave it, and `keys` are the prints of the keys that it came with. With the answer
+    /// come the connections that gave an outcome.
     pub fn forward(
         &self,
         append: AppendRequest,
         backlog: bool,
+        keys: Vec<u64>,
     ) -> impl Future<Output = (Result<AppendResponse, api::Error>, Vec<ConnectionId>)> + use<> {
-        self.pass_on(Request::Append(append), backlog, |response| match response {
+        self.pass_on(Request::Append(append), backlog, keys, |response| match response {
             Response::Append(response) => Some(response),
             _ => None,
         })
@@ -156,8 +158,9 @@ impl Upstream {
     pub fn read(
         &self,
         request: Request,
+        keys: Vec<u64>,
     ) -> impl Future<Output = (Result<Response, api::Error>, Vec<ConnectionId>)> + use<> {
-        self.pass_on(request, false, Some)
+        self.pass_on(request, false, keys, Some)
     }
 
     /// Waits for news for a waiter in a lock's queue. With it comes the connection that brought it.
@@ -169,6 +172,7 @@ impl Upstream {
         &self,
         request: Request,
         backlog: bool,
+        keys: Vec<u64>,
         unwrap: fn(Response) -> Option<T>,
     ) -> impl Future<Output = (Result<T, api::Error>, Vec<ConnectionId>)> + use<T> {
         let (shared, is_append) = (&self.0.shared, matches!(request, Request::Append(_)));
@@ -177,7 +181,9 @@ impl Upstream {
             shared.room.clone().try_acquire_many_owned((request.encoded_len() + CALL_OVERHEAD_BYTES) as u32);
         let is_sent = room.is_ok_and(|_room| {
             let origin = Origin::Forwarded { backlog };
-            let order = Order { request, pinned: None, follows: None, give_up_at: None, origin };
+            let give_up_at = Some(shared.driver.began.elapsed() + FORWARD_PATIENCE);
+            let order =
+                Order { request, pinned: None, follows: None, give_up_at, origin, forwarded_keys: keys };
             let reply = Reply { to, _room, answered_over: Some(connections.clone()) };
             let input = Input::Order { id: shared.calls.fetch_add(1, Relaxed), order, reply };
             shared.driver.inputs.try_send(input).is_ok()
@@ -199,7 +205,9 @@ impl Upstream {
                 {
                     Err(error)
                 }
-                Ok(Err(Failure::GaveUp { last_refusal: Some(busy), may_have_happened: false })) => Err(busy),
+                Ok(Err(Failure::GaveUp { last_refusal: Some(refusal), may_have_happened: false })) => {
+                    Err(refusal)
+                }
                 Ok(Err(Failure::GaveUp { last_refusal: None, may_have_happened: false })) => {
                     Err(api::Error::new(
                         Code::Unavailable,

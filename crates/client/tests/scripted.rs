@@ -324,7 +324,7 @@ async fn a_refusal_that_is_no_outcome_does_not_speak_for_an_attempt_that_is_in_d
     let is_retried = |code: &Code| [Code::OutcomeUnknown, Code::Busy, Code::Unavailable].contains(code);
     for code in (0..100).filter_map(|code| Code::try_from(code).ok()).filter(|code| !is_retried(code)) {
         let append = api::AppendRequest { holding: code as u64, ..Default::default() };
-        let passed_on = upstream.forward(append, false).await.0.unwrap_err().code();
+        let passed_on = upstream.forward(append, false, Vec::new()).await.0.unwrap_err().code();
         assert_eq!(passed_on, if outcomes.contains(&code) { code } else { Code::OutcomeUnknown });
     }
 }
@@ -333,7 +333,7 @@ async fn a_refusal_that_is_no_outcome_does_not_speak_for_an_attempt_that_is_in_d
 async fn a_follower_forwards_only_over_the_very_connection_that_it_has_checked() {
     let (config, _) = replica(obliging).await;
     let upstream = Upstream::new(config).unwrap();
-    let forward = || upstream.forward(api::AppendRequest::default(), false);
+    let forward = || upstream.forward(api::AppendRequest::default(), false, Vec::new());
     let (waiting, first) = (forward(), upstream.connection_after(0, None).await);
     upstream.trust(first.unwrap()).await;
     assert_eq!(waiting.await.0.unwrap().position, 100);
@@ -369,6 +369,6 @@ async fn a_follower_learns_that_its_sources_lack_a_read_though_a_hedge_is_open()
     for source in 0..2 {
         upstream.trust(upstream.connection_after(source, None).await.unwrap()).await;
     }
-    let (answer, _) = upstream.read(api::call::Request::Read(api::ReadRequest::default())).await;
+    let (answer, _) = upstream.read(api::call::Request::Read(api::ReadRequest::default()), Vec::new()).await;
     assert_eq!(answer.unwrap_err().code(), Code::Trimmed);
 }

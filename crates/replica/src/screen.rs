@@ -41,7 +41,7 @@ pub struct Price {
 pub enum Screened {
     /// An earlier attempt of the request has this outcome.
     Settled(Outcome),
-    /// Its author lacks a right that it needs. The store may not have the grant yet, so pass a barrier and screen it
+    /// Its author or a follower lacks a right. The store may not have the grant yet, so pass a barrier and screen it
     /// again before refusing it.
     Denied,
     Submit(Append),
@@ -50,6 +50,10 @@ pub enum Screened {
 /// Checks a valid request against the store's current state. The result is provisional: applying checks the request
 /// again.
 pub fn screen(machine: &Machine, request: &Request, append: Append) -> Screened {
+    // First, since a service that merely claims to forward must not learn others' outcomes.
+    if machine.barred_forwarder(request).is_some() {
+        return Screened::Denied;
+    }
     match machine.recall(&append.key) {
         Some(outcome) => Screened::Settled(outcome),
         None if machine.denies(request) => {

@@ -9,7 +9,7 @@ use crate::quotas::{self, Quota};
 use crate::rights::{self, Rights};
 use crate::versions::VersionCommand;
 use crate::write::{Write, validate_leased_key};
-use crate::{LeaseId, RequestId, Retention, ServiceName, Txn, is_control_key};
+use crate::{KeyPrint, LeaseId, RequestId, Retention, ServiceName, Txn, is_control_key};
 
 /// What a lane carries. Applying any command twice is the same as applying it once.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -49,6 +49,9 @@ pub struct Request {
     /// The followers that passed it on, in order. The replica authenticated the last, which alone vouches for
     /// the other names. Copies of one request may differ in this.
     pub forwarders: Vec<ServiceName>,
+    /// The keys that the author and the followers have shown. The request is denied if one is revoked. Copies of one
+    /// request may differ in this, and before cluster version 3 it is not encoded.
+    pub key_prints: Vec<KeyPrint>,
     pub id: RequestId,
     /// In an ordered stream, the sequence number of the same client's request that must have an outcome first. Attempts
     /// of one request may differ in this.
@@ -184,7 +187,14 @@ impl Request {
     /// An unconditional append by the root service.
     pub fn append(id: RequestId, writes: Vec<Write>) -> Self {
         let operation = Operation::Append(Batch { writes, ..Batch::default() });
-        Self { service: ServiceName::root(), forwarders: Vec::new(), id, after: None, operation }
+        Self {
+            service: ServiceName::root(),
+            forwarders: Vec::new(),
+            key_prints: Vec::new(),
+            id,
+            after: None,
+            operation,
+        }
     }
 
     /// The service whose quota the request's keys count against. That is the author, except that `root` has

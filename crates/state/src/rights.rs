@@ -138,18 +138,30 @@ impl Rights {
     pub fn allow(&self, level: Level, key: &[u8]) -> bool {
         [Level::Read, Level::Write, Level::Forward, Level::Admin].into_iter().any(|held| {
             match (held, level) {
-                (Level::Admin, Level::Forward) => self.has_rule_for(held, b""),
-                _ => held >= level && self.has_rule_for(held, key),
+                (Level::Admin, Level::Forward) => self.rule_for(held, b"").is_some(),
+                _ => held >= level && self.rule_for(held, key).is_some(),
             }
         })
     }
 
-    /// Whether a rule of exactly this level has a prefix of `key`.
-    fn has_rule_for(&self, level: Level, key: &[u8]) -> bool {
+    /// Whether we may read every key with this prefix that `other` may read.
+    pub fn read_as_much_as(&self, other: &Self, prefix: &str) -> bool {
+        self.allow(Level::Read, prefix.as_bytes())
+            || !other.allow(Level::Read, prefix.as_bytes())
+                && other.rules.iter().all(|rule| {
+                    !rule.prefix.starts_with(prefix) || self.allow(Level::Read, rule.prefix.as_bytes())
+                })
+    }
+
+    /// The shortest prefix of `key` that a rule of exactly this level has.
+    pub(crate) fn rule_for(&self, level: Level, key: &[u8]) -> Option<&str> {
         let is_up_to_key =
             |index: &u32| (self.rule(index).level, self.rule(index).prefix.as_bytes()) <= (level, key);
         let nearest = self.widest[..self.widest.partition_point(is_up_to_key)].last();
-        nearest.is_some_and(|index| self.rule(index).covers(level, key))
+        nearest
+            .map(|index| self.rule(index))
+            .filter(|rule| rule.covers(level, key))
+            .map(|rule| &rule.prefix[..])
     }
 
     fn rule(&self, index: &u32) -> &Rule {

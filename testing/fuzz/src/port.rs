@@ -128,7 +128,7 @@ fn grpc_calls() -> Vec<(&'static str, Vec<u8>)> {
     let pipeline = PipelineRequest {
         is_local: false,
         mark: None,
-        calls: requests.map(|it| Call { tag: 1, request: Some(it), backlog: false }).into(),
+        calls: requests.map(|it| Call { tag: 1, request: Some(it), ..Call::default() }).into(),
     };
     calls.push(("Log/Pipeline", pipeline.encode_to_vec()));
     calls
@@ -196,7 +196,11 @@ fn history_calls(consistency: Option<Consistency>) -> Vec<(&'static str, Vec<u8>
     };
     vec![
         ("Log/History", history.encode_to_vec()),
-        ("Log/Streams", quorumline_api::StreamsRequest { prefix: "a".into(), forwards: 1 }.encode_to_vec()),
+        (
+            "Log/Streams",
+            quorumline_api::StreamsRequest { prefix: "a".into(), forwards: 1, forwarded_for: "guest".into() }
+                .encode_to_vec(),
+        ),
         (
             "Log/Read",
             ReadRequest { from_time_ms: 1, prefix: "a".into(), forwards: 1, ..Default::default() }

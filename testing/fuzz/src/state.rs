@@ -50,7 +50,16 @@ pub fn command(sequence: u64) -> Bytes {
         }),
     };
     let id = RequestId { client: ClientId { issued_at: 0, nonce: sequence % 3 }, sequence };
-    Request { service: ServiceName::root(), forwarders: Vec::new(), id, after: None, operation }.encode().1
+    Request {
+        service: ServiceName::root(),
+        forwarders: Vec::new(),
+        key_prints: Vec::new(),
+        id,
+        after: None,
+        operation,
+    }
+    .encode()
+    .1
 }
 
 fn txn(key: Bytes, value: Bytes) -> Txn {

@@ -89,6 +89,7 @@ impl Clients {
         let request = Request {
             service: ServiceName::root(),
             forwarders: Vec::new(),
+            key_prints: Vec::new(),
             id,
             after,
             operation: self.operation(env, reference),

@@ -100,6 +100,7 @@ impl Tenants {
         let request = Request {
             service: ServiceName::root(),
             forwarders: Vec::new(),
+            key_prints: Vec::new(),
             id: RequestId { client, sequence: 1 },
             after: None,
             operation,

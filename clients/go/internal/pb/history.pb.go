@@ -356,7 +356,9 @@ type StreamsRequest struct {
 	// Only the streams that have some of the keys with this prefix.
 	Prefix string `protobuf:"bytes,1,opt,name=prefix,proto3" json:"prefix,omitempty"`
 	// Set by followers: how many of them have passed the call on.
-	Forwards      uint32 `protobuf:"varint,2,opt,name=forwards,proto3" json:"forwards,omitempty"`
+	Forwards uint32 `protobuf:"varint,2,opt,name=forwards,proto3" json:"forwards,omitempty"`
+	// Set by followers, as in `AppendRequest`.
+	ForwardedFor  string `protobuf:"bytes,3,opt,name=forwarded_for,json=forwardedFor,proto3" json:"forwarded_for,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -405,9 +407,16 @@ func (x *StreamsRequest) GetForwards() uint32 {
 	return 0
 }
 
+func (x *StreamsRequest) GetForwardedFor() string {
+	if x != nil {
+		return x.ForwardedFor
+	}
+	return ""
+}
+
 type StreamsResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Those that the caller may read, in order.
+	// Those that the caller may read, in order. A follower that may read less of the prefix than the caller answers `DENIED`.
 	Streams []*StreamInfo `protobuf:"bytes,1,rep,name=streams,proto3" json:"streams,omitempty"`
 	// The position of the log as of which this is true.
 	Position      uint64 `protobuf:"varint,2,opt,name=position,proto3" json:"position,omitempty"`
@@ -596,10 +605,11 @@ const file_quorumline_v1_history_proto_rawDesc = "" +
 	"\x06Retain\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\tR\x06prefix\x12\x14\n" +
 	"\x05bytes\x18\x02 \x01(\x04R\x05bytes\x12\x15\n" +
-	"\x06age_ms\x18\x03 \x01(\x04R\x05ageMs\"D\n" +
+	"\x06age_ms\x18\x03 \x01(\x04R\x05ageMs\"i\n" +
 	"\x0eStreamsRequest\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\tR\x06prefix\x12\x1a\n" +
-	"\bforwards\x18\x02 \x01(\rR\bforwards\"b\n" +
+	"\bforwards\x18\x02 \x01(\rR\bforwards\x12#\n" +
+	"\rforwarded_for\x18\x03 \x01(\tR\fforwardedFor\"b\n" +
 	"\x0fStreamsResponse\x123\n" +
 	"\astreams\x18\x01 \x03(\v2\x19.quorumline.v1.StreamInfoR\astreams\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\"\xeb\x01\n" +

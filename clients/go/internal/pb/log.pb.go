@@ -108,7 +108,10 @@ type Call struct {
 	Request isCall_Request `protobuf_oneof:"request"`
 	// The append is late already: it was refused as `BUSY`, or has sat out an outage. It then takes only room that
 	// fresh appends leave spare, so that what an overload left behind does not prolong it.
-	Backlog       bool `protobuf:"varint,6,opt,name=backlog,proto3" json:"backlog,omitempty"`
+	Backlog bool `protobuf:"varint,6,opt,name=backlog,proto3" json:"backlog,omitempty"`
+	// Set by followers: the first 64 bits of the fingerprint of each key that the call came with before the caller's, up to 8.
+	// The call is denied if one of them is revoked.
+	ForwardedKeys []uint64 `protobuf:"fixed64,11,rep,packed,name=forwarded_keys,json=forwardedKeys,proto3" json:"forwarded_keys,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -234,6 +237,13 @@ func (x *Call) GetBacklog() bool {
 		return x.Backlog
 	}
 	return false
+}
+
+func (x *Call) GetForwardedKeys() []uint64 {
+	if x != nil {
+		return x.ForwardedKeys
+	}
+	return nil
 }
 
 type isCall_Request interface {
@@ -739,7 +749,7 @@ const file_quorumline_v1_log_proto_rawDesc = "" +
 	"\x0fPipelineRequest\x12)\n" +
 	"\x05calls\x18\x01 \x03(\v2\x13.quorumline.v1.CallR\x05calls\x12'\n" +
 	"\x04mark\x18\x02 \x01(\v2\x13.quorumline.v1.MarkR\x04mark\x12\x19\n" +
-	"\bis_local\x18\x03 \x01(\bR\aisLocal\"\xeb\x03\n" +
+	"\bis_local\x18\x03 \x01(\bR\aisLocal\"\x92\x04\n" +
 	"\x04Call\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x126\n" +
 	"\x06append\x18\x02 \x01(\v2\x1c.quorumline.v1.AppendRequestH\x00R\x06append\x12-\n" +
@@ -751,7 +761,8 @@ const file_quorumline_v1_log_proto_rawDesc = "" +
 	"\ahistory\x18\t \x01(\v2\x1d.quorumline.v1.HistoryRequestH\x00R\ahistory\x129\n" +
 	"\astreams\x18\n" +
 	" \x01(\v2\x1d.quorumline.v1.StreamsRequestH\x00R\astreams\x12\x18\n" +
-	"\abacklog\x18\x06 \x01(\bR\abacklogB\t\n" +
+	"\abacklog\x18\x06 \x01(\bR\abacklog\x12%\n" +
+	"\x0eforwarded_keys\x18\v \x03(\x06R\rforwardedKeysB\t\n" +
 	"\arequest\"\xd2\x01\n" +
 	"\x10PipelineResponse\x12/\n" +
 	"\aanswers\x18\x01 \x03(\v2\x15.quorumline.v1.AnswerR\aanswers\x12*\n" +

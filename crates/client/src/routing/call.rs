@@ -22,6 +22,8 @@ pub struct Order {
     pub follows: Option<CallId>,
     pub give_up_at: Option<Duration>,
     pub origin: Origin,
+    /// As in [`api::Call`].
+    pub forwarded_keys: Vec<u64>,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -339,7 +341,12 @@ impl Call {
         self.tried.retain(|&replica| replica != to);
         self.tried.push(to);
         self.attempts.push(attempt);
-        api::Call { tag, request: Some(self.order.request.clone()), backlog }
+        api::Call {
+            tag,
+            request: Some(self.order.request.clone()),
+            backlog,
+            forwarded_keys: self.order.forwarded_keys.clone(),
+        }
     }
 
     /// Stops counting on the attempt at a replica.

@@ -74,7 +74,7 @@ async fn get(log: &mut LogClient<Channel>, stale: bool, min_position: u64) -> (O
         with_epochs: false,
         ..Default::default()
     };
-    let calls = vec![Call { tag: 1, request: Some(call::Request::Get(get)), backlog: false }];
+    let calls = vec![Call { tag: 1, request: Some(call::Request::Get(get)), ..Call::default() }];
     let requests = futures::stream::iter([PipelineRequest { calls, ..Default::default() }]);
     let mut responses = log.pipeline(requests).await.unwrap().into_inner();
     loop {

@@ -11,6 +11,7 @@ mod copying;
 mod firewall;
 mod folders;
 mod gains;
+mod guards;
 mod histories;
 mod lacking;
 mod listing;

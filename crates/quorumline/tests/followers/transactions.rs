@@ -59,7 +59,7 @@ async fn neither_a_transaction_nor_a_lease_gets_past_the_rights_of_its_author_or
         .append(Append::new().put_granted("flags/a", "", lease).put_granted("routes/a", "", lease))
         .await
         .unwrap();
-    assert_eq!(app.lease_info(lease).await.unwrap().unwrap().keys, ["flags/a"]);
+    assert!(is_denied(app.lease_info(lease).await));
     assert!(is_denied(app.revoke(lease).await) && is_denied(other.revoke(lease).await));
     assert_eq!((other.lease_info(lease).await, other.leases().await), (Ok(None), Ok(vec![])));
     assert_eq!(other.keep_alive(&[lease]).await, Ok(vec![None]));

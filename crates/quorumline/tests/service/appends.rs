@@ -52,8 +52,11 @@ async fn a_flood_is_refused_with_a_time_to_retry_and_nothing_refused_is_written(
     let (mut flooder, light) = (connect(&cluster, 0).await, connect(&cluster, 0).await);
     [1, 2].into_iter().for_each(|index| cluster.pause(index));
 
-    let call =
-        |tag| Call { tag, request: Some(call::Request::Append(put("flood", vec![0; MIB]))), backlog: false };
+    let call = |tag| Call {
+        tag,
+        request: Some(call::Request::Append(put("flood", vec![0; MIB]))),
+        ..Call::default()
+    };
     let calls = stream::iter(0..FLOOD)
         .map(move |tag| PipelineRequest { calls: vec![call(tag)], ..Default::default() });
     let mut responses = flooder.pipeline(calls).await.unwrap().into_inner();

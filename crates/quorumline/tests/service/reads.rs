@@ -126,7 +126,7 @@ async fn a_cut_off_replica_serves_stale_reads_however_many_others_wait_and_lets_
                 with_epochs: false,
                 ..Default::default()
             })),
-            backlog: false,
+            ..Call::default()
         }
     };
     let pipelines = (0..20).map(async |_| {

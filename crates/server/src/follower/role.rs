@@ -28,7 +28,7 @@ const UNCONFIRMED: &str = "a follower whose source's answer is not known to be i
 pub struct FollowerRole {
     follower: Handle,
     position: Position,
-    /// The space for appends that the source has yet to answer, or that our mirror has yet to receive.
+    /// The space for calls that the source has yet to answer, and for appends that our mirror has yet to receive.
     forwarded_bytes: Pool,
 }
 
@@ -42,14 +42,19 @@ impl FollowerRole {
         let path = Path::of(caller, &append.forwarded_for)?;
         translate::request(path.author.clone(), append.clone())?;
         append.forwarded_for = path.encode();
+        let author = path.has_followers().then_some(&path.author);
         // The share is the caller's and not the author's, because only a replica can verify the author.
         let bytes = append.encoded_len() + CALL_OVERHEAD_BYTES + translate::parts_bytes(&append);
-        let room = self.forwarded_bytes.take(&caller.account.owner, bytes)?;
+        let room = self.forwarded_bytes.take_for(&caller.account.owner, author, bytes)?;
         // A copy, because each value is a slice that would keep the whole message that it came in alive.
         let copy =
             AppendRequest::decode(Bytes::from(append.encode_to_vec())).expect("we have just encoded it");
         Ok((copy, room))
     }
+}
+
+fn keys_of(caller: &Caller) -> Vec<u64> {
+    caller.key_prints().into_iter().map(|print| print.0).collect()
 }
 
 impl Role for FollowerRole {
@@ -166,10 +171,19 @@ impl Role for FollowerRole {
         self.follower.upstream.source().is_some_and(|source| source.serving)
     }
 
-    fn forward_read(&self, request: call::Request) -> BoxFuture<'_, Result<answer::Response, Error>> {
+    fn forward_read(
+        &self,
+        caller: &Caller,
+        request: call::Request,
+    ) -> BoxFuture<'_, Result<answer::Response, Error>> {
+        let room =
+            self.forwarded_bytes.take(&caller.account.owner, request.encoded_len() + CALL_OVERHEAD_BYTES);
+        let (is_valid, keys) = (caller.check_key(), keys_of(caller));
         Box::pin(async move {
-            self.check_can_submit()?;
-            let (answer, connections) = self.follower.upstream.read(request).await;
+            let room = self.check_can_submit().and(is_valid).and(room)?;
+            // The call stays open if its caller leaves, and counts against the caller for as long.
+            let reading = tokio::spawn(self.follower.upstream.read(request, keys).inspect(|_| drop(room)));
+            let (answer, connections) = reading.await.map_err(|_| errors::unavailable("shutting down"))?;
             for connection in connections {
                 if !history::confirm(&self.follower, connection).await {
                     return Err(errors::unavailable(UNCONFIRMED));
@@ -196,7 +210,7 @@ impl Role for FollowerRole {
             Ok(admitted) => admitted,
             Err(error) => return reply(Err(error)),
         };
-        let answer = self.follower.upstream.forward(append, urgency == Urgency::Backlog);
+        let answer = self.follower.upstream.forward(append, urgency == Urgency::Backlog, keys_of(caller));
         let (follower, copied) = (self.follower.clone(), self.position.clone());
         tokio::spawn(async move {
             let (mut answer, connections) = answer.await;

@@ -75,13 +75,21 @@ pub struct Pool(Arc<Mutex<Holdings>>);
 struct Holdings {
     free: usize,
     greed: usize,
-    held: HashMap<Owner, usize>,
+    held: HashMap<Holder, usize>,
+}
+
+/// An owner in all, or for one author whose calls it passes on.
+type Holder = (Owner, Option<ServiceName>);
+
+fn holders(owner: &Owner, author: Option<&ServiceName>) -> impl Iterator<Item = Holder> {
+    [None].into_iter().chain(author.cloned().map(Some)).map(|author| (owner.clone(), author))
 }
 
 /// Goes back to its pool when it is dropped.
 pub struct Portion {
     pool: Arc<Mutex<Holdings>>,
     owner: Owner,
+    author: Option<ServiceName>,
     amount: usize,
 }
 
@@ -97,14 +105,25 @@ impl Pool {
 
     /// Fails with `BUSY`.
     pub fn take(&self, owner: &Owner, amount: usize) -> Result<Portion, Error> {
+        self.take_for(owner, None, amount)
+    }
+
+    /// The same, for an owner that may be a follower. What it holds for this author counts twice, so no one author can use
+    /// up its share.
+    pub fn take_for(
+        &self,
+        owner: &Owner,
+        author: Option<&ServiceName>,
+        amount: usize,
+    ) -> Result<Portion, Error> {
         let mut pool = self.0.lock();
-        let held = pool.held.get(owner).copied().unwrap_or(0);
+        let held: usize = holders(owner, author).filter_map(|holder| pool.held.get(&holder)).sum();
         if amount > pool.free || held + amount > pool.greed * pool.free {
             return Err(errors::busy(RETRY_AFTER_MIN));
         }
         pool.free -= amount;
-        pool.held.insert(owner.clone(), held + amount);
-        Ok(Portion { pool: self.0.clone(), owner: owner.clone(), amount })
+        holders(owner, author).for_each(|holder| *pool.held.entry(holder).or_default() += amount);
+        Ok(Portion { pool: self.0.clone(), owner: owner.clone(), author: author.cloned(), amount })
     }
 }
 
@@ -112,10 +131,12 @@ impl Drop for Portion {
     fn drop(&mut self) {
         let mut pool = self.pool.lock();
         pool.free += self.amount;
-        if let Some(held) = pool.held.get_mut(&self.owner) {
-            *held -= self.amount;
-            if *held == 0 {
-                pool.held.remove(&self.owner);
+        for holder in holders(&self.owner, self.author.as_ref()) {
+            if let Some(held) = pool.held.get_mut(&holder) {
+                *held -= self.amount;
+                if *held == 0 {
+                    pool.held.remove(&holder);
+                }
             }
         }
     }
@@ -135,5 +156,18 @@ mod tests {
         assert!(pool.take(&Owner::Anonymous, 100).is_ok());
         drop(portions);
         assert!(pool.0.lock().held.is_empty() && pool.0.lock().free == 400);
+    }
+
+    #[test]
+    fn one_author_leaves_a_part_of_its_followers_share_and_many_gain_it_no_more() {
+        let (pool, follower) = (Pool::new(600), Owner::Connection(1));
+        let take = |author: usize| {
+            pool.take_for(&follower, ServiceName::parse(author.to_string().as_bytes()).as_ref(), 1).ok()
+        };
+        let greedy = Vec::from_iter((0..600).filter_map(|_| take(0)));
+        let others = Vec::from_iter((1..600).filter_map(take));
+        assert_eq!((greedy.len(), others.len()), (200, 100));
+        drop((greedy, others));
+        assert!(pool.0.lock().held.is_empty());
     }
 }

@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use axum::http::Extensions;
 use quorumline_api::{Code, Error};
-use quorumline_state::ServiceName;
+use quorumline_state::{KeyPrint, ServiceName};
 use tokio::task::JoinHandle;
 
 use super::account::Account;
@@ -22,6 +22,8 @@ pub struct Caller {
     pub account: Arc<Account>,
     pub meter: Arc<Meter>,
     pub tally: Arc<Tally>,
+    /// From a follower: the keys of those whose call it passes on.
+    pub forwarded_keys: Vec<KeyPrint>,
 }
 
 /// Why a connection has no [`Caller`]. The port adds this to its requests instead.
@@ -46,9 +48,18 @@ impl Caller {
         })
     }
 
-    /// Fails if the store lists the caller's key as revoked. Call it after fetching what the caller is to be shown.
+    /// The keys that the call has come with, ending with the caller's own.
+    pub fn key_prints(&self) -> Vec<KeyPrint> {
+        self.forwarded_keys
+            .iter()
+            .copied()
+            .chain(self.meter.connection.key.get().map(|key| key.print))
+            .collect()
+    }
+
+    /// Fails if the store lists one of those as revoked. Call it after fetching what the caller is to be shown.
     pub fn check_key(&self) -> Result<(), Error> {
-        self.meter.connection.key.get().map_or(Ok(()), |key| key.check())
+        self.meter.connection.key.get().map_or(Ok(()), |key| key.check(&self.forwarded_keys))
     }
 
     /// Counts a read, and its error if it ends with one.
@@ -119,6 +130,12 @@ impl Caller {
         let connection = super::Connections::new(1, usize::MAX, 1).open([127, 0, 0, 1].into());
         let meter = Meter::new(&connection, &axum::http::Request::new(()).into_parts().0);
         let tally = crate::traffic::Traffic::default().tally(None);
-        Self { service: ServiceName::root(), account: connection.account(), meter, tally }
+        Self {
+            service: ServiceName::root(),
+            account: connection.account(),
+            meter,
+            tally,
+            forwarded_keys: Vec::new(),
+        }
     }
 }

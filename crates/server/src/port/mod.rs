@@ -275,6 +275,7 @@ impl Port {
                         account: connection.account(),
                         meter: meter.clone(),
                         tally: tally.clone(),
+                        forwarded_keys: Vec::new(),
                     })
                 }
                 Err(reason) => _ = head.extensions.insert(reason),

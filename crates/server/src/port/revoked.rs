@@ -8,6 +8,7 @@ use std::sync::Arc;
 
 use parking_lot::RwLock;
 use quorumline_api::Error;
+use quorumline_state::KeyPrint;
 use quorumline_storage::store::Store;
 
 use crate::errors;
@@ -23,7 +24,7 @@ pub struct RevokedKeys {
 
 /// The key that a connection has shown.
 pub struct ShownKey {
-    pub fingerprint: Box<str>,
+    pub print: KeyPrint,
     pub revoked: Arc<RevokedKeys>,
 }
 
@@ -45,15 +46,17 @@ impl RevokedKeys {
 }
 
 impl ShownKey {
-    /// Judges by the list that the store holds now. It reads the store only just after a revocation or a catch-up.
-    pub fn check(&self) -> Result<(), Error> {
+    /// Judges this key and those that it forwards for, by the list that the store holds now. It reads the store only just
+    /// after a revocation or a catch-up.
+    pub fn check(&self, forwarded: &[KeyPrint]) -> Result<(), Error> {
         // A store that has failed or hangs shows no entry either.
         let Some(Ok(changed_by)) = self.revoked.store.with_summary(|it| it.revocations_changed_by) else {
             return Ok(());
         };
         let is_revoked = || {
             let (revocations, fingerprints) = &*self.revoked.known.read();
-            (revocations.as_of() >= changed_by).then(|| fingerprints.contains(&*self.fingerprint))
+            (revocations.as_of() >= changed_by)
+                .then(|| forwarded.iter().chain([&self.print]).any(|print| print.is_among(fingerprints)))
         };
         let after_refresh = || {
             self.revoked.refresh();

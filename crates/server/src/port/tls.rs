@@ -64,9 +64,9 @@ impl Tls {
         let chain = stream.get_ref().1.peer_certificates().unwrap_or_default();
         let admission = self.admitted.admit(connection.id, chain, verifier);
         if let Ok(admission) = &admission {
-            _ = connection
-                .key
-                .set(ShownKey { fingerprint: admission.fingerprint().into(), revoked: self.revoked.clone() });
+            let print = quorumline_state::KeyPrint::of(&admission.fingerprint())
+                .expect("it is a hash in hexadecimal");
+            _ = connection.key.set(ShownKey { print, revoked: self.revoked.clone() });
         }
         Ok((stream, admission))
     }

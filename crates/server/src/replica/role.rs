@@ -46,7 +46,7 @@ impl ReplicaRole {
         if self.is_verified() { Ok(()) } else { Err(errors::unavailable(reason)) }
     }
 
-    /// Fails if the append is invalid, or has come through a follower that may not forward it.
+    /// Fails if the append is invalid, or has come through a follower that our store is too old to judge.
     fn check(
         &self,
         caller: &Caller,
@@ -54,18 +54,11 @@ impl ReplicaRole {
     ) -> Result<(Path, Request, Question, ClusterVersion), Error> {
         let path = Path::of(caller, &append.forwarded_for)?;
         let (request, question) = translate::request(path.author.clone(), append)?;
-        // The check below passes no barrier, so a lagging store must not refuse by stale rights. Applying checks the
-        // followers again.
         if path.has_followers() && self.heartbeat().lag.refuses_to_judge() {
             return Err(errors::unavailable(Lag::REASON));
         }
-        if path.has_followers() {
-            let verdict = with_machine(self.store(), |machine| path.authorize(machine, &request.operation))?;
-            // A replica that has just started may have an empty store, and have heard no peer yet.
-            verdict.map_err(|denial| self.engine.status().obstacle().map_or(denial, errors::unavailable))?;
-        }
         let version = with_summary(self.store(), |summary| summary.versions.cluster)?;
-        let request = Request { forwarders: path.followers(), ..request };
+        let request = Request { forwarders: path.followers(), key_prints: caller.key_prints(), ..request };
         Ok((path, request, question, version))
     }
 
@@ -133,10 +126,11 @@ impl ReplicaRole {
     /// Meanwhile the request is kept only as an encoded command. Decoded, it would keep the whole message that it came in alive.
     fn submit_after_barrier(&self, caller: &Caller, call: Checked) {
         let Checked { writer, urgency, request, version, question, reply } = call;
-        let (_, command) = request.encode();
+        let (_, command) = request.encode_at(version);
         let is_keep_alive = matches!(request.operation, Operation::KeepAlive { .. });
         let bytes = command.len() + question.memory_bytes() + READ_OVERHEAD_BYTES;
-        let room = match self.denied_bytes.take(&caller.account.owner, bytes) {
+        let author = (!request.forwarders.is_empty()).then_some(&request.service);
+        let room = match self.denied_bytes.take_for(&caller.account.owner, author, bytes) {
             Ok(room) => room,
             Err(busy) => return reply(Err(busy)),
         };

@@ -130,7 +130,11 @@ impl Node for Agent {
         self.service().reads.query(&self.caller, request).await
     }
 
-    async fn leases(&self, request: LeasesRequest) -> Result<LeasesResponse, Error> {
+    async fn leases(&self, mut request: LeasesRequest) -> Result<LeasesResponse, Error> {
+        // etcd lists only granted leases, so a lock that a follower may not read is no reason to refuse.
+        if request.lease.is_none() && request.page.is_empty() {
+            request.page = super::leases::page_from(quorumline_state::LeaseId::Granted(0));
+        }
         self.service()
             .reads
             .leases(&self.caller, request)

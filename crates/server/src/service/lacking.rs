@@ -54,7 +54,7 @@ async fn ask(
         return Ok(Asked::Silence);
     }
     let consistency = Consistency { stale: true, min_position: role.store().head().position };
-    let mut answer = role.forward_read(request(forwards + 1, Some(consistency)));
+    let mut answer = role.forward_read(caller, request(forwards + 1, Some(consistency)));
     while role.has_serving_source() {
         match tokio::time::timeout(SOURCE_LOOK_INTERVAL, &mut answer).await {
             Ok(Ok(response)) => {

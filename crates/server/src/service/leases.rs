@@ -4,7 +4,7 @@ use bytes::{Buf, BufMut, Bytes};
 use quorumline_api::leases_request::Lease as Wanted;
 use quorumline_api::{Error, LeaseInfo, LeasesRequest, LeasesResponse, answer, call};
 use quorumline_state::limits::KEY_BYTES_MAX;
-use quorumline_state::{Lease, LeaseId, Level, Machine, Operation, Rights, key_after};
+use quorumline_state::{Lease, LeaseId, Level, Machine, Operation, key_after};
 
 use super::appends::Path;
 use super::reads::Reads;
@@ -32,7 +32,7 @@ impl Reads {
         if self.role.forwards() {
             let _place = self.take_place(caller, false, request.page.len())?;
             let request = call::Request::Leases(LeasesRequest { forwarded_for: path.encode(), ..request });
-            return match self.role.forward_read(request).await? {
+            return match self.role.forward_read(caller, request).await? {
                 answer::Response::Leases(response) => Ok(response),
                 _ => Err(super::lacking::mismatch()),
             };
@@ -52,13 +52,11 @@ impl Reads {
         request: &LeasesRequest,
     ) -> Result<LeasesResponse, Error> {
         path.authorize(machine, &Operation::KeepAlive { ids: Vec::new() })?;
-        let rights = Vec::from_iter(
-            [&path.author].into_iter().chain(&path.followers()).map(|name| machine.rights(name)),
-        );
-        let may_read = |key: &[u8]| rights.iter().all(|rights: &Rights| rights.allow(Level::Read, key));
+        let rights = path.authors_rights(machine)?;
+        let may_read = |key: &[u8]| rights.allow(Level::Read, key);
         let is_shown = |(id, lease): &(LeaseId, &Lease)| {
             lease.is_held()
-                && (rights[0].allow(Level::Read, b"") || machine.may_use_lease(&path.author, &rights[0], *id))
+                && (rights.allow(Level::Read, b"") || machine.may_use_lease(&path.author, &rights, *id))
                 && (lease.key.is_empty() || may_read(&lease.key))
         };
         let describe = |(id, lease): (LeaseId, &Lease)| LeaseInfo {
@@ -72,6 +70,11 @@ impl Reads {
         };
         let (position, revision) = (machine.position(), machine.revisions().current);
         let mut response = LeasesResponse { position, revision, ..LeasesResponse::default() };
+        let check_own_keys = |leases: &[LeaseInfo]| {
+            path.check_readers(machine, |follower| {
+                leases.iter().all(|lease| lease.key.is_empty() || follower.allow(Level::Read, &lease.key))
+            })
+        };
         let id = match request.lease {
             Some(Wanted::Id(id)) => LeaseId::Granted(id.cast_unsigned()),
             Some(Wanted::Token(token)) => LeaseId::Token(token),
@@ -80,11 +83,17 @@ impl Reads {
                 response.leases =
                     rest.by_ref().take(LEASES_PER_PAGE).filter(is_shown).map(describe).collect();
                 response.next_page = rest.next().map(|(id, _)| page_from(id)).unwrap_or_default();
-                return Ok(response);
+                return check_own_keys(&response.leases).map(|()| response);
             }
         };
         response.leases.extend(machine.lease(id).map(|lease| (id, lease)).filter(is_shown).map(describe));
+        check_own_keys(&response.leases)?;
         if let Some(info) = response.leases.first_mut().filter(|_| request.with_keys) {
+            // The keys of all pages count, or a follower could find one that it may not read by trying pages.
+            path.check_readers(machine, |follower| {
+                let mut shown = machine.keys_of_lease(id, Bytes::new()).filter(|key| may_read(key));
+                follower.read_as_much_as(&rights, "") || shown.all(|key| follower.allow(Level::Read, key))
+            })?;
             // The page names the last key that was shown, and never one that the caller may not read.
             let first = if request.page.is_empty() { Bytes::new() } else { key_after(&request.page) };
             let mut keys = machine.keys_of_lease(id, first).filter(|key| may_read(key));
@@ -95,7 +104,7 @@ impl Reads {
     }
 }
 
-fn page_from(id: LeaseId) -> Bytes {
+pub(super) fn page_from(id: LeaseId) -> Bytes {
     let (LeaseId::Token(number) | LeaseId::Granted(number)) = id;
     let mut page = vec![u8::from(id == LeaseId::Granted(number))];
     page.put_u64(number);

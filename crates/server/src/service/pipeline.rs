@@ -3,6 +3,7 @@
 //! One task reads calls and starts them. Their answers gather in an [`Outbox`], which the response
 //! stream empties whenever the connection can take more, so a busy client gets many in one message.
 
+use std::borrow::Cow;
 use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
@@ -18,6 +19,7 @@ use quorumline_api::{
     Answer, Call, Code, Consistency, Error, Mark, PipelineRequest, PipelineResponse, Pulse,
 };
 use quorumline_replica::{Lag, Urgency};
+use quorumline_state::KeyPrint;
 use tokio::sync::Notify;
 use tokio::task::coop::consume_budget;
 use tokio::time::{Instant, sleep_until};
@@ -33,8 +35,8 @@ use super::reads::Reads;
 use super::role::Role;
 use crate::errors;
 use crate::limits::{
-    HEARTBEAT_GRAIN, PART_OVERHEAD_BYTES, PIPELINE_UNSENT_BYTES_MAX, READS_PER_TASK_MAX, RESPONSE_BYTES_MAX,
-    RETRY_AFTER_MIN,
+    FORWARDS_MAX, HEARTBEAT_GRAIN, PART_OVERHEAD_BYTES, PIPELINE_UNSENT_BYTES_MAX, READS_PER_TASK_MAX,
+    RESPONSE_BYTES_MAX, RETRY_AFTER_MIN,
 };
 use crate::port::{Caller, Charge};
 
@@ -109,8 +111,9 @@ impl Outbox {
 impl State {
     fn take_answers(&mut self) -> Vec<(Answer, Option<Mark>)> {
         let (mut answers, mut total) = (Vec::new(), 0);
-        while total < RESPONSE_BYTES_MAX
-            && let Some((answer, mark, bytes, _)) = self.answers.pop_front()
+        // A large answer goes alone, since it may fill a message.
+        while let Some((answer, mark, bytes, _)) =
+            self.answers.pop_front_if(|(_, _, bytes, _)| total == 0 || total + *bytes <= RESPONSE_BYTES_MAX)
         {
             answers.push((answer, mark));
             total += bytes;
@@ -237,17 +240,24 @@ impl Pipelines {
     /// A read that has to wait is added to `waiting`.
     fn start_call(
         &self,
-        Call { tag, request, backlog }: Call,
+        Call { tag, request, backlog, forwarded_keys }: Call,
         outbox: &Arc<Outbox>,
         waiting: &mut Vec<WaitingRead>,
     ) {
+        let mut caller = Cow::Borrowed(&outbox.caller);
+        if !forwarded_keys.is_empty() {
+            caller
+                .to_mut()
+                .forwarded_keys
+                .extend(forwarded_keys.into_iter().take(FORWARDS_MAX).map(KeyPrint));
+        }
         if let Some(Request::Append(append)) = request {
             // An append can outlast its connection by a whole outage, and must not keep the other answers alive.
             let replies = Arc::downgrade(outbox);
             let mark = outbox.state.lock().mark;
             let urgency = if backlog { Urgency::Backlog } else { Urgency::Fresh };
             return self.appends.start(
-                &outbox.caller,
+                &caller,
                 append,
                 urgency,
                 Box::new(move |result| {
@@ -260,9 +270,9 @@ impl Pipelines {
         if request.as_ref().is_some_and(|read| self.would_wait_for_store(read)) {
             return outbox.answer(tag, Response::Error(errors::unavailable(Lag::REASON)), None);
         }
-        let (reads, replies) = (self.reads.clone(), outbox.clone());
+        let (reads, replies, caller) = (self.reads.clone(), outbox.clone(), caller.into_owned());
         let mut read = Box::pin(async move {
-            let caller = &replies.caller;
+            let caller = &caller;
             let result = match request {
                 Some(Request::Get(get)) => reads.get(caller, get).await.map(Response::Get),
                 Some(Request::Read(read)) => reads.read(caller, read).await.map(Response::Read),

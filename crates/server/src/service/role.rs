@@ -136,7 +136,7 @@ pub trait Role: Send + Sync {
     }
 
     /// Only for a role that [forwards](Self::forwards).
-    fn forward_read(&self, _: call::Request) -> BoxFuture<'_, Result<answer::Response, Error>> {
+    fn forward_read(&self, _: &Caller, _: call::Request) -> BoxFuture<'_, Result<answer::Response, Error>> {
         Box::pin(std::future::ready(Err(errors::unavailable("unable to pass a call on"))))
     }
 

@@ -66,7 +66,7 @@ impl Waiters {
             }
         };
         match self.shutdown.run_until_cancelled(timeout(LOCK_WAIT_MAX, turn)).await {
-            Some(answer) => answer.unwrap_or_else(|_| Ok(TurnResponse::default())),
+            Some(answer) => caller.check_key().and(answer.unwrap_or_else(|_| Ok(TurnResponse::default()))),
             None => Err(errors::unavailable("shutting down")),
         }
     }

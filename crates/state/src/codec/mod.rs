@@ -7,7 +7,8 @@
 //! barrier    (no bytes)
 //! request    version, REQUEST, service, issued_at, nonce (8 bytes), sequence, after?, operation
 //!            version, FORWARDED, count, forwarders, and the same from `service` on
-//!            version, ALLOWANCE, allowance, and either of those from its kind on
+//!            version, KEY_PRINTS, count, prints (8 bytes each), and either of those from its kind on
+//!            version, ALLOWANCE, allowance, and any of those from its kind on
 //! advertise  version, ADVERTISE, member, release, oldest and newest cluster version, count, members
 //! raise      version, RAISE, cluster version, count, members
 //! expire     version, EXPIRE, token, renewals
@@ -28,8 +29,8 @@ use crate::format::{Malformed, Rules};
 use crate::limits::FIRST_POSITION_MAX;
 use crate::versions::{Release, VersionCommand};
 use crate::{
-    Batch, Claim, ClientId, Command, Condition, Operation, Request, RequestId, RequestKey, Retention,
-    ServiceName, Tie, Write,
+    Batch, Claim, ClientId, Command, Condition, KeyPrint, Operation, Request, RequestId, RequestKey,
+    Retention, ServiceName, Tie, Write,
 };
 
 const REQUEST: u64 = 0;
@@ -43,6 +44,7 @@ const TICK: u64 = 8;
 const TIME: u64 = 9;
 const EXPIRE_GRANTED: u64 = 10;
 const ALLOWANCE: u64 = 11;
+const KEY_PRINTS: u64 = 12;
 
 const APPEND: u64 = 0;
 const ACQUIRE: u64 = 1;
@@ -135,10 +137,15 @@ impl Request {
             _ => 0,
         };
         let names = [&self.service].into_iter().chain(&self.forwarders).map(|name| name.as_str().len());
-        let mut out = Writer(Vec::with_capacity(48 + names.sum::<usize>() + size_hint));
+        let mut out =
+            Writer(Vec::with_capacity(48 + 8 * self.key_prints.len() + names.sum::<usize>() + size_hint));
         out.version(version);
         if let Operation::Txn { allowance: allowance @ 1.., .. } = self.operation {
             out.number(ALLOWANCE).number(allowance);
+        }
+        if version >= ClusterVersion::V3 && !self.key_prints.is_empty() {
+            out.number(KEY_PRINTS).number(self.key_prints.len() as u64);
+            self.key_prints.iter().for_each(|print| out.0.put_u64_le(print.0));
         }
         match self.forwarders.len() {
             0 => out.number(REQUEST),
@@ -175,15 +182,20 @@ pub(crate) fn decode(bytes: &Bytes) -> Result<(Command, u64, Rules), Malformed> 
         ALLOWANCE if rules >= Rules::Revisions => (input.number()?, input.number()?),
         kind => (0, kind),
     };
+    let (key_prints, kind) = match kind {
+        KEY_PRINTS if rules >= Rules::V0_3 => (input.list(Reader::key_print)?, input.number()?),
+        kind => (Vec::new(), kind),
+    };
     let (mut command, fingerprint) = match kind {
-        REQUEST => input.request(Vec::new(), rules)?,
+        REQUEST => input.request(Vec::new(), key_prints, rules)?,
         FORWARDED if rules >= Rules::Shares => {
             let forwarders = match rules {
                 Rules::Shares => vec![input.name()?],
                 _ => input.list(Reader::name)?,
             };
-            input.request(forwarders, rules)?
+            input.request(forwarders, key_prints, rules)?
         }
+        _ if !key_prints.is_empty() => return Err(Malformed::Garbled),
         TICK if rules >= Rules::V0_2 => (Command::Tick { ticks: input.number()? }, 0),
         TIME if rules >= Rules::Revisions => (Command::Time { ms: input.number()? }, 0),
         EXPIRE_GRANTED if rules >= Rules::Revisions => {
@@ -363,7 +375,16 @@ impl Reader {
         ServiceName::parse(&self.string()?).ok_or(Malformed::Garbled)
     }
 
-    fn request(&mut self, forwarders: Vec<ServiceName>, rules: Rules) -> Result<(Command, u64), Malformed> {
+    fn key_print(&mut self) -> Result<KeyPrint, Malformed> {
+        self.0.try_get_u64_le().map(KeyPrint).map_err(|_| Malformed::Garbled)
+    }
+
+    fn request(
+        &mut self,
+        forwarders: Vec<ServiceName>,
+        key_prints: Vec<KeyPrint>,
+        rules: Rules,
+    ) -> Result<(Command, u64), Malformed> {
         let service = self.name()?;
         let issued_at = self.number()?;
         let nonce = self.0.try_get_u64_le().map_err(|_| Malformed::Garbled)?;
@@ -371,7 +392,14 @@ impl Reader {
         let after = self.optional_number()?;
         let fingerprint = xxh3_64(&self.0);
         Ok((
-            Command::Request(Request { service, forwarders, id, after, operation: self.operation(rules)? }),
+            Command::Request(Request {
+                service,
+                forwarders,
+                key_prints,
+                id,
+                after,
+                operation: self.operation(rules)?,
+            }),
             fingerprint,
         ))
     }

@@ -1,12 +1,15 @@
 //! What followers need of a machine: rights without commands, and a limit on what they may forward.
 
+use std::collections::BTreeSet;
+
 use bytes::Bytes;
 
 use super::Machine;
+use crate::format::Rules;
 use crate::rows::Row;
 use crate::{
-    Claim, Entry, Epoch, Jump, Keys, LeaseId, Level, Operation, Revisions, ServiceName, Write,
-    is_control_key, rights,
+    Claim, Entry, Epoch, Jump, KeyRange, Keys, LeaseId, Level, Operation, Request, Revisions, Rights,
+    ServiceName, Write, is_control_key, rights,
 };
 
 impl Machine {
@@ -65,22 +68,44 @@ impl Machine {
             || rights.forward_any_write_of(&self.rights(author))
     }
 
-    /// Whether a follower may pass on this operation in another service's name. `None` if that depends
-    /// on a lease from beyond this machine's position.
+    /// The first of the request's followers that may not pass it on, in the present state.
+    pub fn barred_forwarder<'a>(&self, request: &'a Request) -> Option<&'a ServiceName> {
+        self.barred_forwarder_under(request, self.rules())
+    }
+
+    pub(super) fn barred_forwarder_under<'a>(
+        &self,
+        request: &'a Request,
+        rules: Rules,
+    ) -> Option<&'a ServiceName> {
+        let Request { service, forwarders, operation, .. } = request;
+        forwarders.iter().find(|follower| {
+            !self.may_forward_under(follower, operation, rules)
+                || !self.may_speak_for(follower, service, operation)
+        })
+    }
+
+    /// Whether a follower may pass on this operation in another service's name.
     ///
     /// A follower can claim any name, even root's, so this bounds the harm that a stolen one can do.
-    pub fn may_forward(&self, follower: &ServiceName, operation: &Operation) -> Option<bool> {
+    pub fn may_forward(&self, follower: &ServiceName, operation: &Operation) -> bool {
+        self.may_forward_under(follower, operation, self.rules())
+    }
+
+    fn may_forward_under(&self, follower: &ServiceName, operation: &Operation, rules: Rules) -> bool {
         let rights = self.rights(follower);
         let on_key = |key: &[u8]| match is_control_key(key) {
             true => rights.allow(Level::Admin, b""),
             false => rights.allow(Level::Forward, key),
         };
-        let on_lease = |id: LeaseId| match (id, self.leases.get(id)) {
-            (LeaseId::Granted(_), _) => Some(rights.forward_any()),
-            (_, Some(lease)) => Some(on_key(&lease.key)),
-            (_, None) if on_key(b"") => Some(true),
-            // A lease that has ended can harm no key, but its refusal may take up a request ID.
-            (LeaseId::Token(token), None) => (token <= self.position).then(|| rights.forward_any()),
+        let on_lease = |id: LeaseId| {
+            let on_own_key = match (id, self.leases.get(id)) {
+                (LeaseId::Token(_), Some(lease)) => on_key(&lease.key),
+                (LeaseId::Token(token), None) if rules < Rules::V0_3 && token > self.position => on_key(b""),
+                // A lease that has ended can harm no key, but its refusal may take up a request ID.
+                _ => rights.forward_any(),
+            };
+            on_own_key && (rules < Rules::V0_3 || self.forwards_tied_keys(&rights, id))
         };
         let (may_read, holding) = match operation {
             Operation::Acquire { key, .. }
@@ -88,25 +113,38 @@ impl Machine {
             | Operation::Withdraw { key, .. }
             | Operation::Purge { key }
             | Operation::Retain { prefix: key, .. } => {
-                return Some(on_key(key));
+                return on_key(key);
             }
             Operation::Renew { token } | Operation::Release { token, .. } => {
                 return on_lease(LeaseId::Token(*token));
             }
-            Operation::Grant { .. } | Operation::KeepAlive { .. } => return Some(rights.forward_any()),
-            Operation::Revoke { id } => {
-                let mut keys = self.leases.keys_of(LeaseId::Granted(*id), Bytes::new());
-                return Some(on_key(b"") || rights.forward_any() && keys.all(|key| on_key(key)));
+            Operation::Grant { .. } => return rights.forward_any(),
+            Operation::KeepAlive { ids } => {
+                let mut leases = BTreeSet::from_iter(ids).into_iter().copied().map(LeaseId::Granted);
+                return rights.forward_any() && leases.all(on_lease);
             }
-            Operation::Compact { .. } => return Some(on_key(b"")),
-            Operation::SkipToRevision { .. } => return Some(rights.allow(Level::Admin, b"")),
+            Operation::Revoke { id } => {
+                return rights.forward_any() && self.forwards_tied_keys(&rights, LeaseId::Granted(*id));
+            }
+            Operation::Compact { .. } => return on_key(b""),
+            Operation::SkipToRevision { .. } => return rights.allow(Level::Admin, b""),
             Operation::Append(batch) => (batch.conditions.iter().all(|it| on_key(&it.key)), batch.holding),
             Operation::Txn { txn, holding, .. } => {
                 (txn.all_read().chain(txn.all_deleted()).map(Keys::common_prefix).all(on_key), *holding)
             }
         };
         let may_write = operation.writes().all(|write| on_key(write.key.as_deref().unwrap_or_default()));
-        let mut leases = operation.writes().filter_map(Write::named_lease).chain(holding.map(LeaseId::Token));
-        leases.try_fold(may_read && may_write, |allowed, lease| Some(allowed && on_lease(lease)?))
+        let leases = operation.writes().filter_map(Write::named_lease).chain(holding.map(LeaseId::Token));
+        may_read && may_write && BTreeSet::from_iter(leases).into_iter().all(on_lease)
+    }
+
+    /// Whether `rights` may forward every key that is tied to a lease. It looks at one key for each rule, however many they are.
+    fn forwards_tied_keys(&self, rights: &Rights, id: LeaseId) -> bool {
+        let mut rest = (!rights.allow(Level::Forward, b"")).then(Bytes::new);
+        while let Some(key) = rest.and_then(|first| self.leases.keys_of(id, first).next()) {
+            let Some(prefix) = rights.rule_for(Level::Forward, key) else { return false };
+            rest = KeyRange::of_prefix(key.slice(..prefix.len())).end;
+        }
+        true
     }
 }

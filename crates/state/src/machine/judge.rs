@@ -1,13 +1,14 @@
 //! Whether a new request may go ahead. Rights come first, so a refusal reveals nothing hidden.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use super::Machine;
 use crate::format::Rules;
 use crate::rights::rights_in;
 use crate::{
-    Batch, Claim, LeaseId, Ledger, Level, Operation, Outcome, Request, Rights, ServiceName, Tie, Write,
-    quotas, rights,
+    Batch, Claim, KeyPrint, LeaseId, Ledger, Level, Operation, Outcome, Request, Rights, ServiceName, Tie,
+    Write, quotas, rights,
 };
 
 /// A service that has lost its rights is still charged for its keys, so more services can hold keys than
@@ -18,7 +19,7 @@ const PAYERS_PER_SERVICE_MAX: usize =
 impl Machine {
     /// The refusal that the request meets in the present state, if any.
     pub(super) fn judge<L: Ledger>(
-        &self,
+        &mut self,
         request: &Request,
         rules: Rules,
         ledger: &mut L,
@@ -28,7 +29,10 @@ impl Machine {
         if rules >= Rules::Quotas && !rights.write_any() {
             return Ok(Some(Outcome::Denied));
         }
-        if rules >= Rules::Forwarders && !self.allows_forwarders(request) {
+        if rules >= Rules::Forwarders && self.barred_forwarder_under(request, rules).is_some() {
+            return Ok(Some(Outcome::Denied));
+        }
+        if self.is_any_revoked(&request.key_prints, ledger)? {
             return Ok(Some(Outcome::Denied));
         }
         let refusal = self.judge_without_keys(&rights, request, rules);
@@ -84,11 +88,14 @@ impl Machine {
         }
     }
 
-    fn allows_forwarders(&self, Request { service, forwarders, operation, .. }: &Request) -> bool {
-        forwarders.iter().all(|follower| {
-            self.may_forward(follower, operation) == Some(true)
-                && self.may_speak_for(follower, service, operation)
-        })
+    fn is_any_revoked<L: Ledger>(&mut self, prints: &[KeyPrint], ledger: &mut L) -> Result<bool, L::Error> {
+        if self.revoked.is_none() && !prints.is_empty() {
+            let key = crate::REVOKED_KEY.as_bytes();
+            let list = ledger.latest(key)?.map(|latest| ledger.value(key, &latest)).transpose()?;
+            let fingerprints = crate::revoked_in(list.as_deref().unwrap_or_default()).unwrap_or_default();
+            self.revoked = Some(Arc::new(fingerprints.into_iter().filter_map(KeyPrint::of).collect()));
+        }
+        Ok(self.revoked.as_ref().is_some_and(|revoked| prints.iter().any(|print| revoked.contains(print))))
     }
 
     /// A transaction is judged once it has become a batch.

@@ -78,6 +78,8 @@ pub struct Machine {
     rights: AllRights,
     /// See [`Summary::revocations_changed_by`]. It has no row, and no outcome depends on it.
     revocations_changed_by: u64,
+    /// The list of revoked certificates, if it has been read from the ledger since it last changed. It has no row.
+    revoked: Option<Arc<std::collections::BTreeSet<crate::KeyPrint>>>,
     quotas: Quotas,
     usage: Usage,
     versions: Arc<Versions>,
@@ -151,6 +153,7 @@ impl Machine {
             leases: Leases::default(),
             rights: AllRights::default(),
             revocations_changed_by: 0,
+            revoked: None,
             quotas: Quotas::default(),
             usage: Usage::default(),
             versions: Arc::default(),
@@ -458,7 +461,7 @@ impl Machine {
                     self.set_rights(service, write.value.as_deref());
                 }
                 if key == crate::REVOKED_KEY {
-                    self.revocations_changed_by = self.position + 1;
+                    (self.revocations_changed_by, self.revoked) = (self.position + 1, None);
                 }
                 if key == crate::REQUEST_IDS_KEY && terms.rules >= Rules::Revisions {
                     let sizes = crate::RequestIdLimits::parse(write.value.as_deref().unwrap_or_default());

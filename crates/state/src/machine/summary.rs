@@ -41,7 +41,7 @@ impl Summary {
         self.rights.of(service)
     }
 
-    /// Whether the request touches only ordinary keys, and its author's own rights cover them. Then the machine
+    /// Whether the request has come directly, and touches only ordinary keys that its author's rights cover. Then the machine
     /// [would not deny it](Machine::denies). Of any other request only the machine can tell.
     pub fn plainly_allows(&self, request: &Request) -> bool {
         let rights = self.rights(&request.service);
@@ -50,6 +50,7 @@ impl Summary {
             write.named_lease().is_none() && may_write(write.key.as_deref().unwrap_or_default())
         };
         rights.write_any()
+            && request.forwarders.is_empty()
             && match &request.operation {
                 Operation::Append(batch) => {
                     batch.holding.is_none()

@@ -231,7 +231,14 @@ impl Machine {
         let (key, value) = (key.clone(), place.value.clone()?);
         let claim = Claim { key, value, ttl_ms: place.lock_ttl_ms, waiter, place_ttl_ms: lease.ttl_ms };
         let (service, forwarders) = (lease.owner()?.clone(), place.forwarders.clone());
-        let request = Request { service, forwarders, id, after: None, operation: Operation::Claim(claim) };
+        let request = Request {
+            service,
+            forwarders,
+            key_prints: Vec::new(),
+            id,
+            after: None,
+            operation: Operation::Claim(claim),
+        };
         Some((request, lease.renewal.serial))
     }
 }

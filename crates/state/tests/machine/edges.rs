@@ -13,7 +13,14 @@ fn tied(token: u64, write: Write) -> Operation {
 }
 
 fn request(id: RequestId, after: Option<u64>, operation: Operation) -> Request {
-    Request { service: ServiceName::root(), forwarders: Vec::new(), id, after, operation }
+    Request {
+        service: ServiceName::root(),
+        forwarders: Vec::new(),
+        key_prints: Vec::new(),
+        id,
+        after,
+        operation,
+    }
 }
 
 #[test]
@@ -129,12 +136,12 @@ fn a_follower_forwards_only_what_lies_under_its_prefix() {
         log.ask("root", append(put(key, rights)));
     }
     let may = |service, operation| log.machine.may_forward(&name(service), &operation);
-    assert_eq!(may("a", tied(1, put("a/k", ""))), Some(true));
-    assert_eq!(may("a", tied(2, put("a/k", ""))), Some(false));
-    assert_eq!(may("a", tied(1, put("b/k", ""))), Some(false));
+    assert!(may("a", tied(1, put("a/k", ""))));
+    assert!(!may("a", tied(2, put("a/k", ""))));
+    assert!(!may("a", tied(1, put("b/k", ""))));
     let (ended, unknown) = (|| Operation::Renew { token: 5 }, || Operation::Renew { token: 6 });
-    assert_eq!([may("a", ended()), may("writer", ended())], [Some(true), Some(false)]);
-    assert_eq!([may("a", unknown()), may("all", unknown())], [None, Some(true)]);
+    assert_eq!([may("a", ended()), may("writer", ended())], [true, false]);
+    assert_eq!([may("a", unknown()), may("all", unknown()), may("writer", unknown())], [true, true, false]);
 }
 
 #[test]

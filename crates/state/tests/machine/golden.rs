@@ -47,6 +47,7 @@ impl Workload {
         Command::Request(Request {
             service: name(self.pick(&["root", "root", "a", "a", "a", "b", "b", "b", "hub", "c"])),
             forwarders: Vec::from_iter((self.below(6) == 0).then(|| name("hub"))),
+            key_prints: Vec::new(),
             id: id(
                 self.issued_at.saturating_sub(self.below(16) / 15 * self.below(30)),
                 client,
@@ -250,9 +251,18 @@ fn golden_commands() {
             [acquire, Operation::Release { token: 200, force: flag }].map(request).map(Command::Request),
         );
     }
+    check_commands(&commands);
+}
+
+fn check_commands(commands: &[Command]) {
+    let key_prints = vec![KeyPrint(1), KeyPrint(300)];
+    let with_keys =
+        Command::Request(Request { key_prints, ..Request::append(id(200, 1, 300), vec![put("key", "")]) });
     quorumline_golden::check("commands", |page, version| {
-        for command in &commands {
-            page.add(command, command.encode_at(version));
+        for command in commands.iter().chain((version >= ClusterVersion::V3).then_some(&with_keys)) {
+            // A released version's page never changes.
+            let text = format!("{command:?}").replace(" key_prints: [],", "");
+            page.add(format_args!("{text}"), command.encode_at(version));
             assert_eq!(Command::decode(&command.encode_at(version)).as_ref(), Ok(command));
         }
     });

@@ -2,6 +2,7 @@
 
 mod chain;
 mod edges;
+mod forwarding;
 mod golden;
 mod granted;
 mod histories;
@@ -62,7 +63,14 @@ impl Log {
     fn ask(&mut self, service: &str, operation: Operation) -> Outcome {
         self.sequence += 1;
         let id = id(0, 0, self.sequence);
-        self.apply(&Request { service: name(service), forwarders: Vec::new(), id, after: None, operation })
+        self.apply(&Request {
+            service: name(service),
+            forwarders: Vec::new(),
+            key_prints: Vec::new(),
+            id,
+            after: None,
+            operation,
+        })
     }
 
     fn keys(&self) -> Vec<&str> {

@@ -150,7 +150,7 @@ fn only_an_admin_of_everything_sets_quotas() {
     for (service, rules) in [("writer", "write"), ("team", "admin .quotas/"), ("hub", "forward")] {
         log.ask("root", append(put(&format!(".rights/{service}"), rules)));
         let raise = append(put(".quotas/default", "live_bytes 9"));
-        assert_eq!(log.machine.may_forward(&name(service), &raise), Some(false));
+        assert!(!log.machine.may_forward(&name(service), &raise));
         assert_eq!(log.ask(service, raise), Outcome::Denied);
         assert_eq!(log.ask(service, delete(".quotas/default")), Outcome::Denied);
     }

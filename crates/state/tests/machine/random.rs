@@ -53,6 +53,7 @@ fn request() -> impl Strategy<Value = Request> {
         |(service, forwarder, issued_at, step, ordered, operation)| Request {
             service: name(service),
             forwarders: Vec::from_iter(forwarder.map(name)),
+            key_prints: Vec::new(),
             id: id(issued_at, 0, step * 40),
             after: ordered.then_some(step * 40 - 40),
             operation,

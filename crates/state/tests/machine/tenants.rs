@@ -7,7 +7,14 @@ use proptest::sample::select;
 use super::*;
 
 fn request(service: &str, id: RequestId, operation: Operation) -> Request {
-    Request { service: name(service), forwarders: Vec::new(), id, after: None, operation }
+    Request {
+        service: name(service),
+        forwarders: Vec::new(),
+        key_prints: Vec::new(),
+        id,
+        after: None,
+        operation,
+    }
 }
 
 fn grant(service: &str, rules: &str) -> Operation {

@@ -201,6 +201,7 @@ impl Load {
             follows: None,
             give_up_at: Some(env.now + PATIENCE),
             origin: Origin::Own,
+            forwarded_keys: Vec::new(),
         };
         self.clients[client].order(env, self.last_call, order);
     }

@@ -58,12 +58,14 @@ class Retain(_message.Message):
     def __init__(self, prefix: _Optional[str] = ..., bytes: _Optional[int] = ..., age_ms: _Optional[int] = ...) -> None: ...
 
 class StreamsRequest(_message.Message):
-    __slots__ = ("prefix", "forwards")
+    __slots__ = ("prefix", "forwards", "forwarded_for")
     PREFIX_FIELD_NUMBER: _ClassVar[int]
     FORWARDS_FIELD_NUMBER: _ClassVar[int]
+    FORWARDED_FOR_FIELD_NUMBER: _ClassVar[int]
     prefix: str
     forwards: int
-    def __init__(self, prefix: _Optional[str] = ..., forwards: _Optional[int] = ...) -> None: ...
+    forwarded_for: str
+    def __init__(self, prefix: _Optional[str] = ..., forwards: _Optional[int] = ..., forwarded_for: _Optional[str] = ...) -> None: ...
 
 class StreamsResponse(_message.Message):
     __slots__ = ("streams", "position")

@@ -23,7 +23,7 @@ class PipelineRequest(_message.Message):
     def __init__(self, calls: _Optional[_Iterable[_Union[Call, _Mapping]]] = ..., mark: _Optional[_Union[_read_pb2.Mark, _Mapping]] = ..., is_local: _Optional[bool] = ...) -> None: ...
 
 class Call(_message.Message):
-    __slots__ = ("tag", "append", "get", "read", "list", "query", "leases", "history", "streams", "backlog")
+    __slots__ = ("tag", "append", "get", "read", "list", "query", "leases", "history", "streams", "backlog", "forwarded_keys")
     TAG_FIELD_NUMBER: _ClassVar[int]
     APPEND_FIELD_NUMBER: _ClassVar[int]
     GET_FIELD_NUMBER: _ClassVar[int]
@@ -34,6 +34,7 @@ class Call(_message.Message):
     HISTORY_FIELD_NUMBER: _ClassVar[int]
     STREAMS_FIELD_NUMBER: _ClassVar[int]
     BACKLOG_FIELD_NUMBER: _ClassVar[int]
+    FORWARDED_KEYS_FIELD_NUMBER: _ClassVar[int]
     tag: int
     append: _append_pb2.AppendRequest
     get: _read_pb2.GetRequest
@@ -44,7 +45,8 @@ class Call(_message.Message):
     history: _history_pb2.HistoryRequest
     streams: _history_pb2.StreamsRequest
     backlog: bool
-    def __init__(self, tag: _Optional[int] = ..., append: _Optional[_Union[_append_pb2.AppendRequest, _Mapping]] = ..., get: _Optional[_Union[_read_pb2.GetRequest, _Mapping]] = ..., read: _Optional[_Union[_read_pb2.ReadRequest, _Mapping]] = ..., list: _Optional[_Union[_read_pb2.ListRequest, _Mapping]] = ..., query: _Optional[_Union[_txn_pb2.QueryRequest, _Mapping]] = ..., leases: _Optional[_Union[_lease_pb2.LeasesRequest, _Mapping]] = ..., history: _Optional[_Union[_history_pb2.HistoryRequest, _Mapping]] = ..., streams: _Optional[_Union[_history_pb2.StreamsRequest, _Mapping]] = ..., backlog: _Optional[bool] = ...) -> None: ...
+    forwarded_keys: _containers.RepeatedScalarFieldContainer[int]
+    def __init__(self, tag: _Optional[int] = ..., append: _Optional[_Union[_append_pb2.AppendRequest, _Mapping]] = ..., get: _Optional[_Union[_read_pb2.GetRequest, _Mapping]] = ..., read: _Optional[_Union[_read_pb2.ReadRequest, _Mapping]] = ..., list: _Optional[_Union[_read_pb2.ListRequest, _Mapping]] = ..., query: _Optional[_Union[_txn_pb2.QueryRequest, _Mapping]] = ..., leases: _Optional[_Union[_lease_pb2.LeasesRequest, _Mapping]] = ..., history: _Optional[_Union[_history_pb2.HistoryRequest, _Mapping]] = ..., streams: _Optional[_Union[_history_pb2.StreamsRequest, _Mapping]] = ..., backlog: _Optional[bool] = ..., forwarded_keys: _Optional[_Iterable[int]] = ...) -> None: ...
 
 class PipelineResponse(_message.Message):
     __slots__ = ("answers", "pulse", "mark", "members")

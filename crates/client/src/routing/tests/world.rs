@@ -165,7 +165,14 @@ impl World {
         // The router is given IDs from 1, as the Go and Python ones make them.
         let follows = (id > 0 && self.ordered).then_some(id);
         let give_up_at = self.patience_ms.map(|patience| Duration::from_millis(self.now + patience));
-        let order = Order { request, pinned: None, follows, give_up_at, origin: self.origin };
+        let order = Order {
+            request,
+            pinned: None,
+            follows,
+            give_up_at,
+            origin: self.origin,
+            forwarded_keys: Vec::new(),
+        };
         self.router.handle_order(self.time(), id + 1, order);
     }
 

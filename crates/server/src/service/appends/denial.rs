@@ -12,6 +12,9 @@ use crate::errors;
 
 /// The error for a request that `machine` denies.
 pub fn explain(machine: &Machine, request: &Request) -> Error {
+    if let Some(follower) = machine.barred_forwarder(request) {
+        return errors::denied(format!("not written: {follower} may not forward this append"));
+    }
     let (service, rights) = (&request.service, machine.rights(&request.service));
     let lacks = lacking_right(&rights, &request.operation);
     errors::denied(format!("not written: {service} lacks {lacks}"))

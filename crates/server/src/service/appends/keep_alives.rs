@@ -10,11 +10,13 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use quorumline_api::append_request::Operation;
-use quorumline_api::{AppendRequest, AppendResponse, Error, KeepAlive};
+use quorumline_api::{AppendRequest, AppendResponse, Code, Error, KeepAlive};
 use quorumline_replica::Urgency;
 use quorumline_state::limits::KEEP_ALIVE_LEASES_MAX;
-use quorumline_state::{LeaseId, Machine, ServiceName};
+use quorumline_state::{KeyPrint, LeaseId, Machine, ServiceName};
+use tokio::runtime::Handle;
 use tokio::sync::oneshot;
+use tokio::task::coop::consume_budget;
 use tokio::time::timeout;
 
 use super::ids::Ids;
@@ -28,9 +30,12 @@ pub struct KeepAlives {
     role: Arc<dyn Role>,
     ids: Arc<Ids>,
     barriers: Arc<Barriers>,
-    /// By the caller's service, and whom it forwards for. A key is present while a task serves it.
-    groups: Mutex<HashMap<(ServiceName, String), Option<Gathered>>>,
+    /// A group is present while a task serves it.
+    groups: Mutex<HashMap<Group, Option<Gathered>>>,
 }
+
+/// The caller's service, whom it forwards for, and their keys.
+type Group = (ServiceName, String, Vec<KeyPrint>);
 
 struct Gathered {
     /// The first. The command takes its share of the lane.
@@ -70,7 +75,7 @@ impl KeepAlives {
     }
 
     pub fn add(self: &Arc<Self>, caller: &Caller, forwarded_for: String, ids: Vec<i64>, reply: Reply) {
-        let key = (caller.service.clone(), forwarded_for);
+        let key = (caller.service.clone(), forwarded_for, caller.key_prints());
         let own = Gathered { caller: caller.clone(), replies: vec![(ids.len(), reply)], ids };
         let mut groups = self.groups.lock();
         let full = match groups.entry(key.clone()) {
@@ -91,7 +96,7 @@ impl KeepAlives {
         full.into_iter().for_each(|full| drop(self.submit(&key.1, full)));
     }
 
-    async fn serve(self: Arc<Self>, key: (ServiceName, String)) {
+    async fn serve(self: Arc<Self>, key: Group) {
         loop {
             let gathered = {
                 let mut groups = self.groups.lock();
@@ -123,11 +128,12 @@ impl KeepAlives {
             || with_machine(self.role.store(), |machine| self.answer_if_untimed(machine, &path, ids)).ok()?;
         look()?;
         timeout(KEEP_ALIVE_GATHERING, self.barriers.pass()).await.ok()?.ok()?;
-        look()
+        look().filter(|_| caller.check_key().is_ok())
     }
 
     fn answer_if_untimed(&self, machine: &Machine, path: &Path, ids: &[i64]) -> Option<AppendResponse> {
-        path.authorize(machine, &quorumline_state::Operation::KeepAlive { ids: Vec::new() }).ok()?;
+        let unsigned = ids.iter().map(|id| id.cast_unsigned()).collect();
+        path.authorize(machine, &quorumline_state::Operation::KeepAlive { ids: unsigned }).ok()?;
         let rights = machine.rights(&path.author);
         let ttls_ms = ids.iter().map(|id| {
             let id = LeaseId::Granted(id.cast_unsigned());
@@ -143,13 +149,20 @@ impl KeepAlives {
 
     /// The receiver ends when it has been answered.
     fn submit(
-        &self,
+        self: &Arc<Self>,
         forwarded_for: &str,
         Gathered { caller, ids, replies }: Gathered,
     ) -> oneshot::Receiver<()> {
         let (answered, receiver) = oneshot::channel();
+        let (all, runtime, path) = (self.clone(), Handle::current(), forwarded_for.to_owned());
+        let joined = Gathered { caller: caller.clone(), ids: ids.clone(), replies };
         let reply: Reply = Box::new(move |result| {
-            share_out(replies, &result);
+            match result {
+                Err(error) if error.code() == Code::Denied && joined.replies.len() > 1 => {
+                    runtime.spawn(async move { all.submit_apart(&path, joined).await });
+                }
+                result => share_out(joined.replies, &result),
+            }
             drop(answered);
         });
         let mut append = AppendRequest {
@@ -160,6 +173,20 @@ impl KeepAlives {
         let reply = self.ids.fill_in(&mut append.id, reply);
         self.role.append(&caller, append, Urgency::Fresh, reply);
         receiver
+    }
+
+    /// One lease that a follower may not forward gets a command denied, and must not cost the other callers their renewals.
+    async fn submit_apart(
+        self: &Arc<Self>,
+        forwarded_for: &str,
+        Gathered { caller, ids, replies }: Gathered,
+    ) {
+        let mut ids = ids.into_iter();
+        for (count, reply) in replies {
+            let (ids, replies) = (ids.by_ref().take(count).collect(), vec![(count, reply)]);
+            drop(self.submit(forwarded_for, Gathered { caller: caller.clone(), ids, replies }));
+            consume_budget().await;
+        }
     }
 }
 

@@ -58,7 +58,7 @@ impl Appends {
     /// Appends of one caller are submitted in the order of these calls, except that a rollback first reads the keys.
     pub fn start(&self, caller: &Caller, mut append: AppendRequest, urgency: Urgency, reply: Reply) {
         let reply = counting::count(caller, &append, reply);
-        if let Err(error) = self.role.check_can_submit() {
+        if let Err(error) = self.role.check_can_submit().and_then(|()| caller.check_key()) {
             return reply(Err(error));
         }
         if let Some(ids) = keep_alives::take_ids(&mut append) {

@@ -5,13 +5,13 @@
 //! author's rights, and among the author's request IDs. So nobody gains a follower's rights, and a retry may take any
 //! other path.
 //!
-//! The request names them all, so that they are judged again at its position in the log. But the replica has
+//! The request names them all, and their keys, so that they are judged again at its position in the log. But the replica has
 //! authenticated only the last. What a flood in another's name uses up, of the lane and of the table of request IDs,
 //! is taken from that follower first.
 
 use quorumline_api::{Code, Error};
 use quorumline_replica::Writer;
-use quorumline_state::{Machine, Operation, ServiceName};
+use quorumline_state::{Machine, Operation, Rights, ServiceName};
 
 use crate::errors;
 use crate::limits::FORWARDS_MAX;
@@ -67,10 +67,27 @@ impl Path {
 
     /// Fails unless every follower on the path has the right to forward this operation.
     pub fn authorize(&self, machine: &Machine, operation: &Operation) -> Result<(), Error> {
-        self.followers.iter().try_for_each(|follower| match machine.may_forward(follower, operation) {
-            Some(true) if machine.may_speak_for(follower, &self.author, operation) => Ok(()),
-            Some(_) => Err(errors::denied(format!("not written: {follower} may not forward this append"))),
-            None => Err(errors::unavailable("not yet as far as the lease that the append names")),
+        self.check_followers("forward this call", |follower| {
+            machine.may_forward(follower, operation)
+                && machine.may_speak_for(follower, &self.author, operation)
         })
+    }
+
+    /// The author's rights, for a call that any right allows.
+    pub fn authors_rights(&self, machine: &Machine) -> Result<Rights, Error> {
+        let rights = Some(machine.rights(&self.author)).filter(|rights| !rights.is_empty());
+        rights.ok_or_else(|| errors::denied(format!("{} has no rights", self.author)))
+    }
+
+    /// Fails unless every follower's rights pass this test of what the answer shows. To leave something out for a follower's
+    /// sake would tell the author that it does not exist.
+    pub fn check_readers(&self, machine: &Machine, may_read: impl Fn(&Rights) -> bool) -> Result<(), Error> {
+        self.check_followers("read all that this call shows", |it| may_read(&machine.rights(it)))
+    }
+
+    fn check_followers(&self, act: &str, may: impl Fn(&ServiceName) -> bool) -> Result<(), Error> {
+        let barred = self.followers.iter().find(|follower| !may(follower));
+        barred
+            .map_or(Ok(()), |follower| Err(errors::denied(format!("the follower {follower} may not {act}"))))
     }
 }

@@ -103,8 +103,14 @@ pub fn request(service: ServiceName, append: AppendRequest) -> Result<(Request, 
         }
         Some(Lease::Release(token)) => Operation::Release { token, force: append.force },
     };
-    let request =
-        Request { service, forwarders: Vec::new(), id, after: unless_zero(append.after), operation };
+    let request = Request {
+        service,
+        forwarders: Vec::new(),
+        key_prints: Vec::new(),
+        id,
+        after: unless_zero(append.after),
+        operation,
+    };
     request.validate().map_err(invalid)?;
     Ok((request, question))
 }

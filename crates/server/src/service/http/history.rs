@@ -134,7 +134,7 @@ pub async fn streams(
     InQuery(StreamsOptions { prefix }): InQuery<StreamsOptions>,
     _: NoBody,
 ) -> Answered {
-    let found = service.reads.streams(&caller, StreamsRequest { prefix, forwards: 0 }).await?;
+    let found = service.reads.streams(&caller, StreamsRequest { prefix, ..Default::default() }).await?;
     let body = json!({ "streams": found.streams, "position": found.position });
     Ok((Extension(Shown(found.position)), Json(body)).into_response())
 }

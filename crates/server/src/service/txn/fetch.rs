@@ -15,8 +15,8 @@ use quorumline_storage::store::{self, Query, ReadError, Store};
 
 use super::outline::{Outline, Read};
 use crate::limits::{
-    READ_TURN, RESPONSE_ENTRIES_MAX, RESULT_ENTRY_OVERHEAD_BYTES, RESULTS_BYTES_MAX, SHORT_READ_ENTRIES_MAX,
-    SHORT_READ_TURN,
+    MARKED_RESULTS_BYTES_MAX, READ_TURN, RESPONSE_ENTRIES_MAX, RESULT_ENTRY_OVERHEAD_BYTES,
+    RESULTS_BYTES_MAX, SHORT_READ_ENTRIES_MAX, SHORT_READ_TURN,
 };
 use crate::port::Caller;
 use crate::service::pages::to_api_with_meta;
@@ -79,7 +79,25 @@ pub async fn fetch(
         caller.meter.handle_outbound(done.encoded_len());
         *result = done;
     }
+    fit_in_message(outline, txn);
     Ok(())
+}
+
+/// Leaves the last entries to the next pages, if need be. Each operation can have a `next_key` and a `last_key`, and at the
+/// longest those alone nearly fill a message.
+fn fit_in_message(outline: &Outline, txn: &mut TxnResult) {
+    let mut bytes = txn.encoded_len();
+    if bytes <= MARKED_RESULTS_BYTES_MAX {
+        return;
+    }
+    for (_, result) in outline.reads(txn).into_iter().rev() {
+        while bytes > MARKED_RESULTS_BYTES_MAX
+            && let Some(entry) = result.entries.pop()
+        {
+            bytes -= result.next_key.len() + entry.encoded_len() - entry.key_bytes().len();
+            result.next_key = Bytes::copy_from_slice(entry.key_bytes());
+        }
+    }
 }
 
 pub fn withhold_unreadable(outline: &Outline, txn: &mut TxnResult, rights: &Rights) {

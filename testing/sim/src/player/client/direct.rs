@@ -26,7 +26,7 @@ impl Direct {
     pub fn handle_order(&mut self, call: CallId, order: Order) -> Output {
         self.open.insert(call, order.give_up_at.unwrap_or(Time::MAX));
         let (tag, backlog) = (call << u16::BITS | 1, self.marking == Marking::Backlog);
-        let calls = vec![Call { tag, backlog, request: Some(order.request) }];
+        let calls = vec![Call { tag, backlog, request: Some(order.request), ..Call::default() }];
         Output::Send { replica: 0, message: PipelineRequest { calls, ..Default::default() } }
     }
 

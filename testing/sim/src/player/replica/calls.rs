@@ -33,6 +33,7 @@ pub fn request(append: AppendRequest) -> Request {
         service: ServiceName::root(),
         id: RequestId { client: ClientId { issued_at: id.born, nonce: id.client }, sequence: id.sequence },
         forwarders: Vec::new(),
+        key_prints: Vec::new(),
         after: None,
         operation: Operation::Append(batch),
     }
