@@ -48,8 +48,7 @@ func New(config Config) (*Client, error) {
 			return nil, errorf(ErrInvalid, "the address %q is not of the form host:port", address)
 		}
 	}
-	security := new(security)
-	secure(security, config.TLS)
+	security, watchFiles := newSecurity(config.TLS)
 	ctx, stop := context.WithCancelCause(context.Background())
 	c := &Client{
 		driver:   newDriver(ctx, addresses, config.Session),
@@ -62,7 +61,7 @@ func New(config Config) (*Client, error) {
 		c.patience = routing.Never
 	}
 	c.running.Go(c.driver.run)
-	c.running.Go(func() { watchFiles(ctx, security, config.TLS) })
+	c.running.Go(func() { watchFiles(ctx) })
 	for _, replica := range diallingOrder(len(config.Addresses)) {
 		c.running.Go(func() { (&link{c.driver, replica, security, limits.ConnectionPatience}).run(ctx) })
 	}

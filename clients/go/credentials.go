@@ -5,11 +5,13 @@ import (
 	"context"
 	"crypto/tls"
 	"crypto/x509"
+	"encoding/pem"
 	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
 	"runtime"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -62,48 +64,87 @@ func load(folder string) (config *tls.Config, files [3]string, err error) {
 		}
 	}
 	for index, name := range names {
-		pem, err := os.ReadFile(filepath.Join(folder, name))
+		text, err := os.ReadFile(filepath.Join(folder, name))
 		if err != nil {
 			return nil, files, err
-		} else if !bytes.Contains(pem, []byte("-----BEGIN")) {
+		} else if !bytes.Contains(text, []byte("-----BEGIN")) {
 			return nil, files, fmt.Errorf("%s is not PEM in UTF-8: convert DER, PKCS #12 or UTF-16 first", name)
-		} else if index == 2 && bytes.Contains(pem, []byte("ENCRYPTED")) {
+		} else if index == 2 && bytes.Contains(text, []byte("ENCRYPTED")) {
 			return nil, files, fmt.Errorf("%s is encrypted with a passphrase: remove that with `openssl pkey`", name)
 		}
 		// A PEM parser skips the block after a byte order mark in silence.
-		files[index] = string(bytes.ReplaceAll(pem, []byte("\uFEFF"), nil))
+		files[index] = string(bytes.ReplaceAll(text, []byte("\uFEFF"), nil))
 	}
 	identity, err := tls.X509KeyPair([]byte(files[1]), []byte(files[2]))
 	if err != nil {
 		return nil, files, err
 	}
-	roots := x509.NewCertPool()
-	if !roots.AppendCertsFromPEM([]byte(files[0])) {
+	roots, authorities := x509.NewCertPool(), trusted(files[0])
+	if len(authorities) == 0 {
 		return nil, files, errors.New(names[0] + " holds no certificate")
+	}
+	for _, authority := range authorities {
+		roots.AddCert(authority)
 	}
 	return &tls.Config{Certificates: []tls.Certificate{identity}, RootCAs: roots}, files, nil
 }
 
-// security holds the credentials for new connections.
-type security = atomic.Pointer[credentials.TransportCredentials]
+// trusted returns the authorities that the text says to trust. One that directly follows a certificate that it has
+// issued only completes that one's chain. Trusting it would admit every other intermediate, such as a withdrawn one.
+func trusted(text string) (authorities []*x509.Certificate) {
+	var lastIssuer []byte
+	for block, rest := pem.Decode([]byte(text)); block != nil; block, rest = pem.Decode(rest) {
+		certificate, err := x509.ParseCertificate(block.Bytes)
+		if err != nil {
+			continue
+		}
+		if !bytes.Equal(certificate.RawSubject, lastIssuer) {
+			authorities = append(authorities, certificate)
+		}
+		if lastIssuer = certificate.RawIssuer; bytes.Equal(lastIssuer, certificate.RawSubject) {
+			lastIssuer = nil
+		}
+	}
+	return authorities
+}
 
-func secure(current *security, config *tls.Config) {
+// security holds the credentials for new connections.
+type security = atomic.Pointer[identity]
+
+type identity struct {
+	credentials.TransportCredentials
+	trust context.Context // Ends when one of the authorities is withdrawn.
+}
+
+func secure(trust context.Context, current *security, config *tls.Config) {
 	chosen := insecure.NewCredentials()
 	if config != nil {
 		chosen = credentials.NewTLS(config)
 	}
-	current.Store(&chosen)
+	current.Store(&identity{chosen, trust})
 }
 
-// watchFiles keeps current up with the folder that config came from, if any, until ctx ends.
-func watchFiles(ctx context.Context, current *security, config *tls.Config) {
-	found, _ := origins.Load(weak.Make(config))
-	inUse, isLoaded := found.(origin)
-	for isLoaded && rest(ctx, limits.CredentialsInterval) {
-		if fresh, files, err := load(inUse.folder); err == nil && files != inUse.files {
+// newSecurity also returns a function that keeps it up with the folder that config came from, if any, until ctx ends.
+func newSecurity(config *tls.Config) (current *security, watchFiles func(ctx context.Context)) {
+	current = new(security)
+	trust, withdraw := context.WithCancel(context.Background())
+	secure(trust, current, config)
+	return current, func(ctx context.Context) {
+		found, _ := origins.Load(weak.Make(config))
+		inUse, isLoaded := found.(origin)
+		for isLoaded && rest(ctx, limits.CredentialsInterval) {
+			fresh, files, err := load(inUse.folder)
+			if err != nil || files == inUse.files {
+				continue
+			}
+			kept := trusted(files[0])
+			if slices.ContainsFunc(trusted(inUse.files[0]), func(old *x509.Certificate) bool { return !slices.ContainsFunc(kept, old.Equal) }) {
+				withdraw()
+				trust, withdraw = context.WithCancel(context.Background())
+			}
 			renewed := config.Clone()
 			renewed.Certificates, renewed.RootCAs, inUse.files = fresh.Certificates, fresh.RootCAs, files
-			secure(current, renewed)
+			secure(trust, current, renewed)
 		}
 	}
 }

@@ -26,6 +26,7 @@ var (
 	errHandshake = errors.New("no answer to the handshake")
 	errOvertaken = errors.New("a later handshake was answered first")
 	errRenewed   = errors.New("it has new credentials")
+	errWithdrawn = errors.New("an authority is no longer trusted")
 	errStranded  = errors.New("another replica serves at this address")
 )
 
@@ -40,7 +41,7 @@ type link struct {
 // connection is one socket to one replica, and the sending half of its pipeline.
 type connection struct {
 	channel     *grpc.ClientConn
-	credentials *credentials.TransportCredentials
+	credentials *identity
 	hangUp      context.CancelCauseFunc
 	woken       chan struct{}
 	peer        string              // The address that the name led to.
@@ -95,13 +96,14 @@ func (l *link) connect(ctx context.Context, use func(context.Context, *connectio
 func (l *link) serve(ctx context.Context, socket net.Conn, use func(context.Context, *connection) error) error {
 	defer socket.Close()
 	current := l.security.Load()
-	channel, err := channelOver(socket, l.driver.address(l.replica), *current)
+	channel, err := channelOver(socket, l.driver.address(l.replica), current.TransportCredentials)
 	if err != nil {
 		return err
 	}
 	defer channel.Close()
 	ctx, hangUp := context.WithCancelCause(ctx)
 	defer hangUp(nil)
+	defer context.AfterFunc(current.trust, func() { hangUp(errWithdrawn) })()
 	err = use(ctx, &connection{channel: channel, credentials: current, peer: socket.RemoteAddr().String(), hangUp: hangUp, woken: make(chan struct{}, 1)})
 	return cmp.Or(context.Cause(ctx), err)
 }

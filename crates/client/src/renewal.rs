@@ -8,7 +8,8 @@ use crate::limits::CREDENTIALS_INTERVAL;
 use crate::shared::Shared;
 use crate::{Config, Credentials, Error};
 
-/// Switches to new credentials. Each connection stays open until its replacement has been opened.
+/// Switches to new credentials. Each connection stays open until its replacement has been opened, unless they lack one
+/// of its authorities.
 pub(crate) fn renew(shared: &Shared, credentials: Credentials) -> Result<(), Error> {
     let mut current = shared.current.lock();
     let renewed = Config { credentials: Some(credentials), ..current.clone() };

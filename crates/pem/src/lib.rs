@@ -11,6 +11,7 @@ use rustls::crypto::ring::sign::any_supported_type;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, pem::PemObject};
 use rustls::server::ParsedCertificate;
 use rustls::sign::SigningKey;
+use x509_parser::parse_x509_certificate;
 
 #[derive(Debug, thiserror::Error)]
 #[error("{0}")]
@@ -123,6 +124,20 @@ pub fn certificates(text: &str) -> Result<Vec<CertificateDer<'static>>, Unusable
         _ => "it holds no certificate",
     };
     Err(Unusable(problem.into()))
+}
+
+/// The authorities that the text says to trust. One that directly follows a certificate that it has issued only completes
+/// that one's chain, for programs that need a root. Trusting it would admit every other intermediate, such as a withdrawn one.
+pub fn trusted(text: &str) -> Result<Vec<CertificateDer<'static>>, Unusable> {
+    let (mut all, mut last_issuer) = (certificates(text)?, None);
+    all.retain(|der| {
+        let Ok((_, it)) = parse_x509_certificate(der) else { return true };
+        let (subject, issuer) = (it.subject().as_raw(), it.issuer().as_raw());
+        let is_trusted = last_issuer.as_deref() != Some(subject);
+        last_issuer = (issuer != subject).then(|| issuer.to_vec());
+        is_trusted
+    });
+    Ok(all)
 }
 
 /// A key in PKCS #8, PKCS #1 or SEC 1.

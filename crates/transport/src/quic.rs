@@ -114,7 +114,7 @@ impl Tls {
         let key = PrivateKeyDer::from_pem_slice(credentials.key.as_bytes())
             .map_err(|_| CertificateError::Pem("key"))?;
         let mut roots = rustls::RootCertStore::empty();
-        for root in quorumline_pem::certificates(&credentials.authority)? {
+        for root in quorumline_pem::trusted(&credentials.authority)? {
             roots.add(root)?;
         }
         let roots = Arc::new(roots);

@@ -1,7 +1,9 @@
 """A service's certificate and key, and how a running client keeps up with their files."""
 
 import asyncio
+import re
 import ssl
+from collections.abc import Callable
 from contextlib import suppress
 from dataclasses import dataclass, field
 from os import PathLike
@@ -37,7 +39,7 @@ class Credentials:
             ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT).load_cert_chain(paths[1], paths[2], password="")
         except ssl.SSLError as error:
             raise Invalid(f"{paths[1]} and {paths[2]} are not a certificate and its key: {error}") from error
-        if b"-----BEGIN CERTIFICATE-----" not in loaded.authority:
+        if not _trusted(loaded.authority):
             raise Invalid(f"{paths[0]} holds no certificate")
         object.__setattr__(loaded, "folder", folder)
         return loaded
@@ -58,15 +60,43 @@ def _read(path: Path) -> bytes:
     return pem.replace(b"\xef\xbb\xbf", b"")
 
 
+def _trusted(pem: bytes) -> list[bytes]:
+    """The authorities that the text says to trust.
+
+    One that directly follows a certificate that it has issued only completes that one's chain. Trusting it
+    would admit every other intermediate, such as a withdrawn one.
+    """
+    authorities, last_issuer = [], None
+    for block in re.findall(rb"-----BEGIN CERTIFICATE-----.*?-----END CERTIFICATE-----", pem, re.DOTALL):
+        parser = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+        with suppress(ssl.SSLError, ValueError):
+            parser.load_verify_locations(cadata=block.decode("ascii"))
+            # It describes only what may sign others.
+            names = [(each["subject"], each["issuer"]) for each in parser.get_ca_certs()]
+            subject, issuer = names[0] if names else ((), ())
+            if subject != last_issuer:
+                authorities.append(block)
+            last_issuer = issuer if issuer != subject else None
+    return authorities
+
+
 class Security:
     """The credentials for new connections."""
 
-    def __init__(self, credentials: Credentials | None) -> None:
+    def __init__(self, credentials: Credentials | None, handle_withdrawal: Callable[[], None]) -> None:
+        """`handle_withdrawal` is called when the files stop trusting an authority."""
+        self._handle_withdrawal = handle_withdrawal
+        self._authorities: list[bytes] = []
         self._take_up(credentials)
 
     def _take_up(self, files: Credentials | None) -> None:
-        self._files = files
-        self.tls = files and grpc.ssl_channel_credentials(files.authority, files.key, files.certificate)
+        earlier, kept = self._authorities, _trusted(files.authority) if files else []
+        if files and not kept:
+            raise Invalid("the credentials' authority holds no certificate")
+        self._files, self._authorities = files, kept
+        self.tls = files and grpc.ssl_channel_credentials(b"\n".join(kept), files.key, files.certificate)
+        if not set(kept).issuperset(earlier):
+            self._handle_withdrawal()
 
     async def watch(self) -> None:
         """Keeps up with the folder. Unusable files, such as half of a new pair, change nothing."""

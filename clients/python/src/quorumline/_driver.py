@@ -94,7 +94,7 @@ class Driver:
 
         self._addresses = addresses
         self._roster = Roster()
-        self._security = Security(credentials)
+        self._security = Security(credentials, self._hang_up_all)
         self._troubles = ["no answer yet"] * len(addresses)
         self._timer: asyncio.TimerHandle | None = None
         self._woken = False
@@ -186,6 +186,10 @@ class Driver:
     def hang_up(self, replica: int) -> None:
         self._listeners[replica].cancel()
         self._show(replica, None)
+
+    def _hang_up_all(self) -> None:
+        for listener in self._listeners.values():
+            listener.cancel()
 
     def trouble(self) -> str:
         """Our best account of why nothing is being answered."""

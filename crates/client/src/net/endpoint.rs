@@ -5,7 +5,7 @@
 use std::{io, sync::Arc};
 
 use hyper_util::rt::TokioIo;
-use rustls::pki_types::{PrivateKeyDer, ServerName, pem::PemObject};
+use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName, pem::PemObject};
 use rustls::{ClientConfig, RootCertStore, crypto::CryptoProvider};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio_rustls::TlsConnector;
@@ -26,6 +26,7 @@ const HTTP2: &[u8] = b"h2";
 pub struct Endpoint {
     http: tonic::transport::Endpoint,
     tls: Option<(TlsConnector, ServerName<'static>)>,
+    trusted: Arc<[CertificateDer<'static>]>,
 }
 
 impl Endpoint {
@@ -39,7 +40,7 @@ impl Endpoint {
             })?
             .initial_stream_window_size(STREAM_WINDOW_BYTES)
             .initial_connection_window_size(CONNECTION_WINDOW_BYTES);
-        Some(Self { http, tls: None })
+        Some(Self { http, tls: None, trusted: Arc::default() })
     }
 
     pub fn with_tls(self, credentials: &Credentials) -> Result<Self, AnyError> {
@@ -47,7 +48,8 @@ impl Endpoint {
         let provider =
             CryptoProvider::get_default().cloned().unwrap_or_else(quorumline_transport::crypto_provider);
         let mut authorities = RootCertStore::empty();
-        authorities.add_parsable_certificates(quorumline_pem::certificates(&credentials.authority)?);
+        let trusted: Arc<[_]> = quorumline_pem::trusted(&credentials.authority)?.into();
+        authorities.add_parsable_certificates(trusted.iter().cloned());
         let mut config = ClientConfig::builder_with_provider(provider)
             .with_safe_default_protocol_versions()?
             .with_root_certificates(authorities)
@@ -59,7 +61,11 @@ impl Endpoint {
         let host = self.http.uri().host().unwrap_or_default().trim_matches(['[', ']']);
         let tls = Some((Arc::new(config).into(), ServerName::try_from(host)?.to_owned()));
         let origin = format!("https://{}", self.address()).parse()?;
-        Ok(Self { http: self.http.origin(origin), tls })
+        Ok(Self { http: self.http.origin(origin), tls, trusted })
+    }
+
+    pub fn trusts_all_of(&self, earlier: &Self) -> bool {
+        earlier.trusted.iter().all(|authority| self.trusted.contains(authority))
     }
 
     pub fn address(&self) -> &str {

@@ -28,6 +28,7 @@ use tonic::{Streaming, metadata::MetadataValue, transport::Channel};
 use super::endpoint::{AnyError, Endpoint, Socket};
 use super::history::History;
 use super::input::{Connection, Input};
+use super::trust::WhileTrusted;
 use crate::Source;
 use crate::limits::{CONNECTION_PATIENCE, CROWDED_PAUSE_MAX, REDIAL, STRANDED_PAUSE_MAX, backoff};
 
@@ -232,6 +233,7 @@ impl Link {
     }
 
     async fn open(&self, endpoint: Endpoint, socket: impl Socket) -> Result<Opened, AnyError> {
+        let socket = WhileTrusted::new(socket, endpoint.clone(), self.endpoint.clone());
         let channel = endpoint.channel_over(socket).await?;
 
         let began = Instant::now();

@@ -7,3 +7,4 @@ pub mod feed;
 pub mod history;
 pub mod input;
 pub mod link;
+mod trust;

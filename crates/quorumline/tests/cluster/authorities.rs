@@ -116,6 +116,35 @@ async fn a_signing_request_gets_the_name_that_the_signer_gives() {
     );
 }
 
+/// The second folder lists the root first, and the first intermediate too, as an organisation's bundle may.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_move_to_another_intermediate_of_one_root_withdraws_the_old_certificates() {
+    let desk = Cluster::found(1, &["init"]);
+    desk.shell(&format!(
+        "{} mkdir org/next; cat org/root.pem org/ca/authority.pem >org/next/authority.pem
+         openssl req -x509 -newkey rsa:2048 -nodes -keyout org/next/authority.key -subj /CN=Next \
+             -CA org/root.pem -CAkey org/root.key >>org/next/authority.pem",
+        organisation("openssl genrsa 2048")
+    ));
+    let org = desk.dir().join("org").display().to_string();
+    let cluster = Cluster::found(1, &["init", "--authority", &format!("{org}/ca")]).started().await;
+    cluster.shell(&format!(
+        "quorumline new-authority --cluster . --out next --authority {org}/next
+         cp -r root old; cp next/authority/authority.pem old; openssl x509 -in {org}/ca/authority.pem >>old/service.pem"
+    ));
+    let old = client_with(&cluster, "old", cluster.address(0));
+    old.append(Append::new().value("before")).await.unwrap();
+
+    cluster.shell(
+        "cp next/authority/new.pem next/authority/authority.pem
+         quorumline recertify --config r0/config.toml --cluster next; quorumline certify root --cluster next --out root",
+    );
+    client_with(&cluster, "root", cluster.address(0)).append(Append::new().value("after")).await.unwrap();
+    let mut append = cluster.command(["append", "stolen", "--credentials", "old", "--timeout", "3s"]);
+    refuse(append.current_dir(cluster.dir()), "no replica could be reached");
+    until_refused(&old, "").await;
+}
+
 /// Release 0.1.0 wrote no `cluster.toml`, and dates from 1975 to 4096.
 #[tokio::test(flavor = "multi_thread")]
 async fn a_cluster_with_endless_certificates_moves_to_short_ones_while_it_runs() {

@@ -1,10 +1,13 @@
 //! Lifetimes and revocation, as `docs/certificates.md` describes them.
 
 use std::fs;
+use std::ops::Range;
+use std::time::Duration;
 
 use quorumline_api::CertificateView;
 use quorumline_client::Consistency::Stale;
 use quorumline_client::{Append, Client, Config, Credentials};
+use quorumline_transport::unix_time;
 use rcgen::{CertificateParams, Issuer, KeyPair, date_time_ymd};
 
 use crate::follower::Follower;
@@ -95,9 +98,8 @@ async fn a_callers_certificate_is_reported_before_it_expires_and_then_loses_its_
     until_refused(&web, "expired").await;
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn a_caller_whose_intermediate_has_expired_is_told_so() {
-    let cluster = Cluster::found(1, &["init"]);
+/// Gives root a certificate in the folder `signed`, from an intermediate that is valid over these seconds, counted from now.
+async fn sign_with_intermediate(cluster: &Cluster, seconds: Range<i64>) {
     let [root_key, middle_key, key] = [(); 3].map(|()| KeyPair::generate().unwrap());
     let [root, mut middle] = ["Root", "Middle"].map(|name| {
         let mut params = CertificateParams::default();
@@ -105,26 +107,47 @@ async fn a_caller_whose_intermediate_has_expired_is_told_so() {
         params.is_ca = rcgen::IsCa::Ca(rcgen::BasicConstraints::Unconstrained);
         params
     });
-    middle.not_after = date_time_ymd(2001, 1, 1);
+    cluster.shell(&format!("echo '{}' >>r0/tls/authority.pem", root.self_signed(&root_key).unwrap().pem()));
+    cluster.until_logged(0, "reloaded the client port").await;
+    [middle.not_before, middle.not_after] = [seconds.start, seconds.end]
+        .map(|after| date_time_ymd(1970, 1, 1) + Duration::from_secs((unix_time() + after) as u64));
     let mut leaf = CertificateParams::default();
-    let uri = format!("quorumline://{}/service/root", cluster_name(&cluster));
+    let uri = format!("quorumline://{}/service/root", cluster_name(cluster));
     leaf.subject_alt_names = vec![rcgen::SanType::URI(uri.try_into().unwrap())];
     let chain = [
         leaf.signed_by(&key, &Issuer::from_params(&middle, &middle_key)),
         middle.signed_by(&middle_key, &Issuer::from_params(&root, &root_key)),
     ];
     cluster.shell(&format!(
-        "cp -r root old; echo '{}' >>r0/tls/authority.pem; echo '{}' >old/service.pem; echo '{}' >old/service.key",
-        root.self_signed(&root_key).unwrap().pem(),
+        "cp -r root signed; echo '{}' >signed/service.pem; echo '{}' >signed/service.key",
         chain.map(|it| it.unwrap().pem()).concat(),
         key.serialize_pem()
     ));
-    let cluster = cluster.started().await;
-    until_refused(
-        &client_with(&cluster, "old", cluster.address(0)),
-        "an intermediate certificate has expired",
-    )
-    .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_callers_intermediate_is_reported_before_it_expires_and_then_loses_its_connection() {
+    let cluster = Cluster::start_secure(1).await;
+    sign_with_intermediate(&cluster, -3600..20).await;
+    let client = client_with(&cluster, "signed", cluster.address(0));
+    client.channel().await.unwrap();
+    until_refused(&client, "an intermediate certificate has expired").await;
+    let log = cluster.log(0);
+    let warning = log.lines().find(|line| line.contains("the caller certificate expires soon"));
+    assert!(warning.is_some_and(|line| line.contains("CN=Middle, which signed service root")), "{log}");
+}
+
+/// To a replica, a clock of its own that is behind looks the same. curl keeps its connection, as etcd's clients do.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_caller_that_was_denied_for_the_time_is_admitted_once_that_is_right() {
+    let cluster = Cluster::start_secure(1).await;
+    sign_with_intermediate(&cluster, 10..3600).await;
+    let statuses = cluster.shell(&format!(
+        "curl -sS --noproxy '*' --cacert root/authority.pem --cert signed/service.pem --key signed/service.key \
+             --rate 1/s -o 'answer#1' -w '%{{http_code}} ' -X PUT -d 1 'https://{}/v1/keys/[1-20]' || true",
+        cluster.address(0)
+    ));
+    assert!(statuses.starts_with("403") && statuses.trim_end().ends_with("200"), "{statuses}");
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -87,6 +87,7 @@ mod client {
         past::a_purged_value_reads_as_purged,
         past::a_stream_is_consumed_exactly_once,
         renewals::a_running_client_follows_its_files_to_a_new_authority,
+        renewals::a_running_client_leaves_a_node_whose_authority_it_no_longer_trusts,
         renewals::a_client_leaves_its_old_certificate_without_being_refused,
         sessions::every_answer_and_error_advances_the_session,
         sessions::the_bounds_of_the_log_advance_the_session,

@@ -1,8 +1,10 @@
 //! Clients take up renewed certificates while they run.
 
+use std::time::Duration;
+
 use serde_json::json;
 
-use crate::adapter::Language;
+use crate::adapter::{Language, put};
 use crate::harness::{Cluster, eventually};
 
 /// The new authority is an organisation's, with an intermediate and RSA. Unusable files come first.
@@ -28,10 +30,49 @@ pub async fn a_running_client_follows_its_files_to_a_new_authority(language: Lan
         "mkdir org; openssl req -x509 -newkey rsa:2048 -nodes -keyout root.key -subj /CN=Root -out org/ca.crt
          openssl req -x509 -newkey rsa:2048 -nodes -keyout org/tls.key -subj /CN=Issuing -CA org/ca.crt -CAkey root.key -out org/tls.crt
          quorumline new-authority --cluster . --out next --authority org; cp next/authority/new.pem next/authority/authority.pem
-         quorumline recertify --config r0/config.toml --cluster next; quorumline certify web --cluster next --out web",
+         quorumline recertify --config r0/config.toml --cluster next",
     );
     cluster.until_logged(0, "its authority is no longer trusted").await;
+    cluster.shell("quorumline certify web --cluster next --out web");
     write_and_see("with the new authority").await;
+}
+
+/// The replica stands for a thief, who keeps its key. Both authorities have one root, and the old one is in its chain.
+pub async fn a_running_client_leaves_a_node_whose_authority_it_no_longer_trusts(language: Language) {
+    let desk = Cluster::found(1, &["init"]);
+    desk.shell(
+        "openssl req -x509 -newkey rsa:2048 -nodes -keyout root.key -subj /CN=Root -out ca.crt
+         for name in old new; do
+             mkdir $name; cp ca.crt $name
+             openssl req -x509 -newkey rsa:2048 -nodes -keyout $name/tls.key -subj /CN=$name -CA ca.crt -CAkey root.key -out $name/tls.crt
+         done",
+    );
+    let org = desk.dir().display();
+    let cluster = Cluster::found(1, &["init", "--authority", &format!("{org}/old")]).started().await;
+    cluster.shell(&format!(
+        "quorumline certify web --cluster . --out web --lifetime 1h; quorumline rights set web --write web/
+         quorumline new-authority --cluster . --out next --authority {org}/new"
+    ));
+    let credentials = cluster.dir().join("web");
+    let mut web =
+        language.connect(json!({ "addresses": cluster.addresses(), "credentials": credentials })).await;
+    web.ok("subscribe", json!({ "prefix": "web/", "from": 1 })).await;
+    web.put("web/a", "before").await;
+    // The status names the caller that has used most of its life.
+    let until_connected = async |is_connected: bool| {
+        let is_shown = async || {
+            let shown = cluster.status(0).await?.certificates;
+            (shown.iter().any(|it| it.holder.starts_with("service web ")) == is_connected).then_some(())
+        };
+        eventually(&format!("the client has a connection: {is_connected}"), is_shown).await;
+    };
+    until_connected(true).await;
+
+    cluster.shell("cp next/authority/new.pem web/authority.pem");
+    until_connected(false).await;
+    let secret = put("web/a", "secret");
+    let sent = tokio::time::timeout(Duration::from_secs(5), web.append(secret)).await;
+    assert_eq!(cluster.shell("quorumline get web/a").trim(), "before", "{sent:?}");
 }
 
 /// Otherwise every connection would close at the same moment, when the old one expires. The files are a Kubernetes secret's.

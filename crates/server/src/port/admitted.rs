@@ -1,4 +1,4 @@
-//! The connections that have shown a service's certificate. Each is closed once its certificate would no longer be accepted.
+//! The connections that have shown a service's certificate. Each is closed once a new connection would get another verdict.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -31,15 +31,24 @@ struct Table {
 
 struct Shown {
     chain: Vec<CertificateDer<'static>>,
-    description: Description,
-    /// The verifier that has last accepted the chain.
-    verified_by: Mutex<Verifier>,
+    /// Of the certificate, and then of its intermediates.
+    descriptions: Vec<Description>,
+    /// The last verification of the chain, which holds until the verifier changes or one of the dates passes.
+    verified: Mutex<Verified>,
+    is_admitted: bool,
     withdrawn: CancellationToken,
+}
+
+struct Verified {
+    by: Verifier,
+    in_date: Vec<bool>,
+    is_accepted: bool,
 }
 
 /// One connection's row in the table, until this is dropped.
 pub struct Admission {
-    pub service: ServiceName,
+    /// A refusal here is one that may pass: when a clock is put right, for example.
+    pub service: Result<ServiceName, Unidentified>,
     pub withdrawn: CancellationToken,
     id: u64,
     table: Arc<Mutex<Table>>,
@@ -68,21 +77,25 @@ impl Admitted {
             }
             _ => return Err(Unidentified::ANONYMOUS),
         };
-        if chain.len() > 1 && description.is_valid_at(unix_time()) {
-            let verified = verifier.verify_client_cert(&chain[0], &chain[1..], UnixTime::now());
-            verified.map_err(|_| {
-                Unidentified("an intermediate certificate has expired, or the server's clock is wrong")
-            })?;
-        }
-        let (mut table, withdrawn) = (self.table.lock(), CancellationToken::new());
-        check(&description, &table.revoked)?;
-        let shown = Shown {
+        let holder = description.holder();
+        let intermediates = chain[1..].iter().filter_map(|der| Description::of(der)).map(|it| {
+            let subject = format!("{}, which signed {holder}", it.subject);
+            Description { subject, identity: None, names: Vec::new(), ..it }
+        });
+        let descriptions = Vec::from_iter([description].into_iter().chain(intermediates));
+        let verified =
+            Verified { by: verifier.clone(), in_date: vec![true; descriptions.len()], is_accepted: true };
+        let (revoked, withdrawn) = (self.table.lock().revoked.clone(), CancellationToken::new());
+        let mut shown = Shown {
             chain: chain.into(),
-            description,
-            verified_by: verifier.into(),
+            descriptions,
+            verified: verified.into(),
+            is_admitted: false,
             withdrawn: withdrawn.clone(),
         };
-        table.open.insert(id, Arc::new(shown));
+        let service = shown.judge(&verifier, &revoked).map(|()| service);
+        shown.is_admitted = service.is_ok();
+        self.table.lock().open.insert(id, Arc::new(shown));
         Ok(Admission { service, withdrawn, id, table: self.table.clone() })
     }
 
@@ -90,26 +103,20 @@ impl Admitted {
         self.table.lock().revoked = fingerprints;
     }
 
-    /// Withdraws each admission whose certificate is revoked, has expired, or is not trusted by `verifier`. Of the other
-    /// certificates, it returns the one that most needs renewing.
+    /// Withdraws each admission whose certificate is revoked, has expired, or is not trusted by `verifier`, and each refusal
+    /// whose reason is gone. Of the other certificates and their intermediates, it returns the one that most needs renewing.
     pub fn review(&self, verifier: &Verifier) -> Option<Description> {
         let (revoked, mut open) = {
             let table = self.table.lock();
             (table.revoked.clone(), Vec::from_iter(table.open.values().cloned()))
         };
         open.retain(|shown| {
-            let is_trusted = || {
-                Arc::ptr_eq(&std::mem::replace(&mut *shown.verified_by.lock(), verifier.clone()), verifier)
-                    || verifier
-                        .verify_client_cert(&shown.chain[0], &shown.chain[1..], UnixTime::now())
-                        .is_ok()
+            let reason = match (shown.judge(verifier, &revoked), shown.is_admitted) {
+                (Err(Unidentified(reason)), true) => reason,
+                (Ok(()), false) => "its certificate would now be accepted",
+                (_, is_admitted) => return is_admitted,
             };
-            let reason = match check(&shown.description, &revoked) {
-                Err(Unidentified(reason)) => reason,
-                Ok(()) if is_trusted() => return true,
-                Ok(()) => "its authority is no longer trusted",
-            };
-            info!(holder = shown.description.holder(), reason, "closing a client's connection");
+            info!(holder = shown.descriptions[0].holder(), reason, "closing a client's connection");
             shown.withdrawn.cancel();
             false
         });
@@ -117,23 +124,42 @@ impl Admitted {
         let calm = |it: &&Description| {
             (it.trouble(now).is_none(), (it.not_after - now) * 1000 / it.lifetime_seconds().max(1))
         };
-        open.iter().map(|shown| &shown.description).min_by_key(calm).cloned()
+        // An intermediate that is out of date is one that the chain does not need.
+        let in_use = open.iter().flat_map(|shown| &shown.descriptions).filter(|it| it.is_valid_at(now));
+        in_use.min_by_key(calm).cloned()
     }
 }
 
-fn check(certificate: &Description, revoked: &BTreeSet<String>) -> Result<(), Unidentified> {
-    if revoked.contains(&certificate.fingerprint) {
-        Err(Unidentified(REVOKED))
-    } else if !certificate.is_valid_at(unix_time()) {
-        Err(Unidentified("the service's certificate has expired, or the server's clock is wrong"))
-    } else {
-        Ok(())
+impl Shown {
+    fn judge(&self, verifier: &Verifier, revoked: &BTreeSet<String>) -> Result<(), Unidentified> {
+        if revoked.contains(&self.descriptions[0].fingerprint) {
+            return Err(Unidentified(REVOKED));
+        }
+        let now = UnixTime::now();
+        let in_date = Vec::from_iter(self.descriptions.iter().map(|it| it.is_valid_at(now.as_secs() as i64)));
+        if !in_date[0] {
+            return Err(Unidentified(
+                "the service's certificate has expired, or the server's clock is wrong",
+            ));
+        }
+        let mut verified = self.verified.lock();
+        if !Arc::ptr_eq(&verified.by, verifier) || verified.in_date != in_date {
+            let is_accepted = verifier.verify_client_cert(&self.chain[0], &self.chain[1..], now).is_ok();
+            *verified = Verified { by: verifier.clone(), in_date, is_accepted };
+        }
+        match (verified.is_accepted, verified.in_date.contains(&false)) {
+            (true, _) => Ok(()),
+            (false, true) => {
+                Err(Unidentified("an intermediate certificate has expired, or the server's clock is wrong"))
+            }
+            (false, false) => Err(Unidentified("its authority is no longer trusted")),
+        }
     }
 }
 
 impl Admission {
     pub fn fingerprint(&self) -> String {
-        self.table.lock().open[&self.id].description.fingerprint.clone()
+        self.table.lock().open[&self.id].descriptions[0].fingerprint.clone()
     }
 }
 

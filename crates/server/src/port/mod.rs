@@ -225,7 +225,7 @@ impl Port {
             }
             Some(tls) => {
                 let (stream, admission) = tls.accept(connection, socket).await?;
-                let service = admission.as_ref().map(|it| it.service.clone()).map_err(|reason| *reason);
+                let service = admission.as_ref().map_err(|reason| *reason).and_then(|it| it.service.clone());
                 let shown = stream.get_ref().1.peer_certificates().and_then(<[_]>::first);
                 if let (Err(Unidentified(reason)), Some(shown)) = (&service, shown) {
                     let holder = Description::of(shown).map(|it| it.holder()).unwrap_or_default();

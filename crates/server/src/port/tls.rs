@@ -114,7 +114,7 @@ fn check_is_acceptable(files: &Credentials) -> Result<()> {
 fn acceptor(files: &Credentials) -> Result<(TlsAcceptor, Verifier)> {
     let provider = quorumline_transport::crypto_provider();
     let mut authorities = RootCertStore::empty();
-    for authority in quorumline_pem::certificates(&files.authority)? {
+    for authority in quorumline_pem::trusted(&files.authority)? {
         authorities.add(authority)?;
     }
     let verifier = WebPkiClientVerifier::builder_with_provider(authorities.into(), provider.clone());

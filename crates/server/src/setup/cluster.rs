@@ -300,7 +300,7 @@ fn read_authority(folder: &Path) -> Result<(String, String)> {
     };
     let read = |name: &&str| anyhow::Ok(format!("{}\n", read_certificates(&folder.join(name))?.0.trim_end()));
     let trusted: String = certificates.iter().map(read).collect::<Result<_>>()?;
-    // This text is handed to every certificate holder, so it must contain no private key.
+    // This text may be handed to every certificate holder, so it must contain no private key.
     ensure!(
         !trusted.contains("PRIVATE KEY"),
         "the certificates in {} have a private key among them: move it to {key}",
@@ -312,6 +312,7 @@ fn read_authority(folder: &Path) -> Result<(String, String)> {
 fn supplied_authority(folder: &Path, cluster: &str, services_of: &str) -> Result<Authority> {
     let (trusted, key) = read_authority(folder)?;
     Authority::new(&trusted, &key, cluster, services_of)
+        .map(Authority::alone)
         .with_context(|| format!("cannot use {}", folder.display()))
 }
 

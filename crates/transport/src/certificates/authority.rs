@@ -37,7 +37,9 @@ pub struct Authority {
     /// Every authority that holders are to trust, this one among them.
     trusted: String,
     key: String,
-    /// This one's certificate and those above it, without the root.
+    /// This one's certificate and those above it.
+    chain: String,
+    /// The same without the root.
     intermediates: String,
     subject: Vec<u8>,
     key_id: Option<Vec<u8>>,
@@ -108,12 +110,18 @@ impl Authority {
             lifetime: LIFETIME_DEFAULT,
             trusted: trusted.into(),
             key: key.into(),
+            chain: chain.clone().map(|der| to_pem(der)).collect(),
             intermediates: chain.filter(|der| !is_root(der)).map(|der| to_pem(der)).collect(),
             subject: parsed.subject().as_raw().into(),
             key_id,
             not_after: parsed.validity().not_after.timestamp(),
             signer: signer.ok_or(NotAnAuthority("its kind of key is not supported"))?,
         })
+    }
+
+    /// Has holders trust this authority, and no other that came in one file with it.
+    pub fn alone(self) -> Self {
+        Self { trusted: self.chain.clone(), ..self }
     }
 
     /// What it issues from now on is valid for this long, or until the authority itself expires.

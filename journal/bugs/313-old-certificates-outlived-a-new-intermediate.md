@@ -1,0 +1,21 @@
+# 313: Old certificates outlived a move to a new intermediate
+
+**Found by** an independent tester (a model), on certificates and rights.
+
+**How it showed.** After all four steps of "A new authority", with a fresh intermediate of the same organisation, root's old certificate kept every right. Its holder only had to send the old intermediate along.
+
+**Cause.** `authority.pem` has the chain up to the root, and every certificate in it was a trust anchor. The same held at the peer port and in all three libraries, so a stolen `server.key` also stayed good.
+
+| option | why or why not |
+|---|---|
+| Write only the intermediate into the file | Files that exist stay unsafe, and Python's `ssl` and Node refuse a chain without its root. |
+| Trust no certificate that has issued another in the file | Nothing could then say "this intermediate, and its root too", which the move to certificates that the organisation signs needs. |
+| **Trust none that directly follows one that it has issued** | Chosen. That is the order in which the manual and `init` have always put a chain. |
+
+**Fix.** `quorumline_pem::trusted` has the rule for both ports and the Rust client, and Go and Python repeat it. A supplied authority is written out as its own chain alone, so neither the order of an organisation's bundle nor its other intermediates count.
+
+**A wrong guess.** Python's gRPC seemed to refuse a chain that ends at an intermediate, and a workaround was written. The refusals in its log were the wanted ones, after the withdrawal, and the test had failed for a malformed command of its own. The workaround was removed.
+
+**Cost.** Whoever relied on the root of such a chain must list it first before upgrading, which the changelog says. Other people's clients still trust the whole file.
+
+**Tests.** `a_move_to_another_intermediate_of_one_root_withdraws_the_old_certificates` failed before the fix. The test of [314](314-client-stayed-with-a-withdrawn-authority.md) covers the libraries.
