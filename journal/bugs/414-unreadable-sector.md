@@ -21,3 +21,6 @@ set aside only if a read fails too.
 
 **Test.** `a_file_that_the_disk_cannot_read_is_damaged` failed before. The WAL's part has no test of its own, since the test
 suites cannot make a real file unreadable.
+
+**What failed.** One more read was not enough: see [418](418-failed-reads-stopped-the-cluster.md), which also found a way to test
+the WAL's part.

@@ -16,6 +16,7 @@
 
 mod clock;
 pub mod config;
+mod decay;
 mod disk_calls;
 mod engine;
 mod errors;

@@ -17,6 +17,9 @@ pub const MEMORY_BYTES_DEFAULT: usize = 1024 * MIB;
 pub const MEMORY_BYTES_MIN: usize = 16 * MIB;
 /// How often the free space is measured, besides before a write.
 pub const SPACE_INTERVAL: Duration = Duration::from_millis(50);
+/// How long a file must stay unreadable to count as damaged, and how often it is tried meanwhile.
+pub const UNREADABLE_PATIENCE: Duration = Duration::from_secs(10);
+pub const UNREADABLE_INTERVAL: Duration = Duration::from_millis(250);
 
 /// Peers' datagrams that the replica loop has yet to see. More are dropped, as a network might.
 pub const INBOX_BYTES_MAX: usize = 32 * MIB;

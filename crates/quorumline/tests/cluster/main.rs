@@ -35,3 +35,4 @@ mod starting;
 mod traffic;
 mod transactions;
 mod tunnels;
+mod unreadable;

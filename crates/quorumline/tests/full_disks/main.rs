@@ -304,6 +304,30 @@ async fn a_damaged_store_gives_way_to_its_repair_on_a_disk_that_cannot_hold_both
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_damaged_store_does_not_give_way_to_an_older_state() {
+    let mut cramped = Cramped::start([3; 3]).await;
+    let keys = 0..diskfuls(1) / 2;
+    assert_eq!(send(&cramped.root, keys.clone(), large_value).await, []);
+    cramped.cluster.until_applied().await;
+    cramped.cluster.stop(2).await;
+    // So much that the WALs no longer reach back to the third's state.
+    assert_eq!(send(&cramped.root, keys, large_value).await, []);
+    for index in 0..2 {
+        cramped.cluster.stop(index).await;
+        cramped.disks[index].damage_store();
+    }
+    cramped.disks[0].take_all_but(disk_bytes() / 4);
+    cramped.disks.iter().for_each(|disk| disk.spawn(&mut cramped.cluster));
+    let has_tried_twice = async || {
+        let log = cramped.cluster.log(0);
+        assert!(!log.contains("deleting the damaged data"), "no running replica has what it held");
+        (log.matches("phase=State finished=false").count() >= 2).then_some(())
+    };
+    eventually("the older state does not fit", has_tried_twice).await;
+    assert!(cramped.disks[0].has("store.damaged"));
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn the_end_of_a_lease_has_room_for_the_deletes_of_its_keys() {
     let cramped = Cramped::start([1; 3]).await;
     let lease = cramped.root.acquire("lease", "", Duration::from_secs(3600)).await.unwrap();

@@ -52,6 +52,8 @@ pub struct SpaceStatus {
     pub are_disks_stalled: bool,
     /// The members whose disks were low when they last reported.
     pub low_disks: Vec<MemberId>,
+    /// The last slot that a peer's store has synced, as far as they have reported.
+    pub peers_slot: u64,
 }
 
 /// What one replica knows of its own disk and of its peers'.
@@ -463,6 +465,7 @@ impl Space {
             are_disks_full: terms.is_full(Purpose::Grow),
             are_disks_stalled: terms.is_stalled(),
             low_disks: others.chain(self.balance.free_space.is_low().then_some(me)).collect(),
+            peers_slot: self.reports.furthest(me).map_or(0, |(slot, _)| slot),
         }
     }
 }

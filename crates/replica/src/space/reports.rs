@@ -143,7 +143,7 @@ impl Reports {
         self.of_peers(now, me).any(|report| report.state_bytes.is_some() && report.slot > slot)
     }
 
-    fn furthest(&self, me: MemberId) -> Option<(u64, u64)> {
+    pub fn furthest(&self, me: MemberId) -> Option<(u64, u64)> {
         let peers = self.latest.values().filter(|(report, _)| report.member != me);
         peers.filter_map(|(report, _)| Some((report.slot, report.state_bytes?))).max()
     }

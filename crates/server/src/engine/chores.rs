@@ -89,8 +89,12 @@ pub fn watch_space(shared: &Shared, folder: &DataFolder) -> Result<(), Failure> 
         folder.note_removed(status.consensus.removed);
         let is_repaired =
             || status.is_serving() && status.consensus.voting && shared.store.status().durable_slot > 0;
-        // As at a start, never delete damaged files that may be the only copy of the log.
-        if has_damaged_parts && (status.state_lacks_space && folder.is_replicated() || is_repaired()) {
+        // Never delete damaged files that may be the only copy of some of the log. A lost anchor cannot say how far they went.
+        let is_surpassed = || {
+            let synced_slot = shared.anchor.lock().store_slot();
+            folder.is_replicated() && (status.space.peers_slot >= synced_slot || synced_slot == u64::MAX)
+        };
+        if has_damaged_parts && (status.state_lacks_space && is_surpassed() || is_repaired()) {
             folder.delete_damaged_parts()?;
             has_damaged_parts = false;
         }

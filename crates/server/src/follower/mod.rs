@@ -35,7 +35,7 @@ use quorumline_client::{Config, Session, Upstream};
 use quorumline_follower::limits::PREFIXES_MAX;
 use quorumline_follower::{Error, Follower, Prefixes};
 use quorumline_replica::Anchor;
-use quorumline_storage::disk::{RealDisk, make_durable};
+use quorumline_storage::disk::{RealDisk, has_decayed, make_durable};
 use quorumline_storage::store::{self, Store};
 use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep, timeout};
@@ -113,12 +113,14 @@ pub fn run(options: &Options) -> Result<()> {
         let outcome = runtime()?.block_on(serve(options, open));
         match outcome.as_ref().map_err(|error| error.downcast_ref()) {
             Err(Some(Error::Store(damage @ store::Error::Damaged { .. }))) => {
-                is_damaged = !disk.as_ref().is_some_and(|disk| damage.has_passed(&**disk));
+                is_damaged = match disk.as_deref().zip(damage.unreadable_file()) {
+                    Some((disk, file)) => crate::decay::is_lasting(disk, || has_decayed(disk, file))
+                        .with_context(|| format!("the disk of {} has failed", options.data_dir.display()))?,
+                    None => true,
+                };
                 if is_damaged {
                     warn!(%damage, "the copy is damaged: fetching it again");
                     folder::keep_damaged(&options.data_dir);
-                } else {
-                    warn!(%damage, "the file can be read again, so the copy is kept");
                 }
             }
             // Restart the service, because it caches pages of the old mirror, which lack the new prefixes or are wrong.

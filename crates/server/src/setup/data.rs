@@ -38,7 +38,7 @@ use super::restore::Backup;
 use super::tls::TlsFolder;
 use crate::config::Config;
 use crate::failure::{Failure, Forked};
-use crate::space;
+use crate::{decay, space};
 
 pub(super) const IDENTITY: &str = "identity";
 const FORKED: &str = "forked";
@@ -349,13 +349,20 @@ impl DataFolder {
             Wal::open(disk.clone(), wal::SEGMENT_BYTES).map(|opened| (disk, opened))
         };
         let mut opened = open();
-        let is_damage = |error: &&wal::OpenError| match error {
-            wal::OpenError::Damaged { .. } => true,
+        let is_damage = match &opened {
+            Err(wal::OpenError::Damaged { .. }) => true,
             // A write or a sync fails with the same error.
-            wal::OpenError::Io(error) if disk::is_decay(error) => self.has_decayed(WAL),
+            Err(wal::OpenError::Io(error)) if disk::is_decay(error) && self.has_decayed(WAL) => {
+                let is_lasting =
+                    decay::is_lasting(&self.root, || self.has_decayed(WAL)).map_err(Failure::from)?;
+                if !is_lasting {
+                    opened = open();
+                }
+                is_lasting
+            }
             _ => false,
         };
-        if let Some(damage) = opened.as_ref().err().filter(is_damage) {
+        if let Some(damage) = opened.as_ref().err().filter(|_| is_damage) {
             self.set_aside(config, WAL, &damage.to_string())?;
             opened = open();
         }
@@ -448,9 +455,11 @@ impl DataFolder {
 
     /// The Store that takes its place shares its sound files, so that the peers need send only the rest.
     pub fn set_store_aside(&self, config: &Config, damage: &store::Error) -> Result<()> {
-        if self.part(STORE).is_ok_and(|disk| damage.has_passed(&*disk)) {
-            tracing::warn!(%damage, "the file can be read again, so the Store is kept");
-            return Ok(());
+        if let Some(file) = damage.unreadable_file() {
+            let store = self.part(STORE).map_err(Failure::from)?;
+            if !decay::is_lasting(&self.root, || disk::has_decayed(&*store, file)).map_err(Failure::from)? {
+                return Ok(());
+            }
         }
         let aside = self.set_aside(config, STORE, &damage.to_string())?;
         let salvage = || {

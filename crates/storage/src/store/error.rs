@@ -6,7 +6,7 @@ use std::sync::Arc;
 use quorumline_state::Malformed;
 use quorumline_version::TooOld;
 
-use crate::disk::{self, Disk};
+use crate::disk;
 
 const UNREADABLE: &str = "the disk cannot read it";
 
@@ -63,10 +63,12 @@ impl Error {
         }
     }
 
-    /// Whether this damage was a failed read of a file that the disk now reads whole. The store can then be opened again.
-    /// Storage that replicas share may fail a read at all of them at once, and must not cost them all their stores.
-    pub fn has_passed(&self, disk: &dyn Disk) -> bool {
-        matches!(self, Self::Damaged { file, detail: UNREADABLE } if !disk::has_decayed(disk, file))
+    /// The file, if this damage is a read that failed, which may pass.
+    pub fn unreadable_file(&self) -> Option<&str> {
+        match self {
+            Self::Damaged { file, detail: UNREADABLE } => Some(file),
+            _ => None,
+        }
     }
 }
 

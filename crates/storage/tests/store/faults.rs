@@ -258,8 +258,9 @@ fn a_file_that_the_disk_cannot_read_is_damaged() {
             panic!("{kind} was read")
         };
         assert!(matches!(&damage, Error::Damaged { file, .. } if file.starts_with(kind)), "{damage}");
-        assert!(damage.has_passed(&spy));
+        let file = damage.unreadable_file().unwrap();
+        assert!(!quorumline_storage::disk::has_decayed(&spy, file));
         spy.before(Op::Read, kind, unreadable);
-        assert!(!damage.has_passed(&spy));
+        assert!(quorumline_storage::disk::has_decayed(&spy, file));
     }
 }

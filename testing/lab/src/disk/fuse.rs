@@ -222,6 +222,9 @@ impl Filesystem for Fuse {
         _: Option<LockOwner>,
         reply: ReplyData,
     ) {
+        if self.tree.lock().fails_reads {
+            return reply.error(Errno::EIO);
+        }
         let bytes = self.with_content(number, |content| content.read(offset..offset + u64::from(size)));
         answer!(reply, bytes, |bytes| reply.data(&bytes));
     }

@@ -96,6 +96,11 @@ impl Disk {
         self.tree.lock().refuses_writes = is_refusing;
     }
 
+    /// Fails each read that the page cache does not answer.
+    pub fn set_unreadable(&self, is_unreadable: bool) {
+        self.tree.lock().fails_reads = is_unreadable;
+    }
+
     pub fn used_bytes(&self) -> u64 {
         self.nodes().iter().filter_map(|(_, node)| node.content().ok()).map(|content| content.size()).sum()
     }

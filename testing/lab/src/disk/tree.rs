@@ -83,13 +83,21 @@ pub struct Tree {
     last_number: u64,
     unsynced: VecDeque<Change>,
     pub refuses_writes: bool,
+    pub fails_reads: bool,
 }
 
 impl Tree {
     pub fn new() -> Tree {
         let root = Arc::new(Node { number: INodeNo::ROOT, body: Body::Folder(Mutex::default()) });
         let known = HashMap::from([(root.number, (Arc::clone(&root), u64::MAX))]);
-        Tree { last_number: root.number.0, root, known, unsynced: VecDeque::new(), refuses_writes: false }
+        Tree {
+            last_number: root.number.0,
+            root,
+            known,
+            unsynced: VecDeque::new(),
+            refuses_writes: false,
+            fails_reads: false,
+        }
     }
 
     pub fn node(&self, number: INodeNo) -> Result<Arc<Node>, Errno> {

@@ -1,0 +1,39 @@
+//! Tells a file that has decayed from storage that is away.
+//!
+//! Both fail a read with the same error. Storage that replicas share can be away at all of them at once, and then none may
+//! give up its files, since nobody could send them again.
+
+use std::time::Instant;
+use std::{io, thread};
+
+use quorumline_storage::disk::{self, Disk};
+
+use crate::limits::{UNREADABLE_INTERVAL, UNREADABLE_PATIENCE};
+
+const PROBE: &str = "probe";
+
+/// Whether a file stays unreadable for some time, on a volume that works otherwise. Fails if the volume does not.
+pub fn is_lasting(volume: &dyn Disk, is_unreadable: impl Fn() -> bool) -> io::Result<bool> {
+    tracing::warn!(patience = ?UNREADABLE_PATIENCE, "a file cannot be read: waiting to see whether that passes");
+    let began = Instant::now();
+    while is_unreadable() {
+        if began.elapsed() >= UNREADABLE_PATIENCE {
+            // The volume may have come back only just now.
+            return probe(volume).map(|()| is_unreadable());
+        }
+        thread::sleep(UNREADABLE_INTERVAL);
+    }
+    tracing::info!("the file can be read again, so it is kept");
+    Ok(false)
+}
+
+/// A read alone could be answered from the page cache.
+fn probe(volume: &dyn Disk) -> io::Result<()> {
+    let outcome = volume.create(PROBE).and_then(|file| {
+        file.write_at(0, &[0])?;
+        file.sync()?;
+        file.read_at(0, &mut [0])
+    });
+    _ = volume.remove(PROBE);
+    outcome.or_else(|error| if disk::is_full(&error) { Ok(()) } else { Err(error) })
+}
