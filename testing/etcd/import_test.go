@@ -136,6 +136,66 @@ func TestImportOutlastsLeasesAndARestartOfEtcd(t *testing.T) {
 	require.Equal(t, contents(t, old), contents(t, moved))
 }
 
+func TestImportKeepsLongLeasesAndDropsEndedOnes(t *testing.T) {
+	t.Parallel()
+	for name, change := range map[string]func(*testing.T, *clientv3.Client, *clientv3.Client){
+		"long": func(t *testing.T, old, _ *clientv3.Client) {
+			must(old.Put(t.Context(), "licence", "x", clientv3.WithLease(must(old.Grant(t.Context(), 9_000_000_000))(t).ID)))(t)
+		},
+		"ended": func(t *testing.T, old, moved *clientv3.Client) {
+			ctx := t.Context()
+			lease := must(old.Grant(ctx, 3600))(t).ID
+			must(old.Put(ctx, "lock", "", clientv3.WithLease(lease)))(t)
+			await(t, "the lease is copied", func() error { return unless(must(moved.TimeToLive(ctx, lease))(t).TTL > 0, "it is not") })
+			must(old.Revoke(ctx, lease))(t)
+			await(t, "the copy has ended", func() error { return unless(must(moved.TimeToLive(ctx, lease))(t).TTL == -1, "it has not") })
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			from, to := start(t, cluster.Etcd, 1, 0), start(t, cluster.Quorumline, 1, 0)
+			old, moved := connect(t, from.Endpoint(0)), connect(t, to.Endpoint(0))
+			follow(t, from, to, func() { change(t, old, moved) })
+			require.Equal(t, contents(t, old), contents(t, moved))
+		})
+	}
+}
+
+func TestImportKeepsTheDeletesOfTheLastRevision(t *testing.T) {
+	t.Parallel()
+	for _, isCompacted := range []bool{false, true} {
+		from, to, ctx := start(t, cluster.Etcd, 1, 0), start(t, cluster.Quorumline, 1, 0), t.Context()
+		old, moved := connect(t, from.Endpoint(0)), connect(t, to.Endpoint(0))
+		for _, key := range []string{"a1", "a2", "b", "c"} {
+			must(old.Put(ctx, key, "x"))(t)
+		}
+		changes := []clientv3.Op{clientv3.OpDelete("a", clientv3.WithPrefix()), clientv3.OpDelete("c"), clientv3.OpPut("d", "x")}
+		last := must(old.Txn(ctx).Then(changes...).Commit())(t).Header.Revision
+		if isCompacted {
+			must(old.Compact(ctx, last, clientv3.WithCompactPhysical()))(t)
+		}
+		must(output(importCommand(t, from.Endpoint(0), to)))(t)
+		require.Equal(t, contents(t, old), contents(t, moved))
+		var events []string
+		for _, event := range (<-moved.Watch(patiently(t), "", clientv3.WithPrefix(), clientv3.WithRev(last))).Events {
+			events = append(events, fmt.Sprintf("%s %s", event.Type, event.Kv.Key))
+		}
+		require.Equal(t, []string{"DELETE a1", "DELETE a2", "DELETE c", "PUT d"}, events)
+	}
+}
+
+func TestImportShowsNoValueThatAKeyNeverHad(t *testing.T) {
+	t.Parallel()
+	from, to := start(t, cluster.Etcd, 1, 0), start(t, cluster.Quorumline, 1, 0)
+	old := connect(t, from.Endpoint(0))
+	must(old.Put(t.Context(), "key", "value 1"))(t)
+	must(old.Put(t.Context(), "key", "value 2"))(t)
+	must(output(importCommand(t, from.Endpoint(0), to)))(t)
+	history := must(output(exec.Command(cluster.Binary(), "history", "key", "--endpoints", to.Addresses())))(t)
+	for entry := range strings.SplitSeq(history, "\n") {
+		require.Contains(t, entry, "value ")
+	}
+}
+
 func TestImportRefusesWhatItCannotCopy(t *testing.T) {
 	t.Parallel()
 	from, to, ctx := start(t, cluster.Etcd, 1, 0), start(t, cluster.Quorumline, 1, 0), t.Context()

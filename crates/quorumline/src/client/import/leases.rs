@@ -5,11 +5,11 @@ use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
 use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
 use parking_lot::Mutex;
 use quorumline_client::{Client, Error, LeaseId};
-use quorumline_state::limits::{KEEP_ALIVE_LEASES_MAX, LONG_TTL_MS_MAX};
+use quorumline_state::limits::KEEP_ALIVE_LEASES_MAX;
 use tokio::time::{Instant, sleep};
 
 use super::source::Source;
@@ -48,15 +48,14 @@ impl<'a> Leases<'a> {
         self.held.lock().insert(id, Held { ttl, renew_at: Instant::now() });
     }
 
-    /// Makes sure that each of these leases has a copy, and says whether all are up to date. 0 stands for no lease.
+    /// Makes sure that each of these leases has a copy, and names one that is out of date. 0 stands for no lease.
     ///
     /// A client of etcd can use an ID again, with another time to live. The copy is then replaced, but only once its keys are gone.
-    pub async fn copy(&self, ids: impl IntoIterator<Item = i64>) -> Result<bool> {
-        let are_current = Cell::new(true);
+    pub async fn copy(&self, ids: impl IntoIterator<Item = i64>) -> Result<Option<LeaseId>> {
+        let outdated = Cell::new(None);
         for_each(ids.into_iter().filter(|id| *id != 0).map(LeaseId).collect(), async |id| {
             let ours = self.held.lock().get(&id).map(|held| held.ttl);
             let ttl = self.source.lease_ttl(id.0).await?.or(ours).unwrap_or(ENDED_TTL);
-            let ttl = ttl.min(Duration::from_millis(LONG_TTL_MS_MAX));
             if ours == Some(ttl) {
                 return Ok(());
             }
@@ -64,12 +63,12 @@ impl<'a> Leases<'a> {
                 self.client.grant_as(id, ttl).await?;
                 self.hold(id, ttl);
             } else {
-                are_current.set(false);
+                outdated.set(Some(id));
             }
             Ok(())
         })
         .await?;
-        Ok(are_current.get())
+        Ok(outdated.get())
     }
 
     /// A lease's keys must be deleted at the revision at which etcd deleted them.
@@ -88,12 +87,22 @@ impl<'a> Leases<'a> {
         }
     }
 
-    /// Copies the leases that have no key, revokes those that etcd no longer has, and says how many there are.
-    pub async fn match_source(&self) -> Result<usize> {
+    /// Revokes the copies that have no keys and no original, and returns etcd's leases. No change may be under way.
+    pub async fn revoke_ended(&self) -> Result<BTreeSet<i64>> {
         let live: BTreeSet<_> = self.source.lease_ids().await?.into_iter().collect();
         let ended = self.held.lock().keys().filter(|id| !live.contains(&id.0)).copied().collect();
         for_each(ended, async |id| self.revoke_if_unused(id).await.map(drop)).await?;
-        self.copy(live.iter().copied()).await?;
+        Ok(live)
+    }
+
+    /// Copies the leases that have no key, revokes those that etcd no longer has, and says how many there are.
+    pub async fn match_source(&self) -> Result<usize> {
+        let live = self.revoke_ended().await?;
+        if let Some(LeaseId(id)) = self.copy(live.iter().copied()).await? {
+            bail!(
+                "the lease {id:x} has another time to live in etcd. If a client has just granted it again, stop that client and run this again. Otherwise import into a new cluster"
+            );
+        }
         // Renew all leases, so that each holder has its whole time to live in which to switch to Quorumline.
         ensure!(self.renew(|_| true).await?, "an imported lease has expired. Run this again");
         Ok(live.len())

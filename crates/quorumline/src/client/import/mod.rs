@@ -2,10 +2,11 @@
 //! journal/etcd-import.md has the reasons.
 
 mod copy;
+mod last_deletes;
 mod leases;
 mod source;
 
-use std::{io::Write, pin::pin};
+use std::{io::Write, pin::pin, time::Duration};
 
 use anyhow::{Context, Result, ensure};
 use clap::Args;
@@ -13,6 +14,9 @@ use tokio::signal::unix::{SignalKind, signal};
 
 use self::{copy::Copier, leases::Leases, source::Source};
 use super::{exit::Unfinished, target::Target};
+
+/// How often an import that follows looks for leases that have ended. A watch does not show the end of one without keys.
+const ENDED_LEASES_CHECK: Duration = Duration::from_secs(5);
 
 #[derive(Args)]
 pub struct ImportCommand {
@@ -50,9 +54,14 @@ impl ImportCommand {
                 "Following etcd from revision {}. Stop its clients, and then press Ctrl-C.",
                 copier.revision
             );
+            let mut lease_checks = tokio::time::interval(ENDED_LEASES_CHECK);
             loop {
                 tokio::select! {
                     events = changes.next() => copier.apply(events?).await?,
+                    _ = lease_checks.tick() => {
+                        leases.revoke_ended().await?;
+                        lease_checks.reset();
+                    }
                     () = &mut stop => break,
                 }
             }

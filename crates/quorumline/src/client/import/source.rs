@@ -7,12 +7,12 @@ use bytes::Bytes;
 use clap::Args;
 use futures::{StreamExt, stream};
 use quorumline_client::Error;
-use quorumline_etcd::mvccpb::{Event, KeyValue};
+use quorumline_etcd::mvccpb::{Event, KeyValue, event::EventType};
 use quorumline_etcd::pb::{
     self, auth_client::AuthClient, kv_client::KvClient, lease_client::LeaseClient, watch_client::WatchClient,
     watch_request::RequestUnion,
 };
-use tokio::time::{Instant, sleep, timeout_at};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 use tonic::metadata::AsciiMetadataValue;
 use tonic::transport::{Certificate, Channel, ClientTlsConfig, Endpoint, Identity};
 use tonic::{Code, Request, Response, Status, Streaming};
@@ -25,6 +25,8 @@ const PAGE_KEYS_MIN: usize = 100;
 const PAGE_KEYS_MAX: usize = 10_000;
 /// etcd's tokens last five minutes by default.
 const TOKEN_AGE_MAX: Duration = Duration::from_secs(30);
+/// etcd sends a new watch its past events within a tenth of a second.
+const EVENTS_WAIT: Duration = Duration::from_secs(5);
 const RETRY_PAUSE: Duration = Duration::from_millis(200);
 
 #[derive(Args)]
@@ -107,7 +109,48 @@ impl Source {
     }
 
     pub fn changes_after(&self, revision: u64) -> Changes<'_> {
-        Changes { source: self, next_revision: revision.cast_signed() + 1, stream: None }
+        Changes {
+            source: self,
+            next_revision: revision.cast_signed() + 1,
+            with_previous: false,
+            stream: None,
+        }
+    }
+
+    /// The keys that this revision has deleted, each as it was before if etcd has not compacted that.
+    pub async fn deletes_at(&self, revision: u64) -> Result<Vec<Event>> {
+        if revision == 1 {
+            return Ok(Vec::new());
+        }
+        let mut changes = Changes { with_previous: true, ..self.changes_after(revision - 1) };
+        changes.stream = Some(changes.open().await?);
+        let (revision, deadline) = (revision.cast_signed(), Instant::now() + self.patience);
+        loop {
+            if let Ok(events) = timeout(EVENTS_WAIT, changes.next()).await {
+                let is_wanted = |event: &Event| {
+                    event.r#type() == EventType::Delete
+                        && event.kv.as_ref().is_some_and(|kv| kv.mod_revision == revision)
+                };
+                return Ok(events?.into_iter().filter(is_wanted).collect());
+            }
+            // A revision has no events only if it is the compaction point: a restore has made it, or an older etcd has
+            // dropped its deletes.
+            if self.value_at(&NUL, revision - 1).await?.is_none() {
+                return Ok(Vec::new());
+            }
+            ensure!(
+                Instant::now() < deadline,
+                "etcd's watch shows nothing of revision {revision}. Write any key in etcd, and run this again"
+            );
+        }
+    }
+
+    /// `None` if the revision is compacted. An absent key's value is empty.
+    pub async fn value_at(&self, key: &Bytes, revision: i64) -> Result<Option<Bytes>> {
+        match self.range(pb::RangeRequest { key: key.clone(), revision, ..Default::default() }).await {
+            Err(error) if error.to_string().ends_with("revision has been compacted") => Ok(None),
+            found => Ok(Some(found?.kvs.pop().unwrap_or_default().value)),
+        }
     }
 
     pub async fn lease_ids(&self) -> Result<Vec<i64>> {
@@ -217,6 +260,7 @@ pub fn key_after(key: &[u8]) -> Bytes {
 pub struct Changes<'a> {
     source: &'a Source,
     next_revision: i64,
+    with_previous: bool,
     stream: Option<Streaming<pb::WatchResponse>>,
 }
 
@@ -251,6 +295,7 @@ impl Changes<'_> {
             key: NUL,
             range_end: NUL,
             start_revision: self.next_revision,
+            prev_kv: self.with_previous,
             ..Default::default()
         };
         let create = pb::WatchRequest { request_union: Some(RequestUnion::CreateRequest(create)) };

@@ -1,0 +1,17 @@
+# 233: The import showed empty values that etcd never had
+
+**Found by** an independent tester (a model), on real processes of 0.2.0. `history` and `list --at` showed them.
+
+**Cause.** A key that had changed was first written empty, to give it its create revision. The compaction hides that from reads by revision, but not from reads by position or time.
+
+**Fix.** That first write has the key's present value. So a position within the import shows some of the imported keys, each with its imported value.
+If keys that were created together have outgrown one transaction, they get their first values from etcd.
+
+A replicated floor, below which no position can be read, would hide the import's steps altogether. It was not built: it needs a new command, and a way to every follower.
+
+**Cost.** A changed key's value is written twice. It was not timed.
+
+**Limit.** An empty value remains where etcd has compacted the true one, and no other can stand in: for keys that were created together and now have over 3.5 MiB,
+and for [the keys that the last revision deleted](211-import-hid-the-last-deletes.md) if etcd is compacted at that very revision.
+
+**Test.** `TestImportShowsNoValueThatAKeyNeverHad`.
