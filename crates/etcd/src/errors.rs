@@ -51,6 +51,7 @@ pub const UNHEALTHY: Failure = known(Unavailable, "etcdserver: unhealthy cluster
 pub const STOPPED: Failure = known(Unavailable, "etcdserver: server stopped");
 /// The only one after which a write may have taken effect.
 pub const TIMED_OUT: Failure = known(Unavailable, "etcdserver: request timed out");
+pub const DEADLINE: Failure = known(Code::DeadlineExceeded, "context deadline exceeded");
 pub const STREAM_SORTS: Failure = known(Unimplemented, "RangeStream does not support custom sort orders");
 pub const STREAM_FILTERS: Failure = known(Unimplemented, "RangeStream does not support revision filters");
 pub const SESSION_EXPIRED: Failure = known(Unknown, "mutex: session is expired");

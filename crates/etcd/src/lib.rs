@@ -23,7 +23,8 @@ mod wire;
 
 pub use errors::too_much_under_way;
 pub use generated::{etcdserverpb as pb, mvccpb, v3electionpb, v3lockpb};
-pub use node::{Batch, Cluster, Connect, Cursor, Entries, Held, Member, Node};
+pub use limits::DETACHED_RETRY_TIME;
+pub use node::{Batch, Cluster, Connect, Cursor, Detached, Entries, Held, Member, Node};
 pub use routes::{GRPC_PACKAGES, methods, router};
 pub use wire::Methods;
 

@@ -31,8 +31,15 @@ pub const LEASE_SECONDS_MIN: i64 = 2;
 pub const KEEP_ALIVE_GROUPS_MAX: usize = 4096;
 /// What such a group takes beyond its leases.
 pub const KEEP_ALIVE_OVERHEAD_BYTES: usize = 2 * KIB;
+/// How often a look-up of leases starts from its first page.
+pub const LOOK_UP_ATTEMPTS_MAX: usize = 5;
 /// The time to live of the lease that a lock or a campaign gets if it names none.
 pub const LOCK_LEASE_SECONDS: i64 = 60;
+/// For how long after it first read its key a call of a lock or an election tries again, if another call has written that key.
+pub const LOCK_RACE_TIME: Duration = Duration::from_secs(1);
+/// For how long a node tries to learn the outcome of a write whose call has ended, and to undo it.
+pub const DETACHED_RETRY_TIME: Duration = Duration::from_secs(24 * 60 * 60);
+pub const LEAVE_RETRY_PAUSE: Duration = Duration::from_millis(250);
 
 /// What a watch takes beyond its keys.
 pub const WATCH_OVERHEAD_BYTES: usize = 512;

@@ -2,16 +2,22 @@
 //!
 //! Both are a queue of the keys `NAME/LEASE`, in the order of their creation, and the first one holds the lock or leads. That is the
 //! recipe of etcd's client libraries too, so callers of either kind exclude each other.
+//!
+//! A write can commit minutes after its call has timed out, if this node is cut off. By then the caller may have called again
+//! elsewhere, with the same lease and so the same key. Therefore every write to a queue is conditional on the key being as its call
+//! has read it. And, unlike in etcd, every `Lock` and `Campaign` writes the key, and succeeds only while its own write is the latest.
 
 use std::sync::Arc;
 
 use bytes::Bytes;
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use quorumline_state::KeyRange;
+use tokio::sync::oneshot;
+use tokio::time::{Instant, sleep};
 use tonic::Code;
 
 use crate::errors::{self, Failure, Result};
-use crate::limits::LOCK_LEASE_SECONDS;
+use crate::limits::{DETACHED_RETRY_TIME, LEAVE_RETRY_PAUSE, LOCK_LEASE_SECONDS, LOCK_RACE_TIME};
 use crate::mvccpb::event::EventType;
 use crate::mvccpb::{Event, KeyValue};
 use crate::node::Node;
@@ -32,8 +38,7 @@ pub async fn lock(node: Arc<dyn Node>, LockRequest { name, lease }: LockRequest)
 }
 
 pub async fn unlock(node: Arc<dyn Node>, UnlockRequest { key }: UnlockRequest) -> Result<UnlockResponse> {
-    let deleted = kv::delete_range(node, DeleteRangeRequest { key, ..Default::default() }).await;
-    Ok(UnlockResponse { header: deleted.map_err(without_code)?.header })
+    Ok(UnlockResponse { header: release(&node, key, None).await.map_err(without_code)? })
 }
 
 pub async fn campaign(
@@ -53,7 +58,8 @@ pub async fn proclaim(
 ) -> Result<ProclaimResponse> {
     let LeaderKey { key, rev, lease, .. } = leader.ok_or(errors::NO_LEADER_KEY)?;
     let put = PutRequest { key: key.clone(), value, lease, ignore_lease: lease == 0, ..Default::default() };
-    let response = only_if(node, key, TargetUnion::CreateRevision(rev), Request::RequestPut(put)).await?;
+    let response =
+        only_if(&node, vec![was_created(&key, rev)], Request::RequestPut(put)).await.map_err(without_code)?;
     if response.succeeded {
         Ok(ProclaimResponse { header: response.header })
     } else {
@@ -63,7 +69,24 @@ pub async fn proclaim(
 
 pub async fn resign(node: Arc<dyn Node>, request: ResignRequest) -> Result<ResignResponse> {
     let LeaderKey { key, rev, .. } = request.leader.ok_or(errors::NO_LEADER_KEY)?;
-    Ok(ResignResponse { header: delete_if(node, key, TargetUnion::CreateRevision(rev)).await?.header })
+    Ok(ResignResponse { header: release(&node, key, Some(rev)).await.map_err(without_code)? })
+}
+
+/// Deletes the key that was created at this revision, or else the one that is there now.
+async fn release(node: &Arc<dyn Node>, key: Bytes, created: Option<i64>) -> Result<Option<ResponseHeader>> {
+    let mut seen = Seen::read(node, &key).await?;
+    let created = created.unwrap_or(seen.kv.create_revision);
+    loop {
+        let unchanged = vec![was_created(&key, created), was_written(&key, seen.kv.mod_revision)];
+        let response = only_if(node, unchanged, delete(&key)).await?;
+        if response.succeeded || seen.kv.create_revision != created {
+            return Ok(response.header);
+        }
+        match carry_out(node, [get(&key)]).await? {
+            (_, [Some(now)]) if now.create_revision == created => seen.update(now)?,
+            (header, _) => return Ok(header),
+        }
+    }
 }
 
 pub async fn leader(node: Arc<dyn Node>, request: LeaderRequest) -> Result<LeaderResponse> {
@@ -112,85 +135,143 @@ async fn wait_in_queue(
     }
     let suffix = format!("/{}{:x}", if lease < 0 { "-" } else { "" }, lease.unsigned_abs());
     let key = Bytes::from([name, suffix.as_bytes()].concat());
-    let put = PutRequest { key, value, lease, ..Default::default() };
+    let put = PutRequest { key: key.clone(), value, lease, ..Default::default() };
+    let mut place = join(node, name, put).await?;
+    // Any state that has the write will do, and the node's own store has one soonest.
+    let mut outlook = match look(node, name, &key, place.created, true).await {
+        Err(failure) if failure.code == Code::Unavailable => {
+            look(node, name, &key, place.created, false).await
+        }
+        outlook => outlook,
+    }?;
     loop {
-        // In a task, so that the place is given up even if the caller leaves before the put is answered.
-        let joining =
-            tokio::spawn(Place::take(node.clone(), end_of_queue(name, SortOrder::Ascend), put.clone()));
-        let (mut place, mut header, is_first) = joining.await.map_err(|_| errors::STOPPED)??;
-        if !is_first {
-            let now;
-            (header, now) = until_first(node, name, &place.own).await?;
-            if now.mod_revision != place.own.mod_revision {
-                place.is_kept = true;
-                continue;
+        let (header, [own, ahead]) = outlook;
+        let own = own.filter(|own| own.create_revision == place.created).ok_or(errors::SESSION_EXPIRED)?;
+        if let Some(ahead) = ahead {
+            let puts = puts_after(node, ahead.key, header.unwrap_or_default().revision);
+            tokio::select! {
+                deleted = puts.try_for_each(async |_| Ok(())) => deleted?,
+                () = node.stopping() => return Err(errors::STOPPED),
+            }
+        } else if own.mod_revision == place.written {
+            place.keep();
+            return Ok((header, own));
+        } else {
+            // Another call has written the key, and would delete it if it were given up. Its value is the newer one.
+            let put = PutRequest { key: key.clone(), lease, ignore_value: true, ..Default::default() };
+            if let Some(taken) = Place::take(node, put, &own, None).await? {
+                std::mem::replace(&mut place, taken).keep();
             }
         }
-        place.is_kept = true;
-        return Ok((header, place.own.clone()));
+        outlook = look(node, name, &key, place.created, false).await?;
     }
 }
 
-/// Returns the key as it is then.
-async fn until_first(
+async fn join(node: &Arc<dyn Node>, name: &[u8], put: PutRequest) -> Result<Place> {
+    let mut seen = Seen::read(node, &put.key).await?;
+    loop {
+        let [_, ahead] = match seen.kv.create_revision {
+            0 => [None, None],
+            created => look(node, name, &put.key, created, false).await?.1,
+        };
+        if let Some(place) = Place::take(node, put.clone(), &seen.kv, ahead).await? {
+            return Ok(place);
+        }
+        seen.update(Seen::read(node, &put.key).await?.kv)?;
+    }
+}
+
+/// Reads the caller's key, and the last of the queue that was created before `created`.
+async fn look(
     node: &Arc<dyn Node>,
     name: &[u8],
-    own: &KeyValue,
-) -> Result<(Option<ResponseHeader>, KeyValue)> {
-    let ahead = RangeRequest {
-        max_create_revision: own.create_revision - 1,
-        ..end_of_queue(name, SortOrder::Descend)
-    };
-    loop {
-        let (header, [now, ahead]) =
-            carry_out(node, [get(&own.key), Request::RequestRange(ahead.clone())]).await?;
-        let now =
-            now.filter(|now| now.create_revision == own.create_revision).ok_or(errors::SESSION_EXPIRED)?;
-        let Some(ahead) = ahead else { return Ok((header, now)) };
-        puts_after(node, ahead.key, header.unwrap_or_default().revision)
-            .try_for_each(async |_| Ok(()))
-            .await?;
+    key: &Bytes,
+    created: i64,
+    serializable: bool,
+) -> Result<(Option<ResponseHeader>, [Option<KeyValue>; 2])> {
+    let own = RangeRequest { key: key.clone(), ..Default::default() };
+    let ahead = RangeRequest { max_create_revision: created - 1, ..end_of_queue(name, SortOrder::Descend) };
+    carry_out(node, [own, ahead].map(|read| Request::RequestRange(RangeRequest { serializable, ..read })))
+        .await
+}
+
+/// The caller's key as its call has read it. An absent one has the revisions 0.
+struct Seen {
+    kv: KeyValue,
+    first_read_at: Instant,
+}
+
+impl Seen {
+    async fn read(node: &Arc<dyn Node>, key: &Bytes) -> Result<Self> {
+        let (_, [kv]) = carry_out(node, [get(key)]).await?;
+        Ok(Self { kv: kv.unwrap_or_default(), first_read_at: Instant::now() })
+    }
+
+    /// A call that has just lost a race tries again. One that was held up fails: its caller may have left unnoticed, and the
+    /// other write may be that of its next call.
+    fn update(&mut self, now: KeyValue) -> Result<()> {
+        if now.mod_revision != self.kv.mod_revision && self.first_read_at.elapsed() > LOCK_RACE_TIME {
+            return Err(errors::TIMED_OUT.because("not written: another call has changed the key meanwhile"));
+        }
+        self.kv = now;
+        Ok(())
     }
 }
 
-/// A caller's key in a queue. If the caller gives up, the key is deleted unless it has been written since.
-///
-/// The delete can commit minutes late, if this replica is cut off. By then the caller may have asked again elsewhere with the
-/// same lease, and hold the lock by this very key. So, unlike in etcd, every call writes the key, and succeeds only while its
-/// own write is the latest.
+/// A call's write of its key. If this is dropped, the key is deleted unless it has been written since.
 struct Place {
-    node: Arc<dyn Node>,
-    own: KeyValue,
-    is_kept: bool,
+    created: i64,
+    written: i64,
+    kept: oneshot::Sender<()>,
 }
 
 impl Place {
-    /// Joins the queue, and also returns whether this place is the first.
+    /// Writes the key, unless it is no longer as `before`, or the key `ahead` of it has gone.
     async fn take(
-        node: Arc<dyn Node>,
-        first: RangeRequest,
+        node: &Arc<dyn Node>,
         put: PutRequest,
-    ) -> Result<(Self, Option<ResponseHeader>, bool)> {
-        let read_own = get(&put.key);
-        let (header, [_, own, first]) =
-            carry_out(&node, [Request::RequestPut(put), read_own, Request::RequestRange(first)]).await?;
-        let own = own.ok_or(errors::SESSION_EXPIRED)?;
-        let is_first = first.is_none_or(|first| first.create_revision == own.create_revision);
+        before: &KeyValue,
+        ahead: Option<KeyValue>,
+    ) -> Result<Option<Self>> {
+        let (key, created) =
+            (put.key.clone(), Some(before.create_revision).filter(|revision| *revision != 0));
         // An earlier call may have told the caller that it holds the lock.
-        Ok((Self { node, is_kept: is_first && own.version > 1, own }, header, is_first))
+        let may_be_held = created.is_some() && ahead.is_none();
+        let mut unchanged = vec![was_written(&key, before.mod_revision)];
+        unchanged.extend(ahead.map(|ahead| was_created(&ahead.key, ahead.create_revision)));
+        let (sender, taken) = oneshot::channel();
+        let work = async move |node| match only_if(&node, unchanged, Request::RequestPut(put)).boxed().await {
+            Ok(TxnResponse { succeeded: true, header, .. }) => {
+                let (written, (kept, is_kept)) = (header.unwrap_or_default().revision, oneshot::channel());
+                drop(sender.send(Ok(Some(Self { created: created.unwrap_or(written), written, kept }))));
+                if !may_be_held && is_kept.await.is_err() {
+                    leave(&node, &key, written).boxed().await;
+                }
+            }
+            refused => drop(sender.send(refused.map(|_| None))),
+        };
+        node.detach(Box::new(|node| work(node).boxed()));
+        taken.await.map_err(|_| errors::TIMED_OUT)?
+    }
+
+    fn keep(self) {
+        _ = self.kept.send(());
     }
 }
 
-impl Drop for Place {
-    fn drop(&mut self) {
-        if let (false, Ok(runtime)) = (self.is_kept, tokio::runtime::Handle::try_current()) {
-            runtime.spawn(delete_if(
-                self.node.clone(),
-                self.own.key.clone(),
-                TargetUnion::ModRevision(self.own.mod_revision),
-            ));
-        }
+/// A key that stayed would block the queue for as long as its lease lives, so this outlasts an outage.
+async fn leave(node: &Arc<dyn Node>, key: &Bytes, written: i64) {
+    let deadline = Instant::now() + DETACHED_RETRY_TIME;
+    while let Err(failure) = only_if(node, vec![was_written(key, written)], delete(key)).await
+        && is_passing(&failure)
+        && Instant::now() < deadline
+    {
+        sleep(LEAVE_RETRY_PAUSE).await;
     }
+}
+
+fn delete(key: &Bytes) -> Request {
+    Request::RequestDeleteRange(DeleteRangeRequest { key: key.clone(), ..Default::default() })
 }
 
 fn get(key: &Bytes) -> Request {
@@ -227,26 +308,20 @@ async fn carry_out<const N: usize>(
     Ok((header, found))
 }
 
-async fn delete_if(node: Arc<dyn Node>, key: Bytes, revision: TargetUnion) -> Result<TxnResponse> {
-    only_if(
-        node,
-        key.clone(),
-        revision,
-        Request::RequestDeleteRange(DeleteRangeRequest { key, ..Default::default() }),
-    )
-    .await
+fn was_created(key: &Bytes, revision: i64) -> Compare {
+    let (target, target_union) = (CompareTarget::Create.into(), Some(TargetUnion::CreateRevision(revision)));
+    Compare { key: key.clone(), target, target_union, ..Default::default() }
 }
 
-async fn only_if(node: Arc<dyn Node>, key: Bytes, revision: TargetUnion, op: Request) -> Result<TxnResponse> {
-    let target = if matches!(revision, TargetUnion::ModRevision(_)) {
-        CompareTarget::Mod
-    } else {
-        CompareTarget::Create
-    };
-    let compare =
-        vec![Compare { key, target: target.into(), target_union: Some(revision), ..Default::default() }];
+fn was_written(key: &Bytes, revision: i64) -> Compare {
+    let (target, target_union) = (CompareTarget::Mod.into(), Some(TargetUnion::ModRevision(revision)));
+    Compare { key: key.clone(), target, target_union, ..Default::default() }
+}
+
+/// It reads nothing, since reads end with the caller's connection.
+async fn only_if(node: &Arc<dyn Node>, compare: Vec<Compare>, op: Request) -> Result<TxnResponse> {
     let success = vec![RequestOp { request: Some(op) }];
-    kv::txn(node, TxnRequest { compare, success, failure: Vec::new() }).await.map_err(without_code)
+    kv::txn(node.clone(), TxnRequest { compare, success, failure: Vec::new() }).await
 }
 
 /// The events of these keys after `revision`. The stream ends if they have been compacted, and the caller must then
@@ -268,8 +343,9 @@ fn puts_after(node: &Arc<dyn Node>, key: Bytes, revision: i64) -> Messages<KeyVa
 
 /// These services of etcd pass on only the text of an error. We keep the codes that tell a client to try again.
 fn without_code(failure: Failure) -> Failure {
-    match failure.code {
-        Code::Unavailable | Code::ResourceExhausted => failure,
-        _ => Failure { code: Code::Unknown, ..failure },
-    }
+    if is_passing(&failure) { failure } else { Failure { code: Code::Unknown, ..failure } }
+}
+
+fn is_passing(failure: &Failure) -> bool {
+    matches!(failure.code, Code::Unavailable | Code::ResourceExhausted)
 }

@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use axum::http::Extensions;
 use bytes::Bytes;
+use futures::future::BoxFuture;
 use quorumline_api::append_request::Operation;
 use quorumline_api::{
     AppendResponse, Entry, Error, LeasesRequest, LeasesResponse, QueryRequest, QueryResponse,
@@ -24,10 +25,16 @@ pub trait Connect: Send + Sync {
 /// Counts memory against the caller until it is dropped.
 pub type Held = Box<dyn Any + Send + Sync>;
 
+pub type Detached = Box<dyn FnOnce(Arc<dyn Node>) -> BoxFuture<'static, ()>>;
+
 #[tonic::async_trait]
 pub trait Node: Send + Sync {
     /// Takes effect at most once. etcd's clients never resend a write, so the node does, under a request ID of its own.
     async fn append(&self, operation: Operation) -> Result<AppendResponse, Error>;
+
+    /// Starts work that outlasts the call and its connection. A node that stops waits for it, as for an open call. The node that
+    /// it is given resends an append until the outcome is known, for up to [`crate::DETACHED_RETRY_TIME`].
+    fn detach(&self, work: Detached);
 
     async fn query(&self, request: QueryRequest) -> Result<QueryResponse, Error>;
 

@@ -59,13 +59,13 @@ pub fn methods(connect: Arc<dyn Connect>) -> Methods {
     all.unary("/etcdserverpb.Lease/LeaseTimeToLive", &paths, lease::time_to_live);
     all.unary("/etcdserverpb.Lease/LeaseLeases", &["lease/leases", "kv/lease/leases"], lease::list);
 
-    all.unary("/v3lockpb.Lock/Lock", &["lock/lock"], locks::lock);
-    all.unary("/v3lockpb.Lock/Unlock", &["lock/unlock"], locks::unlock);
-    all.unary("/v3electionpb.Election/Campaign", &["election/campaign"], locks::campaign);
+    all.unary_in_steps("/v3lockpb.Lock/Lock", &["lock/lock"], locks::lock);
+    all.unary_in_steps("/v3lockpb.Lock/Unlock", &["lock/unlock"], locks::unlock);
+    all.unary_in_steps("/v3electionpb.Election/Campaign", &["election/campaign"], locks::campaign);
     all.unary("/v3electionpb.Election/Proclaim", &["election/proclaim"], locks::proclaim);
     all.unary("/v3electionpb.Election/Leader", &["election/leader"], locks::leader);
     all.server_stream("/v3electionpb.Election/Observe", &["election/observe"], locks::observe);
-    all.unary("/v3electionpb.Election/Resign", &["election/resign"], locks::resign);
+    all.unary_in_steps("/v3electionpb.Election/Resign", &["election/resign"], locks::resign);
 
     all.unary_with_authority(
         "/etcdserverpb.Cluster/MemberList",

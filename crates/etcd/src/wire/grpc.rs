@@ -3,6 +3,7 @@
 use std::convert::Infallible;
 use std::marker::PhantomData;
 use std::task::Poll;
+use std::time::Duration;
 
 use axum::body::Body;
 use axum::http::HeaderMap;
@@ -37,6 +38,22 @@ pub async fn request<Q: Name + Default + 'static>(body: Body) -> Result<Q> {
 
 pub fn requests<Q: Name + Default + 'static>(body: Body) -> BoxStream<'static, Result<Q>> {
     decode(body).map_err(Failure::from).boxed()
+}
+
+/// How long the caller waits, if it has said so.
+pub fn patience(headers: &HeaderMap) -> Option<Duration> {
+    let text = headers.get("grpc-timeout")?.to_str().ok()?;
+    let (count, unit) = text.split_at(text.len().checked_sub(1)?);
+    let unit = match unit {
+        "H" => Duration::from_secs(3600),
+        "M" => Duration::from_secs(60),
+        "S" => Duration::from_secs(1),
+        "m" => Duration::from_millis(1),
+        "u" => Duration::from_micros(1),
+        "n" => Duration::from_nanos(1),
+        _ => return None,
+    };
+    unit.checked_mul(count.parse().ok()?)
 }
 
 pub fn respond<R: Message + 'static>(response: R) -> Response {

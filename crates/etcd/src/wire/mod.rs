@@ -5,6 +5,7 @@ mod json;
 
 use std::collections::HashMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use axum::Router;
 use axum::body::Body;
@@ -140,6 +141,25 @@ impl Methods {
         F: Future<Output = Result<R>> + Send + 'static,
     {
         self.unary_of_call(grpc, json, move |call, request| method(call.node, request));
+    }
+
+    /// For a method of several steps, which must take no more once its caller has given up. The caller's cancellation may not
+    /// get through, so the method also ends at the call's deadline.
+    pub(crate) fn unary_in_steps<Q, R, F>(
+        &mut self,
+        grpc: &str,
+        json: &[&str],
+        method: fn(Arc<dyn Node>, Q) -> F,
+    ) where
+        Q: Name + Default + 'static,
+        R: Name + 'static,
+        F: Future<Output = Result<R>> + Send + 'static,
+    {
+        self.unary_of_call(grpc, json, move |call, request| {
+            let patience = grpc::patience(&call.head.headers).unwrap_or(Duration::MAX);
+            tokio::time::timeout(patience, method(call.node, request))
+                .map(|it| it.unwrap_or(Err(errors::DEADLINE)))
+        });
     }
 
     /// For a method that also needs the host and port by which it was called.

@@ -7,18 +7,18 @@ use tokio::task::JoinHandle;
 use super::*;
 
 /// Gives the lock's key.
-fn lock(etcd: &Etcd, lease: i64) -> JoinHandle<Result<Bytes, Status>> {
+pub fn lock(etcd: &Etcd, lease: i64) -> JoinHandle<Result<Bytes, Status>> {
     let mut client = LockClient::new(etcd.0.clone());
     tokio::spawn(
         async move { Ok(client.lock(LockRequest { name: "l".into(), lease }).await?.into_inner().key) },
     )
 }
 
-async fn unlock(etcd: &Etcd, key: Bytes) {
+pub async fn unlock(etcd: &Etcd, key: Bytes) {
     LockClient::new(etcd.0.clone()).unlock(UnlockRequest { key }).await.unwrap();
 }
 
-async fn until_versions(etcd: &Etcd, sum: i64) {
+pub async fn until_versions(etcd: &Etcd, sum: i64) {
     let versions = async || etcd.range(range("l/")).await.kvs.iter().map(|kv| kv.version).sum::<i64>();
     eventually("the queue has changed", async || (versions().await == sum).then_some(())).await;
 }

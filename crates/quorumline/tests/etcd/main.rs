@@ -12,6 +12,7 @@ mod faults;
 mod gateway;
 mod history;
 mod kv;
+mod late_calls;
 mod leases;
 mod locks;
 mod watches;

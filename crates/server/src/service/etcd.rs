@@ -9,7 +9,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use quorumline_api::append_request::Operation;
 use quorumline_api::*;
-use quorumline_etcd::{Cluster, Connect, Cursor, Held, Methods, Node};
+use quorumline_etcd::{Cluster, Connect, Cursor, DETACHED_RETRY_TIME, Detached, Held, Methods, Node};
 use quorumline_replica::Urgency;
 use quorumline_state::{Level, Resource, Revisions, Scope};
 use quorumline_storage::store::{ReadError, Store};
@@ -21,7 +21,7 @@ use super::parts::Service;
 use super::role::{with_machine, with_summary};
 use super::subscriptions::gone_as_compacted;
 use crate::errors;
-use crate::limits::{CUT_OFF_FEED_MAX, ETCD_RETRY_TIME, RETRY_AFTER_MIN, STALE_WAIT_MAX};
+use crate::limits::{CUT_OFF_FEED_MAX, DRAIN_TIME_MAX, ETCD_RETRY_TIME, RETRY_AFTER_MIN, STALE_WAIT_MAX};
 use crate::port::Caller;
 
 pub fn routes(service: &Arc<Service>, has_tls: bool) -> (Methods, Router) {
@@ -48,7 +48,7 @@ struct Entrance(Arc<Shared>);
 
 impl Connect for Entrance {
     fn connect(&self, extensions: &Extensions) -> Result<Arc<dyn Node>, Error> {
-        Ok(Arc::new(Agent { shared: self.0.clone(), caller: Caller::of(extensions)? }))
+        Ok(Arc::new(Agent { shared: self.0.clone(), caller: Caller::of(extensions)?, is_detached: false }))
     }
 
     fn is_serving(&self) -> bool {
@@ -60,6 +60,8 @@ impl Connect for Entrance {
 struct Agent {
     shared: Arc<Shared>,
     caller: Caller,
+    /// See [`Node::detach`].
+    is_detached: bool,
 }
 
 impl Agent {
@@ -68,11 +70,16 @@ impl Agent {
     }
 
     /// Waits to try again, unless the first refusal was too long ago.
-    async fn back_off(&self, refusal: &Error, first_refused: &mut Option<Instant>) -> bool {
+    async fn back_off(&self, refusal: &Error, first_refused: &mut Option<Instant>, is_unknown: bool) -> bool {
         let pause = Duration::from_millis(refusal.retry_after_ms.into())
             .max(RETRY_AFTER_MIN)
             .mul_f64(rand::random_range(1.0..1.5));
-        first_refused.get_or_insert_with(Instant::now).elapsed() + pause < ETCD_RETRY_TIME
+        let waited = first_refused.get_or_insert_with(Instant::now).elapsed();
+        if self.is_detached && is_unknown {
+            Box::pin(sleep(pause.max(waited.min(ETCD_RETRY_TIME) / 8))).await;
+            return waited < DETACHED_RETRY_TIME;
+        }
+        waited + pause < ETCD_RETRY_TIME
             && Box::pin(self.service().shutdown.run_until_cancelled(sleep(pause))).await.is_some()
     }
 }
@@ -108,7 +115,7 @@ impl Node for Agent {
             if error.code() == Code::OutcomeUnknown {
                 unknown = Some(error.clone());
             }
-            if !(is_passing && self.back_off(&error, &mut first_refused).await) {
+            if !(is_passing && self.back_off(&error, &mut first_refused, unknown.is_some()).await) {
                 // A refusal says nothing of earlier attempts, so report an unknown outcome if there was one.
                 return Err(unknown.unwrap_or(error));
             }
@@ -119,6 +126,16 @@ impl Node for Agent {
                 id = appends.next_own_id();
             }
         }
+    }
+
+    fn detach(&self, work: Detached) {
+        let agent = Self { shared: self.shared.clone(), caller: self.caller.clone(), is_detached: true };
+        let (mut work, shutdown) = (work(Arc::new(agent)), self.service().shutdown.clone());
+        self.service().detached.spawn(async move {
+            if shutdown.run_until_cancelled(&mut work).await.is_none() {
+                _ = timeout(DRAIN_TIME_MAX, work).await;
+            }
+        });
     }
 
     /// Runs a query. On one connection, a stale read never goes back before an earlier answer, even one that came from

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use tokio_util::sync::CancellationToken;
+use tokio_util::task::TaskTracker;
 
 use super::access::Access;
 use super::appends::Appends;
@@ -33,6 +34,8 @@ pub struct Service {
     pub(super) waiters: Arc<Waiters>,
     /// Cancelled when the port stops accepting connections. Streams then end.
     pub(super) shutdown: CancellationToken,
+    /// Work that outlasts its call. A graceful stop waits for it.
+    pub(super) detached: TaskTracker,
 }
 
 impl Service {
@@ -80,6 +83,7 @@ impl Service {
             subscriptions,
             pipelines,
             shutdown,
+            detached: TaskTracker::new(),
         })
     }
 }

@@ -61,4 +61,6 @@ pub async fn serve(service: Arc<Service>, endpoint: Endpoint, role_routes: Route
     stop.run_until_cancelled(port.accept(endpoint.listener)).await;
     service.shutdown.cancel();
     port.drained().await;
+    service.detached.close();
+    service.detached.wait().await;
 }
