@@ -46,10 +46,11 @@ fn to_api(keys: Keys) -> api::Keys {
     api::Keys { kind: Some(kind) }
 }
 
-pub fn into_key_value(entry: Entry) -> KeyValue {
+/// `None` for a value that has been purged, whose key reads as deleted.
+pub fn into_key_value(entry: Entry) -> Option<KeyValue> {
     let metadata = metadata(&entry);
     let key = if entry.binary_key.is_empty() { entry.key.into() } else { entry.binary_key };
-    KeyValue { key, value: entry.value, ..metadata }
+    (!entry.deleted).then_some(KeyValue { key, value: entry.value, ..metadata })
 }
 
 /// A copy, because a slice would keep the entry's whole page alive.

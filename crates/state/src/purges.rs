@@ -3,7 +3,7 @@
 //! A purge is a delete with a mark, so followers learn of it from the log. The table is for a store that has skipped that
 //! entry, or has since been given files from before it: after a catch-up, a backfill or a restore.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 
@@ -27,6 +27,15 @@ impl Purges {
     /// Each key, and the position before which its values are to be erased.
     pub fn iter(&self) -> impl Iterator<Item = (&Bytes, u64)> {
         self.by_key.iter().map(|(key, (position, _))| (key, *position))
+    }
+
+    /// The keys that have been purged after this position, or `None` if some of them may have been forgotten.
+    pub fn since(&self, position: u64) -> Option<BTreeSet<Bytes>> {
+        if self.last <= position {
+            return Some(BTreeSet::new());
+        }
+        let later = self.iter().filter(|(_, purge)| *purge > position).map(|(key, _)| key.clone());
+        Some(BTreeSet::from_iter(later)).filter(|keys| keys.len() < PURGES_MAX)
     }
 
     /// A purge is not forgotten before the stores have had time to carry it out.

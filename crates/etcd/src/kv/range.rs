@@ -127,8 +127,9 @@ impl Pages {
             let page = sole_result(node.query(self.next_query()).await?.txn)?;
             (self.page.entries, self.page.next_key) = (page.entries, page.next_key);
         }
-        self.entries_taken += self.page.entries.len() as u64;
-        let mut kvs = Vec::from_iter(std::mem::take(&mut self.page.entries).into_iter().map(into_key_value));
+        let mut kvs = Vec::with_capacity(self.page.entries.len());
+        kvs.extend(std::mem::take(&mut self.page.entries).into_iter().filter_map(into_key_value));
+        self.entries_taken += kvs.len() as u64;
         if self.read.keys_only {
             // etcd answers such a read from its index, which has no leases.
             kvs.iter_mut().for_each(|kv| kv.lease = 0);

@@ -83,6 +83,31 @@ impl Group {
         Ok(())
     }
 
+    /// Cancels the watches whose keys the caller may no longer read.
+    pub async fn cancel_denied(&mut self, outbox: &Outbox) -> Result<(), Error> {
+        for prefix in Vec::from_iter(self.watchers.prefixes().cloned()) {
+            self.cancel_denied_under(&prefix, outbox).await?;
+            tokio::task::consume_budget().await;
+        }
+        Ok(())
+    }
+
+    /// Call it after reading what is to be sent, so that the rights are never older than that.
+    async fn cancel_denied_under(&mut self, prefix: &[u8], outbox: &Outbox) -> Result<(), Error> {
+        let any = self.watchers.under(prefix).find_map(|id| self.watchers.get(id));
+        match any.map_or(Ok(()), |watcher| outbox.node.check_may_read(watcher.keys.text_prefix())) {
+            Err(denial) if denial.code() == quorumline_api::Code::Denied => {
+                let reason = Failure::from(denial).as_cancel_reason();
+                for id in Vec::from_iter(self.watchers.under(prefix)) {
+                    self.watchers.remove(id);
+                    outbox.canceled(id, self.revision, reason.clone()).await;
+                }
+                Ok(())
+            }
+            verdict => verdict,
+        }
+    }
+
     /// `None` if no watch wants the entry at all.
     fn wants_previous(&self, entry: &Entry) -> Option<bool> {
         let (key, meta) = (entry.key_bytes(), entry.meta.as_ref()?);
@@ -111,21 +136,9 @@ impl Group {
             }
         }
         for (prefix, changes) in by_prefix {
-            let mut verdict = None;
+            self.cancel_denied_under(&prefix, outbox).await?;
             for id in Vec::from_iter(self.watchers.under(&prefix)) {
                 let watcher = self.watchers.get_mut(id).expect("it is in the index");
-                // After the read, so the rights are never older than the entries.
-                match verdict
-                    .get_or_insert_with(|| outbox.node.check_may_read(watcher.keys.text_prefix()))
-                    .clone()
-                {
-                    Err(denial) if denial.code() == quorumline_api::Code::Denied => {
-                        self.watchers.remove(id);
-                        outbox.canceled(id, self.revision, Failure::from(denial).as_cancel_reason()).await;
-                        continue;
-                    }
-                    verdict => verdict?,
-                }
                 let wanted =
                     changes.iter().filter(|it| watcher.wants(&it.kv.key, it.revision(), it.is_delete));
                 let events = Vec::from_iter(wanted.map(|change| {
@@ -164,7 +177,7 @@ async fn complete_some(node: &dyn Node, changes: &mut [Change]) -> Result<(usize
                 .collect();
             let mut read_bytes = 0;
             for (previous, change) in node.previous(wanted).await?.into_iter().zip(lacking) {
-                (change.previous, change.lacks_previous) = (previous.map(into_key_value), false);
+                (change.previous, change.lacks_previous) = (previous.and_then(into_key_value), false);
                 read_bytes += change.bytes();
             }
             held.push(node.hold(read_bytes));

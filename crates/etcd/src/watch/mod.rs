@@ -91,12 +91,15 @@ impl Session {
                 () = wait(&mut self.live, !self.progress_requests.is_empty()) => self.advance(|it| &mut it.live).await?,
                 () = wait(&mut self.replay, true) => self.advance(|it| &mut it.replay).await?,
                 () = &mut notifications => {
+                    for group in self.live.iter_mut().chain(&mut self.replay) {
+                        group.cancel_denied(&self.outbox).await?;
+                    }
                     let interval = PROGRESS_INTERVAL_PER_WATCH * self.notify_quiet_watches().await;
                     notifications.as_mut().reset(Instant::now() + interval.max(PROGRESS_INTERVAL));
                 }
             }
             self.regroup().await?;
-            self.answer_progress_requests().await;
+            self.answer_progress_requests().await?;
             tokio::task::consume_budget().await;
         }
     }
@@ -153,6 +156,9 @@ impl Session {
 
         let start_revision = request.start_revision.cast_unsigned();
         let next_revision = if start_revision == 0 { current + 1 } else { start_revision };
+        if start_revision == 0 {
+            self.outbox.sent_revision = self.outbox.sent_revision.max(current);
+        }
         if next_revision < compacted {
             self.outbox.compacted(id, compacted).await;
             return Ok(());
@@ -254,20 +260,24 @@ impl Session {
     }
 
     /// An answer speaks for every watch of the stream, so it waits until all are live.
-    async fn answer_progress_requests(&mut self) {
+    async fn answer_progress_requests(&mut self) -> Result<()> {
         if self.replay.is_some() {
-            return;
+            return Ok(());
         }
-        let Some(Group { watchers, revision, .. }) = &mut self.live else {
-            return self.progress_requests.clear();
+        let Some(live) = &mut self.live else {
+            self.progress_requests.clear();
+            return Ok(());
         };
-        let sent = self.outbox.sent_revision;
-        while self.progress_requests.pop_front_if(|asked_at| *revision >= sent.max(*asked_at)).is_some() {
+        let (revision, sent) = (live.revision, self.outbox.sent_revision);
+        while self.progress_requests.pop_front_if(|asked_at| revision >= sent.max(*asked_at)).is_some() {
+            live.cancel_denied(&self.outbox).await?;
             // A client resumes after the revision that it is told, which for such a watch would be too early.
-            if watchers.iter().all(|(_, watcher)| watcher.start_revision <= *revision) {
-                self.outbox.progress(NO_WATCH, *revision).await;
+            let have_begun = live.watchers.iter().all(|(_, watcher)| watcher.start_revision <= revision);
+            if have_begun && !live.watchers.is_empty() {
+                self.outbox.progress(NO_WATCH, revision).await;
             }
         }
+        Ok(())
     }
 
     /// Returns how many watches are live.

@@ -20,7 +20,7 @@ pub type Queued = (Result<WatchResponse>, Option<Arc<Vec<Held>>>);
 pub struct Outbox {
     pub node: Arc<dyn Node>,
     pub queue: mpsc::Sender<Queued>,
-    /// The highest revision in a response with events. No progress may be reported below it.
+    /// The highest revision in a response with events, or after which a watch from now began. No progress may be reported below it.
     pub sent_revision: u64,
 }
 

@@ -100,6 +100,10 @@ impl Watchers {
         self.by_id.iter_mut()
     }
 
+    pub fn prefixes(&self) -> impl Iterator<Item = &Bytes> {
+        self.by_prefix.keys()
+    }
+
     /// The prefixes in use that begin this key.
     pub fn prefixes_of(&self, key: &[u8]) -> impl Iterator<Item = &Bytes> {
         let lengths = self.lengths.range(..=key.len());

@@ -71,3 +71,20 @@ async fn rights_are_no_keys_even_to_root() {
     assert_eq!(keys(&deleted.unwrap().get_ref().prev_kvs), ["a", "b"]);
     assert_eq!(native.list(".rights/flags", Linearizable).await.unwrap().entries.len(), 1);
 }
+
+#[tokio::test]
+async fn a_watch_of_quiet_keys_ends_with_its_right() {
+    let cluster = Cluster::start_secure(1).await;
+    let (root, etcd) = (cluster.client(), enrol(&cluster, "flags").await);
+    root.append(Append::new().put(".rights/flags", "read flags/")).await.unwrap();
+    let mut streams = [etcd.watches().await, etcd.watches().await];
+    for watches in &mut streams {
+        assert!(!watches.create(watch("flags/", 0)).await.canceled);
+    }
+    root.append(Append::new().delete(".rights/flags").put("other", "")).await.unwrap();
+    cluster.until_applied().await;
+    streams[0].ask_for_progress();
+    for watches in &mut streams {
+        assert_eq!(watches.next().await.cancel_reason, WATCH_DENIED);
+    }
+}

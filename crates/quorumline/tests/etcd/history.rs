@@ -1,5 +1,7 @@
 //! History lasts until it is compacted, within a quota.
 
+use quorumline_api as api;
+use quorumline_api::compare::{Operand, Relation};
 use quorumline_client::{Append, Error, Range};
 
 use super::*;
@@ -66,4 +68,39 @@ async fn a_full_quota_of_history_refuses_only_puts_and_only_until_a_compaction()
     let revision = revision(etcd.kv().delete_range(delete("k")).await.unwrap().get_ref().header);
     etcd.kv().compact(CompactionRequest { revision, ..Default::default() }).await.unwrap();
     etcd.put("new", "").await;
+}
+
+#[tokio::test]
+async fn a_purged_key_is_absent_from_the_past() {
+    let cluster = Cluster::start(1).await;
+    let (native, etcd) = (cluster.client(), Etcd::at(&cluster, 0).await);
+    etcd.put("k/a", "secret").await;
+    etcd.put("k/b", "").await;
+    let then = RangeRequest { revision: etcd.put("k/c", "").await, ..range("k/") };
+    let position = native.list("k/c", Linearizable).await.unwrap().entries[0].position;
+    cluster.shell("quorumline purge k/a");
+    eventually("it is erased", async || {
+        (etcd.range(then.clone()).await.kvs[0].value != "secret").then_some(())
+    })
+    .await;
+
+    for (request, expected, count) in [
+        (RangeRequest { revision: then.revision, ..range("k/a") }, &[][..], 0),
+        (then.clone(), &["k/b", "k/c"], 2),
+        (RangeRequest { keys_only: true, ..then.clone() }, &["k/b", "k/c"], 2),
+        (RangeRequest { limit: 1, ..then.clone() }, &["k/b"], 2),
+        (RangeRequest { count_only: true, ..then.clone() }, &[], 2),
+    ] {
+        let found = etcd.range(request.clone()).await;
+        assert_eq!((&keys(&found.kvs)[..], found.count, found.more), (expected, count, request.limit == 1));
+    }
+    let mut watches = etcd.watches().await;
+    watches.create(WatchCreateRequest { prev_kv: true, ..watch("k/", then.revision + 1) }).await;
+    assert_eq!(watches.next().await.events[0].prev_kv, None);
+
+    for keys in [api::Keys::one("k/a"), api::Keys::range("k/", "k/b")] {
+        let is_absent = api::Compare::new(keys, Relation::Equal, Operand::Version(0));
+        let txn = api::Txn { compares: vec![is_absent], ..api::Txn::new() };
+        assert!(native.query(txn, Some(position), Linearizable).await.unwrap().txn.unwrap().succeeded);
+    }
 }

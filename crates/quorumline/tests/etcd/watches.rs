@@ -187,3 +187,34 @@ async fn a_replay_loses_no_key_that_was_written_together_with_rights() {
     }
     assert_eq!(revisions, Vec::from_iter(2..=21));
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn progress_is_never_from_before_a_watch_that_began_after_the_request() {
+    let cluster = Cluster::start(1).await;
+    let (etcd, writer) = (Etcd::at(&cluster, 0).await, Etcd::at(&cluster, 0).await);
+    let write = async |_| {
+        loop {
+            writer.put("busy", "").await;
+        }
+    };
+    let check = async |_| {
+        for _ in 0..500 {
+            let (mut watches, mut began) = (etcd.watches().await, 0);
+            watches.create(watch("quiet", 0)).await;
+            etcd.put("busy", "").await;
+            watches.ask_for_progress();
+            (0..4).for_each(|_| watches.send(RequestUnion::CreateRequest(watch("other", 0))));
+            loop {
+                let WatchResponse { header, created, .. } = watches.next().await;
+                assert!(revision(header) >= std::mem::replace(&mut began, revision(header)));
+                if !created {
+                    break;
+                }
+            }
+        }
+    };
+    tokio::select! {
+        _ = futures::future::join_all((0..8).map(write)) => {}
+        _ = futures::future::join_all((0..8).map(check)) => {}
+    }
+}

@@ -146,6 +146,7 @@ impl Store {
     fn fill(&self, query: &Query, at: u64, has_time: impl Fn() -> bool) -> Result<Page, ReadError> {
         let mut filling = Filling::new(at, query.count_max, query.bytes_max);
         let (mut next, mut looked_at) = (Some(query.keys.start.to_vec()), 0);
+        let may_be_erased = query.keys_only.then(|| self.may_be_erased(at)).transpose()?;
         while let Some(start) = next {
             let (count, bytes) = filling.room();
             let batch =
@@ -155,7 +156,11 @@ impl Store {
                 let entry = match (latest, frames.get_mut(index).and_then(Option::take)) {
                     (None, _) => None,
                     (_, Some(frame)) => Some(frame.entry()),
-                    (Some(latest), _) if query.keys_only => Some(without_value(key.clone(), latest)),
+                    (Some(latest), _) if let Some(may_be_erased) = &may_be_erased => {
+                        let frame = may_be_erased(&key).then(|| self.frame(&batch.files, latest.position));
+                        let purged_by = frame.transpose()?.map_or(0, |frame| frame.purged_by());
+                        Some(without_value(key.clone(), latest, purged_by))
+                    }
                     (Some(latest), _) => Some(self.frame(&batch.files, latest.position)?.entry()),
                 };
                 if entry.is_some_and(|entry| !filling.offer(entry)) {
@@ -171,7 +176,13 @@ impl Store {
         Ok(filling.page)
     }
 
-    /// How many of these keys exist as of `at`. It reads only the index.
+    /// Whether a purge may have erased the value that a key had at `at`. Only its entry can tell, and not the index.
+    fn may_be_erased(&self, at: u64) -> Result<impl Fn(&[u8]) -> bool + use<>> {
+        let purged = self.with_machine(|machine| machine.purges().since(at))?;
+        Ok(move |key: &[u8]| purged.as_ref().is_none_or(|keys| keys.contains(key)))
+    }
+
+    /// How many of these keys exist as of `at`, without those whose values have been erased. For other keys it reads only the index.
     pub fn count(&self, keys: Keys, at: u64) -> Result<u64, ReadError> {
         let (mut next, mut count) = (Some(keys.start.to_vec()), 0);
         while let Some(start) = next {
@@ -188,14 +199,20 @@ impl Store {
             let (excerpt, files) = self.excerpt(keys, at, COUNTED_KEYS_MAX, usize::MAX)?;
             let (mut count, mut looked_at, mut next) =
                 (0, 0, excerpt.rest.as_ref().map(|rest| rest.to_vec()));
+            let (may_be_erased, mut doubtful) = (self.may_be_erased(at)?, Vec::new());
             excerpt.scan(&files.runs, &self.0.cache, keys, |key, version| {
                 looked_at += 1;
-                match looked_at > COUNTED_KEYS_MAX {
-                    true => next = Some(key.to_vec()),
-                    false => count += u64::from(version.is_some_and(|version| !version.is_delete)),
+                let has_room = looked_at <= COUNTED_KEYS_MAX && doubtful.len() < EXCERPT_KEYS_MAX;
+                match version.filter(|version| !version.is_delete) {
+                    _ if !has_room => next = Some(key.to_vec()),
+                    Some(version) if may_be_erased(key) => doubtful.push(version.position()),
+                    version => count += u64::from(version.is_some()),
                 }
-                looked_at <= COUNTED_KEYS_MAX
+                has_room
             })?;
+            for position in doubtful {
+                count += u64::from(self.frame(&files, position)?.purged_by() == 0);
+            }
             self.0.listings.lock().handle_page(at);
             Ok((count, next))
         })
@@ -361,8 +378,9 @@ impl Memory {
 fn without_value(
     key: Bytes,
     Latest { position, revision, create_revision, version, lease, .. }: Latest,
+    purged_by: u64,
 ) -> Entry {
-    let meta = Some(Meta { revision, create_revision, version, lease, ..Meta::default() });
+    let meta = Some(Meta { revision, create_revision, version, lease, purged_by, ..Meta::default() });
     Entry { position, key: Some(key), value: Some(Bytes::new()), meta, ..Entry::default() }
 }
 

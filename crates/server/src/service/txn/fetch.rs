@@ -227,7 +227,7 @@ impl Reading {
     }
 
     fn offer(&mut self, job: &mut Job, mut entry: Entry) {
-        job.result.count += u64::from(job.read.counts);
+        job.result.count += u64::from(job.read.counts && entry.purged_by() == 0);
         if self.has_room(job) {
             if job.read.keys_only {
                 let meta = quorumline_state::Meta { author: Bytes::new(), time_ms: 0, ..entry.metadata() };

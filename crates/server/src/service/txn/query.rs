@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use quorumline_state::limits::ALLOWANCE_MAX;
-use quorumline_state::{Allowance, Halt, Latest, Step, Txn, View, key_after};
+use quorumline_state::{Allowance, Entry, Halt, Latest, Step, Txn, View, key_after};
 use quorumline_storage::store::{Keys, Query, ReadError, Store};
 
 struct AsOf<'a> {
@@ -19,11 +19,16 @@ pub fn evaluate(store: &Store, txn: &Txn, position: u64) -> Result<Option<Vec<St
     }
 }
 
+/// A key whose value has been purged counts as absent.
+fn unless_purged(entry: &Entry) -> Option<Latest> {
+    (entry.purged_by() == 0).then(|| Latest::of(entry, None))
+}
+
 impl View for AsOf<'_> {
     type Error = ReadError;
 
     fn latest(&mut self, key: &[u8]) -> Result<Option<Latest>, ReadError> {
-        Ok(self.store.get_at(key, Some(self.position))?.entry.map(|entry| Latest::of(&entry, None)))
+        Ok(self.store.get_at(key, Some(self.position))?.entry.as_ref().and_then(unless_purged))
     }
 
     fn value(&mut self, key: &[u8], _: &Latest) -> Result<Bytes, ReadError> {
@@ -49,7 +54,7 @@ impl View for AsOf<'_> {
                 .store
                 .range(&Query { keys, at, count_max, bytes_max: usize::MAX, keys_only: true }, || true)?;
             found.extend(
-                page.entries.iter().filter_map(|entry| Some((entry.key.clone()?, Latest::of(entry, None)))),
+                page.entries.iter().filter_map(|entry| Some((entry.key.clone()?, unless_purged(entry)?))),
             );
             next = page.last_key.filter(|_| page.more).map(|last| key_after(&last));
         }
