@@ -3,6 +3,7 @@ package quorumline
 import (
 	"cmp"
 	"context"
+	"errors"
 	"time"
 
 	"quorumline.example/quorumline/internal/limits"
@@ -129,7 +130,18 @@ func (c *Client) Leases(ctx context.Context) ([]LeaseInfo, error) {
 	return c.leasePages(ctx, &pb.LeasesRequest{})
 }
 
-func (c *Client) leasePages(ctx context.Context, request *pb.LeasesRequest) (leases []LeaseInfo, _ error) {
+// leasePages reads pages that all show one moment.
+func (c *Client) leasePages(ctx context.Context, request *pb.LeasesRequest) (leases []LeaseInfo, err error) {
+	request.Snapshot = new(uint64)
+	for range limits.ListRestartsMax {
+		if leases, err = c.leasePagesOnce(ctx, request); !errors.Is(err, ErrPageExpired) {
+			break
+		}
+	}
+	return leases, err
+}
+
+func (c *Client) leasePagesOnce(ctx context.Context, request *pb.LeasesRequest) (leases []LeaseInfo, _ error) {
 	for {
 		response, err := ask(ctx, c, &pb.Call{Request: &pb.Call_Leases{Leases: request}}, (*pb.Answer).GetLeases)
 		if err != nil {
@@ -149,6 +161,6 @@ func (c *Client) leasePages(ctx context.Context, request *pb.LeasesRequest) (lea
 			return leases, nil
 		}
 		// A hedge of the last request may still be waiting to leave, so that one stays as it is.
-		request = &pb.LeasesRequest{Lease: request.Lease, WithKeys: request.WithKeys, Page: response.NextPage}
+		request = &pb.LeasesRequest{Lease: request.Lease, WithKeys: request.WithKeys, Page: response.NextPage, Snapshot: &response.Snapshot}
 	}
 }

@@ -34,7 +34,7 @@ impl Response {
                 compacted_revision: _,
                 staleness_ms: _,
             })
-            | Self::Leases(LeasesResponse { position, leases: _, next_page: _, revision: _ })
+            | Self::Leases(LeasesResponse { position, leases: _, next_page: _, revision: _, snapshot: _ })
             | Self::History(HistoryResponse {
                 position,
                 entries: _,

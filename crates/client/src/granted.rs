@@ -100,11 +100,22 @@ impl Client {
         self.lease_pages(LeasesRequest::default()).await
     }
 
-    async fn lease_pages(&self, mut request: LeasesRequest) -> Result<Vec<LeaseInfo>, Error> {
+    /// All pages show one moment.
+    async fn lease_pages(&self, request: LeasesRequest) -> Result<Vec<LeaseInfo>, Error> {
+        for _ in 0..crate::limits::LIST_RESTARTS_MAX {
+            match self.lease_pages_once(LeasesRequest { snapshot: Some(0), ..request.clone() }).await {
+                Err(Error::PageExpired) => {}
+                result => return result,
+            }
+        }
+        Err(Error::PageExpired)
+    }
+
+    async fn lease_pages_once(&self, mut request: LeasesRequest) -> Result<Vec<LeaseInfo>, Error> {
         let mut all = Vec::new();
         loop {
             let response = self.ask(Request::Leases(request.clone())).await?;
-            let Response::Leases(LeasesResponse { leases, next_page, .. }) = response else {
+            let Response::Leases(LeasesResponse { leases, next_page, snapshot, .. }) = response else {
                 return Err(mismatch());
             };
             if request.lease.is_some() && leases.is_empty() {
@@ -115,7 +126,7 @@ impl Client {
             if next_page.is_empty() {
                 return Ok(all);
             }
-            request.page = next_page;
+            (request.page, request.snapshot) = (next_page, Some(snapshot));
         }
     }
 }

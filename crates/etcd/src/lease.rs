@@ -4,11 +4,13 @@ use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use quorumline_api::append_request::Operation;
-use quorumline_api::{Grant, KeepAlive, LeaseInfo, LeasesRequest, leases_request};
+use quorumline_api::{Code, Grant, KeepAlive, LeaseInfo, LeasesRequest, leases_request};
 use quorumline_state::limits::{GRANTED_TTL_MS_MAX, KEEP_ALIVE_LEASES_MAX};
 
 use crate::errors::{self, Result};
-use crate::limits::{KEEP_ALIVE_GROUPS_MAX, KEEP_ALIVE_OVERHEAD_BYTES, LEASE_SECONDS_MIN};
+use crate::limits::{
+    KEEP_ALIVE_GROUPS_MAX, KEEP_ALIVE_OVERHEAD_BYTES, LEASE_SECONDS_MIN, LOOK_UP_ATTEMPTS_MAX,
+};
 use crate::node::{Held, Node};
 use crate::pb::*;
 use crate::wire::Messages;
@@ -72,49 +74,44 @@ pub async fn time_to_live(
     request: LeaseTimeToLiveRequest,
 ) -> Result<LeaseTimeToLiveResponse> {
     let lease = Some(leases_request::Lease::Id(request.id));
-    let gone = LeaseTimeToLiveResponse { id: request.id, ttl: -1, ..Default::default() };
-    let mut response = gone.clone();
-    let header = look_up(
-        &*node,
-        LeasesRequest { lease, with_keys: request.keys, ..Default::default() },
-        |mut page| match page.pop() {
-            Some(lease) => {
-                // Timers move in steps, and etcd never reports all of a lease's time as left.
-                (response.ttl, response.granted_ttl) =
-                    (seconds(lease.left_ms.saturating_sub(1)), seconds(lease.ttl_ms));
-                response.keys.extend(lease.keys);
-            }
-            None => response = gone.clone(),
-        },
-    );
-    Ok(LeaseTimeToLiveResponse { header: header.await?, ..response })
+    let (header, pages, _held) =
+        look_up(&*node, LeasesRequest { lease, with_keys: request.keys, ..Default::default() }, Some).await?;
+    // Timers move in steps, and etcd never reports all of a lease's time as left.
+    let (ttl, granted_ttl) =
+        pages.first().map_or((-1, 0), |it| (seconds(it.left_ms.saturating_sub(1)), seconds(it.ttl_ms)));
+    let keys = pages.into_iter().flat_map(|page| page.keys).collect();
+    Ok(LeaseTimeToLiveResponse { header, id: request.id, ttl, granted_ttl, keys })
 }
 
 /// The one that ends first comes first.
 pub async fn list(node: Arc<dyn Node>, _: LeaseLeasesRequest) -> Result<LeaseLeasesResponse> {
-    let mut leases = Vec::new();
-    let add = |page: Vec<LeaseInfo>| {
-        leases.extend(page.iter().filter(|it| it.id != 0).map(|it| (it.left_ms, it.id)))
-    };
-    let header = look_up(&*node, LeasesRequest::default(), add).await?;
+    let if_granted = |lease: LeaseInfo| (lease.id != 0).then_some((lease.left_ms, lease.id));
+    let (header, mut leases, _held) = look_up(&*node, LeasesRequest::default(), if_granted).await?;
     leases.sort_unstable();
     Ok(LeaseLeasesResponse { header, leases: leases.into_iter().map(|(_, id)| LeaseStatus { id }).collect() })
 }
 
-/// Visits every page, and returns the header of the last.
-async fn look_up(
+/// Reads every page of one snapshot. A follower starts again if it has changed to a replica that lacks the snapshot.
+async fn look_up<T>(
     node: &dyn Node,
-    mut request: LeasesRequest,
-    mut visit: impl FnMut(Vec<LeaseInfo>),
-) -> Result<Option<ResponseHeader>> {
-    let mut held = Vec::new();
-    loop {
-        let page = node.leases(request.clone()).await?;
-        held.push(node.hold(prost::Message::encoded_len(&page)));
-        visit(page.leases);
-        if page.next_page.is_empty() {
-            return Ok(node.header(page.revision));
+    request: LeasesRequest,
+    pick: fn(LeaseInfo) -> Option<T>,
+) -> Result<(Option<ResponseHeader>, Vec<T>, Vec<Held>)> {
+    for _ in 0..LOOK_UP_ATTEMPTS_MAX {
+        let mut request = LeasesRequest { snapshot: Some(0), ..request.clone() };
+        let (mut picked, mut held) = (Vec::new(), Vec::new());
+        loop {
+            let page = match node.leases(request.clone()).await {
+                Err(error) if error.code() == Code::PageExpired => break,
+                page => page?,
+            };
+            held.push(node.hold(prost::Message::encoded_len(&page)));
+            picked.extend(page.leases.into_iter().filter_map(pick));
+            if page.next_page.is_empty() {
+                return Ok((node.header(page.revision), picked, held));
+            }
+            (request.page, request.snapshot) = (page.next_page, Some(page.snapshot));
         }
-        request.page = page.next_page;
     }
+    Err(errors::UNHEALTHY.because("no replica has answered for long enough to give every page of the leases"))
 }

@@ -238,6 +238,10 @@ pub const LEASE_STEP_CREDIT_MAX: Duration = Duration::from_secs(1);
 pub const KEEP_ALIVE_GATHERING: Duration = Duration::from_millis(20);
 /// How many leases, or keys of one, a page has. Applying waits while it is filled.
 pub const LEASES_PER_PAGE: usize = 1000;
+/// A page of a snapshot of leases, the unread pages of all snapshots, and for how long one waits for its reader.
+pub const LEASE_SNAPSHOT_PAGE_BYTES: usize = MIB;
+pub const LEASE_SNAPSHOTS_BYTES_MAX: usize = 96 * MIB;
+pub const LEASE_SNAPSHOT_IDLE_MAX: Duration = Duration::from_secs(10);
 pub const EXPIRIES_PER_STEP_MAX: usize = 2048;
 /// Open `AwaitTurn` calls. One caller can have half. A waiter whose call is refused hears of its turn at its next claim.
 pub const LOCK_WAITERS_MAX: usize = 16 << 10;

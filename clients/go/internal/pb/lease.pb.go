@@ -141,7 +141,10 @@ type LeasesRequest struct {
 	// The previous response's `next_page`; empty for the first.
 	Page []byte `protobuf:"bytes,4,opt,name=page,proto3" json:"page,omitempty"`
 	// Set by followers, as in `AppendRequest`.
-	ForwardedFor  string `protobuf:"bytes,5,opt,name=forwarded_for,json=forwardedFor,proto3" json:"forwarded_for,omitempty"`
+	ForwardedFor string `protobuf:"bytes,5,opt,name=forwarded_for,json=forwardedFor,proto3" json:"forwarded_for,omitempty"`
+	// Makes all pages show one moment. Give 0 for the first page, and then the previous response's `snapshot`. Only the
+	// replica that gave that response has the next page, once and for 10 s. Otherwise the error is `PAGE_EXPIRED`.
+	Snapshot      *uint64 `protobuf:"varint,6,opt,name=snapshot,proto3,oneof" json:"snapshot,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -222,6 +225,13 @@ func (x *LeasesRequest) GetForwardedFor() string {
 	return ""
 }
 
+func (x *LeasesRequest) GetSnapshot() uint64 {
+	if x != nil && x.Snapshot != nil {
+		return *x.Snapshot
+	}
+	return 0
+}
+
 type isLeasesRequest_Lease interface {
 	isLeasesRequest_Lease()
 }
@@ -241,10 +251,13 @@ func (*LeasesRequest_Token) isLeasesRequest_Lease() {}
 type LeasesResponse struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Leases []*LeaseInfo           `protobuf:"bytes,1,rep,name=leases,proto3" json:"leases,omitempty"`
-	// Empty unless there may be more leases, or more keys of the one lease. Each page is as of its own position.
-	NextPage      []byte `protobuf:"bytes,2,opt,name=next_page,json=nextPage,proto3" json:"next_page,omitempty"`
-	Position      uint64 `protobuf:"varint,3,opt,name=position,proto3" json:"position,omitempty"`
-	Revision      uint64 `protobuf:"varint,4,opt,name=revision,proto3" json:"revision,omitempty"`
+	// Empty unless there may be more leases, or more keys of the one lease. Without `snapshot` in the request, each
+	// page is as of its own position.
+	NextPage []byte `protobuf:"bytes,2,opt,name=next_page,json=nextPage,proto3" json:"next_page,omitempty"`
+	Position uint64 `protobuf:"varint,3,opt,name=position,proto3" json:"position,omitempty"`
+	Revision uint64 `protobuf:"varint,4,opt,name=revision,proto3" json:"revision,omitempty"`
+	// For the next request, if this one had `snapshot`.
+	Snapshot      uint64 `protobuf:"varint,5,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -303,6 +316,13 @@ func (x *LeasesResponse) GetPosition() uint64 {
 func (x *LeasesResponse) GetRevision() uint64 {
 	if x != nil {
 		return x.Revision
+	}
+	return 0
+}
+
+func (x *LeasesResponse) GetSnapshot() uint64 {
+	if x != nil {
+		return x.Snapshot
 	}
 	return 0
 }
@@ -413,19 +433,22 @@ const file_quorumline_v1_lease_proto_rawDesc = "" +
 	"\x06ttl_ms\x18\x01 \x01(\x04R\x05ttlMs\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x03R\x02id\"\x1d\n" +
 	"\tKeepAlive\x12\x10\n" +
-	"\x03ids\x18\x01 \x03(\x10R\x03ids\"\x98\x01\n" +
+	"\x03ids\x18\x01 \x03(\x10R\x03ids\"\xc6\x01\n" +
 	"\rLeasesRequest\x12\x10\n" +
 	"\x02id\x18\x01 \x01(\x03H\x00R\x02id\x12\x16\n" +
 	"\x05token\x18\x02 \x01(\x04H\x00R\x05token\x12\x1b\n" +
 	"\twith_keys\x18\x03 \x01(\bR\bwithKeys\x12\x12\n" +
 	"\x04page\x18\x04 \x01(\fR\x04page\x12#\n" +
-	"\rforwarded_for\x18\x05 \x01(\tR\fforwardedForB\a\n" +
-	"\x05lease\"\x97\x01\n" +
+	"\rforwarded_for\x18\x05 \x01(\tR\fforwardedFor\x12\x1f\n" +
+	"\bsnapshot\x18\x06 \x01(\x04H\x01R\bsnapshot\x88\x01\x01B\a\n" +
+	"\x05leaseB\v\n" +
+	"\t_snapshot\"\xb3\x01\n" +
 	"\x0eLeasesResponse\x120\n" +
 	"\x06leases\x18\x01 \x03(\v2\x18.quorumline.v1.LeaseInfoR\x06leases\x12\x1b\n" +
 	"\tnext_page\x18\x02 \x01(\fR\bnextPage\x12\x1a\n" +
 	"\bposition\x18\x03 \x01(\x04R\bposition\x12\x1a\n" +
-	"\brevision\x18\x04 \x01(\x04R\brevision\"\x9d\x01\n" +
+	"\brevision\x18\x04 \x01(\x04R\brevision\x12\x1a\n" +
+	"\bsnapshot\x18\x05 \x01(\x04R\bsnapshot\"\x9d\x01\n" +
 	"\tLeaseInfo\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x03R\x02id\x12\x14\n" +
 	"\x05token\x18\x02 \x01(\x04R\x05token\x12\x10\n" +

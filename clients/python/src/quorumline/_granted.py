@@ -1,6 +1,7 @@
 """The client's leases that are granted without a key, and its look-ups of every kind of lease."""
 
 import asyncio
+from contextlib import suppress
 from dataclasses import dataclass, replace
 from typing import NoReturn
 
@@ -96,6 +97,14 @@ class GrantedLeases(Transactions):
         return await self._lease_pages(LeasesRequest())
 
     async def _lease_pages(self, request: LeasesRequest) -> list[LeaseInfo]:
+        """All pages show one moment."""
+        for _ in range(limits.LIST_RESTARTS_MAX - 1):
+            with suppress(errors.PageExpired):
+                return await self._lease_pages_once(request)
+        return await self._lease_pages_once(request)
+
+    async def _lease_pages_once(self, request: LeasesRequest) -> list[LeaseInfo]:
+        request.page, request.snapshot = b"", 0
         leases: list[LeaseInfo] = []
         while True:
             page = (await self._calls.ask(Call(leases=request))).leases
@@ -107,4 +116,4 @@ class GrantedLeases(Transactions):
                 leases.append(LeaseInfo(*names, *times, lease.owner, keys))
             if not page.next_page:
                 return leases
-            request.page = page.next_page
+            request.page, request.snapshot = page.next_page, page.snapshot

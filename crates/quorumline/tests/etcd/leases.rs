@@ -120,3 +120,42 @@ async fn a_replica_that_has_missed_a_revocation_does_not_report_the_lease_alive(
         assert_eq!(tokio::join!(keep_alive_once(&far, id), resume).0, 0);
     }
 }
+
+/// Each look-up takes several pages, while a writer keeps at least one of its first and its last item in being.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_look_up_of_many_keys_or_leases_shows_one_moment() {
+    const LAST: i64 = 12_000;
+    let cluster = Cluster::start(1).await;
+    let follower = Follower::start(&cluster, "near", &cluster.addresses(), &[]);
+    let (native, etcd, near) =
+        (cluster.client(), Etcd::at(&cluster, 0).await, Etcd::through(&follower).await);
+    let grant = async |id| drop(etcd.leases().lease_grant(LeaseGrantRequest { ttl: 600, id }).await.unwrap());
+    stream::iter(1..LAST).for_each_concurrent(100, grant).await;
+    let tie = |key: &str| Request::RequestPut(PutRequest { lease: 2, ..put(key, "") });
+    for batch in 0..15 {
+        etcd.txn((0..100).map(|index| tie(&format!("m/{batch}/{index:01000}")))).await;
+    }
+    etcd.txn([tie("a")]).await;
+    let swap = async {
+        for ((old, new), (ended, begun)) in
+            [(("a", "z"), (1, LAST)), (("z", "a"), (LAST, 1))].into_iter().cycle()
+        {
+            etcd.txn([Request::RequestDeleteRange(delete(old)), tie(new)]).await;
+            grant(begun).await;
+            etcd.leases().lease_revoke(LeaseRevokeRequest { id: ended }).await.unwrap();
+        }
+    };
+    let check = async {
+        for mut leases in [etcd.leases(), near.leases()].into_iter().cycle().take(100) {
+            let found = leases.lease_time_to_live(LeaseTimeToLiveRequest { id: 2, keys: true }).await;
+            assert_eq!(found.unwrap().get_ref().keys.len(), 1501);
+            assert_eq!(
+                native.lease_info(quorumline_client::LeaseId(2)).await.unwrap().unwrap().keys.len(),
+                1501
+            );
+            let listed = leases.lease_leases(LeaseLeasesRequest {}).await.unwrap().get_ref().leases.len();
+            assert!(listed.min(native.leases().await.unwrap().len()) >= LAST as usize - 1);
+        }
+    };
+    tokio::select!(() = swap => {}, () = check => {});
+}

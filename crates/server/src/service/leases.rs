@@ -1,16 +1,19 @@
 //! Looking leases up. Only replicas have them, so a follower passes the call on.
 
+use std::collections::VecDeque;
+
 use bytes::{Buf, BufMut, Bytes};
 use quorumline_api::leases_request::Lease as Wanted;
 use quorumline_api::{Error, LeaseInfo, LeasesRequest, LeasesResponse, answer, call};
 use quorumline_state::limits::KEY_BYTES_MAX;
-use quorumline_state::{Lease, LeaseId, Level, Machine, Operation, key_after};
+use quorumline_state::{Lease, LeaseId, Level, Machine, Operation, Rights, key_after};
 
 use super::appends::Path;
+use super::lease_snapshots::{key_bytes, lease_bytes};
 use super::reads::Reads;
 use super::role::with_machine;
 use crate::errors::invalid;
-use crate::limits::LEASES_PER_PAGE;
+use crate::limits::{LEASE_SNAPSHOT_PAGE_BYTES, LEASES_PER_PAGE};
 use crate::port::Caller;
 use crate::traffic;
 
@@ -39,10 +42,36 @@ impl Reads {
         }
         self.role.check_is_member()?;
         let _place = self.prepare_all(caller, &[""; 0], None).await?;
-        let response = with_machine(self.role.store(), |machine| self.look_up(machine, &path, &request))??;
+        let response = self.page_of_leases(caller, &path, request).await?;
         caller.check_key()?;
         caller.meter.handle_outbound(prost::Message::encoded_len(&response));
         Ok(response)
+    }
+
+    async fn page_of_leases(
+        &self,
+        caller: &Caller,
+        path: &Path,
+        request: LeasesRequest,
+    ) -> Result<LeasesResponse, Error> {
+        let look_up = |count_max| {
+            with_machine(self.role.store(), |machine| {
+                self.look_up(machine, path, &request, count_max)
+                    .map(|found| (found, rights_on(machine, path)))
+            })?
+        };
+        if let Some(1..) = request.snapshot {
+            let (_, rights) = look_up(0)?;
+            return self.lease_snapshots.next(caller, request, rights);
+        }
+        let (page, _) = look_up(LEASES_PER_PAGE)?;
+        if request.snapshot.is_none() || page.next_page.is_empty() {
+            return Ok(page);
+        }
+        drop(page);
+        let (whole, rights) = self.lease_snapshots.in_turn(|| look_up(usize::MAX)).await?;
+        let pages = into_pages(whole, request.with_keys);
+        self.lease_snapshots.begin(caller, request, rights, pages)
     }
 
     fn look_up(
@@ -50,6 +79,7 @@ impl Reads {
         machine: &Machine,
         path: &Path,
         request: &LeasesRequest,
+        count_max: usize,
     ) -> Result<LeasesResponse, Error> {
         path.authorize(machine, &Operation::KeepAlive { ids: Vec::new() })?;
         let rights = path.authors_rights(machine)?;
@@ -80,8 +110,7 @@ impl Reads {
             Some(Wanted::Token(token)) => LeaseId::Token(token),
             None => {
                 let mut rest = machine.leases_from(first_of_page(&request.page)?);
-                response.leases =
-                    rest.by_ref().take(LEASES_PER_PAGE).filter(is_shown).map(describe).collect();
+                response.leases = rest.by_ref().take(count_max).filter(is_shown).map(describe).collect();
                 response.next_page = rest.next().map(|(id, _)| page_from(id)).unwrap_or_default();
                 return check_own_keys(&response.leases).map(|()| response);
             }
@@ -97,11 +126,48 @@ impl Reads {
             // The page names the last key that was shown, and never one that the caller may not read.
             let first = if request.page.is_empty() { Bytes::new() } else { key_after(&request.page) };
             let mut keys = machine.keys_of_lease(id, first).filter(|key| may_read(key));
-            info.keys = keys.by_ref().take(LEASES_PER_PAGE).cloned().collect();
+            info.keys = keys.by_ref().take(count_max).cloned().collect();
             response.next_page = keys.next().and(info.keys.last()).cloned().unwrap_or_default();
         }
         Ok(response)
     }
+}
+
+/// The author's come first.
+fn rights_on(machine: &Machine, path: &Path) -> Vec<Rights> {
+    [&path.author].into_iter().chain(&path.followers()).map(|name| machine.rights(name)).collect()
+}
+
+fn into_pages(mut whole: LeasesResponse, with_keys: bool) -> VecDeque<LeasesResponse> {
+    let (mut leases, mut pages) = (VecDeque::from(std::mem::take(&mut whole.leases)), VecDeque::new());
+    let mut keys =
+        VecDeque::from(leases.front_mut().map(|it| std::mem::take(&mut it.keys)).unwrap_or_default());
+    while pages.back().is_none_or(|page: &LeasesResponse| !page.next_page.is_empty()) {
+        let (shown, next_page) = match leases.front().filter(|_| with_keys) {
+            Some(lease) => {
+                let shown = fill_page(&mut keys, key_bytes);
+                let next_page = keys.front().and(shown.last()).cloned();
+                (vec![LeaseInfo { keys: shown, ..lease.clone() }], next_page)
+            }
+            None => (fill_page(&mut leases, lease_bytes), leases.front().map(id_of).map(page_from)),
+        };
+        pages.push_back(LeasesResponse { leases: shown, next_page: next_page.unwrap_or_default(), ..whole });
+    }
+    pages
+}
+
+fn fill_page<T>(items: &mut VecDeque<T>, bytes_of: fn(&T) -> usize) -> Vec<T> {
+    let mut bytes = 0;
+    let fits = |item: &&T| {
+        bytes += bytes_of(item);
+        bytes <= LEASE_SNAPSHOT_PAGE_BYTES
+    };
+    let count = items.iter().take_while(fits).count();
+    items.drain(..count).collect()
+}
+
+fn id_of(lease: &LeaseInfo) -> LeaseId {
+    if lease.id == 0 { LeaseId::Token(lease.token) } else { LeaseId::Granted(lease.id.cast_unsigned()) }
 }
 
 pub(super) fn page_from(id: LeaseId) -> Bytes {

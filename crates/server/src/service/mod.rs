@@ -19,6 +19,7 @@ mod history;
 mod http;
 mod id_text;
 mod lacking;
+mod lease_snapshots;
 mod leases;
 mod log_reader;
 mod marks;

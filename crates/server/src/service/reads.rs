@@ -10,6 +10,7 @@ use tokio::time::timeout;
 
 use super::access::Access;
 use super::barrier::Barriers;
+use super::lease_snapshots::LeaseSnapshots;
 use super::marks::check_marks;
 use super::pages::{NextPage, check_length, converter, count_max, list_keys};
 use super::position::Position;
@@ -30,6 +31,7 @@ pub struct Reads {
     pub(super) reader: StoreReader,
     pub(super) roster: Arc<Roster>,
     pub(super) next_pages: NextPages,
+    pub(super) lease_snapshots: LeaseSnapshots,
     /// Places for open reads. Linearizable ones pile up while the replica is cut off, which is just when stale
     /// ones matter most, so each kind has its own.
     stale_places: Pool,
@@ -53,6 +55,7 @@ impl Reads {
             reader,
             roster: Arc::default(),
             next_pages: NextPages::default(),
+            lease_snapshots: LeaseSnapshots::default(),
             stale_places,
             linearizable_places,
         }

@@ -24,7 +24,7 @@ _sym_db = _symbol_database.Default()
 
 
 
-DESCRIPTOR = _descriptor_pool.Default().AddSerializedFile(b'\n\x19quorumline/v1/lease.proto\x12\rquorumline.v1\"#\n\x05Grant\x12\x0e\n\x06ttl_ms\x18\x01 \x01(\x04\x12\n\n\x02id\x18\x02 \x01(\x03\"\x18\n\tKeepAlive\x12\x0b\n\x03ids\x18\x01 \x03(\x10\"o\n\rLeasesRequest\x12\x0c\n\x02id\x18\x01 \x01(\x03H\x00\x12\x0f\n\x05token\x18\x02 \x01(\x04H\x00\x12\x11\n\twith_keys\x18\x03 \x01(\x08\x12\x0c\n\x04page\x18\x04 \x01(\x0c\x12\x15\n\rforwarded_for\x18\x05 \x01(\tB\x07\n\x05lease\"q\n\x0eLeasesResponse\x12(\n\x06leases\x18\x01 \x03(\x0b\x32\x18.quorumline.v1.LeaseInfo\x12\x11\n\tnext_page\x18\x02 \x01(\x0c\x12\x10\n\x08position\x18\x03 \x01(\x04\x12\x10\n\x08revision\x18\x04 \x01(\x04\"q\n\tLeaseInfo\x12\n\n\x02id\x18\x01 \x01(\x03\x12\r\n\x05token\x18\x02 \x01(\x04\x12\x0b\n\x03key\x18\x03 \x01(\x0c\x12\x0e\n\x06ttl_ms\x18\x04 \x01(\x04\x12\x0f\n\x07left_ms\x18\x05 \x01(\x04\x12\r\n\x05owner\x18\x06 \x01(\t\x12\x0c\n\x04keys\x18\x07 \x03(\x0c\x62\x06proto3')
+DESCRIPTOR = _descriptor_pool.Default().AddSerializedFile(b'\n\x19quorumline/v1/lease.proto\x12\rquorumline.v1\"#\n\x05Grant\x12\x0e\n\x06ttl_ms\x18\x01 \x01(\x04\x12\n\n\x02id\x18\x02 \x01(\x03\"\x18\n\tKeepAlive\x12\x0b\n\x03ids\x18\x01 \x03(\x10\"\x93\x01\n\rLeasesRequest\x12\x0c\n\x02id\x18\x01 \x01(\x03H\x00\x12\x0f\n\x05token\x18\x02 \x01(\x04H\x00\x12\x11\n\twith_keys\x18\x03 \x01(\x08\x12\x0c\n\x04page\x18\x04 \x01(\x0c\x12\x15\n\rforwarded_for\x18\x05 \x01(\t\x12\x15\n\x08snapshot\x18\x06 \x01(\x04H\x01\x88\x01\x01\x42\x07\n\x05leaseB\x0b\n\t_snapshot\"\x83\x01\n\x0eLeasesResponse\x12(\n\x06leases\x18\x01 \x03(\x0b\x32\x18.quorumline.v1.LeaseInfo\x12\x11\n\tnext_page\x18\x02 \x01(\x0c\x12\x10\n\x08position\x18\x03 \x01(\x04\x12\x10\n\x08revision\x18\x04 \x01(\x04\x12\x10\n\x08snapshot\x18\x05 \x01(\x04\"q\n\tLeaseInfo\x12\n\n\x02id\x18\x01 \x01(\x03\x12\r\n\x05token\x18\x02 \x01(\x04\x12\x0b\n\x03key\x18\x03 \x01(\x0c\x12\x0e\n\x06ttl_ms\x18\x04 \x01(\x04\x12\x0f\n\x07left_ms\x18\x05 \x01(\x04\x12\r\n\x05owner\x18\x06 \x01(\t\x12\x0c\n\x04keys\x18\x07 \x03(\x0c\x62\x06proto3')
 
 _globals = globals()
 _builder.BuildMessageAndEnumDescriptors(DESCRIPTOR, _globals)
@@ -35,10 +35,10 @@ if not _descriptor._USE_C_DESCRIPTORS:
   _globals['_GRANT']._serialized_end=79
   _globals['_KEEPALIVE']._serialized_start=81
   _globals['_KEEPALIVE']._serialized_end=105
-  _globals['_LEASESREQUEST']._serialized_start=107
-  _globals['_LEASESREQUEST']._serialized_end=218
-  _globals['_LEASESRESPONSE']._serialized_start=220
-  _globals['_LEASESRESPONSE']._serialized_end=333
-  _globals['_LEASEINFO']._serialized_start=335
-  _globals['_LEASEINFO']._serialized_end=448
+  _globals['_LEASESREQUEST']._serialized_start=108
+  _globals['_LEASESREQUEST']._serialized_end=255
+  _globals['_LEASESRESPONSE']._serialized_start=258
+  _globals['_LEASESRESPONSE']._serialized_end=389
+  _globals['_LEASEINFO']._serialized_start=391
+  _globals['_LEASEINFO']._serialized_end=504
 # @@protoc_insertion_point(module_scope)

@@ -21,30 +21,34 @@ class KeepAlive(_message.Message):
     def __init__(self, ids: _Optional[_Iterable[int]] = ...) -> None: ...
 
 class LeasesRequest(_message.Message):
-    __slots__ = ("id", "token", "with_keys", "page", "forwarded_for")
+    __slots__ = ("id", "token", "with_keys", "page", "forwarded_for", "snapshot")
     ID_FIELD_NUMBER: _ClassVar[int]
     TOKEN_FIELD_NUMBER: _ClassVar[int]
     WITH_KEYS_FIELD_NUMBER: _ClassVar[int]
     PAGE_FIELD_NUMBER: _ClassVar[int]
     FORWARDED_FOR_FIELD_NUMBER: _ClassVar[int]
+    SNAPSHOT_FIELD_NUMBER: _ClassVar[int]
     id: int
     token: int
     with_keys: bool
     page: bytes
     forwarded_for: str
-    def __init__(self, id: _Optional[int] = ..., token: _Optional[int] = ..., with_keys: _Optional[bool] = ..., page: _Optional[bytes] = ..., forwarded_for: _Optional[str] = ...) -> None: ...
+    snapshot: int
+    def __init__(self, id: _Optional[int] = ..., token: _Optional[int] = ..., with_keys: _Optional[bool] = ..., page: _Optional[bytes] = ..., forwarded_for: _Optional[str] = ..., snapshot: _Optional[int] = ...) -> None: ...
 
 class LeasesResponse(_message.Message):
-    __slots__ = ("leases", "next_page", "position", "revision")
+    __slots__ = ("leases", "next_page", "position", "revision", "snapshot")
     LEASES_FIELD_NUMBER: _ClassVar[int]
     NEXT_PAGE_FIELD_NUMBER: _ClassVar[int]
     POSITION_FIELD_NUMBER: _ClassVar[int]
     REVISION_FIELD_NUMBER: _ClassVar[int]
+    SNAPSHOT_FIELD_NUMBER: _ClassVar[int]
     leases: _containers.RepeatedCompositeFieldContainer[LeaseInfo]
     next_page: bytes
     position: int
     revision: int
-    def __init__(self, leases: _Optional[_Iterable[_Union[LeaseInfo, _Mapping]]] = ..., next_page: _Optional[bytes] = ..., position: _Optional[int] = ..., revision: _Optional[int] = ...) -> None: ...
+    snapshot: int
+    def __init__(self, leases: _Optional[_Iterable[_Union[LeaseInfo, _Mapping]]] = ..., next_page: _Optional[bytes] = ..., position: _Optional[int] = ..., revision: _Optional[int] = ..., snapshot: _Optional[int] = ...) -> None: ...
 
 class LeaseInfo(_message.Message):
     __slots__ = ("id", "token", "key", "ttl_ms", "left_ms", "owner", "keys")
