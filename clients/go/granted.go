@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"quorumline.example/quorumline/internal/limits"
@@ -113,6 +114,8 @@ func (c *Client) LeaseOf(ctx context.Context, key string) (*LeaseInfo, error) {
 			request.Lease = &pb.LeasesRequest_Id{Id: int64(meta.LeaseID)}
 		case meta.Lease != 0:
 			request.Lease = &pb.LeasesRequest_Token{Token: uint64(meta.Lease)}
+		case meta.Author == "":
+			return c.searchLeases(ctx, key, entry.Position)
 		default:
 			return nil, nil
 		}
@@ -123,6 +126,26 @@ func (c *Client) LeaseOf(ctx context.Context, key string) (*LeaseInfo, error) {
 		}
 		tried = entry.Position
 	}
+}
+
+// searchLeases is for a key whose entry, at this position, is from release 0.1.0 and so names no lease.
+func (c *Client) searchLeases(ctx context.Context, key string, position uint64) (*LeaseInfo, error) {
+	leases, err := c.Leases(ctx)
+	for _, lease := range leases {
+		if lease.Token == 0 || uint64(lease.Token) > position {
+			continue
+		}
+		pages, err := c.leasePages(ctx, &pb.LeasesRequest{Lease: &pb.LeasesRequest_Token{Token: uint64(lease.Token)}, WithKeys: true})
+		if err != nil {
+			return nil, err
+		}
+		for _, page := range pages {
+			if page.Key == key || slices.Contains(page.Keys, key) {
+				return &lease, nil
+			}
+		}
+	}
+	return nil, err
 }
 
 // Leases lists the leases of every kind that this service may use, without their keys.

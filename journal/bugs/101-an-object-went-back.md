@@ -47,7 +47,7 @@ places for clients. An overtaken upload is refused only after all its data has b
 that is abandoned leaves its marker until the next upload or delete. A claim that was given up can still end a later upload that is under way, which
 then fails with `CONDITION_FAILED`.
 
-**Where else we looked.** Rollbacks: see bug 206. Deleting an object is one transaction.
+**Where else we looked.** Rollbacks: see [206](206-a-retried-rollback-was-told-not-done.md). Deleting an object is one transaction.
 
 **Tests**, in `history/uploads.rs`: `a_late_attempt_gets_the_first_answer_at_any_node_and_disturbs_nothing`,
 `attempts_of_one_upload_take_over_from_each_other_but_not_from_a_later_one`, `data_that_was_sent_after_its_claim_is_not_published_after_a_later_delete`

@@ -10,6 +10,11 @@ impl Entry {
         if self.binary_key.is_empty() { self.key.as_bytes() } else { &self.binary_key }
     }
 
+    /// Whether this put, which was read with its value and `meta`, is from release 0.1.0. That recorded no author and no lease.
+    pub fn predates_meta(&self) -> bool {
+        self.meta.as_ref().is_some_and(|meta| meta.author.is_empty() && meta.time_ms == 0)
+    }
+
     /// An entry that has only a copy of this key.
     pub fn with_key(key: &[u8]) -> Self {
         match str::from_utf8(key) {

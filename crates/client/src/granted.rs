@@ -78,6 +78,9 @@ impl Client {
         loop {
             let entry =
                 self.get_many([&key], Consistency::Linearizable).await?.pop().flatten().unwrap_or_default();
+            if entry.predates_meta() {
+                return self.search_leases(key.as_ref(), entry.position).await;
+            }
             let lease = match entry.meta.map_or((0, 0), |meta| (meta.lease_id, meta.lease_token)) {
                 (0, 0) => return Ok(None),
                 // Had the lease ended, the key would have gone with it.
@@ -93,6 +96,20 @@ impl Client {
             }
             tried = entry.position;
         }
+    }
+
+    /// For a key whose entry, at this position, is too old to name its lease.
+    async fn search_leases(&self, key: &[u8], position: u64) -> Result<Option<LeaseInfo>, Error> {
+        for info in self.leases().await?.into_iter().filter(|info| (1..=position).contains(&info.token)) {
+            let lease = Some(leases_request::Lease::Token(info.token));
+            let pages = self
+                .lease_pages(LeasesRequest { lease, with_keys: true, ..LeasesRequest::default() })
+                .await?;
+            if pages.iter().any(|page| page.key == key || page.keys.iter().any(|tied| tied == key)) {
+                return Ok(Some(info));
+            }
+        }
+        Ok(None)
     }
 
     /// The leases of every kind that this service may use, without their keys.

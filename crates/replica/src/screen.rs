@@ -95,6 +95,7 @@ fn work_of(request: &Request) -> usize {
         Operation::Txn { txn, allowance, .. } => {
             txn.all_ops().count() + txn.all_compares().count() + (allowance / ALLOWANCE_PER_KEY) as usize
         }
+        Operation::RollBack { txn, .. } => txn.then.len(),
         Operation::KeepAlive { ids } => ids.len().div_ceil(RENEWALS_PER_LOOKUP) + request.forwarders.len(),
         _ => request.forwarders.len(),
     };

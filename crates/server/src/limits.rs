@@ -175,6 +175,8 @@ pub const TURN_BYTES_MAX: usize = 8 * MIB;
 /// A response that has not left by then no longer counts. So clients that do not read still leave the rest 160 MB/s.
 pub const TURN_TIME_MAX: Duration = Duration::from_millis(50);
 
+/// A rollback whose guard has ended is planned again. After so many plans it is `BUSY`.
+pub const ROLLBACK_PLANS_MAX: usize = 3;
 /// How many pages a node remembers having left out of transactions' results.
 pub const NEXT_PAGES_MAX: usize = 4096;
 

@@ -89,6 +89,13 @@ pub enum Operation {
         /// If it writes, the history of all keys is [kept until it is compacted](crate::Uncompacted).
         keeps_history: bool,
     },
+    /// From cluster version 3 on.
+    RollBack {
+        roll_back: Box<crate::RollBack>,
+        /// The plan. Attempts of one request may differ in this.
+        txn: Txn,
+        holding: Option<u64>,
+    },
     /// Starts a lease that has no key of its own. Without an `id`, the machine chooses one.
     Grant {
         id: Option<u64>,
@@ -225,6 +232,7 @@ impl Request {
                 require(*allowance <= ALLOWANCE_MAX, "a transaction's allowance is too large")?;
                 txn.validate()
             }
+            Operation::RollBack { txn, .. } => txn.validate(),
             Operation::Grant { id, ttl_ms } => {
                 require(*id != Some(0), "a lease's ID cannot be 0")?;
                 require(
@@ -257,7 +265,7 @@ impl Operation {
     pub fn writes(&self) -> impl Iterator<Item = &Write> {
         let (writes, puts) = match self {
             Self::Append(batch) => (&batch.writes[..], None),
-            Self::Txn { txn, .. } => (&[][..], Some(txn.all_puts())),
+            Self::Txn { txn, .. } | Self::RollBack { txn, .. } => (&[][..], Some(txn.all_puts())),
             _ => (&[][..], None),
         };
         writes.iter().chain(puts.into_iter().flatten())

@@ -4,6 +4,7 @@
 //! are no part of the users' keyspace: only a key or a range that names them reaches them, and writing one raises no revision.
 
 use bytes::Bytes;
+use serde::{Deserialize, Serialize};
 
 use crate::invalid::{at_most, validate_key};
 use crate::limits::KEY_BYTES_MAX;
@@ -18,14 +19,14 @@ pub fn is_control_key(key: &[u8]) -> bool {
 }
 
 /// One key, or a range of them.
-#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Keys {
     One(Bytes),
     Range(KeyRange),
 }
 
 /// The keys from `start` on and before `end`, compared as bytes. It is empty if `end` is not after `start`.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct KeyRange {
     pub start: Bytes,
     pub end: Option<Bytes>,

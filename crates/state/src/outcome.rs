@@ -39,7 +39,8 @@ pub enum Outcome {
     HeldBack { total_ms: u64 },
     /// A transaction was carried out. A revoke, a compaction and a skip of revisions get this too, without steps.
     Transacted(Box<Trace>),
-    /// This attempt was not written: the transaction needs a higher allowance. Another attempt may still apply.
+    /// This attempt was not written: the transaction needs a higher allowance, or the rollback a new plan.
+    /// Another attempt may still apply.
     OverAllowance,
     /// Not written: it needs more than the highest allowance.
     TooManyKeys,

@@ -24,6 +24,11 @@ impl Purges {
         self.last
     }
 
+    /// The position of the key's latest purge, or 0 if none is remembered.
+    pub fn position_of(&self, key: &[u8]) -> u64 {
+        self.by_key.get(key).map_or(0, |purge| purge.0)
+    }
+
     /// Each key, and the position before which its values are to be erased.
     pub fn iter(&self) -> impl Iterator<Item = (&Bytes, u64)> {
         self.by_key.iter().map(|(key, (position, _))| (key, *position))

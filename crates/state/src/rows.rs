@@ -54,6 +54,8 @@ pub(crate) enum Row {
     Purge(Bytes),
     /// The history that is kept until it is compacted.
     Uncompacted,
+    /// A guard of a rollback.
+    Guard(u32),
 }
 
 /// The rows that have changed since the last checkpoint. The hash is randomly keyed, but iteration is in order of

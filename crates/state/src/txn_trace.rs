@@ -18,6 +18,6 @@ pub struct Trace {
 pub enum Step {
     /// Whether a transaction's comparisons held.
     Chose(bool),
-    /// A delete made so many entries. `more` says that its limit spared some keys.
+    /// A delete or a rollback made so many entries. `more` says that its limit spared some keys.
     Deleted { count: u32, more: bool },
 }

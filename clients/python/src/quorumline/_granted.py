@@ -82,6 +82,8 @@ class GrantedLeases(Transactions):
         tried = None
         while True:
             (entry,) = await self.get_many([key])
+            if entry and entry.meta and not entry.meta.author:
+                return await self._search_leases(entry.key, entry.position)
             if not entry or not entry.meta or not (entry.meta.lease_id or entry.meta.lease):
                 return None
             if entry.position == tried:  # Had the lease ended, the key would have gone with it.
@@ -91,6 +93,15 @@ class GrantedLeases(Transactions):
             ):
                 return leases[0]
             tried = entry.position
+
+    async def _search_leases(self, key: str | None, position: int) -> LeaseInfo | None:
+        """For a key whose entry, at this position, is from release 0.1.0 and so names no lease."""
+        for lease in await self.leases():
+            if lease.token and lease.token <= position:
+                pages = await self._lease_pages(LeasesRequest(token=lease.token, with_keys=True))
+                if any(key == page.key or key in page.keys for page in pages):
+                    return lease
+        return None
 
     async def leases(self) -> list[LeaseInfo]:
         """The leases of every kind that this service may use, without their keys."""

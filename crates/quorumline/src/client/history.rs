@@ -116,8 +116,17 @@ impl RollbackCommand {
             None => client.query(look, None, Consistency::Linearizable).await?.position,
         };
         // "90m" would mean another moment in a retry, so the hint names a position.
-        let to = client.position_of(keys.clone(), self.to, Consistency::Linearizable).await?;
-        let to = if matches!(self.to, Past::Time(_)) { to.min(seen) } else { to };
+        let to = match self.to {
+            Past::Position(position) => position,
+            time => match client.position_of(keys.clone(), time, Consistency::Linearizable).await {
+                Err(error @ Error::Trimmed { .. }) if self.id.is_some() => {
+                    return Err(
+                        InDoubt(format!("an earlier attempt may have rolled back, but now {error}")).into()
+                    );
+                }
+                position => position?.min(seen),
+            },
+        };
         let append = Append::roll_back(keys, Past::Position(to), seen);
         let done = match client.roll_back(self.id.into_iter().fold(append, Append::with_id)).await {
             Err(error @ Error::OutcomeUnknown { .. }) => {

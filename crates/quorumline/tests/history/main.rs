@@ -9,6 +9,7 @@ mod harness;
 mod objects;
 mod past;
 mod purges;
+mod rollbacks;
 mod streams;
 mod uploads;
 mod whole_requests;

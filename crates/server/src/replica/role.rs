@@ -10,7 +10,9 @@ use parking_lot::Mutex;
 use quorumline_api::{AppendRequest, AppendResponse, Error, Mark};
 use quorumline_replica::{Append, ClientHeartbeat, Lag, Repair, Screened, Urgency, Writer, screen};
 use quorumline_state::limits::{ALLOWANCE_FIRST, ALLOWANCE_GROWTH, ALLOWANCE_MAX};
-use quorumline_state::{ClusterVersion, Command, Lease, LeaseId, Machine, Operation, Outcome, Request};
+use quorumline_state::{
+    ClusterVersion, Command, Lease, LeaseId, Machine, Op, Operation, Outcome, Request, Stage,
+};
 use quorumline_storage::budget::Purpose;
 use quorumline_storage::store::Store;
 use tokio::sync::oneshot;
@@ -295,6 +297,28 @@ impl Role for ReplicaRole {
             }
             Err(error) => reply(Err(error)),
         }
+    }
+
+    fn roll_back(
+        &self,
+        caller: &Caller,
+        append: AppendRequest,
+        (stage, changes): (Stage, Vec<Op>),
+        urgency: Urgency,
+        reply: Reply,
+    ) {
+        let (path, mut request, question, version) = match self.check(caller, append) {
+            Ok(checked) => checked,
+            Err(error) => return reply(Err(error)),
+        };
+        if let Operation::RollBack { roll_back, txn, .. } = &mut request.operation {
+            (*txn, roll_back.stage) = (roll_back.txn(changes), stage);
+        }
+        if let Err(why) = request.validate() {
+            return reply(Err(errors::invalid(why)));
+        }
+        let writer = path.writer(caller);
+        self.submit(Checked { writer, urgency, request, version, question, reply }, Some(caller))
     }
 
     fn barrier(&self, passed: Box<dyn FnOnce() + Send>) {

@@ -12,7 +12,7 @@ use quorumline_api::{
 };
 use quorumline_follower::Barrier;
 use quorumline_replica::{ClientHeartbeat, Lag, ReplicaStatus, Urgency};
-use quorumline_state::{Jump, Lease, LeaseId, Machine, Summary};
+use quorumline_state::{Jump, Lease, LeaseId, Machine, Op, Stage, Summary};
 use quorumline_storage::store::{ReadError, Store};
 
 use crate::clock::since_boot;
@@ -157,6 +157,11 @@ pub trait Role: Send + Sync {
 
     /// Starts an append that has a request ID. Appends of one caller are submitted in the order of these calls.
     fn append(&self, caller: &Caller, append: AppendRequest, urgency: Urgency, reply: Reply);
+
+    /// Submits a rollback at this stage, with these changes. Only for a role that does not [forward](Self::forwards).
+    fn roll_back(&self, _: &Caller, _: AppendRequest, _: (Stage, Vec<Op>), _: Urgency, reply: Reply) {
+        reply(Err(errors::unavailable("unable to plan a rollback")))
+    }
 
     /// Calls `passed` once the store holds every append that was acknowledged before now, or drops it on failure.
     fn barrier(&self, passed: Box<dyn FnOnce() + Send>);

@@ -19,6 +19,7 @@
 //!
 //! A request's fingerprint is the hash of its encoded operation.
 
+mod roll_back;
 mod txn;
 
 use bytes::{Buf, BufMut, Bytes};
@@ -64,6 +65,7 @@ const PURGE: u64 = 13;
 const CLAIM: u64 = 14;
 const WITHDRAW: u64 = 15;
 const TXN_KEEPING_HISTORY: u64 = 16;
+const ROLL_BACK: u64 = 17;
 
 const TIE_TOKEN: u64 = 1;
 const TIE_GRANTED: u64 = 2;
@@ -158,11 +160,20 @@ impl Request {
         out.number(self.id.sequence).optional_number(self.after);
         let operation_start = out.0.len();
         out.operation(&self.operation);
-        (self.key(xxh3_64(&out.0[operation_start..])), out.0.into())
+        (self.key(fingerprint(&self.operation, &out.0[operation_start..])), out.0.into())
     }
 
     pub(crate) fn key(&self, fingerprint: u64) -> RequestKey {
         RequestKey { service: self.service.clone(), id: self.id, fingerprint }
+    }
+}
+
+fn fingerprint(operation: &Operation, encoded: &[u8]) -> u64 {
+    match operation {
+        Operation::RollBack { roll_back, holding, .. } => {
+            xxh3_64(&Writer(Vec::new()).wish(roll_back, *holding).0)
+        }
+        _ => xxh3_64(encoded),
     }
 }
 
@@ -258,6 +269,9 @@ impl Writer {
                 .number(if *keeps_history { TXN_KEEPING_HISTORY } else { TXN })
                 .txn(txn)
                 .optional_number(*holding),
+            Operation::RollBack { roll_back, txn, holding } => {
+                self.wish(roll_back, *holding).stage(roll_back.stage).txn(txn)
+            }
             Operation::Grant { id, ttl_ms } => self.number(GRANT).optional_number(*id).number(*ttl_ms),
             Operation::KeepAlive { ids } => {
                 ids.iter().fold(self.number(KEEP_ALIVE).number(ids.len() as u64), |out, id| out.number(*id))
@@ -390,18 +404,9 @@ impl Reader {
         let nonce = self.0.try_get_u64_le().map_err(|_| Malformed::Garbled)?;
         let id = RequestId { client: ClientId { issued_at, nonce }, sequence: self.number()? };
         let after = self.optional_number()?;
-        let fingerprint = xxh3_64(&self.0);
-        Ok((
-            Command::Request(Request {
-                service,
-                forwarders,
-                key_prints,
-                id,
-                after,
-                operation: self.operation(rules)?,
-            }),
-            fingerprint,
-        ))
+        let (encoded, operation) = (self.0.clone(), self.operation(rules)?);
+        let fingerprint = fingerprint(&operation, &encoded);
+        Ok((Command::Request(Request { service, forwarders, key_prints, id, after, operation }), fingerprint))
     }
 
     fn operation(&mut self, rules: Rules) -> Result<Operation, Malformed> {
@@ -409,6 +414,7 @@ impl Reader {
         Ok(match self.number()? {
             number @ ACQUIRE_GUARDED.. if rules < Rules::V0_2 => return unknown(number),
             number @ TXN.. if rules < Rules::Revisions => return unknown(number),
+            ROLL_BACK if rules >= Rules::V0_3 => self.roll_back(rules)?,
             APPEND => Operation::Append(Batch {
                 writes: self.list(|input| input.write(rules))?,
                 conditions: self

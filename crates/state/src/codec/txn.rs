@@ -58,7 +58,7 @@ impl Writer {
         }
     }
 
-    fn keys(&mut self, keys: &Keys) -> &mut Self {
+    pub(super) fn keys(&mut self, keys: &Keys) -> &mut Self {
         match keys {
             Keys::One(key) => self.number(ONE).string(key),
             Keys::Range(KeyRange { start, end }) => {
@@ -117,7 +117,7 @@ impl Reader {
         })
     }
 
-    fn keys(&mut self) -> Result<Keys, Malformed> {
+    pub(super) fn keys(&mut self) -> Result<Keys, Malformed> {
         match self.number()? {
             ONE => Ok(Keys::One(self.string()?)),
             RANGE => Ok(Keys::Range(KeyRange { start: self.string()?, end: self.optional_string()? })),

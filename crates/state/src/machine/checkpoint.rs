@@ -34,6 +34,7 @@ impl Machine {
         let all = all.chain((!self.is_unversioned).then_some(Row::Versions));
         let all = all.chain(self.revisions.map(|_| Row::Revisions));
         let all = all.chain(self.uncompacted.floor().map(|_| Row::Uncompacted));
+        let all = all.chain(self.guards.0.keys().copied().map(Row::Guard));
         all.map(|row| (rows::encode(&row), self.row(&row).expect("a listed row exists")))
     }
 
@@ -72,6 +73,7 @@ impl Machine {
             Row::Versions => Some(rows::encode(&self.versions)),
             Row::Uncompacted => self.uncompacted.floor().map(|_| rows::encode(&self.uncompacted)),
             Row::LowDisk(_) => None,
+            Row::Guard(number) => self.guards.0.get(number).map(rows::encode),
             Row::Purge(key) => self.purges.row(key),
             Row::Stream(prefix) => self.streams.row(prefix, None),
             Row::StreamPage(prefix, first) => self.streams.row(prefix, Some(*first)),
@@ -107,6 +109,7 @@ impl Machine {
             Row::Versions => (self.versions, self.is_unversioned) = (rows::decode(value)?, false),
             Row::Uncompacted => self.uncompacted = rows::decode(value)?,
             Row::LowDisk(_) => {}
+            Row::Guard(number) => _ = self.guards.0.insert(number, rows::decode(value)?),
             Row::Purge(key) => self.purges.load(key, value)?,
             Row::Stream(prefix) => self.streams.load(prefix, None, value)?,
             Row::StreamPage(prefix, first) => self.streams.load(prefix, Some(first), value)?,

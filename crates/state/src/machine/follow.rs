@@ -129,7 +129,7 @@ impl Machine {
             Operation::Compact { .. } => return on_key(b""),
             Operation::SkipToRevision { .. } => return rights.allow(Level::Admin, b""),
             Operation::Append(batch) => (batch.conditions.iter().all(|it| on_key(&it.key)), batch.holding),
-            Operation::Txn { txn, holding, .. } => {
+            Operation::Txn { txn, holding, .. } | Operation::RollBack { txn, holding, .. } => {
                 (txn.all_read().chain(txn.all_deleted()).map(Keys::common_prefix).all(on_key), *holding)
             }
         };

@@ -69,7 +69,7 @@ impl Machine {
             | Operation::Withdraw { key, .. } => unless(rights.allow(Level::Write, key)),
             Operation::Renew { token } => self.judge_lease(service, rights, LeaseId::Token(*token)),
             Operation::Release { token, .. } => self.judge_release(rights, request, *token),
-            Operation::Txn { txn, holding, .. } => {
+            Operation::Txn { txn, holding, .. } | Operation::RollBack { txn, holding, .. } => {
                 unless(self.allows_txn(service, rights, txn, *holding, rules))
             }
             Operation::Grant { id, .. } => self.judge_grant(*id),

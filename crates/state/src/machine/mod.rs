@@ -13,6 +13,7 @@ mod meter;
 mod results;
 mod retain;
 mod revisions;
+mod rolling_back;
 mod summary;
 mod transact;
 mod version;
@@ -73,6 +74,7 @@ pub struct Machine {
     streams: crate::Streams,
     uncompacted: crate::Uncompacted,
     purges: crate::Purges,
+    guards: crate::roll_back::Guards,
     requests: Requests,
     leases: Leases,
     rights: AllRights,
@@ -149,6 +151,7 @@ impl Machine {
             streams: crate::Streams::default(),
             uncompacted: crate::Uncompacted::default(),
             purges: crate::Purges::default(),
+            guards: crate::roll_back::Guards::default(),
             requests: Requests::default(),
             leases: Leases::default(),
             rights: AllRights::default(),
@@ -298,8 +301,8 @@ impl Machine {
         }
         let keeps_history = matches!(request.operation, Operation::Txn { keeps_history: true, .. });
         let (mut refusal, mut steps) = (self.judge(&request, rules, ledger)?, None);
-        if let (None, Operation::Txn { .. }) = (&refusal, &request.operation) {
-            match self.resolve(&mut request, rules, ledger)? {
+        if let (None, Operation::Txn { .. } | Operation::RollBack { .. }) = (&refusal, &request.operation) {
+            match self.resolve_any(&mut request, rules, ledger)? {
                 Ok(taken) => steps = Some(taken),
                 Err(Outcome::OverAllowance) => return Ok(Outcome::OverAllowance),
                 Err(outcome) => refusal = Some(outcome),
@@ -398,7 +401,9 @@ impl Machine {
                 self.change_revisions(|it| it.current = it.current.max(revision))
             }
             Operation::Retain { ref prefix, retention } => self.retain(request.payer(), prefix, retention),
-            Operation::Txn { .. } => unreachable!("a transaction has become a batch"),
+            Operation::Txn { .. } | Operation::RollBack { .. } => {
+                unreachable!("a transaction has become a batch")
+            }
         }
         Ok(self.transacted(first, Vec::new()))
     }
@@ -428,6 +433,7 @@ impl Machine {
     ) -> Result<(), L::Error> {
         self.streams.note(&entry, &mut self.dirty);
         self.purges.note(&entry, &mut self.dirty);
+        self.guards.note(&entry, &mut self.dirty);
         ledger.append(entry, payer)
     }
 

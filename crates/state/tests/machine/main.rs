@@ -11,6 +11,7 @@ mod quotas;
 mod random;
 mod requests;
 mod rights;
+mod rollbacks;
 mod streams;
 mod tenants;
 mod transactions;

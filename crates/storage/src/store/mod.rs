@@ -38,6 +38,7 @@ mod head;
 mod index;
 mod key_range;
 mod keys;
+mod later_writes;
 mod limits;
 mod liveness;
 mod maintenance;

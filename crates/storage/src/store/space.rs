@@ -40,7 +40,7 @@ pub fn cost_of(author: &ServiceName, operation: &Operation) -> u64 {
                 batch.writes.iter().map(|write| cost(write, &batch.holding, false)).sum::<u64>()
                     + CONDITION_ROW_BYTES * batch.conditions.len() as u64
             }
-            Operation::Txn { txn, holding, allowance, .. } => {
+            Operation::Txn { txn, holding, .. } | Operation::RollBack { txn, holding, .. } => {
                 let ops = txn.all_ops().map(|op| match op {
                     Op::Put { write, keeps_lease, .. } => cost(write, holding, *keeps_lease),
                     Op::Delete { keys: Keys::One(key), .. } => {
@@ -48,7 +48,12 @@ pub fn cost_of(author: &ServiceName, operation: &Operation) -> u64 {
                     }
                     _ => CONDITION_ROW_BYTES,
                 });
-                TRACE_ROW_BYTES + ops.sum::<u64>() + cost_of_allowance(*allowance)
+                let beyond_ops = match operation {
+                    Operation::Txn { allowance, .. } => cost_of_allowance(*allowance),
+                    // A guard's row.
+                    _ => LEASE_ROW_BYTES + 2 * txn.all_read().map(Keys::bytes).sum::<usize>() as u64,
+                };
+                TRACE_ROW_BYTES + ops.sum::<u64>() + beyond_ops
             }
             Operation::Acquire { key, value, .. } => write(Some(key), Some(value), true) + LEASE_ROW_BYTES,
             Operation::Claim(claim) => handovers_cost(1, claim.key.len()) + claim.value.len() as u64,

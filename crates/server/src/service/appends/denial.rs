@@ -26,7 +26,7 @@ fn lacking_right(rights: &Rights, operation: &Operation) -> String {
         Operation::Acquire { key, .. }
         | Operation::Claim(Claim { key, .. })
         | Operation::Withdraw { key, .. } => return format!("the right to write {}", quoted(key)),
-        Operation::Txn { txn, .. } => return lacking_in_txn(rights, txn),
+        Operation::Txn { txn, .. } | Operation::RollBack { txn, .. } => return lacking_in_txn(rights, txn),
         Operation::Renew { .. } | Operation::Release { .. } => {
             return "the right to write the key of this lease".into();
         }

@@ -64,8 +64,13 @@ impl Appends {
         if let Some(ids) = keep_alives::take_ids(&mut append) {
             return self.keep_alives.add(caller, append.forwarded_for, ids, reply);
         }
-        if matches!(append.operation, Some(Operation::RollBack(_))) {
-            return self.roll_back(caller, append, urgency, reply);
+        if let Some(Operation::RollBack(wish)) = &append.operation {
+            if append.id.is_some() && wish.seen_position.is_none() && append.forwarded_for.is_empty() {
+                return reply(Err(errors::invalid("a rollback with a request ID needs `seen_position`")));
+            }
+            if !self.role.forwards() {
+                return self.roll_back(caller, append, urgency, reply);
+            }
         }
         let reply = match &append.operation {
             Some(Operation::Txn(txn)) => {

@@ -4,7 +4,8 @@ use bytes::Bytes;
 use quorumline_api::append_request::{Lease, Operation as Other};
 use quorumline_api::{self as api, AppendRequest, AppendResponse, Code, Error};
 use quorumline_state::{
-    Batch, Claim, ClientId, Condition, Operation, Outcome, Request, RequestId, Retention, ServiceName, Write,
+    Batch, Claim, ClientId, Condition, Operation, Outcome, Past, Request, RequestId, Retention, RollBack,
+    ServiceName, Stage, Step, Trace, Write,
 };
 
 use crate::errors::{self, invalid};
@@ -23,6 +24,7 @@ pub struct Question {
     renewed_token: u64,
     is_acquire: bool,
     is_ordered: bool,
+    is_roll_back: bool,
     born: u64,
     outline: Option<Box<Outline>>,
 }
@@ -60,6 +62,7 @@ pub fn request(service: ServiceName, append: AppendRequest) -> Result<(Request, 
         renewed_token: 0,
         is_acquire: matches!(append.lease, Some(Lease::Acquire(_) | Lease::Claim(_))),
         is_ordered: append.after != 0,
+        is_roll_back: false,
         born: id.client.issued_at,
         outline: None,
     };
@@ -149,7 +152,11 @@ fn other_operation(
             let retention = unless_zero(bytes).map(|bytes| Retention { bytes, age_ms: unless_zero(age_ms) });
             Operation::Retain { prefix: prefix.into(), retention }
         }
-        Other::RollBack(_) => unreachable!("the service has made a transaction of it"),
+        Other::RollBack(wish) => {
+            question.is_roll_back = true;
+            let roll_back = Box::new(roll_back(&wish)?);
+            Operation::RollBack { txn: roll_back.txn(Vec::new()), roll_back, holding: batch.holding.take() }
+        }
     };
     match batch == Batch::default() {
         true => Ok(operation),
@@ -157,6 +164,26 @@ fn other_operation(
             "this operation cannot also have writes or conditions, and only a transaction can have `holding`",
         )),
     }
+}
+
+pub fn roll_back(wish: &api::RollBack) -> Result<RollBack, Error> {
+    let keys = txn::translate::keys(wish.keys.as_ref())?;
+    let to = match wish.to.ok_or_else(|| invalid("a rollback needs `to_position` or `to_time_ms`"))? {
+        api::roll_back::To::ToPosition(position) => Past::Position(position),
+        api::roll_back::To::ToTimeMs(ms) => Past::TimeMs(ms),
+    };
+    Ok(RollBack { keys, to, seen: wish.seen_position, stage: Stage::Guard })
+}
+
+pub fn overtaken(as_of: u64) -> Error {
+    let message = "not rolled back: a key has been written since it was seen; look at the keys again";
+    Error { as_of, ..Error::new(Code::ConditionFailed, message) }
+}
+
+fn rolled_back(trace: &Trace) -> AppendResponse {
+    let changed_keys = if let [Step::Deleted { count, .. }] = *trace.steps { count.into() } else { 0 };
+    let position = if changed_keys > 0 { trace.first } else { 0 };
+    AppendResponse { position, changed_keys, revision: trace.revision, ..AppendResponse::default() }
 }
 
 /// The memory that a decoded append takes beyond its keys and values.
@@ -211,6 +238,8 @@ impl Question {
             Outcome::Held { fence } => {
                 return Ok(AppendResponse { fence: fence.to_string(), ..at(fence.token) });
             }
+            Outcome::Transacted(trace) if self.is_roll_back => return Ok(rolled_back(&trace)),
+            Outcome::ConditionFailed { .. } if self.is_roll_back => return Err(overtaken(as_of)),
             Outcome::Transacted(trace) => {
                 let txn =
                     self.outline.map(|outline| Box::new(outline.results(trace.first - 1, &trace.steps)));

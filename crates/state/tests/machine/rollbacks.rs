@@ -1,0 +1,57 @@
+//! The guard that carries a rollback from its plan to its position.
+
+use super::*;
+
+fn roll_back(prefix: &str, stage: Stage) -> Operation {
+    let roll_back =
+        RollBack { keys: Keys::prefix(bytes(prefix)), to: Past::Position(0), seen: Some(0), stage };
+    let changes = matches!(stage, Stage::Planned { .. }).then(|| Op::put(put(&format!("{prefix}a"), "old")));
+    Operation::RollBack {
+        txn: roll_back.txn(Vec::from_iter(changes)),
+        roll_back: roll_back.into(),
+        holding: None,
+    }
+}
+
+fn planned(log: &Log) -> Operation {
+    roll_back("f/", Stage::Planned { unwritten_until: log.machine.position() })
+}
+
+#[test]
+fn a_plan_is_void_after_any_entry_of_its_keys_even_if_they_are_guarded_again() {
+    for write in [append(Write::delete(bytes("f/absent"))), Operation::Purge { key: bytes("f/a") }] {
+        let mut log = Log::default();
+        log.ask("root", roll_back("f/", Stage::Guard));
+        let plan = planned(&log);
+        log.ask("root", write);
+        log.ask("root", roll_back("f/", Stage::Guard));
+        assert_eq!(log.ask("root", plan), Outcome::OverAllowance);
+        assert!(log.keys().is_empty());
+    }
+}
+
+#[test]
+fn a_guard_outlasts_other_keys_writes_other_services_guards_and_a_restart() {
+    let mut log = Log::default();
+    log.ask("root", roll_back("f/", Stage::Guard));
+    let plan = planned(&log);
+    log.ask("root", append(put(".rights/other", "write o/")));
+    for prefix in 0..1000 {
+        log.ask("other", roll_back(&format!("o/{prefix}"), Stage::Guard));
+    }
+    let rows = log.machine.take_changes().into_iter().filter_map(|(key, value)| Some((key, value?)));
+    log.machine = Machine::load(rows).unwrap();
+    assert!(log.machine.rows().count() < 500);
+    assert!(matches!(log.ask("root", plan), Outcome::Transacted(_)));
+    assert!(log.keys().contains(&"f/a"));
+}
+
+#[test]
+fn attempts_with_different_plans_are_one_request() {
+    let mut log = Log::default();
+    log.ask("root", roll_back("f/", Stage::Guard));
+    let request = |operation| Request { operation, ..Request::append(id(0, 1, 1), Vec::new()) };
+    let first = log.apply(&request(planned(&log)));
+    assert_eq!(log.apply(&request(roll_back("f/", Stage::Overtaken))), first);
+    assert_eq!(log.apply(&request(roll_back("g/", Stage::Overtaken))), Outcome::IdReused);
+}

@@ -1,0 +1,16 @@
+# 208: A rollback ignored leases from release 0.1.0
+
+**Found by** an independent tester (a model). It ended a lock that was held, and wrote a released lock's key back with no lease.
+
+**The cause.** It went by the lease in an entry's metadata, and entries of 0.1.0 have none. So did `lease show --key`.
+
+**The fix.** For such an entry, the table of leases says whether the key has one now. Whether it had one then is told by the key's next entry: the
+end of a lease, or a put under a lease that is no younger. If that entry is of 0.1.0 too and the key is gone, nothing can tell. To skip the key
+would silently leave out an ordinary one, and to put it back could block a lock for ever, so the rollback is refused and names the key.
+
+The libraries' `lease_of` searches the leases for such a key. That costs a call for each lease that is no younger than the entry, and another
+service's lease reads as none. Only the Rust library's search has a test.
+
+**What is left.** A key of 0.1.0 whose lease was broken by a plain put, or by a plain delete after the upgrade, is taken for an ordinary one.
+
+**Test.** `a_rollback_spares_leases_that_old_entries_do_not_name`. It fails against the binary of release 0.2.0.
