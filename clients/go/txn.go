@@ -94,10 +94,16 @@ func (c *Client) Do(ctx context.Context, op Op) (OpResult, error) {
 }
 
 // DeleteAll deletes any number of keys, a thousand in each transaction, and says how many, even with an error.
-// Readers can see it half done. For all or nothing, use a [DeleteOp].
+// Readers can see it half done. For all or nothing, use a [DeleteOp]. A failure after the first transaction is
+// [ErrOutcomeUnknown]: call it again.
 func (c *Client) DeleteAll(ctx context.Context, keys Keys) (count uint64, err error) {
 	for {
 		deleted, err := c.Do(ctx, DeleteOp{Keys: keys, Limit: limits.DeletedKeys})
+		if err != nil && count > 0 {
+			unfinished := errorf(ErrOutcomeUnknown, "%d keys were deleted, but then: %v", count, err)
+			unfinished.cause = ctx.Err()
+			return count, unfinished
+		}
 		if count += deleted.Count; !deleted.More {
 			return count, err
 		}

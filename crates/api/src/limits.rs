@@ -19,3 +19,6 @@ const _: () = assert!(VALUE_BYTES_MAX < CALL_BYTES_MAX && CALL_BYTES_MAX < MESSA
 
 /// How many keys each transaction deletes of a range that is too large for one. So many fit at any length.
 pub const DELETE_STEP_KEYS: u32 = 1000;
+
+/// A range's bound may be one byte longer than a key.
+pub const BOUND_BYTES_MAX: usize = 4097;

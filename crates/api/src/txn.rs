@@ -25,6 +25,15 @@ impl Keys {
         Self { kind: Some(keys::Kind::Range(KeyRange { start: copy(start), end: copy(end) })) }
     }
 
+    /// From `start` on, without end. Unlike an empty bound, this cannot come from a variable that was never set.
+    pub fn from_key(start: impl AsRef<[u8]>) -> Self {
+        Self::range(start, [u8::MAX; crate::limits::BOUND_BYTES_MAX])
+    }
+
+    pub fn all() -> Self {
+        Self::from_key([0])
+    }
+
     /// The keys from `next_key` on, which must be one of these keys.
     #[must_use]
     pub fn from_next(&self, next_key: &[u8]) -> Self {

@@ -131,13 +131,31 @@ impl Client {
     }
 
     /// Deletes any number of keys, a thousand in each transaction, and says how many. Readers can see it half done. For all or
-    /// nothing, use a [`DeleteOp`].
+    /// nothing, use a [`DeleteOp`]. A failure after the first transaction is [`Error::OutcomeUnknown`]: call it again.
+    ///
+    /// An empty prefix or bound may be a variable that was never set, and is refused. See [`Keys::all`] and [`Keys::from_key`].
     pub async fn delete_all(&self, mut keys: Keys) -> Result<u64, Error> {
-        let mut count = 0;
+        let is_endless =
+            matches!(&keys.kind, Some(quorumline_api::keys::Kind::Range(range)) if range.end.is_empty());
+        if is_endless || [Keys::prefix(""), Keys::from_key("")].contains(&keys) {
+            let why = "a prefix or a bound to delete cannot be empty: give `Keys::all` or `Keys::from_key`";
+            return Err(Error::Invalid(why.into()));
+        }
+        let (mut count, mut last_id) = (0, None);
         loop {
             let delete =
                 DeleteOp { limit: quorumline_api::limits::DELETE_STEP_KEYS, ..DeleteOp::new(keys.clone()) };
-            let deleted = self.txn(Txn::new().then(delete)).await?.results.pop().ok_or_else(mismatch)?;
+            let step = async {
+                let id = *last_id.insert(self.request_id().await?);
+                self.txn(Append::from(Txn::new().then(delete)).with_unsent_id(id)).await
+            };
+            let deleted = match (step.await, last_id) {
+                (Err(error), Some(id)) if count > 0 => {
+                    let reason = format!("{count} keys were deleted, but then: {error}");
+                    return Err(Error::OutcomeUnknown { id, reason });
+                }
+                (committed, _) => committed?.results.pop().ok_or_else(mismatch)?,
+            };
             count += deleted.count;
             if !deleted.more {
                 return Ok(count);

@@ -83,11 +83,17 @@ class Transactions:
     async def delete_all(self, keys: Keys) -> int:
         """Deletes any number of keys, a thousand in each transaction, and says how many.
 
-        Readers can see it half done, and so can a caller that gets an error. A `DeleteOp` is all or nothing.
+        Readers can see it half done, whereas a `DeleteOp` is all or nothing. A failure after the first
+        transaction is `OutcomeUnknown`: call it again.
         """
-        count = 0
+        count, id = 0, await self._calls.request_id(self._calls.deadline())
         while True:
-            deleted = await self.do(DeleteOp(keys, limit=limits.DELETED_KEYS))
+            try:
+                deleted = await self.do(DeleteOp(keys, limit=limits.DELETED_KEYS))
+            except errors.Error as error:
+                if count:
+                    raise errors.OutcomeUnknown(id, f"{count} keys were deleted, but then: {error}") from error
+                raise
             count += deleted.count
             if not deleted.more:
                 return count

@@ -182,6 +182,15 @@ impl DeleteCommand {
                 Err(error) if count > 0 => {
                     return Err(Unfinished(format!("{count} keys were deleted, but then: {error:#}")).into());
                 }
+                // A step's ID would not finish the job.
+                Err(error)
+                    if limit > 0 && matches!(error.downcast_ref(), Some(Error::OutcomeUnknown { .. })) =>
+                {
+                    return Err(super::exit::InDoubt(format!(
+                        "some keys may be deleted; repeat the command: {error:#}"
+                    ))
+                    .into());
+                }
                 committed => committed?,
             };
             count += results.iter().map(|delete| delete.count).sum::<u64>();

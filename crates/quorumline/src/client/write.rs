@@ -270,6 +270,7 @@ fn parse_condition(text: &str) -> Result<(String, u64), &'static str> {
 
 fn parse_batch(input: &[u8]) -> Result<Append, Error> {
     let invalid = |problem: String| Error::Invalid(format!("in the batch: {problem}"));
+    let input = input.strip_prefix("\u{feff}".as_bytes()).unwrap_or(input);
     if input.trim_ascii_start().starts_with(b"[") {
         return Err(invalid("give one object a line, not an array; `jq -c '.[]'` converts it".into()));
     }

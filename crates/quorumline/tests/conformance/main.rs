@@ -80,6 +80,7 @@ mod client {
         model::leases_end_and_a_watch_tells_how,
         model::a_kept_lease_and_a_watch_outlast_any_one_replica,
         model::a_transaction_in_doubt_takes_effect_once_and_repeats_its_reads,
+        model::a_delete_that_fails_half_way_does_not_say_that_it_wrote_nothing,
         objects::an_object_is_published_and_read_whole,
         objects::an_upload_and_a_wait_outlast_their_replica,
         objects::a_failed_upload_advances_the_session,

@@ -2,7 +2,7 @@
 
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
-use quorumline_client::{Append, LeaseId};
+use quorumline_client::{Append, LeaseId, Start};
 use serde_json::{Value, json};
 
 use crate::adapter::{Adapter, Language, items, number};
@@ -262,6 +262,31 @@ pub async fn results_come_whole_however_large(language: Language) {
         }
         assert_eq!(items(&app.ok("lease_info", json!({ "lease_id": lease })).await["keys"]).len(), 2700);
         assert_eq!(app.ok("delete_all", json!({ "keys": { "prefix": "many/" } })).await, 2700);
+    }
+}
+
+pub async fn a_delete_that_fails_half_way_does_not_say_that_it_wrote_nothing(language: Language) {
+    for site in Site::both(language).await {
+        let (mut app, root) = (site.service("app", "write many/").await, site.cluster.client());
+        let set_rights = async |rights| root.append(Append::new().put(".rights/app", rights)).await.unwrap();
+        let reply = eventually("the right is lost half way", async || {
+            set_rights("write many/").await;
+            for batch in 0..20 {
+                let put = |append: Append, index| append.put(format!("many/{batch}/{index}"), "");
+                root.append((0..1000).fold(Append::new(), put)).await.unwrap();
+            }
+            let mut deletes = root.subscribe(Start::Position(root.session().position + 1), "many/0/0");
+            let revoke = async {
+                deletes.next().await.unwrap();
+                set_rights("read many/").await
+            };
+            let (reply, _) =
+                tokio::join!(app.ask("delete_all", json!({ "keys": { "prefix": "many/" } })), revoke);
+            reply["error"].is_string().then_some(reply)
+        })
+        .await;
+        assert_eq!(reply["error"], "OutcomeUnknown");
+        assert!(reply.to_string().contains("000 keys were deleted"), "{reply}");
     }
 }
 

@@ -6,6 +6,7 @@ mod follower;
 #[path = "../harness/mod.rs"]
 mod harness;
 
+mod inputs;
 mod objects;
 mod past;
 mod purges;

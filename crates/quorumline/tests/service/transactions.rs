@@ -44,7 +44,7 @@ async fn reads_see_the_writes_before_them_and_a_retry_at_another_replica_gets_th
     assert_eq!((delete.entries.len(), past.count, past.entries.len()), (2, 2, 0));
     assert_eq!(keys(last), [b"a/\xff"]);
 
-    client.delete_all(Keys::prefix("")).await.unwrap();
+    client.delete_all(Keys::all()).await.unwrap();
     for replica in 0..3 {
         assert_eq!(client.via(replica).txn(append.clone()).await.as_ref(), Ok(&first));
     }
@@ -114,7 +114,7 @@ async fn a_range_delete_is_atomic_up_to_its_cap_and_spares_rights() {
     let some =
         client.txn(Txn::new().then(DeleteOp { limit: 3, ..DeleteOp::new(Keys::prefix("")) })).await.unwrap();
     assert_eq!((some.results[0].more, &some.results[0].last_key[..]), (true, &b"b/000002"[..]));
-    assert_eq!(client.delete_all(Keys::prefix("")).await, Ok(40_997));
+    assert_eq!(client.delete_all(Keys::all()).await, Ok(40_997));
     assert_eq!(client.list("", Linearizable).await.unwrap().entries, []);
     let left = client.list(".", Linearizable).await.unwrap().entries;
     assert!(left.iter().map(|entry| &entry.key).eq([".rights/app"]));

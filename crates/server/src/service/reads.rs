@@ -207,12 +207,7 @@ impl Reads {
             self.role.check_keeps(RIGHTS_PREFIX)?;
         }
         let Consistency { stale, min_position } = consistency.unwrap_or_default();
-        if min_position > 0
-            && with_summary(self.role.store(), |summary| summary.histories.end_of_gap(min_position))?
-                .is_some()
-        {
-            return Err(errors::dropped_position(min_position));
-        }
+        self.check_not_dropped(min_position)?;
         let place =
             self.take_place(caller, stale, prefixes.iter().map(|prefix| prefix.as_ref().len()).sum())?;
         if stale {
@@ -228,7 +223,18 @@ impl Reads {
                 return Err(errors::future_position(min_position, position));
             }
         }
+        // The store may have passed the position only by the jump of a restore or a move.
+        self.check_not_dropped(min_position)?;
         Ok(place)
+    }
+
+    pub(super) fn check_not_dropped(&self, position: u64) -> Result<(), Error> {
+        match position > 0
+            && with_summary(self.role.store(), |it| it.histories.end_of_gap(position))?.is_some()
+        {
+            true => Err(errors::dropped_position(position)),
+            false => Ok(()),
+        }
     }
 
     /// Reads for a caller, and checks its rights as of afterwards.

@@ -114,8 +114,16 @@ pub fn request(service: ServiceName, append: AppendRequest) -> Result<(Request, 
         after: unless_zero(append.after),
         operation,
     };
-    request.validate().map_err(invalid)?;
+    request.validate().map_err(|why| match request.operation.writes().any(has_byte_order_mark) {
+        true => invalid("rights and quotas cannot begin with a byte order mark: save the text without one"),
+        false => invalid(why),
+    })?;
     Ok((request, question))
+}
+
+fn has_byte_order_mark(write: &Write) -> bool {
+    write.key.as_deref().is_some_and(quorumline_state::is_control_key)
+        && write.value.as_ref().is_some_and(|text| text.starts_with("\u{feff}".as_bytes()))
 }
 
 fn other_operation(

@@ -61,6 +61,22 @@ impl Seen {
         let result = read(Some(Consistency { stale, min_position: self.position })).await;
         check_marks(service.role.store(), &self.marks).and(result)
     }
+
+    /// The same for a read that is always linearizable, and so names no position itself.
+    pub async fn read_latest<T>(
+        &self,
+        service: &Service,
+        caller: &Caller,
+        read: impl Future<Output = Result<T, Error>>,
+    ) -> Result<T, Error> {
+        let after_wait = async |consistency| {
+            if self.position > 0 {
+                service.reads.prepare_all(caller, &[""; 0], consistency).await?;
+            }
+            read.await
+        };
+        self.read(service, service.position.get() >= self.position, after_wait).await
+    }
 }
 
 /// For a query parameter that is a position or a bookmark.
@@ -82,6 +98,7 @@ pub async fn exchange(
 ) -> Result<Response, Refusal> {
     if !request.method().is_safe() {
         settle_marks(&*service.role, &service.position, &service.barriers, &seen.marks).await?;
+        service.reads.check_not_dropped(seen.position)?;
     }
     let response = next.run(request).await;
     let as_of =

@@ -54,7 +54,8 @@ pub async fn subscribe(
         && [&options.start, &options.start_base64, &options.end, &options.end_base64]
             .iter()
             .all(|it| it.is_none());
-    let (prefix, keys) = (options.prefix.take_if(|_| is_plain).unwrap_or_default(), options.take_keys()?);
+    let (prefix, keys) =
+        (options.prefix.take_if(|_| is_plain).unwrap_or_default(), options.take_keys(false)?);
     let SubscribeOptions { from, snapshot, with_meta, with_previous, from_revision, .. } = options;
     let mut request = SubscribeRequest {
         from: from.position,

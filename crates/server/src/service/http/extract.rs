@@ -7,11 +7,12 @@ use axum::extract::{FromRequest, FromRequestParts, Path, Query, Request};
 use axum::http::request::Parts;
 use bytes::Bytes;
 use futures::StreamExt;
+use percent_encoding::percent_decode_str;
 use quorumline_api::limits::MESSAGE_BYTES_MAX;
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
 
-use super::json::Refusal;
+use super::json::{Refusal, without_byte_order_mark};
 use crate::errors::invalid;
 use crate::port::Caller;
 
@@ -36,6 +37,12 @@ impl<S: Sync, T: DeserializeOwned> FromRequestParts<S> for InQuery<T> {
     type Rejection = Refusal;
 
     async fn from_request_parts(parts: &mut Parts, _: &S) -> Result<Self, Refusal> {
+        // The parser would replace the offending bytes, and so name other keys.
+        if percent_decode_str(parts.uri.query().unwrap_or_default()).decode_utf8().is_err() {
+            let message =
+                "a query parameter is not UTF-8: give such bytes in the one whose name ends in `_base64`";
+            return Err(invalid(message).into());
+        }
         Ok(Self(Query::try_from_uri(&parts.uri).map_err(|error| invalid(error.body_text()))?.0))
     }
 }
@@ -72,7 +79,8 @@ impl<S: Sync, T: DeserializeOwned> FromRequest<S> for JsonBody<T> {
     async fn from_request(request: Request, state: &S) -> Result<Self, Refusal> {
         let RawBody(body) = RawBody::from_request(request, state).await?;
         Ok(Self(
-            serde_json::from_slice(&body).map_err(|error| invalid(format!("in the JSON body: {error}")))?,
+            serde_json::from_slice(without_byte_order_mark(&body))
+                .map_err(|error| invalid(format!("in the JSON body: {error}")))?,
         ))
     }
 }

@@ -115,7 +115,7 @@ async fn look_up(
     let page =
         URL_SAFE_NO_PAD.decode(paging.page).map_err(|_| invalid("`page` must be a `next_page`"))?.into();
     let request = LeasesRequest { lease, with_keys: lease.is_some(), page, ..LeasesRequest::default() };
-    let response = seen.read(service, false, |_| service.reads.leases(caller, request)).await?;
+    let response = seen.read_latest(service, caller, service.reads.leases(caller, request)).await?;
     let mut body = match (lease, &response.leases[..]) {
         (None, all) => json!({ "leases": Value::from_iter(all.iter().map(describe)) }),
         (Some(_), []) => return Err(gone(response.position)),

@@ -105,7 +105,7 @@ pub async fn roll_back(
     InQuery(mut options): InQuery<RollBackOptions>,
     _: NoBody,
 ) -> Answered {
-    let keys = Some(txn_json::deleted_keys(options.take_keys()?, options.all)?);
+    let keys = Some(txn_json::deleted_keys(options.take_keys(true)?, options.all)?);
     let to = Some(match (options.to_position, options.to_time) {
         (Some(position), 0) => To::ToPosition(position),
         (None, time_ms @ 1..) => To::ToTimeMs(time_ms),
@@ -131,10 +131,12 @@ pub async fn purge(
 pub async fn streams(
     State(service): State<Arc<Service>>,
     caller: Caller,
+    seen: Seen,
     InQuery(StreamsOptions { prefix }): InQuery<StreamsOptions>,
     _: NoBody,
 ) -> Answered {
-    let found = service.reads.streams(&caller, StreamsRequest { prefix, ..Default::default() }).await?;
+    let read = service.reads.streams(&caller, StreamsRequest { prefix, ..Default::default() });
+    let found = seen.read_latest(&service, &caller, read).await?;
     let body = json!({ "streams": found.streams, "position": found.position });
     Ok((Extension(Shown(found.position)), Json(body)).into_response())
 }

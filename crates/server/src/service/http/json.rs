@@ -103,6 +103,17 @@ pub fn not_null<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Option<Str
     Option::deserialize(deserializer)?.map(Some).ok_or_else(|| de::Error::custom(problem))
 }
 
+/// Likewise a null bound, which must not make a range endless.
+pub fn names_keys<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Option<String>, D::Error> {
+    let problem = "a key, a prefix or a bound cannot be null: leave it out";
+    Option::deserialize(deserializer)?.map(Some).ok_or_else(|| de::Error::custom(problem))
+}
+
+/// Some editors begin a file with one, and RFC 8259 lets a parser ignore it.
+pub fn without_byte_order_mark(text: &[u8]) -> &[u8] {
+    text.strip_prefix("\u{feff}".as_bytes()).unwrap_or(text)
+}
+
 /// Stops at a length that no valid list has: `{},` is three bytes, and thirty times that as a write.
 fn bounded<'de, D: Deserializer<'de>, T: Deserialize<'de>>(deserializer: D) -> Result<Vec<T>, D::Error> {
     struct Bounded<T>(Vec<T>);

@@ -17,25 +17,34 @@ macro_rules! with_keys {
         #[derive(Default, serde::Deserialize)]
         #[serde(default, deny_unknown_fields)]
         pub struct $name {
+            #[serde(deserialize_with = "super::json::names_keys")]
             key: Option<String>,
+            #[serde(deserialize_with = "super::json::names_keys")]
             key_base64: Option<String>,
+            #[serde(deserialize_with = "super::json::names_keys")]
             prefix: Option<String>,
+            #[serde(deserialize_with = "super::json::names_keys")]
             prefix_base64: Option<String>,
+            #[serde(deserialize_with = "super::json::names_keys")]
             start: Option<String>,
+            #[serde(deserialize_with = "super::json::names_keys")]
             start_base64: Option<String>,
+            #[serde(deserialize_with = "super::json::names_keys")]
             end: Option<String>,
+            #[serde(deserialize_with = "super::json::names_keys")]
             end_base64: Option<String>,
             $($(#[$attribute])* pub $field: $type),*
         }
 
         impl $name {
-            pub fn take_keys(&mut self) -> Result<Option<quorumline_api::Keys>, quorumline_api::Error> {
+            pub fn take_keys(&mut self, deletes: bool) -> Result<Option<quorumline_api::Keys>, quorumline_api::Error> {
                 use super::json::bytes_of;
                 super::txn_json::keys(
                     bytes_of("key", self.key.take(), self.key_base64.take())?,
                     bytes_of("prefix", self.prefix.take(), self.prefix_base64.take())?,
                     bytes_of("start", self.start.take(), self.start_base64.take())?,
                     bytes_of("end", self.end.take(), self.end_base64.take())?,
+                    deletes,
                 )
             }
         }
@@ -51,6 +60,7 @@ pub fn keys(
     prefix: Option<Bytes>,
     start: Option<Bytes>,
     end: Option<Bytes>,
+    deletes: bool,
 ) -> Result<Option<api::Keys>, Error> {
     match (key, prefix, start, end) {
         (None, None, None, None) => Ok(None),
@@ -58,6 +68,9 @@ pub fn keys(
         (None, Some(prefix), None, None) => Ok(Some(api::Keys::prefix(prefix))),
         (None, None, _, Some(end)) if end.is_empty() => {
             Err(invalid("`end` cannot be empty: leave it out for no bound"))
+        }
+        (None, None, Some(start), Some(_)) if deletes && start.is_empty() => {
+            Err(invalid("`start` cannot be empty: leave it out for no bound"))
         }
         (None, None, start, end) => {
             Ok(Some(api::Keys::range(start.unwrap_or_default(), end.unwrap_or_default())))
@@ -162,6 +175,7 @@ impl Skeleton {
 }
 
 pub fn parse(body: &[u8]) -> Result<api::Txn, Error> {
+    let body = json::without_byte_order_mark(body);
     let garbled = |error| invalid(format!("in the JSON body: {error}"));
     if body.len() / 3 > MESSAGE_PARTS_MAX
         && serde_json::from_slice::<Skeleton>(body).map_err(garbled)?.parts() > MESSAGE_PARTS_MAX / 8
@@ -178,7 +192,7 @@ fn txn(Txn { compares, then, otherwise }: Txn) -> Result<api::Txn, Error> {
 }
 
 fn compare(mut compare: Compare) -> Result<api::Compare, Error> {
-    let keys = required(compare.take_keys()?)?;
+    let keys = required(compare.take_keys(false)?)?;
     let relation = match compare.is.as_deref().unwrap_or("=") {
         "=" => Relation::Equal,
         "!=" => Relation::NotEqual,
@@ -206,7 +220,7 @@ fn op(op: Op) -> Result<api::Op, Error> {
     Ok(match op {
         Op::Read(mut read) => {
             let (keys, Read { limit, keys_only, count, count_only, at_revision, .. }) =
-                (read.take_keys()?, *read);
+                (read.take_keys(false)?, *read);
             api::ReadOp { keys: Some(required(keys)?), limit, keys_only, count, count_only, at_revision }
                 .into()
         }
@@ -217,7 +231,7 @@ fn op(op: Op) -> Result<api::Op, Error> {
             api::PutOp { key, value, lease, lease_id, ttl_ms, with_previous, keep_value, keep_lease }.into()
         }
         Op::Delete(mut delete) => {
-            let keys = Some(deleted_keys(delete.take_keys()?, delete.all)?);
+            let keys = Some(deleted_keys(delete.take_keys(true)?, delete.all)?);
             api::DeleteOp { keys, limit: delete.limit, with_previous: delete.with_previous }.into()
         }
         Op::Txn(nested) => txn(nested)?.into(),

@@ -107,7 +107,7 @@ pub async fn range(
     InQuery(mut options): InQuery<RangeOptions>,
     _: NoBody,
 ) -> Answered {
-    let keys = Some(txn_json::required(options.take_keys()?)?);
+    let keys = Some(txn_json::required(options.take_keys(false)?)?);
     let RangeOptions {
         limit,
         keys_only,
@@ -135,7 +135,7 @@ pub async fn delete(
     InQuery(mut options): InQuery<DeleteOptions>,
     _: NoBody,
 ) -> Answered {
-    let keys = txn_json::deleted_keys(options.take_keys()?, options.all)?;
+    let keys = txn_json::deleted_keys(options.take_keys(true)?, options.all)?;
     let DeleteOptions { limit, with_previous, id, holding, .. } = options;
     let may_take_steps = limit == 0 && !with_previous && id.is_none();
     let txn = Txn::new().then(DeleteOp { limit, with_previous, ..DeleteOp::new(keys.clone()) });

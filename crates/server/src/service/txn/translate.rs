@@ -7,6 +7,8 @@ use quorumline_state::{Compare, Field, KeyRange, Keys, Op, Operand, Relation, Ti
 
 use crate::errors::{empty_key, invalid};
 
+const _: () = assert!(api::limits::BOUND_BYTES_MAX == quorumline_state::limits::KEY_BYTES_MAX + 1);
+
 /// It has yet to be validated.
 pub fn txn(txn: api::Txn) -> Result<Txn, Error> {
     let ops = |ops: Vec<api::Op>| ops.into_iter().map(op).collect::<Result<_, _>>();
