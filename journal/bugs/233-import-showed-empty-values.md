@@ -14,4 +14,4 @@ A replicated floor, below which no position can be read, would hide the import's
 **Limit.** An empty value remains where etcd has compacted the true one, and no other can stand in: for keys that were created together and now have over 3.5 MiB,
 and for [the keys that the last revision deleted](211-import-hid-the-last-deletes.md) if etcd is compacted at that very revision.
 
-**Test.** `TestImportShowsNoValueThatAKeyNeverHad`.
+**Test.** `TestImportShowsNoValueThatAKeyNeverHad`. `an_import_invents_no_value_for_a_key_whose_delete_is_the_compaction_point` is an expected failure for the limit.

@@ -13,6 +13,8 @@ pub const MESSAGE_BYTES_MAX: usize = 2 * MIB;
 pub const JSON_BYTES_MAX: usize = 2 * MESSAGE_BYTES_MAX;
 /// The largest JSON request on a stream, which holds two keys at most.
 pub const STREAMED_JSON_BYTES_MAX: usize = 16 * KIB;
+/// A larger message is turned into JSON one field at a time.
+pub const JSON_PIECE_BYTES: usize = 256 * KIB;
 /// An empty operation takes two bytes on the wire and over a hundred once decoded, so they are counted first.
 pub const REQUEST_PARTS_MAX: usize = 16 << 10;
 /// The buffer for the requests of a gRPC call begins with this size. A stream joins responses that are ready up to the second.
@@ -49,6 +51,8 @@ pub const QUEUED_RESPONSES_MAX: usize = 4;
 pub const EVENTS_BYTES: usize = MIB;
 /// How many previous values are read at once. So few can be read without a change of threads.
 pub const PREVIOUS_VALUES_AT_ONCE: usize = 16;
+/// If one revision has more bytes of them, they are read for each watch as it is sent.
+pub const PREVIOUS_BYTES_AT_ONCE: usize = 2 * MIB;
 /// Between a stream's progress notifications: the first, or the second for each of its watches if that is longer.
 pub const PROGRESS_INTERVAL: Duration = Duration::from_secs(1);
 pub const PROGRESS_INTERVAL_PER_WATCH: Duration = Duration::from_millis(5);

@@ -73,6 +73,9 @@ pub trait Node: Send + Sync {
     /// Waits for that. Whatever had been read for the response must have been dropped.
     async fn reserve_afresh(&self, bytes: usize);
 
+    /// Waits for memory for a stream's next response. It stays reserved until that has been sent.
+    async fn reserve_next(&self, bytes: usize);
+
     /// Waits for the turn to build and send a stream's next response.
     async fn take_turn(&self, bytes: usize);
 

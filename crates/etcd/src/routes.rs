@@ -43,7 +43,7 @@ pub fn router(connect: Arc<dyn Connect>) -> Router {
 
 pub fn methods(connect: Arc<dyn Connect>) -> Methods {
     let mut all = Methods::new(connect);
-    all.unary("/etcdserverpb.KV/Range", &["kv/range"], kv::range);
+    all.unary("/etcdserverpb.KV/Range", &["kv/range"], kv::packed::range);
     all.server_stream("/etcdserverpb.KV/RangeStream", &[], kv::range_stream);
     all.unary("/etcdserverpb.KV/Put", &["kv/put"], kv::put);
     all.unary("/etcdserverpb.KV/DeleteRange", &["kv/deleterange"], kv::delete_range);

@@ -124,6 +124,8 @@ pub const SHORT_READ_TURN: Duration = Duration::from_micros(250);
 pub const RESULTS_WAIT_MAX: Duration = Duration::from_secs(1);
 /// `Subscribe` keeps this much of one request in one response: any batch, and with a page more still a valid message.
 pub const UNCUT_REQUEST_BYTES_MAX: usize = 5 * MIB;
+/// A server-sent event has whole requests. The subscription ends at one that is larger with its previous values.
+pub const EVENT_WITH_PREVIOUS_BYTES_MAX: usize = 32 * MIB;
 /// While a pipeline's unsent answers take more memory than this, its reads are refused.
 pub const PIPELINE_UNSENT_BYTES_MAX: usize = 8 * MIB;
 

@@ -23,7 +23,10 @@ impl Memory {
     }
 
     pub fn add(&mut self, node: &dyn Node, kvs: &[KeyValue]) -> Result<()> {
-        let bytes = kvs.iter().map(memory_bytes).sum();
+        self.add_bytes(node, kvs.iter().map(memory_bytes).sum())
+    }
+
+    pub fn add_bytes(&mut self, node: &dyn Node, bytes: usize) -> Result<()> {
         self.bytes += bytes;
         if self.bytes > RESPONSE_BYTES_MAX {
             return Err(errors::RESPONSE_TOO_LARGE);

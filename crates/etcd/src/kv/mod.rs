@@ -7,6 +7,7 @@
 mod answer;
 mod check;
 mod memory;
+pub mod packed;
 mod range;
 mod translate;
 

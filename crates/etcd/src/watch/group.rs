@@ -7,13 +7,11 @@ use bytes::Bytes;
 use quorumline_api::{Entry, Error};
 use quorumline_state::is_control_key;
 
-use super::outbox::Outbox;
+use super::changes::{Change, complete_revisions, send_large};
+use super::outbox::{Addressee, Outbox};
 use super::watchers::Watchers;
 use crate::errors::Failure;
-use crate::keys::{copy_key_value, into_key_value, memory_bytes};
-use crate::limits::{EVENTS_BYTES, LARGE_RESPONSE_BYTES, PREVIOUS_VALUES_AT_ONCE};
-use crate::mvccpb::event::EventType;
-use crate::mvccpb::{Event, KeyValue};
+use crate::limits::LARGE_RESPONSE_BYTES;
 use crate::node::{Batch, Cursor, Held, Node};
 
 pub struct Group {
@@ -21,31 +19,6 @@ pub struct Group {
     cursor: Box<dyn Cursor>,
     /// The revision up to which the group's watches have been sent everything.
     pub revision: u64,
-}
-
-/// An entry that some watch wants.
-struct Change {
-    kv: KeyValue,
-    position: u64,
-    is_delete: bool,
-    /// Some watch wants the previous value, and it has not been read yet.
-    lacks_previous: bool,
-    previous: Option<KeyValue>,
-}
-
-impl Change {
-    fn new((entry, lacks_previous): (&Entry, bool)) -> Self {
-        let (position, is_delete) = (entry.position, entry.deleted);
-        Self { kv: copy_key_value(entry), position, is_delete, lacks_previous, previous: None }
-    }
-
-    fn revision(&self) -> u64 {
-        self.kv.mod_revision.cast_unsigned()
-    }
-
-    fn bytes(&self) -> usize {
-        memory_bytes(&self.kv) + self.previous.as_ref().map_or(0, memory_bytes)
-    }
 }
 
 impl Group {
@@ -72,11 +45,11 @@ impl Group {
         drop(pages);
         let _unsent = (!changes.is_empty()).then(|| node.hold(changes.iter().map(Change::bytes).sum()));
         while !changes.is_empty() {
-            let (count, held) = complete_some(&*node, &mut changes).await?;
+            let (count, held) = complete_revisions(&*node, &mut changes).await?;
             let rest = changes.split_off(count);
             let reached =
                 rest.first().map_or(revision, |next| next.revision() - 1).max(changes[count - 1].revision());
-            self.deliver(&changes, reached, &Arc::new(held), outbox).await?;
+            self.deliver(&changes, reached, held.map(Arc::new), outbox).await?;
             (changes, self.revision) = (rest, reached);
         }
         self.revision = self.revision.max(revision);
@@ -121,12 +94,13 @@ impl Group {
         Some(!is_new && takers.any(|watcher| watcher.wants_previous(meta.revision)))
     }
 
-    /// Builds one watch's response at a time, since thousands of them may want the same changes.
+    /// Builds one watch's response at a time, since thousands of them may want the same changes. Without `held` they are one
+    /// large revision, whose previous values have not been read.
     async fn deliver(
         &mut self,
         changes: &[Change],
         revision: u64,
-        held: &Arc<Vec<Held>>,
+        held: Option<Arc<Vec<Held>>>,
         outbox: &mut Outbox,
     ) -> Result<(), Error> {
         let mut by_prefix = BTreeMap::<Bytes, Vec<&Change>>::new();
@@ -141,52 +115,19 @@ impl Group {
                 let watcher = self.watchers.get_mut(id).expect("it is in the index");
                 let wanted =
                     changes.iter().filter(|it| watcher.wants(&it.kv.key, it.revision(), it.is_delete));
-                let events = Vec::from_iter(wanted.map(|change| {
-                    Event {
-                        r#type: if change.is_delete { EventType::Delete } else { EventType::Put }.into(),
-                        kv: Some(change.kv.clone()),
-                        prev_kv: change
-                            .previous
-                            .as_ref()
-                            .filter(|_| watcher.wants_previous(change.revision()))
-                            .cloned(),
-                    }
-                }));
-                if !events.is_empty() {
-                    watcher.is_quiet = false;
-                    outbox.events(id, revision, events, watcher.takes_fragments, held).await;
+                let for_watcher = |change: &&Change| change.copy(watcher.wants_previous(change.revision()));
+                let wanted = Vec::from_iter(wanted.map(for_watcher));
+                let Some(first) = wanted.first().map(Change::revision) else { continue };
+                watcher.is_quiet = false;
+                let to = Addressee { id, revision, takes_fragments: watcher.takes_fragments };
+                if let Some(held) = &held {
+                    outbox.events(to, wanted.into_iter().map(Change::into_event).collect(), true, held).await;
+                } else if !Box::pin(send_large(to, wanted, outbox)).await? {
+                    self.watchers.remove(id);
+                    outbox.too_large(id, first).await;
                 }
             }
         }
         Ok(())
     }
-}
-
-/// Reads previous values for enough whole revisions to fill a response. Returns how many changes those have.
-async fn complete_some(node: &dyn Node, changes: &mut [Change]) -> Result<(usize, Vec<Held>), Error> {
-    let (mut count, mut bytes, mut held) = (0, 0, Vec::new());
-    while count < changes.len()
-        && (bytes < EVENTS_BYTES || changes[count].revision() == changes[count - 1].revision())
-    {
-        if changes[count].lacks_previous {
-            let ahead = changes[count..].iter_mut().take(PREVIOUS_VALUES_AT_ONCE);
-            let lacking = Vec::from_iter(ahead.filter(|change| change.lacks_previous));
-            let wanted = lacking
-                .iter()
-                .map(|change| (change.kv.key.clone(), change.position, change.revision()))
-                .collect();
-            let mut read_bytes = 0;
-            for (previous, change) in node.previous(wanted).await?.into_iter().zip(lacking) {
-                (change.previous, change.lacks_previous) = (previous.and_then(into_key_value), false);
-                read_bytes += change.bytes();
-            }
-            held.push(node.hold(read_bytes));
-        }
-        bytes += changes[count].bytes();
-        count += 1;
-    }
-    if held.is_empty() {
-        held.push(node.hold(bytes));
-    }
-    Ok((count, held))
 }

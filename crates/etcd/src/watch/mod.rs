@@ -8,6 +8,7 @@
 //!
 //! So a watch from an old revision never holds up those that are current, and a new one never sets a replay back.
 
+mod changes;
 mod group;
 mod outbox;
 mod watchers;

@@ -17,6 +17,14 @@ pub const NO_WATCH: i64 = -1;
 /// A response, and what counts the memory of its events.
 pub type Queued = (Result<WatchResponse>, Option<Arc<Vec<Held>>>);
 
+/// The watch that events are for, and the revision that their responses name.
+#[derive(Clone, Copy)]
+pub struct Addressee {
+    pub id: i64,
+    pub revision: u64,
+    pub takes_fragments: bool,
+}
+
 pub struct Outbox {
     pub node: Arc<dyn Node>,
     pub queue: mpsc::Sender<Queued>,
@@ -50,18 +58,31 @@ impl Outbox {
             .await;
     }
 
+    /// Cancels a watch that cannot be sent this revision. Told that it is compacted, a client reads the keys afresh.
+    pub async fn too_large(&self, watch_id: i64, revision: u64) {
+        let cancel_reason =
+            "quorumline: the previous values of one revision exceed 128 MiB; ask for fragments".into();
+        let compact_revision = revision.cast_signed() + 1;
+        self.send(
+            watch_id,
+            0,
+            WatchResponse { canceled: true, compact_revision, cancel_reason, ..Default::default() },
+        )
+        .await;
+    }
+
+    /// Unless they `are_last`, further fragments must follow.
     pub async fn events(
         &mut self,
-        watch_id: i64,
-        revision: u64,
+        Addressee { id: watch_id, revision, takes_fragments }: Addressee,
         mut events: Vec<Event>,
-        in_fragments: bool,
+        are_last: bool,
         held: &Arc<Vec<Held>>,
     ) {
         self.sent_revision = self.sent_revision.max(revision);
         while !events.is_empty() {
-            let rest = if in_fragments { events.split_off(fragment_length(&events)) } else { Vec::new() };
-            let (header, fragment) = (self.node.header(revision), !rest.is_empty());
+            let rest = if takes_fragments { events.split_off(fragment_length(&events)) } else { Vec::new() };
+            let (header, fragment) = (self.node.header(revision), !(are_last && rest.is_empty()));
             let response = WatchResponse { header, watch_id, fragment, events, ..Default::default() };
             _ = self.queue.send((Ok(response), Some(held.clone()))).await;
             events = rest;

@@ -11,17 +11,19 @@ use bytes::{Buf, Bytes, BytesMut};
 use futures::stream::BoxStream;
 use futures::{StreamExt, TryStreamExt, stream};
 use prost::Name;
-use prost_reflect::{
-    DescriptorPool, DeserializeOptions, DynamicMessage, MessageDescriptor, SerializeOptions,
-};
+use prost_reflect::{DescriptorPool, DeserializeOptions, DynamicMessage, MessageDescriptor};
 use serde::de::IgnoredAny;
-use serde_json::{Deserializer, Serializer, Value, json};
+use serde_json::{Deserializer, Value, json};
 use tonic::Code;
 
+use super::print;
 use crate::errors::{self, Failure, REASON_HEADER, Result};
-use crate::limits::{JSON_BYTES_MAX, REQUEST_PARTS_MAX, STREAMED_JSON_BYTES_MAX};
+use crate::limits::{
+    JSON_BYTES_MAX, JSON_PIECE_BYTES, MESSAGE_BYTES_MAX, REQUEST_PARTS_MAX, STREAMED_JSON_BYTES_MAX,
+};
+use crate::node::Node;
 
-fn descriptor<M: Name>() -> MessageDescriptor {
+pub fn descriptor<M: Name>() -> MessageDescriptor {
     const DESCRIPTORS: &[u8] = tonic::include_file_descriptor_set!("descriptors");
     static POOL: LazyLock<DescriptorPool> =
         LazyLock::new(|| DescriptorPool::decode(DESCRIPTORS).expect("they are built in"));
@@ -45,14 +47,6 @@ fn parse<Q: Name + Default>(text: &[u8]) -> Result<Q> {
     );
     let request: Q = message.map_err(invalid)?.transcode_to().map_err(invalid)?;
     super::grpc::check_size(request.encoded_len()).map(|()| request)
-}
-
-fn print<R: Name>(response: &R, text: &mut Vec<u8>) {
-    let message = DynamicMessage::decode(descriptor::<R>(), Bytes::from(response.encode_to_vec()));
-    let options = SerializeOptions::new().use_proto_field_name(true);
-    let printed =
-        message.expect("it was just encoded").serialize_with_options(&mut Serializer::new(text), &options);
-    printed.expect("a vector takes any write");
 }
 
 pub async fn request<Q: Name + Default>(body: Body) -> Result<Q> {
@@ -102,10 +96,19 @@ fn with_body(body: impl Into<Body>) -> Response {
     ([(CONTENT_TYPE, "application/json")], body.into()).into_response()
 }
 
-pub fn respond<R: Name>(response: &R) -> Response {
-    let mut text = Vec::new();
-    print(response, &mut text);
-    with_body(text)
+/// A large response is printed as the client takes it.
+pub fn respond<R: Name>(node: &dyn Node, response: &R) -> Response {
+    let encoded = Bytes::from(response.encode_to_vec());
+    let held = (encoded.len() > MESSAGE_BYTES_MAX).then(|| node.hold(encoded.len()));
+    let mut pieces = print::pieces(descriptor::<R>(), encoded);
+    if held.is_none() {
+        return with_body(print::join(&mut pieces, usize::MAX));
+    }
+    let chunks = std::iter::from_fn(move || {
+        let _held = &held;
+        Some(print::join(&mut pieces, JSON_PIECE_BYTES)).filter(|chunk| !chunk.is_empty())
+    });
+    with_body(Body::from_stream(stream::iter(chunks).map(Ok::<_, Infallible>)))
 }
 
 /// Each line is one HTTP chunk, since several clients parse chunk by chunk.
@@ -113,7 +116,9 @@ pub fn respond_with_all<R: Name + 'static>(responses: BoxStream<'static, Result<
     let lines = responses.map(|response| match response {
         Ok(response) => {
             let mut line = br#"{"result":"#.to_vec();
-            print(&response, &mut line);
+            let encoded = response.encode_to_vec();
+            drop(response);
+            print::pieces(descriptor::<R>(), encoded.into()).for_each(|piece| line.extend(piece));
             line.extend(b"}\n");
             line
         }

@@ -2,6 +2,7 @@
 
 mod grpc;
 mod json;
+mod print;
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -192,7 +193,8 @@ impl Methods {
             Ok(grpc::respond(method(call, grpc::request(body).await?).await?))
         });
         self.json_routes(json, move |call, body| async move {
-            Ok(json::respond(&method(call, json::request(body).await?).await?))
+            let node = call.node.clone();
+            Ok(json::respond(&*node, &method(call, json::request(body).await?).await?))
         });
     }
 

@@ -1,6 +1,7 @@
 //! etcd's clients ask for anything at once, and all their calls fail together if their connection is closed.
 
 use futures::future::join_all;
+use quorumline_client::Append;
 
 use super::*;
 
@@ -82,4 +83,59 @@ async fn calls_that_were_given_up_during_a_pause_do_not_end_their_connection() {
         assert_ne!(head[3], GO_AWAY);
         socket.read_exact(&mut vec![0; u16::from_be_bytes([head[1], head[2]]).into()]).await.unwrap();
     }
+}
+
+/// Three of them are more than the port has.
+#[tokio::test(flavor = "multi_thread")]
+async fn the_largest_ranges_of_several_connections_wait_their_turn() {
+    let cluster = Cluster::start(1).await;
+    let etcd = Etcd::at(&cluster, 0).await;
+    for index in 0..100 {
+        etcd.put(&format!("k/{index}"), vec![0; MIB]).await;
+    }
+    let count =
+        async |_| Etcd::at(&cluster, 0).await.kv().range(range("k/")).await.unwrap().get_ref().kvs.len();
+    assert_eq!(join_all((0..6).map(count)).await, [100; 6]);
+}
+
+#[tokio::test]
+async fn a_range_of_a_million_small_keys_is_not_too_large() {
+    let cluster = Cluster::start(1).await;
+    let native = cluster.client();
+    for batch in 0..1000 {
+        let add = |append: Append, index| append.put(format!("k/{batch:04}{index:03}"), "value");
+        native.append((0..1000).fold(Append::new(), add)).await.unwrap();
+    }
+    let (address, body) = (cluster.address(0), r#"{"key": "ay8=", "range_end": "azA="}"#);
+    let end = cluster
+        .shell(&format!("curl --silent --noproxy '*' {address}/v3/kv/range -d '{body}' | tail -c 200"));
+    assert!(end.contains(r#"}],"count":"1000000"}"#), "{end}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_delete_of_huge_values_is_sent_in_fragments_or_else_ends_the_watch() {
+    let cluster = Cluster::start(1).await;
+    let etcd = Etcd::at(&cluster, 0).await;
+    for index in 0..280 {
+        etcd.put(&format!("k/{index}"), vec![0; MIB]).await;
+    }
+    let deleted = etcd.kv().delete_range(DeleteRangeRequest { prev_kv: false, ..delete("k/") }).await;
+    let (deleted, mut watches) = (revision(deleted.unwrap().get_ref().header), etcd.watches().await);
+
+    watches.create(WatchCreateRequest { prev_kv: true, fragment: true, ..watch("k/", deleted) }).await;
+    let mut bytes = 0;
+    while bytes < 280 * MIB {
+        let piece = watches.next().await;
+        bytes += piece.events.into_iter().map(|event| event.prev_kv.unwrap().value.len()).sum::<usize>();
+        assert_eq!(piece.fragment, bytes < 280 * MIB);
+    }
+    watches.create(WatchCreateRequest { prev_kv: true, ..watch("k/", deleted) }).await;
+    assert_eq!(watches.next().await.compact_revision, deleted + 1);
+    watches.create(watch("k/", deleted)).await;
+    assert_eq!(watches.next().await.events.len(), 280);
+
+    let url =
+        format!("{}/v1/subscribe?prefix=k/&with_previous=true&from_revision={deleted}", cluster.address(0));
+    let answer = cluster.shell(&format!("curl --silent --noproxy '*' '{url}' | head -c 1000"));
+    assert!(answer.contains("too large for an event"), "{answer}");
 }

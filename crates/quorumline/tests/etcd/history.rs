@@ -104,3 +104,18 @@ async fn a_purged_key_is_absent_from_the_past() {
         assert!(native.query(txn, Some(position), Linearizable).await.unwrap().txn.unwrap().succeeded);
     }
 }
+
+/// A cluster of ours stands in for etcd.
+#[tokio::test]
+#[should_panic(expected = "known issue: an empty value that the key never had")]
+async fn an_import_invents_no_value_for_a_key_whose_delete_is_the_compaction_point() {
+    let (from, to) = tokio::join!(Cluster::start(1), Cluster::start(1));
+    let etcd = Etcd::at(&from, 0).await;
+    etcd.put("k", "value").await;
+    let revision = revision(etcd.kv().delete_range(delete("k")).await.unwrap().get_ref().header);
+    etcd.kv().compact(CompactionRequest { revision, ..Default::default() }).await.unwrap();
+    to.shell(&format!("quorumline import-etcd --from {}", from.address(0)));
+    let log = to.client().read(Range::from(1), Linearizable).await.unwrap().entries;
+    let is_true = |entry: &api::Entry| entry.key != "k" || entry.deleted || entry.value == "value";
+    assert!(log.iter().all(is_true), "known issue: an empty value that the key never had");
+}

@@ -12,6 +12,8 @@ use super::turns::Turn;
 use crate::limits::{ITEM_OVERHEAD_BYTES, REQUEST_OVERHEAD_BYTES, RESERVED_BYTES_MAX, SHARE_DIVISOR};
 use crate::traffic::{Open, Tally};
 
+const SHARE: usize = RESERVED_BYTES_MAX / SHARE_DIVISOR;
+
 /// A stream's buffers grow to its largest message each way and stay that size, so that is what it is charged
 /// until it ends. Whatever else it holds for a while, such as a queue of answers, has a [`Charge`] of its own.
 pub struct Meter {
@@ -22,7 +24,7 @@ pub struct Meter {
     subscription: OnceLock<Open>,
     is_unbuffered: AtomicBool,
     /// How many bytes are reserved for its response, and the turns that do that.
-    reserved: Mutex<(usize, Vec<[Turn; 2]>)>,
+    reserved: Mutex<(usize, Vec<[Turn; 3]>)>,
     /// The response's next piece keeps this until the socket has taken it.
     pub next_turn: Mutex<Option<[Turn; 3]>>,
 }
@@ -80,13 +82,14 @@ impl Meter {
     /// connection closed for its memory.
     pub fn try_reserve(&self, bytes: usize) -> bool {
         let (reserved, turns) = &mut *self.reserved.lock();
-        let more = self.weight_of(bytes).saturating_sub(*reserved);
-        if more > 0 {
-            let Some(turn) = tokio::task::unconstrained(self.take_turn(more)).now_or_never() else {
+        let wanted = bytes * self.connection.scarcity();
+        if wanted > *reserved && *reserved <= SHARE {
+            let Some(turn) = tokio::task::unconstrained(self.take_turn(*reserved, wanted)).now_or_never()
+            else {
                 return false;
             };
             turns.push(turn);
-            *reserved += more;
+            *reserved = wanted;
         }
         true
     }
@@ -95,20 +98,24 @@ impl Meter {
     pub async fn reserve_afresh(&self, bytes: usize) {
         self.outbound.release();
         *self.reserved.lock() = Default::default();
-        let weight = self.weight_of(bytes);
-        let turn = self.take_turn(weight).await;
-        *self.reserved.lock() = (weight, vec![turn]);
+        let wanted = bytes * self.connection.scarcity();
+        let turn = self.take_turn(0, wanted).await;
+        *self.reserved.lock() = (wanted, vec![turn]);
     }
 
-    /// An owner's whole share is good for any size.
-    fn weight_of(&self, bytes: usize) -> usize {
-        (bytes * self.connection.scarcity()).min(RESERVED_BYTES_MAX / SHARE_DIVISOR)
+    /// Waits for a reservation that lasts only until the response's next piece has been sent.
+    pub async fn reserve_next(&self, bytes: usize) {
+        let turn = self.take_turn(0, bytes * self.connection.scarcity()).await;
+        *self.next_turn.lock() = Some(turn);
     }
 
-    async fn take_turn(&self, bytes: usize) -> [Turn; 2] {
+    /// Raises a reservation. One response at a time may be larger than an owner's share.
+    async fn take_turn(&self, reserved: usize, wanted: usize) -> [Turn; 3] {
+        let (bytes, [oversized, all]) = (wanted.min(SHARE) - reserved, self.connection.reservations());
         [
             self.connection.account().reservations.take(bytes).await,
-            self.connection.reservations().take(bytes).await,
+            if wanted > SHARE { oversized.take(1).await } else { Turn::default() },
+            all.take(bytes).await,
         ]
     }
 }

@@ -25,6 +25,7 @@ pub struct Turns {
 type Permit = Mutex<Option<OwnedSemaphorePermit>>;
 
 /// It ends when it is dropped, or when its time is up, since a slow client must not hold up the others.
+#[derive(Default)]
 pub struct Turn(#[expect(dead_code, reason = "it is kept to be dropped")] Arc<Permit>);
 
 impl Turns {

@@ -227,6 +227,10 @@ impl Node for Agent {
         self.caller.meter.reserve_afresh(bytes).await;
     }
 
+    async fn reserve_next(&self, bytes: usize) {
+        self.caller.meter.reserve_next(bytes).await;
+    }
+
     async fn take_turn(&self, bytes: usize) {
         let turn = self.caller.send_turn(bytes).await;
         *self.caller.meter.next_turn.lock() = Some(turn);

@@ -41,6 +41,8 @@ pub struct Connections {
     /// A coarse clock.
     intervals: AtomicU64,
     reservations: Turns,
+    /// For a response that is larger than one owner's share of those.
+    oversized: Turns,
 }
 
 #[derive(Default)]
@@ -105,6 +107,7 @@ impl Connections {
             bytes: 0.into(),
             turns: Turns::new(TURN_BYTES_MAX),
             intervals: 0.into(),
+            oversized: Turns::lasting(1, UNSENT_TIME_MAX),
             reservations: Turns::lasting(RESERVED_BYTES_MAX, UNSENT_TIME_MAX),
         })
     }
@@ -284,8 +287,8 @@ impl Connection {
     }
 
     /// The whole port's.
-    pub fn reservations(&self) -> &Turns {
-        &self.all.reservations
+    pub fn reservations(&self) -> [&Turns; 2] {
+        [&self.all.oversized, &self.all.reservations]
     }
 
     pub fn subscriptions(&self) -> usize {

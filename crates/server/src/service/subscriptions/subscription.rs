@@ -21,7 +21,7 @@ use super::pacing::Pacing;
 use super::page_cache::{Loan, Wanted, expired_as_trimmed};
 use super::selection::{Budget, Selection};
 use super::stops::Stops;
-use super::watch::{Watch, previous_gone};
+use super::watch::{Watch, previous_gone, previous_too_large};
 use crate::errors;
 use crate::limits::{FOLLOWER_SPACING, IDLE_FOLLOWER_SPACING, IDLE_LOAN_TIME_MAX};
 use crate::port::{Caller, Portion};
@@ -117,6 +117,12 @@ impl Subscription {
                 self.select_of_log().await?
             };
             let (bytes, own_bytes) = (selection.bytes(), self.terms.format.own_bytes(&selection));
+            if self.terms.format == Format::Json
+                && self.terms.watch.with_previous
+                && selection.ends_within_request
+            {
+                return Err(previous_too_large(self.all.role.store()));
+            }
             let paying =
                 async { Ok(self.all.memory_pool.for_response(&self.terms.caller, bytes, own_bytes).await) };
             let receipt = self.all.unless_shutting_down(paying).await?;
@@ -162,7 +168,11 @@ impl Subscription {
             None => Budget {
                 // A page of the store has about the right size, and leaves whole.
                 bytes: if self.loan.is_some() { 2 * SUBSCRIPTION_BYTES_MAX } else { SUBSCRIPTION_BYTES_MAX },
-                request_bytes: if self.terms.is_follower { 0 } else { self.terms.format.request_bytes_max() },
+                request_bytes: if self.terms.is_follower {
+                    0
+                } else {
+                    self.terms.format.request_bytes_max(self.terms.watch.with_previous)
+                },
             },
         }
     }

@@ -17,7 +17,7 @@ use crate::service::txn::translate;
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub struct Watch {
     pub with_meta: bool,
-    with_previous: bool,
+    pub with_previous: bool,
     from_revision: u64,
 }
 
@@ -127,4 +127,11 @@ pub fn previous_gone(store: &Store, error: Error) -> Error {
     let message =
         format!("the previous values are no longer kept; they are from position {first_position} on");
     Error { first_position, ..Error::new(Code::Trimmed, message) }
+}
+
+/// The subscriber must read afresh, as if the previous values were gone.
+pub fn previous_too_large(store: &Store) -> Error {
+    let message =
+        "the previous values of one request are too large for an event; go on without `with_previous`";
+    Error { first_position: store.head().position + 1, ..Error::new(Code::Trimmed, message) }
 }
