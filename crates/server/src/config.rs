@@ -39,6 +39,7 @@ pub struct Config {
     #[serde(default)]
     pub consensus: Consensus,
     /// Whom to ask when the data folder is empty. Otherwise the log says who the members are.
+    /// Those that are listed here are dialled at these addresses.
     pub members: Vec<Contact>,
 }
 
@@ -246,6 +247,13 @@ impl Config {
     /// `members`, for a replica that knows no better.
     pub fn contacts(&self) -> Members {
         Members { version: 0, list: self.members.iter().map(Contact::to_member).collect() }
+    }
+
+    /// Where to send for this member of the log. A member's addresses never change there, so if `members` has another, an
+    /// operator has moved that member.
+    pub fn route_to<'a>(&'a self, member: &'a Member) -> &'a str {
+        let listed = self.members.iter().find(|it| it.id == member.id.0).map(|it| &it.peer_address);
+        self.routes.get(&member.name).or(listed).unwrap_or(&member.peer_address)
     }
 
     pub fn peer_listen_address(&self) -> Result<SocketAddr> {

@@ -69,6 +69,9 @@ pub enum Command {
         /// Vouch even for a folder that is known to be old. Appends that were acknowledged since may be lost.
         #[arg(long)]
         accept_data_loss: bool,
+        /// Go on from this position, in place of the time in microseconds. It must lie above every position that was ever used.
+        #[arg(long, value_name = "POSITION")]
+        first_position: Option<u64>,
     },
     /// List, add, remove or replace members.
     Member(member::Arguments),
@@ -117,8 +120,9 @@ pub fn run(command: Command) -> Result<()> {
             eprintln!("Retired. Copy the data folder to its new host, and run `quorumline vouch` there.");
             Ok(())
         }
-        Command::Vouch { config, accept_data_loss } => {
-            let is_source_retired = DataFolder::vouch(&Config::load(&config)?, &config, accept_data_loss)?;
+        Command::Vouch { config, accept_data_loss, first_position } => {
+            let is_source_retired =
+                DataFolder::vouch(&Config::load(&config)?, &config, accept_data_loss, first_position)?;
             if !is_source_retired {
                 eprintln!(
                     "If this folder was copied from another host, run `quorumline retire` there now, or delete the source. It \

@@ -1,12 +1,13 @@
 //! The folders that a move leaves behind must not serve the log as it was.
 
+use std::fs;
 use std::path::PathBuf;
 use std::time::Duration;
 
 use quorumline_client::{Append, Client, Config, Consistency};
 
-use crate::copies::{copy, get, put};
-use crate::harness::{Cluster, refuse, succeed};
+use crate::copies::{copy, get, put, until_in_doubt};
+use crate::harness::{Cluster, fresh_address, refuse, succeed};
 
 const ALL: [usize; 3] = [0, 1, 2];
 
@@ -137,4 +138,54 @@ async fn a_source_on_other_hosts_that_nobody_has_retired_serves_only_those_who_h
     let append = client.append(Append::new().put("key", "astray")).await.unwrap_err().to_string();
     assert!(read.contains("in the future") && append.contains("another history"), "{read}; {append}");
     assert_eq!(get(&cluster, 0).await, "before");
+}
+
+/// Neither the folder that `init` wrote nor one that release 0.1.0 ran has a note of its last start.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_copy_from_before_the_first_anchored_start_is_old_at_any_path() {
+    for stamp in [None, Some("wal/born-1")] {
+        let mut cluster = Cluster::found(1, &["init", "--open"]);
+        let early = copy_to(&cluster, 0, "early");
+        stamp.inspect(|name| fs::write(early.join(name), "").unwrap());
+        go_back(&cluster, 0);
+        cluster = cluster.started().await;
+        put(&cluster, 0, "kept").await;
+        cluster.kill(&[0]);
+
+        cluster.configure_data(0, &early);
+        refuse(&mut cluster.command_for("vouch", 0), "is old");
+        cluster.spawn(0);
+        until_in_doubt(&cluster, 0).await;
+        cluster.kill(&[0]);
+        refuse(&mut cluster.command_for("vouch", 0), "is old");
+        go_back(&cluster, 0);
+        assert_eq!(get(&cluster.started().await, 0).await, "kept");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn nobody_can_vouch_by_a_clock_that_is_behind_the_log() {
+    const AHEAD: u64 = 4_000_000_000_000_000;
+    let mut cluster = Cluster::start(1).await;
+    cluster.stop(0).await;
+    succeed(cluster.command_for("vouch", 0).args(["--first-position", &AHEAD.to_string()]));
+    cluster = cluster.started().await;
+    assert_eq!(cluster.client().append(Append::new().put("key", "value")).await, Ok(AHEAD));
+    cluster.stop(0).await;
+    refuse(&mut cluster.command_for("vouch", 0), "Set the clock");
+    refuse(cluster.command_for("vouch", 0).args(["--first-position", "9"]), "must leave a gap");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_cluster_that_is_moved_to_other_addresses_finds_them_in_its_configurations() {
+    let cluster = stopped_cluster().await;
+    let addresses = ALL.map(|_| fresh_address());
+    for index in ALL {
+        copy_to_another_host(&cluster, index, "moved");
+        let mut config: toml::Table = fs::read_to_string(cluster.config(index)).unwrap().parse().unwrap();
+        ALL.iter().for_each(|it| config["members"][*it]["peer_address"] = addresses[*it].as_str().into());
+        fs::write(cluster.config(index), config.to_string()).unwrap();
+        cluster.vouch(index);
+    }
+    assert_eq!(get(&cluster.started().await, 0).await, "before");
 }

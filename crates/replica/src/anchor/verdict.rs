@@ -81,6 +81,7 @@ impl Evidence {
         // An echo speaks only against its own anchor. One that an operator has deleted was not put back.
         let by_echo = self.anchor.whole().and(self.echo).map(|echo| self.verdict_on_wal(Found::Whole(echo)));
         match self.verdict_on_wal(self.anchor) {
+            _ if matches!(self.note, Found::Nothing) && self.is_behind_other() => DiskState::Old,
             _ if self.has_strange_store || by_echo == Some(DiskState::Old) => DiskState::Old,
             DiskState::Proven if self.needs_echo && by_echo != Some(DiskState::Proven) => DiskState::Rebooted,
             DiskState::Moved if self.is_behind_other() => DiskState::Old,
@@ -88,10 +89,15 @@ impl Evidence {
         }
     }
 
-    /// Whether another folder of the same replica has run on this host since ours did.
+    /// Whether another folder of the same replica has run on this host since ours did. A folder without a note is from before
+    /// every start that has an anchor: `init` wrote it, or release 0.1.0 ran it last.
     pub fn is_behind_other(&self) -> bool {
-        let both = self.note.whole().zip(self.other);
-        both.is_some_and(|(note, other)| self.compare(note, other) == DiskState::Old)
+        self.other.is_some_and(|other| match self.note {
+            Found::Whole(note) => self.compare(note, other) == DiskState::Old,
+            Found::Unreadable => false,
+            // Followers share one name, and have no WAL.
+            Found::Nothing => other.wal_end > 0,
+        })
     }
 
     fn verdict_on_wal(&self, anchor: Found<Record>) -> DiskState {

@@ -294,9 +294,17 @@ impl Engine {
                 () = shared.marks.listen(&shared.store, &shared.mailbox, messages) => {}
             }
         });
-        let (shared, routes) = (self.shared.clone(), config.routes.clone());
-        let replica_loop =
-            ReplicaLoop { shared, routes, writes, reads, jobs, backfills, marks, dialled: Vec::new() };
+        let shared = self.shared.clone();
+        let replica_loop = ReplicaLoop {
+            shared,
+            config: config.clone(),
+            writes,
+            reads,
+            jobs,
+            backfills,
+            marks,
+            dialled: Vec::new(),
+        };
         let (turns, lent_turns) = (self.turns.clone(), self.turns.clone());
         self.spawn("replica", move |shared| turns.run(shared, replica_loop));
         let reader = wal.reader();

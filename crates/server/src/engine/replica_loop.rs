@@ -2,7 +2,6 @@
 //!
 //! It waits for no disk and no socket.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::mpsc::Sender;
 use std::time::{Duration, Instant};
@@ -15,11 +14,12 @@ use quorumline_transport::Event;
 use super::mailbox::{Call, Inputs};
 use super::shared::{Replica, Shared};
 use super::{status, transfer};
+use crate::config::Config;
 use crate::failure::{Failure, Forked};
 
 pub struct ReplicaLoop {
     pub shared: Arc<Shared>,
-    pub routes: BTreeMap<String, String>,
+    pub config: Config,
     /// The replica bounds what it puts into these channels.
     pub writes: Sender<Write>,
     pub reads: Sender<Read>,
@@ -195,8 +195,7 @@ impl ReplicaLoop {
 
     fn dial_members(&mut self, members: &[Member]) {
         if members != self.dialled {
-            let address =
-                |member: &Member| self.routes.get(&member.name).unwrap_or(&member.peer_address).clone();
+            let address = |member| self.config.route_to(member).to_owned();
             self.shared.transport.set_peers(members.iter().map(|member| (member.id.0, address(member))));
             self.dialled = members.to_vec();
         }

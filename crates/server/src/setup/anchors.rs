@@ -361,6 +361,15 @@ mod tests {
         assert!(running.iter().all(|anchor| anchor.verdict() == DiskState::Proven));
     }
 
+    /// A snapshot of the volume that is mounted elsewhere has the same name.
+    #[test]
+    #[should_panic(expected = "known issue: a rename after a reboot counts as a move")]
+    fn a_renamed_folder_keeps_its_anchor_although_a_reboot_has_numbered_the_devices_anew() {
+        let name = Name { owner: "owner".into(), place: ["new", "2", "inode"].map(String::from) };
+        let is_kept = name.likeness(Path::new("owner.old.1.inode")).is_some();
+        assert!(is_kept, "known issue: a rename after a reboot counts as a move");
+    }
+
     #[test]
     fn a_copy_that_was_made_before_the_upgrade_is_moved_and_its_original_is_not() {
         let host = tempfile::tempdir().unwrap();

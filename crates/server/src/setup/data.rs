@@ -34,7 +34,7 @@ use quorumline_storage::wal::{self, Recovered, Wal};
 
 use super::anchors::{find_anchor, lock_other_anchors};
 use super::identity::{self, Membership, Unreadable, random_bytes};
-use super::restore::Backup;
+use super::restore::{self, Backup};
 use super::tls::TlsFolder;
 use crate::config::Config;
 use crate::failure::{Failure, Forked};
@@ -121,8 +121,13 @@ impl DataFolder {
     /// copy of it will run.
     ///
     /// For a folder that is known to lack votes, the operator must also say that `accepts_loss`. Returns whether the folder's
-    /// source was [retired](Self::retire).
-    pub fn vouch(config: &Config, config_path: &Path, accepts_loss: bool) -> Result<bool> {
+    /// source was [retired](Self::retire). A `first_position` stands in for the clock.
+    pub fn vouch(
+        config: &Config,
+        config_path: &Path,
+        accepts_loss: bool,
+        first_position: Option<u64>,
+    ) -> Result<bool> {
         let folder = Self::claim(config, config_path)?;
         // The operator may delete the original next.
         folder.parts().try_for_each(|part| make_durable(&folder.path.join(part)))?;
@@ -133,7 +138,7 @@ impl DataFolder {
             wal.end() > 0,
             "{path} holds no votes, so there is nothing to vouch for. Start the replica as it is"
         );
-        let mut anchor = folder.open_anchor(config, disk, store, &wal)?;
+        let mut anchor = folder.open_anchor(config, disk, store.clone(), &wal)?;
         let (mut doubt, mut next, mut records) = (None, recovered.first_record, recovered.records);
         while !records.is_empty() {
             (doubt, next) = (records.iter().fold(doubt, doubt_after), next + records.len() as u64);
@@ -161,9 +166,14 @@ impl DataFolder {
             "another folder of the same replica is in use on this host. If this is a move, stop that replica and copy its \
              folder again. For staging, use `quorumline backup` and `quorumline restore`"
         );
+        // A store that does not open is repaired from peers, whose own `vouch` has made this check.
+        let stored = Store::open(store, super::store_limits(config.storage.retained_bytes));
+        let position = stored.map_or(0, |store| store.head().position);
+        let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+        let first_position = restore::first_position(position, now, first_position)?;
         folder.root.create(VOUCHED)?;
         folder.root.sync()?;
-        wal.append(&[vouch_record(SystemTime::UNIX_EPOCH.elapsed()?.as_micros().try_into()?)])?;
+        wal.append(&[vouch_record(first_position)])?;
         anchor.handle_synced(wal.end())?;
         if let Some(problem) = anchor.take_problem().filter(|_| folder.has_anchor_place()) {
             return Err(problem).context("cannot write the data folder's anchor. Make room, and vouch again");

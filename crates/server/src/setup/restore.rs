@@ -49,18 +49,19 @@ impl<'a> Backup<'a> {
     }
 }
 
-fn first_position(backup_position: u64, now: Duration, chosen: Option<u64>) -> Result<u64> {
+/// Where a log that ends at `last_position` goes on, after a restore or a move.
+pub(super) fn first_position(last_position: u64, now: Duration, chosen: Option<u64>) -> Result<u64> {
     let first = chosen.unwrap_or(now.as_micros().try_into().unwrap_or(u64::MAX));
-    let is_valid = first > backup_position.saturating_add(1) && first <= FIRST_POSITION_MAX;
+    let is_valid = first > last_position.saturating_add(1) && first <= FIRST_POSITION_MAX;
     ensure!(
         chosen.is_some() || is_valid && now >= CLOCK_MIN,
-        "a restored log goes on from the time in microseconds, which must lie above every position that was ever \
-         used. This machine's clock says {first}, and the backup ends at {backup_position}. Set the clock, or give \
+        "a restored or moved log goes on from the time in microseconds, which must lie above every position that was ever \
+         used. This machine's clock says {first}, and the log ends at {last_position}. Set the clock, or give \
          a position that is high enough with --first-position"
     );
     ensure!(
         is_valid,
-        "--first-position must leave a gap after the backup's position {backup_position}, and be at most \
+        "--first-position must leave a gap after the log's position {last_position}, and be at most \
          {FIRST_POSITION_MAX}"
     );
     Ok(first)
