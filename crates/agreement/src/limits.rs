@@ -54,8 +54,10 @@ pub const SPANS_MAX: usize = 8;
 pub const MEMBERS_MAX: usize = 21;
 /// Members, and senders that may have joined in a slot that we have not applied.
 pub const PEERS_MAX: usize = 2 * MEMBERS_MAX;
-/// Lanes in memory: one a member, and those of earlier incarnations until they are sealed.
+/// Lanes that one message names: one a member, and those of earlier incarnations until they are sealed.
 pub const LANES_MAX: usize = 16 * MEMBERS_MAX;
+/// Lanes in memory. A replica that is behind, and that the majority needs, keeps one for each restart of a peer meanwhile.
+pub const KEPT_LANES_MAX: usize = 32 * LANES_MAX;
 /// Disks whose counts of votes we remember.
 pub const VOTE_COUNTS_MAX: usize = 3 * MEMBERS_MAX;
 /// How many of the latest changes of members a checkpoint lists.

@@ -25,13 +25,12 @@ impl Agreement {
         // Batches are normally written with our next vote, but that vote may be waiting for this report.
         self.wal.hurry();
         let stored = &self.store.durable().cut;
-        let kept = self.lanes.iter().filter(|(incarnation, _)| !stored.seals(*incarnation)).filter_map(
-            |(incarnation, _)| {
+        let kept =
+            self.lanes.to_name(|incarnation, _| !stored.seals(incarnation)).filter_map(|(incarnation, _)| {
                 let count = (stored.count(incarnation)..)
                     .find(|index| !self.lanes.is_synced(incarnation, *index, &self.wal))?;
                 Some(Prefix { incarnation, count })
-            },
-        );
+            });
         let era = self.applied().era().id;
         let kept = Kept { disk: self.disk(), era, voters: self.voter_ids(), prefixes: kept.collect() };
         self.peers.broadcast(&encode(&Message::Kept(kept)));

@@ -85,10 +85,10 @@ impl Agreement {
 
     fn status(&self, number: u64) -> Status {
         let applied = self.history.applied();
-        let unsealed = self.lanes.iter().filter(|(incarnation, _)| {
-            !applied.cut.seals(*incarnation) && !applied.was_removed(incarnation.member)
+        let unsealed = self.lanes.to_name(|incarnation, lane| {
+            lane.held() > 0 && !applied.cut.seals(incarnation) && !applied.was_removed(incarnation.member)
         });
-        let holdings = unsealed.filter(|(_, lane)| lane.held() > 0).map(|(incarnation, lane)| {
+        let holdings = unsealed.map(|(incarnation, lane)| {
             let count = applied.cut.count(incarnation);
             Holding { applied: Prefix { incarnation, count }, more: lane.held().saturating_sub(count) }
         });

@@ -10,7 +10,7 @@ use bytes::Bytes;
 use crate::batch::Batch;
 use crate::cut::{Cut, Incarnation, Prefix};
 use crate::era::EraId;
-use crate::limits::LANES_MAX;
+use crate::limits::{KEPT_LANES_MAX, LANES_MAX};
 use crate::members::Change;
 use crate::wal::{Place, Wal};
 
@@ -163,6 +163,21 @@ impl Lanes {
         self.lanes.iter().map(|(incarnation, lane)| (*incarnation, lane))
     }
 
+    /// Of the lanes that are `wanted`, as many as one message may name. Each member's latest come first, since the next
+    /// slots need those.
+    pub fn to_name(
+        &self,
+        wanted: impl Fn(Incarnation, &Lane) -> bool,
+    ) -> impl Iterator<Item = (Incarnation, &Lane)> {
+        let mut lanes = Vec::from_iter(self.iter().filter(|(incarnation, lane)| wanted(*incarnation, lane)));
+        if lanes.len() > LANES_MAX {
+            let members = lanes.chunk_by(|(one, _), (next, _)| one.member == next.member);
+            let share = LANES_MAX / members.clone().count();
+            lanes = members.flat_map(|its| &its[its.len().saturating_sub(share)..]).copied().collect();
+        }
+        lanes.into_iter()
+    }
+
     /// The furthest that we or any peer have applied. No decision waits for these batches.
     pub fn applied_somewhere(&self) -> &Cut {
         &self.applied_somewhere
@@ -235,12 +250,12 @@ impl Lanes {
     }
 
     pub(crate) fn has_room_for(&self, incarnation: Incarnation) -> bool {
-        self.lanes.len() < LANES_MAX || self.lanes.contains_key(&incarnation)
+        self.lanes.len() < KEPT_LANES_MAX || self.lanes.contains_key(&incarnation)
     }
 
-    /// Whether over half of the table of lanes is in use. Each restart of a peer leaves a sealed lane, which stays for
+    /// Whether there are so many lanes that the old ones should go. Each restart of a peer leaves a sealed lane, which stays for
     /// as long as the history names it.
-    pub(crate) fn is_half_full(&self) -> bool {
+    pub(crate) fn is_crowded(&self) -> bool {
         self.lanes.len() > LANES_MAX / 2
     }
 

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use super::{Asker, Lanes, OwnLane, Requests};
 use crate::batch::commands;
 use crate::cut::{Cut, Incarnation, Prefix};
-use crate::limits::{BATCH_BYTES_MAX, FLUSH_BYTES_MAX, LANES_MAX};
+use crate::limits::{BATCH_BYTES_MAX, FLUSH_BYTES_MAX, KEPT_LANES_MAX, LANES_MAX};
 use crate::members::{Change, MemberId};
 use crate::testing::{batch, cut, half_batch, incarnation};
 use crate::wal::{Place, Wal};
@@ -73,8 +73,9 @@ fn dropped_batches_and_sealed_or_removed_lanes_are_freed() {
 #[test]
 fn a_full_table_takes_no_new_lane_but_serves_the_old() {
     let mut lanes = Lanes::default();
-    (0..1000).for_each(|id| lanes.insert(Duration::ZERO, &batch(incarnation(id, 1), 0), Place::default));
-    assert_eq!(lanes.iter().count(), LANES_MAX);
+    (0..2 * KEPT_LANES_MAX as u32)
+        .for_each(|id| lanes.insert(Duration::ZERO, &batch(incarnation(id, 1), 0), Place::default));
+    assert_eq!(lanes.iter().count(), KEPT_LANES_MAX);
     lanes.insert(Duration::ZERO, &batch(INCARNATION, 1), Place::default);
     assert!(lanes.holds(&cut(INCARNATION, 2)));
 }

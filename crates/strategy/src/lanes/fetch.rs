@@ -136,11 +136,13 @@ impl Fetcher {
 
     /// The lanes that we want `peer` to pass on.
     pub fn relays(&self, peer: MemberId, lanes: &Lanes) -> Vec<RelayOrder> {
-        let order = |(&incarnation, fetch): (_, &Fetch)| {
-            let from = Prefix { incarnation, count: lanes.get(incarnation)?.first_missing() };
-            Some(RelayOrder { from, is_hedge: !fetch.relay.has_replaced_owner() })
+        let order = |(incarnation, lane): (_, &Lane)| RelayOrder {
+            from: Prefix { incarnation, count: lane.first_missing() },
+            is_hedge: !self.lanes[&incarnation].relay.has_replaced_owner(),
         };
-        self.lanes.iter().filter(|(_, fetch)| fetch.relay.asks(peer)).filter_map(order).collect()
+        let is_asked =
+            |incarnation, _: &Lane| self.lanes.get(&incarnation).is_some_and(|it| it.relay.asks(peer));
+        lanes.to_name(is_asked).map(order).collect()
     }
 
     pub fn has_budget(&self) -> bool {

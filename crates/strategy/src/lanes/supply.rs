@@ -259,6 +259,8 @@ impl Supplies {
                 }
             }
         }
+        // A peer asks for what it is not told of.
+        owed.values_mut().for_each(|firsts| firsts.truncate(quorumline_agreement::limits::LANES_MAX));
         owed
     }
 

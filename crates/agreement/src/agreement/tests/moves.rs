@@ -1,7 +1,7 @@
 //! A move that a strategy has no right to make does nothing.
 
 use super::*;
-use crate::limits::{ASKED_GAPS_MAX, LANE_BYTES_MAX, LANES_MAX, MEMBERS_MAX, UNSYNCED_BYTES_MAX};
+use crate::limits::{ASKED_GAPS_MAX, KEPT_LANES_MAX, LANE_BYTES_MAX, MEMBERS_MAX, UNSYNCED_BYTES_MAX};
 use crate::testing::half_batch;
 
 fn open_with(limit: Cut) -> Option<Opening> {
@@ -171,7 +171,7 @@ fn a_lane_is_bounded_and_stops_growing_ahead_of_its_disk_or_without_space_in_the
     assert_eq!(grows(|_| {}), 1);
     assert_eq!(grows(|agreement| _ = agreement.wal.add(vec![0; UNSYNCED_BYTES_MAX as usize].into())), 0);
     let fill_table = |agreement: &mut Agreement| {
-        (1..=LANES_MAX as u64)
+        (1..=KEPT_LANES_MAX as u64)
             .for_each(|generation| agreement.keep(&batch(incarnation(1, generation), 0), None))
     };
     assert_eq!(grows(fill_table), 0, "a batch was made that nobody keeps");

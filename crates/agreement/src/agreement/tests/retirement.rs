@@ -290,3 +290,34 @@ fn a_copying_voter_that_a_bare_majority_needs_takes_batches_for_as_long_as_it_co
     assert!(takes_a_long_log_while_it_copies(4), "a majority without it frees its memory");
     assert!(takes_a_long_log_while_it_copies(3), "the copying voter refuses batches");
 }
+
+#[test]
+fn a_replica_that_can_retire_nothing_still_votes_and_is_understood_after_many_restarts_of_a_peer() {
+    let (mut agreement, restarts) = (voter(3, &[]), 3 * LANES_MAX as u64);
+    (1..=restarts).for_each(|generation| agreement.keep(&batch(incarnation(1, generation), 0), None));
+    agreement.wal.hurry();
+    let restarted = start(after(0), 0, [vec![genesis_record(DiskId(0))], agreement.sync()].concat());
+    for mut agreement in [agreement, restarted] {
+        assert!([1, restarts].iter().all(|it| agreement.lanes.holds(&cut(incarnation(1, *it), 1))));
+        let sent = agreement.take_messages().swap_remove(0).1.pop().unwrap();
+        let Ok(Message::Status(status)) = Message::decode(&sent) else { panic!("its status is refused") };
+        assert_eq!(status.held(incarnation(1, restarts)), 1);
+    }
+}
+
+#[test]
+fn a_replica_whose_store_hangs_frees_the_old_lanes_that_a_majority_has_stored() {
+    let mut agreement = voter(3, &[]);
+    for slot in 1..=2 * LANES_MAX as u64 {
+        agreement.keep(&batch(incarnation(1, slot), 0), None);
+        agreement.decide(agreement.applied().next_slot(), value(incarnation(1, slot), 1));
+        agreement.run_pipeline();
+        for peer in [1, 2] {
+            agreement.hear(status(peer, slot));
+            let report = Report { durable: agreement.applied().point(), ..Report::default() };
+            agreement.receive(peer, &Message::Report(report));
+        }
+        agreement.retire();
+        assert!(agreement.applied().slot == slot && agreement.lanes.iter().count() < LANES_MAX);
+    }
+}
