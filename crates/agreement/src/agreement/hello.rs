@@ -19,7 +19,8 @@ impl Agreement {
     /// Whether our disk is in doubt, unknown or from before a move, and no peer can check its log. The caller must then stop,
     /// give up the WAL and the store, in that order, and start again.
     pub fn is_unprovable(&self) -> bool {
-        self.handshakes.is_unprovable(self.recorder.votes() > 0, self.members()) && !self.has_majority()
+        self.handshakes.is_unprovable(self.recorder.votes() > self.void_votes, self.members())
+            && !self.has_majority()
     }
 
     /// Whether we refuse to help a peer start, because an operator has vouched for its cluster while we were away.

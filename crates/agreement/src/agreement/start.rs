@@ -76,11 +76,13 @@ impl Agreement {
             history_bytes,
         } = start;
         let mut rng = ChaCha8Rng::from_seed(seed);
-        let (mut base, mut void_before, mut vouched_at) = (None, first_record, None);
+        let (mut base, mut void_before, mut vouched_at, mut void_votes) = (None, first_record, None, 0);
         let end = visit(first_record, &records, &mut read_from, |record, _, place| {
             match record {
                 Record::Base(latest) => base = Some(latest),
-                Record::FreshBase(latest) => (base, void_before) = (Some(latest), place.number),
+                Record::FreshBase(latest) => {
+                    (void_votes, base, void_before) = (latest.votes, Some(latest), place.number)
+                }
                 Record::Vouched { at_micros } => vouched_at = Some(at_micros),
                 Record::Standing(_) => vouched_at = None,
                 _ => {}
@@ -100,6 +102,7 @@ impl Agreement {
             disk_space: Default::default(),
             refused_batch_bytes: 0,
             replayed_slot: 0,
+            void_votes,
             identity: Identity::new(disk, start_grace),
             vote_counts: Default::default(),
             own: OwnLane::new(incarnation),

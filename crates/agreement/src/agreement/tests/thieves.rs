@@ -104,3 +104,21 @@ fn a_disk_that_has_voted_gives_up_its_data_to_a_confirmed_majority_of_later_vote
     assert!(!gives_up(&[1, 2, 5], 5, false) && !gives_up(&[1, 2, 5], 7, true));
     assert!(!gives_up(&[1, 2], 3, true), "they may be two disks from a copy of the cluster that has shrunk");
 }
+
+#[test]
+fn a_disk_that_has_not_voted_under_its_new_id_gives_up_its_data_to_fewer_peers_than_its_majority() {
+    use crate::wal::{Base, Record};
+    let base = |votes| Base { disk: DiskId(77), generation: 2, votes, retired: LogPoint::default() };
+    for (votes, gives_up) in [(9, true), (10, false)] {
+        let records = [Record::FreshBase(base(9)), Record::Base(base(votes))].map(|it| encode(&it));
+        let mut agreement = start(Checkpoint::genesis(members(0..5)), 0, records.into());
+        agreement.handshakes = crate::handshake::Handshakes::new(NOW, 7);
+        let finding = Finding { is_unknown: true, ..Finding::default() };
+        for sender in [1, 2] {
+            let answer = Some(Answer { process: 7, finding, has_diverged: false });
+            let hello = Hello { disk: DiskId(sender.into()), answer, ..agreement.hello() };
+            agreement.handshakes.handle_hello(NOW, MemberId(sender), hello, Default::default());
+        }
+        assert_eq!(agreement.is_unprovable(), gives_up);
+    }
+}
