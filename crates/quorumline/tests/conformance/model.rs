@@ -204,14 +204,6 @@ pub async fn a_compacted_revision_is_refused(language: Language) {
         }
         assert_eq!(reader.error("compact", json!({ "revision": 3 })).await, "Denied");
         app.ok("compact", json!({ "revision": 3 })).await;
-        if site.address == site.follower.address {
-            // A compaction takes no position, so a linearizable read at a follower does not wait for it.
-            let old = json!({ "keys": { "key": "r/a", "at_revision": 2 } });
-            eventually("the follower hears of it", async || {
-                reader.ask("range", old.clone()).await.get("error").cloned()
-            })
-            .await;
-        }
         for (revision, error) in [(2, json!(["Compacted", 3])), (9, json!(["FutureRevision", 4]))] {
             let reply =
                 reader.ask("range", json!({ "keys": { "key": "r/a", "at_revision": revision } })).await;
