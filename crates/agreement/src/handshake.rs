@@ -179,13 +179,18 @@ impl Handshakes {
         self.peers.get(&id).is_some_and(|peer| peer.has_answered_after(0)) || self.is_waived_for(id)
     }
 
+    /// The latest hello of this peer.
+    pub fn hello_of(&self, id: MemberId) -> Option<&Hello> {
+        self.peers.get(&id)?.hello.as_ref()
+    }
+
     pub fn is_in_doubt(&self, id: MemberId) -> bool {
-        self.peers.get(&id).and_then(|peer| peer.hello.as_ref()).is_some_and(|hello| hello.is_in_doubt)
+        self.hello_of(id).is_some_and(|hello| hello.is_in_doubt)
     }
 
     /// The disk of a peer that is not verified, and has no vote even among its own members. It sends no status.
     pub fn idle_disk_of(&self, id: MemberId) -> Option<DiskId> {
-        let hello = self.peers.get(&id)?.hello.as_ref()?;
+        let hello = self.hello_of(id)?;
         (!hello.is_verified && !hello.voters.contains(&hello.disk)).then_some(hello.disk)
     }
 

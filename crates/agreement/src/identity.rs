@@ -26,10 +26,12 @@ use crate::standing::Standing;
 use crate::vote_counts::{VoteCount, VoteCounts};
 use crate::wal::{Place, Wal};
 
-/// How long a rebooted lone voter waits before it votes. Its machine may have been restored to a time before others
-/// joined, and it cannot dial members that it does not know. They need up to two seconds and a few round trips to dial
-/// it again.
-const LONE_WAIT_MAX: Duration = Duration::from_millis(3_200);
+/// How long a rebooted disk waits before it votes, unless a majority is proven. All the voters that it knows may have been
+/// restored to a time before others joined, and it cannot dial members that it does not know. They need up to two seconds
+/// and a few round trips to dial it again.
+pub(crate) const LATER_MEMBERS_WAIT: Duration = Duration::from_millis(3_200);
+/// More voters than this are no minority of seven. They wait for later members only if the grace period is endless.
+const FEW_VOTERS_MAX: usize = 3;
 /// After the grace period the required quorum shrinks by one voter every `grace / STEPS_IN_A_GRACE`, since a voter may
 /// answer and yet never vote.
 const STEPS_IN_A_GRACE: u32 = 10;
@@ -94,7 +96,7 @@ pub(crate) struct Identity {
     head_start: Duration,
 }
 
-/// Numbers of voters.
+/// What we hear of the voters.
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct Voters {
     /// They have said that their disks are lost or in doubt.
@@ -102,6 +104,10 @@ pub(crate) struct Voters {
     /// We and those that we hear now. One that has answered and then died is not waited for beyond the grace period: it has
     /// already compared our count of votes, which is more than we know of one that never answered.
     pub heard: usize,
+    /// They vote with proven disks.
+    pub proven: usize,
+    /// A peer that is calling may know that our disk has no vote any more.
+    pub is_disowned: bool,
 }
 
 /// What the comparison of vote counts calls for.
@@ -179,7 +185,7 @@ impl Identity {
         own: VoteCount,
         counts: &mut VoteCounts,
         members: &Members,
-        Voters { lost, heard }: Voters,
+        Voters { lost, heard, proven, is_disowned }: Voters,
         met_at: impl FnOnce() -> Option<Duration>,
     ) -> Verdict {
         let incarnation = own.incarnation;
@@ -198,8 +204,15 @@ impl Identity {
                 (Some(now), handshake.min(self.grace / HANDSHAKES_IN_A_GRACE));
         }
         if let Some(waited) = self.confirmed_at.map(|at| now - at + self.head_start) {
-            let may_have_joiners = members.voters().count() == 1 && self.standing.proven_from.is_none();
-            self.may_vote |= !may_have_joiners || waited >= self.grace.min(LONE_WAIT_MAX);
+            let wait = match members.voters().count() {
+                _ if self.standing.proven_from.is_some() || proven >= members.quorum() => Duration::ZERO,
+                _ if is_disowned => self.grace,
+                // A cluster that is being founded does not wait.
+                2.. if self.began.0 == 0 => Duration::ZERO,
+                voters if voters <= FEW_VOTERS_MAX || self.grace == Duration::MAX => LATER_MEMBERS_WAIT,
+                _ => Duration::ZERO,
+            };
+            self.may_vote |= waited >= wait.min(self.grace);
             self.is_grace_over = waited >= self.grace;
             // Lost disks are part of the minority that may be wrong, so the rest are as good as all.
             let rest =

@@ -41,6 +41,10 @@ impl Peer {
         self.heard_at.is_some_and(|at| now <= at + STATUS_LIFETIME)
     }
 
+    fn is_calling(&self, now: Duration) -> bool {
+        self.called_at.is_some_and(|at| now <= at + STATUS_LIFETIME)
+    }
+
     /// Drops the message if too many are waiting, as the network might have.
     fn push(&mut self, message: &Bytes) {
         if self.outbox.len() < OUTBOX_MESSAGES_MAX {
@@ -63,6 +67,11 @@ impl Peers {
 
     pub fn ids(&self) -> impl Iterator<Item = MemberId> + Clone + '_ {
         self.0.keys().copied()
+    }
+
+    /// The peers that have lately sent anything, whether or not we believe them.
+    pub fn calling(&self, now: Duration) -> impl Iterator<Item = MemberId> + '_ {
+        self.0.iter().filter(move |(_, peer)| peer.is_calling(now)).map(|(id, _)| *id)
     }
 
     /// The last status of this peer, however old.
@@ -117,8 +126,7 @@ impl Peers {
         }
         self.0.retain(|id, peer| {
             peer.is_member = applied.is_member(*id);
-            let is_calling = peer.called_at.is_some_and(|at| now <= at + STATUS_LIFETIME);
-            peer.is_member || (is_calling && !applied.was_removed(*id))
+            peer.is_member || (peer.is_calling(now) && !applied.was_removed(*id))
         });
     }
 

@@ -112,7 +112,9 @@ impl Agreement {
         let idle_peers =
             self.claims().filter(is_idle_here).filter(|status| applied.is_member(status.incarnation.member));
         let idle = idle_peers.count() + usize::from(self.is_idle() && self.is_voter());
-        self.gate.review(self.now, applied.slot, idle >= applied.members().quorum());
+        // A store that is older than its WAL looks idle, since the slots that it lacks have no registers any more.
+        let is_up_to_date = idle >= applied.members().quorum() && !self.has_retired_next_slot();
+        self.gate.review(self.now, applied.slot, is_up_to_date);
         self.review_membership_check();
     }
 }

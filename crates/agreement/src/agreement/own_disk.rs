@@ -34,18 +34,34 @@ impl Agreement {
 
     /// Whether our disk has been proven since its machine last rebooted.
     pub fn proof(&self) -> Proof {
-        let proven_voters =
-            || self.claims().filter(|status| status.voting && status.trust.proven_from.is_some()).count();
         match self.identity.standing.proven_from {
             Some(_) => Proof::Given,
             None if !self.identity.is_grace_over()
                 || self.members().quorum() == 1
-                || proven_voters() >= self.members().quorum() =>
+                || self.proven_voters() >= self.members().quorum() =>
             {
                 Proof::Awaited
             }
             None => Proof::Waived,
         }
+    }
+
+    fn proven_voters(&self) -> usize {
+        self.claims().filter(|status| status.voting && status.trust.proven_from.is_some()).count()
+    }
+
+    /// Whether a peer that is calling has later members that lack our disk, or is a stranger that has yet to say. Such a peer
+    /// remembers no votes of ours, and so cannot show that a restored disk is old.
+    fn is_disowned(&self) -> bool {
+        let disowns = |id| match self.handshakes.hello_of(id) {
+            None => !self.applied().is_member(id),
+            Some(hello) => {
+                hello.log.as_ref().is_some_and(|log| log.version > self.members().version)
+                    && !hello.voters.contains(&self.disk())
+            }
+        };
+        self.members().voters().any(|(_, disk)| disk == self.disk())
+            && self.peers.calling(self.now).any(disowns)
     }
 
     /// Whether this member, which may be ourselves, has just said that its votes do not count in a bare majority.
@@ -126,7 +142,11 @@ impl Agreement {
             let is_heard =
                 |id| id == self.me() || self.peers.get(id).is_some_and(|peer| peer.is_heard(self.now));
             let heard = members.voters().filter(|(id, _)| is_heard(*id)).count();
-            let voters = Voters { lost: self.lost_voters(), heard };
+            let is_disowned = !self.identity.may_vote() && self.is_disowned();
+            // Proven strangers have yet to say whether our disk is old.
+            let has_strangers = self.peers.ids().any(|id| !self.applied().is_member(id));
+            let proven = if has_strangers { 0 } else { self.proven_voters() };
+            let voters = Voters { lost: self.lost_voters(), heard, proven, is_disowned };
             let met_at = || self.handshakes.met_supporters_at(members.quorum() - 1);
             match self.identity.check(self.now, own, &mut self.vote_counts, members, voters, met_at) {
                 Verdict::Sound => {}

@@ -51,10 +51,12 @@ impl Agreement {
         message: &Bytes,
     ) -> Result<Heard, Malformed> {
         self.handle_time(now);
+        // A disk that waits for later members must hear them within that wait, however slow its peers are.
+        let is_waiting = !self.may_vote() && self.identity.standing.proven_from.is_none();
+        let retry_delay = if is_waiting { Duration::ZERO } else { self.backstop.retry_delay() };
         // An unknown sender that was admitted stays admitted while it keeps sending, so that it can finish bringing us
         // up to date.
-        let admits_stranger =
-            self.peers.get(from).is_some() || self.gate.has_stalled(now, self.backstop.retry_delay());
+        let admits_stranger = self.peers.get(from).is_some() || self.gate.has_stalled(now, retry_delay);
         if from != self.me() && !self.gate.admit(from, self.history.applied(), admits_stranger) {
             return Ok(Heard::Ignored);
         }

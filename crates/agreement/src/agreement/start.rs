@@ -91,8 +91,7 @@ impl Agreement {
         })?;
         let base = base.as_ref();
         let disk = base.map_or_else(|| DiskId(rng.next_u64()), |base| base.disk);
-        let incarnation =
-            Incarnation { member: me, generation: base.map_or(0, |base| base.generation), nonce: 0 };
+        let incarnation = Incarnation { member: me, generation: base.map_or(0, |b| b.generation), nonce: 0 };
         let retired = base.map(|base| base.retired.clone()).filter(|retired| retired.slot > checkpoint.slot);
 
         let mut agreement = Self {

@@ -222,7 +222,9 @@ async fn admit(
         peer_address,
         client_address,
     };
-    let contacts: Vec<_> = after.members.iter().cloned().map(contact).collect();
+    // An empty store takes its contacts for the voters, and would wait for members that have never started.
+    let is_contact = |member: &&Member| member.voting || member.name == name;
+    let contacts: Vec<_> = after.members.iter().filter(is_contact).cloned().map(contact).collect();
     let added = contacts
         .iter()
         .find(|contact| contact.name == name)

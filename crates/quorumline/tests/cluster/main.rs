@@ -18,6 +18,7 @@ mod far_behind;
 mod forgeries;
 mod forks;
 mod formats;
+mod growth;
 mod lagging;
 mod leftovers;
 mod members;

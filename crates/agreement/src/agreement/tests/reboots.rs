@@ -3,8 +3,10 @@
 use super::handshake::exchange_over;
 use super::*;
 use crate::Proof;
+use crate::identity::LATER_MEMBERS_WAIT;
 use crate::standing::DiskState;
 use crate::standing::DiskState::{Proven, Rebooted};
+use crate::wal::{Base, Record};
 
 /// A replica, and all the records that its WAL has synced.
 pub struct Machine {
@@ -256,4 +258,30 @@ fn a_witness_that_answers_within_the_grace_puts_a_restored_machine_in_doubt() {
 #[test]
 fn a_restored_machine_can_lose_an_append_if_every_witness_stays_away_for_the_whole_grace() {
     assert_eq!([ms(10_000), ms(30_000)].map(|grace| survives_restored_machines(1, grace)), [false, true]);
+}
+
+fn wait_for_later_members(voters: u32, grace: Duration) -> bool {
+    let reboot = |id: u32| {
+        let base = Base { disk: DiskId(id.into()), generation: 1, votes: 1, retired: LogPoint::default() };
+        boot(id, voters, &[encode(&Record::Base(base))], Rebooted, grace)
+    };
+    let mut machines = Vec::from_iter((0..voters).map(reboot));
+    work(&mut machines, LATER_MEMBERS_WAIT);
+    let has_waited = have_decided_nothing(&machines);
+    work(&mut machines, ms(1_500));
+    assert!(are_proven(&machines));
+    has_waited
+}
+
+#[test]
+fn few_voters_that_have_all_rebooted_give_later_members_time_to_dial_them() {
+    assert!((1..=3).all(|voters| wait_for_later_members(voters, ms(7_000))));
+    assert!(wait_for_later_members(5, Duration::MAX));
+}
+
+/// Five founders that are restored together are a minority of eleven.
+#[test]
+#[should_panic(expected = "known issue: many restored founders do not wait")]
+fn many_voters_that_have_all_rebooted_give_later_members_time_to_dial_them() {
+    assert!(wait_for_later_members(5, ms(7_000)), "known issue: many restored founders do not wait");
 }
