@@ -132,7 +132,7 @@ func TestAHolderCountsTheTimeForWhichItsMachineWasSuspended(t *testing.T) {
 func TestASubscriptionsStalenessCountsASuspension(t *testing.T) {
 	subscription, reported := (&Client{}).Subscribe(FromNow(), ""), uint64(5)
 	for range 2 {
-		subscription.handleResponse(&pb.SubscribeResponse{StalenessMs: &reported})
+		subscription.handleResponse(&pb.SubscribeResponse{StalenessMs: &reported}, thisMoment())
 		before, _ := subscription.Staleness()
 		suspended.Add(int64(time.Hour))
 		if after, _ := subscription.Staleness(); before >= time.Hour || after <= time.Hour {

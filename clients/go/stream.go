@@ -2,6 +2,7 @@ package quorumline
 
 import (
 	"context"
+	"math"
 	"sync/atomic"
 	"time"
 
@@ -31,6 +32,7 @@ type stream struct {
 type received struct {
 	response *pb.SubscribeResponse
 	refusal  *pb.Error
+	madeAt   moment
 }
 
 func (s *stream) run(ctx context.Context, request *pb.SubscribeRequest, failures int) {
@@ -80,6 +82,8 @@ func (s *stream) receive(ctx context.Context, request *pb.SubscribeRequest, arri
 	call, err := s.open(ctx, request)
 	var pieces []*pb.Entry
 	var piecesBytes int
+	var madeAt moment
+	var clockMs uint64
 	for {
 		r := received{response: &pb.SubscribeResponse{}}
 		if err == nil {
@@ -97,6 +101,8 @@ func (s *stream) receive(ctx context.Context, request *pb.SubscribeRequest, arri
 			s.pieceAt.Store(&now)
 		} else {
 			s.pieceAt.Store(nil)
+			madeAt, clockMs = date(r.response, madeAt, clockMs), r.response.ClockMs
+			r.madeAt = madeAt
 			r.response.Entries, pieces, piecesBytes = pieces, nil, 0
 			if !send(ctx, arrivals, r) || err != nil {
 				return
@@ -106,6 +112,15 @@ func (s *stream) receive(ctx context.Context, request *pb.SubscribeRequest, arri
 			_ = call.SendMsg(&pb.SubscribePacedRequest{})
 		}
 	}
+}
+
+// date says when a response was made, given that of the one before. Its arrival does not tell, since it may have waited
+// for our user. The node's clock may be a thousandth slower than ours.
+func date(response *pb.SubscribeResponse, before moment, beforeMs uint64) moment {
+	if ms := response.ClockMs - beforeMs; beforeMs > 0 && ms <= math.MaxUint32 {
+		return thisMoment().add(min(time.Duration(ms)*1001*time.Microsecond-before.age(), 0))
+	}
+	return thisMoment()
 }
 
 // isGettingPieces says whether a request is still arriving. On another stream it would start over.

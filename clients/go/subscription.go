@@ -80,6 +80,7 @@ type Subscription struct {
 	detourUntil   time.Time
 	staleness     *time.Duration
 	heardAt       moment
+	madeAt        moment // Of the last response.
 	doubtedAt     time.Time
 	doubts        int // How often we have doubted the source since we last heard from it.
 	usualGap      time.Duration
@@ -90,7 +91,7 @@ func (c *Client) Subscribe(start Start, prefix string) *Subscription {
 	now := thisMoment()
 	return &Subscription{
 		client: c, start: start, prefix: prefix, next: start.position, position: max(start.position, 1) - 1,
-		uselessBefore: map[int]uint64{}, wantsSnapshot: start.snapshot, heardAt: now, doubtedAt: now.monotonic,
+		uselessBefore: map[int]uint64{}, wantsSnapshot: start.snapshot, heardAt: now, madeAt: now, doubtedAt: now.monotonic,
 		placement: placement{source: none, position: max(start.position, 1) - 1},
 	}
 }
@@ -152,7 +153,7 @@ func (s *Subscription) nextOrProgress(ctx context.Context) (Event, error) {
 			s.client.seeReceived(r)
 			if s.doubts = 0; r.refusal == nil {
 				s.placement.handleResponse(time.Now(), s.client.Session().Position, r.response)
-				s.handleResponse(r.response)
+				s.handleResponse(r.response, r.madeAt)
 			} else if err := s.handleRefusal(view, r.refusal); err != nil {
 				return Event{}, err
 			}
@@ -187,16 +188,16 @@ func (s *Subscription) Lag() uint64 {
 	return lag
 }
 
-// Silence is how long ago Next last took a response, which is how old Lag is. A replica that is in touch with the
+// Silence is the age of the response that Next last took, which is how old Lag is. A replica that is in touch with the
 // cluster sends one every second, so more than a few seconds means an outage.
-func (s *Subscription) Silence() time.Duration { return s.heardAt.age() }
+func (s *Subscription) Silence() time.Duration { return s.madeAt.age() }
 
 // Staleness is known if the last word came from a follower: it had every append acknowledged longer ago.
 func (s *Subscription) Staleness() (staleness time.Duration, known bool) {
 	if s.staleness == nil {
 		return 0, false
 	}
-	return *s.staleness + s.heardAt.age(), true
+	return *s.staleness + s.madeAt.age(), true
 }
 
 // Close frees what the subscription holds at the replica.
@@ -327,9 +328,9 @@ func (s *Subscription) routineGap() time.Duration {
 	return limits.ProbeActive
 }
 
-func (s *Subscription) handleResponse(response *pb.SubscribeResponse) {
+func (s *Subscription) handleResponse(response *pb.SubscribeResponse, madeAt moment) {
 	s.usualGap = (s.usualGap*7 + min(s.heardAt.age(), limits.HeartbeatInterval)) / 8
-	s.failures, s.heardAt, s.staleness = 0, thisMoment(), stalenessOf(response.StalenessMs)
+	s.failures, s.heardAt, s.madeAt, s.staleness = 0, thisMoment(), madeAt, stalenessOf(response.StalenessMs)
 	s.head, s.peersHead, s.isFed = max(s.head, response.Head), response.PeersHead, true
 	entries, position := entriesOf(response.Entries...), response.Position
 	if s.wantsSnapshot && s.snapshotAt == nil {

@@ -7,4 +7,4 @@ same client's next stale read gave the older version.
 
 **The fix.** The loop that repeats uploads and downloads notes every error. It costs nothing.
 
-**Test.** `a_failed_upload_advances_the_session`, in all three languages.
+**Test.** `a_failed_upload_advances_the_session`, in all three languages. It was not run without the fix.

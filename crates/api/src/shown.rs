@@ -28,6 +28,7 @@ impl Response {
             })
             | Self::Read(ReadResponse { position, entries: _, next: _, staleness_ms: _ })
             | Self::Query(QueryResponse {
+                recent: _,
                 position,
                 txn: _,
                 revision: _,
@@ -93,6 +94,7 @@ impl SubscribeResponse {
             stop_position: _,
             stop_revision: _,
             is_checked: _,
+            clock_ms: _,
             time_ms: _,
         } = self;
         *position.max(head)

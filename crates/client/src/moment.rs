@@ -33,6 +33,13 @@ impl Moment {
         self.monotonic.elapsed().max(clock_with_suspensions().saturating_sub(self.with_suspensions))
     }
 
+    pub fn min(self, other: Self) -> Self {
+        Self {
+            monotonic: self.monotonic.min(other.monotonic),
+            with_suspensions: self.with_suspensions.min(other.with_suspensions),
+        }
+    }
+
     pub async fn reached(self) {
         while let Some(time) = self.ahead() {
             sleep_until(time.min(Instant::now() + LOCK_CHECK_INTERVAL)).await;

@@ -148,14 +148,14 @@ impl Subscription {
         self.head().saturating_sub(self.position).max(u64::from(!is_fed))
     }
 
-    /// How long ago [`Self::next`] last took a response, which is how old [`Self::lag`] is. A replica that is in touch
+    /// The age of the response that [`Self::next`] last took, which is how old [`Self::lag`] is. A replica that is in touch
     /// with the cluster sends one every second, so more than a few seconds means an outage.
     pub fn silence(&self) -> Duration {
         self.heard_at.elapsed()
     }
 
     /// If the last response came from a follower, a bound on its staleness: it had every append that was acknowledged
-    /// longer ago than this. The time that the response took to reach [`Self::next`] is not counted.
+    /// longer ago than this. The network's least delay is not counted.
     pub fn staleness(&self) -> Option<Duration> {
         self.staleness.map(|staleness| staleness + self.heard_at.elapsed())
     }
@@ -266,7 +266,8 @@ impl Subscription {
     }
 
     fn handle_response(&mut self, response: SubscribeResponse) {
-        (self.staleness, self.heard_at) = (response.staleness_ms.map(Duration::from_millis), Moment::now());
+        self.staleness = response.staleness_ms.map(Duration::from_millis);
+        self.heard_at = self.stream.as_ref().map_or_else(Moment::now, |(feed, _)| feed.made_at);
         self.heard_on = self.stream.as_ref().map(|(_, connection)| *connection);
         let SubscribeResponse { position, revision, compacted_revision, time_ms, .. } = response;
         let known = Some(self.received_as_of).filter(|known| known.position == position && revision == 0);

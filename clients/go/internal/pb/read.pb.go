@@ -1524,7 +1524,10 @@ type SubscribeResponse struct {
 	// Only with `prefixes`, from a follower: it knows that no earlier release has left wrong data in its copy.
 	IsChecked bool `protobuf:"varint,42,opt,name=is_checked,json=isChecked,proto3" json:"is_checked,omitempty"`
 	// Only with `prefixes`, in a snapshot: no entry with those prefixes up to `position` has a later time than this.
-	TimeMs        *uint64 `protobuf:"varint,43,opt,name=time_ms,json=timeMs,proto3,oneof" json:"time_ms,omitempty"`
+	TimeMs *uint64 `protobuf:"varint,43,opt,name=time_ms,json=timeMs,proto3,oneof" json:"time_ms,omitempty"`
+	// Without `prefixes`: a steady clock of the node when it made this. Only differences within one call mean anything. They tell
+	// how long a response has waited in buffers.
+	ClockMs       uint64 `protobuf:"varint,50,opt,name=clock_ms,json=clockMs,proto3" json:"clock_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1685,6 +1688,13 @@ func (x *SubscribeResponse) GetTimeMs() uint64 {
 	return 0
 }
 
+func (x *SubscribeResponse) GetClockMs() uint64 {
+	if x != nil {
+		return x.ClockMs
+	}
+	return 0
+}
+
 var File_quorumline_v1_read_proto protoreflect.FileDescriptor
 
 const file_quorumline_v1_read_proto_rawDesc = "" +
@@ -1806,7 +1816,7 @@ const file_quorumline_v1_read_proto_rawDesc = "" +
 	"\ais_idle\x18\x14 \x01(\bR\x06isIdle\x120\n" +
 	"\x14snapshot_by_position\x18\x1e \x01(\bR\x12snapshotByPosition\"V\n" +
 	"\x15SubscribePacedRequest\x12=\n" +
-	"\tsubscribe\x18\x01 \x01(\v2\x1f.quorumline.v1.SubscribeRequestR\tsubscribe\"\xf6\x05\n" +
+	"\tsubscribe\x18\x01 \x01(\v2\x1f.quorumline.v1.SubscribeRequestR\tsubscribe\"\x91\x06\n" +
 	"\x11SubscribeResponse\x129\n" +
 	"\x04part\x18\x01 \x01(\x0e2%.quorumline.v1.SubscribeResponse.PartR\x04part\x12.\n" +
 	"\aentries\x18\x02 \x03(\v2\x14.quorumline.v1.EntryR\aentries\x12\x1a\n" +
@@ -1828,7 +1838,8 @@ const file_quorumline_v1_read_proto_rawDesc = "" +
 	"\rstop_revision\x18) \x01(\x04R\fstopRevision\x12\x1d\n" +
 	"\n" +
 	"is_checked\x18* \x01(\bR\tisChecked\x12\x1c\n" +
-	"\atime_ms\x18+ \x01(\x04H\x02R\x06timeMs\x88\x01\x01\"\x1e\n" +
+	"\atime_ms\x18+ \x01(\x04H\x02R\x06timeMs\x88\x01\x01\x12\x19\n" +
+	"\bclock_ms\x182 \x01(\x04R\aclockMs\"\x1e\n" +
 	"\x04Part\x12\b\n" +
 	"\x04TAIL\x10\x00\x12\f\n" +
 	"\bSNAPSHOT\x10\x01B\x0f\n" +

@@ -853,6 +853,7 @@ type QueryRequest struct {
 	Forwards uint32 `protobuf:"varint,5,opt,name=forwards,proto3" json:"forwards,omitempty"`
 	// The query goes on from a result's `next_key`. So `at_position` is taken as it is, even between two writes of a transaction.
 	IsNextPage    bool `protobuf:"varint,6,opt,name=is_next_page,json=isNextPage,proto3" json:"is_next_page,omitempty"`
+	WithRecent    bool `protobuf:"varint,7,opt,name=with_recent,json=withRecent,proto3" json:"with_recent,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -929,6 +930,13 @@ func (x *QueryRequest) GetIsNextPage() bool {
 	return false
 }
 
+func (x *QueryRequest) GetWithRecent() bool {
+	if x != nil {
+		return x.WithRecent
+	}
+	return false
+}
+
 type QueryResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Txn   *TxnResult             `protobuf:"bytes,1,opt,name=txn,proto3" json:"txn,omitempty"`
@@ -939,7 +947,9 @@ type QueryResponse struct {
 	// The compaction point, or 0.
 	CompactedRevision uint64 `protobuf:"varint,4,opt,name=compacted_revision,json=compactedRevision,proto3" json:"compacted_revision,omitempty"`
 	// Set by a follower: every append that was acknowledged longer ago than this is included.
-	StalenessMs   *uint64 `protobuf:"varint,5,opt,name=staleness_ms,json=stalenessMs,proto3,oneof" json:"staleness_ms,omitempty"`
+	StalenessMs *uint64 `protobuf:"varint,5,opt,name=staleness_ms,json=stalenessMs,proto3,oneof" json:"staleness_ms,omitempty"`
+	// With `with_recent`: where the node has stood, oldest first. By that a caller can subscribe from a moment that has passed.
+	Recent        []*Recent `protobuf:"bytes,20,rep,name=recent,proto3" json:"recent,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1009,6 +1019,66 @@ func (x *QueryResponse) GetStalenessMs() uint64 {
 	return 0
 }
 
+func (x *QueryResponse) GetRecent() []*Recent {
+	if x != nil {
+		return x.Recent
+	}
+	return nil
+}
+
+type Recent struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Position uint64                 `protobuf:"varint,1,opt,name=position,proto3" json:"position,omitempty"`
+	// The node had reached it at least so long before it answered.
+	AgeUs         uint64 `protobuf:"varint,2,opt,name=age_us,json=ageUs,proto3" json:"age_us,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Recent) Reset() {
+	*x = Recent{}
+	mi := &file_quorumline_v1_txn_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Recent) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Recent) ProtoMessage() {}
+
+func (x *Recent) ProtoReflect() protoreflect.Message {
+	mi := &file_quorumline_v1_txn_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Recent.ProtoReflect.Descriptor instead.
+func (*Recent) Descriptor() ([]byte, []int) {
+	return file_quorumline_v1_txn_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *Recent) GetPosition() uint64 {
+	if x != nil {
+		return x.Position
+	}
+	return 0
+}
+
+func (x *Recent) GetAgeUs() uint64 {
+	if x != nil {
+		return x.AgeUs
+	}
+	return 0
+}
+
 var File_quorumline_v1_txn_proto protoreflect.FileDescriptor
 
 const file_quorumline_v1_txn_proto_rawDesc = "" +
@@ -1074,7 +1144,7 @@ const file_quorumline_v1_txn_proto_rawDesc = "" +
 	"\x04more\x18\x05 \x01(\bR\x04more\x12\x19\n" +
 	"\blast_key\x18\b \x01(\fR\alastKey\x12\x18\n" +
 	"\aexpired\x18\x06 \x01(\bR\aexpired\x12*\n" +
-	"\x03txn\x18\a \x01(\v2\x18.quorumline.v1.TxnResultR\x03txn\"\x84\x02\n" +
+	"\x03txn\x18\a \x01(\v2\x18.quorumline.v1.TxnResultR\x03txn\"\xa5\x02\n" +
 	"\fQueryRequest\x12$\n" +
 	"\x03txn\x18\x01 \x01(\v2\x12.quorumline.v1.TxnR\x03txn\x12<\n" +
 	"\vconsistency\x18\x02 \x01(\v2\x1a.quorumline.v1.ConsistencyR\vconsistency\x12$\n" +
@@ -1084,15 +1154,21 @@ const file_quorumline_v1_txn_proto_rawDesc = "" +
 	"at_time_ms\x18\x04 \x01(\x04R\batTimeMs\x12\x1a\n" +
 	"\bforwards\x18\x05 \x01(\rR\bforwards\x12 \n" +
 	"\fis_next_page\x18\x06 \x01(\bR\n" +
-	"isNextPageB\x0e\n" +
-	"\f_at_position\"\xdb\x01\n" +
+	"isNextPage\x12\x1f\n" +
+	"\vwith_recent\x18\a \x01(\bR\n" +
+	"withRecentB\x0e\n" +
+	"\f_at_position\"\x8a\x02\n" +
 	"\rQueryResponse\x12*\n" +
 	"\x03txn\x18\x01 \x01(\v2\x18.quorumline.v1.TxnResultR\x03txn\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12\x1a\n" +
 	"\brevision\x18\x03 \x01(\x04R\brevision\x12-\n" +
 	"\x12compacted_revision\x18\x04 \x01(\x04R\x11compactedRevision\x12&\n" +
-	"\fstaleness_ms\x18\x05 \x01(\x04H\x00R\vstalenessMs\x88\x01\x01B\x0f\n" +
-	"\r_staleness_msb\x06proto3"
+	"\fstaleness_ms\x18\x05 \x01(\x04H\x00R\vstalenessMs\x88\x01\x01\x12-\n" +
+	"\x06recent\x18\x14 \x03(\v2\x15.quorumline.v1.RecentR\x06recentB\x0f\n" +
+	"\r_staleness_ms\";\n" +
+	"\x06Recent\x12\x1a\n" +
+	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x15\n" +
+	"\x06age_us\x18\x02 \x01(\x04R\x05ageUsb\x06proto3"
 
 var (
 	file_quorumline_v1_txn_proto_rawDescOnce sync.Once
@@ -1107,7 +1183,7 @@ func file_quorumline_v1_txn_proto_rawDescGZIP() []byte {
 }
 
 var file_quorumline_v1_txn_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_quorumline_v1_txn_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_quorumline_v1_txn_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_quorumline_v1_txn_proto_goTypes = []any{
 	(Compare_Relation)(0), // 0: quorumline.v1.Compare.Relation
 	(*Txn)(nil),           // 1: quorumline.v1.Txn
@@ -1120,33 +1196,35 @@ var file_quorumline_v1_txn_proto_goTypes = []any{
 	(*OpResult)(nil),      // 8: quorumline.v1.OpResult
 	(*QueryRequest)(nil),  // 9: quorumline.v1.QueryRequest
 	(*QueryResponse)(nil), // 10: quorumline.v1.QueryResponse
-	(*Keys)(nil),          // 11: quorumline.v1.Keys
-	(*Entry)(nil),         // 12: quorumline.v1.Entry
-	(*Consistency)(nil),   // 13: quorumline.v1.Consistency
+	(*Recent)(nil),        // 11: quorumline.v1.Recent
+	(*Keys)(nil),          // 12: quorumline.v1.Keys
+	(*Entry)(nil),         // 13: quorumline.v1.Entry
+	(*Consistency)(nil),   // 14: quorumline.v1.Consistency
 }
 var file_quorumline_v1_txn_proto_depIdxs = []int32{
 	2,  // 0: quorumline.v1.Txn.compares:type_name -> quorumline.v1.Compare
 	3,  // 1: quorumline.v1.Txn.then:type_name -> quorumline.v1.Op
 	3,  // 2: quorumline.v1.Txn.otherwise:type_name -> quorumline.v1.Op
-	11, // 3: quorumline.v1.Compare.keys:type_name -> quorumline.v1.Keys
+	12, // 3: quorumline.v1.Compare.keys:type_name -> quorumline.v1.Keys
 	0,  // 4: quorumline.v1.Compare.relation:type_name -> quorumline.v1.Compare.Relation
 	4,  // 5: quorumline.v1.Op.read:type_name -> quorumline.v1.ReadOp
 	5,  // 6: quorumline.v1.Op.put:type_name -> quorumline.v1.PutOp
 	6,  // 7: quorumline.v1.Op.delete:type_name -> quorumline.v1.DeleteOp
 	1,  // 8: quorumline.v1.Op.txn:type_name -> quorumline.v1.Txn
-	11, // 9: quorumline.v1.ReadOp.keys:type_name -> quorumline.v1.Keys
-	11, // 10: quorumline.v1.DeleteOp.keys:type_name -> quorumline.v1.Keys
+	12, // 9: quorumline.v1.ReadOp.keys:type_name -> quorumline.v1.Keys
+	12, // 10: quorumline.v1.DeleteOp.keys:type_name -> quorumline.v1.Keys
 	8,  // 11: quorumline.v1.TxnResult.results:type_name -> quorumline.v1.OpResult
-	12, // 12: quorumline.v1.OpResult.entries:type_name -> quorumline.v1.Entry
+	13, // 12: quorumline.v1.OpResult.entries:type_name -> quorumline.v1.Entry
 	7,  // 13: quorumline.v1.OpResult.txn:type_name -> quorumline.v1.TxnResult
 	1,  // 14: quorumline.v1.QueryRequest.txn:type_name -> quorumline.v1.Txn
-	13, // 15: quorumline.v1.QueryRequest.consistency:type_name -> quorumline.v1.Consistency
+	14, // 15: quorumline.v1.QueryRequest.consistency:type_name -> quorumline.v1.Consistency
 	7,  // 16: quorumline.v1.QueryResponse.txn:type_name -> quorumline.v1.TxnResult
-	17, // [17:17] is the sub-list for method output_type
-	17, // [17:17] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	11, // 17: quorumline.v1.QueryResponse.recent:type_name -> quorumline.v1.Recent
+	18, // [18:18] is the sub-list for method output_type
+	18, // [18:18] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_quorumline_v1_txn_proto_init() }
@@ -1177,7 +1255,7 @@ func file_quorumline_v1_txn_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_quorumline_v1_txn_proto_rawDesc), len(file_quorumline_v1_txn_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   10,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

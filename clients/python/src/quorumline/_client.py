@@ -204,8 +204,8 @@ class Client(Objects):
     ) -> Subscription:
         """Follows the entries whose keys begin with `prefix`: from `start`, `since` a time, or from now on.
 
-        "Now" is when the next word from a replica comes, which is asked for at once, and before any later
-        append of this client. To be sure of another client's append, give a `start`.
+        "From now on" has every append that begins after this has returned. It may also have those of the last
+        round trip or so, unless this client has seen them.
 
         With `snapshot` it begins with the latest entry of every key instead. If such a subscriber falls
         behind the retained log it gets a new snapshot, where the others end with `Trimmed`.

@@ -15,6 +15,7 @@ import grpc
 
 from . import _limits as limits
 from ._driver import Connection, refusal_in
+from ._moment import Moment
 from .v1.error_pb2 import Error
 from .v1.read_pb2 import Entry, SubscribePacedRequest, SubscribeRequest, SubscribeResponse
 
@@ -31,6 +32,7 @@ class Stream:
         self._call: Any = None
         self._held: Received | None = None
         self._held_bytes = 0
+        self._held_made_at = self.made_at = Moment.now()  # The latter is of what `poll` last gave.
         self._piece_at = -inf  # When the latest piece of an unfinished request came.
         self._arrived: asyncio.Future[None] = asyncio.Future()
         self._taken = asyncio.Event()
@@ -43,7 +45,7 @@ class Stream:
     def poll(self) -> Received | None:
         held, self._held = self._held, None
         if held is not None:
-            self._arrived = asyncio.Future()
+            self._arrived, self.made_at = asyncio.Future(), self._held_made_at
             self._taken.set()
         return held
 
@@ -68,7 +70,7 @@ class Stream:
             if self._task.cancelling():
                 raise
             refusal = Error(message="the connection was closed")
-        await self._hold(refusal)
+        await self._hold(refusal, Moment.now())
 
     async def _read_all(self, request: SubscribeRequest) -> None:
         channel, parse = self.connection.channel, SubscribeResponse.FromString
@@ -80,7 +82,7 @@ class Stream:
             self._call = channel.stream_stream(method, SubscribePacedRequest.SerializeToString, parse)()
             await self._write(SubscribePacedRequest(subscribe=request))
         pieces: list[Entry] = []
-        pieces_bytes = 0
+        pieces_bytes, made_at, clock_ms = 0, Moment.now(), 0
         while (response := await self._call.read()) is not grpc.aio.EOF:
             if response is None:  # What gRPC gives for bytes that do not parse.
                 self._call.cancel()
@@ -98,7 +100,8 @@ class Stream:
                     response.ClearField("entries")
                     response.entries.extend(pieces)
                 pieces, pieces_bytes, self._piece_at = [], 0, -inf
-                await self._hold(response)
+                made_at, clock_ms = _date(response, made_at, clock_ms), response.clock_ms
+                await self._hold(response, made_at)
             if response.wants_ack:
                 await self._write(SubscribePacedRequest())
 
@@ -106,7 +109,7 @@ class Stream:
         with suppress(grpc.RpcError, asyncio.InvalidStateError):  # Reading tells why.
             await self._call.write(request)
 
-    async def _hold(self, received: Received) -> None:
+    async def _hold(self, received: Received, made_at: Moment) -> None:
         """Merges it into what is held, or else waits until that has been taken."""
         held, size = self._held, bytes_of(received)
         if (
@@ -116,13 +119,25 @@ class Stream:
             and self._held_bytes < limits.READ_AHEAD_BYTES
         ):
             held.MergeFrom(received)  # Adds the entries, and replaces the other fields.
-            self._held_bytes += size
+            self._held_bytes, self._held_made_at = self._held_bytes + size, made_at
             return
         if held is not None:
             self._taken.clear()
             await self._taken.wait()
-        self._held, self._held_bytes = received, size
+        self._held, self._held_bytes, self._held_made_at = received, size, made_at
         self._arrived.set_result(None)
+
+
+def _date(response: SubscribeResponse, before: Moment, before_ms: int) -> Moment:
+    """When a response was made, given that of the one before.
+
+    Its arrival does not tell, since it may have waited for our user. The node's clock may be a thousandth
+    slower than ours.
+    """
+    now = Moment.now()
+    if not 0 < before_ms <= response.clock_ms:
+        return now
+    return now + min(before.when() + (response.clock_ms - before_ms) * 1.001e-3 - now.monotonic, 0)
 
 
 def bytes_of(received: Received) -> int:

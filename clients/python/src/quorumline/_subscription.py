@@ -15,6 +15,7 @@ from ._calls import Calls
 from ._history import OTHER_HISTORY
 from ._moment import Moment
 from ._placement import Placement, Routes
+from ._start import Start
 from ._stream import Stream, bytes_of
 from ._values import Entry, entries_of
 from .errors import _error_of
@@ -71,7 +72,7 @@ class Subscription:
         self._wanted = wanted  # The part of the request that never changes.
         self._next = start  # The first position not yet delivered; 0 until we know where "now" is.
         is_from_now = not (start or snapshot or wanted.from_revision or wanted.from_time_ms)
-        self._now = self._driver.ask_position() if is_from_now and not self._driver.closed else None
+        self._now = Start(calls) if is_from_now and not self._driver.closed else None
         self._position = max(start - 1, 0)  # It trails `_next` while events wait.
         self._head = 0
         self._peers_head = 0  # Of the last response. It may be a guess, so it is not kept.
@@ -122,7 +123,7 @@ class Subscription:
 
     @property
     def silence_ms(self) -> int:
-        """How long ago the iterator last took a response, which is how old `lag` is.
+        """The age of the response that the iterator last took, which is how old `lag` is.
 
         A replica that is in touch with the cluster sends one every second, so more than a few seconds means
         an outage.
@@ -140,6 +141,10 @@ class Subscription:
             self._stream.cancel()
         self._has_restarted |= self._snapshot_at is not None
         self._stream = self._snapshot_at = None
+
+    async def _settle(self) -> None:
+        if self._now:
+            await self._now.settle(2 * limits.HEARTBEAT_INTERVAL)
 
     def __enter__(self) -> Self:
         return self
@@ -162,14 +167,14 @@ class Subscription:
             self._calls.check_open()
             self._doubt_if_due()
             waits: list[asyncio.Future[Any]] = [self._driver.changed]
-            if self._now and self._now.done():
-                self._next, self._now = self._now.result() + 1, None
+            if self._now and self._now.position.done():
+                self._next, self._now = self._now.position.result() + 1, None
             if self._now:
-                waits.append(self._now)
+                waits.append(self._now.position)
             elif stream := self._follow():
                 if (received := stream.poll()) is not None:
                     self._doubts = 0
-                    self._handle(received, stream.replica)
+                    self._handle(received, stream.replica, stream.made_at)
                     continue
                 waits.append(stream.arrival())
             left = max(self._doubt_due() - self._driver.now(), 0)
@@ -261,7 +266,7 @@ class Subscription:
         is_heavy = self._placement.is_heavy(self._doubted_at)
         return self._doubted_at + (limits.PROBE_HEAVY if is_heavy else limits.PROBE_ACTIVE)
 
-    def _handle(self, response: SubscribeResponse | Error, replica: int) -> None:
+    def _handle(self, response: SubscribeResponse | Error, replica: int, made_at: Moment) -> None:
         if isinstance(response, SubscribeResponse) and response.HasField("mark"):
             if self._driver.history.admits(response.mark):
                 self._mark.CopyFrom(response.mark)
@@ -272,7 +277,7 @@ class Subscription:
             return self._handle_refusal(response, replica)
         now, entries, position = self._driver.now(), entries_of(response.entries), response.position
         self._usual_gap = (self._usual_gap * 7 + min(now - self._heard_at, limits.HEARTBEAT_INTERVAL)) / 8
-        self._failures, self._heard_at, self._responded = 0, now, Moment.now()
+        self._failures, self._heard_at, self._responded = 0, now, made_at
         self._placement.handle_response(now, self._calls.seen.position, response, bytes_of(response))
         self._head, self._peers_head, self._is_fed = max(self._head, response.head), response.peers_head, True
         self._staleness_ms = response.staleness_ms if response.HasField("staleness_ms") else None

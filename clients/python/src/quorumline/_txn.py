@@ -92,7 +92,9 @@ class Transactions:
                 deleted = await self.do(DeleteOp(keys, limit=limits.DELETED_KEYS))
             except errors.Error as error:
                 if count:
-                    raise errors.OutcomeUnknown(id, f"{count} keys were deleted, but then: {error}") from error
+                    raise errors.OutcomeUnknown(
+                        id, f"{count} keys were deleted, but then: {error}"
+                    ) from error
                 raise
             count += deleted.count
             if not deleted.more:

@@ -193,6 +193,7 @@ class Subscription(_Events[aio.Event]):
     def __init__(self, inner: aio.Subscription) -> None:
         super().__init__(inner)
         self._position = inner.position
+        _run(inner._settle())
 
     def next(self, timeout: float | None = None) -> aio.Event:
         # After a KeyboardInterrupt, the position must not count an event that the caller never got.

@@ -24,15 +24,20 @@ use tonic::{Streaming, transport::Channel};
 use super::assembly::{Assembly, bytes_of, merge};
 use super::link;
 use crate::limits::READ_AHEAD_BYTES;
+use crate::moment::Moment;
 
 /// A replica asks for at most a few dozen before it waits for one.
 const UNSENT_ACKS_MAX: usize = 64;
 
 type Received = Result<SubscribeResponse, Error>;
+/// With the moment at which the node made it.
+type Dated = Result<(SubscribeResponse, Moment), Error>;
 
 /// Dropping it ends the call.
 pub struct Feed {
-    received: mpsc::Receiver<Received>,
+    received: mpsc::Receiver<Dated>,
+    /// When the node made the response that was last taken.
+    pub made_at: Moment,
     piece_at: Arc<Mutex<Option<Instant>>>,
 }
 
@@ -40,7 +45,7 @@ impl Feed {
     /// Opens the call after `pause`.
     pub fn open(channel: Channel, is_quic: bool, request: SubscribeRequest, pause: Duration) -> Self {
         let (user, received) = mpsc::channel(1);
-        let feed = Self { received, piece_at: Arc::default() };
+        let feed = Self { received, made_at: Moment::now(), piece_at: Arc::default() };
         let piece_at = feed.piece_at.clone();
         tokio::spawn(async move {
             tokio::select! {
@@ -58,7 +63,9 @@ impl Feed {
 
     /// Dropping the future loses nothing.
     pub async fn next(&mut self) -> Received {
-        self.received.recv().await.unwrap_or_else(|| Err(stopping()))
+        let response;
+        (response, self.made_at) = self.received.recv().await.unwrap_or_else(|| Err(stopping()))?;
+        Ok(response)
     }
 }
 
@@ -67,7 +74,7 @@ async fn run(
     is_quic: bool,
     request: SubscribeRequest,
     pause: Duration,
-    user: &mpsc::Sender<Received>,
+    user: &mpsc::Sender<Dated>,
     piece_at: &Mutex<Option<Instant>>,
 ) -> Result<Infallible, Error> {
     if !pause.is_zero() {
@@ -83,11 +90,12 @@ async fn run(
     };
     let mut responses = opened?.into_inner();
     let (mut held, mut held_bytes) = (None::<SubscribeResponse>, 0);
+    let (mut made_at, mut clock_ms) = (Moment::now(), 0);
     loop {
         let received = tokio::select! {
             biased;
             Ok(room) = user.reserve(), if held.is_some() => {
-                room.send(Ok(held.take().expect("it was just seen")));
+                room.send(Ok((held.take().expect("it was just seen"), made_at)));
                 continue;
             }
             received = receive(&mut responses) => received,
@@ -100,7 +108,7 @@ async fn run(
             held_bytes < READ_AHEAD_BYTES && received.as_ref().is_ok_and(continues)
         };
         if let Some(held) = held.take_if(|held| !can_merge(held)) {
-            let _ = user.send(Ok(held)).await;
+            let _ = user.send(Ok((held, made_at))).await;
         }
         let response = received?;
         if response.wants_ack {
@@ -110,8 +118,18 @@ async fn run(
         *piece_at.lock() = assembly.holds_entries().then(Instant::now);
         if let Some(whole) = whole {
             held_bytes = bytes_of(&whole.entries) + if held.is_some() { held_bytes } else { 0 };
+            (made_at, clock_ms) = (date(&whole, made_at, clock_ms), whole.clock_ms);
             held = Some(merge(held, whole));
         }
+    }
+}
+
+/// When a response was made, given that of the one before. Its arrival does not tell, since it may have waited for our user.
+/// The node's clock may be a thousandth slower than ours.
+fn date(response: &SubscribeResponse, before: Moment, before_ms: u64) -> Moment {
+    match response.clock_ms.checked_sub(before_ms).and_then(|ms| u32::try_from(ms).ok()) {
+        Some(ms) if before_ms > 0 => Moment::now().min(before + Duration::from_micros(1001) * ms),
+        _ => Moment::now(),
     }
 }
 

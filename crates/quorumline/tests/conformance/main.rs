@@ -51,6 +51,25 @@ async fn the_blocking_python_client() {
     ));
 }
 
+/// The other libraries begin when the first event is asked for.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_far_python_subscriber_gets_what_is_appended_once_it_has_subscribed() {
+    use serde_json::json;
+
+    let cluster = harness::Cluster::start(1).await;
+    let proxy = harness::Proxy::delayed(cluster.address(0), std::time::Duration::from_millis(200)).await;
+    let mut far = adapter::Language::Python.connect(json!({ "addresses": [proxy.address] })).await;
+    let mut near = adapter::Language::Rust.client(&cluster).await;
+    // The subscriber is not connected at first.
+    for _ in 0..3 {
+        far.ok("subscribe", json!({})).await;
+        let first = near.put("k", "first").await;
+        far.get("k").await;
+        far.put("k", "second").await;
+        assert_eq!(far.next().await["entries"][0][0], first);
+    }
+}
+
 mod client {
     for_each_language! {
         balancers::a_client_leaves_a_replica_that_is_cut_off_behind_its_one_address,
@@ -93,6 +112,7 @@ mod client {
         sessions::every_answer_and_error_advances_the_session,
         sessions::the_bounds_of_the_log_advance_the_session,
         sessions::a_stale_read_does_not_contradict_a_failed_condition,
+        sources::a_busy_subscriber_is_told_how_old_its_lag_is,
         sources::a_quiet_subscription_makes_progress,
         sources::a_lag_that_nobody_knows_is_not_zero,
         sources::spaces_around_an_address_do_not_matter,

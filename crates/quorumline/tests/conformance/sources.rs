@@ -1,7 +1,8 @@
 //! Which replica or follower a client reads from, and what it knows of its own progress there.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
+use quorumline_client::Append;
 use serde_json::json;
 
 use crate::adapter::{Language, number};
@@ -145,4 +146,23 @@ async fn delayed(target: &str) -> String {
         }
     });
     address
+}
+
+/// The first batches fill the read-ahead, and the rest wait in the connection or are not even sent.
+pub async fn a_busy_subscriber_is_told_how_old_its_lag_is(language: Language) {
+    let cluster = Cluster::start(1).await;
+    let (writer, mut subscriber) = (cluster.client(), language.client(&cluster).await);
+    subscriber.ok("subscribe", json!({ "from": 1, "progress": true })).await;
+    subscriber.next().await;
+    for _ in 0..150 {
+        writer.append(Append::new().put("k", vec![b'x'; 20_000])).await.unwrap();
+    }
+    let written_at = Instant::now();
+    // This is the delay under test. A longer one does no harm.
+    tokio::time::sleep(Duration::from_secs(4)).await;
+    while number(&subscriber.next().await["head"]) < 150 {
+        let least_ms = written_at.elapsed().as_millis() as u64 - 2000;
+        let progress = subscriber.ok("progress", json!({})).await;
+        assert!(number(&progress["silence_ms"]) >= least_ms, "{progress}");
+    }
 }

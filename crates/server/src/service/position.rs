@@ -2,8 +2,10 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use parking_lot::Mutex;
+use quorumline_api::Recent;
 use tokio::sync::{Notify, oneshot};
 use tokio::time::Instant;
 
@@ -17,6 +19,8 @@ pub struct Position(Arc<Mutex<State>>);
 #[derive(Default)]
 struct State {
     known: u64,
+    /// When some positions were reached, oldest first. They are the sparser the older they are.
+    recent: Vec<(Instant, u64)>,
     /// By the position that each waits for, and then its number. Dropping a sender wakes its waiter.
     waiters: BTreeMap<(u64, u64), oneshot::Sender<()>>,
     last_number: u64,
@@ -25,7 +29,25 @@ struct State {
     wanted: Arc<Notify>,
 }
 
+/// Once thinned, two steps back add a quarter to the age, so about 200 cover a year.
+const RECENT_MAX: usize = 512;
+
 impl State {
+    fn note_advance(&mut self, now: Instant) {
+        self.recent.push((now, self.known));
+        if self.recent.len() >= RECENT_MAX {
+            let all = std::mem::take(&mut self.recent);
+            for (index, &(at, position)) in all.iter().enumerate() {
+                let is_close = |(kept, next): (&(Instant, u64), &(Instant, u64))| {
+                    next.0 - kept.0 <= ((now - next.0) / 4).max(Duration::from_millis(1))
+                };
+                if !self.recent.last().zip(all.get(index + 1)).is_some_and(is_close) {
+                    self.recent.push((at, position));
+                }
+            }
+        }
+    }
+
     fn want(&mut self) {
         self.wanted_at = Some(Instant::now());
         self.wanted.notify_one();
@@ -39,7 +61,10 @@ impl Position {
     /// Says that the store can be read up to `position`. It never blocks, and never goes backward.
     pub fn advance(&self, position: u64) {
         let mut state = self.0.lock();
-        state.known = state.known.max(position);
+        if position > state.known || state.recent.is_empty() {
+            state.known = state.known.max(position);
+            state.note_advance(Instant::now());
+        }
         let later = state.waiters.split_off(&(position, u64::MAX));
         let reached = std::mem::replace(&mut state.waiters, later);
         drop(state);
@@ -48,6 +73,14 @@ impl Position {
 
     pub fn get(&self) -> u64 {
         self.0.lock().known
+    }
+
+    pub fn recent(&self) -> Vec<Recent> {
+        let (recent, now) = (self.0.lock().recent.clone(), Instant::now());
+        recent
+            .into_iter()
+            .map(|(at, position)| Recent { position, age_us: (now - at).as_micros() as u64 })
+            .collect()
     }
 
     /// Someone is about to wait in [`Self::reached`].
@@ -113,6 +146,18 @@ mod tests {
         fn wake(self: Arc<Self>) {
             self.0.fetch_add(1, Relaxed);
         }
+    }
+
+    #[test]
+    fn recent_positions_stay_few_and_keep_the_end_of_a_burst() {
+        let (mut state, start) = (State::default(), Instant::now());
+        for position in 1..=200_000 {
+            let pause = Duration::from_secs(if position > 100_000 { 60 } else { 0 });
+            state.known = position;
+            state.note_advance(start + pause + Duration::from_micros(100 * position));
+            assert!(state.recent.len() < RECENT_MAX);
+        }
+        assert!(state.recent.iter().any(|(_, position)| *position == 100_000));
     }
 
     #[test]

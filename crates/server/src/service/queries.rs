@@ -18,11 +18,16 @@ use crate::traffic;
 
 impl Reads {
     pub async fn query(&self, caller: &Caller, request: QueryRequest) -> Result<QueryResponse, Error> {
-        caller.counted(traffic::Kind::Range, || self.answer_query(caller, request)).await
+        let with_recent = request.with_recent;
+        let response = caller.counted(traffic::Kind::Range, || self.answer_query(caller, request)).await?;
+        Ok(QueryResponse {
+            recent: if with_recent { self.position.recent() } else { Vec::new() },
+            ..response
+        })
     }
 
     async fn answer_query(&self, caller: &Caller, request: QueryRequest) -> Result<QueryResponse, Error> {
-        let QueryRequest { txn, consistency, at_position, at_time_ms, forwards, is_next_page } = request;
+        let QueryRequest { txn, consistency, at_position, at_time_ms, forwards, is_next_page, .. } = request;
         if at_position.is_some() && at_time_ms != 0 {
             return Err(invalid("give `at_position` or `at_time_ms`, not both"));
         }
@@ -73,14 +78,8 @@ impl Reads {
             let head = self.role.store().head().position;
             let at_position = at_position.or((at_time_ms == 0).then_some(head));
             let ask = |forwards, consistency| {
-                Request::Query(QueryRequest {
-                    txn: for_source,
-                    consistency,
-                    at_position,
-                    at_time_ms,
-                    forwards,
-                    is_next_page,
-                })
+                let when = QueryRequest { at_position, at_time_ms, is_next_page, ..QueryRequest::default() };
+                Request::Query(QueryRequest { txn: for_source, consistency, forwards, ..when })
             };
             match ask_source(&*self.role, caller, forwards, ask).await {
                 Ok(Some(Response::Query(theirs))) if theirs.position <= head => {
@@ -145,7 +144,7 @@ impl Reads {
             position,
             revision: current.unwrap_or(0),
             compacted_revision,
-            staleness_ms: None,
+            ..QueryResponse::default()
         })
     }
 

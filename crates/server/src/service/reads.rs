@@ -25,7 +25,7 @@ use crate::traffic;
 
 pub struct Reads {
     pub(super) role: Arc<dyn Role>,
-    position: Position,
+    pub(super) position: Position,
     barriers: Arc<Barriers>,
     access: Access,
     pub(super) reader: StoreReader,

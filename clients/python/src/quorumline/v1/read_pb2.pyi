@@ -244,7 +244,7 @@ class SubscribePacedRequest(_message.Message):
     def __init__(self, subscribe: _Optional[_Union[SubscribeRequest, _Mapping]] = ...) -> None: ...
 
 class SubscribeResponse(_message.Message):
-    __slots__ = ("part", "entries", "position", "staleness_ms", "head", "peers_head", "wants_ack", "cluster_version", "epochs", "mark", "gaps", "moves", "revision", "compacted_revision", "stop_position", "stop_revision", "is_checked", "time_ms")
+    __slots__ = ("part", "entries", "position", "staleness_ms", "head", "peers_head", "wants_ack", "cluster_version", "epochs", "mark", "gaps", "moves", "revision", "compacted_revision", "stop_position", "stop_revision", "is_checked", "time_ms", "clock_ms")
     class Part(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
         __slots__ = ()
         TAIL: _ClassVar[SubscribeResponse.Part]
@@ -269,6 +269,7 @@ class SubscribeResponse(_message.Message):
     STOP_REVISION_FIELD_NUMBER: _ClassVar[int]
     IS_CHECKED_FIELD_NUMBER: _ClassVar[int]
     TIME_MS_FIELD_NUMBER: _ClassVar[int]
+    CLOCK_MS_FIELD_NUMBER: _ClassVar[int]
     part: SubscribeResponse.Part
     entries: _containers.RepeatedCompositeFieldContainer[Entry]
     position: int
@@ -287,4 +288,5 @@ class SubscribeResponse(_message.Message):
     stop_revision: int
     is_checked: bool
     time_ms: int
-    def __init__(self, part: _Optional[_Union[SubscribeResponse.Part, str]] = ..., entries: _Optional[_Iterable[_Union[Entry, _Mapping]]] = ..., position: _Optional[int] = ..., staleness_ms: _Optional[int] = ..., head: _Optional[int] = ..., peers_head: _Optional[int] = ..., wants_ack: _Optional[bool] = ..., cluster_version: _Optional[int] = ..., epochs: _Optional[_Iterable[_Union[Epoch, _Mapping]]] = ..., mark: _Optional[_Union[Mark, _Mapping]] = ..., gaps: _Optional[_Iterable[_Union[Gap, _Mapping]]] = ..., moves: _Optional[int] = ..., revision: _Optional[int] = ..., compacted_revision: _Optional[int] = ..., stop_position: _Optional[int] = ..., stop_revision: _Optional[int] = ..., is_checked: _Optional[bool] = ..., time_ms: _Optional[int] = ...) -> None: ...
+    clock_ms: int
+    def __init__(self, part: _Optional[_Union[SubscribeResponse.Part, str]] = ..., entries: _Optional[_Iterable[_Union[Entry, _Mapping]]] = ..., position: _Optional[int] = ..., staleness_ms: _Optional[int] = ..., head: _Optional[int] = ..., peers_head: _Optional[int] = ..., wants_ack: _Optional[bool] = ..., cluster_version: _Optional[int] = ..., epochs: _Optional[_Iterable[_Union[Epoch, _Mapping]]] = ..., mark: _Optional[_Union[Mark, _Mapping]] = ..., gaps: _Optional[_Iterable[_Union[Gap, _Mapping]]] = ..., moves: _Optional[int] = ..., revision: _Optional[int] = ..., compacted_revision: _Optional[int] = ..., stop_position: _Optional[int] = ..., stop_revision: _Optional[int] = ..., is_checked: _Optional[bool] = ..., time_ms: _Optional[int] = ..., clock_ms: _Optional[int] = ...) -> None: ...

@@ -135,31 +135,43 @@ class OpResult(_message.Message):
     def __init__(self, position: _Optional[int] = ..., entries: _Optional[_Iterable[_Union[_read_pb2.Entry, _Mapping]]] = ..., next_key: _Optional[bytes] = ..., count: _Optional[int] = ..., more: _Optional[bool] = ..., last_key: _Optional[bytes] = ..., expired: _Optional[bool] = ..., txn: _Optional[_Union[TxnResult, _Mapping]] = ...) -> None: ...
 
 class QueryRequest(_message.Message):
-    __slots__ = ("txn", "consistency", "at_position", "at_time_ms", "forwards", "is_next_page")
+    __slots__ = ("txn", "consistency", "at_position", "at_time_ms", "forwards", "is_next_page", "with_recent")
     TXN_FIELD_NUMBER: _ClassVar[int]
     CONSISTENCY_FIELD_NUMBER: _ClassVar[int]
     AT_POSITION_FIELD_NUMBER: _ClassVar[int]
     AT_TIME_MS_FIELD_NUMBER: _ClassVar[int]
     FORWARDS_FIELD_NUMBER: _ClassVar[int]
     IS_NEXT_PAGE_FIELD_NUMBER: _ClassVar[int]
+    WITH_RECENT_FIELD_NUMBER: _ClassVar[int]
     txn: Txn
     consistency: _read_pb2.Consistency
     at_position: int
     at_time_ms: int
     forwards: int
     is_next_page: bool
-    def __init__(self, txn: _Optional[_Union[Txn, _Mapping]] = ..., consistency: _Optional[_Union[_read_pb2.Consistency, _Mapping]] = ..., at_position: _Optional[int] = ..., at_time_ms: _Optional[int] = ..., forwards: _Optional[int] = ..., is_next_page: _Optional[bool] = ...) -> None: ...
+    with_recent: bool
+    def __init__(self, txn: _Optional[_Union[Txn, _Mapping]] = ..., consistency: _Optional[_Union[_read_pb2.Consistency, _Mapping]] = ..., at_position: _Optional[int] = ..., at_time_ms: _Optional[int] = ..., forwards: _Optional[int] = ..., is_next_page: _Optional[bool] = ..., with_recent: _Optional[bool] = ...) -> None: ...
 
 class QueryResponse(_message.Message):
-    __slots__ = ("txn", "position", "revision", "compacted_revision", "staleness_ms")
+    __slots__ = ("txn", "position", "revision", "compacted_revision", "staleness_ms", "recent")
     TXN_FIELD_NUMBER: _ClassVar[int]
     POSITION_FIELD_NUMBER: _ClassVar[int]
     REVISION_FIELD_NUMBER: _ClassVar[int]
     COMPACTED_REVISION_FIELD_NUMBER: _ClassVar[int]
     STALENESS_MS_FIELD_NUMBER: _ClassVar[int]
+    RECENT_FIELD_NUMBER: _ClassVar[int]
     txn: TxnResult
     position: int
     revision: int
     compacted_revision: int
     staleness_ms: int
-    def __init__(self, txn: _Optional[_Union[TxnResult, _Mapping]] = ..., position: _Optional[int] = ..., revision: _Optional[int] = ..., compacted_revision: _Optional[int] = ..., staleness_ms: _Optional[int] = ...) -> None: ...
+    recent: _containers.RepeatedCompositeFieldContainer[Recent]
+    def __init__(self, txn: _Optional[_Union[TxnResult, _Mapping]] = ..., position: _Optional[int] = ..., revision: _Optional[int] = ..., compacted_revision: _Optional[int] = ..., staleness_ms: _Optional[int] = ..., recent: _Optional[_Iterable[_Union[Recent, _Mapping]]] = ...) -> None: ...
+
+class Recent(_message.Message):
+    __slots__ = ("position", "age_us")
+    POSITION_FIELD_NUMBER: _ClassVar[int]
+    AGE_US_FIELD_NUMBER: _ClassVar[int]
+    position: int
+    age_us: int
+    def __init__(self, position: _Optional[int] = ..., age_us: _Optional[int] = ...) -> None: ...

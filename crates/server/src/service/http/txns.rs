@@ -214,8 +214,8 @@ async fn query(
         consistency,
         at_position,
         at_time_ms,
-        forwards: 0,
         is_next_page,
+        ..QueryRequest::default()
     };
     seen.read(service, stale, |consistency| service.reads.query(caller, request(consistency))).await
 }

@@ -336,6 +336,7 @@ impl Subscription {
         } else {
             check_marks(store, &self.terms.marks)?;
             header.mark = mark_at(store, position)?;
+            header.clock_ms = crate::clock::since_boot().as_millis() as u64;
         }
         header.staleness_ms = staleness_ms(&*all.role)();
         // In this order, since a barrier says nothing of a head that was read before it passed.

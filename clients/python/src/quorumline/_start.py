@@ -1,0 +1,51 @@
+"""Where the log stood when a subscription was made.
+
+Making one does not wait, so a node hears of it only later, when others may have appended. It therefore says
+where it has stood lately, and we take the last position that it had certainly reached by then.
+"""
+
+import asyncio
+from typing import Any
+
+from . import errors
+from ._calls import Calls
+from .v1.log_pb2 import Call
+from .v1.read_pb2 import Consistency
+from .v1.txn_pb2 import QueryRequest, Txn
+
+
+class Start:
+    """`position` resolves to the last position that is not to be delivered."""
+
+    def __init__(self, calls: Calls) -> None:
+        self._calls, self._made_at = calls, calls.driver.now()
+        self._known = max(calls.driver.position, calls.seen.position)
+        self._next_pulse = calls.driver.ask_position()
+        self.position: asyncio.Future[int] = asyncio.create_task(self._look_back())
+
+    async def settle(self, seconds: float) -> None:
+        """For a caller that has yet to return. If the pulse comes in time, that is exact."""
+        await asyncio.wait([self._next_pulse], timeout=seconds)
+        if self._next_pulse.done():
+            self.position.cancel()
+            self.position = self._next_pulse
+
+    async def _look_back(self) -> int:
+        query = QueryRequest(txn=Txn(), consistency=Consistency(stale=True), with_recent=True)
+        while not self._calls.driver.closed:
+            try:
+                recent = (await self._calls.ask(Call(query=query))).query.recent
+            except errors.Unavailable:
+                continue
+            except errors.Error:
+                break  # The subscription will tell.
+            if not recent:
+                break  # Release 0.2.0 does not say.
+            age_us = (self._calls.driver.now() - self._made_at) * 1.001e6
+            reached = [sample.position for sample in recent if sample.age_us >= age_us]
+            # Without either, the node has started since, and we have never heard of the log.
+            return max([self._known, *reached]) if reached or self._known else recent[0].position
+        while not (self._next_pulse.done() or self._calls.driver.closed):
+            waits: list[asyncio.Future[Any]] = [self._next_pulse, self._calls.driver.changed]
+            await asyncio.wait(waits, return_when=asyncio.FIRST_COMPLETED)
+        return self._next_pulse.result() if self._next_pulse.done() else self._known
