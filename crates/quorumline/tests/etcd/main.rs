@@ -15,6 +15,7 @@ mod kv;
 mod late_calls;
 mod leases;
 mod locks;
+mod model;
 mod watches;
 
 use bytes::Bytes;
