@@ -6,10 +6,11 @@ use futures::{StreamExt, TryStreamExt, stream};
 use quorumline_api::append_request::Operation;
 use quorumline_api::{Code, Grant, KeepAlive, LeaseInfo, LeasesRequest, leases_request};
 use quorumline_state::limits::{GRANTED_TTL_MS_MAX, KEEP_ALIVE_LEASES_MAX};
+use tokio::time::timeout;
 
 use crate::errors::{self, Result};
 use crate::limits::{
-    KEEP_ALIVE_GROUPS_MAX, KEEP_ALIVE_OVERHEAD_BYTES, LEASE_SECONDS_MIN, LOOK_UP_ATTEMPTS_MAX,
+    KEEP_ALIVE_GROUPS_MAX, KEEP_ALIVE_OVERHEAD_BYTES, LEASE_SECONDS_MIN, LOOK_UP_ATTEMPTS_MAX, STORE_WAIT_MAX,
 };
 use crate::node::{Held, Node};
 use crate::pb::*;
@@ -27,8 +28,16 @@ pub async fn grant(node: Arc<dyn Node>, request: LeaseGrantRequest) -> Result<Le
     let granted =
         node.append(Operation::Grant(Grant { ttl_ms: ttl.cast_unsigned() * 1000, id: request.id })).await?;
     // A grant's outcome has no revision, and an older one than the log had then would not be linearizable.
-    node.reach(granted.as_of).await;
-    let header = node.current_header().map_err(|error| errors::TIMED_OUT.because(&error.message))?;
+    let header = match timeout(STORE_WAIT_MAX, node.reach(granted.as_of)).await {
+        Ok(()) => node.current_header(),
+        Err(_) => {
+            let lease = Some(leases_request::Lease::Id(granted.lease_id));
+            node.leases(LeasesRequest { lease, ..Default::default() })
+                .await
+                .map(|it| node.header(it.revision))
+        }
+    };
+    let header = header.map_err(|error| errors::TIMED_OUT.because(&error.message))?;
     Ok(LeaseGrantResponse { header, id: granted.lease_id, ttl })
 }
 

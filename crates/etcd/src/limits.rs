@@ -61,3 +61,7 @@ pub const PROGRESS_REQUESTS_MAX: usize = 256;
 
 /// How often a stream that requires a leader looks whether its node is cut off.
 pub const CUT_OFF_POLL_INTERVAL: Duration = Duration::from_secs(1);
+/// How long the answer to a write waits for the node's own store, which stands still at a follower with a full disk.
+pub const STORE_WAIT_MAX: Duration = Duration::from_secs(2);
+/// The same for an answer whose further pages only that store can give. etcd gives a request as long.
+pub const PAGE_WAIT_MAX: Duration = Duration::from_secs(7);

@@ -55,8 +55,8 @@ pub trait Node: Send + Sync {
     /// Fails unless the node keeps the keys with this prefix, and the caller may read them. It may wait for a right that is new.
     async fn admit_watch(&self, prefix: &str) -> Result<(), Error>;
 
-    /// Judges by the rights that the store holds now.
-    fn check_may_read(&self, prefix: &str) -> Result<(), Error>;
+    /// Judges by the rights that the store holds now. Before a denial, it makes sure that those are the latest.
+    async fn check_may_read(&self, prefix: &str) -> Result<(), Error>;
 
     /// The log after this revision, or from its end if that is earlier. If that is no longer kept, this and the cursor fail with
     /// `COMPACTED` and the first revision that is.

@@ -27,6 +27,7 @@ use crate::{Session, Source};
 
 const INPUTS_MAX: usize = 1024;
 const SHUNNED: &str = "its log differs from this follower's";
+const NOT_SERVING: &str = "it is not serving, and an empty follower takes its cluster from a source that is";
 
 /// What the driver shows the rest of the client. It changes seldom.
 #[derive(Default)]
@@ -106,6 +107,7 @@ struct Driver {
     source: Arc<Mutex<Option<Source>>>,
     history: History,
     began: Instant,
+    is_follower: bool,
 }
 
 pub fn spawn(endpoints: Vec<Endpoint>, session: Session, is_follower: bool) -> Handle {
@@ -130,6 +132,7 @@ pub fn spawn(endpoints: Vec<Endpoint>, session: Session, is_follower: bool) -> H
         source: Arc::default(),
         history: history.clone(),
         began: Instant::now(),
+        is_follower,
     };
     let (view, position, began) = (driver.view.subscribe(), driver.position.clone(), driver.began);
     let (source, members) = (driver.source.clone(), driver.members.subscribe());
@@ -249,6 +252,10 @@ impl Driver {
                     let reason =
                         format!("it belongs to cluster {theirs:016x}, and this session to {ours:016x}");
                     return self.show(replica, LinkState::Down { reason });
+                }
+                // After a restore, a node that is left of the old cluster still answers. A follower would keep its ID for good.
+                if ours == 0 && self.is_follower && !connection.heartbeat.serving {
+                    return self.show(replica, LinkState::Down { reason: NOT_SERVING.into() });
                 }
                 self.generation += 1;
                 self.view.send_modify(|view| view.cluster = theirs);

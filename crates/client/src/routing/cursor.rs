@@ -104,6 +104,8 @@ pub struct Cursor {
     /// The replicas that cannot feed us until `next` has reached a position: the first of their log, or for a follower
     /// that does not keep the prefix, `u64::MAX`.
     useless_before: BTreeMap<usize, u64>,
+    /// When a follower forgets which sources have refused it, since they may gain its prefixes.
+    forgives_at: Option<Duration>,
     /// Whether a tail response without entries is an event too.
     reports_progress: bool,
     demand: Demand,
@@ -146,6 +148,7 @@ impl Cursor {
             detour: None,
             search: None,
             useless_before: BTreeMap::new(),
+            forgives_at: None,
             reports_progress: false,
             demand: Demand::default(),
             wish_due: now,
@@ -201,6 +204,9 @@ impl Cursor {
 
     /// The connection that should feed us now. If the open stream is on any other, close it.
     pub fn choose(&mut self, now: Duration, routes: &impl Routes) -> Option<ConnectionId> {
+        if self.forgives_at.take_if(|at| now >= *at).is_some() {
+            self.useless_before.clear();
+        }
         let wanted = self.wanted(now, routes);
         let left = self.source.filter(|source| Some(*source) != wanted);
         if left.is_some() {
@@ -339,14 +345,19 @@ impl Cursor {
     /// If the error says that `source` lacks what we need, notes that, and says whether another replica may have it.
     fn passes_over(
         &mut self,
+        now: Duration,
         routes: &impl Routes,
         source: Option<ConnectionId>,
         error: &api::Error,
     ) -> bool {
-        let Some(source) = source.filter(|_| self.pinned.is_none() && self.prefixes.is_empty()) else {
+        let Some(source) = source.filter(|_| self.pinned.is_none()) else {
             return false;
         };
-        if error.not_kept {
+        if !self.prefixes.is_empty() {
+            self.useless_before.insert(source.replica, u64::MAX);
+            self.forgives_at = Some(now + DETOUR);
+            self.stand_in(routes).is_some()
+        } else if error.not_kept {
             self.useless_before.insert(source.replica, u64::MAX);
             // Every replica has every key, so one that is not connected yet is worth waiting for.
             (0..routes.count()).any(|replica| !self.is_useless(replica))
@@ -506,7 +517,7 @@ impl Cursor {
             Code::FuturePosition if self.next <= seen.saturating_add(1) => {}
             Code::Trimmed if self.searches_on(now, routes, source) => {}
             Code::Trimmed if self.start == Start::Snapshot => self.phase = Phase::WantsSnapshot,
-            _ if self.passes_over(routes, source, &error) => {}
+            _ if self.passes_over(now, routes, source, &error) => {}
             _ => return Err(error),
         }
         Ok(())

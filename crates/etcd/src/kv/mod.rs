@@ -149,7 +149,10 @@ pub async fn compact(node: Arc<dyn Node>, request: CompactionRequest) -> Result<
         Err(error) => return Err(error.into()),
     };
     // A compaction has no position to wait for, and a follower hears of it only with its source's next heartbeat.
-    while node.revisions().is_ok_and(|revisions| revisions.compacted < revision) {
+    let began = tokio::time::Instant::now();
+    while began.elapsed() < crate::limits::STORE_WAIT_MAX
+        && node.revisions().is_ok_and(|revisions| revisions.compacted < revision)
+    {
         tokio::time::sleep(Duration::from_millis(5)).await;
     }
     Ok(CompactionResponse { header })

@@ -123,7 +123,11 @@ impl Pages {
         }
         if std::mem::replace(&mut self.is_taken, true) {
             // Wait for the page's position, since at a follower the source made the first page of a write's results.
-            node.reach(self.page.position).await;
+            tokio::time::timeout(crate::limits::PAGE_WAIT_MAX, node.reach(self.page.position))
+                .await
+                .map_err(|_| {
+                    errors::TIMED_OUT.because("this node is too far behind to read all of the results")
+                })?;
             let page = sole_result(node.query(self.next_query()).await?.txn)?;
             (self.page.entries, self.page.next_key) = (page.entries, page.next_key);
         }

@@ -68,7 +68,8 @@ impl Group {
     /// Call it after reading what is to be sent, so that the rights are never older than that.
     async fn cancel_denied_under(&mut self, prefix: &[u8], outbox: &Outbox) -> Result<(), Error> {
         let any = self.watchers.under(prefix).find_map(|id| self.watchers.get(id));
-        match any.map_or(Ok(()), |watcher| outbox.node.check_may_read(watcher.keys.text_prefix())) {
+        let Some(watcher) = any else { return Ok(()) };
+        match outbox.node.check_may_read(watcher.keys.text_prefix()).await {
             Err(denial) if denial.code() == quorumline_api::Code::Denied => {
                 let reason = Failure::from(denial).as_cancel_reason();
                 for id in Vec::from_iter(self.watchers.under(prefix)) {

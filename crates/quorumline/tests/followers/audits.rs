@@ -51,6 +51,8 @@ async fn followers_whose_entries_have_lost_their_metadata_mend_themselves_once()
     client.append(Append::new().put("k", "1").put("other", "").put("k", "2")).await.unwrap();
     client.txn(Txn::new().then(PutOp::new(b"k\xff", ""))).await.unwrap();
     copy_without_metadata(&cluster, &hub).await;
+    // A process that another test is just starting has inherited our lock on the folder.
+    harness::succeed(std::process::Command::new("flock").arg(hub.folder.join("data")).arg("true"));
 
     hub.spawn();
     let edge = Follower::start(&cluster, "edge", &hub.as_source(), &[]);

@@ -3,6 +3,9 @@
 use std::fs;
 use std::process::Command;
 
+use quorumline_api::SubscribeRequest;
+use quorumline_api::log_client::LogClient;
+
 use super::harness::{Flow, Proxy, fresh_address, succeed};
 use super::*;
 
@@ -141,9 +144,13 @@ async fn a_follower_of_the_copy_neither_feeds_nor_stops_the_followers_below_it()
     let sources = std::mem::replace(&mut near.arguments[1], format!("--sources={}", fresh_address()));
     near.spawn();
     let far = Follower::start(&cluster, "far", &near.as_source(), &[]);
-    far.until_status("it is connected", |status| status["source"] == near.address).await;
+    eventually("it has met its source", async || far.log().find("it is not serving")).await;
     tokio::time::sleep(std::time::Duration::from_secs(1)).await;
     assert_eq!(far.until_status("it answers", |_| true).await["position"], 0);
+    let feed =
+        SubscribeRequest { from: 1, prefixes: vec![String::new()], with_meta: true, ..Default::default() };
+    let refusal = LogClient::new(near.client().channel().await.unwrap()).subscribe(feed).await.unwrap_err();
+    assert!(refusal.message().contains("has not checked its copy"), "{refusal}");
 
     near.stop();
     near.arguments[1] = sources;

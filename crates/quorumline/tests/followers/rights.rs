@@ -191,3 +191,28 @@ async fn replicas_and_a_follower_move_to_a_new_authority_while_they_run() {
     put(&root, "k", "newer").await;
     root.get("k", Linearizable).await.unwrap();
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_subscription_outlasts_a_revocation_that_was_undone_before_its_follower_heard_of_it() {
+    let cluster = Cluster::start_secure(1).await;
+    let (root, link) = (cluster.client(), harness::Proxy::to(cluster.address(0)).await);
+    put(&root, ".rights/edge", "read").await;
+    enrol(&cluster, "app", "read flags/").await;
+    let edge = Follower::start(&cluster, "edge", std::slice::from_ref(&link.address), &[]);
+    let mut subscription = edge.client_as("app").subscribe(Start::Position(1), "flags/");
+    entries_until(&mut subscription, put(&root, "flags/a", "before").await).await;
+
+    link.set(harness::Flow::Frozen);
+    root.append(Append::new().delete(".rights/app").put("flags/a", "meanwhile")).await.unwrap();
+    for _ in 0..12 {
+        put(&root, "large", &"v".repeat(1_000_000)).await;
+    }
+    put(&root, ".rights/app", "read flags/").await;
+    let last = put(&root, "flags/a", "after").await;
+    link.set(harness::Flow::AnswersFor(3_000_000));
+    let local = edge.client();
+    let is_revoked = async || local.get(".rights/app", Stale).await.ok()?.entry.is_none().then_some(());
+    eventually("the follower stands at the revocation", is_revoked).await;
+    link.set(harness::Flow::Both);
+    assert_eq!(entries_until(&mut subscription, last).await.len(), 2);
+}

@@ -242,3 +242,25 @@ async fn a_damaged_copy_gives_way_to_a_new_one_on_a_disk_without_a_free_byte() {
     disk.remove_foreign_files();
     assert!(follower.client().get("flags/a", Linearizable).await.unwrap().entry.is_some());
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_full_follower_answers_etcds_grant_and_compaction() {
+    let cluster = Cluster::start(1).await;
+    let (root, (mut follower, disk)) = (cluster.client(), start_follower(&cluster));
+    copy_first_key(&root, &mut follower, &disk).await;
+    disk.take_every_byte();
+    root.append(large_value(0)).await.unwrap();
+    until_obstacle(&follower, "out of disk space").await;
+    root.append(large_value(1)).await.unwrap();
+    for (method, request) in [("lease/grant", r#"{"TTL":600}"#), ("kv/compaction", r#"{"revision":2}"#)] {
+        let revision_at = |address: &str, method: &str, request: &str| {
+            let mut curl = std::process::Command::new("curl");
+            curl.args(["--silent", "--noproxy", "*", "--max-time", "60", "-d", request]);
+            let body = curl.arg(format!("http://{address}/v3/{method}")).output().unwrap().stdout;
+            let answer: serde_json::Value = serde_json::from_slice(&body).expect("it is answered");
+            answer["header"]["revision"].as_str().unwrap_or_else(|| panic!("{answer}")).to_owned()
+        };
+        let latest = revision_at(cluster.address(0), "kv/range", r#"{"key":"YQ=="}"#);
+        assert_eq!(revision_at(&follower.address, method, request), latest);
+    }
+}

@@ -9,6 +9,7 @@ use std::sync::Arc;
 
 use quorumline_api::Error;
 use quorumline_state::Level;
+use tokio::time::timeout;
 
 use super::barrier::Barriers;
 use super::role::{Role, with_summary};
@@ -68,6 +69,25 @@ impl Access {
             Err(_) => self.barriers.pass_unhurried().await?,
         }
         self.check_all(caller, level, prefixes)
+    }
+
+    /// Judges a reader that was allowed before. A store that is catching up may stand at a revocation that has since been
+    /// undone, so a denial counts only after a barrier.
+    pub async fn check_still_reads(
+        &self,
+        caller: &Caller,
+        prefixes: &[impl AsRef<str>],
+    ) -> Result<(), Error> {
+        if self.check_all(caller, Level::Read, prefixes).is_ok() {
+            return Ok(());
+        }
+        caller.check_key()?;
+        // Box this future, or every subscriber would reserve space for it.
+        let judging = Box::pin(timeout(
+            self.barriers.read_timeout(),
+            self.check_all_after_barrier(caller, Level::Read, prefixes),
+        ));
+        judging.await.map_err(|_| errors::unavailable("unable to learn whether a right is still revoked"))?
     }
 
     /// With no prefix, any right will do.

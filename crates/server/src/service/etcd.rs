@@ -48,7 +48,12 @@ struct Entrance(Arc<Shared>);
 
 impl Connect for Entrance {
     fn connect(&self, extensions: &Extensions) -> Result<Arc<dyn Node>, Error> {
-        Ok(Arc::new(Agent { shared: self.0.clone(), caller: Caller::of(extensions)?, is_detached: false }))
+        Ok(Arc::new(Agent {
+            shared: self.0.clone(),
+            caller: Caller::of(extensions)?,
+            is_detached: false,
+            denied_at: Mutex::default(),
+        }))
     }
 
     fn is_serving(&self) -> bool {
@@ -62,6 +67,8 @@ struct Agent {
     caller: Caller,
     /// See [`Node::detach`].
     is_detached: bool,
+    /// When a barrier last confirmed that a watch has lost its right. Thousands may have, and cannot each wait for one.
+    denied_at: Mutex<Option<Instant>>,
 }
 
 impl Agent {
@@ -129,7 +136,12 @@ impl Node for Agent {
     }
 
     fn detach(&self, work: Detached) {
-        let agent = Self { shared: self.shared.clone(), caller: self.caller.clone(), is_detached: true };
+        let agent = Self {
+            shared: self.shared.clone(),
+            caller: self.caller.clone(),
+            is_detached: true,
+            denied_at: Mutex::default(),
+        };
         let (mut work, shutdown) = (work(Arc::new(agent)), self.service().shutdown.clone());
         self.service().detached.spawn(async move {
             if shutdown.run_until_cancelled(&mut work).await.is_none() {
@@ -185,7 +197,7 @@ impl Node for Agent {
     async fn admit_watch(&self, prefix: &str) -> Result<(), Error> {
         let admit = || async {
             self.service().role.check_keeps(prefix)?;
-            match self.check_may_read(prefix) {
+            match self.service().access.check(&self.caller, Level::Read, prefix) {
                 Ok(()) => Ok(()),
                 Err(_) => self.service().access.check_after_barrier(&self.caller, Level::Read, prefix).await,
             }
@@ -193,8 +205,14 @@ impl Node for Agent {
         self.caller.counted(crate::traffic::Kind::Subscribe, admit).await
     }
 
-    fn check_may_read(&self, prefix: &str) -> Result<(), Error> {
-        self.service().access.check(&self.caller, Level::Read, prefix)
+    async fn check_may_read(&self, prefix: &str) -> Result<(), Error> {
+        let access = &self.service().access;
+        if self.denied_at.lock().is_some_and(|at| at.elapsed() < STALE_WAIT_MAX) {
+            return access.check(&self.caller, Level::Read, prefix);
+        }
+        let verdict = access.check_still_reads(&self.caller, &[prefix]).await;
+        verdict
+            .inspect_err(|error| *self.denied_at.lock() = (error.code() == Code::Denied).then(Instant::now))
     }
 
     async fn follow(&self, revision: u64) -> Result<Box<dyn Cursor>, Error> {

@@ -3,16 +3,13 @@
 use std::sync::Arc;
 
 use quorumline_api::Error;
-use quorumline_follower::Prefixes;
 use quorumline_replica::Lag;
-use quorumline_state::Level;
 use tokio_util::sync::CancellationToken;
 
 use super::freshness::Freshness;
 use super::memory_pool::MemoryPool;
 use super::page_cache::PageCache;
 use crate::errors;
-use crate::port::Caller;
 use crate::service::access::Access;
 use crate::service::position::Position;
 use crate::service::role::Role;
@@ -48,9 +45,5 @@ impl Common {
             ended = wait => ended,
             () = async { Box::pin(self.shutdown.cancelled()).await } => Err(errors::unavailable("shutting down")),
         }
-    }
-
-    pub fn authorize_all(&self, caller: &Caller, prefixes: &Prefixes) -> Result<(), Error> {
-        prefixes.as_slice().iter().try_for_each(|prefix| self.access.check(caller, Level::Read, prefix))
     }
 }

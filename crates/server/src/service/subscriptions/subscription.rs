@@ -136,6 +136,7 @@ impl Subscription {
         let tail_bytes = shared.filter(|_| is_of_tail).map(|run| run.page.encoded_len()).sum();
         self.advance(&selection)?;
         receipt.list(&self.all.memory_pool, tail_bytes, has_slices || self.loan.is_some());
+        self.all.access.check_still_reads(&self.terms.caller, self.terms.prefixes.as_slice()).await?;
         let mut header = self.header(part)?;
         if self.terms.watch.with_meta {
             (header.revision, header.compacted_revision) = self.revisions(&selection).await?;
@@ -316,7 +317,6 @@ impl Subscription {
     fn header(&mut self, part: Part) -> Result<SubscribeResponse, Error> {
         let (all, after) = (&self.all, std::mem::replace(&mut self.sent, self.position));
         let (store, position) = (all.role.store(), self.position);
-        all.authorize_all(&self.terms.caller, &self.terms.prefixes)?;
         let mut header = SubscribeResponse { part: part.into(), position, ..SubscribeResponse::default() };
         if self.terms.is_follower {
             // These let it check that the response goes on from its own history.

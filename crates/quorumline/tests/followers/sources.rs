@@ -1,0 +1,41 @@
+//! A follower among sources of which only some can feed it.
+
+use super::*;
+
+/// After a restore the hub still has the old cluster's copy, until its folder is emptied too.
+#[tokio::test(flavor = "multi_thread")]
+async fn an_empty_follower_does_not_take_its_cluster_from_a_source_whose_own_is_gone() {
+    let (mut old, new) = (Cluster::start(1).await, Cluster::start(1).await);
+    put(&new.client(), "k", "new").await;
+    let mut hub = Follower::start(&old, "hub", &old.addresses(), &[]);
+    put(&hub.client(), "k", "old").await;
+    old.kill(&[0]);
+    hub.until_status("it is cut off", |status| status["obstacle"] != "").await;
+    let edge = Follower::start(&new, "edge", &hub.as_source(), &[]);
+    let has_met_hub =
+        async || ["following", "it is not serving"].into_iter().find(|it| edge.log().contains(it));
+    eventually("the edge has met the hub", has_met_hub).await;
+
+    hub.stop();
+    let mut emptied = hub.sibling("emptied", &new.addresses());
+    emptied.address.clone_from(&hub.address);
+    emptied.spawn();
+    assert_eq!(edge.client().get("k", Linearizable).await.unwrap().entry.unwrap().value, "new");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_follower_leaves_its_nearest_source_if_that_lacks_a_prefix() {
+    let cluster = Cluster::start(1).await;
+    let near = Follower::start(&cluster, "near", &cluster.addresses(), &["flags/"]);
+    put(&near.client(), "flags/a", "on").await;
+    let far = harness::Proxy::delayed(cluster.address(0), std::time::Duration::from_millis(100)).await;
+    far.set(harness::Flow::Frozen);
+    let sources = [near.address.clone(), far.address.clone()];
+    let edge = Follower::start(&cluster, "edge", &sources, &["flags/", "routes/"]);
+    eventually("it is refused", async || edge.log().find("keeps only")).await;
+    far.set(harness::Flow::Both);
+    for _ in 0..3 {
+        let position = put(&cluster.client(), "routes/a", "").await;
+        edge.until_status("it has the write", |status| status["position"] == position).await;
+    }
+}

@@ -1,0 +1,20 @@
+# 236: An emptied follower bound itself to the old cluster
+
+**Found by** an independent tester (a model), on real processes of release 0.2.0.
+
+**How it showed.** After a restore, a follower whose folder had been emptied never followed the new cluster. The tester's
+script was lost. It was reproduced with an edge that starts while its hub still has the old cluster's copy.
+
+**Cause.** An empty follower took its cluster's ID from the first source that it heard, and refused all others from then on.
+
+**Fix.** It takes the ID only from a source that is serving, and until then dials the others again. A follower of a cluster
+that has stopped is not serving, and nor is a minority of its replicas.
+
+**What remains.** If the old cluster still commits, nothing tells it from the new one. The manual says to stop it first. A
+client still binds to the first node that it hears, since it must be able to read at a follower that is cut off.
+
+**Cost.** An empty follower does not begin to copy while no source serves. It could not have answered from that copy either.
+
+**Tests.** `an_empty_follower_does_not_take_its_cluster_from_a_source_whose_own_is_gone` failed before the fix.
+`a_follower_of_the_copy_neither_feeds_nor_stops_the_followers_below_it` waited for a connection that is no longer kept. It now
+waits for the refusal, and also asks the source for a feed itself.
