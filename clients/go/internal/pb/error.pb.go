@@ -52,6 +52,7 @@ const (
 	// The caller lacks the right.
 	Error_DENIED Error_Code = 12
 	// The lease has ended, or never was.
+	// A release with `force` has then still freed a key that its revoked lease reserved.
 	Error_LEASE_GONE Error_Code = 13
 	// The cluster holds as many leased keys, or services with rights, as it can.
 	Error_TABLE_FULL Error_Code = 14

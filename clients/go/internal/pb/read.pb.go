@@ -1494,7 +1494,7 @@ type SubscribeResponse struct {
 	// Set by a follower: it has every append that was acknowledged longer ago than this. A subscriber that
 	// is reading its way up to the follower's position is staler.
 	StalenessMs *uint64 `protobuf:"varint,4,opt,name=staleness_ms,json=stalenessMs,proto3,oneof" json:"staleness_ms,omitempty"`
-	// The last position that the replica had when it sent this. The subscriber lags by `head - position`.
+	// The last position that the replica had when it sent this. Without `peers_head`, the lag is `head - position`.
 	Head uint64 `protobuf:"varint,5,opt,name=head,proto3" json:"head,omitempty"`
 	// Set by a node that is behind its peers or sources: a position that they have reached. The lag is then
 	// `max(head, peers_head) - position`. A node that cannot confirm that it has every append that was acknowledged 5 s ago
