@@ -31,6 +31,8 @@ type Client struct {
 	signals  signals
 	seen     atomic.Uint64 // The highest position that a caller has been shown.
 
+	withdrawing sync.RWMutex // Each withdrawal from a lock's queue shares it while it is under way.
+
 	mu       sync.Mutex
 	lastID   RequestID
 	lastIDAt time.Time
@@ -68,9 +70,12 @@ func New(config Config) (*Client, error) {
 	return c, nil
 }
 
-// Close ends every connection, open call and subscription.
+// Close ends every connection, open call and subscription. First it gives waiters that have given up 5 s at most to
+// leave their locks' queues.
 func (c *Client) Close() error {
+	c.withdrawing.Lock()
 	c.stop(ErrClosed)
+	c.withdrawing.Unlock()
 	c.running.Wait()
 	return nil
 }

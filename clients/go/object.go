@@ -44,7 +44,7 @@ func (c *Client) PutObject(ctx context.Context, upload Upload) (position uint64,
 	if err := c.claim(ctx, first); err != nil {
 		return 0, err
 	}
-	failure, inDoubt := c.transfer(ctx, upload.Key, "Put", func(call grpc.ClientStream, progress func()) *pb.Error {
+	failure, inDoubt := c.transfer(ctx, upload.Key, "Put", func(call grpc.ClientStream, _ int, progress func()) *pb.Error {
 		for start, message := 0, (&pb.PutObjectRequest{Upload: first}); ; message = (&pb.PutObjectRequest{}) {
 			end := min(start+limits.ObjectMessageBytes, len(upload.Data))
 			message.Data, message.Last, start = upload.Data[start:end], end == len(upload.Data), end
@@ -74,7 +74,7 @@ func (c *Client) PutObject(ctx context.Context, upload Upload) (position uint64,
 func (c *Client) claim(ctx context.Context, upload *pb.Upload) error {
 	claim := proto.CloneOf(upload)
 	claim.ClaimOnly = true
-	failure, _ := c.transfer(ctx, upload.Key, "Put", func(call grpc.ClientStream, _ func()) *pb.Error {
+	failure, _ := c.transfer(ctx, upload.Key, "Put", func(call grpc.ClientStream, _ int, _ func()) *pb.Error {
 		_ = call.SendMsg(&pb.PutObjectRequest{Upload: claim})
 		_ = call.CloseSend()
 		info := &pb.ObjectInfo{}
@@ -108,8 +108,17 @@ func (c *Client) DeleteObject(ctx context.Context, key string) error {
 	return err
 }
 
-func (c *Client) download(ctx context.Context, key string, view View, unlessAt *uint64) (object *Object, _ error) {
-	failure, _ := c.transfer(ctx, key, "Get", func(call grpc.ClientStream, progress func()) *pb.Error {
+func (c *Client) download(ctx context.Context, key string, view View, unlessAt *uint64) (*Object, error) {
+	for {
+		if object, hasMoved, err := c.downloadFromFavourite(ctx, key, view, unlessAt); !hasMoved {
+			return object, err
+		}
+	}
+}
+
+// downloadFromFavourite stops waiting for a version once another node has become the favourite.
+func (c *Client) downloadFromFavourite(ctx context.Context, key string, view View, unlessAt *uint64) (object *Object, hasMoved bool, _ error) {
+	failure, _ := c.transfer(ctx, key, "Get", func(call grpc.ClientStream, source int, progress func()) *pb.Error {
 		at := view.request(c)
 		_ = call.SendMsg(&pb.GetObjectRequest{Key: key, Consistency: at.Consistency, UnlessAt: unlessAt, AtPosition: at.AtPosition, AtTimeMs: at.AtTimeMs})
 		_ = call.CloseSend()
@@ -129,6 +138,14 @@ func (c *Client) download(ctx context.Context, key string, view View, unlessAt *
 			if progress(); response.Info != nil {
 				info, data = response.Info, slices.Grow(data, int(min(response.Info.Size, limits.ObjectBytesMax)))
 			}
+			// A follower that is cut off sends heartbeats too. Only the router's probes show that another node is better.
+			if info == nil {
+				c.driver.input(c.driver.router.HandleDoubt)
+				if routes, _ := c.driver.look(); routes.favourite != source {
+					hasMoved = true
+					return nil
+				}
+			}
 			data = append(data, response.Data...)
 		}
 		if info == nil || info.Size != uint64(len(data)) {
@@ -140,14 +157,14 @@ func (c *Client) download(ctx context.Context, key string, view View, unlessAt *
 		return nil
 	})
 	if failure != nil {
-		return nil, failure
+		return nil, false, failure
 	}
-	return object, nil
+	return object, hasMoved, nil
 }
 
 // transfer repeats an attempt until it succeeds, fails for good, or has been failing for all of the client's patience.
 // With a failure comes whether an attempt may have taken effect.
-func (c *Client) transfer(ctx context.Context, key, method string, attempt func(grpc.ClientStream, func()) *pb.Error) (_ *Error, inDoubt bool) {
+func (c *Client) transfer(ctx context.Context, key, method string, attempt func(call grpc.ClientStream, replica int, progress func()) *pb.Error) (_ *Error, inDoubt bool) {
 	stall, deadline := limits.ObjectStall, c.deadline()
 	for failures := 1; ; failures++ {
 		// A call on the pipeline is what moves the client to a replica that answers, and that has its history.
@@ -161,7 +178,7 @@ func (c *Client) transfer(ctx context.Context, key, method string, attempt func(
 			began, watchdog := time.Now(), time.AfterFunc(stall, cancel)
 			description := &grpc.StreamDesc{ClientStreams: method == "Put", ServerStreams: method == "Get"}
 			if call, err := view.connections[view.favourite].channel.NewStream(attempting, description, "/quorumline.v1.Objects/"+method); err == nil {
-				refusal = attempt(call, func() {
+				refusal = attempt(call, view.favourite, func() {
 					// A wait for the next version may have been well for days.
 					if watchdog.Reset(stall); time.Since(began) > limits.ObjectStall {
 						failures, deadline = 1, c.deadline()

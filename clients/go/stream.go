@@ -91,8 +91,15 @@ func (s *stream) receive(ctx context.Context, request *pb.SubscribeRequest, arri
 		}
 		if piecesBytes += bytesOf(r.response.Entries); err == nil && piecesBytes > limits.RequestBytesMax {
 			err = status.Error(codes.Unavailable, "the replica sent a request that does not end")
+			// Only previous values make a request this large, and they do so at every node.
+			if entries := r.response.Entries; request.WithPrevious {
+				r.refusal = &pb.Error{
+					Code: pb.Error_TRIMMED, FirstPosition: entries[len(entries)-1].Position + 1,
+					Message: "the previous values of one request are too large for an event",
+				}
+			}
 		}
-		if err != nil {
+		if err != nil && r.refusal == nil {
 			r.refusal = refusalIn(status.Convert(err))
 		}
 		wantsAck := r.response.WantsAck

@@ -87,7 +87,9 @@ func (w *waiter) withdraw() {
 	if !w.hasPlace {
 		return
 	}
+	w.client.withdrawing.RLock()
 	go func() {
+		defer w.client.withdrawing.RUnlock()
 		ctx, cancel := context.WithTimeout(context.Background(), limits.PlaceTTL)
 		defer cancel()
 		request := &pb.AppendRequest{Lease: &pb.AppendRequest_Withdraw{Withdraw: &pb.Withdraw{Key: w.key, Waiter: w.id}}}

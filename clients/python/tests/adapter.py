@@ -8,6 +8,7 @@ import json
 import operator
 import sys
 from base64 import b64decode
+from contextlib import suppress
 from dataclasses import asdict
 from datetime import UTC, datetime, timedelta
 
@@ -91,6 +92,13 @@ class Adapter:
         self.lock = await self.client.election(key).campaign(value.encode(), ttl=ttl_ms / 1e3)
         return self.lock.lease
 
+    async def give_up(self, key, ttl_ms, patience_ms, close=False):
+        with suppress(TimeoutError):
+            async with asyncio.timeout(patience_ms / 1e3):
+                await self.client.lock(key, ttl=ttl_ms / 1e3)
+        if close:
+            await self.client.aclose()
+
     async def try_lock(self, key, value, ttl_ms):
         self.lock = await self.client.try_lock(key, value.encode(), ttl=ttl_ms / 1e3)
         return self.lock.lease
@@ -104,6 +112,8 @@ class Adapter:
     async def work(self):
         async with self.lock:
             await asyncio.Future()
+
+    work_and_leave = work
 
     async def unlock(self):
         await self.lock.unlock()

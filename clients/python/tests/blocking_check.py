@@ -4,6 +4,7 @@ import os
 import time
 import unittest
 from concurrent.futures import ThreadPoolExecutor
+from queue import SimpleQueue
 
 from quorumline import Batch, Compare, LeaseEnd, PutOp, Txn, errors
 from quorumline.blocking import Client
@@ -65,6 +66,23 @@ class BlockingClient(unittest.TestCase):
         with self.assertRaises(errors.LeaseGone), self.client.lock("job", ttl=5) as lock:
             self.client.force_release(lock.lease)
             self.assertIsInstance(lock.lost(), errors.LeaseGone)
+
+    def test_the_callback_of_a_future_may_make_calls(self):
+        lease, positions = self.client.grant(5), SimpleQueue()
+        self.client.keep_alive(lease).add_done_callback(
+            lambda _: positions.put(self.client.put("again", b""))
+        )
+        self.client.revoke(lease)
+        self.assertEqual(positions.get(timeout=30), self.client.get("again").entry.position)
+
+    def test_closing_a_subscription_ends_the_wait_of_another_thread(self):
+        events = self.client.subscribe("quiet/")
+        with ThreadPoolExecutor() as threads:
+            waiting = threads.submit(events.next, timeout=30)
+            time.sleep(0.2)
+            events.close()
+            self.assertRaises(errors.Closed, waiting.result)
+        self.assertRaises(errors.Closed, events.next, timeout=30)
 
     def test_a_forked_child_is_told_and_does_not_hang(self):
         self.client.ready()

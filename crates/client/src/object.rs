@@ -13,6 +13,7 @@ use tokio::time::{Instant, sleep, timeout};
 use tonic::transport::Channel;
 
 use crate::limits::backoff;
+use crate::net::input::Input;
 use crate::{Client, Consistency, Error, Lease, Past};
 
 const MESSAGE_BYTES: usize = 64 << 10;
@@ -136,26 +137,37 @@ impl Client {
     ) -> Result<Option<Object>, Error> {
         let attempt = |channel, progress: Arc<Notify>| {
             let request = GetObjectRequest { consistency: self.demand(consistency), ..request.clone() };
+            let driver = &self.shared.driver;
+            let source = driver.view.borrow().favourite;
             async move {
                 let mut responses = ObjectsClient::new(channel).get(request).await?.into_inner();
                 let (mut info, mut data) = (None, Vec::new());
                 while let Some(response) = responses.message().await? {
                     progress.notify_one();
                     info = info.or(response.info);
+                    // A follower that is cut off sends heartbeats too. Only the router's probes show that another node is better.
+                    if info.is_none() {
+                        _ = driver.inputs.try_send(Input::Doubt(None));
+                        if driver.view.borrow().favourite != source {
+                            return Ok(None);
+                        }
+                    }
                     data.extend_from_slice(&response.data);
                 }
                 let whole = info.filter(|info| info.size == data.len() as u64);
                 whole
-                    .map(|info| (info, data))
+                    .map(|info| Some((info, data)))
                     .ok_or_else(|| api::Error::new(Code::Unavailable, "the object was cut short"))
             }
         };
         // The version was replaced and given up while we read it.
         let is_outdated = |code| code == Code::Trimmed && request.at_position.is_none();
-        let (info, data) = self
-            .transfer(&request.key, consistency, is_outdated, attempt)
-            .await
-            .map_err(|(error, _)| error)?;
+        let (info, data) = loop {
+            let found = self.transfer(&request.key, consistency, is_outdated, attempt).await;
+            if let Some(found) = found.map_err(|(error, _)| error)? {
+                break found;
+            }
+        };
         self.shared.seen.raise(info.as_of);
         let ObjectInfo { position, meta, .. } = info;
         Ok((position > 0).then(|| Object { position, meta: meta.unwrap_or_default(), data: data.into() }))

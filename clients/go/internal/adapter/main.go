@@ -25,6 +25,7 @@ type command struct {
 	Session                             quorumline.Session
 	Batches                             []batch
 	Ordered, Stale, Snapshot, Progress  bool
+	Close                               bool
 	From                                uint64
 	Limit                               uint32
 	Lease, Holding                      quorumline.Lease
@@ -113,6 +114,14 @@ func obey(c command) (any, error) {
 		return nil, client.Release(ctx, c.Lease)
 	case "campaign":
 		return hold(client.Election(c.Key).Campaign(ctx, []byte(c.Value), c.TTLMs*time.Millisecond))
+	case "give_up":
+		waiting, cancel := context.WithTimeout(ctx, c.PatienceMs*time.Millisecond)
+		defer cancel()
+		_, _ = client.Lock(waiting, c.Key, nil, c.TTLMs*time.Millisecond)
+		if c.Close {
+			return nil, client.Close()
+		}
+		return nil, nil
 	case "try_lock":
 		return hold(client.TryLock(ctx, c.Key, []byte(c.Value), c.TTLMs*time.Millisecond))
 	case "fences":
@@ -121,6 +130,9 @@ func obey(c command) (any, error) {
 	case "valid_ms":
 		until, err := lock.ValidUntil()
 		return max(time.Until(until).Milliseconds(), 0), err
+	case "work_and_leave":
+		defer func() { _ = lock.Unlock(ctx) }()
+		fallthrough
 	case "work":
 		<-lock.Context().Done()
 		return nil, context.Cause(lock.Context())

@@ -37,6 +37,7 @@ class Calls:
     def __init__(self, driver: Driver, patience: float, seen: int) -> None:
         self.driver = driver
         self.seen = Seen(seen)
+        self.withdrawals: set[asyncio.Task[None]] = set()  # Of waiters that have given up.
         self._patience = patience
         self._room = limits.OPEN_BYTES_MAX
         self._room_freed = asyncio.Event()

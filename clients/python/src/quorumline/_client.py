@@ -96,8 +96,15 @@ class Client(Objects):
         await self.aclose()
 
     async def aclose(self) -> None:
-        """Ends every connection, open call and subscription."""
-        await self._driver.close()
+        """Ends every connection, open call and subscription.
+
+        First it gives waiters that have given up 5 s at most to leave their locks' queues.
+        """
+        try:
+            if self._calls.withdrawals:
+                await asyncio.wait(self._calls.withdrawals)
+        finally:
+            await self._driver.close()
 
     async def ready(self) -> None:
         """Waits until some replica has said that it can commit. Calls need not wait for this."""

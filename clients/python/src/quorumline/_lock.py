@@ -47,6 +47,7 @@ class Lock:
         self._calls, self._ttl, self._sent_at = calls, ttl, sent_at
         self._loss: errors.Error | None = None
         self._is_lost = asyncio.Event()
+        self._is_unlocked = False
         self._block: asyncio.Timeout | None = None  # Cancels the `async with` block when it expires.
         self._task: asyncio.Task[Any] | None = None  # The one that runs the block.
         self._extra_cancellations = 0
@@ -80,6 +81,7 @@ class Lock:
 
         It succeeds if the lease has already ended, and never disturbs a later holder.
         """
+        self._is_unlocked = True
         self._lose(errors.LeaseGone("the lock was unlocked"), interrupt=False)
         await force_release(self._calls, self.lease)
 
@@ -100,15 +102,22 @@ class Lock:
             await block.__aexit__(kind, error, None)
         except TimeoutError:
             raise await self.lost() from None
-        if self._loss is None:
-            # This raises if the time ran out while the block kept the event loop from saying so.
-            until = self.valid_until() if kind is None else (self._sent_at + self._ttl).when()
-            # If the cluster cannot be reached, the lease runs out by itself.
-            with suppress(TimeoutError, errors.Closed, *TRANSIENT):
-                async with asyncio.timeout_at(until):
-                    await self.unlock()
-        elif kind is None and block.when() is not None:
-            raise self._loss
+        else:
+            if kind is None and (self._loss is None or block.when() is not None):
+                # This raises too if the time ran out while the block kept the event loop from saying so.
+                self.valid_until()
+        finally:
+            await self._leave()
+
+    async def _leave(self) -> None:
+        """Unlocks at the end of a block. A lease that someone has revoked reserves its key until then."""
+        is_held = self._loss is None
+        if self._is_unlocked or not (is_held or isinstance(self._loss, errors.LeaseGone)):
+            return
+        # If the cluster cannot be reached, the lease runs out by itself. No error may hide a loss.
+        with suppress(TimeoutError, errors.Closed if is_held else errors.Error, *TRANSIENT):
+            async with asyncio.timeout_at((self._sent_at + self._ttl * limits.LOCK_TRUSTED_SHARE).when()):
+                await self.unlock()
 
     async def _keep(self) -> None:
         """It does not release a lost lock: the holder needs the rest of the lease's time to stop."""

@@ -142,13 +142,15 @@ class Objects(Past):
         await self.txn(Txn(then=[DeleteOp(key), DeleteOp(Prefix(key + "/.object/"))]))
 
     async def _download(self, request: GetObjectRequest) -> Object | None:
+        driver = self._calls.driver
+
         async def attempt(channel: Any, progress: _Progress) -> Object | None:
             request.consistency.min_position = self._calls.seen.position
             method = "/quorumline.v1.Objects/Get"
             call = channel.unary_stream(
                 method, GetObjectRequest.SerializeToString, GetObjectResponse.FromString
             )(request)
-            info, data = None, bytearray()
+            info, data, source = None, bytearray(), driver.router.favourite
             try:
                 while (
                     isinstance(response := await call.read(), GetObjectResponse)
@@ -157,6 +159,12 @@ class Objects(Past):
                     progress()
                     info = response.info if response.HasField("info") else info
                     data += response.data
+                    # A follower that is cut off sends heartbeats too. Only probes show a better node.
+                    if info is None:
+                        driver.router.handle_doubt(driver.router_time(), None)
+                        driver.wake()
+                        if driver.router.favourite != source:
+                            raise _Moved
             finally:
                 call.cancel()
             if response is not grpc.aio.EOF or info is None or info.size != len(data):
@@ -166,9 +174,10 @@ class Objects(Past):
 
         # The latest version may be replaced and given up while we read it.
         is_latest = not request.HasField("at_position") and not request.at_time_ms
-        return await self._transfer(
-            request.key, attempt, passing=errors.Trimmed if is_latest else errors.Unavailable
-        )
+        passing = errors.Trimmed if is_latest else errors.Unavailable
+        while True:
+            with suppress(_Moved):
+                return await self._transfer(request.key, attempt, passing=passing)
 
     async def _transfer(
         self,
@@ -236,3 +245,7 @@ class Objects(Past):
 
 class _CutShort(Exception):
     pass
+
+
+class _Moved(Exception):
+    """Another node has become the favourite while we waited for a version."""

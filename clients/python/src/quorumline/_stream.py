@@ -61,8 +61,7 @@ class Stream:
     async def _run(self, request: SubscribeRequest, failures: int) -> None:
         await asyncio.sleep(limits.backoff(failures) if failures else 0)
         try:
-            await self._read_all(request)
-            refusal = Error(code=Error.UNAVAILABLE)
+            refusal = await self._read_all(request) or Error(code=Error.UNAVAILABLE)
         except grpc.aio.AioRpcError as error:
             refusal = refusal_in(error)
         except (grpc.aio.UsageError, asyncio.CancelledError):
@@ -72,7 +71,8 @@ class Stream:
             refusal = Error(message="the connection was closed")
         await self._hold(refusal, Moment.now())
 
-    async def _read_all(self, request: SubscribeRequest) -> None:
+    async def _read_all(self, request: SubscribeRequest) -> Error | None:
+        """Returns an error only if another try would not help."""
         channel, parse = self.connection.channel, SubscribeResponse.FromString
         if self.connection.is_quic:
             method = "/quorumline.v1.Log/Subscribe"
@@ -86,14 +86,18 @@ class Stream:
         while (response := await self._call.read()) is not grpc.aio.EOF:
             if response is None:  # What gRPC gives for bytes that do not parse.
                 self._call.cancel()
-                return
+                break
             if response.entries and response.entries[-1].continued:
                 pieces += response.entries
                 pieces_bytes += bytes_of(response)
                 self._piece_at = monotonic()
                 if pieces_bytes > limits.REQUEST_BYTES_MAX:
                     self._call.cancel()
-                    return
+                    if not request.with_previous:
+                        break
+                    # Only previous values make a request this large, and they do so at every node.
+                    message = "the previous values of one request are too large for an event"
+                    return Error(code=Error.TRIMMED, first_position=pieces[-1].position + 1, message=message)
             else:
                 if pieces:
                     pieces += response.entries
@@ -104,6 +108,7 @@ class Stream:
                 await self._hold(response, made_at)
             if response.wants_ack:
                 await self._write(SubscribePacedRequest())
+        return None
 
     async def _write(self, request: SubscribePacedRequest) -> None:
         with suppress(grpc.RpcError, asyncio.InvalidStateError):  # Reading tells why.

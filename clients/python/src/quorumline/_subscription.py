@@ -18,7 +18,7 @@ from ._placement import Placement, Routes
 from ._start import Start
 from ._stream import Stream, bytes_of
 from ._values import Entry, entries_of
-from .errors import _error_of
+from .errors import Closed, _error_of
 from .v1.error_pb2 import Error
 from .v1.read_pb2 import Mark, SubscribeRequest, SubscribeResponse
 
@@ -89,6 +89,7 @@ class Subscription:
         self._placement = Placement(self._position)
         self._stream: Stream | None = None
         self._events: deque[Event] = deque()
+        self._closed: asyncio.Future[None] = self._driver.changed.get_loop().create_future()
         self._failures = 0
         self._detour, self._detour_until = 0, -inf  # A replica to use in place of the favourite.
         self._staleness_ms: int | None = None  # What the last response said.
@@ -136,7 +137,12 @@ class Subscription:
         return None if self._staleness_ms is None else self._staleness_ms + self.silence_ms
 
     def close(self) -> None:
-        """Frees what the subscription holds at the replica."""
+        """Frees what the subscription holds at the replica. Every wait for an event then raises `Closed`."""
+        self._end_stream()
+        if not self._closed.done():
+            self._closed.set_result(None)
+
+    def _end_stream(self) -> None:
         if self._stream:
             self._stream.cancel()
         self._has_restarted |= self._snapshot_at is not None
@@ -163,10 +169,10 @@ class Subscription:
                 return event
 
     async def _next_or_progress(self) -> Event:
-        while not self._events:
+        while not self._events and not self._closed.done():
             self._calls.check_open()
             self._doubt_if_due()
-            waits: list[asyncio.Future[Any]] = [self._driver.changed]
+            waits: list[asyncio.Future[Any]] = [self._driver.changed, self._closed]
             if self._now and self._now.position.done():
                 self._next, self._now = self._now.position.result() + 1, None
             if self._now:
@@ -179,6 +185,8 @@ class Subscription:
                 waits.append(stream.arrival())
             left = max(self._doubt_due() - self._driver.now(), 0)
             await asyncio.wait(waits, timeout=left, return_when=asyncio.FIRST_COMPLETED)
+        if self._closed.done():
+            raise Closed("the subscription has been closed")
         return self._events.popleft()
 
     def _follow(self) -> Stream | None:
@@ -210,7 +218,7 @@ class Subscription:
             replica = stand_in
         connection = driver.quics[replica] or driver.connections[replica]
         if stream and stream.connection is not connection:
-            self.close()
+            self._end_stream()
             self._is_fed = False
         if not self._stream and connection:
             placement.handle_opened(now, routes, replica)
@@ -293,7 +301,7 @@ class Subscription:
         self._events.append(Tail(entries, self._next - 1, revision=response.revision))
 
     def _handle_refusal(self, refusal: Error, replica: int) -> None:
-        self.close()
+        self._end_stream()
         self._failures, self._placement.source, self._is_fed = self._failures + 1, None, False
         match refusal.code:
             case Error.UNAVAILABLE | Error.BUSY if self._failures > 2:

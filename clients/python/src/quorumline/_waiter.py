@@ -15,9 +15,6 @@ from ._moment import Moment
 from ._values import Lease, RequestId
 from .v1.append_pb2 import AppendRequest, AppendResponse, Claim, TurnRequest, TurnResponse, Withdraw
 
-# The event loop keeps only weak references to its tasks.
-_withdrawals: set[asyncio.Task[None]] = set()
-
 
 class Waiter:
     """One caller in a lock's queue."""
@@ -42,8 +39,8 @@ class Waiter:
                     await asyncio.sleep(limits.BACKOFF_MAX)
         except (errors.Error, asyncio.CancelledError):
             if self._has_place and not self._calls.driver.closed:
-                _withdrawals.add(task := asyncio.create_task(self._withdraw()))
-                task.add_done_callback(_withdrawals.discard)
+                self._calls.withdrawals.add(task := asyncio.create_task(self._withdraw()))
+                task.add_done_callback(self._calls.withdrawals.discard)
             raise
 
     async def _attempt(self) -> Lock | None:

@@ -2,17 +2,17 @@
 
 It has the calls of `quorumline.Client`, and any thread may make them. All blocking clients share one
 background thread, which renews locks and fails over while your threads are busy. That thread does not survive
-a fork, so make the first client after the last fork.
+a fork, so make the first client after the last fork. The callbacks of futures run in order on a second
+thread, and may make calls.
 """
 
 import asyncio
 import os
 import threading
 from collections.abc import Awaitable, Callable, Coroutine, Iterable
-from concurrent.futures import Future
+from concurrent.futures import Future, InvalidStateError
 from contextlib import suppress
 from functools import wraps
-from time import monotonic
 from typing import Any, Concatenate, Generic, NoReturn, ParamSpec, Self, TypeVar
 
 import quorumline as aio
@@ -20,7 +20,6 @@ import quorumline as aio
 from . import _limits as limits
 from . import errors
 from ._client import environment
-from ._lock import TRANSIENT
 
 # In a forked child, gRPC tries to start its threads again, and can abort the process. A child uses no client.
 os.environ.setdefault("GRPC_ENABLE_FORK_SUPPORT", "0")
@@ -32,21 +31,65 @@ _Inner = TypeVar("_Inner")
 _Result = TypeVar("_Result")
 _Wrapped = TypeVar("_Wrapped")
 
+
+class _Background:
+    """The thread that runs all clients, and another that runs their users' callbacks in order."""
+
+    def __init__(self) -> None:
+        self.process = os.getpid()
+        self.loop, self.callbacks = asyncio.new_event_loop(), asyncio.new_event_loop()
+        self.thread = threading.Thread(target=self.loop.run_forever, name="quorumline", daemon=True)
+        self.thread.start()
+        threading.Thread(target=self.callbacks.run_forever, name="quorumline callbacks", daemon=True).start()
+
+
 _starting = threading.Lock()
-_background: tuple[asyncio.AbstractEventLoop, int] | None = None  # With the ID of its process.
+_background: _Background | None = None
 
 
 def _start(coroutine: Coroutine[Any, Any, _Result]) -> Future[_Result]:
     global _background
     with _starting:
-        if _background is None:
-            _background = asyncio.new_event_loop(), os.getpid()
-            threading.Thread(target=_background[0].run_forever, name="quorumline", daemon=True).start()
-    loop, process = _background
-    if process != os.getpid():
+        _background = _background or _Background()
+    if _background.process != os.getpid():
         coroutine.close()
         raise errors.Closed("this process was forked after a blocking client was made; make it afterwards")
-    return asyncio.run_coroutine_threadsafe(coroutine, loop)
+    return asyncio.run_coroutine_threadsafe(coroutine, _background.loop)
+
+
+class _UsersFuture(Future[_Result]):
+    """Its callbacks stay off the background thread, where a call of any client would wait for itself."""
+
+    def add_done_callback(self, fn: Callable[[Future[_Result]], object]) -> None:
+        def call(future: Future[_Result]) -> None:
+            if _background and threading.current_thread() is _background.thread:
+                _background.callbacks.call_soon_threadsafe(fn, future)
+            else:
+                fn(future)
+
+        super().add_done_callback(call)
+
+
+def _start_for_user(coroutine: Coroutine[Any, Any, _Result]) -> Future[_Result]:
+    inner, outer = _start(coroutine), _UsersFuture[_Result]()
+
+    def finish(_: object) -> None:
+        with suppress(InvalidStateError):  # The user has cancelled it meanwhile.
+            if inner.cancelled():
+                outer.cancel()
+            elif error := inner.exception():
+                outer.set_exception(error)
+            else:
+                outer.set_result(inner.result())
+
+    def pass_cancellation_on(_: object) -> None:
+        if outer.cancelled():
+            inner.cancel()
+            outer.set_running_or_notify_cancel()  # Wakes `concurrent.futures.wait`.
+
+    Future.add_done_callback(outer, pass_cancellation_on)
+    inner.add_done_callback(finish)
+    return outer
 
 
 def _run(coroutine: Coroutine[Any, Any, _Result]) -> _Result:
@@ -129,14 +172,13 @@ class Lock(_Wrapper[aio.Lock]):
         if self._is_unlocked:
             return
         try:
-            until = self.valid_until()
+            self.valid_until()
         except errors.Error:
             if kind is None:
                 raise
-            return
-        # If the cluster cannot be reached, the lease runs out by itself.
-        with suppress(TimeoutError, errors.Closed, *TRANSIENT):
-            _run(_within(until - monotonic(), self._inner.unlock()))
+        finally:
+            with suppress(errors.Closed):
+                _run(self._inner._leave())
 
 
 async def _within(timeout: float | None, waited: Awaitable[_Result]) -> _Result:
@@ -239,7 +281,7 @@ class OrderedStream(_Wrapper[aio.OrderedStream]):
 
     def send(self, batch: aio.Batch) -> Future[int]:
         """Waits only for room. The append is then on its way, and the returned future gives its position."""
-        return _start(_within(None, _run(self._inner.send(batch))))
+        return _start_for_user(_within(None, _run(self._inner.send(batch))))
 
 
 class Client(_Wrapper[aio.Client]):
@@ -278,7 +320,7 @@ class Client(_Wrapper[aio.Client]):
 
     def keep_alive(self, lease_id: aio.LeaseId) -> Future[NoReturn]:
         """Renews a lease in the background, until the future is cancelled or fails with `LeaseGone`."""
-        return _start(self._inner.keep_alive(lease_id))
+        return _start_for_user(self._inner.keep_alive(lease_id))
 
     close = _blocking(aio.Client.aclose)
     ready = _blocking(aio.Client.ready)

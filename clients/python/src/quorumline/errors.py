@@ -121,7 +121,7 @@ class Invalid(Error):
 
 
 class Closed(Error):
-    """The client has been closed."""
+    """The client, or the subscription, has been closed."""
 
 
 _Code = error_pb2.Error

@@ -16,12 +16,13 @@ pub struct Assembly {
     stop: Option<Stop>,
     rest: Option<SubscribeResponse>,
     rest_bytes: usize,
+    with_previous: bool,
 }
 
 impl Assembly {
     pub fn new(request: &SubscribeRequest) -> Self {
         let stop = (!request.prefixes.is_empty()).then_some((request.from.saturating_sub(1), 0));
-        Self { stop, rest: None, rest_bytes: 0 }
+        Self { stop, rest: None, rest_bytes: 0, with_previous: request.with_previous }
     }
 
     pub fn holds_entries(&self) -> bool {
@@ -33,6 +34,7 @@ impl Assembly {
         self.rest_bytes += bytes_of(&response.entries);
         let before = self.rest.as_ref().map(|rest| (rest.position, rest.revision));
         let mut response = merge(self.rest.take(), response);
+        let next = response.entries.last().map_or(0, |last| last.position.saturating_add(1));
         let whole = match self.stop {
             Some(last) if response.part() == Part::Tail => {
                 let named = response.stop_position.map(|position| (position, response.stop_revision));
@@ -60,6 +62,11 @@ impl Assembly {
         }
         match self.rest_bytes <= REQUEST_BYTES_MAX {
             true => Ok(whole),
+            // Only previous values make a request this large, and they do so at every node.
+            false if self.with_previous => Err(Error {
+                first_position: next,
+                ..Error::new(Code::Trimmed, "the previous values of one request are too large for an event")
+            }),
             false => Err(Error::new(Code::Unavailable, "the replica sent a request that does not end")),
         }
     }
@@ -96,7 +103,11 @@ fn split_off_until(rest: &mut SubscribeResponse, (position, revision): Stop) -> 
 }
 
 pub fn bytes_of(entries: &[Entry]) -> usize {
-    entries.iter().map(|entry| entry.key.len() + entry.value.len() + ENTRY_OVERHEAD_BYTES).sum()
+    let previous = |entry: &Entry| entry.previous.as_ref().map_or(0, |previous| previous.value.len());
+    entries
+        .iter()
+        .map(|entry| entry.key.len() + entry.value.len() + previous(entry) + ENTRY_OVERHEAD_BYTES)
+        .sum()
 }
 
 pub fn merge(earlier: Option<SubscribeResponse>, mut response: SubscribeResponse) -> SubscribeResponse {

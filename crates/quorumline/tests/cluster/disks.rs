@@ -227,6 +227,28 @@ async fn a_cluster_of_one_that_misses_a_file_of_its_store_changes_nothing_and_st
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn the_last_member_of_a_shrunken_cluster_starts_once_its_manifest_is_back() {
+    let mut cluster = Cluster::start(3).await;
+    for index in [2, 1] {
+        succeed(&mut cluster.command(["member", "remove", &format!("r{index}")]));
+        cluster.stop(index).await;
+    }
+    cluster.client_of(0).append(Append::new().put("key", "kept")).await.unwrap();
+    let note = cluster.data(0).join("replicated");
+    eventually("it knows that it is alone", async || (!note.exists()).then_some(())).await;
+    cluster.stop(0).await;
+
+    let (manifest, found) =
+        (cluster.data(0).join("store").join(MANIFEST_NAME), cluster.folder(0).join("found"));
+    fs::rename(&manifest, &found).unwrap();
+    refuse(&mut cluster.command_for("serve", 0), "put back what is missing");
+    fs::rename(&found, &manifest).unwrap();
+    cluster.spawn(0);
+    let kept = cluster.client_of(0).get("key", Consistency::Linearizable).await.unwrap();
+    assert_eq!(kept.entry.unwrap().value, "kept");
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_store_without_its_manifest_is_kept_until_it_is_repaired_though_its_successor_is_damaged_too() {
     let mut cluster = Cluster::start(3).await;
     cluster.client_of(0).append(Append::new().put("key", "kept")).await.unwrap();
@@ -331,6 +353,24 @@ async fn a_replica_whose_disk_has_hung_is_not_ready() {
     let says_so =
         async || cluster.status(0).await.filter(|status| status.obstacle == "its disk does not answer");
     eventually("it says that its disk has hung", says_so).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "known issue: it says that it is ready")]
+async fn a_replica_whose_disk_has_hung_is_not_ready_though_nobody_writes() {
+    let (mut cluster, gate) = (Cluster::start(3).await, Gate::new().unwrap());
+    cluster.stop(0).await;
+    spawn_behind(&gate, &mut cluster, 0).await;
+    // A round shows nothing if a late write of the start meets the disk.
+    for _ in 0..4 {
+        tokio::time::sleep(Duration::from_secs(3)).await;
+        gate.set_delay(Duration::from_secs(20));
+        tokio::time::sleep(Duration::from_secs(14)).await;
+        let status = eventually("it gives its status", async || cluster.status(0).await).await;
+        assert!(!status.obstacle.is_empty(), "known issue: it says that it is ready");
+        gate.set_delay(Duration::ZERO);
+        cluster.until_ready(0).await;
+    }
 }
 
 async fn spawn_behind(gate: &Gate, cluster: &mut Cluster, index: usize) {

@@ -21,6 +21,7 @@ mod formats;
 mod growth;
 mod lagging;
 mod leftovers;
+mod listings;
 mod members;
 mod moves;
 mod observing;

@@ -24,17 +24,20 @@ mod rust;
 mod rust_model;
 mod rust_past;
 mod sessions;
+mod silences;
 mod sources;
+mod waiters;
 
 macro_rules! for_each_language {
-    ($($file:ident::$test:ident,)*) => {
-        for_each_language!(rust, Rust, $($file::$test,)*);
-        for_each_language!(go, Go, $($file::$test,)*);
-        for_each_language!(python, Python, $($file::$test,)*);
+    ($($(#[$mark:meta])? $file:ident::$test:ident,)*) => {
+        for_each_language!(rust, Rust, $($(#[$mark])? $file::$test,)*);
+        for_each_language!(go, Go, $($(#[$mark])? $file::$test,)*);
+        for_each_language!(python, Python, $($(#[$mark])? $file::$test,)*);
     };
-    ($module:ident, $language:ident, $($file:ident::$test:ident,)*) => {
+    ($module:ident, $language:ident, $($(#[$mark:meta])? $file:ident::$test:ident,)*) => {
         mod $module {
             $(#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+            $(#[$mark])?
             async fn $test() {
                 crate::$file::$test(crate::adapter::Language::$language).await
             })*
@@ -103,9 +106,13 @@ mod client {
         objects::an_object_is_published_and_read_whole,
         objects::an_upload_and_a_wait_outlast_their_replica,
         objects::a_failed_upload_advances_the_session,
+        objects::a_wait_for_an_object_leaves_a_follower_that_is_cut_off,
         past::a_key_has_a_history_and_can_be_rolled_back,
         past::a_purged_value_reads_as_purged,
         past::a_stream_is_consumed_exactly_once,
+        past::a_watch_ends_at_a_request_whose_previous_values_are_too_large,
+        #[should_panic(expected = "known issue: it has missed nothing")]
+        past::a_consumer_of_a_quiet_prefix_can_restart_after_the_log_is_trimmed,
         renewals::a_running_client_follows_its_files_to_a_new_authority,
         renewals::a_running_client_leaves_a_node_whose_authority_it_no_longer_trusts,
         renewals::a_client_leaves_its_old_certificate_without_being_refused,
@@ -130,5 +137,9 @@ mod client {
         locks::acquire_waits_while_a_restored_cluster_holds_leases_back,
         locks::candidates_take_turns_and_observers_follow,
         locks::waiters_are_served_in_order_of_arrival_and_a_dead_one_is_passed_over,
+        #[should_panic(expected = "known issue: the lock is lost")]
+        silences::a_lock_outlasts_a_loss_of_all_packets_for_half_of_its_time_to_live,
+        waiters::a_waiter_that_gives_up_and_closes_its_client_leaves_the_queue,
+        waiters::a_holder_that_leaves_a_revoked_lock_frees_its_key,
     }
 }

@@ -1,10 +1,14 @@
 //! Large objects. An upload is `value`, repeated `limit` times.
 
+use std::time::Duration;
+
 use quorumline_client::{Consistency, Keys, ReadOp};
 use serde_json::{Value, json};
+use tokio::time::{sleep, timeout};
 
 use crate::adapter::{Language, number};
-use crate::harness::{Cluster, eventually};
+use crate::follower::Follower;
+use crate::harness::{Cluster, Flow, Proxy, eventually};
 use crate::model::Site;
 
 /// Its length divides no message or chunk, so a piece that is out of place shows.
@@ -96,4 +100,26 @@ pub async fn a_failed_upload_advances_the_session(language: Language) {
     })
     .await;
     assert!(number(&app.ok("session", json!({})).await["position"]) >= deleted);
+}
+
+pub async fn a_wait_for_an_object_leaves_a_follower_that_is_cut_off(language: Language) {
+    let cluster = Cluster::start(1).await;
+    let mut app = language.client(&cluster).await;
+    let first = app.ok("put_object", upload(1)).await;
+    let feed = Proxy::to(cluster.address(0)).await;
+    let follower = Follower::start(&cluster, "edge", std::slice::from_ref(&feed.address), &[]);
+    let far = Proxy::delayed(cluster.address(0), Duration::from_millis(50)).await;
+    far.set(Flow::Frozen);
+    let mut edge = language.connect(json!({ "addresses": [follower.address, far.address] })).await;
+    edge.get("t/table").await;
+
+    let wait = edge.ok("next_object", json!({ "key": "t/table", "seen": first }));
+    let publish = async {
+        sleep(Duration::from_secs(1)).await;
+        feed.set(Flow::Frozen);
+        far.set(Flow::Both);
+        app.ok("put_object", upload(2)).await
+    };
+    let (found, second) = tokio::join!(timeout(Duration::from_secs(45), wait), publish);
+    assert_is(&found.expect("it stays at the follower"), &second, 2);
 }

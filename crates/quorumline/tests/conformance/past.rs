@@ -2,11 +2,12 @@
 
 use std::time::Duration;
 
-use quorumline_client::Append;
+use quorumline_client::{Append, Consistency, Error, Range};
 use serde_json::json;
+use tokio::time::timeout;
 
 use crate::adapter::{Language, items, number};
-use crate::harness::eventually;
+use crate::harness::{Cluster, eventually};
 use crate::model::{Site, pairs, then};
 
 pub async fn a_key_has_a_history_and_can_be_rolled_back(language: Language) {
@@ -110,4 +111,51 @@ pub async fn a_stream_is_consumed_exactly_once(language: Language) {
         app.ok("stop_retaining", of_jobs.clone()).await;
         assert_eq!(app.ok("streams", of_jobs).await, json!([]));
     }
+}
+
+pub async fn a_consumer_of_a_quiet_prefix_can_restart_after_the_log_is_trimmed(language: Language) {
+    let cluster = Cluster::found(1, &["init", "--open"]).forgetful().started().await;
+    let (mut worker, other) = (language.client(&cluster).await, cluster.client());
+    let consumer = json!({ "prefix": "jobs/", "key": "done/at" });
+    let last = worker.put("jobs/a", "1").await;
+    worker.ok("consumer", consumer.clone()).await;
+    worker.ok("consume", json!({})).await;
+    worker.ok("commit", json!({ "key": "done/a", "value": "" })).await;
+    let trim = async {
+        eventually("the log is trimmed", async || {
+            other.append(Append::new().put("filler", vec![0; 100_000])).await.unwrap();
+            let read = other.read(Range::from(last + 1).limit(1), Consistency::Stale).await;
+            matches!(read, Err(Error::Trimmed { .. })).then_some(())
+        })
+        .await;
+        // Time for a few heartbeats.
+        tokio::time::sleep(Duration::from_secs(3)).await;
+    };
+    tokio::select! {
+        reply = worker.ask("consume", json!({})) => panic!("the prefix is not quiet: {reply}"),
+        () = trim => drop(worker),
+    }
+
+    let mut worker = language.client(&cluster).await;
+    worker.put("jobs/b", "2").await;
+    worker.ok("consumer", consumer).await;
+    let reply = worker.ask("consume", json!({})).await;
+    assert!(reply["error"] != "Trimmed", "known issue: it has missed nothing");
+    assert_eq!(pairs(&reply["ok"]), json!([["jobs/b", "2"]]));
+}
+
+pub async fn a_watch_ends_at_a_request_whose_previous_values_are_too_large(language: Language) {
+    let cluster = Cluster::start(1).await;
+    let (mut watcher, writer, mut delete) =
+        (language.client(&cluster).await, cluster.client(), Append::new());
+    for key in (0..140).map(|index| format!("large/{index}")) {
+        writer.append(Append::new().put(&key, vec![b'x'; 1 << 20])).await.unwrap();
+        delete = delete.delete(key);
+    }
+    let from = writer.append(delete).await.unwrap();
+    watcher.ok("watch", json!({ "keys": { "prefix": "large/" }, "from": from, "with_previous": true })).await;
+    let reply = timeout(Duration::from_secs(60), watcher.ask("next", json!({}))).await;
+    let reply = reply.expect("it starts over for ever");
+    assert_eq!(reply["error"], "Trimmed");
+    assert!(number(&reply["first_position"]) > from);
 }

@@ -68,6 +68,7 @@ impl Adapter {
                 let lock = client.election(key).campaign(text(&command["value"]), ttl).await?;
                 self.lock.insert(lock).lease().token.into()
             }
+            "give_up" => self.give_up(key, ttl, command).await,
             "try_lock" => {
                 let lock = client.try_lock(key, text(&command["value"]), ttl).await?;
                 self.lock.insert(lock).lease().token.into()
@@ -76,6 +77,8 @@ impl Adapter {
             "valid_ms" => ms_until(self.lock.as_ref().unwrap().valid_until()?),
             // Work that never ends by itself, guarded as the language's documentation says.
             "work" => self.lock.as_ref().unwrap().guard(pending()).await?,
+            // The same, and the lock then goes out of scope.
+            "work_and_leave" => self.lock.take().unwrap().guard(pending()).await?,
             "unlock" => self.lock.take().unwrap().unlock().await?.into(),
             // The lock goes out of scope, in a language that has such a thing.
             "leave" => self.lock.take().map(drop).into(),
@@ -91,6 +94,13 @@ impl Adapter {
             "next" => next(self.subscription.as_mut().unwrap()).await?,
             _ => rust_model::obey(client, command, consistency).await?,
         })
+    }
+
+    /// Waits for a lock in vain, and with `close` closes the client at once.
+    async fn give_up(&mut self, key: String, ttl: Duration, command: &Value) -> Value {
+        let wait = Duration::from_millis(number(&command["patience_ms"]));
+        assert!(tokio::time::timeout(wait, self.client.as_ref().unwrap().lock(key, "", ttl)).await.is_err());
+        self.client.take_if(|_| command["close"] == true).map(drop).into()
     }
 }
 

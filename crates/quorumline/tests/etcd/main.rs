@@ -16,6 +16,8 @@ mod late_calls;
 mod leases;
 mod locks;
 mod model;
+mod refused;
+mod unread;
 mod watches;
 
 use bytes::Bytes;

@@ -192,6 +192,8 @@ async fn the_last_member_keeps_its_damaged_store_on_a_disk_without_a_free_byte()
     cluster.client_of(0).append(Append::new().put("flags/b", "only here")).await.unwrap();
     eventually("it knows that it is alone", async || (!disks[0].has("replicated")).then_some(())).await;
     cluster.stop(0).await;
+    // As in a folder of release 0.2.0. With this note it would refuse to start.
+    disks[0].remove_file("alone");
     disks[0].damage_store();
     disks[0].cut_filler();
     disks[0].take_every_byte();

@@ -90,6 +90,10 @@ impl SmallDisk {
         self.folder.join(name).exists()
     }
 
+    pub fn remove_file(&self, name: &str) {
+        fs::remove_file(self.folder.join(name)).unwrap();
+    }
+
     pub fn remove_store(&self) {
         fs::remove_dir_all(self.folder.join("store")).unwrap();
     }

@@ -47,6 +47,8 @@ const WAL: &str = "wal";
 const STORE: &str = "store";
 /// An empty file, which says that other voters hold the log too. A damaged Store cannot say so, and the configuration may be out of date.
 const REPLICATED: &str = "replicated";
+/// An empty file, which says the opposite. A member that has yet to serve has neither.
+const ALONE: &str = "alone";
 /// An empty file, which says that peers have told this member of its removal. They never send it the slot that removed it.
 const REMOVED: &str = "removed";
 /// An empty file, which `retire` makes and only `vouch` removes. A copy that has it was taken after its source's last run.
@@ -333,6 +335,7 @@ impl DataFolder {
     }
 
     pub fn note_replicated(&self, is_replicated: bool) {
+        self.set_note(ALONE, !is_replicated);
         self.set_note(REPLICATED, is_replicated);
     }
 
@@ -499,9 +502,10 @@ impl DataFolder {
     /// Members that were added later dial this one, though its configuration does not list them.
     fn check_has_peers(&self, config: &Config, why: &str) -> Result<()> {
         ensure!(
-            config.members.len() > 1 || self.is_replicated(),
-            "{why}, and the configuration lists no other member to repair it from. List them if there are \
-             any; otherwise put back what is missing, or use `quorumline restore`"
+            self.is_replicated() || config.members.len() > 1 && !self.path.join(ALONE).exists(),
+            "{why}, and this member knows of no other voter to repair it from. If there is one, list it in the \
+             configuration, move the data folder away and run `quorumline rejoin`; otherwise put back what is \
+             missing, or use `quorumline restore`"
         );
         Ok(())
     }

@@ -88,6 +88,21 @@ fn a_slot_whose_applying_has_hung_does_not_hang_those_who_look_at_the_store() {
 }
 
 #[test]
+#[should_panic(expected = "known issue: the thread waits for the disk")]
+fn a_thread_of_the_port_is_not_held_up_for_seconds_by_a_lookup_that_hangs() {
+    let (spy, store) = written();
+    let (asked, (done, is_done), (tell, told)) = (store.clone(), channel(), channel());
+    spy.before(Op::Read, "index", move || {
+        std::thread::spawn(move || done.send(asked.with_machine_unless_hung(|_| ()).is_some()));
+        tell.send(is_done.recv_timeout(Duration::from_secs(3)).is_ok()).map_err(io::Error::other)
+    });
+    let id = RequestId { client: ClientId { issued_at: 0, nonce: 0 }, sequence: 1 };
+    let (_, command) = Request::append(id, vec![Write::put(Some(name(0)), "v".into())]).encode();
+    store.apply(store.head().slot + 1, None, Default::default(), [&command]).unwrap();
+    assert!(told.try_recv().unwrap(), "known issue: the thread waits for the disk");
+}
+
+#[test]
 fn during_a_long_slot_the_summary_is_that_of_the_slot_before() {
     let (_spy, store) = written();
     let command = |sequence| {

@@ -11,6 +11,7 @@ use quorumline_follower::Prefixes;
 use quorumline_state::Machine;
 use quorumline_storage::store::{Keys, Store};
 use tokio::time::Instant;
+use tokio_util::task::AbortOnDropHandle;
 
 use super::common::Common;
 use super::feeds::{Feed, Next};
@@ -65,7 +66,16 @@ impl Cursor {
             Prefixes::of_watch(quorumline_state::Keys::Range(Default::default())),
             Wanted::Log { from: self.position + 1, request_bytes_max: usize::MAX },
         );
-        let loan = self.all.page_cache.borrow(&self.caller, &all, Watch::of_tail(true), wanted, 0).await;
+        // We are polled only while our client reads, and others may wait for this page or for its memory. So a task reads it,
+        // and it counts as an unsent response until we take it.
+        let (common, caller) = (self.all.clone(), self.caller.clone());
+        let reading = AbortOnDropHandle::new(tokio::spawn(async move {
+            let loan = common.page_cache.borrow(&caller, &all, Watch::of_tail(true), wanted, 0).await;
+            let mut receipt = common.memory_pool.for_response(&caller, 0, 0).await;
+            receipt.list(&common.memory_pool, 0, loan.is_ok());
+            (loan, receipt)
+        }));
+        let (loan, _) = reading.await.map_err(|_| errors::unavailable("shutting down"))?;
         Ok(gone_as_compacted(&self.all.reader, &self.caller, loan).await?.page)
     }
 }
