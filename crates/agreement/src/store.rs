@@ -20,6 +20,8 @@ pub(crate) struct StoreProgress {
     delivered: Option<u64>,
     durable: LogPoint,
     coverage: Coverage,
+    /// The last position that the store has skipped, and expects from a peer.
+    pub awaited_to: u64,
     /// The point that the store's last catch-up reached.
     restored: Option<LogPoint>,
     pub results: Results,
@@ -31,6 +33,7 @@ impl StoreProgress {
             delivered: checkpoint.known.then_some(checkpoint.slot),
             durable: checkpoint.point(),
             coverage: Coverage::default(),
+            awaited_to: 0,
             restored: None,
             results: Results::default(),
         }
@@ -78,8 +81,12 @@ impl StoreProgress {
 
     /// The coverage to report to peers. A store that has just caught up, or is about to, no longer counts as whole.
     pub fn coverage(&self, is_behind: bool) -> Coverage {
-        let has_jumped = self.restored.as_ref().is_some_and(|restored| restored.slot > self.durable.slot);
-        Coverage { is_whole: self.coverage.is_whole && !is_behind && !has_jumped, ..self.coverage }
+        Coverage { is_whole: self.coverage.is_whole && !is_behind && !self.has_jumped(), ..self.coverage }
+    }
+
+    /// Whether the store has caught up since it last said what it holds.
+    pub fn has_jumped(&self) -> bool {
+        self.restored.as_ref().is_some_and(|restored| restored.slot > self.durable.slot)
     }
 }
 

@@ -340,6 +340,11 @@ impl Consensus {
         self.agreement.handle_coverage(coverage);
     }
 
+    /// Says how far the store has skipped entries that it expects from a peer.
+    pub fn handle_awaited_to(&mut self, position: u64) {
+        self.agreement.handle_awaited_to(position);
+    }
+
     /// The store has copied a peer, or was emptied after damage, and now stands at `checkpoint`.
     pub fn restore(&mut self, _now: Duration, checkpoint: Checkpoint) {
         self.agreement.handle_restored(checkpoint);

@@ -299,6 +299,7 @@ impl<T> Replica<T> {
         consensus.handle_durable(store.durable_slot);
         consensus.handle_cluster_version(store.cluster_version);
         consensus.handle_coverage(Coverage { whole_to: store.whole_to, is_whole: store.missing == 0 });
+        consensus.handle_awaited_to(store.awaited_to);
     }
 
     /// Call this at the start if the store lacks slots that an earlier incarnation had synced.

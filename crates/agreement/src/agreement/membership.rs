@@ -84,6 +84,17 @@ impl Agreement {
         store::replicated_to(self.members(), whole_to.collect())
     }
 
+    /// The last position that the store has skipped and expects from a peer, as of its last [coverage](Self::handle_coverage).
+    pub fn handle_awaited_to(&mut self, position: u64) {
+        self.store.awaited_to = position;
+    }
+
+    /// Whether our store may lack entries that the loss of a minority of the stores would take. A disk then asks for no
+    /// vote, since a vote tells the operator that its loss has been made good.
+    pub(super) fn awaits_scarce_entries(&self) -> bool {
+        self.store.has_jumped() || self.store.awaited_to > self.replicated_to()
+    }
+
     /// A position that the log has reached, by the peers' reports. It may be far beyond our own store's.
     pub fn reported_position(&self) -> u64 {
         let peers = self

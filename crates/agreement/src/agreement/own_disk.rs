@@ -89,7 +89,7 @@ impl Agreement {
     /// new history.
     pub fn wants_change(&self) -> bool {
         let is_unsettled = self.identity.standing.proven_from.is_none() || self.is_moving();
-        self.lacks_vote() || (self.is_voter() && is_unsettled)
+        (self.lacks_vote() && !self.awaits_scarce_entries()) || (self.is_voter() && is_unsettled)
     }
 
     pub(super) fn side(&self) -> Side {

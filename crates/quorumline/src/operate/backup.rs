@@ -2,7 +2,7 @@
 //! taken back, so there only the exit code says that the backup is whole, and no other endpoint is tried once a byte is out.
 //!
 //! The endpoints are tried one after another until one gives a backup: first those that serve and keep the whole
-//! retained log, in the order in which they answer, and then the rest, longest log first.
+//! retained log and history, in the order in which they answer, and then the rest, longest log first.
 
 use std::io::{self, IsTerminal, Write};
 use std::path::{Path, PathBuf};
@@ -96,6 +96,13 @@ pub async fn run(
                     eprintln!(
                         "Warning: {} keeps less of the log than its `retained_bytes` asks for, as a replica on a small \
                          disk does. If another replica has more, take a backup from that one.",
+                        status.name
+                    );
+                }
+                if status.short_history {
+                    eprintln!(
+                        "Warning: {} has dropped old values that were not compacted, as a replica on a low disk does. If \
+                         another replica has them, take a backup from that one.",
                         status.name
                     );
                 }
@@ -230,7 +237,10 @@ impl Sources {
 
     async fn next(&mut self) -> Option<Source> {
         let is_first_choice = |status: &StatusResponse| {
-            status.obstacle.is_empty() && status.catch_up.is_none() && !status.short_log
+            status.obstacle.is_empty()
+                && status.catch_up.is_none()
+                && !status.short_log
+                && !status.short_history
         };
         while let Some(answer) = self.asked.join_next().await {
             match answer.expect("asking does not panic") {
@@ -241,7 +251,13 @@ impl Sources {
         }
         self.second_choices.sort_by_key(|Source { status, .. }| {
             let entries = (status.position + 1).saturating_sub(status.first_position);
-            (status.catch_up.is_none(), status.obstacle.is_empty(), entries)
+            (
+                status.catch_up.is_none(),
+                status.obstacle.is_empty(),
+                !status.short_log,
+                !status.short_history,
+                entries,
+            )
         });
         self.second_choices.pop()
     }

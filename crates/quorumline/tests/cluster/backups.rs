@@ -213,3 +213,27 @@ async fn a_log_that_is_shorter_than_its_retention_is_the_last_choice_and_is_repo
         report_of(cluster.command(["backup", "-e", cluster.address(0)]).arg(cluster.dir().join("short")));
     assert!(!report.contains("positions 1 to") && report.contains("keeps less of the log"), "{report}");
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_replica_that_has_dropped_uncompacted_history_is_the_last_choice() {
+    let mut cluster = Cluster::found(3, &["init", "--open"]).started().await;
+    let url = format!("http://{}/v3/kv/put", cluster.address(0));
+    for _ in 0..2 {
+        succeed(Command::new("curl").args(["-sf", "--noproxy", "*", "-d", r#"{"key": "aw=="}"#, &url]));
+    }
+    cluster.stop(0).await;
+    cluster.configure(0, "storage", "reserved_bytes", i64::MAX);
+    cluster.spawn(0);
+    let has_dropped_it = |status: &quorumline_api::StatusResponse| status.short_history;
+    eventually("it has dropped the history", async || cluster.status(0).await.filter(has_dropped_it)).await;
+    for index in 0..3 {
+        cluster.until_ready(index).await;
+    }
+    for attempt in 0..5 {
+        let report = report_of(cluster.command(["backup"]).arg(cluster.dir().join(attempt.to_string())));
+        assert!(!report.contains("from r0") && !report.contains("Warning"), "{report}");
+    }
+    let report =
+        report_of(cluster.command(["backup", "-e", cluster.address(0)]).arg(cluster.dir().join("short")));
+    assert!(report.contains("has dropped old values"), "{report}");
+}

@@ -171,6 +171,38 @@ async fn an_old_store_beside_a_current_wal_counts_as_a_lost_one() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_lost_disk_takes_no_vote_while_it_lacks_entries_that_only_one_store_has() {
+    let mut cluster = Cluster::start(3).await;
+    cluster.kill(&[1]);
+    overwrite(&cluster, "value").await;
+    for index in [0, 2] {
+        obstacle_at(&cluster, index, 10).await;
+    }
+    restart(&mut cluster, &[0, 2]).await;
+    spawn_low(&mut cluster, 1, true);
+    obstacle_at(&cluster, 1, 10).await;
+    // With replica 0 away, the lost disk can copy only replica 1, which has skipped those entries.
+    cluster.kill(&[0, 2]);
+    wipe(&cluster, 2);
+    spawn_low(&mut cluster, 2, true);
+    cluster.until_logged(2, CAUGHT_UP).await;
+    cluster.spawn(0);
+    // It would ask for its vote as soon as it kept up, and be named long before the last of these.
+    for _ in 0..20 {
+        let position = cluster.client_of(0).append(Append::new().delete("key")).await.unwrap();
+        let has_it = |status: &StatusResponse| status.position >= position;
+        let status = eventually("it keeps up", async || cluster.status(2).await.filter(has_it)).await;
+        assert!(!status.voting && fetch_from(&cluster, 2, STALE_READ).0 == 503, "{status:?}");
+    }
+    cluster.stop(2).await;
+    spawn_low(&mut cluster, 2, false);
+    eventually("it votes", async || cluster.status(2).await.filter(|status| status.voting)).await;
+    cluster.kill(&[0]);
+    let read = async || cluster.client_of(2).read(Range::from(1), Consistency::Stale).await.ok();
+    assert_eq!(eventually("it serves", read).await.entries[9].position, 10);
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn entries_that_nobody_has_do_not_excuse_a_lost_store_from_fetching_the_later_ones() {
     let mut cluster = Cluster::start(5).await;
     cluster.kill(&[3, 4]);

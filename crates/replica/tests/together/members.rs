@@ -64,7 +64,12 @@ fn a_new_disk_asks_for_its_vote_once_and_only_when_it_is_current() {
     assert_eq!(cluster.take_sent(3, "changes members"), []);
 
     let (now, checkpoint) = (cluster.now, cluster.node(1).checkpoint.clone());
-    cluster.node(3).replica.restore(now, checkpoint);
+    cluster.node(3).replica.restore(now, checkpoint.clone());
+    cluster.node(3).replica.handle_durable(checkpoint.slot());
+    cluster.node(3).replica.handle_awaited_to(300);
+    cluster.run(2000);
+    assert_eq!(cluster.take_sent(3, "changes members"), [], "too few stores hold what its own has skipped");
+    cluster.node(3).replica.handle_awaited_to(0);
     cluster.run_until(1000, |cluster| cluster.status(3).voting);
     let mut asked: Vec<_> =
         cluster.take_sent(3, "changes members").into_iter().map(|(_, line)| line).collect();

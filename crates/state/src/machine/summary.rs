@@ -19,6 +19,8 @@ pub struct Summary {
     pub versions: Arc<Versions>,
     /// The list of revoked certificates has not changed after this position.
     pub revocations_changed_by: u64,
+    /// The position from which [all keys are to stay readable](crate::Uncompacted).
+    pub uncompacted_floor: Option<u64>,
     rights: AllRights,
 }
 
@@ -31,6 +33,7 @@ impl Machine {
             histories: self.histories.clone(),
             versions: self.versions.clone(),
             revocations_changed_by: self.revocations_changed_by,
+            uncompacted_floor: self.uncompacted.floor().map(|(position, _)| position),
             rights: self.rights.clone(),
         }
     }

@@ -8,9 +8,13 @@
 //!
 //! When that has removed the last write that asked for history, none is kept any longer.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+
+use crate::Malformed;
+use crate::rows::{self, Row};
 
 /// History is freed in steps of this part of the quota. So there are at most about twice as many stretches.
 const STEPS: u64 = 64;
@@ -39,6 +43,11 @@ struct Stretch {
 }
 
 impl Uncompacted {
+    /// Loads it from a machine's rows.
+    pub fn in_rows(rows: &BTreeMap<Bytes, Bytes>) -> Result<Self, Malformed> {
+        rows.get(&rows::encode(&Row::Uncompacted)).map_or(Ok(Self::default()), |row| rows::decode(row))
+    }
+
     /// The position from which all keys stay readable, and the revision there.
     pub fn floor(&self) -> Option<(u64, u64)> {
         self.stretches.front().map(|oldest| oldest.after)

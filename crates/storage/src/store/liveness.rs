@@ -23,7 +23,7 @@ pub(super) struct Liveness {
     /// The puts that are their key's latest as of `position`.
     latest: RoaringTreemap,
     pub position: u64,
-    /// Oldest first. Each ends where the compaction point will stop, and is dropped once it has got there.
+    /// Oldest first. A new one begins wherever the compaction point may stop, and each is dropped once that has passed it.
     generations: Vec<Generation>,
     /// A put that is in none of those sets had been superseded by this position, unless its key is unscanned.
     settled: u64,
@@ -59,12 +59,14 @@ impl Liveness {
             return;
         };
         self.latest -= &puts;
+        let has_counted_all = frames.last().is_some_and(|last| !last.is_continued());
+        let by = steps.end().filter(|_| has_counted_all).unwrap_or(position);
         match self.generations.last_mut() {
-            Some(last) if !steps.may_stop_within(last.by..position) => {
-                last.by = position;
+            Some(last) if !steps.may_stop_within(last.by..by) => {
+                last.by = last.by.max(by);
                 last.puts |= puts;
             }
-            _ => self.generations.push(Generation { after, by: position, puts }),
+            _ => self.generations.push(Generation { after, by, puts }),
         }
     }
 

@@ -82,8 +82,10 @@ pub(super) struct Recent {
     pub unwritten_cost: u64,
     /// See [`super::Store::spent_bytes`].
     pub spent_bytes: u64,
-    /// What the unwritten entries have [superseded](super::retention::Superseded).
-    pub superseded_bytes: u64,
+    /// The last position of each unwritten request that has [superseded](super::retention::Superseded) anything, and how much.
+    pub superseding: Vec<(u64, u64)>,
+    /// The same amount for a request that has not ended.
+    superseded_bytes: u64,
     /// The positions of those puts.
     pub superseded: Vec<u64>,
     latest: LatestVersions,
@@ -116,6 +118,9 @@ impl Recent {
         self.superseded.extend(replaced.map(|replaced| replaced.position()));
         self.superseded_bytes += replaced.map_or(0, |replaced| u64::from(replaced.bytes) + item_bytes);
         self.superseded_bytes += if frame.is_delete() { frame.size() + item_bytes } else { 0 };
+        if !entry.continued && self.superseded_bytes > 0 {
+            self.superseding.push((entry.position, std::mem::take(&mut self.superseded_bytes)));
+        }
         self.tail_bytes += weight(&frame);
         self.unwritten_bytes += weight(&frame);
         self.tail.push_back(frame);

@@ -91,7 +91,7 @@ use self::retention::{Floors, Listings};
 use self::rows::RowTable;
 pub use self::space::{cost_of, cost_of_allowance};
 pub use self::transfer::{Backfill, CatchUp, Progress, Request, Transfer};
-use self::transfer::{Offers, Snapshots};
+use self::transfer::{Offers, Snapshots, Unfilled};
 pub use self::unordered::Scan;
 pub use cached::if_cached;
 
@@ -113,6 +113,8 @@ pub struct Status {
     pub missing: u64,
     /// How many of those every peer has said that it lacks too.
     pub lost: u64,
+    /// The last of them that can be expected from a peer, or 0.
+    pub awaited_to: u64,
     pub log_bytes: u64,
     /// The size of the whole requests from `first` on, which is what counts towards the retention.
     pub kept_bytes: u64,
@@ -137,8 +139,7 @@ struct Shared {
     memory: MemoryLock,
     /// The files of the backups that are under way.
     exports: Mutex<Vec<Weak<Files>>>,
-    /// The holes that the latest backfill has found on every peer.
-    lost: Mutex<Vec<Range<u64>>>,
+    unfilled: Mutex<Unfilled>,
     /// See [`Store::is_accepted`].
     is_accepted: AtomicBool,
     /// The last catch-up that ended by itself ran out of space.
@@ -163,8 +164,12 @@ impl Store {
     }
 
     fn status_at(&self, head: &Head, files: &Files, unwritten_bytes: u64) -> Status {
-        let lost = self.0.lost.lock();
-        let is_lost = |hole: &Range<u64>| lost.iter().any(|it| it.start <= hole.start && hole.end <= it.end);
+        let Unfilled { lost, trimmed } = &*self.0.unfilled.lock();
+        let is_among = |hole: &Range<u64>, all: &[Range<u64>]| {
+            all.iter().any(|it| it.start <= hole.start && hole.end <= it.end)
+        };
+        let is_lost = |hole: &Range<u64>| is_among(hole, lost);
+        let awaited = files.holes().filter(|hole| !is_lost(hole) && !is_among(hole, trimmed));
         Status {
             first: files.bounds.first,
             oldest: files.log.first().map_or(files.head.position + 1, |segment| segment.start()),
@@ -175,6 +180,7 @@ impl Store {
             whole_to: files.holes().next().map_or(files.head.position, |hole| hole.start.saturating_sub(1)),
             missing: files.holes().map(|hole| hole.end - hole.start).sum(),
             lost: files.holes().filter(is_lost).map(|hole| hole.end - hole.start).sum(),
+            awaited_to: awaited.last().map_or(0, |hole| hole.end - 1),
             log_bytes: files.log_bytes(),
             kept_bytes: files.retained_log_bytes(),
             retained_bytes: self.retained_bytes(),

@@ -102,7 +102,7 @@ impl Store {
             has_lacked_space: AtomicBool::new(false),
             memory: MemoryLock::new(memory),
             exports: Mutex::default(),
-            lost: Mutex::default(),
+            unfilled: Mutex::default(),
             cache: NodeCache::new(&limits),
             listings: Mutex::default(),
             pins: Mutex::new(Floors::flat(u64::MAX)),

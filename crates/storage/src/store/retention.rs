@@ -84,6 +84,11 @@ impl Floors {
         self.combine(other, u64::min)
     }
 
+    /// What these floors cost a reader of the entries from `position` on. One that lies before them has taken none.
+    pub fn as_felt_from(&self, position: u64) -> Self {
+        self.combine(self, |floor, _| if floor < position { 0 } else { floor })
+    }
+
     /// Raises each floor to `compaction_point`, but no further than its pin.
     pub fn raised(&self, compaction_point: u64, pins: &Self) -> Self {
         self.combine(pins, |floor, pin| floor.max(pin.min(compaction_point)))
@@ -199,8 +204,8 @@ impl Listings {
     }
 }
 
-/// How many bytes the writes since the compaction point have superseded, in the log and the index. It is a list of stretches, oldest
-/// first, each with its last position.
+/// How many bytes the writes since the compaction point have superseded, in the log and the index. It is a list of stretches of
+/// whole requests, oldest first, each with its last position. A stretch of a step or more is a single request.
 #[derive(Clone, Debug, Default)]
 pub(super) struct Superseded(pub Vec<(u64, u64)>);
 
@@ -213,11 +218,17 @@ impl Superseded {
         Self(vec![(position, u64::MAX)])
     }
 
-    pub fn add(&mut self, position: u64, bytes: u64, bytes_max: u64) {
-        match self.0.last_mut() {
-            _ if bytes == 0 => {}
-            Some(last) if last.1 < bytes_max / Self::STEPS => *last = (position, last.1 + bytes),
-            _ => self.0.push((position, bytes)),
+    /// Counts the requests of a checkpoint at `head`: where each ends, and how much it has superseded.
+    pub fn add(&mut self, requests: &[(u64, u64)], head: u64, bytes_max: u64) {
+        let step = bytes_max / Self::STEPS;
+        for &(position, bytes) in requests {
+            match self.0.last_mut() {
+                Some(last) if last.1.saturating_add(bytes) < step => *last = (position, last.1 + bytes),
+                _ => self.0.push((position, bytes)),
+            }
+        }
+        if let Some(open) = self.0.last_mut().filter(|last| last.1 < step && !requests.is_empty()) {
+            open.0 = head;
         }
     }
 
@@ -225,16 +236,23 @@ impl Superseded {
         self.0.retain(|(position, _)| *position > compaction_point);
     }
 
+    /// Nothing has been superseded after this position.
+    pub fn end(&self) -> Option<u64> {
+        self.0.last().map(|(position, _)| *position)
+    }
+
     pub fn may_stop_within(&self, positions: Range<u64>) -> bool {
         self.0.iter().any(|(position, _)| positions.contains(position))
     }
 
-    /// The compaction point that leaves at most this much. 0 if the present one does.
+    /// The end of the latest stretch whose last request, with those after it, is known to have superseded more than this much.
+    /// 0 if there is none.
     pub fn compaction_point_for(&self, bytes_max: u64) -> u64 {
         let mut newer = 0u64;
         let too_old = self.0.iter().rev().find(|(_, bytes)| {
-            newer = newer.saturating_add(*bytes);
-            newer > bytes_max
+            let (without, with) = (newer, newer.saturating_add(*bytes));
+            newer = with;
+            bytes_max < if *bytes >= bytes_max / Self::STEPS { with } else { without }
         });
         too_old.map_or(0, |(position, _)| *position)
     }

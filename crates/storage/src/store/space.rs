@@ -151,6 +151,12 @@ impl Store {
         })
     }
 
+    /// Whether it lacks some of the [uncompacted history](quorumline_state::Uncompacted), as after a time on a low disk.
+    pub fn is_history_short(&self) -> bool {
+        let floor = self.with_summary(|summary| summary.uncompacted_floor).and_then(Result::ok).flatten();
+        floor.is_some_and(|floor| self.history_start(super::Keys::default()) > floor)
+    }
+
     pub(super) fn is_short_of_space(&self) -> bool {
         self.budget().balance().is_short
     }

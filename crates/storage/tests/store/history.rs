@@ -273,6 +273,31 @@ fn a_listing_in_use_outlasts_the_log_and_keeps_only_what_it_needs() {
 }
 
 #[test]
+fn an_old_value_stays_until_later_requests_have_replaced_the_whole_window() {
+    // The window has 10,000 bytes, and each replaced value counts for about 1,100.
+    let limits = Limits { retained_bytes: 80_000, ..plain::roomy() };
+    for (earlier, checkpoints_between) in [(30, false), (8, false), (3, true)] {
+        let store = Store::create(Arc::new(SimDisk::new()), limits, 0, Bytes::new()).unwrap();
+        let replace = |key, count| {
+            for _ in 0..count {
+                plain::put(&store, [key], 1000);
+                (0..u8::from(checkpoints_between)).for_each(|_| maintenance(&store).unwrap());
+            }
+        };
+        plain::put(&store, 0..2, 1000);
+        replace(1, earlier);
+        let before = store.head().position;
+        replace(0, 1);
+        replace(1, 7);
+        (0..3).for_each(|_| maintenance(&store).unwrap());
+        assert_eq!(store.get_at(&plain::name(0), Some(before)).unwrap().entry.unwrap().position, 1);
+        replace(1, 5);
+        (0..3).for_each(|_| maintenance(&store).unwrap());
+        assert!(matches!(store.get_at(&plain::name(0), Some(before)), Err(ReadError::Expired)));
+    }
+}
+
+#[test]
 fn a_keys_history_and_a_count_do_not_scan_the_log() {
     let (spy, store) = Spy::create(Limits { segment_bytes: 100_000, ..plain::roomy() });
     for _ in 0..3 {

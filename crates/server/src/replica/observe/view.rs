@@ -49,6 +49,7 @@ pub(super) fn full_status(engine: &Handle) -> StatusResponse {
         replicas: status.members.list.iter().map(view).collect(),
         members_version: status.members.version,
         short_log: engine.store().is_log_short(),
+        short_history: engine.store().is_history_short(),
         certificates: Vec::new(),
         slow_because: Vec::new(),
         waits,

@@ -36,7 +36,7 @@ struct Unwritten {
     frames: Vec<Frame>,
     /// What was promised for them.
     cost: u64,
-    superseded_bytes: u64,
+    superseding: Vec<(u64, u64)>,
     superseded: Vec<u64>,
     /// Present if the segment is to be sealed.
     memtable: Option<Arc<Memtable>>,
@@ -173,7 +173,7 @@ impl Store {
             cluster_version,
             frames,
             cost,
-            superseded_bytes,
+            superseding,
             mut superseded,
             memtable,
             rows,
@@ -184,7 +184,7 @@ impl Store {
             (files.bounds.compaction_point, files.retention) = (compaction_point, retention.into());
         }
         files.superseded.handle_compaction_point(files.bounds.compaction_point);
-        files.superseded.add(files.head.position, superseded_bytes, self.fitted_limits().history_bytes());
+        files.superseded.add(&superseding, files.head.position, self.fitted_limits().history_bytes());
         // These updates describe applied entries, so they are safe before the commit, and safe to repeat if this
         // checkpoint fails.
         superseded.sort_unstable();
@@ -204,7 +204,7 @@ impl Store {
         let written_bytes: u64 = frames.into_iter().map(|frame| weight(&frame)).sum();
         let files = self.commit(committer, files, |memory| {
             memory.recent.unwritten_cost -= cost;
-            memory.recent.superseded_bytes -= superseded_bytes;
+            memory.recent.superseding.drain(..superseding.len());
             memory.recent.superseded.drain(..superseded.len());
             memory.recent.unwritten_bytes -= written_bytes;
             memory.recent.frozen.take()
@@ -219,8 +219,8 @@ impl Store {
 
     fn take_unwritten(&self, files: &Files, seal: bool) -> Result<Unwritten> {
         let limits = &self.fitted_limits();
-        let (table, head, ((history, cluster_version), (cost, superseded_bytes, superseded), memtable)) =
-            self.sync_rows(|memory| {
+        let (table, head, ((history, cluster_version), (cost, superseding, superseded), memtable)) = self
+            .sync_rows(|memory| {
                 let recent = &mut memory.recent;
                 let written = files.unsealed().map_or(0, |segment| segment.extent.entry_bytes);
                 let bytes = written + recent.unwritten_frame_bytes(files.head.position + 1);
@@ -228,7 +228,7 @@ impl Store {
                     let next = std::mem::take(&mut recent.spare);
                     recent.frozen = Some(Arc::new(std::mem::replace(&mut recent.memtable, next)));
                 }
-                let counts = (recent.unwritten_cost, recent.superseded_bytes, recent.superseded.clone());
+                let counts = (recent.unwritten_cost, recent.superseding.clone(), recent.superseded.clone());
                 let history = LogName::of(&memory.machine, memory.head.position);
                 ((history, memory.machine.cluster_version()), counts, recent.frozen.clone())
             })?;
@@ -246,7 +246,7 @@ impl Store {
             cluster_version,
             frames,
             cost,
-            superseded_bytes,
+            superseding,
             superseded,
             memtable,
             rows,

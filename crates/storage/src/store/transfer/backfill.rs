@@ -29,6 +29,15 @@ use crate::store::{Store, files};
 /// Moving to another hole abandons requests, so it waits while this many times the usual number are open.
 const OWED_FACTOR_MAX: usize = 4;
 
+/// The holes that the latest backfill could not fill.
+#[derive(Default)]
+pub(in crate::store) struct Unfilled {
+    /// Every peer lacks these.
+    pub lost: Vec<Range<u64>>,
+    /// Some peer has trimmed these, and only one that is away may have them.
+    pub trimmed: Vec<Range<u64>>,
+}
+
 /// Fills the holes in a store's log. There is work for it if [`Store::status`] has positions missing.
 pub struct Backfill {
     store: Store,
@@ -103,9 +112,10 @@ impl Backfill {
         self.is_repeating &= !is_useful;
         self.give_up(first)?;
         self.hole = self.go_on(hole)?;
-        let mut lost = self.store.holes();
-        lost.retain(|hole| self.lacks.next_anywhere(hole.start) >= hole.end);
-        *self.store.0.lost.lock() = lost;
+        let is_lost = |hole: &Range<u64>| self.lacks.next_anywhere(hole.start) >= hole.end;
+        let (lost, mut trimmed): (_, Vec<_>) = self.store.holes().into_iter().partition(is_lost);
+        trimmed.retain(|hole| self.lacks.next_on_offer(hole.start).min(self.lacks.trimmed_to()) >= hole.end);
+        *self.store.0.unfilled.lock() = Unfilled { lost, trimmed };
         Ok(())
     }
 

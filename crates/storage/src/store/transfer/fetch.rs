@@ -16,10 +16,10 @@ use quorumline_state::Histories;
 use super::Request;
 use super::peers::Peers;
 use super::wire::{Ask, Entries, Reply};
-use crate::store::Limits;
 use crate::store::blocks::{Block, Frame};
 use crate::store::files::{Bounds, LogName};
 use crate::store::retention::Floors;
+use crate::store::{Keys, Limits};
 
 /// What has yet to be asked for is split into at least so many requests, unless their replies would be smaller than this.
 const LAST_REQUESTS: u64 = 8;
@@ -36,6 +36,8 @@ pub(super) struct Piece {
     pub log_bytes: u64,
     pub undelimited_to: u64,
     pub history: LogName,
+    /// A catch-up's piece that has every entry, and does not say which were superseded.
+    pub is_from_log: bool,
 }
 
 impl Piece {
@@ -67,7 +69,13 @@ struct Asked {
 pub(super) struct Fetch {
     left: Range<u64>,
     latest_at: Option<u64>,
-    /// Without `latest_at`, a reply must have an entry for every position that these did not skip.
+    /// Whether every entry is asked for, though there is a `latest_at`.
+    is_from_log: bool,
+    /// A reply is of no use if it lacks history from after this position.
+    pub floor_max: u64,
+    /// The floor of the latest reply that was refused for that.
+    pub refused_floor: Option<u64>,
+    /// A reply from the log must have an entry for every position that these did not skip.
     pub histories: Histories,
     /// A reply is of no use if a purge beyond this position has erased a value in it. The slots between may read that value.
     pub purges_to: u64,
@@ -81,17 +89,23 @@ pub(super) struct Fetch {
     requests_max: usize,
 }
 
+fn all_of(positions: &Range<u64>) -> BTreeMap<u64, Wanted> {
+    let all = (positions.start, Wanted { end: positions.end, retry: false });
+    BTreeMap::from_iter((!positions.is_empty()).then_some(all))
+}
+
 impl Fetch {
     pub fn new(positions: Range<u64>, latest_at: Option<u64>, limits: &Limits) -> Self {
-        let all =
-            (!positions.is_empty()).then_some((positions.start, Wanted { end: positions.end, retry: false }));
         Self {
+            wanted: all_of(&positions),
             left: positions,
             latest_at,
+            is_from_log: false,
+            floor_max: u64::MAX,
+            refused_floor: None,
             histories: Histories::default(),
             purges_to: u64::MAX,
             has_met_later_purge: false,
-            wanted: all.into_iter().collect(),
             asked: BTreeMap::new(),
             received: BTreeMap::new(),
             stride: (limits.reply_bytes / 2048).max(2),
@@ -105,6 +119,41 @@ impl Fetch {
         self.left.clone()
     }
 
+    /// Goes on with other positions, in the same way.
+    pub fn then(&self, next: Self) -> Self {
+        Self {
+            is_from_log: self.is_from_log,
+            floor_max: self.floor_max,
+            histories: self.histories.clone(),
+            ..next
+        }
+    }
+
+    pub fn is_from_log(&self) -> bool {
+        self.is_from_log
+    }
+
+    pub fn turn_to_log(&mut self) {
+        self.ask_again(true);
+    }
+
+    /// Does without the history before this position. If that leaves none, any floor will do, since a low disk's keeps rising.
+    pub fn settle_for(&mut self, floor: u64) {
+        self.floor_max = if Some(floor) < self.latest_at { floor } else { u64::MAX };
+        self.ask_again(false);
+    }
+
+    /// Asks anew for all that has not been given out.
+    fn ask_again(&mut self, is_from_log: bool) {
+        (self.is_from_log, self.wanted) = (is_from_log, all_of(&self.left));
+        (self.asked, self.received) = Default::default();
+    }
+
+    /// What the requests name as [`Ask::Entries::latest_at`].
+    fn asked_at(&self) -> Option<u64> {
+        self.latest_at.filter(|_| !self.is_from_log)
+    }
+
     pub fn poll_request(&mut self, peers: &mut Peers) -> Option<Request> {
         let requests_max = self.requests_max;
         (self.hedge(peers, |asked, _| asked.overtaken >= requests_max))
@@ -113,7 +162,7 @@ impl Fetch {
     }
 
     fn ask_next(&mut self, peers: &mut Peers) -> Option<Request> {
-        let stride = self.next_stride();
+        let (stride, latest_at) = (self.next_stride(), self.asked_at());
         let (first, helper) = (self.wanted.first_entry()?, peers.idle_helper());
         let peer = helper.or(peers.least_busy())?;
         let start = *first.key();
@@ -128,8 +177,7 @@ impl Fetch {
         if end < wanted.end {
             self.wanted.insert(end, wanted);
         }
-        let request =
-            peers.ask(peer, &Ask::Entries { positions: start..end, latest_at: self.latest_at }, retry);
+        let request = peers.ask(peer, &Ask::Entries { positions: start..end, latest_at }, retry);
         self.asked.insert(start, Asked { end, ids: vec![request.id], overtaken: 0, retry: false });
         Some(request)
     }
@@ -142,12 +190,13 @@ impl Fetch {
     }
 
     fn hedge(&mut self, peers: &mut Peers, is_due: impl Fn(&Asked, bool) -> bool) -> Option<Request> {
+        let latest_at = self.asked_at();
         let (start, asked, peer) = self.asked.iter_mut().find_map(|(&start, asked)| {
             let peer = peers.stand_in(asked.ids[0]).filter(|_| asked.ids.len() == 1)?;
             is_due(asked, peers.is_idle(peer)).then_some((start, asked, peer))
         })?;
         peers.handle_late(asked.ids[0]);
-        let ask = Ask::Entries { positions: start..asked.end, latest_at: self.latest_at };
+        let ask = Ask::Entries { positions: start..asked.end, latest_at };
         let request = peers.ask(peer, &ask, asked.retry);
         asked.ids.push(request.id);
         Some(request)
@@ -172,7 +221,9 @@ impl Fetch {
         let is_erased =
             piece.iter().flat_map(|it| &it.frames).any(|frame| frame.purged_by() > self.purges_to);
         self.has_met_later_purge |= is_erased;
-        let Some(piece) = piece.filter(|_| !is_erased) else {
+        let floor = piece.as_ref().map(|piece| piece.floors.highest(Keys::default()));
+        self.refused_floor = floor.filter(|floor| *floor > self.floor_max);
+        let Some(piece) = piece.filter(|_| !is_erased && self.refused_floor.is_none()) else {
             asked.ids.retain(|&other| other != id);
             if asked.ids.is_empty() {
                 self.wanted.insert(start, Wanted { end: asked.end, retry: true });
@@ -208,8 +259,18 @@ impl Fetch {
         }
         let is_valid = !positions.is_empty()
             && entries.end <= asked.end
-            && (self.latest_at.is_some() || frames.len() as u64 == self.histories.entries_in(&positions));
-        let Entries { cost, bounds, floors, superseded, log_bytes, undelimited_to, history, .. } = entries;
+            && (self.asked_at().is_some() || frames.len() as u64 == self.histories.entries_in(&positions));
+        let Entries { cost, mut bounds, floors, superseded, log_bytes, undelimited_to, history, .. } =
+            entries;
+        // What the source has dropped of earlier positions is no reason for us to.
+        let floors = floors.as_felt_from(positions.start);
+        if floors == Floors::flat(0) {
+            bounds.deletes_from = Bounds::NONE.deletes_from;
+        }
+        // Only a purge keeps the log from giving the state at any of its positions.
+        if self.is_from_log {
+            bounds.compaction_point = frames.iter().map(Frame::purged_by).max().unwrap_or(0);
+        }
         is_valid.then_some(Piece {
             positions,
             frames,
@@ -220,6 +281,7 @@ impl Fetch {
             log_bytes,
             undelimited_to,
             history,
+            is_from_log: self.is_from_log,
         })
     }
 }

@@ -15,6 +15,7 @@ mod download;
 mod fetch;
 mod history;
 mod index;
+mod keepers;
 mod missing_ranges;
 mod offer;
 mod offers;
@@ -31,6 +32,7 @@ mod wire;
 use bytes::Bytes;
 
 pub use self::backfill::Backfill;
+pub(super) use self::backfill::Unfilled;
 pub use self::catch_up::CatchUp;
 pub(super) use self::offer::Offers;
 pub(super) use self::snapshots::Snapshots;

@@ -40,6 +40,10 @@ impl Store {
     }
 
     pub(super) fn serve_index(&self, position_min: u64, held: LogName) -> Result<Reply> {
+        // An index brings its floors with it, and another peer may have the history that we have dropped.
+        if self.is_history_short() {
+            return Ok(Reply::Unavailable);
+        }
         let mut files = self.files()?;
         if (files.indexed_to() + 1..=self.head().position).contains(&position_min) {
             files = self.write_applied(&mut self.0.committer.lock(), None, true)?;

@@ -36,7 +36,9 @@ pub(super) struct Peers {
     pub held: Held,
     /// The peers whose latest reply had entries.
     helpful: BTreeSet<u32>,
-    /// What the latest of those replies said: enough stores hold the log up to this position.
+    /// The peers that are asked for no entries at present. It never has them all.
+    pub shunned: BTreeSet<u32>,
+    /// What the latest reply with entries said: enough stores hold the log up to this position.
     pub replicated_to: u64,
 }
 
@@ -48,6 +50,7 @@ impl Peers {
             owed: BTreeMap::new(),
             held: Held::default(),
             helpful: BTreeSet::new(),
+            shunned: BTreeSet::new(),
             replicated_to: 0,
         }
     }
@@ -60,21 +63,23 @@ impl Peers {
         self.line.iter().copied()
     }
 
+    fn sources(&self) -> impl Iterator<Item = u32> {
+        self.line().filter(|peer| !self.shunned.contains(peer)).take(SOURCES_MAX)
+    }
+
     pub fn least_busy(&self) -> Option<u32> {
         // While a majority is up, at least half of the peers are, so the sources settle on live ones.
-        let sources = self.line.iter().take(self.line.len().div_ceil(2).min(SOURCES_MAX));
-        sources.copied().min_by_key(|&peer| self.debt(peer))
+        self.sources().take(self.line.len().div_ceil(2)).min_by_key(|&peer| self.debt(peer))
     }
 
     /// An idle peer that has sent useful replies, even if it is not among the usual sources.
     pub fn idle_helper(&self) -> Option<u32> {
-        self.line().take(SOURCES_MAX).find(|peer| self.helpful.contains(peer) && self.is_idle(*peer))
+        self.sources().find(|peer| self.helpful.contains(peer) && self.is_idle(*peer))
     }
 
     /// The peer to send a hedge of this request to.
     pub fn stand_in(&self, id: u64) -> Option<u32> {
-        let others = self.line.iter().take(SOURCES_MAX).filter(|&&peer| peer != self.owed[&id].peer);
-        others.copied().min_by_key(|&peer| self.debt(peer))
+        self.sources().filter(|&peer| peer != self.owed[&id].peer).min_by_key(|&peer| self.debt(peer))
     }
 
     /// How many requests have yet to end.

@@ -150,7 +150,7 @@ impl Store {
         if !more {
             self.write_applied(&mut self.0.committer.lock(), None, false)?;
         }
-        // Our own holes need not be in the tail: we skipped them only because enough stores held them.
+        // The receiver must not wait for our own holes. Enough stores held them once, but their disks may be lost.
         let skipped_to = self.files()?.holes().last().map_or(0, |hole| hole.end - 1);
         let tail_from = replicated_to.max(skipped_to).min(head.position) + 1;
         let (digest, history) = ((!more).then_some(digest), self.lengthen(held, head.position)?);

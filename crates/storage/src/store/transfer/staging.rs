@@ -13,7 +13,6 @@ use std::sync::Arc;
 use super::fetch::{Fetch, Piece};
 use super::wire::Index;
 use crate::budget::{Purpose, Spender};
-use crate::store::Store;
 use crate::store::blocks::{Folder, Frame, Segment, SegmentWriter, kind};
 use crate::store::error::{Error, Result};
 use crate::store::files::{self, Bounds, Files, LogName, Stage, Staged};
@@ -22,6 +21,7 @@ use crate::store::index::{self, Memtable, Run, Version};
 use crate::store::memory::Memory;
 use crate::store::retention::{Floors, Retention};
 use crate::store::rows::RowTable;
+use crate::store::{Keys, Store};
 
 pub(super) struct Staging {
     store: Store,
@@ -119,6 +119,13 @@ impl Staging {
         Fetch::new(positions, Some(position), &self.store.0.limits)
     }
 
+    /// The first position at which all keys could still be read, if nothing more were left out.
+    pub fn floor(&self) -> u64 {
+        let own =
+            if self.stage().positions.start > 1 { self.store.history_start(Keys::default()) } else { 0 };
+        own.max(self.stage().floors.highest(Keys::default()))
+    }
+
     /// Whether the piece's source may have forgotten the delete of a key that we hold.
     pub fn may_lack_deletes(&self, piece: &Piece) -> bool {
         let needed_from = self.stage().deletes_needed_from.unwrap_or(0).max(piece.positions.start);
@@ -187,6 +194,9 @@ impl Staging {
                 let (key, (_, end)) = (frame.key().unwrap_or_default(), piece.superseded[index]);
                 self.memtable.insert_version(key, Version::delete(end));
             }
+        }
+        if piece.is_from_log && self.gap.is_none() {
+            stage.deletes_needed_from = stage.deletes_needed_from.min(Some(piece.positions.start));
         }
         stage.floors = stage.floors.higher(&piece.floors);
         let deletes_from = piece.bounds.deletes_from.max(kept_from).min(piece.positions.end);

@@ -67,6 +67,22 @@ fn a_catch_up_does_not_wait_for_entries_that_its_source_has_skipped_or_trimmed()
 }
 
 #[test]
+fn a_source_does_not_pass_on_its_own_gap_once_too_few_stores_hold_that() {
+    for seed in 0..10 {
+        let mut history = History::new(0);
+        let (go_between, receiver) = (untrimmed(&history), untrimmed(&history));
+        (0..100).for_each(|_| history.append(vec![put(1)]));
+        let whole = untrimmed(&history);
+        Network::new([whole.clone()], 0).run(CatchUp::new(go_between.clone(), vec![0])).unwrap();
+        let mut network = Network::new([go_between, whole], seed);
+        network.replicated_to = 30;
+        network.run(CatchUp::new(receiver.clone(), network.numbers())).unwrap();
+        assert_eq!(receiver.holes(), std::slice::from_ref(&(1..31)));
+        history.check(&receiver).unwrap();
+    }
+}
+
+#[test]
 fn a_catch_up_that_starts_from_nothing_keeps_our_own_log() {
     let mut history = History::new(0);
     let (receiver, source, repaired) = (untrimmed(&history), untrimmed(&history), create(&SimDisk::new()));

@@ -1,6 +1,7 @@
 //! Catch-up and backfill, from peers that move on, trim, lag and die.
 
 mod files;
+mod keepers;
 mod lives;
 mod log;
 mod rounds;

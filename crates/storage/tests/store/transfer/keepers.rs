@@ -1,0 +1,109 @@
+//! The uncompacted history across a catch-up, when a source has dropped it for lack of space.
+
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+
+use quorumline_state::{ClientId, Op, Operation, Request, RequestId, Txn};
+use quorumline_storage::store::Keys;
+
+use super::*;
+
+/// Adds requests that overwrite and delete a few keys, and whose history is to last until a compaction.
+fn write_keeping_history(history: &mut History, count: u64) {
+    for _ in 0..count {
+        let sequence = history.last_slot() + 1;
+        let op = match sequence % 7 {
+            0 => Op::Delete { keys: quorumline_state::Keys::One(key(sequence % 5)), limit: None },
+            _ => Op::put(put(sequence % 5)),
+        };
+        let txn = Txn { compares: Vec::new(), then: vec![op], otherwise: Vec::new() };
+        let operation = Operation::Txn { txn, holding: None, allowance: 0, keeps_history: true };
+        let id = RequestId { client: ClientId { issued_at: 0, nonce: 0 }, sequence };
+        history.push(vec![Request { operation, ..Request::append(id, vec![]) }.encode().1]);
+    }
+}
+
+/// Lets the store's disk be low until it has dropped all history.
+fn impoverish(store: &Store) {
+    let is_low = Arc::new(AtomicBool::new(true));
+    let seen = Arc::clone(&is_low);
+    store
+        .budget()
+        .watch(Box::new(move || Some(if seen.load(Relaxed) { 20 << 20 } else { 1 << 40 })), 20 << 20);
+    (0..10).for_each(|_| maintenance(store).unwrap());
+    is_low.store(false, Relaxed);
+    store.budget().measure();
+    assert_eq!(store.history_start(Keys::default()), store.head().position);
+}
+
+fn assert_has_history_from(first: u64, history: &History, store: &Store) {
+    history.check(store).unwrap();
+    maintenance(store).unwrap();
+    assert_eq!(store.history_start(Keys::default()), first);
+    for at in first..=store.head().position {
+        assert_eq!(list(store, b"", at).unwrap(), Vec::from_iter(history.keys_at(at).into_values()));
+    }
+}
+
+#[test]
+fn a_source_that_has_dropped_only_history_from_before_the_gap_takes_none_of_ours() {
+    let mut history = History::new(0);
+    write_keeping_history(&mut history, 40);
+    let [receiver, poor] = [(); 2].map(|()| follower(&history).1);
+    impoverish(&poor);
+    write_keeping_history(&mut history, 60);
+    history.keep_up(&poor).unwrap();
+    Network::new([poor], 0).run(CatchUp::new(receiver.clone(), vec![0])).unwrap();
+    assert_has_history_from(0, &history, &receiver);
+}
+
+#[test]
+fn history_comes_from_a_source_that_has_kept_it() {
+    for seed in 0..12 {
+        let mut history = History::new(0);
+        write_keeping_history(&mut history, if seed % 3 == 0 { 40 } else { 0 });
+        let receiver = follower(&history).1;
+        write_keeping_history(&mut history, 100);
+        let [poor, keeper] = [(); 2].map(|()| follower(&history).1);
+        impoverish(&poor);
+        let mut network = Network::new([poor.clone(), poor.clone(), poor, keeper], seed);
+        let catch_up = CatchUp::new(receiver.clone(), network.numbers());
+        network.run(if seed % 3 == 1 { catch_up.copying_index() } else { catch_up }).unwrap();
+        assert_has_history_from(0, &history, &receiver);
+    }
+}
+
+#[test]
+fn history_that_no_live_source_has_kept_comes_from_a_log() {
+    for (seed, before) in [(0, 0), (1, 40), (2, 40)] {
+        let mut history = History::new(0);
+        write_keeping_history(&mut history, before);
+        let receiver = follower(&history).1;
+        write_keeping_history(&mut history, 100);
+        let (short, long) =
+            (follower(&history).1, create_with(Limits { retained_bytes: 20_000, ..limits() }));
+        history.keep_up(&long).unwrap();
+        [&short, &long].into_iter().for_each(impoverish);
+        let mut network = Network::new([short.clone(), short, long], seed);
+        network.peers[1] = None;
+        network.run(CatchUp::new(receiver.clone(), network.numbers())).unwrap();
+        assert_has_history_from(0, &history, &receiver);
+    }
+}
+
+#[test]
+fn a_catch_up_ends_with_the_longest_history_that_any_live_source_has() {
+    for seed in 0..6 {
+        let mut history = History::new(0);
+        write_keeping_history(&mut history, 50);
+        let [poorer, poor] = [(); 2].map(|()| follower(&history).1);
+        impoverish(&poor);
+        write_keeping_history(&mut history, 50);
+        [&poorer, &poor].into_iter().for_each(|store| history.keep_up(store).unwrap());
+        impoverish(&poorer);
+        let receiver = create(&SimDisk::new());
+        let mut network = Network::new([poorer.clone(), poorer, poor.clone()], seed);
+        network.peers[1] = None;
+        network.run(CatchUp::new(receiver.clone(), network.numbers()).copying_index()).unwrap();
+        assert_has_history_from(poor.history_start(Keys::default()), &history, &receiver);
+    }
+}
