@@ -7,7 +7,7 @@ use quorumline_client::{Append, Client, Config, Consistency};
 use quorumline_storage::store::BackupContents;
 
 use crate::catching_up::{check_log_alone, with_a_long_gap};
-use crate::harness::{Cluster, Load, eventually, quorumline, refuse, succeed};
+use crate::harness::{Cluster, Flow, Load, Proxy, eventually, quorumline, refuse, succeed};
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_backup_under_load_restores_as_a_new_cluster() {
@@ -236,4 +236,46 @@ async fn a_replica_that_has_dropped_uncompacted_history_is_the_last_choice() {
     let report =
         report_of(cluster.command(["backup", "-e", cluster.address(0)]).arg(cluster.dir().join("short")));
     assert!(report.contains("has dropped old values"), "{report}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_backup_that_is_replaced_during_its_restore_founds_nothing() {
+    let cluster = Cluster::start(1).await;
+    let [old, new, latest, out] = ["old", "new", "latest", "out"].map(|name| cluster.dir().join(name));
+    for file in [&old, &new] {
+        cluster.client().append(Append::new().put("key", "value")).await.unwrap();
+        succeed(cluster.command(["backup"]).arg(file));
+    }
+    // Pipes show when it is opened. The first look and the first member get the old backup, and the others the new one.
+    let second = cluster.dir().join("second");
+    succeed(Command::new("mkfifo").args([&latest, &second]));
+    let path = latest.clone();
+    std::thread::spawn(move || {
+        for next in [second, new] {
+            let mut pipe = fs::File::options().write(true).open(&path).unwrap();
+            fs::rename(next, &path).unwrap();
+            _ = std::io::Write::write_all(&mut pipe, &fs::read(&old).unwrap());
+        }
+    });
+    let mut restore = quorumline(["restore", "--member", "a=a:1,a:2", "--member", "b=b:1,b:2", "--out"]);
+    refuse(restore.arg(&out).arg(&latest), "has been replaced");
+    assert_eq!(fs::read_dir(out).unwrap().count(), 0);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_backup_that_is_killed_leaves_no_file() {
+    let cluster = Cluster::start(1).await;
+    cluster.client().append(Append::new().put("key", vec![0; 1_000_000])).await.unwrap();
+    let (link, folder) = (Proxy::to(cluster.address(0)).await, cluster.dir().join("backups"));
+    link.set(Flow::AnswersFor(200_000));
+    fs::create_dir(&folder).unwrap();
+    let mut backup =
+        cluster.command(["backup", "-e", &link.address]).arg(folder.join("file")).spawn().unwrap();
+    eventually("it writes", async || {
+        let mut open = fs::read_dir(format!("/proc/{}/fd", backup.id())).unwrap().flatten();
+        open.find(|file| fs::read_link(file.path()).is_ok_and(|path| path.starts_with(&folder)))
+    })
+    .await;
+    backup.kill().and_then(|()| backup.wait()).unwrap();
+    assert_eq!(fs::read_dir(folder).unwrap().count(), 0);
 }

@@ -12,6 +12,7 @@ mod past;
 mod purges;
 mod rollbacks;
 mod streams;
+mod times;
 mod uploads;
 mod whole_requests;
 

@@ -15,6 +15,7 @@ use super::key_range::Keys;
 use super::limits::{COUNTED_KEYS_MAX, EXCERPT_KEYS_MAX, LISTED_KEYS_MAX, ORDERED_KEYS_MAX};
 use super::memory::Memory;
 use super::read::Filling;
+use super::retention::Reader;
 use super::{Page, Store};
 
 /// A key's latest entry as of `position`.
@@ -134,10 +135,8 @@ impl Store {
         self.watch_read(|| {
             let at = self.memory()?.readable(query.keys, query.at)?;
             let page = self.fill(query, at, has_time)?;
-            if page.more {
-                self.0.listings.lock().handle_page(at);
-            } else if query.at.is_some() {
-                self.0.listings.lock().handle_last_page(at);
+            if page.more || query.at.is_some() {
+                self.0.listings.lock().handle_page(at, Reader::of(Reader::Range, query.keys), page.more);
             }
             Ok(page)
         })
@@ -213,7 +212,7 @@ impl Store {
             for position in doubtful {
                 count += u64::from(self.frame(&files, position)?.purged_by() == 0);
             }
-            self.0.listings.lock().handle_page(at);
+            self.0.listings.lock().handle_page(at, Reader::of(Reader::Count, keys), next.is_some());
             Ok((count, next))
         })
     }

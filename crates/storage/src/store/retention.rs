@@ -9,7 +9,7 @@
 //! | A *snapshot*: the one position of a listing or a catch-up that the compaction point has passed | all | the store that serves it | nothing |
 
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use bytes::Bytes;
@@ -149,12 +149,32 @@ impl Retention {
     }
 }
 
+/// Tells apart the readers at one position, so that the end of one is not taken for another's.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Reader {
+    /// With a checksum of the range's end, which all its pages share.
+    Range(u32),
+    Count(u32),
+    Scan,
+    CatchUp,
+    Hold,
+}
+
+impl Reader {
+    pub fn of(kind: fn(u32) -> Self, keys: Keys) -> Self {
+        kind(crc32c::crc32c(keys.end.unwrap_or_default()))
+    }
+}
+
 /// The positions that listings, and peers' catch-ups, have lately read at.
 #[derive(Default)]
-pub(super) struct Listings(BTreeMap<u64, Listing>);
+pub(super) struct Listings(BTreeMap<(u64, Reader), Listing>);
 
 #[derive(Clone, Copy, Default)]
 struct Listing {
+    /// Whether its latest page has left more to read. If not, it is remembered only because a like reader may be at its position.
+    is_open: bool,
+    /// How many pages have left more.
     pages: u64,
     /// Since its last page, counted in early ones.
     idle_checkpoints: u32,
@@ -162,22 +182,28 @@ struct Listing {
     first_store_bytes: Option<u64>,
 }
 
+impl Listing {
+    /// The longest open listings rank highest, since they have the most to lose.
+    fn rank(&self) -> (bool, u64) {
+        (self.is_open, self.pages)
+    }
+}
+
 impl Listings {
-    pub fn handle_page(&mut self, at: u64) {
+    pub fn handle_page(&mut self, at: u64, reader: Reader, more: bool) {
         // Many short reads of the past must not crowd a long listing out.
         if self.0.len() >= LISTINGS_MAX {
-            let mut pages = Vec::from_iter(self.0.values().map(|listing| listing.pages));
-            let median = *pages.select_nth_unstable(LISTINGS_MAX / 2).1;
-            self.0.retain(|_, listing| listing.pages > median);
+            let mut ranks = Vec::from_iter(self.0.values().map(Listing::rank));
+            let median = *ranks.select_nth_unstable(LISTINGS_MAX / 2).1;
+            self.0.retain(|_, listing| listing.rank() > median);
         }
-        let listing = self.0.entry(at).or_default();
-        *listing = Listing { pages: listing.pages + 1, idle_checkpoints: 0, ..*listing };
-    }
-
-    /// A listing that has ended must not keep a running one from a snapshot. Another reader may still be at its position.
-    pub fn handle_last_page(&mut self, at: u64) {
-        self.handle_page(at);
-        self.0.entry(at).and_modify(|listing| listing.pages = 1);
+        let listing = self.0.entry((at, reader)).or_default();
+        *listing = Listing {
+            is_open: more,
+            pages: listing.pages + u64::from(more),
+            idle_checkpoints: 0,
+            ..*listing
+        };
     }
 
     /// Forgets those that have been idle for too long. A checkpoint `is_early` if the amount written has caused it.
@@ -189,12 +215,16 @@ impl Listings {
         });
     }
 
-    /// Which of the positions that `old` can still read are to stay readable below `compaction_point`. The longest listings win, since
-    /// they have the most to lose. What snapshots keep ends up in the compacted segments, which now have `compacted_bytes`.
+    /// Which of the positions that `old` can still read are to stay readable below `compaction_point`. What snapshots keep ends up
+    /// in the compacted segments, which now have `compacted_bytes`.
     pub fn snapshots(&self, old: &Retention, compaction_point: u64, compacted_bytes: u64) -> Vec<u64> {
-        let mut passed: Vec<_> =
-            self.0.range(..compaction_point).filter(|(at, _)| old.can_read(Keys::default(), **at)).collect();
-        passed.sort_by_key(|(_, listing)| Reverse(listing.pages));
+        let all = self.0.iter().map(|((at, _), listing)| (at, listing));
+        let mut passed = Vec::from_iter(
+            all.filter(|(at, _)| **at < compaction_point && old.can_read(Keys::default(), **at)),
+        );
+        passed.sort_by_key(|(_, listing)| Reverse(listing.rank()));
+        let mut seen = BTreeSet::new();
+        passed.retain(|(at, _)| seen.insert(*at));
         let (longest, others) = passed.split_at(passed.len().min(SNAPSHOTS_MIN));
         let cheap = others.iter().filter(|(_, it)| Some(compacted_bytes / 3 * 2) <= it.first_store_bytes);
         let mut snapshots =
@@ -266,8 +296,8 @@ mod tests {
     fn a_long_listing_gets_a_snapshot_among_any_number_of_short_ones() {
         let mut listings = Listings::default();
         for at in 1..100_000 {
-            listings.handle_page(at);
-            listings.handle_page(at.min(50_000));
+            listings.handle_page(at, Reader::Scan, true);
+            listings.handle_page(at.min(50_000), Reader::Scan, true);
         }
         assert!(listings.snapshots(&Retention::everything(), 100_000, 0).contains(&50_000));
         assert!(listings.0.len() <= LISTINGS_MAX);
@@ -276,7 +306,7 @@ mod tests {
     #[test]
     fn many_listings_keep_their_snapshots_until_the_store_has_grown_by_half() {
         let mut listings = Listings::default();
-        (1..100).for_each(|at| listings.handle_page(at));
+        (1..100).for_each(|at| listings.handle_page(at, Reader::Scan, true));
         listings.handle_checkpoint(2, false, 1000);
         listings.handle_checkpoint(2, false, 2000);
         let count =
@@ -288,10 +318,10 @@ mod tests {
     fn a_running_listing_outlasts_longer_ones_that_have_ended_and_many_early_checkpoints() {
         let mut listings = Listings::default();
         for at in 1..100 {
-            (0..10).for_each(|_| listings.handle_page(at));
-            listings.handle_last_page(at);
+            (0..10).for_each(|_| listings.handle_page(at, Reader::Scan, true));
+            listings.handle_page(at, Reader::Scan, false);
         }
-        (0..2).for_each(|_| listings.handle_page(100));
+        (0..2).for_each(|_| listings.handle_page(100, Reader::Scan, true));
         (0..300).for_each(|_| listings.handle_checkpoint(30, true, 0));
         assert!(listings.snapshots(&Retention::everything(), 101, 0).contains(&100));
         listings.handle_checkpoint(30, true, 0);

@@ -13,6 +13,7 @@ use super::key_range::Keys;
 use super::maintenance::RetentionFilter;
 use super::memory::Memory;
 use super::read::{Density, Filling};
+use super::retention::Reader;
 use super::{Page, Store};
 
 /// How many of the store's bytes are sampled to choose the order.
@@ -96,7 +97,7 @@ impl Store {
         self.watch_read(|| {
             let scan = scan.resumed(&*self.memory()?)?;
             let (Scan { after, first_at, at, .. }, files) = (scan, self.files()?);
-            self.0.listings.lock().handle_page(at);
+            self.0.listings.lock().handle_page(at, Reader::Scan, true);
             let retention_filter = RetentionFilter::new(self, &files.retention, 0)?;
             let (mut filling, mut next, mut scanned) = (Filling::new(at, count_max, bytes_max), after + 1, 0);
             while next <= at && !filling.page.more {
@@ -125,6 +126,10 @@ impl Store {
             }
             let scan = Scan { after: next - 1, ..scan };
             page.more |= scan.should_go_on(&memory) && scan.moved_on(&memory).is_some();
+            drop(memory);
+            if !page.more {
+                self.0.listings.lock().handle_page(at, Reader::Scan, false);
+            }
             Ok((page, scan))
         })
     }

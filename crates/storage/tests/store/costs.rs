@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use quorumline_state::{Entry, Meta};
 use quorumline_storage::store::{CatchUp, Limits, Store};
 
 use crate::network::Network;
@@ -72,6 +73,32 @@ fn a_scrub_reads_everything_once_a_pass_and_a_mebibyte_a_call() {
         assert_eq!((ends, calls.count(Read, "index")), (vec![false, false, false, false, true], 3));
         assert!((9 * MIB / 2..5 * MIB).contains(&calls.bytes(Read, "")));
     }
+}
+
+#[test]
+fn a_scrub_ends_its_pass_although_files_come_faster_than_it_reads() {
+    let (_, store) = Spy::create(Limits { segment_bytes: 1, ..roomy() });
+    let step = |_| {
+        put(&store, 0..12, MIB / 8);
+        store.checkpoint().and_then(|_| store.scrub()).unwrap()
+    };
+    assert!((0..4).any(step));
+}
+
+#[test]
+fn purges_on_a_quiet_log_leave_few_segments_and_all_its_entries() {
+    let (spy, store) = Spy::create(roomy());
+    for purge in (2..=400).step_by(2) {
+        put(&store, [0], 100);
+        let meta = Some(Meta { revision: purge, purged_by: purge, ..Meta::default() });
+        let delete = Entry { value: None, meta, ..entry(purge, 0, 100) };
+        store.extend(&[], &[delete], purge, Default::default()).unwrap();
+        maintenance(&store).unwrap();
+        assert!(spy.files("").len() < 30, "{:?}", spy.files(""));
+    }
+    let log = Store::open(Arc::new(spy), roomy()).unwrap().read(1, usize::MAX, usize::MAX).unwrap().entries;
+    let expected = (1..=400u64).map(|position| (position, position.next_multiple_of(2)));
+    assert!(log.iter().map(|entry| (entry.position, entry.purged_by())).eq(expected));
 }
 
 #[test]

@@ -273,6 +273,28 @@ fn a_listing_in_use_outlasts_the_log_and_keeps_only_what_it_needs() {
 }
 
 #[test]
+fn reads_that_have_ended_take_no_snapshot_from_an_open_listing() {
+    let reads: [fn(&Store); 3] = [
+        |store| _ = store.count(Keys::default(), store.head().position).unwrap(),
+        |store| _ = range(store, Keys { start: b"", end: Some(b"1") }, store.head().position, true).unwrap(),
+        |store| assert!(!store.list_by_position(|_| true, Default::default(), 99, 99_999).unwrap().0.more),
+    ];
+    for read in reads {
+        let (_, store) = Spy::create(Limits { retained_bytes: 80_000, ..plain::roomy() });
+        plain::put(&store, 0..10, 100);
+        let others_read = || (0..80).for_each(|_| (plain::put(&store, [0], 100), read(&store)).1);
+        others_read();
+        let page = store.list(b"00", None, None, 1, 999).unwrap();
+        read(&store);
+        others_read();
+        plain::put(&store, [0; 30], 1000);
+        (0..3).for_each(|_| maintenance(&store).unwrap());
+        assert!(store.history_start(Keys::default()) > page.position + 80);
+        store.list(b"00", page.last_key.as_deref(), Some(page.position), 1, 999).unwrap();
+    }
+}
+
+#[test]
 fn an_old_value_stays_until_later_requests_have_replaced_the_whole_window() {
     // The window has 10,000 bytes, and each replaced value counts for about 1,100.
     let limits = Limits { retained_bytes: 80_000, ..plain::roomy() };

@@ -80,16 +80,30 @@ impl Files {
         self.runs.iter().map(index::Run::bytes).sum::<u64>() > 2 * entry_bytes.sum::<u64>()
     }
 
-    /// Two adjacent small segments to join. Joining only those of similar size copies each byte a logarithmic number of
-    /// times. The result stays small, since it needs space beside its inputs.
+    /// Two small compacted segments to join. The result stays small, since it needs space beside its inputs.
     fn small_neighbours(&self, limits: &Limits) -> Option<&[Arc<Segment>]> {
         let compacted_bytes: u64 = self.compacted.iter().map(|segment| segment.extent.file_bytes()).sum();
         let bytes_max = (compacted_bytes / 32).max(limits.segment_bytes).min(limits.compacted_bytes / 4);
-        self.compacted.windows(2).find(|pair| {
-            let [older, newer] = [0, 1].map(|index| pair[index].extent.file_bytes());
-            pair[0].end() == pair[1].start() && older.max(newer) < bytes_max && older <= 2 * newer
-        })
+        self.compacted.windows(2).find(|pair| are_worth_joining(pair, bytes_max))
     }
+
+    /// The same for the log, whose open segment a purge or a transfer seals however small it is. Each takes a descriptor.
+    fn small_neighbours_in_log(&self, limits: &Limits) -> Option<&[Arc<Segment>]> {
+        let can_join = |segment: &Arc<Segment>| {
+            segment.is_sealed()
+                && segment.start() >= self.bounds.first
+                && files::covering(&self.compacted, segment.start()).is_none()
+        };
+        self.log
+            .windows(2)
+            .find(|pair| are_worth_joining(pair, limits.segment_bytes / 8) && pair.iter().all(can_join))
+    }
+}
+
+/// Joining only segments of similar size copies each byte a logarithmic number of times.
+fn are_worth_joining(pair: &[Arc<Segment>], bytes_max: u64) -> bool {
+    let [older, newer] = [0, 1].map(|index| pair[index].extent.file_bytes());
+    pair[0].end() == pair[1].start() && older.max(newer) < bytes_max && older <= 2 * newer
 }
 
 impl Store {
@@ -150,6 +164,7 @@ impl Store {
             let deletes_from = segment.end().min(files.bounds.compaction_point + 1);
             Some(self.rewrite(std::slice::from_ref(segment), files, deletes_from))
         })? || self.attempt(|files| Some(self.rewrite(files.small_neighbours(limits)?, files, 0)))?
+            || self.attempt(|files| Some(self.join_in_log(files.small_neighbours_in_log(limits)?)))?
             || self.attempt(|files| {
                 let segment = self.survey(files, surveys).transpose()?;
                 Some(segment.and_then(|segment| self.rewrite(&[segment], files, 0)))
@@ -212,6 +227,18 @@ impl Store {
             let start = files.compacted.iter().position(|other| Arc::ptr_eq(other, &segments[0]))?;
             files.bounds.deletes_from = files.bounds.deletes_from.max(deletes_from);
             files.compacted.splice(start..start + segments.len(), [compacted]);
+            Some(())
+        })
+    }
+
+    fn join_in_log(&self, pair: &[Arc<Segment>]) -> Result<()> {
+        let (folder, seek_interval_bytes) = (self.maintenance_folder(), self.0.limits.seek_interval_bytes);
+        let mut joined = SegmentWriter::create(&folder, kind::LOG, pair[0].start(), seek_interval_bytes)?;
+        pair.iter().flat_map(|segment| segment.frames()).try_for_each(|frame| joined.push(&frame?))?;
+        let joined = joined.seal(pair[1].end())?;
+        self.replace_inputs(|files| {
+            let start = files.log.iter().position(|other| Arc::ptr_eq(other, &pair[0]))?;
+            files.log.splice(start..start + 2, [joined]);
             Some(())
         })
     }

@@ -11,12 +11,14 @@ impl Store {
         self.watch(|| {
             let scrubbed = &mut *self.0.scrubbed.lock();
             let files = self.files()?;
-            let mut ahead: Vec<_> = files.all().filter(|(file, _)| file.number >= scrubbed.number).collect();
+            let newest = files.all().map(|(file, _)| file.number).max().unwrap_or(0);
+            let left = scrubbed.number..=*scrubbed.last_number.get_or_insert(newest);
+            let mut ahead: Vec<_> = files.all().filter(|(file, _)| left.contains(&file.number)).collect();
             ahead.sort_by_key(|(file, _)| file.number);
             let mut verified = 0;
             for (file, length) in ahead {
                 if file.number != scrubbed.number {
-                    *scrubbed = Scrubbed { number: file.number, offset: 0 };
+                    (scrubbed.number, scrubbed.offset) = (file.number, 0);
                 }
                 for block in file.blocks(scrubbed.offset..length) {
                     let bytes = block?.bytes().len() as u64;

@@ -48,4 +48,6 @@ pub(in crate::store) struct Pass {
 pub(in crate::store) struct Scrubbed {
     pub number: u64,
     pub offset: u64,
+    /// That of the newest file when the pass began. Later files wait for the next, since they may come faster than it reads.
+    pub last_number: Option<u64>,
 }

@@ -8,9 +8,10 @@
 //! overtaken, or that remains when another source is idle, is therefore *hedged*: sent to that source too. A hedge
 //! wastes bandwidth, so an idle source that has proved useful gets new work first.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
+use bytes::Bytes;
 use quorumline_state::Histories;
 
 use super::Request;
@@ -79,7 +80,9 @@ pub(super) struct Fetch {
     pub histories: Histories,
     /// A reply is of no use if a purge beyond this position has erased a value in it. The slots between may read that value.
     pub purges_to: u64,
-    pub has_met_later_purge: bool,
+    /// The key and position of each purge beyond `noted_purges_after` that has erased a value which was given out.
+    pub later_purges: BTreeSet<(Bytes, u64)>,
+    pub noted_purges_after: u64,
     wanted: BTreeMap<u64, Wanted>,
     asked: BTreeMap<u64, Asked>,
     received: BTreeMap<u64, Piece>,
@@ -105,7 +108,8 @@ impl Fetch {
             refused_floor: None,
             histories: Histories::default(),
             purges_to: u64::MAX,
-            has_met_later_purge: false,
+            later_purges: BTreeSet::new(),
+            noted_purges_after: u64::MAX,
             asked: BTreeMap::new(),
             received: BTreeMap::new(),
             stride: (limits.reply_bytes / 2048).max(2),
@@ -220,7 +224,6 @@ impl Fetch {
         };
         let is_erased =
             piece.iter().flat_map(|it| &it.frames).any(|frame| frame.purged_by() > self.purges_to);
-        self.has_met_later_purge |= is_erased;
         let floor = piece.as_ref().map(|piece| piece.floors.highest(Keys::default()));
         self.refused_floor = floor.filter(|floor| *floor > self.floor_max);
         let Some(piece) = piece.filter(|_| !is_erased && self.refused_floor.is_none()) else {
@@ -246,6 +249,10 @@ impl Fetch {
     pub fn poll_piece(&mut self) -> Option<Piece> {
         let piece = self.received.remove(&self.left.start)?;
         self.left.start = piece.positions.end;
+        for frame in piece.frames.iter().filter(|frame| frame.purged_by() > self.noted_purges_after) {
+            self.later_purges
+                .insert((Bytes::copy_from_slice(frame.key().unwrap_or_default()), frame.purged_by()));
+        }
         Some(piece)
     }
 

@@ -26,6 +26,10 @@ pub(super) struct Response {
     pub reply: Reply,
     /// What the peer made of our history, if it answered.
     pub shown: Option<Shown>,
+    /// It sent entries, but another reply has lengthened the history that they were asked for.
+    pub is_outrun: bool,
+    /// Its log is shorter than that history, and has grown since it last said so.
+    pub is_gaining: bool,
 }
 
 pub(super) struct Peers {
@@ -36,6 +40,8 @@ pub(super) struct Peers {
     pub held: Held,
     /// The peers whose latest reply had entries.
     helpful: BTreeSet<u32>,
+    /// How far each peer's log has reached while it was shorter than our history.
+    reached: BTreeMap<u32, u64>,
     /// The peers that are asked for no entries at present. It never has them all.
     pub shunned: BTreeSet<u32>,
     /// What the latest reply with entries said: enough stores hold the log up to this position.
@@ -50,6 +56,7 @@ impl Peers {
             owed: BTreeMap::new(),
             held: Held::default(),
             helpful: BTreeSet::new(),
+            reached: BTreeMap::new(),
             shunned: BTreeSet::new(),
             replicated_to: 0,
         }
@@ -126,6 +133,10 @@ impl Peers {
         let Owed { peer, named, .. } = self.owed.remove(&id)?;
         let answer = response.and_then(wire::decode::<(Reply, Shown)>).zip(named);
         let shown = answer.as_ref().map(|((_, shown), _)| *shown);
+        let has_entries =
+            matches!(&answer, Some(((reply @ Reply::Entries(_), Shown::Same), _)) if reply.is_in_range());
+        let is_gaining =
+            matches!(shown, Some(Shown::Shorter(theirs)) if self.note_reached(peer, theirs.position));
         let reply = answer.and_then(|((reply, shown), named)| {
             (reply.is_in_range() && self.held.admit(named, shown, &reply, is_ours)).then_some(reply)
         });
@@ -135,7 +146,14 @@ impl Peers {
         } else {
             self.helpful.remove(&peer);
         }
-        Some(Response { peer, reply: reply.unwrap_or(Reply::Unavailable), shown })
+        let is_outrun = has_entries && reply.is_none();
+        Some(Response { peer, reply: reply.unwrap_or(Reply::Unavailable), shown, is_outrun, is_gaining })
+    }
+
+    /// Says whether that is further than before.
+    fn note_reached(&mut self, peer: u32, position: u64) -> bool {
+        let reached = self.reached.entry(peer).or_insert(position);
+        position > std::mem::replace(reached, position.max(*reached))
     }
 
     /// Nothing that was received is kept, so any history will do.

@@ -12,7 +12,7 @@ use crate::store::error::{ReadError, Result};
 use crate::store::files::{Files, LogName};
 use crate::store::maintenance::RetentionFilter;
 use crate::store::read::Density;
-use crate::store::retention::{Floors, Retention};
+use crate::store::retention::{Floors, Reader, Retention};
 use crate::store::undo::PastRows;
 use crate::store::{Head, Keys, Store, rows};
 
@@ -145,6 +145,7 @@ impl Store {
                 }
             };
         drop((snapshots, table, files));
+        self.0.listings.lock().handle_page(head.position, Reader::CatchUp, true);
         // Make the head durable first. The receiver will drop the slots before it, so if we crashed back to an earlier
         // head, the entries in between could be on no disk.
         if !more {
@@ -160,7 +161,7 @@ impl Store {
     /// What a catch-up to this position is to get.
     fn retention_for(&self, at: u64, lacks_space: bool) -> Result<Retention> {
         // A round is of no use unless its head stays readable, so it counts as a listing.
-        self.0.listings.lock().handle_page(at);
+        self.0.listings.lock().handle_page(at, Reader::CatchUp, true);
         let files = self.files()?;
         let floors = files
             .retention
@@ -228,7 +229,13 @@ impl Store {
             }
         };
         let undelimited_to = if positions.start <= files.undelimited_to { files.undelimited_to } else { 0 };
-        let history = self.lengthen(held, latest_at.map_or(end - 1, |at| at.max(bounds.compaction_point)))?;
+        // Replies that name different histories exclude each other, so name no more of the log than this one depends on.
+        let depends_on = match latest_at {
+            None => end - 1,
+            Some(at) if files.retention.can_read(Keys::default(), at) => at.max(last_purge),
+            Some(at) => at.max(bounds.compaction_point),
+        };
+        let history = self.lengthen(held, depends_on)?;
         Ok(Reply::Entries(Entries {
             end,
             cost,

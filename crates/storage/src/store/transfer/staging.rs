@@ -119,6 +119,11 @@ impl Staging {
         Fetch::new(positions, Some(position), &self.store.0.limits)
     }
 
+    /// Call it if the last [`Self::aim_for`] is not fetched to its end.
+    pub fn cut_short(&mut self) -> Result<()> {
+        if self.gap.is_some() { self.seal() } else { Ok(()) }
+    }
+
     /// The first position at which all keys could still be read, if nothing more were left out.
     pub fn floor(&self) -> u64 {
         let own =

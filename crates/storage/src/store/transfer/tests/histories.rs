@@ -278,3 +278,51 @@ fn a_store_from_before_the_epochs_that_are_remembered_keeps_the_entries_that_onl
     assert!(read(&source).is_none());
     assert!(read(&receiver) == read(&lost), "acknowledged entries are on no disk");
 }
+
+/// The source's bounds rise between any two replies, and several requests are under way. A pause makes it give up the head.
+#[test]
+fn a_round_goes_on_after_its_source_has_trimmed_past_its_head() {
+    for pause in [0, 30] {
+        let source =
+            store_with(Limits { compaction_point_checkpoints: 20, segment_bytes: 1, ..Limits::tiny() }, 0);
+        go_on(&source, 0, 1..1001);
+        let overwrite = || {
+            let position = source.head().position + 1;
+            let epoch = Epoch { first: position, name: 1 << 32 | position };
+            source.extend(&[epoch], &[Entry { position, ..entry(1) }], position, Bytes::new()).unwrap();
+            source.checkpoint().unwrap();
+            while source.maintain().unwrap() {}
+        };
+        let mut catch_up = CatchUp::new(store(0), vec![0]);
+        step(&mut catch_up, &source);
+        (0..pause).for_each(|_| overwrite());
+        let mut open = std::collections::VecDeque::new();
+        while catch_up.progress().positions_done < 1000 {
+            open.extend(std::iter::from_fn(|| catch_up.poll_request()));
+            let request = open.pop_front().unwrap();
+            catch_up.handle_response(request.id, Some(source.serve(&request.bytes, u64::MAX))).unwrap();
+            overwrite();
+        }
+        let received_bytes = catch_up.progress().received_bytes;
+        assert!(received_bytes < 2 * 1000 * 64, "{received_bytes} after a pause of {pause}");
+    }
+}
+
+#[test]
+fn a_catch_up_keeps_what_it_has_while_its_new_source_gains_on_its_head() {
+    let [ahead, behind] = [(); 2].map(|()| store(0));
+    go_on(&ahead, 0, 1..201);
+    go_on(&behind, 0, 1..181);
+    let receiver = store(0);
+    let mut catch_up = CatchUp::new(receiver.clone(), vec![0]);
+    while catch_up.progress().positions_done < 100 {
+        step(&mut catch_up, &ahead);
+    }
+    for position in 181..201 {
+        (0..20).for_each(|_| drop(step(&mut catch_up, &behind)));
+        assert!(!catch_up.is_done() && catch_up.progress().positions_done >= 100);
+        go_on(&behind, 0, position..position + 1);
+    }
+    finish(&mut catch_up, &behind);
+    assert_same(&receiver, &ahead);
+}

@@ -6,9 +6,13 @@ use super::*;
 
 /// Purges the key of entry 3, which is still its latest.
 fn purge(store: &Store) {
+    purge_key_of(store, 3);
+}
+
+fn purge_key_of(store: &Store, put: u64) {
     let position = store.head().position + 1;
     let meta = Some(Meta { revision: position, purged_by: position, ..Meta::default() });
-    let delete = Entry { position, value: None, meta, ..entry(3) };
+    let delete = Entry { position, value: None, meta, ..entry(put) };
     store.extend(&[], &[delete], position, Bytes::new()).unwrap();
     store.checkpoint().unwrap();
     while store.maintain().unwrap() {}
@@ -50,4 +54,45 @@ fn a_backfill_waits_until_its_store_has_written_the_purge() {
     purge(&receiver);
     finish(&mut backfill, &source);
     assert_eq!(receiver.read(3, 1, 0).unwrap().entries, [entry(3).erased_by(13)]);
+}
+
+#[test]
+fn purges_that_keep_meeting_the_tail_cost_a_catch_up_none_of_its_work() {
+    let (source, receiver) = (store(400), store(0));
+    let (mut catch_up, mut secret) = (CatchUp::new(receiver.clone(), vec![0]), 400);
+    for step in 1.. {
+        assert!(catch_up.progress().received_bytes < 4 * 400 * 64, "it fetches the same again and again");
+        if step % 40 == 0 {
+            purge_key_of(&source, secret);
+            secret = source.head().position + 1;
+            grow(&source, secret);
+        }
+        step_at(&mut catch_up, &source, 0);
+        if catch_up.is_done() {
+            break;
+        }
+    }
+    while receiver.maintain().unwrap() {}
+    let log = |store: &Store| store.read(1, usize::MAX, usize::MAX).unwrap();
+    assert!(log(&receiver) == log(&source));
+}
+
+#[test]
+fn a_value_that_only_a_copy_of_the_cluster_has_purged_is_not_erased() {
+    for steps in 1..12 {
+        let (original, copy, receiver) = (store(12), store(12), store(0));
+        let mut catch_up = CatchUp::new(receiver.clone(), vec![0]);
+        let mut erased = false;
+        for step in 0..1000 {
+            if step == steps {
+                purge(&copy);
+                grow(&original, 14);
+            }
+            let Some(request) = catch_up.poll_request() else { break };
+            let has_it = matches!(ask_of(&request), Ask::Entries { positions, latest_at: None } if positions.contains(&3));
+            let source = if has_it && !std::mem::replace(&mut erased, true) { &copy } else { &original };
+            catch_up.handle_response(request.id, Some(source.serve(&request.bytes, 0))).unwrap();
+        }
+        assert_eq!(receiver.read(3, 1, 0).unwrap().entries, [entry(3)]);
+    }
 }
