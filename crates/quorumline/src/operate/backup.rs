@@ -14,10 +14,10 @@ use quorumline_api::{BackupRequest, StatusRequest, StatusResponse};
 use quorumline_client::Client;
 use quorumline_storage::disk::make_durable;
 use quorumline_storage::store::BackupContents;
-use tempfile::NamedTempFile;
 use tokio::task::JoinSet;
 
 use super::backup_key::{KeyArgument, Keys, Sink, open};
+use super::draft::Draft;
 use super::remote::Remote;
 use crate::client::Target;
 
@@ -138,12 +138,11 @@ async fn save(
     bytes: &mut u64,
     file: &Path,
 ) -> Result<BackupContents> {
-    let folder = file.parent().filter(|folder| *folder != Path::new("")).unwrap_or(Path::new("."));
-    let mut draft = NamedTempFile::new_in(folder)?;
-    download(remote, request, keys, bytes, &mut draft).await?;
-    draft.as_file().sync_all()?;
+    let draft = Draft::of(file)?;
+    download(remote, request, keys, bytes, draft.file()).await?;
+    draft.file().sync_all()?;
     let contents = verify(draft.reopen()?, keys)?;
-    draft.persist_noclobber(file).map_err(io::Error::from)?;
+    draft.name(file)?;
     make_durable(file)?;
     Ok(contents)
 }

@@ -1,6 +1,7 @@
 //! `quorumline init` and `quorumline restore`, which differ only in what the log begins with.
 
 use std::fs::File;
+use std::io::{self, Read};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, UNIX_EPOCH};
 
@@ -86,13 +87,40 @@ pub fn restore(arguments: &Restore) -> Result<()> {
     let cannot_restore = || format!("cannot restore {}", path.display());
     let keys = key.load()?;
     let open = || backup_key::open(File::open(path)?, keys.as_ref());
-    let contents = open().and_then(|plain| Ok(BackupContents::read(plain)?)).with_context(cannot_restore)?;
+    let mut start = Vec::new();
+    let contents = open()
+        .and_then(|plain| Ok(BackupContents::read(Recorded(plain, &mut start))?))
+        .with_context(cannot_restore)?;
+    // The file is read again for each member. Its start has the manifest, and its last checksum ties the rest to that.
+    let open_same = || {
+        let (mut plain, mut again) = (open()?, Vec::new());
+        plain.by_ref().take(start.len() as u64).read_to_end(&mut again)?;
+        anyhow::ensure!(
+            again == start,
+            "it has been replaced since the restore began: restore from a file that does not change"
+        );
+        Ok(Box::new(io::Cursor::new(again).chain(plain)) as Box<dyn Read>)
+    };
     let backup =
-        Backup::new(path, &open, contents.position, UNIX_EPOCH.elapsed().unwrap_or_default(), *chosen)?;
-    run(cluster, Some(Backup { hold_leases_ms, ..backup }), keep_authority.as_deref())
+        Backup::new(path, &open_same, contents.position, UNIX_EPOCH.elapsed().unwrap_or_default(), *chosen)?;
+    run(cluster, Some((Backup { hold_leases_ms, ..backup }, contents)), keep_authority.as_deref())
 }
 
-pub fn run(arguments: &Arguments, backup: Option<Backup>, kept: Option<&Path>) -> Result<()> {
+/// Keeps a copy of what is read.
+struct Recorded<'a>(Box<dyn Read>, &'a mut Vec<u8>);
+
+impl Read for Recorded<'_> {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        self.0.read(buffer).inspect(|count| self.1.extend(&buffer[..*count]))
+    }
+}
+
+pub fn run(
+    arguments: &Arguments,
+    backup: Option<(Backup, BackupContents)>,
+    kept: Option<&Path>,
+) -> Result<()> {
+    let (backup, contents) = backup.unzip();
     let Arguments { out, members, name, open, hosts, lifetime, authority } = arguments;
     let issuer =
         kept.map(Issuer::KeptFrom).or(authority.as_deref().map(Issuer::Supplied)).unwrap_or_default();
@@ -102,8 +130,8 @@ pub fn run(arguments: &Arguments, backup: Option<Backup>, kept: Option<&Path>) -
     let folder =
         ClusterFolder::found(out, &Founding { name, members: &members, open: *open, backup, issuing })?;
 
-    if let Some(Backup { open, first_position, hold_leases_ms, .. }) = backup {
-        report(BackupContents::read(open()?)?);
+    if let Some((Backup { first_position, hold_leases_ms, .. }, contents)) = backup.zip(contents) {
+        report(contents);
         eprintln!(
             "New entries begin at position {first_position}, so that no old position or token is used again."
         );

@@ -4,6 +4,7 @@ mod backup;
 mod backup_key;
 mod certificate;
 mod dev;
+mod draft;
 mod follow;
 mod followers;
 mod found;
