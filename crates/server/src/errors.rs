@@ -90,7 +90,9 @@ pub fn over_share(resource: Resource, share: u64) -> Error {
 
 pub fn unreadable(error: ReadError) -> Error {
     match error {
-        ReadError::Trimmed { first } | ReadError::TrimmedWhereUndelimited { whole: first, .. } => {
+        ReadError::Trimmed { first }
+        | ReadError::Untimed { first }
+        | ReadError::TrimmedWhereUndelimited { whole: first, .. } => {
             Error { first_position: first, ..Error::new(Code::Trimmed, error.to_string()) }
         }
         ReadError::NotBackfilled => Error::new(Code::Unavailable, error.to_string()),

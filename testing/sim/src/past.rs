@@ -36,7 +36,7 @@ fn check_uncompacted(env: &Env, reference: &Reference, store: &Store) -> Result<
     if env.may_have_full_disks() && store.history_start(Keys::default()) > floor {
         return Ok(());
     }
-    assert!(store.position_at_revision(revision)? >= floor);
+    assert!(store.position_at_revision(b"", revision)? >= floor);
     let page = store.read_uncompacted(floor + 1, 200, usize::MAX)?.expect("it begins there");
     let all = Vec::from_iter(
         reference.entries(floor + 1..=page.position).iter().filter(|it| it.key.is_some()).take(201),

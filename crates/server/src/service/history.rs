@@ -7,6 +7,7 @@ use quorumline_storage::store::{Keys, Store};
 
 use super::lacking::{ask_source, mismatch};
 use super::pages::{count_max, to_api_with_meta};
+use super::present::read_present;
 use super::reads::Reads;
 use super::role::staleness_ms;
 use crate::errors::invalid;
@@ -31,7 +32,19 @@ impl Reads {
         let staleness_ms = staleness_ms(&*self.role);
         self.authorize_early(caller, &prefix)?;
 
-        let position = self.role.store().head().position;
+        let as_of = |position, _| self.history_as_of(caller, request.clone(), position);
+        let page = read_present(self.role.store(), as_of).await;
+        self.authorize(caller, &prefix)?;
+        Ok(HistoryResponse { staleness_ms: staleness_ms(), ..page? })
+    }
+
+    /// `position` is the head's.
+    async fn history_as_of(
+        &self,
+        caller: &Caller,
+        request: HistoryRequest,
+        position: u64,
+    ) -> Result<HistoryResponse, Error> {
         let request = HistoryRequest { at_position: request.at_position.or(Some(position)), ..request };
         let mut page = self.history_page(caller, request.clone()).await;
         let may_lack_some = match &page {
@@ -53,8 +66,7 @@ impl Reads {
                 Err(error) => page = page.or(Err(error)),
             }
         }
-        self.authorize(caller, &prefix)?;
-        Ok(HistoryResponse { position, staleness_ms: staleness_ms(), ..page? })
+        Ok(HistoryResponse { position, ..page? })
     }
 
     async fn history_page(&self, caller: &Caller, request: HistoryRequest) -> Result<HistoryResponse, Error> {

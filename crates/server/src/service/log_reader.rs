@@ -2,7 +2,7 @@
 
 use quorumline_api::{Code, Error, ReadRequest, ReadResponse};
 use quorumline_follower::Prefixes;
-use quorumline_storage::store::Store;
+use quorumline_storage::store::{Moment, ReadError, Store};
 
 use super::lacking::{Asked, read_at_source, read_before_store};
 use super::pages::{count_max, read_log};
@@ -29,7 +29,14 @@ pub async fn read_page(
     let prefixes = Prefixes::new([prefix]);
     let read = move |store: &Store| {
         let from = match from_time_ms.checked_sub(1) {
-            Some(before_ms) => store.position_of_prefixes_at(prefixes.as_slice(), before_ms)? + 1,
+            Some(before_ms) => match store.find_time_of_prefixes(prefixes.as_slice(), before_ms)? {
+                Moment::After(position) | Moment::Trimmed(position) => position + 1,
+                // An entry that has been applied since may be too early.
+                Moment::AfterAll(position) => {
+                    return Ok(ReadResponse { position, next: position + 1, ..ReadResponse::default() });
+                }
+                Moment::InHole(_) => return Err(ReadError::NotBackfilled),
+            },
             None => from,
         };
         read_log(store, from, &prefixes, count_max(limit), RESPONSE_BYTES_MAX, with_meta)

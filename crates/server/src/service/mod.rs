@@ -28,6 +28,7 @@ mod pages;
 mod parts;
 mod pipeline;
 mod position;
+mod present;
 mod queries;
 mod reads;
 mod role;

@@ -5,10 +5,11 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use quorumline_api::{Code, Error, QueryRequest, QueryResponse, answer::Response, call::Request};
 use quorumline_follower::Prefixes;
-use quorumline_state::{KeyRange, Machine, Op, Step, Txn};
+use quorumline_state::{KeyRange, Machine, Op, Revisions, Step, Txn};
 use quorumline_storage::store::{Keys, Store};
 
 use super::lacking::ask_source;
+use super::present::read_present;
 use super::reads::Reads;
 use super::role::{staleness_ms, with_machine};
 use super::txn::{Outline, any_expired, evaluate, fetch, translate};
@@ -54,22 +55,22 @@ impl Reads {
             Some(position) if !is_next_page => Some(self.end_of_request(caller, position).await?),
             at_position => at_position,
         };
-        let (position, is_exact) = match at_time_ms {
-            0 => (at_position, true),
-            _ => {
-                let prefixes = prefixes.clone();
-                let find =
-                    move |store: &Store| store.position_of_prefixes_at(prefixes.as_slice(), at_time_ms);
-                // A follower of prefixes does not know the times of the entries that it leaves out.
-                (Some(self.reader.read_for(caller, find).await?), self.role.check_keeps("").is_ok())
+        let (store, txn) = (self.role.store(), Arc::new(txn));
+        let mut response = match (at_position, at_time_ms) {
+            (None, 0) => {
+                let run = |head, Revisions { current, compacted, .. }| {
+                    self.run_query(caller, &outline, &txn, (head, Some(current)), compacted)
+                };
+                read_present(store, run).await
             }
+            (Some(position), _) => Box::pin(self.query_past(caller, &outline, &txn, position)).await,
+            (None, _) => match self.find_time(caller, &txn, prefixes.clone(), at_time_ms).await {
+                Ok(position) => Box::pin(self.query_past(caller, &outline, &txn, position)).await,
+                Err(error) => Err(error),
+            },
         };
-        // A time whose entries are gone resolves to some earlier position. Another reader may have kept that one readable.
-        let gone = (at_time_ms != 0).then(|| self.history_gone(&txn));
-        let mut response = match gone.filter(|gone| position < Some(gone.first_position)) {
-            Some(gone) => Err(gone),
-            None => self.run_query(caller, &outline, txn, position).await,
-        };
+        // A follower of prefixes does not know the times of the entries that it leaves out.
+        let is_exact = at_time_ms == 0 || self.role.check_keeps("").is_ok();
         let source_may_know_more = match &response {
             Ok(found) => found.revision == 0 || !is_exact,
             Err(error) => error.code() == Code::Trimmed,
@@ -118,27 +119,48 @@ impl Reads {
         }
     }
 
+    async fn find_time(
+        &self,
+        caller: &Caller,
+        txn: &Txn,
+        prefixes: Prefixes,
+        time_ms: u64,
+    ) -> Result<u64, Error> {
+        let find =
+            move |store: &Store| Ok(store.find_time_of_prefixes(prefixes.as_slice(), time_ms)?.position());
+        let (position, gone) = (self.reader.read_for(caller, find).await?, self.history_gone(txn));
+        // A time whose entries are gone resolves to some earlier position. Another reader may have kept that one readable.
+        if position < gone.first_position { Err(gone) } else { Ok(position) }
+    }
+
+    async fn query_past(
+        &self,
+        caller: &Caller,
+        outline: &Outline,
+        txn: &Arc<Txn>,
+        position: u64,
+    ) -> Result<QueryResponse, Error> {
+        self.check_has_position(position)?;
+        let compacted = with_machine(self.role.store(), Machine::compacted_revision)?;
+        self.run_query(caller, outline, txn, (position, None), compacted).await
+    }
+
     async fn run_query(
         &self,
         caller: &Caller,
         outline: &Outline,
-        txn: Txn,
-        at_position: Option<u64>,
+        txn: &Arc<Txn>,
+        (position, revision): (u64, Option<u64>),
+        compacted_revision: u64,
     ) -> Result<QueryResponse, Error> {
-        at_position.map_or(Ok(()), |position| self.check_has_position(position))?;
-        let (head, revisions) =
-            with_machine(self.role.store(), |machine| (machine.position(), machine.revisions()))?;
-        let (position, txn) = (at_position.unwrap_or(head), Arc::new(txn));
-        let (steps, current) =
-            self.choose(caller, &txn, position, at_position.is_none().then_some(revisions.current)).await?;
-        check_revisions(&txn, &mut steps.iter(), current, revisions.compacted)
+        let (steps, current) = self.choose(caller, txn, position, revision).await?;
+        check_revisions(txn, &mut steps.iter(), current, compacted_revision)
             .map_err(|error| Error { as_of: position, ..error })?;
         let mut results = outline.results(position, &steps);
         fetch(&self.reader, caller, outline, &mut results, position).await?;
         if any_expired(&results) {
-            return Err(self.history_gone(&txn));
+            return Err(self.history_gone(txn));
         }
-        let compacted_revision = revisions.compacted;
         Ok(QueryResponse {
             txn: Some(results),
             position,

@@ -14,6 +14,7 @@ use super::lease_snapshots::LeaseSnapshots;
 use super::marks::check_marks;
 use super::pages::{NextPage, check_length, converter, count_max, list_keys};
 use super::position::Position;
+use super::present::read_present;
 use super::role::{Role, epochs, staleness_ms, unless_lagging, with_machine, with_summary};
 use super::roster::Roster;
 use super::store_reader::StoreReader;
@@ -164,11 +165,20 @@ impl Reads {
             false => Prefixes::new([&request.prefix]),
         };
         let count_max = count_max(request.limit);
-        let list = move |store: &Store| {
-            list_keys(store, &prefix, page, count_max, RESPONSE_BYTES_MAX, request.with_meta)
+        let list = |page| {
+            let prefix = prefix.clone();
+            let list = move |store: &Store| {
+                list_keys(store, &prefix, page, count_max, RESPONSE_BYTES_MAX, request.with_meta)
+            };
+            self.reader.read_for(caller, list)
         };
-        let (response, staleness_ms) =
-            self.fetch(caller, &request.prefix, self.reader.read_for(caller, list)).await?;
+        let listing = async {
+            match page {
+                None => read_present(self.role.store(), |_, _| list(None)).await,
+                page => list(page).await,
+            }
+        };
+        let (response, staleness_ms) = self.fetch(caller, &request.prefix, listing).await?;
         Ok(ListResponse { staleness_ms: staleness_ms.filter(|_| at_page.is_none()), ..response })
     }
 

@@ -56,7 +56,8 @@ impl Machine {
             Some(retention) => {
                 self.usage.charge(&owner, cost_of(retention), &mut self.dirty);
                 let now = (self.position, self.revisions().time_ms);
-                self.streams.set(prefix, owner, retention, now, &mut self.dirty);
+                let revision = (self.rules() >= Rules::V0_3).then(|| self.revisions().current);
+                self.streams.set(prefix, owner, retention, now, revision, &mut self.dirty);
             }
             None => self.streams.remove(prefix, &mut self.dirty),
         }

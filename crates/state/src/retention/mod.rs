@@ -62,10 +62,12 @@ impl Streams {
         owner: ServiceName,
         retention: Retention,
         now: (u64, u64),
+        revision: Option<u64>,
         dirty: &mut Dirty,
     ) {
         let prefix = Bytes::copy_from_slice(prefix);
-        let stream = self.by_prefix.entry(prefix.clone()).or_insert_with(|| Stream::beginning_at(now));
+        let stream =
+            self.by_prefix.entry(prefix.clone()).or_insert_with(|| Stream::beginning_at(now, revision));
         stream.set(owner, retention);
         stream.trim(&prefix, now.1, dirty);
         dirty.insert(Row::Stream(prefix));
@@ -129,7 +131,7 @@ impl Streams {
     }
 
     pub(crate) fn load(&mut self, prefix: Bytes, page: Option<u64>, value: &[u8]) -> Result<(), Malformed> {
-        let stream = self.by_prefix.entry(prefix).or_insert_with(|| Stream::beginning_at((0, 0)));
+        let stream = self.by_prefix.entry(prefix).or_insert_with(|| Stream::beginning_at((0, 0), None));
         match page {
             None => stream.header = stream::Header::decode(value)?,
             Some(first) => stream.load_page(first, rows::decode(value)?),

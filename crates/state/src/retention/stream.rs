@@ -62,6 +62,9 @@ pub(super) struct Header {
     /// As in [`Step`]. It follows the other fields in the row, unless it is 0.
     #[serde(skip)]
     floor_rest: u64,
+    /// The log's revision at the floor. It follows `floor_rest` in the row. A stream that began at cluster version 2 has none.
+    #[serde(skip)]
+    floor_revision: Option<u64>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -87,13 +90,21 @@ struct Step {
 
 impl Header {
     pub(super) fn encode(&self) -> Bytes {
-        if self.floor_rest == 0 { rows::encode(self) } else { rows::encode(&(self, self.floor_rest)) }
+        match (self.floor_rest, self.floor_revision) {
+            (0, None) => rows::encode(self),
+            (rest, None) => rows::encode(&(self, rest)),
+            (rest, Some(revision)) => rows::encode(&(self, rest, revision)),
+        }
     }
 
     pub(super) fn decode(row: &[u8]) -> Result<Self, Malformed> {
         match rows::decode_prefix(row)? {
             (header, []) => Ok(header),
-            (header, more) => Ok(Self { floor_rest: rows::decode(more)?, ..header }),
+            (header, more) => {
+                let (floor_rest, more) = rows::decode_prefix(more)?;
+                let floor_revision = (!more.is_empty()).then(|| rows::decode(more)).transpose()?;
+                Ok(Self { floor_rest, floor_revision, ..header })
+            }
         }
     }
 }
@@ -125,9 +136,16 @@ impl Page {
 }
 
 impl Stream {
-    pub(super) fn beginning_at((floor, floor_time_ms): (u64, u64)) -> Self {
+    pub(super) fn beginning_at((floor, floor_time_ms): (u64, u64), floor_revision: Option<u64>) -> Self {
         let retention = Retention { bytes: 0, age_ms: None };
-        let header = Header { owner: ServiceName::root(), retention, floor, floor_time_ms, floor_rest: 0 };
+        let header = Header {
+            owner: ServiceName::root(),
+            retention,
+            floor,
+            floor_time_ms,
+            floor_rest: 0,
+            floor_revision,
+        };
         Self { header, pages: BTreeMap::new(), bytes: 0, entries: 0 }
     }
 
@@ -147,6 +165,10 @@ impl Stream {
 
     pub fn floor_time_ms(&self) -> u64 {
         self.header.floor_time_ms
+    }
+
+    pub fn floor_revision(&self) -> Option<u64> {
+        self.header.floor_revision
     }
 
     /// What the entries after the floor count for.
@@ -224,6 +246,7 @@ impl Stream {
         {
             (self.header.floor, self.header.floor_time_ms) = page.last;
             self.header.floor_rest = page.iter().last().map_or(0, |step| step.rest);
+            self.header.floor_revision = self.header.floor_revision.and(Some(page.last_revision));
             (self.entries, self.bytes) = (self.entries - u64::from(page.entries), self.bytes - page.bytes);
             self.pages.remove(&first);
             dirty.extend([Row::Stream(prefix.clone()), Row::StreamPage(prefix.clone(), first)]);

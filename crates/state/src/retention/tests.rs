@@ -13,7 +13,7 @@ struct Rig {
 impl Rig {
     fn retain(&mut self, prefix: &str, bytes: u64, age_ms: Option<u64>) {
         let (retention, now) = (Retention { bytes, age_ms }, (self.position, 0));
-        self.streams.set(prefix.as_bytes(), ServiceName::root(), retention, now, &mut self.dirty);
+        self.streams.set(prefix.as_bytes(), ServiceName::root(), retention, now, None, &mut self.dirty);
     }
 
     /// One request, whose entries count for 1,000 bytes each.

@@ -98,6 +98,11 @@ pub enum ReadError {
          position {first} to get every entry that is kept"
     )]
     TrimmedWhereUndelimited { first: u64, whole: u64 },
+    #[error(
+        "nothing shows where that time lies in the log, because the release that wrote its oldest entries recorded no \
+         times. Those are known from position {first} on. Give a position, or a later time"
+    )]
+    Untimed { first: u64 },
     #[error("this replica is still fetching that part of the log; ask another, or try again soon")]
     NotBackfilled,
     #[error("the keys as of that position are no longer kept; start again from the first page")]

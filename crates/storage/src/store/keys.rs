@@ -48,7 +48,22 @@ struct Batch {
     next: Option<Vec<u8>>,
 }
 
+/// Until it is dropped, a position counts as that of an open listing.
+pub struct Hold(Store, u64);
+
+impl Drop for Hold {
+    fn drop(&mut self) {
+        self.0.0.listings.lock().handle_page(self.1, Reader::Hold, false);
+    }
+}
+
 impl Store {
+    /// Keeps the keys readable as of this position, as far as a listing can.
+    pub fn hold(&self, at: u64) -> Hold {
+        self.0.listings.lock().handle_page(at, Reader::Hold, true);
+        Hold(self.clone(), at)
+    }
+
     /// The key's latest entry, unless it is absent or deleted.
     pub fn get(&self, key: &[u8]) -> Result<Found, ReadError> {
         self.get_at(key, None)

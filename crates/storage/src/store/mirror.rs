@@ -206,6 +206,7 @@ impl Rebuild {
         let mut files = Files::empty(head, rows.rewrite().write(&self.folder)?);
         files.bounds = Bounds { first: position + 1, compaction_point: position, deletes_from: position + 1 };
         files.retention = Retention::new(Floors::flat(position)).into();
+        files.copied_at = self.revisions.map(|revisions| (position, revisions.current));
         files.cluster_version = self.machine.cluster_version();
         (files.compacted, files.runs) = output.finish(position + 1, &self.folder, &store.0.limits)?;
 

@@ -5,7 +5,7 @@ use quorumline_state::{Entry, Machine};
 use super::error::ReadError;
 use super::key_range::Keys;
 use super::read::Filling;
-use super::{Page, Store};
+use super::{Moment, Page, Store};
 
 /// Each entry of a page may cost a read of the disk.
 const PAGE_ENTRIES_MAX: usize = 1024;
@@ -48,20 +48,29 @@ impl Store {
         }
     }
 
-    /// The last position whose time is at most this, or an earlier one at which the keys with these prefixes were the same.
-    /// If they can be read there, it is the end of a request.
-    pub fn position_of_prefixes_at(&self, prefixes: &[String], time_ms: u64) -> Result<u64, ReadError> {
-        let by_log = self.position_at_time(time_ms)?;
-        let status = self.status();
-        if by_log >= status.first && status.missing == 0 {
-            return Ok(by_log);
+    /// Like [`Self::find_time`]. Where the log cannot tell, the streams of these prefixes may: the answer is then the end of
+    /// their last request until that time.
+    pub fn find_time_of_prefixes(&self, prefixes: &[String], time_ms: u64) -> Result<Moment, ReadError> {
+        let by_log = self.find_time(time_ms);
+        match by_log {
+            Ok(Moment::After(position) | Moment::AfterAll(position))
+                if position >= self.files()?.bounds.first =>
+            {
+                return by_log;
+            }
+            Ok(_) | Err(ReadError::Untimed { .. }) => {}
+            Err(_) => return by_log,
         }
         // The entries that trimming has left may end within a request, or before a quiet stream's floor.
         let by_streams = self.with_machine(|machine| {
             let of = |prefix: &String| machine.streams().covering(prefix.as_bytes())?.1.position_at(time_ms);
-            prefixes.iter().map(of).collect::<Option<Vec<u64>>>()?.into_iter().max()
+            let position = prefixes.iter().map(of).collect::<Option<Vec<u64>>>()?.into_iter().max()?;
+            Some(match machine.revisions().time_ms <= time_ms {
+                true => Moment::AfterAll(machine.position()),
+                false => Moment::After(position),
+            })
         })?;
-        Ok(by_streams.unwrap_or(by_log))
+        by_streams.map_or(by_log, Ok)
     }
 
     fn fill_with(

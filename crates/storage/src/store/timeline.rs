@@ -2,13 +2,16 @@
 //!
 //! Neither revisions nor times fall from one position to the next, so a binary search of the entries needs no index.
 
+use std::sync::Arc;
+
 use quorumline_state::{Entry, Machine, Stream};
 
 use super::blocks::Frame;
 use super::error::ReadError;
-use super::files::covering;
+use super::files::{Files, covering};
 use super::key_range::Keys;
 use super::limits::CHANGES_SCANNED_BYTES_MAX;
+use super::memory::Memory;
 use super::read::{Density, Filling};
 use super::{Page, Store};
 
@@ -20,27 +23,97 @@ struct Border {
     late: Option<Frame>,
     /// The position before that one, or else the head.
     before_late: u64,
+    /// The files as the search began, and as it ended. It may have met either, since backfills and trimming go on beside it.
+    files: [Arc<Files>; 2],
+}
+
+impl Border {
+    fn early_position(&self) -> u64 {
+        self.early.as_ref().map_or(0, Frame::position)
+    }
+
+    /// The last position that is known to be early enough, given that `known` is.
+    fn last_known(&self, mut known: u64) -> u64 {
+        // The log holds every entry of its range, so a gap in it is a restore's, or is of keys that a follower does not copy.
+        let end_of_log = |files: &Files, position: u64| match position > files.head.position {
+            true => Some(u64::MAX),
+            false => covering(&files.log, position).map(|segment| segment.end() - 1),
+        };
+        let [before, after] = &self.files;
+        while known < self.before_late
+            && let Some(end) = end_of_log(before, known + 1).min(end_of_log(after, known + 1))
+        {
+            known = end;
+        }
+        known.min(self.before_late)
+    }
+}
+
+/// Where a time lies in the log.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Moment {
+    /// Just after this position.
+    After(u64),
+    /// After this position, which was the head.
+    AfterAll(u64),
+    /// Somewhere in the trimmed log that follows this position.
+    Trimmed(u64),
+    /// Somewhere in the hole that follows this position. A backfill may have filled that since.
+    InHole(u64),
+}
+
+impl Moment {
+    /// The keys that can be read at this position are as they were at that time.
+    pub fn position(self) -> u64 {
+        let (Self::After(position)
+        | Self::AfterAll(position)
+        | Self::Trimmed(position)
+        | Self::InHole(position)) = self;
+        position
+    }
 }
 
 impl Store {
-    /// The last position whose revision is at most this. Where trimming has removed the entries that would tell, the
-    /// answer is an earlier position, at which the keys that can still be read were the same.
-    pub fn position_at_revision(&self, revision: u64) -> Result<u64, ReadError> {
+    /// The last position whose revision is at most this. Where trimming has removed the entries that would tell, the answer is
+    /// another position. If the keys with this prefix can be read there, no entry of theirs lies between the two.
+    pub fn position_at_revision(&self, prefix: &[u8], revision: u64) -> Result<u64, ReadError> {
         self.watch_read(|| {
+            let noted = self.memory()?.last_noted_until(prefix, revision);
             let border = self.border(|entry| entry.revision() <= revision)?;
             let begins_next = border.late.as_ref().is_some_and(|frame| {
                 let is_users = frame.key().is_some_and(|key| !quorumline_state::is_control_key(key));
                 is_users && !frame.continues() && frame.entry().revision() - 1 == revision
             });
-            let found = if begins_next { border.before_late } else { self.last_known(&border)? };
-            let floor = self.with_machine(|machine| machine.uncompacted().floor())?;
-            Ok(floor.filter(|(_, there)| *there <= revision).map_or(found, |(floor, _)| found.max(floor)))
+            if begins_next {
+                return Ok(border.before_late);
+            }
+            let (known, files) = (border.last_known(border.early_position().max(noted)), &border.files[1]);
+            let end = Keys::end_of_prefix(prefix);
+            let floor = files.retention.floors.highest(Keys { start: prefix, end: end.as_deref() });
+            // Each key's last entry up to its floor is kept, unless it is a forgotten delete. So the search has missed none.
+            if floor > border.before_late || (known < floor && known + 1 < files.bounds.deletes_from) {
+                return Ok(known);
+            }
+            let before_log = Some(files.bounds.first - 1).filter(|position| *position <= border.before_late);
+            Ok(known.max(floor).max(before_log.unwrap_or(0)))
         })
     }
 
-    /// Like [`Self::position_at_revision`], for a time in milliseconds since 1970.
-    pub fn position_at_time(&self, time_ms: u64) -> Result<u64, ReadError> {
-        self.watch_read(|| self.last_known(&self.border(|entry| entry.time_ms() <= time_ms)?))
+    /// Finds a time, in milliseconds since 1970.
+    pub fn find_time(&self, time_ms: u64) -> Result<Moment, ReadError> {
+        self.watch_read(|| {
+            let is_past_the_log = (1..=time_ms).contains(&self.with_machine(|it| it.revisions().time_ms)?);
+            let border = self.border(|entry| entry.time_ms() <= time_ms)?;
+            if border.early.as_ref().is_some_and(|frame| frame.entry().time_ms() == 0) && !is_past_the_log {
+                return Err(ReadError::Untimed { first: border.before_late + 1 });
+            }
+            Ok(match border.last_known(border.early_position()) {
+                known if known == border.before_late && border.late.is_none() => Moment::AfterAll(known),
+                known if known == border.before_late => Moment::After(known),
+                known if border.files[1].is_trimmed(known + 1) => Moment::Trimmed(known),
+                known => Moment::InHole(known),
+            })
+        })
     }
 
     /// The entry at this position, if the log or a key's history still holds it.
@@ -140,21 +213,10 @@ impl Store {
         Ok(Some(page))
     }
 
-    /// The last position that is known to be early enough.
-    fn last_known(&self, border: &Border) -> Result<u64, ReadError> {
-        let (early, files) = (border.early.as_ref().map_or(0, Frame::position), self.files()?);
-        // The log holds every entry of its range, so a gap in it is a restore's, or is of keys that a follower does not copy.
-        let mut known = early;
-        while let Some(segment) = covering(&files.log, known + 1).filter(|_| known < border.before_late) {
-            known = segment.end() - 1;
-        }
-        Ok(if known >= files.head.position { border.before_late } else { known.min(border.before_late) })
-    }
-
     /// Searches back from the head in growing steps, since most searches are for something recent.
     fn border(&self, is_early: impl Fn(&Entry) -> bool) -> Result<Border, ReadError> {
-        let head = self.memory()?.head.position;
-        let mut border = Border { early: None, late: None, before_late: head };
+        let (head, files) = self.memory().map(|memory| (memory.head.position, Arc::clone(&memory.files)))?;
+        let mut border = Border { early: None, late: None, before_late: head, files: [files.clone(), files] };
         // The positions that are left to look at are after `low`, and up to `high`.
         let (mut low, mut high, mut step) = (0, head, 1u64);
         while low < high {
@@ -170,6 +232,7 @@ impl Store {
                 None => high = from - 1,
             }
         }
+        border.files[1] = self.files()?;
         Ok(border)
     }
 
@@ -183,5 +246,26 @@ impl Store {
             from = chunk.end;
         }
         Ok(None)
+    }
+}
+
+impl Memory {
+    /// The last position whose revision is noted apart from the entries, and is at most this. 0 if there is none.
+    fn last_noted_until(&self, prefix: &[u8], revision: u64) -> u64 {
+        let (machine, heads) = (&self.machine, &self.copied_heads);
+        let stream = machine.streams().covering(prefix);
+        let noted = [
+            Some((self.head.position, machine.revisions().current)),
+            machine.uncompacted().floor(),
+            stream.and_then(|(_, stream)| Some((stream.floor(), stream.floor_revision()?))),
+            self.files.copied_at,
+            heads.range(..heads.partition_point(|(_, there)| *there <= revision)).next_back().copied(),
+        ];
+        noted
+            .into_iter()
+            .flatten()
+            .filter(|(_, there)| *there <= revision)
+            .max()
+            .map_or(0, |(position, _)| position)
     }
 }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use quorumline_state::{Entry, Latest, LeaseId, Meta};
 use quorumline_storage::disk::SimDisk;
-use quorumline_storage::store::{Backfill, CatchUp, Keys, Limits, Query, ReadError, Store};
+use quorumline_storage::store::{Backfill, CatchUp, Keys, Limits, Moment, Query, ReadError, Store};
 use rand::RngExt;
 use rand_chacha::ChaCha8Rng;
 
@@ -41,7 +41,8 @@ impl Past {
     /// Adds a request, and gives it to these stores.
     fn grow(&mut self, stores: &[&Store]) {
         let (first, last) = (self.log.len(), self.log.last().map(Entry::metadata).unwrap_or_default());
-        let (is_keyed, time_ms) = (self.rng.random_bool(0.8), last.time_ms + self.rng.random_range(0..3));
+        let (is_keyed, time_ms) =
+            (self.rng.random_bool(0.8), last.time_ms.max(1) + self.rng.random_range(0..3));
         let revision = last.revision.max(1) + u64::from(is_keyed);
         for left in (0..self.rng.random_range(1..4)).rev() {
             let key =
@@ -117,13 +118,19 @@ impl Past {
         }
     }
 
-    /// An answer may be early where the log is trimmed, but must never show other keys than the true one.
+    /// An answer may be off where the log is trimmed, but must never show other keys than the true one.
     fn check_timeline(&mut self, store: &Store, keys: Keys) {
         let (status, entry) = (store.status(), &self.log[self.rng.random_range(0..self.log.len())]);
         let last = |is_early: &dyn Fn(&Entry) -> bool| self.log.partition_point(is_early) as u64;
         let answers = [
-            (store.position_at_revision(entry.revision()), last(&|it| it.revision() <= entry.revision())),
-            (store.position_at_time(entry.time_ms()), last(&|it| it.time_ms() <= entry.time_ms())),
+            (
+                store.position_at_revision(keys.start, entry.revision()),
+                last(&|it| it.revision() <= entry.revision()),
+            ),
+            (
+                store.find_time(entry.time_ms()).map(Moment::position),
+                last(&|it| it.time_ms() <= entry.time_ms()),
+            ),
         ];
         for (answer, truth) in answers.map(|(answer, truth)| (answer.unwrap(), truth)) {
             assert!(answer == truth || truth < status.first || status.missing > 0, "{answer} for {truth}");
@@ -330,4 +337,44 @@ fn a_keys_history_and_a_count_do_not_scan_the_log() {
         spy.during(|| assert_eq!(store.history(&plain::name(7), None, 9, 999).unwrap().entries.len(), 3));
     let count = spy.during(|| assert_eq!(store.count(Keys::default(), 7000).unwrap(), 5000));
     assert_eq!([history.count(Op::Read, "log"), count.count(Op::Read, "log")], [3, 0]);
+}
+
+/// A source with some requests, and a store that has skipped the log of the later ones.
+fn with_a_hole(past: &mut Past) -> (Store, Spy, Store) {
+    let (source, (spy, store)) = (Spy::create(plain::roomy()).1, Spy::create(plain::roomy()));
+    (0..100).for_each(|_| past.grow(&[&source, &store]));
+    (0..300).for_each(|_| past.grow(&[&source]));
+    Network::new([source.clone()], 0).run(CatchUp::new(store.clone(), vec![0])).unwrap();
+    assert!(store.status().missing > 0);
+    (source, spy, store)
+}
+
+#[test]
+fn a_search_that_a_backfill_overtakes_does_not_take_the_hole_for_empty() {
+    let mut past = Past::new(0);
+    let (source, spy, store) = with_a_hole(&mut past);
+    let (time_ms, filled) = (past.log[store.holes()[0].start as usize + 20].time_ms(), store.clone());
+    // The search has looked into the hole when it comes to the log before it.
+    spy.before(Op::Read, "log", move || {
+        Network::new([source], 0).run(Backfill::new(filled, vec![0])).map(drop).map_err(std::io::Error::other)
+    });
+    let truth = past.log.partition_point(|entry| entry.time_ms() <= time_ms) as u64;
+    let found = store.find_time(time_ms).unwrap();
+    assert_eq!(store.status().missing, 0);
+    assert!(
+        matches!(found, Moment::InHole(position) if position <= truth) || found == Moment::After(truth),
+        "{found:?} for {truth}"
+    );
+    assert_eq!(store.find_time(time_ms).unwrap(), Moment::After(truth));
+}
+
+#[test]
+fn the_latest_revisions_are_found_after_a_catch_up_that_brought_no_entry_of_theirs() {
+    let (source, store) = (Spy::create(plain::roomy()).1, Spy::create(plain::roomy()).1);
+    let meta = Some(Meta { revision: 1, time_ms: 1, ..Meta::default() });
+    let keyless =
+        |position| Entry { position, value: Some("v".into()), meta: meta.clone(), ..Entry::default() };
+    source.extend(&[], &[1, 2, 3].map(keyless), 3, Bytes::new()).unwrap();
+    Network::new([source], 0).run(CatchUp::new(store.clone(), vec![0])).unwrap();
+    assert_eq!((store.status().missing, store.position_at_revision(b"", 1).unwrap()), (3, 3));
 }

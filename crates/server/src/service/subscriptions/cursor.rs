@@ -53,7 +53,7 @@ impl Cursor {
             with_machine(all.role.store(), |machine| (machine.position(), machine.revisions().current))?;
         let mut cursor = Self { all, caller, feed, position: head, found: None, _place };
         if revision < current {
-            let find = move |store: &Store| store.position_at_revision(revision);
+            let find = move |store: &Store| store.position_at_revision(b"", revision);
             let found = cursor.all.reader.read_short(&cursor.caller, find).await;
             cursor.position = gone_as_compacted(&cursor.all.reader, &cursor.caller, found).await?;
         }

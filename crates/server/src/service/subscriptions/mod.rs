@@ -204,13 +204,19 @@ impl Subscriptions {
             .await?;
         let mut position = match from {
             0 if from_time_ms != 0 => {
+                // A node that is behind would take all that it has yet to apply for later than that time.
+                if with_summary(self.all.role.store(), |summary| summary.revisions.time_ms)? < from_time_ms {
+                    self.until_reached_or_current(u64::MAX).await?;
+                }
                 let request =
                     ReadRequest { from_time_ms, prefix: prefix.clone(), limit: 1, ..Default::default() };
                 let page = Box::pin(read_page(&*self.all.role, &self.all.reader, &caller, &request)).await?;
                 page.entries.first().map_or(page.next, |entry| entry.position) - 1
             }
             0 => {
-                watch.start(&self.all.reader, self.all.role.store(), &caller, self.all.position.get()).await?
+                watch
+                    .start(&self.all.reader, self.all.role.store(), &caller, &prefix, self.all.position.get())
+                    .await?
             }
             _ => from - 1,
         };

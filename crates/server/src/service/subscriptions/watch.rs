@@ -50,6 +50,7 @@ impl Watch {
         reader: &StoreReader,
         store: &Store,
         caller: &Caller,
+        prefix: &str,
         head: u64,
     ) -> Result<u64, Error> {
         let Some(before) = self.from_revision.checked_sub(1) else { return Ok(head) };
@@ -59,7 +60,9 @@ impl Watch {
             }
             revisions if before >= revisions.current => Ok(head),
             _ => {
-                Ok(reader.read_for(caller, move |store| store.position_at_revision(before)).await?.min(head))
+                let prefix = prefix.to_owned();
+                let find = move |store: &Store| store.position_at_revision(prefix.as_bytes(), before);
+                Ok(reader.read_for(caller, find).await?.min(head))
             }
         }
     }

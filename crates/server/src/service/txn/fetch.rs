@@ -165,7 +165,7 @@ impl Reading {
         deadline: Instant,
     ) -> Result<(), ReadError> {
         if let Some(revision) = job.read.at_revision {
-            let found = store.position_at_revision(revision)?;
+            let found = store.position_at_revision(job.read.keys.common_prefix(), revision)?;
             // Below the keys' floor the search may end too early, at a position that another reader has kept readable.
             let mut keys =
                 job.parts.iter().map(|it| store::Keys { start: &it.start, end: it.end.as_deref() });

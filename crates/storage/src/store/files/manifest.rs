@@ -40,6 +40,7 @@ pub(in crate::store) struct Manifest {
     /// What a manifest of format 5 says in place of `undelimited_to`. See [`Limits::trusts_format_5`].
     pub claimed_undelimited_to: Option<u64>,
     pub is_migrating: bool,
+    pub copied_at: Option<(u64, u64)>,
 }
 
 pub(super) fn listed(runs: &[Run]) -> Runs {
@@ -74,6 +75,7 @@ impl Manifest {
             staged: files.staged.as_ref().map(staged),
             claimed_undelimited_to: None,
             is_migrating: files.is_migrating,
+            copied_at: files.copied_at,
             undelimited_to: files.undelimited_to,
         }
     }
@@ -125,6 +127,7 @@ impl Manifest {
                 .filter(|_| limits.trusts_format_5)
                 .unwrap_or(self.undelimited_to),
             is_migrating: self.is_migrating,
+            copied_at: self.copied_at,
         })
     }
 }

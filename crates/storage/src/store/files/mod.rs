@@ -134,6 +134,8 @@ pub(super) struct Files {
     pub undelimited_to: u64,
     /// The next start has some of the [migration](super::migrate) left to do.
     pub is_migrating: bool,
+    /// The position of a mirror's snapshot, and the log's revision there.
+    pub copied_at: Option<(u64, u64)>,
 }
 
 impl Files {
@@ -152,6 +154,7 @@ impl Files {
             staged: None,
             undelimited_to: 0,
             is_migrating: false,
+            copied_at: None,
         }
     }
 

@@ -82,5 +82,6 @@ pub(in crate::store) fn decode_old_manifest(format: u32, bytes: &[u8]) -> Result
         undelimited_to: position,
         claimed_undelimited_to,
         is_migrating: true,
+        copied_at: None,
     })
 }

@@ -56,6 +56,17 @@ struct StoredManifest {
     /// The name of the epoch at `position`.
     #[prost(fixed64, optional, tag = "16")]
     epoch: Option<u64>,
+    /// A reader may ignore it.
+    #[prost(message, optional, tag = "17")]
+    copied_at: Option<StoredRevision>,
+}
+
+#[derive(Message)]
+struct StoredRevision {
+    #[prost(uint64, tag = "1")]
+    position: u64,
+    #[prost(uint64, tag = "2")]
+    revision: u64,
 }
 
 #[derive(Message)]
@@ -203,6 +214,7 @@ pub fn encode(manifest: &Manifest) -> Vec<u8> {
         staged,
         undelimited_to: manifest.undelimited_to,
         is_migrating: manifest.is_migrating,
+        copied_at: manifest.copied_at.map(|(position, revision)| StoredRevision { position, revision }),
         floors: store_floors(&manifest.floors),
         superseded: manifest
             .superseded
@@ -254,6 +266,7 @@ pub fn decode(bytes: &[u8]) -> Option<Manifest> {
         undelimited_to: stored.undelimited_to,
         claimed_undelimited_to: None,
         is_migrating: stored.is_migrating,
+        copied_at: stored.copied_at.map(|it| (it.position, it.revision)),
     })
 }
 
