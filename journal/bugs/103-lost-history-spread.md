@@ -33,7 +33,8 @@ Refusing was considered: a cluster whose disks were all low would then have no b
 has the gap. The keeper then has the only copy. History that is lost is never fetched later.
 
 **Cost.** Nothing while no source is short. Otherwise a refused reply from each short source in each round, up to 48 failed
-requests to a dead peer, and an index that is built and not copied. Nothing on the path of an append.
+requests to a dead peer, and an index that is built and not copied. A compaction during a round looks like a short source, so
+the rest of that round may come from the log. Nothing on the path of an append.
 
 **Tests.** The four in `storage/tests/store/transfer/keepers.rs`, and
 `a_replica_that_has_dropped_uncompacted_history_is_the_last_choice`. All failed before.

@@ -1,0 +1,25 @@
+# 512: A catch-up threw its work away
+
+**Found by** an independent tester (a model), on real processes of 0.2.0.
+
+**How it showed.** With a purge every five seconds, 320 MB arrived for a state of 40, and the replica never served. Once a source had
+trimmed past the catch-up's head, the copy stood still on a full link.
+
+| cause | fix |
+|---|---|
+| A purge after the head had erased a value in the tail, and all was dropped. | The tail is fetched to its end and kept, and another round moves the head past the purge. The new rows must show that purge, or the tail came from a clone and is fetched again. |
+| Each reply named the history up to the source's first position, which kept rising. Two replies that lengthen one history differently cannot both be taken. | While the source can read the keys as of the head, a reply names only that head. The source keeps it readable from when it names it. |
+| The same, at a source that has given up that head. | After 16 such replies the catch-up takes a new head, and keeps what is staged. |
+| A new source that was slightly behind refused 64 times, and all was dropped. | The count starts again whenever that source's log has grown. |
+
+Keeping only the staged keys after a purge was rejected. The tail can be as large as they are, and regular purges always meet its
+end.
+
+**What is left.** If every head has a live value that is purged sooner than one short round takes, no round is exact. A source
+on a low disk keeps no head readable, so replies from it can still be wasted. A source of 0.2.0 gets only the third cure.
+
+**Cost.** One more round for a purge that meets the tail, and one more loading of the rows. No message changes.
+
+**Tests.** `purges_that_keep_meeting_the_tail_cost_a_catch_up_none_of_its_work`,
+`a_round_goes_on_after_its_source_has_trimmed_past_its_head` and `a_catch_up_keeps_what_it_has_while_its_new_source_gains_on_its_head`
+failed before. `a_value_that_only_a_copy_of_the_cluster_has_purged_is_not_erased` guards what the old rule gave.
