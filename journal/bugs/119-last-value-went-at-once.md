@@ -20,3 +20,12 @@ request too, or each checkpoint would have made a new one.
 until the next checkpoint. The manifest keeps its format.
 
 **Test.** `an_old_value_stays_until_later_requests_have_replaced_the_whole_window` failed before.
+
+A first version ended a small stretch at its last request, and not at its checkpoint. That changed the recorded bytes of cluster
+version 2, so it was undone.
+
+**The simulator.** With this change and those for 103 and 116, seed 8045 takes another course from its second second on, and was then
+"stuck before every key is deleted". Other programs held a fifth of each disk of 512 KiB, and left 33 KB above the threshold for
+deletes. Deleting one of its keys of 4 KB costs about 17 KB in each of three lanes. That is [a documented
+limit](../../docs/disk-space.md#limits), at which an operator must remove those files, but the simulated one did so only below two
+units. It now also does so when one delete does not fit. That excuses more than before, though only beside other programs' files.
