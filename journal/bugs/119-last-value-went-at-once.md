@@ -19,7 +19,8 @@ request too, or each checkpoint would have made a new one.
 **Cost.** Up to an eighth more history, 31 MB by default. Applying notes 16 bytes for each request that replaces something,
 until the next checkpoint. The manifest keeps its format.
 
-**Test.** `an_old_value_stays_until_later_requests_have_replaced_the_whole_window` failed before.
+**Test.** `an_old_value_stays_until_later_requests_have_replaced_the_whole_window` passes, as does the tester's case. No run
+of it without the fix is on record.
 
 A first version ended a small stretch at its last request, and not at its checkpoint. That changed the recorded bytes of cluster
 version 2, so it was undone.
@@ -29,3 +30,4 @@ version 2, so it was undone.
 deletes. Deleting one of its keys of 4 KB costs about 17 KB in each of three lanes. That is [a documented
 limit](../../docs/disk-space.md#limits), at which an operator must remove those files, but the simulated one did so only below two
 units. It now also does so when one delete does not fit. That excuses more than before, though only beside other programs' files.
+Before that, 1 of 60 other histories of the same plan was stuck in that phase with these changes, and none without them.

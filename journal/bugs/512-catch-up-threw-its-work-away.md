@@ -18,6 +18,9 @@ end.
 **What is left.** If every head has a live value that is purged sooner than one short round takes, no round is exact. A source
 on a low disk keeps no head readable, so replies from it can still be wasted. A source of 0.2.0 gets only the third cure.
 
+Seed 21 of `catch_ups_converge_under_full_load_with_a_kibibyte_retained` had a catch-up that never ended, with the fix for 103 and
+without this one. It passed afterwards, but other changes had come between, and we did not trace it.
+
 **Cost.** One more round for a purge that meets the tail, and one more loading of the rows. No message changes.
 
 **Tests.** `purges_that_keep_meeting_the_tail_cost_a_catch_up_none_of_its_work`,
