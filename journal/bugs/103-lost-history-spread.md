@@ -37,5 +37,5 @@ requests to a dead peer, and an index that is built and not copied. A compaction
 the rest of that round may come from the log. Nothing on the path of an append.
 
 **Tests.** The four in `storage/tests/store/transfer/keepers.rs`, and
-`a_replica_that_has_dropped_uncompacted_history_is_the_last_choice`. They pass, as does the
-tester's case. No run of them without the fix is on record.
+`a_replica_that_has_dropped_uncompacted_history_is_the_last_choice`. The four failed without the fix, and
+the last was not run without it.

@@ -30,5 +30,5 @@ but `status` would then call a disk a voter whose loss had not been made good.
 append.
 
 **Tests.** `a_source_does_not_pass_on_its_own_gap_once_too_few_stores_hold_that` and
-`a_lost_disk_takes_no_vote_while_it_lacks_entries_that_only_one_store_has`. They pass, as does the
-tester's case. No run of them without the fix is on record.
+`a_lost_disk_takes_no_vote_while_it_lacks_entries_that_only_one_store_has`. The first failed without the fix,
+and the second was not run without it.

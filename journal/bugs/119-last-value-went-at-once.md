@@ -19,8 +19,7 @@ request too, or each checkpoint would have made a new one.
 **Cost.** Up to an eighth more history, 31 MB by default. Applying notes 16 bytes for each request that replaces something,
 until the next checkpoint. The manifest keeps its format.
 
-**Test.** `an_old_value_stays_until_later_requests_have_replaced_the_whole_window` passes, as does the tester's case. No run
-of it without the fix is on record.
+**Test.** `an_old_value_stays_until_later_requests_have_replaced_the_whole_window` failed before.
 
 A first version ended a small stretch at its last request, and not at its checkpoint. That changed the recorded bytes of cluster
 version 2, so it was undone.

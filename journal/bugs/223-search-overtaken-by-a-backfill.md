@@ -16,4 +16,5 @@ Pinning one set of files was considered. The newest entries are in memory and in
 
 **Cost.** None that we expect. It was not measured.
 
-**Test.** `a_search_that_a_backfill_overtakes_does_not_take_the_hole_for_empty` ends the backfill within a read of the disk.
+**Test.** `a_search_that_a_backfill_overtakes_does_not_take_the_hole_for_empty` ends the backfill within a read of the disk. It fails if
+the search consults only the later files.

@@ -203,16 +203,7 @@ impl Subscriptions {
         self.authorize(&caller, &prefixes, is_follower && !request.with_meta && !snapshot_by_position)
             .await?;
         let mut position = match from {
-            0 if from_time_ms != 0 => {
-                // A node that is behind would take all that it has yet to apply for later than that time.
-                if with_summary(self.all.role.store(), |summary| summary.revisions.time_ms)? < from_time_ms {
-                    self.until_reached_or_current(u64::MAX).await?;
-                }
-                let request =
-                    ReadRequest { from_time_ms, prefix: prefix.clone(), limit: 1, ..Default::default() };
-                let page = Box::pin(read_page(&*self.all.role, &self.all.reader, &caller, &request)).await?;
-                page.entries.first().map_or(page.next, |entry| entry.position) - 1
-            }
+            0 if from_time_ms != 0 => self.position_before(&caller, &prefix, from_time_ms).await?,
             0 => {
                 watch
                     .start(&self.all.reader, self.all.role.store(), &caller, &prefix, self.all.position.get())
@@ -274,6 +265,16 @@ impl Subscriptions {
         let seen = marks.iter().map(|mark| mark.position).fold(position, u64::max);
         let reached = timeout(self.barriers.read_timeout(), self.all.position.reached(seen)).await;
         reached.map(|()| seen).map_err(|_| errors::unavailable("behind this session"))
+    }
+
+    async fn position_before(&self, caller: &Caller, prefix: &str, from_time_ms: u64) -> Result<u64, Error> {
+        // A node that is behind would take all that it has yet to apply for later than that time.
+        if with_summary(self.all.role.store(), |summary| summary.revisions.time_ms)? < from_time_ms {
+            self.until_reached_or_current(u64::MAX).await?;
+        }
+        let request = ReadRequest { from_time_ms, prefix: prefix.into(), limit: 1, ..Default::default() };
+        let page = Box::pin(read_page(&*self.all.role, &self.all.reader, caller, &request)).await?;
+        Ok(page.entries.first().map_or(page.next, |entry| entry.position) - 1)
     }
 
     async fn until_reached_or_current(&self, position: u64) -> Result<(), Error> {

@@ -18,6 +18,7 @@ use bytes::Bytes;
 use super::missing_ranges::MissingRanges;
 use super::peers::{Peers, Response};
 use super::stretch::Stretch;
+use super::unfilled::Unfilled;
 use super::wire::Reply;
 use super::{Progress, Request, Transfer};
 use crate::budget::Spender;
@@ -28,15 +29,6 @@ use crate::store::{Store, files};
 
 /// Moving to another hole abandons requests, so it waits while this many times the usual number are open.
 const OWED_FACTOR_MAX: usize = 4;
-
-/// The holes that the latest backfill could not fill.
-#[derive(Default)]
-pub(in crate::store) struct Unfilled {
-    /// Every peer lacks these.
-    pub lost: Vec<Range<u64>>,
-    /// Some peer has trimmed these, and only one that is away may have them.
-    pub trimmed: Vec<Range<u64>>,
-}
 
 /// Fills the holes in a store's log. There is work for it if [`Store::status`] has positions missing.
 pub struct Backfill {

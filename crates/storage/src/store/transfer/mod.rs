@@ -25,17 +25,19 @@ mod snapshots;
 mod source;
 mod staging;
 mod stretch;
+mod tail;
 #[cfg(test)]
 mod tests;
+mod unfilled;
 mod wire;
 
 use bytes::Bytes;
 
 pub use self::backfill::Backfill;
-pub(super) use self::backfill::Unfilled;
 pub use self::catch_up::CatchUp;
 pub(super) use self::offer::Offers;
 pub(super) use self::snapshots::Snapshots;
+pub(super) use self::unfilled::Unfilled;
 use super::Error;
 
 #[derive(Clone, Debug)]

@@ -12,15 +12,18 @@ use std::sync::Arc;
 use bytes::Bytes;
 use quorumline_state::{Epoch, Histories, Machine};
 
-use super::{CatchUp, Pass, Phase};
+use super::missing_ranges::MissingRanges;
+use super::peers::Peers;
+use super::staging::Staging;
+use super::stretch::Stretch;
+use super::wire::Reply;
 use crate::budget::{Purpose, Spender};
+use crate::store::Store;
 use crate::store::blocks::Segment;
 use crate::store::error::Result;
 use crate::store::files;
 use crate::store::head::Head;
 use crate::store::rows::RowTable;
-use crate::store::transfer::stretch::Stretch;
-use crate::store::transfer::wire::Reply;
 
 pub(super) struct Tail {
     pub head: Head,
@@ -45,13 +48,34 @@ pub(super) struct Fetched {
     later_purges: BTreeSet<(Bytes, u64)>,
 }
 
-impl CatchUp {
+pub(super) enum Next {
+    Fetch(Box<Tail>),
+    /// Another round, whose head is at this slot or later.
+    Round(u64, Fetched),
+    Done,
+}
+
+/// The parts of a catch-up that its tail works with.
+pub(super) struct Ending<'a> {
+    pub store: &'a Store,
+    pub peers: &'a mut Peers,
+    pub lacks: &'a MissingRanges,
+    pub staging: &'a mut Staging,
+    pub rows: &'a mut BTreeMap<Bytes, Bytes>,
+}
+
+impl Ending<'_> {
     /// Goes on from what earlier rounds have fetched, unless that lacks a value which this log has not purged. It then came from
     /// a clone of the cluster.
-    pub(super) fn resume_tail(&mut self, head: Head, from: u64, needed_from: u64) -> Result<Phase> {
-        let mut fetched = std::mem::take(&mut self.earlier_tail);
+    pub fn resume_tail(
+        &mut self,
+        head: Head,
+        from: u64,
+        needed_from: u64,
+        mut fetched: Fetched,
+    ) -> Result<Next> {
         if !fetched.later_purges.is_empty() {
-            let machine = Machine::load(&self.rows)?;
+            let machine = Machine::load(self.rows.iter())?;
             let purges = BTreeMap::from_iter(machine.purges().iter());
             fetched.later_purges.retain(|(key, purge)| purges.get(key).is_none_or(|latest| latest < purge));
         }
@@ -61,9 +85,9 @@ impl CatchUp {
         self.begin_tail(head, from.max(fetched.position + 1), needed_from, fetched)
     }
 
-    fn begin_tail(&mut self, head: Head, from: u64, needed_from: u64, fetched: Fetched) -> Result<Phase> {
-        let stretch = self.tail_stretch(&head, from, Histories::in_rows(&self.rows)?);
-        let epochs = Epoch::in_rows(&self.rows)?;
+    fn begin_tail(&mut self, head: Head, from: u64, needed_from: u64, fetched: Fetched) -> Result<Next> {
+        let stretch = self.tail_stretch(&head, from, Histories::in_rows(self.rows)?);
+        let epochs = Epoch::in_rows(self.rows)?;
         self.advance_tail(Tail { head, epochs, stretch, needed_from, fetched })
     }
 
@@ -73,16 +97,10 @@ impl CatchUp {
         let free_space = self.store.budget().balance().free_space;
         let may_not_fit = free_space.spare(Purpose::Administer) < self.store.retained_bytes();
         let end = self.staging.end_of_segment(from).filter(|_| may_not_fit).unwrap_or(head.position + 1);
-        Stretch::new(from..end, histories, Spender::Transfer(Purpose::CatchUp), &self.store)
+        Stretch::new(from..end, histories, Spender::Transfer(Purpose::CatchUp), self.store)
     }
 
-    pub(super) fn handle_tail_reply(
-        &mut self,
-        mut tail: Tail,
-        id: u64,
-        peer: u32,
-        reply: Reply,
-    ) -> Result<Phase> {
+    pub fn handle_tail_reply(&mut self, mut tail: Tail, id: u64, peer: u32, reply: Reply) -> Result<Next> {
         if let Reply::Trimmed { first, log_bytes } = reply
             && first > tail.stretch.fetch.left().start
             && log_bytes >= self.store.retained_bytes()
@@ -96,8 +114,8 @@ impl CatchUp {
         self.advance_tail(tail)
     }
 
-    fn advance_tail(&mut self, mut tail: Tail) -> Result<Phase> {
-        while let Some(segment) = tail.stretch.poll_segment(&self.store)? {
+    fn advance_tail(&mut self, mut tail: Tail) -> Result<Next> {
+        while let Some(segment) = tail.stretch.poll_segment(self.store)? {
             tail.fetched.segments.push(segment);
             // Maintenance would trim these as soon as they were installed, so they must not keep the copy from fitting.
             while files::request_bytes(&tail.fetched.segments[1..]) >= self.store.retained_bytes() {
@@ -118,15 +136,16 @@ impl CatchUp {
             tail.stretch = self.tail_stretch(&tail.head, next, tail.stretch.fetch.histories.clone());
         }
         if !tail.stretch.fetch.left().is_empty() {
-            return Ok(Phase::Tail(tail.into()));
+            return Ok(Next::Fetch(tail.into()));
         }
         if !tail.fetched.later_purges.is_empty() {
-            self.earlier_tail = Fetched { position: tail.head.position, ..tail.fetched };
-            self.slot_min = tail.head.slot + 1;
-            return Ok(Phase::Rows(Pass::default()));
+            return Ok(Next::Round(
+                tail.head.slot + 1,
+                Fetched { position: tail.head.position, ..tail.fetched },
+            ));
         }
-        let rows = RowTable::new(std::mem::take(&mut self.rows), tail.head.slot);
+        let rows = RowTable::new(std::mem::take(self.rows), tail.head.slot);
         self.staging.install(tail.head, rows, tail.fetched.segments, tail.fetched.first)?;
-        Ok(Phase::Done)
+        Ok(Next::Done)
     }
 }
