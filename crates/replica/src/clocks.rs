@@ -5,7 +5,12 @@
 //!
 //! A report can be delayed for any time, so it gives only a lower bound on the peer's clock. As in NTP, it also echoes our own last
 //! report, which gives an upper bound. Our clock is set aside only if the bounds prove it wrong, so no delay can discredit a right one.
-//! Nothing but the entries' metadata and the ages of streams and of very long leases depends on this.
+//!
+//! The median is of all voters, since a minority of them can be most of those that we hear. A silent voter counts with the median that
+//! we last found, or else that a peer has found, or else with the earliest clock: a time that is too early does no lasting harm.
+//!
+//! Nothing but the entries' metadata depends on this. After a start or a jump, a time says how much of it we have measured,
+//! and streams age only by that.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -15,12 +20,14 @@ use quorumline_state::Command;
 use serde::{Deserialize, Serialize};
 
 use crate::consensus::{Malformed, MemberId};
-use crate::limits::{CLOCK_AHEAD_MAX, CLOCK_ECHO_WAIT, CLOCK_REPORT_INTERVAL, STAMP_INTERVAL};
+use crate::limits::{CLOCK_AHEAD_MAX, CLOCK_ECHO_WAIT, CLOCK_REPORT_INTERVAL, CLOCK_SILENCE, STAMP_INTERVAL};
 
 /// The first byte of our messages, which no other message has.
 const TAG: u8 = 0xcc;
 /// The first ticket for [`Command::Time`], far above those of callers. Nobody waits for these commands.
 const FIRST_TICKET: u64 = 1 << 63;
+/// Readings are rounded down, ours by up to so many milliseconds.
+const ROUNDING: i64 = 2;
 
 /// All times here are in milliseconds.
 #[derive(Serialize, Deserialize)]
@@ -49,6 +56,20 @@ struct Peer {
     last: (i64, i64),
 }
 
+/// Bounds on the median of the voters' offsets.
+#[derive(Clone, Copy)]
+struct Median {
+    min: i64,
+    max: Option<i64>,
+}
+
+/// What a check of our clock has found.
+struct Checked {
+    time: i64,
+    /// Unless we hear no majority, or the result rests on a guess.
+    median: Option<Median>,
+}
+
 #[derive(Default)]
 pub struct Clocks {
     own: Option<(Duration, Reading)>,
@@ -57,6 +78,10 @@ pub struct Clocks {
     first_echo_at: Option<i64>,
     peers: BTreeMap<MemberId, Peer>,
     report_due: BTreeMap<MemberId, Duration>,
+    last_median: Option<Median>,
+    log_time: i64,
+    /// Our last stamp, or else our first reading.
+    measured_from: Option<Reading>,
     stamp_due: i64,
     stamps: u64,
 }
@@ -73,8 +98,12 @@ impl Clocks {
     /// `steady` cannot be set, runs on while the machine is suspended, and is later than in any earlier process.
     pub fn handle_clocks(&mut self, now: Duration, since_1970: Duration, steady: Duration) {
         if self.own.replace((now, Reading { wall: ms(since_1970), steady: ms(steady) })).is_none() {
-            self.first_steady = ms(steady);
+            (self.first_steady, self.measured_from) = (ms(steady), self.read(now));
         }
+    }
+
+    pub fn handle_log_time(&mut self, time_ms: u64) {
+        self.log_time = time_ms.try_into().unwrap_or(i64::MAX);
     }
 
     fn read(&self, now: Duration) -> Option<Reading> {
@@ -91,13 +120,14 @@ impl Clocks {
             return None;
         }
         self.report_due.insert(to, now + CLOCK_REPORT_INTERVAL);
-        let checked = self.checked(own, quorum).filter(|_| self.peers.len() + 1 >= quorum);
+        let checked = self.checked(own, quorum).filter(|checked| checked.median.is_some());
+        self.last_median = checked.as_ref().map_or(self.last_median, |checked| checked.median);
         let report = Report {
             wall: own.wall,
             steady: own.steady,
             echo: peer.map(|Peer { last: (sent, arrived), .. }| (*sent, own.steady - arrived)),
             wants_echo,
-            correction: checked.map(|checked| checked.saturating_sub(own.wall)),
+            correction: checked.map(|checked| checked.time.saturating_sub(own.wall)),
         };
         Some(postcard::to_extend(&report, vec![TAG]).expect("writing to memory").into())
     }
@@ -111,8 +141,7 @@ impl Clocks {
         let offset_max = echo.map(|(sent, held)| report.wall.saturating_sub(held).saturating_sub(sent));
         // The quickest report gives the best bound. It stands until the peer's clock is seen to have gone back.
         let best = self.peers.get(&from).map(|peer| peer.offset_min).filter(|best| Some(*best) <= offset_max);
-        // Both readings are rounded down, ours by up to 2 ms.
-        let offset_min = report.wall.saturating_sub(steady + 2).max(best.unwrap_or(i64::MIN));
+        let offset_min = report.wall.saturating_sub(steady + ROUNDING).max(best.unwrap_or(i64::MIN));
         let (correction, last) = (report.correction, (report.steady, steady));
         self.peers.insert(from, Peer { offset_min, offset_max, correction, last });
         self.first_echo_at = self.first_echo_at.or(echo.map(|_| steady));
@@ -131,41 +160,84 @@ impl Clocks {
     /// command that may make an entry. If it returns false, that command must wait, or it would get an old time.
     pub fn stamp(&mut self, now: Duration, quorum: usize, submit: impl FnOnce(u64, Command) -> bool) -> bool {
         let Some(own) = self.read(now).filter(|own| own.steady >= self.stamp_due) else { return true };
-        let time = self.checked(own, quorum).map(|time| Command::Time { ms: time.max(0) as u64 });
-        let is_stamped = time.is_some_and(|time| submit(FIRST_TICKET + self.stamps, time));
+        let Some(Checked { time, .. }) = self.checked(own, quorum) else { return false };
+        let last = self.measured_from.unwrap_or(own);
+        let (ms_since_1970, moved, measured) =
+            (time.max(0) as u64, time.saturating_sub(last.wall), own.steady - last.steady + ROUNDING);
+        let stamp = if self.stamps > 0 && moved <= measured {
+            // Our last stamp comes before it in the log, so we have measured all that it can add.
+            Command::Time { ms: ms_since_1970 }
+        } else {
+            // Others may have stamped most of the time since our last, so what we measured then is no cover for a jump.
+            let measured_ms = if is_near(moved, measured) { measured.max(0) as u64 } else { 0 };
+            Command::MeasuredTime { ms: ms_since_1970, measured_ms }
+        };
+        let is_stamped = submit(FIRST_TICKET + self.stamps, stamp);
         if is_stamped {
             (self.stamp_due, self.stamps) = (own.steady + ms(STAMP_INTERVAL), self.stamps + 1);
+            self.measured_from = Some(Reading { wall: time, ..own });
         }
         is_stamped
     }
 
-    /// Our wall clock, or the peers' median if ours is proven wrong. It is `None` just after a start, before that can
+    /// Our wall clock, or the voters' median if ours is proven wrong. It is `None` just after a start, before that can
     /// be checked.
-    fn checked(&self, own: Reading, quorum: usize) -> Option<i64> {
-        let (offset, hears_majority) = (own.wall - own.steady, self.peers.len() + 1 >= quorum);
-        // Of two clocks the median is the earlier, since a time that is too early does no lasting harm.
-        let median = |bound: fn(&Peer) -> Option<i64>| {
-            // If we hear no majority, use the corrections of the peers that do.
-            let correction = |peer: &Peer| peer.correction.filter(|_| !hears_majority).unwrap_or(0);
-            let theirs = self.peers.values().filter_map(|it| Some(bound(it)?.saturating_add(correction(it))));
-            let mut all = Vec::from_iter(theirs.chain([offset]));
+    fn checked(&self, own: Reading, quorum: usize) -> Option<Checked> {
+        let heard =
+            Vec::from_iter(self.peers.values().filter(|peer| own.steady - peer.last.1 < ms(CLOCK_SILENCE)));
+        let (offset, hears_majority, voters) =
+            (own.wall - own.steady, heard.len() + 1 >= quorum, 2 * quorum - 1);
+        let sorted = |bound: fn(&&Peer) -> Option<i64>| {
+            let mut all = Vec::from_iter(heard.iter().filter_map(bound).chain([offset]));
             all.sort_unstable();
+            all
+        };
+        let (lower, upper) = (sorted(|peer| Some(peer.offset_min)), sorted(|peer| peer.offset_max));
+        let theirs = heard.iter().filter_map(|peer| peer.median()).min_by_key(|median| median.min);
+        // Replicas that built on each other's lower bounds would drift back together.
+        let known = if hears_majority { self.last_median.or(theirs) } else { theirs.or(self.last_median) };
+        // A clock that is proven to be behind the log is no guess for a silent one.
+        let behind_log =
+            upper.partition_point(|bound| !is_near(self.log_time.saturating_sub(own.steady), *bound));
+        let median = |bounds: &[i64], known: Option<i64>| {
+            let silent = known.unwrap_or(bounds[behind_log.min((bounds.len() - 1) / 2)]);
+            let mut all = bounds.to_vec();
+            all.resize(voters.max(all.len()), silent);
+            all.sort_unstable();
+            // Of two clocks the median is the earlier.
             all[(all.len() - 1) / 2]
         };
-        let is_near = |median: i64| offset <= median.saturating_add(ms(CLOCK_AHEAD_MAX));
-        let has_enough = hears_majority || self.peers.values().any(|peer| peer.correction.is_some());
-        let echoes = self.peers.values().filter(|peer| peer.offset_max.is_some()).count();
-        let has_waited = self.first_echo_at.is_some_and(|at| own.steady >= at + ms(CLOCK_ECHO_WAIT));
+        let earliest = median(&lower, known.map(|known| known.min));
+        let latest = median(&upper, known.and_then(|known| known.max));
 
-        let earliest = median(|peer| Some(peer.offset_min));
-        let is_believed = if has_enough && is_near(earliest) {
+        let all_agree = is_near(lower[lower.len() - 1], lower[0]);
+        let has_enough = known.is_some() || lower.len() >= voters || hears_majority && all_agree;
+        let (has_echoes, may_hear_all) = (upper.len() == lower.len(), lower.len() + 1 >= voters);
+        let has_waited = self.first_echo_at.is_some_and(|at| own.steady >= at + ms(CLOCK_ECHO_WAIT));
+        let is_believed = if has_enough && is_near(offset, earliest) {
             true
-        } else if echoes > 0 && (has_waited || has_enough && echoes == self.peers.len()) {
-            is_near(median(|peer| peer.offset_max))
+        } else if upper.len() > 1 && (has_waited || (has_enough || may_hear_all) && has_echoes) {
+            is_near(offset, latest)
         } else {
-            return None;
+            is_near(offset, self.last_median?.max?)
         };
-        Some(own.steady.saturating_add(if is_believed { offset.max(earliest) } else { earliest }))
+        let max = has_echoes.then_some(latest).or(known.and_then(|known| known.max));
+        Some(Checked {
+            time: own.steady.saturating_add(if is_believed { offset.max(earliest) } else { earliest }),
+            median: (has_enough && hears_majority).then_some(Median { min: earliest, max }),
+        })
+    }
+}
+
+fn is_near(offset: i64, median: i64) -> bool {
+    offset <= median.saturating_add(ms(CLOCK_AHEAD_MAX))
+}
+
+impl Peer {
+    /// The median that it has found.
+    fn median(&self) -> Option<Median> {
+        let corrected = |offset: i64| Some(offset.saturating_add(self.correction?));
+        Some(Median { min: corrected(self.offset_min)?, max: self.offset_max.and_then(corrected) })
     }
 }
 
@@ -228,7 +300,9 @@ mod tests {
             let may_go =
                 self.clocks[host].stamp(time(self.now), quorum, |_, it| stamped.replace(it).is_none());
             assert_eq!(may_go, stamped.is_some());
-            let Command::Time { ms } = stamped? else { panic!("it is no time") };
+            let (Command::Time { ms } | Command::MeasuredTime { ms, .. }) = stamped? else {
+                panic!("it is no time")
+            };
             Some(ms as i64 - RIGHT - self.now)
         }
     }
@@ -285,5 +359,52 @@ mod tests {
         assert_eq!(hosts.error_at(1), None);
         (0..3).for_each(|_| hosts.exchange(0, |one, _| one == 0));
         assert_eq!(hosts.error_at(1), Some(-4));
+    }
+
+    #[test]
+    fn a_replica_that_restarts_beside_a_minority_of_wrong_clocks_keeps_the_time() {
+        for (wrong, restarted) in [(YEAR, 2), (-YEAR, 2), (YEAR, 0)] {
+            let mut hosts = Hosts::new(&[wrong, wrong, 0, 0, 0]);
+            (0..3).for_each(|_| hosts.exchange(0, |_, _| true));
+            hosts.clocks[restarted] = Clocks::default();
+            hosts.exchange(0, |_, other| other <= 2);
+            for _ in 0..100 {
+                hosts.exchange(0, |_, other| other <= 2);
+                assert!((0..3).all(|host| hosts.error_at(host).unwrap().abs() < 10), "{wrong}, {restarted}");
+            }
+        }
+    }
+
+    #[test]
+    fn a_bare_majority_that_starts_takes_the_earliest_clock_that_is_not_behind_the_log() {
+        for errors in [[YEAR, YEAR, 0, 0, 0], [-YEAR, 0, 0, 0, 0]] {
+            let mut hosts = Hosts::new(&errors);
+            hosts.clocks.iter_mut().for_each(|clocks| clocks.handle_log_time(RIGHT as u64));
+            (0..5).for_each(|_| hosts.exchange(0, |_, other| other <= 2));
+            assert!((0..3).all(|host| hosts.error_at(host).unwrap().abs() < 10), "{errors:?}");
+        }
+    }
+
+    #[test]
+    fn the_wrong_clock_of_a_replica_that_has_stopped_confirms_no_other() {
+        let mut hosts = Hosts::new(&[0, 0, YEAR]);
+        (0..3).for_each(|_| hosts.exchange(0, |_, _| true));
+        (0..10).for_each(|_| hosts.exchange(0, |_, other| other < 2));
+        hosts.errors[0] = YEAR;
+        hosts.wait(20);
+        assert_eq!(hosts.error_at(0), Some(0));
+    }
+
+    #[test]
+    fn neither_the_time_before_a_start_nor_a_jump_counts_as_measured() {
+        let mut hosts = Hosts::new(&[0]);
+        for (error, waited, measured) in [(0, 5000, Some(5002)), (YEAR, 5000, Some(0)), (YEAR, 30, None)] {
+            hosts.errors[0] = error;
+            hosts.wait(waited);
+            let ms = (RIGHT + hosts.now + error) as u64;
+            let stamp = measured
+                .map_or(Command::Time { ms }, |measured_ms| Command::MeasuredTime { ms, measured_ms });
+            assert!(hosts.clocks[0].stamp(time(hosts.now), 1, |_, it| it == stamp));
+        }
     }
 }

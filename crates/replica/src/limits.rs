@@ -149,6 +149,8 @@ const _: () = {
 pub const STAMP_INTERVAL: Duration = Duration::from_millis(20);
 /// How often each peer is told what our wall clock shows.
 pub const CLOCK_REPORT_INTERVAL: Duration = Duration::from_millis(500);
+/// A peer's clock no longer counts once it has not reported for so long.
+pub const CLOCK_SILENCE: Duration = Duration::from_secs(2);
 /// After a start, how long the first echo of our clock waits for a majority's, before our clock is judged without them.
 pub const CLOCK_ECHO_WAIT: Duration = Duration::from_secs(1);
 /// How far a clock may be shown to be ahead of the median, and still be believed.

@@ -182,6 +182,11 @@ impl<T> Replica<T> {
         self.clocks.handle_clocks(now, since_1970, steady);
     }
 
+    /// Says at the start how far the log's time has come. A clock that is behind that is wrong.
+    pub fn handle_log_time(&mut self, time_ms: u64) {
+        self.clocks.handle_log_time(time_ms);
+    }
+
     pub fn handle_disconnected(&mut self, peer: MemberId) {
         self.links.handle_disconnected(peer);
     }

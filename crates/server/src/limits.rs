@@ -236,6 +236,10 @@ pub const MAINTENANCE_INTERVAL: Duration = Duration::from_millis(250);
 // Leases.
 
 pub const LEASE_STEP: Duration = Duration::from_millis(200);
+/// How many steps' barriers can be under way. Leases run slow if a commit takes longer than so many steps.
+pub const LEASE_STEPS_OPEN_MAX: usize = 8;
+/// A replica takes the log's stopwatch over once that has stood still for so long.
+pub const STOPWATCH_SILENCE: Duration = Duration::from_millis(500);
 /// The most that one step takes off a lease, however long it lasted.
 pub const LEASE_STEP_CREDIT_MAX: Duration = Duration::from_secs(1);
 /// How long keep-alives gather while the last command of their service is unanswered.

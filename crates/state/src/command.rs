@@ -35,11 +35,19 @@ pub enum Command {
     Time {
         ms: u64,
     },
+    /// The same, from a replica that has seen only the last `measured_ms` pass on a clock that cannot be set. Only those age
+    /// a stream. Before cluster version 3 it is encoded as a plain time.
+    MeasuredTime {
+        ms: u64,
+        measured_ms: u64,
+    },
     /// A replica saw [`LEASE_TICK_MS`] pass since this many ticks had taken effect. Void if another tick came first, so
     /// no time is counted twice. From the ticks, a replica that restarts learns how old each lease is at least.
     Tick {
         ticks: u64,
     },
+    /// Moves the [`crate::Stopwatch`], from cluster version 3 on.
+    Reading(crate::Reading),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]

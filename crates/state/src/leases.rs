@@ -14,6 +14,7 @@
 //! each fenced write. `machine/leasing.rs` has the rules that move a lease between the states.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::num::NonZeroU64;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -22,7 +23,7 @@ use crate::LeaseId::{self, Granted, Token};
 use crate::limits::{LEASE_OVERHEAD_BYTES, LEASE_TABLE_BYTES_MAX, LEASE_TTL_MS_MAX};
 use crate::queues::{Place, Queues};
 use crate::rows::{self, Dirty, Row};
-use crate::{Limits, Malformed, Payer, ServiceName};
+use crate::{Limits, Malformed, Payer, Reading, ServiceName, Stopwatch};
 
 /// The token of one revoked lease that, after a restore, stands for all the holders that the backup does not know of.
 /// It reserves every key, and runs out like any other. No entry has this position.
@@ -47,6 +48,9 @@ pub struct Lease {
     pub(crate) guarded: bool,
     pub(crate) state: State,
     pub(crate) renewal: Renewal,
+    /// The stopwatch's first reading from after the renewal. It follows the other fields in the row, if there is one.
+    #[serde(skip)]
+    pub(crate) timed_from_ms: Option<NonZeroU64>,
 }
 
 /// When a lease began or was last renewed. It has zeros if that was before the log had revisions.
@@ -98,10 +102,21 @@ impl Lease {
         self.service.as_ref()
     }
 
+    /// Whether its time starts again with a new history, since a holder may have renewed it in the old one and still be acting.
+    /// A key's time to live excludes nobody, and a lease that outlasts the longest lock is not taken for one.
+    fn may_guard_a_lock(&self) -> bool {
+        self.state != State::Expiring && self.ttl_ms <= LEASE_TTL_MS_MAX
+    }
+
+    pub(crate) fn encode(&self) -> Bytes {
+        rows::encode_with(self, &self.timed_from_ms)
+    }
+
     /// A row of release 0.1.0 ends after `renewals`, and a later one after `state`. Each number that they lack is one zero byte.
     pub(crate) fn decode(row: &[u8]) -> Result<Self, Malformed> {
         let padded = |zeros| rows::decode(&[row, &[0; 6][..zeros]].concat());
-        rows::decode(row).or_else(|_| padded(2)).or_else(|_| padded(6))
+        let whole = rows::decode_with(row).map(|(lease, timed_from_ms)| Self { timed_from_ms, ..lease });
+        whole.or_else(|_| padded(2)).or_else(|_| padded(6))
     }
 }
 
@@ -114,14 +129,17 @@ pub(crate) struct LeaseClock {
     history_began_at_tick: u64,
     /// The longest time to live that was ever granted to a lock.
     longest_ttl_ms: u64,
-    /// The same for a lease without a key. It follows the other fields in the row, unless it is 0.
+    /// The same for a lease without a key. This and the next follow the other fields in the row, unless both are 0.
     #[serde(skip)]
     pub longest_granted_ttl_ms: u64,
+    #[serde(skip)]
+    pub stopwatch: Stopwatch,
 }
 
 impl LeaseClock {
     pub fn decode(row: &[u8]) -> Result<Self, Malformed> {
-        rows::decode_with(row).map(|(clock, longest_granted_ttl_ms)| Self { longest_granted_ttl_ms, ..clock })
+        let (clock, (longest_granted_ttl_ms, stopwatch)) = rows::decode_with(row)?;
+        Ok(Self { longest_granted_ttl_ms, stopwatch, ..clock })
     }
 }
 
@@ -259,8 +277,32 @@ impl Leases {
 
     /// The whole ticks since the lease's last renewal. The first tick after it does not count, since it began earlier.
     pub fn age_in_ticks(&self, lease: &Lease) -> u64 {
-        let since = lease.renewed_at_tick.max(self.clock.history_began_at_tick);
-        self.clock.ticks.saturating_sub(since).saturating_sub(1)
+        let restarted_at = if lease.may_guard_a_lock() { self.clock.history_began_at_tick } else { 0 };
+        self.clock.ticks.saturating_sub(lease.renewed_at_tick.max(restarted_at)).saturating_sub(1)
+    }
+
+    /// No request starts the hold-back, so no cursor shows that a reading came after it. Only ticks age it.
+    pub fn take_reading(&mut self, reading: Reading, dirty: &mut Dirty) {
+        let Some(next) = self.clock.stopwatch.after(reading) else { return };
+        let newly_timed = (self.clock.stopwatch.cursor, HOLD_BACK)..(next.cursor, HOLD_BACK);
+        for (_, id) in self.by_renewal.range(newly_timed).filter(|(_, id)| *id != HOLD_BACK) {
+            let lease = self.by_id.get_mut(id).expect("an indexed lease exists");
+            lease.timed_from_ms = lease.timed_from_ms.or(NonZeroU64::new(next.ms));
+            dirty.insert(row_of(*id));
+        }
+        self.clock.stopwatch = next;
+        dirty.insert(Row::LeaseClock);
+    }
+
+    /// Has the next run time afresh the leases that may guard locks. The readings that are under way become void.
+    fn time_afresh(&mut self, dirty: &mut Dirty) {
+        for (id, lease) in self.by_id.iter_mut().filter(|(_, lease)| lease.may_guard_a_lock()) {
+            dirty.extend(lease.timed_from_ms.take().map(|_| row_of(*id)));
+        }
+        if let ms @ 1.. = self.clock.stopwatch.ms {
+            self.clock.stopwatch = Stopwatch { ms: ms.saturating_add(1), ..Stopwatch::default() };
+            dirty.insert(Row::LeaseClock);
+        }
     }
 
     pub fn tick(&mut self, dirty: &mut Dirty) {
@@ -282,13 +324,14 @@ impl Leases {
         }
     }
 
-    /// Reserves every key for this long, and starts the time of every lease again. `name` must differ from that of
+    /// Reserves every key for this long, and starts the time of every lock again. `name` must differ from that of
     /// each earlier hold-back, so that a late expiry of one of those is void. The first stage is `guarded` if it stops the
     /// renewals of guarded locks too.
     pub fn hold_back(&mut self, ttl_ms: u64, has_stages: bool, guarded: bool, name: u64, dirty: &mut Dirty) {
         if std::mem::replace(&mut self.clock.history_began_at_tick, self.clock.ticks) != self.clock.ticks {
             dirty.insert(Row::LeaseClock);
         }
+        self.time_afresh(dirty);
         self.remove(HOLD_BACK, dirty);
         if ttl_ms > 0 {
             let stage = Lease { ttl_ms, renewals: name, guarded, ..Lease::default() };
@@ -337,7 +380,7 @@ impl Leases {
             self.by_renewal.remove(&(lease.renewal.serial, id));
             self.by_renewal.insert((renewal.serial, id));
             lease.renewals = if let Granted(_) = id { renewal.serial } else { lease.renewals + 1 };
-            (lease.renewed_at_tick, lease.renewal) = (self.clock.ticks, renewal);
+            (lease.renewed_at_tick, lease.renewal, lease.timed_from_ms) = (self.clock.ticks, renewal, None);
             if let State::Claimed { waiter, ticket } = &mut lease.state {
                 *ticket = None;
                 self.news.remove(&(*waiter, id));
@@ -417,8 +460,9 @@ impl Leases {
     }
 
     pub fn clock_row(&self) -> Option<Bytes> {
-        (self.clock != LeaseClock::default())
-            .then(|| rows::encode_with(&self.clock, &self.clock.longest_granted_ttl_ms))
+        (self.clock != LeaseClock::default()).then(|| {
+            rows::encode_with(&self.clock, &(self.clock.longest_granted_ttl_ms, self.clock.stopwatch))
+        })
     }
 
     /// A lease and its key share their bytes, whichever comes first.

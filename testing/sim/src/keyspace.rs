@@ -137,7 +137,7 @@ impl Keyspace {
     /// Checks the metadata of any command's entries, and takes them in.
     pub fn handle_entries(&mut self, command: &Command, written: &[Entry]) {
         self.has_revisions |= *command != Command::Barrier;
-        if let Command::Time { ms } = command {
+        if let Command::Time { ms } | Command::MeasuredTime { ms, .. } = command {
             self.time_ms = self.time_ms.max(*ms);
         }
         self.revision += u64::from(written.iter().any(|entry| entry.key.as_deref().is_some_and(is_users)));

@@ -227,7 +227,9 @@ impl Reference {
 
     fn apply(&mut self, bytes: &Bytes) -> Option<Answer> {
         // The replicas put times and barriers in the log of their own accord.
-        let time = Command::decode(bytes).ok().filter(|command| matches!(command, Command::Time { .. }));
+        let time = Command::decode(bytes)
+            .ok()
+            .filter(|command| matches!(command, Command::Time { .. } | Command::MeasuredTime { .. }));
         let own = time.or(bytes.is_empty().then_some(Command::Barrier));
         let command =
             own.or_else(|| self.submitted.get(bytes).cloned()).expect("nobody submitted this command");

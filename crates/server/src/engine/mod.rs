@@ -388,6 +388,7 @@ fn report_findings(
         replica.handle_store_gone_back();
     }
     anchor.handle_stored(store.status().durable_slot, false)?;
+    replica.handle_log_time(store.with_machine(|machine| machine.revisions().time_ms)?);
     if folder.is_removed() {
         replica.handle_removal_remembered();
     }

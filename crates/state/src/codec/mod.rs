@@ -15,6 +15,8 @@
 //!            version, EXPIRE_GRANTED, ID, renewals
 //! tick       version, TICK, ticks
 //! time       version, TIME, milliseconds
+//!            version, MEASURED_TIME, milliseconds, measured milliseconds
+//! reading    version, READING, run, from and to milliseconds, cursor
 //! ```
 //!
 //! A request's fingerprint is the hash of its encoded operation.
@@ -30,7 +32,7 @@ use crate::format::{Malformed, Rules};
 use crate::limits::FIRST_POSITION_MAX;
 use crate::versions::{Release, VersionCommand};
 use crate::{
-    Batch, Claim, ClientId, Command, Condition, KeyPrint, Operation, Request, RequestId, RequestKey,
+    Batch, Claim, ClientId, Command, Condition, KeyPrint, Operation, Reading, Request, RequestId, RequestKey,
     Retention, ServiceName, Tie, Write,
 };
 
@@ -46,6 +48,8 @@ const TIME: u64 = 9;
 const EXPIRE_GRANTED: u64 = 10;
 const ALLOWANCE: u64 = 11;
 const KEY_PRINTS: u64 = 12;
+const MEASURED_TIME: u64 = 13;
+const READING: u64 = 14;
 
 const APPEND: u64 = 0;
 const ACQUIRE: u64 = 1;
@@ -92,7 +96,17 @@ impl Command {
                 out.version(version).number(TICK).number(ticks);
                 out.0.into()
             }
-            Self::Time { ms } => {
+            Self::Reading(Reading { run, from_ms, to_ms, cursor }) => {
+                let mut out = Writer(Vec::new());
+                out.version(version).number(READING).number(run).number(from_ms).number(to_ms).number(cursor);
+                out.0.into()
+            }
+            Self::MeasuredTime { ms, measured_ms } if version >= ClusterVersion::V3 => {
+                let mut out = Writer(Vec::new());
+                out.version(version).number(MEASURED_TIME).number(ms).number(measured_ms);
+                out.0.into()
+            }
+            Self::Time { ms } | Self::MeasuredTime { ms, .. } => {
                 let mut out = Writer(Vec::new());
                 out.version(version).number(TIME).number(ms);
                 out.0.into()
@@ -209,6 +223,13 @@ pub(crate) fn decode(bytes: &Bytes) -> Result<(Command, u64, Rules), Malformed> 
         _ if !key_prints.is_empty() => return Err(Malformed::Garbled),
         TICK if rules >= Rules::V0_2 => (Command::Tick { ticks: input.number()? }, 0),
         TIME if rules >= Rules::Revisions => (Command::Time { ms: input.number()? }, 0),
+        MEASURED_TIME if rules >= Rules::V0_3 => {
+            (Command::MeasuredTime { ms: input.number()?, measured_ms: input.number()? }, 0)
+        }
+        READING if rules >= Rules::V0_3 => {
+            let (run, from_ms, to_ms) = (input.number()?, input.number()?, input.number()?);
+            (Command::Reading(Reading { run, from_ms, to_ms, cursor: input.number()? }), 0)
+        }
         EXPIRE_GRANTED if rules >= Rules::Revisions => {
             (Command::ExpireGranted { id: input.number()?, renewals: input.number()? }, 0)
         }

@@ -61,8 +61,8 @@ impl Machine {
             Row::Watermark(service) | Row::Client(service, _) | Row::Page(service, ..) => {
                 self.requests.row(service, row)
             }
-            Row::Lease(token) => self.leases.get(LeaseId::Token(*token)).map(rows::encode),
-            Row::GrantedLease(id) => self.leases.get(LeaseId::Granted(*id)).map(rows::encode),
+            Row::Lease(token) => self.leases.get(LeaseId::Token(*token)).map(Lease::encode),
+            Row::GrantedLease(id) => self.leases.get(LeaseId::Granted(*id)).map(Lease::encode),
             Row::Revisions => self.revisions.as_ref().map(rows::encode),
             Row::LeasedKey(key) => self.leases.key_row(key),
             Row::LeaseClock => self.leases.clock_row(),
@@ -96,7 +96,7 @@ impl Machine {
                 self.requests.load(service, &row, value)?;
             }
             Row::Lease(token) => self.leases.load_lease(LeaseId::Token(token), Lease::decode(value)?),
-            Row::GrantedLease(id) => self.leases.load_lease(LeaseId::Granted(id), rows::decode(value)?),
+            Row::GrantedLease(id) => self.leases.load_lease(LeaseId::Granted(id), Lease::decode(value)?),
             Row::Revisions => self.revisions = Some(rows::decode(value)?),
             Row::LeaseClock => self.leases.clock = crate::leases::LeaseClock::decode(value)?,
             Row::HoldBackServed => self.leases.hold_back_served_ms = Some(rows::decode(value)?),

@@ -22,7 +22,6 @@ use super::{Machine, Terms};
 use crate::LeaseId::{self, Granted, Token};
 use crate::format::Rules;
 use crate::leases::{Renewal, State};
-use crate::limits::{LEASE_TICK_MS, LEASE_TTL_MS_MAX};
 use crate::rows::Row;
 use crate::{
     Batch, Charge, Fence, HOLD_BACK_TOKEN, Lease, LeaseEnd, Ledger, Level, Operation, Outcome, Request,
@@ -92,20 +91,17 @@ impl Machine {
     /// Whether the log would take a renewal of this granted lease now, and then show it to be no younger.
     pub fn is_unaged(&self, lease: &Lease) -> bool {
         lease.renewed_at_tick == self.ticks()
-            && lease.ttl_ms <= LEASE_TTL_MS_MAX
+            && lease.timed_from_ms.is_none()
             && self.grant_held_back_ms(0).is_none()
     }
 
-    /// How old a lease that outlasts a day is by the log's time, and 0 for any other.
-    ///
-    /// The age of a very long lease by the log's wall-clock time. Ticks run slightly slow, which over a year adds up to
-    /// months. But a wrong clock alone must not end a lease, so this is at most twice its age in ticks.
-    pub fn calendar_age_ms(&self, lease: &Lease) -> u64 {
-        if lease.ttl_ms <= LEASE_TTL_MS_MAX || lease.renewal.time_ms == 0 {
-            return 0;
-        }
-        let age_ms = self.revisions().time_ms.saturating_sub(lease.renewal.time_ms);
-        age_ms.min(self.age_in_ticks(lease).saturating_mul(2 * LEASE_TICK_MS))
+    pub fn stopwatch(&self) -> crate::Stopwatch {
+        self.leases.clock.stopwatch
+    }
+
+    /// By the stopwatch, at least this long has passed since the lease was last renewed.
+    pub fn measured_age_ms(&self, lease: &Lease) -> u64 {
+        lease.timed_from_ms.map_or(0, |from_ms| self.stopwatch().ms.saturating_sub(from_ms.get()))
     }
 
     pub(super) fn judge_acquire<L: Ledger>(

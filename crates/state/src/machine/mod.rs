@@ -269,9 +269,16 @@ impl Machine {
                 .expire(LeaseId::Granted(id), renewals, rules, ledger)
                 .map(|()| None)
                 .map_err(ApplyError::Ledger),
-            (Command::Time { ms }, ..) => {
-                self.change_revisions(|revisions| revisions.time_ms = revisions.time_ms.max(ms));
+            (Command::Time { ms: ms @ measured_ms } | Command::MeasuredTime { ms, measured_ms }, ..) => {
+                let before_ms = self.revisions().time_ms;
+                self.change_revisions(|revisions| revisions.time_ms = before_ms.max(ms));
+                self.streams
+                    .disregard(ms.saturating_sub(before_ms).saturating_sub(measured_ms), &mut self.dirty);
                 self.streams.expire(self.revisions().time_ms, &mut self.dirty);
+                Ok(None)
+            }
+            (Command::Reading(reading), ..) => {
+                self.leases.take_reading(reading, &mut self.dirty);
                 Ok(None)
             }
             (Command::Tick { ticks }, ..) => {

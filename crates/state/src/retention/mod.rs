@@ -17,7 +17,7 @@ use bytes::Bytes;
 pub use self::floors::Floors;
 pub use self::stream::{Retention, Stream};
 pub use self::uncompacted::Uncompacted;
-use crate::rows::{self, Dirty, Row};
+use crate::rows::{Dirty, Row};
 use crate::{Entry, Malformed, ServiceName};
 
 /// No prefix here begins with another, so a key belongs to one stream at most.
@@ -104,6 +104,14 @@ impl Streams {
         }
     }
 
+    /// The log's time has jumped by so much more than any replica has measured. A wrong clock may be why, so no entry ages by it.
+    pub(crate) fn disregard(&mut self, ms: u64, dirty: &mut Dirty) {
+        for (prefix, stream) in self.by_prefix.iter_mut().take_while(|_| ms > 0) {
+            stream.header.unmeasured_ms = stream.header.unmeasured_ms.saturating_add(ms);
+            dirty.insert(Row::Stream(prefix.clone()));
+        }
+    }
+
     /// Call it when the log's time has moved.
     pub(crate) fn expire(&mut self, now_ms: u64, dirty: &mut Dirty) {
         if now_ms >= self.no_expiry_before_ms {
@@ -126,7 +134,7 @@ impl Streams {
         let stream = self.by_prefix.get(prefix)?;
         match page {
             None => Some(stream.header.encode()),
-            Some(first) => stream.pages.get(&first).map(rows::encode),
+            Some(first) => stream.pages.get(&first).map(stream::Page::encode),
         }
     }
 
@@ -134,7 +142,7 @@ impl Streams {
         let stream = self.by_prefix.entry(prefix).or_insert_with(|| Stream::beginning_at((0, 0), None));
         match page {
             None => stream.header = stream::Header::decode(value)?,
-            Some(first) => stream.load_page(first, rows::decode(value)?),
+            Some(first) => stream.load_page(first, stream::Page::decode(value)?),
         }
         Ok(())
     }

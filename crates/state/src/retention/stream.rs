@@ -65,6 +65,9 @@ pub(super) struct Header {
     /// The log's revision at the floor. It follows `floor_rest` in the row. A stream that began at cluster version 2 has none.
     #[serde(skip)]
     floor_revision: Option<u64>,
+    /// How much of the log's time has not aged this stream. It comes last in the row.
+    #[serde(skip)]
+    pub unmeasured_ms: u64,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -78,6 +81,9 @@ pub(super) struct Page {
     /// The last entry's position and time.
     last: (u64, u64),
     last_revision: u64,
+    /// The header's, at the last entry. It follows the other fields in the row, unless it is 0.
+    #[serde(skip)]
+    unmeasured_ms: u64,
 }
 
 /// One entry of a stream.
@@ -90,26 +96,29 @@ struct Step {
 
 impl Header {
     pub(super) fn encode(&self) -> Bytes {
-        match (self.floor_rest, self.floor_revision) {
-            (0, None) => rows::encode(self),
-            (rest, None) => rows::encode(&(self, rest)),
-            (rest, Some(revision)) => rows::encode(&(self, rest, revision)),
+        match (self.floor_revision, self.unmeasured_ms) {
+            (None, 0) => rows::encode_with(self, &self.floor_rest),
+            tail => rows::encode(&(self, self.floor_rest, tail)),
         }
     }
 
     pub(super) fn decode(row: &[u8]) -> Result<Self, Malformed> {
-        match rows::decode_prefix(row)? {
-            (header, []) => Ok(header),
-            (header, more) => {
-                let (floor_rest, more) = rows::decode_prefix(more)?;
-                let floor_revision = (!more.is_empty()).then(|| rows::decode(more)).transpose()?;
-                Ok(Self { floor_rest, floor_revision, ..header })
-            }
-        }
+        let (header, more) = rows::decode_prefix(row)?;
+        let (floor_rest, (floor_revision, unmeasured_ms)) =
+            if more.is_empty() { Default::default() } else { rows::decode_with(more)? };
+        Ok(Self { floor_rest, floor_revision, unmeasured_ms, ..header })
     }
 }
 
 impl Page {
+    pub(super) fn encode(&self) -> Bytes {
+        rows::encode_with(self, &self.unmeasured_ms)
+    }
+
+    pub(super) fn decode(row: &[u8]) -> Result<Self, Malformed> {
+        rows::decode_with(row).map(|(page, unmeasured_ms)| Self { unmeasured_ms, ..page })
+    }
+
     fn iter(&self) -> impl Iterator<Item = Step> {
         let (mut bytes, mut last) = (&self.steps[..], (0u64, 0u64));
         let next_pair = move || {
@@ -145,6 +154,7 @@ impl Stream {
             floor_time_ms,
             floor_rest: 0,
             floor_revision,
+            unmeasured_ms: 0,
         };
         Self { header, pages: BTreeMap::new(), bytes: 0, entries: 0 }
     }
@@ -230,6 +240,7 @@ impl Stream {
         page.steps.extend(rows::encode(&(now.0 - page.last.0, now.1 - page.last.1)));
         (page.entries, page.bytes) = (page.entries + 1, page.bytes + bytes);
         (page.last, page.last_revision) = (now, entry.revision());
+        page.unmeasured_ms = self.header.unmeasured_ms;
         (self.entries, self.bytes) = (self.entries + 1, self.bytes + bytes);
         dirty.insert(Row::StreamPage(prefix.clone(), first));
     }
@@ -237,7 +248,10 @@ impl Stream {
     /// When the oldest page becomes too old.
     pub(super) fn next_expiry_ms(&self) -> u64 {
         let oldest = self.pages.values().next().zip(self.retention().age_ms);
-        oldest.map_or(u64::MAX, |(page, age_ms)| page.last.1.saturating_add(age_ms))
+        oldest.map_or(u64::MAX, |(page, age_ms)| {
+            let unmeasured_ms = self.header.unmeasured_ms.saturating_sub(page.unmeasured_ms);
+            page.last.1.saturating_add(age_ms).saturating_add(unmeasured_ms)
+        })
     }
 
     pub(super) fn trim(&mut self, prefix: &Bytes, now_ms: u64, dirty: &mut Dirty) {

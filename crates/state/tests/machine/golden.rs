@@ -259,7 +259,8 @@ fn check_commands(commands: &[Command]) {
     let with_keys =
         Command::Request(Request { key_prints, ..Request::append(id(200, 1, 300), vec![put("key", "")]) });
     quorumline_golden::check("commands", |page, version| {
-        for command in commands.iter().chain((version >= ClusterVersion::V3).then_some(&with_keys)) {
+        let newer = [&with_keys].into_iter().chain(OF_VERSION_3).filter(|_| version >= ClusterVersion::V3);
+        for command in commands.iter().chain(newer) {
             // A released version's page never changes.
             let text = format!("{command:?}").replace(" key_prints: [],", "");
             page.add(format_args!("{text}"), command.encode_at(version));
@@ -267,6 +268,11 @@ fn check_commands(commands: &[Command]) {
         }
     });
 }
+
+const OF_VERSION_3: &[Command] = &[
+    Command::MeasuredTime { ms: 300, measured_ms: 200 },
+    Command::Reading(Reading { run: 7, from_ms: 200, to_ms: 300, cursor: 9 }),
+];
 
 fn operations_on_queues() -> [Operation; 2] {
     [

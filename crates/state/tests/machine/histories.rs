@@ -145,3 +145,26 @@ fn a_short_jump_keeps_an_imported_revision_ahead() {
     log.ask("root", Operation::SkipToRevision { revision: 900 });
     assert_eq!(log.restored(1000).machine.revisions().current, 1899);
 }
+
+#[test]
+fn a_new_history_restarts_the_time_only_of_what_may_guard_a_lock() {
+    let mut old = Log::default();
+    let expiring = append(Write { lease: Some(Tie::Ttl(9000)), ..put("session", "") });
+    for operation in [expiring, acquire("job", 9000, true), grant(1, 9000), grant(2, limits::LONG_TTL_MS_MAX)]
+    {
+        old.ask("root", operation);
+    }
+    let cursor = old.machine.renewal_cursor();
+    let reading = |run, to_ms| Command::Reading(Reading { run, from_ms: 0, to_ms, cursor });
+    (0..3).for_each(|ticks| old.run(&Command::Tick { ticks }));
+    [reading(1, 100), reading(1, 3100), reading(2, 7000)].iter().for_each(|it| old.run(it));
+    for mut log in [old.moved(), old.restored(1000)] {
+        log.run(&reading(1, 8000));
+        let ages =
+            [LeaseId::Token(1), LeaseId::Token(2), LeaseId::Granted(1), LeaseId::Granted(2)].map(|id| {
+                let lease = log.machine.lease(id).unwrap();
+                (log.machine.age_in_ticks(lease), log.machine.measured_age_ms(lease) / 1000)
+            });
+        assert_eq!(ages, [(2, 3), (0, 0), (0, 0), (2, 3)]);
+    }
+}

@@ -127,3 +127,19 @@ fn history_lasts_until_it_is_compacted_and_only_those_who_want_it_are_refused_fo
     log.ask("root", append(put(".quotas/cluster", "uncompacted_bytes 0")));
     assert_eq!((is_put(&mut log), is_put(&mut log), floor(&log)), (true, true, None));
 }
+
+#[test]
+fn a_stream_ages_only_by_the_time_that_a_replica_has_measured() {
+    const YEAR: u64 = 365 * 86_400_000;
+    let mut log = log();
+    log.ask("owner", retain("a/", MB));
+    log.ask("other", append(put("a/1", "")));
+    for (ms, measured_ms, entries) in
+        [(400, 400, 1), (YEAR, 100, 2), (YEAR + 499, 9000, 3), (YEAR + 500, 1, 3), (YEAR + 1000, 500, 2)]
+    {
+        log.run(&Command::MeasuredTime { ms, measured_ms });
+        assert_eq!(log.machine.streams().get(b"a/").unwrap().entries(), entries, "at {ms}");
+        log.ask("other", append(put("a/1", "")));
+        log.machine = Machine::load(log.machine.rows()).unwrap();
+    }
+}

@@ -1,0 +1,26 @@
+# 109: A clock that was ahead once emptied a stream
+
+**Found by** an independent tester (a model), on real processes. A cluster of one started once with its clock a year ahead. A stream of 30 days lost entries that were seconds old.
+
+**Cause.** Streams aged by any jump of the log's time. So did leases of over a day, which could end after half their time.
+
+**Fix.** A replica's first stamp, and one that has moved further than its steady clock, says how much of it the replica has measured. The rest moves the log's time but ages no entry:
+each stream sums it up, and each page notes the sum at its last entry. Long leases no longer look at the log's time, but at [the stopwatch](701-leases-ended-late-after-restarts.md).
+
+| option, weighed on paper | verdict |
+|---|---|
+| Bound the log's time itself | One host cannot tell a wrong clock from a year's rest. Entries after every stop would be dated early, and a rollback by time would keep them. |
+| Believe jumps of up to an hour | It still empties a stream of ten minutes. |
+| Age streams by ticks | An idle cluster with a stream would commit for ever. |
+
+The first build put the measured time into every stamp, which is one byte more. Three tests of the simulator's player then failed, and passed again with only that byte left out:
+`large_values_do_not_hold_light_writers_to_the_pace_of_links_that_have_healed` (310 ms against 220), `a_backlog_drains_through_spare_room_and_fresh_appends_do_not_queue_behind_it` (an append unanswered) and
+`a_replica_that_is_cut_off_again_during_its_copy_ends_it_under_load` (the copy did not end). The byte says nothing while a stamp follows its replica's last, so it is now left out there. But what those tests
+assert holds only for some histories, and that is not traced.
+
+**Cost.** A new command, and longer rows, from cluster version 3 on. The idle time before a restart, and the time that a whole cluster is down, no longer age a stream, so it keeps entries for that much longer.
+
+**What is left.** Times never fall, so after such a jump they stand still until the real time has caught up. Until then streams are bounded by their bytes alone, and the hour of the purges does not pass.
+At cluster version 2 streams age as before.
+
+**Tests.** `a_stream_ages_only_by_the_time_that_a_replica_has_measured`, `neither_the_time_before_a_start_nor_a_jump_counts_as_measured`, and `no_clock_takes_anything_off_a_long_lease`, which replaces a test of the old rule.

@@ -1,0 +1,14 @@
+# 716: Leases ended seconds late over long links
+
+**Found by** an independent tester (a model), on real processes. At round trips of 300 ms they were up to 3.4 s late.
+
+**Cause.** A step was a sleep and then a commit, and took at most a quarter off a lease.
+
+**Fix.** A barrier leaves every 200 ms, with up to eight under way. Each that commits earns 200 ms, and real time counts while there is earned time to spend. The tester's 30 leases then ended 0.3 to 0.9 s late, in one run.
+Judging each barrier against the usual delay was dropped on paper: a few outages in a row spoil any estimate of that.
+
+**Cost.** While any lease exists, a replica commits five barriers a second on long links too.
+
+**What is left.** Leases run slow where a commit takes over 1.6 s.
+
+**Test.** `a_lease_ends_on_time_though_commits_are_slow`. It plays the loop that drives the timers, and does not run it.
