@@ -8,7 +8,7 @@
 `max(old rule, position)` was the first idea. It fails for an imported cluster, whose revision is ahead of its position by an amount that differs from backup to backup. So that lead is dropped
 when the position is over a thousand times the revision, and kept for a short jump from `--first-position`.
 
-By reading, a backup from before there were revisions got no compaction. A restore now begins revisions first. No test covers that by itself.
+By reading, a backup from before there were revisions got no compaction. A restore now begins revisions first. That is [232](232-old-backup-was-not-compacted.md).
 
 **Cost.** None. A restore follows the rule at every cluster version, since one binary writes all the folders. A move follows it from version 3 on.
 An imported cluster that 0.2.0 has already restored keeps its lead, and with it the old behaviour.

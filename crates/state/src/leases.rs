@@ -217,13 +217,22 @@ impl Leases {
 
     /// Whether so many more items fit, whose keys have so many bytes in all.
     pub fn has_room(&self, count: usize, key_bytes: usize, limits: &Limits) -> bool {
-        let count = self.ties.len() + self.reserved.len() + self.granted_count + count;
-        let bytes = self.key_bytes
-            + self.reserved_bytes
-            + self.queues.size().1
-            + key_bytes
-            + count * LEASE_OVERHEAD_BYTES;
+        let (count, bytes) = self.size_with(count as isize, key_bytes as isize);
         count <= limits.leased_keys_max && bytes <= LEASE_TABLE_BYTES_MAX
+    }
+
+    /// The same, but a table that is too full may stay so or shrink.
+    pub fn may_grow(&self, count: isize, key_bytes: isize, limits: &Limits) -> bool {
+        let (before, (count, bytes)) = (self.size_with(0, 0), self.size_with(count, key_bytes));
+        count <= limits.leased_keys_max.max(before.0) && bytes <= LEASE_TABLE_BYTES_MAX.max(before.1)
+    }
+
+    /// The table's items and bytes after such a change.
+    fn size_with(&self, count: isize, key_bytes: isize) -> (usize, usize) {
+        let count = (self.ties.len() + self.reserved.len() + self.granted_count).saturating_add_signed(count);
+        let key_bytes =
+            (self.key_bytes + self.reserved_bytes + self.queues.size().1).saturating_add_signed(key_bytes);
+        (count, key_bytes + count * LEASE_OVERHEAD_BYTES)
     }
 
     /// The lease whose end deletes this key.
@@ -270,9 +279,17 @@ impl Leases {
     }
 
     /// Leases of release 0.1.0 have left no mark on the clock's row, so those that remain are looked at too.
-    pub fn longest_ttl_ms(&self) -> u64 {
-        let locks = self.with_tokens().filter(|(_, lease)| lease.is_lock());
+    /// So is the first stage of a hold-back, which may be an operator's choice. A later stage is the length of no lease.
+    pub fn longest_ttl_ms(&self, has_new_rules: bool) -> u64 {
+        let skips_stage = has_new_rules && self.is_past_first_stage();
+        let locks = self
+            .with_tokens()
+            .filter(|(token, lease)| lease.is_lock() && !(*token == HOLD_BACK_TOKEN && skips_stage));
         locks.map(|(_, lease)| lease.ttl_ms).fold(self.clock.longest_ttl_ms, u64::max)
+    }
+
+    fn is_past_first_stage(&self) -> bool {
+        self.hold_back_served_ms.is_some_and(|ms| ms > 0)
     }
 
     /// The whole ticks since the lease's last renewal. The first tick after it does not count, since it began earlier.

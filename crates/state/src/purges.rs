@@ -9,13 +9,26 @@ use bytes::Bytes;
 
 use crate::limits::{PURGE_REMEMBERED_MS_MIN, PURGES_MAX};
 use crate::rows::{self, Dirty, Row};
-use crate::{Entry, Malformed};
+use crate::{Entry, Malformed, ServiceName};
 
 #[derive(Clone, Debug, Default)]
 pub struct Purges {
-    /// The position and the time of each key's latest purge.
-    by_key: BTreeMap<Bytes, (u64, u64)>,
+    /// Each key's latest purge.
+    by_key: BTreeMap<Bytes, Purge>,
     last: u64,
+}
+
+#[derive(Clone, Debug)]
+struct Purge {
+    position: u64,
+    time_ms: u64,
+    /// Whose share it counts against, from cluster version 3 on.
+    payer: Option<ServiceName>,
+}
+
+/// A purge is not forgotten before the stores have had time to carry it out.
+fn is_recent(Purge { time_ms, .. }: &Purge, now_ms: u64) -> bool {
+    now_ms.saturating_sub(*time_ms) < PURGE_REMEMBERED_MS_MIN
 }
 
 impl Purges {
@@ -26,12 +39,12 @@ impl Purges {
 
     /// The position of the key's latest purge, or 0 if none is remembered.
     pub fn position_of(&self, key: &[u8]) -> u64 {
-        self.by_key.get(key).map_or(0, |purge| purge.0)
+        self.by_key.get(key).map_or(0, |purge| purge.position)
     }
 
     /// Each key, and the position before which its values are to be erased.
     pub fn iter(&self) -> impl Iterator<Item = (&Bytes, u64)> {
-        self.by_key.iter().map(|(key, (position, _))| (key, *position))
+        self.by_key.iter().map(|(key, purge)| (key, purge.position))
     }
 
     /// The keys that have been purged after this position, or `None` if some of them may have been forgotten.
@@ -43,17 +56,28 @@ impl Purges {
         Some(BTreeSet::from_iter(later)).filter(|keys| keys.len() < PURGES_MAX)
     }
 
-    /// A purge is not forgotten before the stores have had time to carry it out.
     pub(crate) fn has_room(&self, key: &[u8], now_ms: u64) -> bool {
-        let is_old = |(_, time_ms): &(u64, u64)| now_ms.saturating_sub(*time_ms) >= PURGE_REMEMBERED_MS_MIN;
-        self.by_key.len() < PURGES_MAX || self.by_key.contains_key(key) || self.by_key.values().any(is_old)
+        self.by_key.len() < PURGES_MAX
+            || self.by_key.contains_key(key)
+            || !self.by_key.values().all(|it| is_recent(it, now_ms))
+    }
+
+    /// Of each purge that cannot be forgotten yet.
+    pub(crate) fn recent_payers(&self, now_ms: u64) -> impl Iterator<Item = Option<&ServiceName>> {
+        self.by_key.values().filter(move |it| is_recent(it, now_ms)).map(|it| it.payer.as_ref())
+    }
+
+    /// Call it after the purge's entry has been noted.
+    pub(crate) fn charge(&mut self, key: &[u8], payer: &ServiceName) {
+        self.by_key.get_mut(key).into_iter().for_each(|purge| purge.payer = Some(payer.clone()));
     }
 
     /// Call it for each entry of the log, in order.
     pub(crate) fn note(&mut self, entry: &Entry, dirty: &mut Dirty) {
         let Some(key) = entry.key.as_deref().filter(|_| entry.purged_by() == entry.position) else { return };
         let key = Bytes::copy_from_slice(key);
-        self.by_key.insert(key.clone(), (entry.position, entry.time_ms()));
+        self.by_key
+            .insert(key.clone(), Purge { position: entry.position, time_ms: entry.time_ms(), payer: None });
         self.last = self.last.max(entry.position);
         dirty.insert(Row::Purge(key));
         if self.by_key.len() > PURGES_MAX {
@@ -68,13 +92,13 @@ impl Purges {
     }
 
     pub(crate) fn row(&self, key: &[u8]) -> Option<Bytes> {
-        self.by_key.get(key).map(rows::encode)
+        self.by_key.get(key).map(|purge| rows::encode_with(&(purge.position, purge.time_ms), &purge.payer))
     }
 
     pub(crate) fn load(&mut self, key: Bytes, value: &[u8]) -> Result<(), Malformed> {
-        let purge: (u64, u64) = rows::decode(value)?;
-        self.by_key.insert(key, purge);
-        self.last = self.last.max(purge.0);
+        let ((position, time_ms), payer) = rows::decode_with(value)?;
+        self.by_key.insert(key, Purge { position, time_ms, payer });
+        self.last = self.last.max(position);
         Ok(())
     }
 }

@@ -59,6 +59,10 @@ impl Usage {
         self.payers.get(service).copied()
     }
 
+    pub fn service(&self, payer: Payer) -> Option<&ServiceName> {
+        self.held.get(&payer).map(|(service, _)| service)
+    }
+
     pub fn of(&self, service: &ServiceName) -> Amounts {
         self.payer(service).map_or_else(Amounts::default, |payer| self.held[&payer].1)
     }

@@ -49,6 +49,7 @@ impl Machine {
         }
         // A later cluster version explains any row that did not decode, so it is the error to report.
         machine.cluster_version().check()?;
+        machine.requests.handle_cluster_version(machine.cluster_version());
         machine.dirty.shift_remove(&Row::Versions);
         machine.revocations_changed_by = machine.position;
         loaded.map(|()| machine)

@@ -3,6 +3,8 @@
 //! Such a lease excludes nobody: it only deletes its keys when it ends. It belongs to the service that was granted it. Only
 //! that service, or one that may write every key, can tie keys to it, keep it alive or revoke it.
 
+use std::collections::BTreeMap;
+
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::Machine;
@@ -10,7 +12,7 @@ use crate::LeaseId::Granted;
 use crate::format::Rules;
 use crate::leases::State;
 use crate::usage::RESERVATION;
-use crate::{Lease, Level, Outcome, Request, Rights, ServiceName};
+use crate::{Lease, Ledger, Level, Outcome, Request, Rights, ServiceName};
 
 /// The IDs that the machine chooses lie between this and twice as much, so JSON's numbers hold them exactly.
 const CHOSEN_ID_MIN: u64 = 1 << 52;
@@ -47,14 +49,23 @@ impl Machine {
     }
 
     /// A replica joins many callers' keep-alives in one request, so no lease may spoil it for the others.
-    pub(super) fn keep_alive(&mut self, service: &ServiceName, ids: &[u64]) -> Outcome {
+    pub(super) fn keep_alive<L: Ledger>(
+        &mut self,
+        service: &ServiceName,
+        ids: &[u64],
+        rules: Rules,
+        ledger: &mut L,
+    ) -> Result<Outcome, L::Error> {
         let (rights, renewal) = (self.rights(service), self.renewal());
-        let ttls_ms = ids.iter().map(|id| {
-            let lease = self.leases.held(Granted(*id)).filter(|lease| self.owns(service, &rights, lease));
-            let Some(ttl_ms) = lease.map(|lease| lease.ttl_ms) else { return 0 };
-            self.leases.renew(Granted(*id), renewal, &mut self.dirty);
-            ttl_ms
-        });
-        Outcome::KeptAlive { ttls_ms: ttls_ms.collect() }
+        let mut ttls_ms = BTreeMap::from_iter(ids.iter().map(|id| (Granted(*id), 0)));
+        for (&id, ttl_ms) in &mut ttls_ms {
+            if let Some(lease) = self.leases.held(id).filter(|lease| self.owns(service, &rights, lease))
+                && !(rules >= Rules::V0_3 && self.has_lost_key(service, id, ledger)?)
+            {
+                *ttl_ms = lease.ttl_ms;
+                self.leases.renew(id, renewal, &mut self.dirty);
+            }
+        }
+        Ok(Outcome::KeptAlive { ttls_ms: ids.iter().map(|id| ttls_ms[&Granted(*id)]).collect() })
     }
 }

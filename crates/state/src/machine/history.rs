@@ -57,7 +57,7 @@ impl Machine {
         });
         self.compact(self.revisions().current);
         self.dirty.extend([Row::Header, self.histories.insert(Jump { history, gap })]);
-        self.begin_hold_back(None, false);
+        self.begin_hold_back(None, false, has_new_rules);
         history
     }
 }

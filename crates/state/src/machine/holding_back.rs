@@ -23,17 +23,26 @@ impl Machine {
     /// Begins the wait after a restore. By default it lasts for the longest time to live that this log has granted, and at least
     /// [`LEASE_HOLD_BACK_MS_MIN`]. A longer lease then waits for its own, since its program may have come into use after the backup.
     pub fn hold_back_leases(&mut self, chosen_ms: Option<u64>) {
-        self.begin_hold_back(chosen_ms, self.cluster_version() >= ClusterVersion::V3);
+        self.begin_hold_back(chosen_ms, self.cluster_version() >= ClusterVersion::V3, true);
     }
 
-    pub(super) fn begin_hold_back(&mut self, chosen_ms: Option<u64>, stops_guarded: bool) {
+    pub(super) fn begin_hold_back(
+        &mut self,
+        chosen_ms: Option<u64>,
+        stops_guarded: bool,
+        has_new_rules: bool,
+    ) {
+        // A move does not lift the wait of a restore.
+        let stops_guarded =
+            stops_guarded || self.leases.get(Token(HOLD_BACK_TOKEN)).is_some_and(|stage| stage.guarded);
         if self.cluster_version() >= ClusterVersion::V3 {
             // Those from before the raise have left no mark.
             let granted = self.leases.from(Granted(0)).filter(|(_, lease)| lease.is_held());
             let longest_ms = granted.map(|(_, lease)| as_lock(lease.ttl_ms)).max();
             self.remember_grant(longest_ms.unwrap_or(0));
         }
-        let ms = chosen_ms.unwrap_or_else(|| self.leases.longest_ttl_ms().max(LEASE_HOLD_BACK_MS_MIN));
+        let ms = chosen_ms
+            .unwrap_or_else(|| self.leases.longest_ttl_ms(has_new_rules).max(LEASE_HOLD_BACK_MS_MIN));
         self.leases.hold_back(ms, chosen_ms.is_none(), stops_guarded, self.position, &mut self.dirty);
     }
 

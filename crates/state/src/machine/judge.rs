@@ -7,14 +7,9 @@ use super::Machine;
 use crate::format::Rules;
 use crate::rights::rights_in;
 use crate::{
-    Batch, Claim, KeyPrint, LeaseId, Ledger, Level, Operation, Outcome, Request, Rights, ServiceName, Tie,
-    Write, quotas, rights,
+    Batch, Claim, KeyPrint, LeaseId, Ledger, Level, Operation, Outcome, Request, Rights, ServiceName, Write,
+    quotas, rights,
 };
-
-/// A service that has lost its rights is still charged for its keys, so more services can hold keys than
-/// can have rights: this many times more.
-const PAYERS_PER_SERVICE_MAX: usize =
-    quorumline_version::same_at_every_version!(constants.payers_per_service_max);
 
 impl Machine {
     /// The refusal that the request meets in the present state, if any.
@@ -43,6 +38,7 @@ impl Machine {
                     self.judge_acquire(key, (*guarded || rules >= Rules::V0_3).then_some(*ttl_ms), ledger)?
                 }
                 (None, Operation::Claim(claim)) => self.judge_claim(request, claim, rules, ledger)?,
+                (None, Operation::Purge { key }) => self.judge_purge(request.payer(), key, rules, ledger)?,
                 (refusal, _) => refusal,
             };
         match refusal {
@@ -81,9 +77,7 @@ impl Machine {
             }
             Operation::SkipToRevision { .. } => unless(rights.allow(Level::Admin, b"")),
             // A purge removes history for every reader, including a stream's owner, so it needs admin rights.
-            Operation::Purge { key } => unless(rights.allow(Level::Admin, key)).or_else(|| {
-                (!self.purges.has_room(key, self.revisions().time_ms)).then_some(Outcome::TooManyPurges)
-            }),
+            Operation::Purge { key } => unless(rights.allow(Level::Admin, key)),
             Operation::Retain { prefix, .. } => unless(self.allows_retaining(service, rights, prefix)),
         }
     }
@@ -108,23 +102,20 @@ impl Machine {
         let (service, operation) = (request.payer(), &request.operation);
         match operation {
             Operation::Txn { .. } => Ok(None),
-            _ if operation.is_growth() && !self.has_room_for_payer(service) => Ok(Some(Outcome::TableFull)),
+            _ if rules >= Rules::V0_3 && self.reaches_lost_key(request, ledger)? => Ok(Some(Outcome::Denied)),
+            _ if operation.is_growth() && !self.has_room_for_payer(service, rules, ledger)? => {
+                Ok(Some(Outcome::TableFull))
+            }
             Operation::Append(batch) => self.judge_quotas(service, &batch.writes, rules, ledger),
             Operation::Acquire { key, value, .. } => {
                 self.judge_quotas(service, &[self.lease_write(key.clone(), value.clone())], rules, ledger)
             }
             Operation::Grant { .. } => Ok(self.judge_more_leases(service, 1, rules)),
             Operation::Retain { prefix, retention } => {
-                Ok(self.judge_retention(service, prefix, *retention, rules))
+                self.judge_retention(service, prefix, *retention, rules, ledger)
             }
             _ => Ok(None),
         }
-    }
-
-    fn has_room_for_payer(&self, service: &ServiceName) -> bool {
-        self.usage.services().len() < PAYERS_PER_SERVICE_MAX * self.limits.services_max
-            || service.is_root()
-            || self.usage.payer(service).is_some()
     }
 
     fn judge_batch(
@@ -144,26 +135,6 @@ impl Machine {
         let mut leases = batch.holding.map(LeaseId::Token).into_iter().chain(ties);
         let refusal = leases.find_map(|lease| self.judge_lease(service, rights, lease));
         refusal.or_else(|| self.judge_tables(&batch.writes, rules))
-    }
-
-    pub(super) fn judge_tables(&self, writes: &[Write], rules: Rules) -> Option<Outcome> {
-        let grants = writes.iter().filter(|write| write.value.is_some());
-        let subjects = grants.filter_map(|write| rights::subject(write.key.as_ref()?));
-        let new_services = subjects.filter(|service| !self.rights.granted.contains_key(service)).count();
-        // A holder can update its keys even when the table is full.
-        let is_new_tie = |write: &&Write| {
-            let tied_to = || write.key.as_ref().and_then(|key| self.leases.lease_of(key));
-            match write.lease.map(Tie::lease) {
-                None => false,
-                Some(None) => tied_to().is_none(),
-                Some(named) => rules < Rules::V0_2 || named != tied_to(),
-            }
-        };
-        let new_ties = writes.iter().filter(is_new_tie).filter_map(|write| write.key.as_ref());
-        let (count, bytes) = new_ties.fold((0, 0), |(count, bytes), key| (count + 1, bytes + key.len()));
-        let full = !self.leases.has_room(count, bytes, &self.limits)
-            || self.rights.granted.len() + new_services > self.limits.services_max;
-        full.then_some(Outcome::TableFull)
     }
 
     /// `fixed` remembers, for each service met so far, its rules that `rights` may not change.

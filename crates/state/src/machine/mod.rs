@@ -9,12 +9,14 @@ mod history;
 mod holding_back;
 mod judge;
 mod leasing;
+mod lost_keys;
 mod meter;
 mod results;
 mod retain;
 mod revisions;
 mod rolling_back;
 mod summary;
+mod tables;
 mod transact;
 mod version;
 mod waiting;
@@ -385,8 +387,11 @@ impl Machine {
                 self.write(batch.writes, terms, ledger)?;
                 return Ok(Outcome::Written { first });
             }
-            Operation::Purge { key } => {
-                self.write(vec![Write::delete(key)], Terms { purges: true, ..terms }, ledger)?;
+            Operation::Purge { ref key } => {
+                self.write(vec![Write::delete(key.clone())], Terms { purges: true, ..terms }, ledger)?;
+                if terms.rules >= Rules::V0_3 {
+                    self.purges.charge(key, request.payer());
+                }
                 return Ok(Outcome::Written { first });
             }
             Operation::Acquire { key, value, ttl_ms, guarded } => {
@@ -401,13 +406,17 @@ impl Machine {
             }
             Operation::Renew { token } => return Ok(self.renew(token, terms.rules)),
             Operation::Grant { id, ttl_ms } => return Ok(self.grant(&request, id, ttl_ms, terms.rules)),
-            Operation::KeepAlive { ids } => return Ok(self.keep_alive(&request.service, &ids)),
+            Operation::KeepAlive { ids } => {
+                return self.keep_alive(&request.service, &ids, terms.rules, ledger);
+            }
             Operation::Revoke { id } => _ = self.end_lease(LeaseId::Granted(id), releasing, ledger)?,
             Operation::Compact { revision } => self.compact(revision),
             Operation::SkipToRevision { revision } => {
                 self.change_revisions(|it| it.current = it.current.max(revision))
             }
-            Operation::Retain { ref prefix, retention } => self.retain(request.payer(), prefix, retention),
+            Operation::Retain { ref prefix, retention } => {
+                self.retain(request.payer(), prefix, retention, terms.rules)
+            }
             Operation::Txn { .. } | Operation::RollBack { .. } => {
                 unreachable!("a transaction has become a batch")
             }

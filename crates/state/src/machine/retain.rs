@@ -2,8 +2,7 @@
 
 use super::Machine;
 use crate::format::Rules;
-use crate::limits::{STREAMS_MAX, STREAMS_PER_OWNER_MAX};
-use crate::{Amounts, Floors, Level, Outcome, Retention, Rights, ServiceName, Stream, Streams};
+use crate::{Amounts, Floors, Ledger, Level, Outcome, Retention, Rights, ServiceName, Stream, Streams};
 
 impl Machine {
     pub fn streams(&self) -> &Streams {
@@ -21,39 +20,56 @@ impl Machine {
         rights.allow(if is_anothers { Level::Admin } else { Level::Write }, prefix)
     }
 
-    /// A stream keeps its owner, whoever changes it. A new one is the `payer`'s.
-    pub(super) fn judge_retention(
+    /// A new stream is the `payer`'s. So is one that it enlarges, since only an admin of the whole log may spend another's quota.
+    fn next_owner<'a>(
+        &'a self,
+        payer: &'a ServiceName,
+        prefix: &[u8],
+        retention: Retention,
+        rules: Rules,
+    ) -> &'a ServiceName {
+        let keeps_owner = |old: &&Stream| {
+            rules < Rules::V0_3 || retention.bytes <= old.retention().bytes || self.runs_cluster(payer)
+        };
+        self.streams.get(prefix).filter(keeps_owner).map_or(payer, Stream::owner)
+    }
+
+    pub(super) fn judge_retention<L: Ledger>(
         &self,
         payer: &ServiceName,
         prefix: &[u8],
         retention: Option<Retention>,
         rules: Rules,
-    ) -> Option<Outcome> {
-        let (owner, old_bytes) = match self.streams.get(prefix) {
-            Some(stream) => (stream.owner(), stream.retention().bytes),
-            None if self.streams.overlapping(prefix).is_some() => return Some(Outcome::StreamsOverlap),
-            None if retention.is_some() && !self.has_room_for_stream(payer) => {
-                return Some(Outcome::TooManyStreams);
-            }
-            None => (payer, 0),
-        };
-        self.judge_more_bytes(owner, retention?.bytes.saturating_sub(old_bytes), rules)
-    }
-
-    fn has_room_for_stream(&self, owner: &ServiceName) -> bool {
-        let owned = self.streams.iter().filter(|(_, stream)| stream.owner() == owner).count();
-        self.streams.iter().len() < STREAMS_MAX && (owned < STREAMS_PER_OWNER_MAX || owner.is_root())
-    }
-
-    pub(super) fn retain(&mut self, payer: &ServiceName, prefix: &[u8], retention: Option<Retention>) {
+        ledger: &mut L,
+    ) -> Result<Option<Outcome>, L::Error> {
         let old = self.streams.get(prefix);
-        let owner = old.map_or(payer, Stream::owner).clone();
-        if let Some(old) = old {
-            let payer = self.usage.payer(&owner).expect("an owner is charged");
+        if old.is_none() && self.streams.overlapping(prefix).is_some() {
+            return Ok(Some(Outcome::StreamsOverlap));
+        }
+        let Some(retention) = retention else { return Ok(None) };
+        let owner = self.next_owner(payer, prefix, retention, rules);
+        let paid_bytes = old.filter(|old| old.owner() == owner).map(|old| old.retention().bytes);
+        if paid_bytes.is_none() && !self.has_room_for_stream(owner, old.is_none(), rules, ledger)? {
+            return Ok(Some(Outcome::TooManyStreams));
+        }
+        Ok(self.judge_more_bytes(owner, retention.bytes.saturating_sub(paid_bytes.unwrap_or(0)), rules))
+    }
+
+    pub(super) fn retain(
+        &mut self,
+        payer: &ServiceName,
+        prefix: &[u8],
+        retention: Option<Retention>,
+        rules: Rules,
+    ) {
+        let next =
+            retention.map(|retention| (self.next_owner(payer, prefix, retention, rules).clone(), retention));
+        if let Some(old) = self.streams.get(prefix) {
+            let payer = self.usage.payer(old.owner()).expect("an owner is charged");
             self.usage.refund(payer, cost_of(old.retention()), &mut self.dirty);
         }
-        match retention {
-            Some(retention) => {
+        match next {
+            Some((owner, retention)) => {
                 self.usage.charge(&owner, cost_of(retention), &mut self.dirty);
                 let now = (self.position, self.revisions().time_ms);
                 let revision = (self.rules() >= Rules::V0_3).then(|| self.revisions().current);

@@ -31,12 +31,15 @@ impl Machine {
         version.check()?;
         if version > self.cluster_version() {
             self.versions_mut().cluster = version;
+            self.requests.handle_cluster_version(version);
         }
         Ok(())
     }
 
     pub(super) fn apply_version_command(&mut self, command: VersionCommand) -> Result<(), Malformed> {
-        Ok(self.versions_mut().apply(command)?)
+        self.versions_mut().apply(command)?;
+        self.requests.handle_cluster_version(self.cluster_version());
+        Ok(())
     }
 
     fn versions_mut(&mut self) -> &mut Versions {

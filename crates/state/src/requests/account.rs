@@ -12,7 +12,7 @@ use indexmap::IndexMap;
 use serde::{Deserialize, Serialize};
 
 use super::by_source::{Age, BySource, Source, decode_row, encode_row};
-use super::page::{PAGE_WEIGHT, Page, Record};
+use super::page::{PAGE_WEIGHT, Page, Record, Scale};
 use crate::request_id::{ClientId, RequestId, RequestKey};
 use crate::rows::{self, Dirty, Row};
 use crate::{Malformed, Outcome, ServiceName};
@@ -61,6 +61,13 @@ impl Account {
 
     pub fn weight(&self) -> usize {
         self.pages_by_age.weight()
+    }
+
+    pub fn reweigh(&mut self) {
+        for page in self.pages.values_mut() {
+            let saved = page.reweigh();
+            self.pages_by_age.subtract_weight(&page.source, saved);
+        }
     }
 
     pub fn client_count(&self) -> usize {
@@ -122,6 +129,7 @@ impl Account {
         request: &RequestKey,
         source: &Source,
         outcome: Outcome,
+        scale: Scale,
         unsealed: RangeInclusive<u64>,
         dirty: &mut Dirty,
     ) {
@@ -149,8 +157,8 @@ impl Account {
             Page::new(now, source.clone())
         });
         let record = Record { sequence: id.sequence, fingerprint, outcome };
-        self.pages_by_age.add_weight(&page.source, record.weight());
-        page.push(&record);
+        let added = page.push(&record, scale);
+        self.pages_by_age.add_weight(&page.source, added);
         if touch(&mut page.age) {
             dirty.insert(Row::Page(service.clone(), page_id.0, page_id.1));
         }

@@ -89,6 +89,11 @@ impl<T: Ord + Copy> BySource<T> {
         self.weight += added;
     }
 
+    pub fn subtract_weight(&mut self, source: &Source, subtracted: usize) {
+        self.lists.get_mut(source).expect("the item is listed").weight -= subtracted;
+        self.weight -= subtracted;
+    }
+
     pub fn remove(&mut self, source: &Source, age: Age, item: T, weight: usize) {
         let list = self.lists.get_mut(source).expect("the item is listed");
         list.by_age.remove(&(age.listed_at, item));

@@ -29,10 +29,11 @@ use bytes::Bytes;
 
 use self::account::Account;
 use self::by_source::Source;
+use self::page::Scale;
 use crate::format::Rules;
 use crate::request_id::{RequestId, RequestKey};
 use crate::rows::{Dirty, Row};
-use crate::{Limits, Malformed, Outcome, Rights, ServiceName};
+use crate::{ClusterVersion, Limits, Malformed, Outcome, Rights, ServiceName};
 
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Requests {
@@ -43,6 +44,7 @@ pub(crate) struct Requests {
     pub clock: u64,
     /// How many of them were recorded since the last checkpoint.
     unsealed_count: u64,
+    scale: Scale,
     /// The sums over all accounts.
     weight: usize,
     client_count: usize,
@@ -80,10 +82,22 @@ impl Requests {
         self.clock += 1;
         let unsealed = self.clock - self.unsealed_count..=self.clock;
         self.unsealed_count += 1;
-        let known = self.client_count;
-        self.update(&request.service, |account| account.record(request, source, outcome, unsealed, dirty));
+        let (known, scale) = (self.client_count, self.scale);
+        self.update(&request.service, |account| {
+            account.record(request, source, outcome, scale, unsealed, dirty)
+        });
         if self.client_count > known {
             self.count_birth(request.id.client.issued_at);
+        }
+    }
+
+    /// Call it once all rows are loaded, and after each raise.
+    pub fn handle_cluster_version(&mut self, version: ClusterVersion) {
+        if version >= ClusterVersion::V3
+            && std::mem::replace(&mut self.scale, Scale::Encoded) != Scale::Encoded
+        {
+            self.accounts.values_mut().for_each(Account::reweigh);
+            self.weight = self.accounts.values().map(Account::weight).sum();
         }
     }
 

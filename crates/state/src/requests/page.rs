@@ -41,9 +41,26 @@ pub struct Record {
     pub outcome: Outcome,
 }
 
+/// How outcomes count against the table's size. It follows the cluster version, for the outcomes from before a raise too.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Scale {
+    /// By what they take when decoded, which makes each transaction three or more.
+    #[default]
+    Decoded,
+    /// By what they take here.
+    Encoded,
+}
+
 impl Record {
-    pub fn weight(&self) -> usize {
-        1 + self.outcome.words().div_ceil(4)
+    /// As the page's record of this `number`, from 1. A page gives its own weight back as it fills.
+    fn weight(&self, scale: Scale, number: usize) -> usize {
+        let is_free = scale == Scale::Encoded && number.is_multiple_of(u64::BITS as usize / PAGE_WEIGHT);
+        usize::from(!is_free)
+            + match (scale, &self.outcome) {
+                (Scale::Decoded, outcome) => outcome.words().div_ceil(4),
+                (Scale::Encoded, Outcome::Transacted(trace)) => trace.steps.len() / 8,
+                (Scale::Encoded, outcome) => outcome.words() / 4,
+            }
     }
 }
 
@@ -68,7 +85,7 @@ impl Page {
             encoded: Encoded::Records(Vec::with_capacity(row.len())),
             ..Self::new(written_at, source)
         };
-        records.iter().for_each(|record| page.push(record));
+        records.iter().for_each(|record| _ = page.push(record, Scale::default()));
         Ok(page)
     }
 
@@ -89,7 +106,8 @@ impl Page {
         })
     }
 
-    pub fn push(&mut self, record: &Record) {
+    /// Returns the weight that it adds.
+    pub fn push(&mut self, record: &Record, scale: Scale) -> usize {
         let records = match &mut self.encoded {
             Encoded::Records(records) => std::mem::take(records),
             Encoded::Row { .. } => self.encoded_records().to_vec(),
@@ -97,7 +115,20 @@ impl Page {
         self.encoded =
             Encoded::Records(postcard::to_extend(record, records).expect("a record is plain data"));
         self.recorded |= bit_of(record.sequence);
-        self.weight += record.weight();
+        let added = record.weight(scale, self.recorded.count_ones() as usize);
+        self.weight += added;
+        added
+    }
+
+    /// Returns how much lighter it has become.
+    pub fn reweigh(&mut self) -> usize {
+        let weight = PAGE_WEIGHT
+            + self
+                .records()
+                .zip(1..)
+                .map(|(record, number)| record.weight(Scale::Encoded, number))
+                .sum::<usize>();
+        std::mem::replace(&mut self.weight, weight) - weight
     }
 
     pub fn seal(&mut self) {

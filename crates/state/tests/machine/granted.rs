@@ -148,3 +148,33 @@ fn the_table_holds_130_000_leases_with_a_key_each_and_is_bounded_in_bytes() {
     );
     assert_eq!(tie_thousand(1, 1024), Outcome::TableFull);
 }
+
+#[test]
+fn a_service_neither_keeps_nor_deletes_its_key_through_a_lease_once_it_has_lost_the_right() {
+    for (writer, tie) in ["app", "root"].map(|it| [(it, Tie::Granted(7)), (it, Tie::Token(2))]).concat() {
+        let mut log = Log::default();
+        log.ask("root", append(put(".rights/app", "write app/\nwrite own/")));
+        log.ask(
+            "app",
+            Operation::Acquire { key: bytes("own/"), value: bytes(""), ttl_ms: 1000, guarded: false },
+        );
+        log.ask("app", Operation::Grant { id: Some(7), ttl_ms: 1000 });
+        log.ask(writer, append(Write { lease: Some(tie), ..put("app/lock", "") }));
+        log.ask("root", append(put(".rights/app", "write own/")));
+        let delete = Op::Delete { keys: Keys::prefix(bytes("own/")), limit: None };
+        let uses = match tie {
+            Tie::Token(token) => vec![
+                Operation::Renew { token },
+                Operation::Release { token, force: true },
+                append(put("own/", "")),
+                transact(Txn::of(vec![delete])),
+            ],
+            _ => vec![Operation::KeepAlive { ids: vec![7] }, Operation::Revoke { id: 7 }],
+        };
+        for operation in uses {
+            let refusals = [Outcome::Denied, Outcome::KeptAlive { ttls_ms: [0].into() }];
+            let is_refused = refusals.contains(&log.clone().ask("app", operation.clone()));
+            assert_eq!(is_refused, writer == "app", "{operation:?}");
+        }
+    }
+}

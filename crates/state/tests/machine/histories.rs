@@ -168,3 +168,24 @@ fn a_new_history_restarts_the_time_only_of_what_may_guard_a_lock() {
         assert_eq!(ages, [(2, 3), (0, 0), (0, 0), (2, 3)]);
     }
 }
+
+#[test]
+fn a_second_move_waits_no_longer_than_the_first() {
+    let mut log = Log::default().restored(500);
+    for _ in 0..30 {
+        log.run(&Command::expiry(HOLD_BACK, log.machine.lease(HOLD_BACK).unwrap().renewals));
+    }
+    let lock = acquire("job", 5000, true);
+    assert_eq!([log.moved(), log.restored(1000)].map(|log| log.wait_for(&lock)), [30, 30]);
+    log.machine.hold_back_leases(Some(90_000));
+    assert_eq!(log.moved().wait_for(&lock), 90, "the operator's wait is not over");
+}
+
+#[test]
+fn a_backup_from_before_there_were_revisions_is_compacted_by_its_restore() {
+    let mut old = Log::at(ClusterVersion::FIRST, Limits::default());
+    let mut command = Request::append(id(0, 0, 1), vec![put("k", ""); 3]).encode().1.to_vec();
+    command[0] = 4;
+    old.machine.apply(&command.into(), &mut old.ledger).unwrap();
+    assert_eq!(old.restored(1000).machine.refusal_of_revision(5), Some(Outcome::Compacted { revision: 999 }));
+}

@@ -318,3 +318,28 @@ fn a_holder_that_deletes_its_key_and_puts_it_again_leaves_no_key_that_never_runs
     );
     assert_eq!((log.keys(), log.machine.position(), log.machine.lease_count()), (vec![], 4, 0));
 }
+
+#[test]
+fn a_full_table_of_leases_refuses_only_what_makes_it_grow() {
+    let key = |number: u32| format!("{number:01000}");
+    let expiring = |number| Write { lease: Some(Tie::Ttl(1000)), ..put(&key(number), "") };
+    let (lock, first, new) = (0, 1, u32::MAX);
+    let mut log = Log::at(ClusterVersion::FIRST, Limits::default());
+    log.ask(
+        "root",
+        Operation::Acquire { key: key(lock).into(), value: bytes(""), ttl_ms: 1000, guarded: false },
+    );
+    (first..).find(|number| log.ask("root", append(expiring(*number))) == Outcome::TableFull);
+    let mut overfull = log.clone();
+    assert!(matches!(overfull.ask("root", append(expiring(lock))), Outcome::Written { .. }));
+    for log in [&mut log, &mut overfull] {
+        log.machine.adopt_cluster_version(ClusterVersion::V3).unwrap();
+        assert_eq!(log.ask("root", append(expiring(new))), Outcome::TableFull);
+        let swap = vec![expiring(new), Write::delete(key(first).into())];
+        for writes in [vec![put("b", "")], vec![put(".rights/b", "read")], swap] {
+            assert!(matches!(log.ask("root", Operation::Append(batch(writes))), Outcome::Written { .. }));
+        }
+    }
+    assert_eq!(log.ask("root", append(expiring(lock))), Outcome::TableFull);
+    assert!(matches!(overfull.ask("root", append(Write::delete(key(new).into()))), Outcome::Written { .. }));
+}

@@ -118,3 +118,28 @@ fn a_quiet_log_takes_any_number_of_clients_that_write_nothing() {
     assert_eq!((log.keys(), log.machine.revisions().current), (vec!["k"], revision));
     assert!(log.machine.position() <= 100 && log.machine.rows().count() < 60);
 }
+
+#[test]
+fn a_small_outcome_of_any_kind_counts_once_even_if_it_is_from_before_the_raise() {
+    for operation in [
+        transact(Txn::of(vec![Op::put(put("k", ""))])),
+        put_if("k", 9999),
+        Operation::KeepAlive { ids: vec![7] },
+    ] {
+        let mut log = Log::at(ClusterVersion::FIRST, Limits { outcomes_max: 1000, ..Limits::default() });
+        let first = Request::append(id(0, 1, 1), vec![put("order", "paid")]);
+        log.apply(&first);
+        (0..250).for_each(|_| _ = log.ask("root", operation.clone()));
+        log.run(&Command::Version(VersionCommand::Advertise {
+            member: 1,
+            release: Release::running(),
+            members: vec![1],
+        }));
+        log.run(&Command::Version(VersionCommand::Raise { to: ClusterVersion::V3, members: vec![1] }));
+        let restarted = Log { machine: Machine::load(log.machine.rows()).unwrap(), ..log.clone() };
+        let [kept, kept_after_restart] = [log, restarted].map(|mut log| {
+            (250..).find(|_| (log.ask("root", operation.clone()), log.apply(&first)).1 != written(1)).unwrap()
+        });
+        assert!(kept > 975 && kept == kept_after_restart, "{kept} and {kept_after_restart} of {operation:?}");
+    }
+}

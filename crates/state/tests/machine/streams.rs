@@ -37,7 +37,8 @@ fn only_its_owner_or_an_admin_changes_a_stream_and_the_owner_pays() {
         assert_eq!(log.ask("owner", retain(prefix, MB)), Outcome::StreamsOverlap);
     }
     assert!(matches!(log.ask("owner", retain("a/c/", 6 * MB)), Outcome::OverQuota { .. }));
-    assert!(matches!(log.ask("admin", retain("a/b/", 11 * MB)), Outcome::OverQuota { .. }));
+    assert!(matches!(log.ask("root", retain("a/b/", 11 * MB)), Outcome::OverQuota { .. }));
+    assert!(is_done(log.ask("root", retain("a/b/", 10 * MB))));
     assert!(is_done(log.ask("admin", retain("a/b/", 9 * MB))));
     assert_eq!((used(&log), log.machine.streams().get(b"a/b/").unwrap().owner()), (9 * MB, &name("owner")));
     assert!(is_done(log.ask("owner", retain("a/b/", 0))));
@@ -76,6 +77,7 @@ fn a_purge_takes_an_admin_and_is_remembered_for_an_hour_at_least() {
     let mut log = log();
     let purge = |number: usize| Operation::Purge { key: format!("a/{number}").into() };
     assert_eq!(log.ask("owner", purge(0)), Outcome::Denied);
+    log.ask("root", append(put(".rights/admin", "admin")));
     assert!(
         (0..limits::PURGES_MAX)
             .all(|number| matches!(log.ask("admin", purge(number)), Outcome::Written { .. }))
@@ -141,5 +143,43 @@ fn a_stream_ages_only_by_the_time_that_a_replica_has_measured() {
         assert_eq!(log.machine.streams().get(b"a/").unwrap().entries(), entries, "at {ms}");
         log.ask("other", append(put("a/1", "")));
         log.machine = Machine::load(log.machine.rows()).unwrap();
+    }
+}
+
+#[test]
+fn an_admin_of_a_prefix_that_enlarges_anothers_stream_pays_for_it() {
+    for owner in ["owner", "root"] {
+        let mut log = log();
+        let used =
+            |log: &Log, service| log.machine.usage(&Scope::Service(name(service)))[Resource::LiveBytes];
+        let before = used(&log, owner);
+        log.ask(owner, retain("a/", MB));
+        assert!(matches!(log.ask("admin", retain("a/", 15_000 * MB)), Outcome::OverQuota { .. }));
+        assert!(is_done(log.ask("admin", retain("a/", 10 * MB))));
+        assert_eq!([owner, "admin"].map(|service| used(&log, service)), [before, 10 * MB]);
+    }
+}
+
+/// The admin takes all that it can, itself and through one new service after another.
+#[test]
+fn an_admin_of_a_prefix_leaves_purges_and_streams_for_the_others() {
+    let operations: [fn(String) -> Operation; 2] =
+        [|key| Operation::Purge { key: key.into() }, |key| retain(&key, 64 << 10)];
+    for operation in operations {
+        let mut log = log();
+        log.ask("root", append(put(".rights/other", "admin a/")));
+        let take_all = |log: &mut Log, service: &str| {
+            let outcomes = (0..).map(|number| log.ask(service, operation(format!("a/{service}/{number}/"))));
+            outcomes.take_while(|it| matches!(it, Outcome::Written { .. } | Outcome::Transacted(_))).count()
+        };
+        assert!(take_all(&mut log, "admin") >= 32);
+        for number in 0..40 {
+            let key = format!(".rights/puppet{number}");
+            log.ask("admin", append(put(&key, "admin a/")));
+            take_all(&mut log, &format!("puppet{number}"));
+            log.ask("admin", append(Write::delete(bytes(&key))));
+        }
+        log.machine = Machine::load(log.machine.rows()).unwrap();
+        assert!(take_all(&mut log, "other") >= 32 && take_all(&mut log, "root") >= 200);
     }
 }

@@ -70,7 +70,7 @@ fn a_command_that_this_release_cannot_read_stops_the_machine_and_is_never_skippe
     assert_eq!(log.take(&with_byte(&command, 1, 99)), Err(Malformed::Unknown { what: "kind", number: 99 }));
     let error = log.take(&with_byte(&command, 18, 99)).unwrap_err();
     assert_eq!(error.to_string(), "a command has operation 99, which this release does not know");
-    assert!(log.machine.rows().eq(Machine::default().rows()));
+    assert!(log.machine.rows().eq(Log::default().machine.rows()));
 }
 
 /// After an upgrade, one replica applies again some commands that another applied with the earlier build.

@@ -5,6 +5,7 @@
 //!
 //! Leases whose time has not started since their last renewal need no command. A linearizable read shows that, with no clock.
 
+use std::collections::BTreeSet;
 use std::collections::hash_map::{Entry, HashMap};
 use std::sync::Arc;
 
@@ -134,11 +135,13 @@ impl KeepAlives {
     fn answer_if_untimed(&self, machine: &Machine, path: &Path, ids: &[i64]) -> Option<AppendResponse> {
         let unsigned = ids.iter().map(|id| id.cast_unsigned()).collect();
         path.authorize(machine, &quorumline_state::Operation::KeepAlive { ids: unsigned }).ok()?;
-        let rights = machine.rights(&path.author);
+        let (rights, mut seen) = (machine.rights(&path.author), BTreeSet::new());
         let ttls_ms = ids.iter().map(|id| {
             let id = LeaseId::Granted(id.cast_unsigned());
             let lease = machine.lease(id).filter(|_| machine.may_use_lease(&path.author, &rights, id))?;
-            self.role.is_lease_untimed(machine, lease).then_some(lease.ttl_ms)
+            let has_rights =
+                !seen.insert(id) || machine.keys_beyond_rights(&path.author, id).next().is_none();
+            (has_rights && self.role.is_lease_untimed(machine, lease)).then_some(lease.ttl_ms)
         });
         Some(AppendResponse {
             as_of: machine.position(),

@@ -14,9 +14,8 @@ use crate::service::txn::{self, Outline};
 
 const STREAMS_OVERLAP: &str =
     "not done: the prefix overlaps another stream's; `quorumline stream list` shows them";
-const TOO_MANY_PURGES: &str = "not purged: a cluster purges up to 4,096 keys in an hour; try again later";
-const TOO_MANY_STREAMS: &str =
-    "not done: a service can own 32 streams, and a cluster can have 1,024; end some";
+const TOO_MANY_PURGES: &str = "not purged: a cluster purges up to 4,096 keys in an hour, and an admin of a prefix only a share of them; try again later";
+const TOO_MANY_STREAMS: &str = "not done: a service can own 32 streams, and a cluster can have 1,024, of which 256 are kept for services that its admins have added; end some";
 
 /// What an answer needs to know of its request.
 pub struct Question {

@@ -1,0 +1,13 @@
+# 708: Transactions were forgotten early
+
+**Found by** an independent tester (a model), on real processes. A retry got `ID_TOO_OLD` after 460,000 transactions, where 1,400,000 outcomes are promised.
+
+**Cause.** An outcome was weighed by its size when decoded, although it is kept encoded. Each page of 64 also counted for 8 more.
+
+**Fix.** From cluster version 3 on, a small outcome of any kind counts once, and a full page nothing more. The raise weighs the table afresh, and so does each start, so no row changes.
+
+**Cost.** A table of transactions holds over three times as many, and one of plain appends an eighth more. The memory was not measured.
+
+**What is left.** A transaction counts once more for every eight deletes and branches, since memory must stay bounded. The manual now says so.
+
+**Test.** `a_small_outcome_of_any_kind_counts_once_even_if_it_is_from_before_the_raise`.
