@@ -1,7 +1,7 @@
 //! The replica as the service sees it: appends go into the replica's own lane, and barriers ask a majority.
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use futures::FutureExt;
@@ -33,11 +33,19 @@ pub struct ReplicaRole {
     /// The memory of appends that wait for a barrier. Neither admission nor the port counts those.
     denied_bytes: Pool,
     pub timers: Arc<Mutex<Timers>>,
+    /// An instant that the log's time is known to have passed. Those that wait for the lock share the next command.
+    time_passed: Arc<tokio::sync::Mutex<Option<Instant>>>,
 }
 
 impl ReplicaRole {
     pub fn new(engine: Handle, position: Position) -> Self {
-        Self { engine, position, timers: Arc::default(), denied_bytes: Pool::new(DENIED_BYTES_MAX) }
+        Self {
+            engine,
+            position,
+            timers: Arc::default(),
+            time_passed: Arc::default(),
+            denied_bytes: Pool::new(DENIED_BYTES_MAX),
+        }
     }
 
     fn check_verified(&self) -> Result<(), Error> {
@@ -283,6 +291,26 @@ impl Role for ReplicaRole {
 
     fn lease_left(&self, machine: &Machine, id: LeaseId, lease: &Lease) -> Duration {
         self.timers.lock().left(machine, id, lease)
+    }
+
+    fn advance_time(&self) -> BoxFuture<'_, Result<(), Error>> {
+        let asked_at = Instant::now();
+        Box::pin(async move {
+            let mut passed = self.time_passed.clone().lock_owned().await;
+            if *passed >= Some(asked_at) {
+                return Ok(());
+            }
+            let (began, (reply, replied)) = (Instant::now(), oneshot::channel());
+            // After this the next command gets a fresh stamp in front of it, so it need not do anything itself.
+            tokio::time::sleep(2 * quorumline_replica::limits::STAMP_INTERVAL).await;
+            self.engine.submit(&Command::Time { ms: 0 }, move |answer| {
+                if answer == quorumline_replica::Reply::Applied {
+                    *passed = Some(began);
+                    _ = reply.send(());
+                }
+            });
+            replied.await.map_err(|_| errors::unavailable("unable to commit"))
+        })
     }
 
     fn is_lease_untimed(&self, machine: &Machine, lease: &Lease) -> bool {

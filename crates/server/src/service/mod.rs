@@ -34,6 +34,7 @@ mod reads;
 mod role;
 mod roster;
 mod serve;
+mod settling;
 mod store_reader;
 mod streams;
 mod subscriptions;

@@ -55,6 +55,9 @@ impl Reads {
             Some(position) if !is_next_page => Some(self.end_of_request(caller, position).await?),
             at_position => at_position,
         };
+        if at_time_ms != 0 && !consistency.unwrap_or_default().stale {
+            Box::pin(self.settle(caller, at_time_ms, forwards)).await?;
+        }
         let (store, txn) = (self.role.store(), Arc::new(txn));
         let mut response = match (at_position, at_time_ms) {
             (None, 0) => {

@@ -27,7 +27,7 @@ use crate::traffic;
 pub struct Reads {
     pub(super) role: Arc<dyn Role>,
     pub(super) position: Position,
-    barriers: Arc<Barriers>,
+    pub(super) barriers: Arc<Barriers>,
     access: Access,
     pub(super) reader: StoreReader,
     pub(super) roster: Arc<Roster>,

@@ -145,6 +145,11 @@ pub trait Role: Send + Sync {
         None
     }
 
+    /// Brings the log's time beyond the present. Only for a role that does not forward.
+    fn advance_time(&self) -> BoxFuture<'_, Result<(), Error>> {
+        Box::pin(std::future::ready(Err(errors::unavailable("too far from a replica"))))
+    }
+
     /// How long a lease of this machine has left.
     fn lease_left(&self, _: &Machine, _: LeaseId, lease: &Lease) -> Duration {
         Duration::from_millis(lease.ttl_ms)

@@ -1,0 +1,37 @@
+//! Making a past time final before it is read.
+//!
+//! A write is dated when its replica takes it, and may commit any time later. While the log's time has not passed some time, such
+//! a write can still land at or before it, and change the keys as of then. So a linearizable read first has the log's time moved.
+
+use quorumline_api::{Code, Error, QueryRequest, Txn, call::Request};
+use tokio::time::timeout;
+
+use super::reads::Reads;
+use super::role::with_summary;
+use crate::errors;
+use crate::limits::FORWARDS_MAX;
+use crate::port::Caller;
+
+impl Reads {
+    /// Afterwards the store has every entry that will ever be dated up to this time, unless the time is still to come.
+    pub(super) async fn settle(&self, caller: &Caller, time_ms: u64, forwards: u32) -> Result<(), Error> {
+        if with_summary(self.role.store(), |summary| summary.revisions.time_ms)? > time_ms {
+            return Ok(());
+        }
+        let settling = async {
+            if !self.role.forwards() || forwards as usize >= FORWARDS_MAX {
+                return self.role.advance_time().await;
+            }
+            let txn = Some(Txn::default());
+            let query =
+                QueryRequest { txn, at_time_ms: time_ms, forwards: forwards + 1, ..Default::default() };
+            match self.role.forward_read(caller, Request::Query(query)).await {
+                Err(error) if error.code() != Code::Trimmed => Err(error),
+                _ => self.barriers.pass().await,
+            }
+        };
+        timeout(self.barriers.read_timeout(), settling)
+            .await
+            .map_err(|_| errors::unavailable("unable to commit"))?
+    }
+}

@@ -1,0 +1,16 @@
+# 237: A read as of a past time changed its answer
+
+**Found by** an independent tester (a model), on real processes. A write that committed after the read was dated before the time that it had asked for. The script was lost, so the cause is from reading the code, and was shown again only by the test below.
+
+**Cause.** A write is dated when its replica takes it. On a quiet log nothing has moved the time beyond that when it commits, however late.
+
+**Fix.** A linearizable query as of a time that the log has not passed first commits a fresh stamp. Readers share one. A follower has its source do that, and then waits for its copy.
+Rollbacks and objects find their times by the same query.
+
+Refusing such a time would refuse "an hour ago" on every quiet cluster. Stamping all the time would keep idle disks busy. Neither was built.
+
+**Cost.** Such a read takes 40 ms and a commit longer, and is `UNAVAILABLE` if nothing commits. No format changes.
+
+**What is left.** A stale read, and a time that is still to come, can change their answers.
+
+**Test.** `a_write_that_commits_late_does_not_change_a_time_that_has_been_read`, at a replica and at a follower.
