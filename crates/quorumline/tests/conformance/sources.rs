@@ -84,16 +84,16 @@ pub async fn what_a_follower_lacks_is_read_from_a_replica(language: Language) {
     assert_eq!(alone.ask("get", other.clone()).await["error"], "Invalid");
     eventually("the follower trims its log", async || {
         writer.put("kept/filler", &"x".repeat(200_000)).await;
-        (alone.ask("read", json!({ "prefix": "kept/", "from": 1, "limit": 1 })).await["error"] == "Trimmed")
-            .then_some(())
+        let first = json!({ "prefix": "kept/", "from": 1, "limit": 1, "stale": true });
+        (alone.ask("read", first).await["error"] == "Trimmed").then_some(())
     })
     .await;
-    for (subscription, error) in
-        [(json!({ "prefix": "other", "from": 1 }), "Invalid"), (old.clone(), "Trimmed")]
-    {
-        alone.ok("subscribe", subscription).await;
-        assert_eq!(alone.ask("next", json!({})).await["error"], error);
-    }
+    alone.ok("subscribe", json!({ "prefix": "other", "from": 1 })).await;
+    assert_eq!(alone.ask("next", json!({})).await["error"], "Invalid");
+    // It fetches the old entries of its own prefix for all but a stale read.
+    assert_eq!(alone.ok("read", old.clone()).await["entries"][0][0], 1);
+    alone.ok("subscribe", old.clone()).await;
+    assert_eq!(alone.next().await["entries"][0][0], 1);
 
     // With the replica down, these two are certain to ask the follower first.
     cluster.kill(&[0]);
@@ -115,6 +115,8 @@ pub async fn what_a_follower_lacks_is_read_from_a_replica(language: Language) {
         reader.ok("get", json!({ "key": "kept/a" })).await["staleness_ms"].as_u64()
     })
     .await;
+    let stale = json!({ "prefix": "kept/", "from": 1, "stale": true });
+    assert_eq!(reader.ok("read", stale).await["entries"][0][0], 1);
     assert_eq!(reader.ok("read", old.clone()).await["entries"][0][0], 1);
     reader.ok("subscribe", old).await;
     assert_eq!(reader.next().await["entries"][0][0], 1);

@@ -94,8 +94,14 @@ async fn a_follower_gets_from_its_source_the_past_that_it_lacks_and_judges_the_r
     assert_eq!(stream(&near, Range::from(0)).await, sent);
     assert_eq!(stream(&near, Range::since(then + Duration::from_millis(1))).await, sent[10..]);
     assert_eq!(near.history("ev/last", None, 0, Stale).await.unwrap().entries.len(), 10);
-    assert_eq!(near.streams("").await.unwrap()[0].entries, 20);
-    assert_eq!(other.streams("").await, Ok(vec![]));
+    assert_eq!(near.streams("ev/").await.unwrap()[0].entries, 20);
+    assert_eq!(other.streams("ev/").await, Ok(vec![]));
+    assert!(
+        matches!(near.streams("").await, Err(Error::Denied(_))),
+        "the edge may not read all that app may"
+    );
+    assert_eq!(hub.client_as("app").streams("").await.unwrap()[0].entries, 20);
+    assert_eq!(hub.client_as("other").streams("").await, Ok(vec![]));
     assert!(matches!(other.read(Range::from(0).prefix("ev/"), Stale).await, Err(Error::Denied(_))));
     assert!(matches!(other.history("ev/last", None, 0, Stale).await, Err(Error::Denied(_))));
 
