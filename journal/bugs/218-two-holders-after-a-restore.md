@@ -20,7 +20,7 @@ A guarded lock can still be renewed after a move, since its holder never renews 
 A key's own time to live is not held back, because it excludes nobody.
 
 **Cost.** Availability. After a restore or a move, etcd's clients get no lease for at least 30 s, and for an hour if Kubernetes' events have used the cluster. Their leases, and plain ones,
-mostly run out meanwhile. A script that takes a plain lease of an hour waits for that hour, which an earlier commit had undone for that reason. `lease resume` ends all of it.
+mostly ran out meanwhile, which became [bug 130](130-move-deleted-renewed-leases.md). A script that takes a plain lease of an hour waits for that hour, which an earlier commit had undone for that reason. `lease resume` ends all of it.
 Other appends pay one lookup in the table of leases.
 
 **What is left.** At cluster version 2 the rules cannot change, so the replica refuses grants and renewals before it submits them, and writes that name an old lease still pass.

@@ -63,7 +63,11 @@ pub fn screen(machine: &Machine, request: &Request, append: Append) -> Screened 
             );
             Screened::Denied
         }
-        None if let Some(refusal) = machine.unrecorded_hold_back(&request.operation) => {
+        // A renewal must reach the log, where it keeps its lease alive. Only its answer is held back.
+        None if machine.cluster_version() < ClusterVersion::V3
+            && !request.operation.is_renewal()
+            && let Some(refusal) = machine.unrecorded_hold_back(&request.operation) =>
+        {
             Screened::Settled(refusal)
         }
         // An operator must be able to revoke rights and lower quotas when tenants have filled the disks.

@@ -29,7 +29,12 @@ pub enum Cause {
     Restore { first_position: u64 },
     /// An operator has confirmed that a majority of the folders moved. The next entry's position is the time in microseconds.
     Move,
+    /// The same, but the operator has accepted that the folders may lack acknowledged appends.
+    LossyMove,
 }
+
+/// Set in the time of a proposed move, it makes that a [`Cause::LossyMove`]. No position has this bit. It needs cluster version 3.
+pub const LOSSY_MOVE_BIT: u64 = 1 << 63;
 
 /// Where one history took over from the one before.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

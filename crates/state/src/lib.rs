@@ -47,7 +47,7 @@ pub use command::{Batch, Claim, Command, Condition, Operation, Request};
 pub use entry::{Entry, LeaseEnd, LeaseId, Meta};
 pub use fence::Fence;
 pub use format::Malformed;
-pub use history::{Cause, Histories, History, Jump};
+pub use history::{Cause, Histories, History, Jump, LOSSY_MOVE_BIT};
 pub use invalid::Invalid;
 pub use keys::{KeyRange, Keys, is_control_key, key_after};
 pub use leases::{HOLD_BACK_TOKEN, Lease};

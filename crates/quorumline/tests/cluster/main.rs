@@ -19,6 +19,7 @@ mod forgeries;
 mod forks;
 mod formats;
 mod growth;
+mod held_leases;
 mod lagging;
 mod leftovers;
 mod listings;

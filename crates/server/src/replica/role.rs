@@ -117,6 +117,25 @@ impl ReplicaRole {
         (call.reply)(answer);
     }
 
+    /// At cluster version 2 the log takes grants and renewals during the wait after a restore or a move. They are judged when
+    /// they are answered, since the move may not have been applied when they were submitted.
+    fn unless_held_back(&self, version: ClusterVersion, operation: &Operation, reply: Reply) -> Reply {
+        if version >= ClusterVersion::V3 || !operation.only_adds_lease_time() {
+            return reply;
+        }
+        let (role, runtime, operation) = (self.clone(), tokio::runtime::Handle::current(), operation.clone());
+        let judge = move |response: AppendResponse| {
+            with_machine(role.store(), |machine| match machine.unrecorded_hold_back(&operation) {
+                Some(Outcome::HeldBack { total_ms }) => {
+                    Err(Error { as_of: response.as_of, ..translate::held_back(total_ms) })
+                }
+                _ => Ok(response),
+            })?
+        };
+        // The engine's threads must not wait for the machine.
+        Box::new(move |answer| drop(runtime.spawn(async move { reply(answer.and_then(judge)) })))
+    }
+
     /// A transaction that turns out to need more than its allowance is submitted again with a higher one.
     fn submit_txn(&self, Checked { writer, urgency, version, question, reply, .. }: Checked, append: Append) {
         let (role, runtime, command) =
@@ -321,6 +340,7 @@ impl Role for ReplicaRole {
         match self.check(caller, append) {
             Ok((path, request, question, version)) => {
                 let writer = path.writer(caller);
+                let reply = self.unless_held_back(version, &request.operation, reply);
                 self.submit(Checked { writer, urgency, request, version, question, reply }, Some(caller))
             }
             Err(error) => reply(Err(error)),

@@ -28,6 +28,7 @@ use quorumline_replica::consensus::{
     Checkpoint, DiskState, Doubt, Members, doubt_after, genesis_record, vouch_record,
 };
 use quorumline_replica::{Anchor, AnchorPlace};
+use quorumline_state::{ClusterVersion, LOSSY_MOVE_BIT};
 use quorumline_storage::disk::{self, Disk, RealDisk, make_durable};
 use quorumline_storage::store::{self, Store};
 use quorumline_storage::wal::{self, Recovered, Wal};
@@ -170,12 +171,16 @@ impl DataFolder {
         );
         // A store that does not open is repaired from peers, whose own `vouch` has made this check.
         let stored = Store::open(store, super::store_limits(config.storage.retained_bytes));
-        let position = stored.map_or(0, |store| store.head().position);
+        let (position, knows_loss) = stored.map_or((0, false), |store| {
+            let version = store.with_machine(|machine| machine.cluster_version());
+            (store.head().position, version.is_ok_and(|version| version >= ClusterVersion::V3))
+        });
+        let loss = if accepts_loss && knows_loss { LOSSY_MOVE_BIT } else { 0 };
         let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
         let first_position = restore::first_position(position, now, first_position)?;
         folder.root.create(VOUCHED)?;
         folder.root.sync()?;
-        wal.append(&[vouch_record(first_position)])?;
+        wal.append(&[vouch_record(first_position | loss)])?;
         anchor.handle_synced(wal.end())?;
         if let Some(problem) = anchor.take_problem().filter(|_| folder.has_anchor_place()) {
             return Err(problem).context("cannot write the data folder's anchor. Make room, and vouch again");

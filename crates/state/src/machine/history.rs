@@ -40,7 +40,7 @@ impl Machine {
         let history = History { began_at_micros, ..proposed };
         let first = match cause {
             Cause::Restore { first_position } => first_position,
-            Cause::Move => began_at_micros,
+            Cause::Move | Cause::LossyMove => began_at_micros,
         };
         let gap = self.position + 1..first.max(self.position + 2);
         self.chain.begin_history(history, self.position, self.limits.recent_epochs_max(), &mut self.dirty);
@@ -57,7 +57,7 @@ impl Machine {
         });
         self.compact(self.revisions().current);
         self.dirty.extend([Row::Header, self.histories.insert(Jump { history, gap })]);
-        self.begin_hold_back(None, false, has_new_rules);
+        self.begin_hold_back(None, cause == Cause::LossyMove, has_new_rules);
         history
     }
 }

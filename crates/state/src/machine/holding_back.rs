@@ -2,13 +2,14 @@
 //!
 //! The cluster that this one was copied from may have gone on. It may have granted leases that this one knows nothing of, and
 //! ended the ones that this one has. Those holders act until their leases would run out. So until then this cluster tells
-//! nobody that they hold a lease: it grants none, and it neither renews one from before nor takes a write that names one.
+//! nobody that they hold a lease: it grants none, and it neither confirms a renewal of one from before nor takes a write that names
+//! one. A renewal that is refused so still restarts the lease's time, or no lease would outlast the wait.
 //!
 //! | lease | waits for |
 //! |---|---|
 //! | With a token | The first stage, which covers every such lease that this log has seen. A new one also waits for its own time to live. |
 //! | Granted | The first stage, and the longest time to live of any granted lease. A new one waits for its own too. |
-//! | A guarded lock, after a move | Nothing. Its holder never renews it after its own deadline, so it has had no successor. |
+//! | A guarded lock, after a move that lost nothing | Nothing. Its holder never renews it after its own deadline, so it has had no successor. |
 //! | A key's time to live | Nothing. It excludes nobody. |
 //!
 //! A granted lease names no key, but etcd's locks are keys on such leases. One that outlasts the longest lock lengthens no wait.
@@ -35,15 +36,19 @@ impl Machine {
         // A move does not lift the wait of a restore.
         let stops_guarded =
             stops_guarded || self.leases.get(Token(HOLD_BACK_TOKEN)).is_some_and(|stage| stage.guarded);
-        if self.cluster_version() >= ClusterVersion::V3 {
-            // Those from before the raise have left no mark.
+        let ms = chosen_ms
+            .unwrap_or_else(|| self.leases.longest_ttl_ms(has_new_rules).max(LEASE_HOLD_BACK_MS_MIN));
+        self.leases.hold_back(ms, chosen_ms.is_none(), stops_guarded, self.position, &mut self.dirty);
+        self.cover_earlier_grants();
+    }
+
+    /// Grants from before cluster version 3 have left no mark. Call this when a wait begins, and when the version may have risen.
+    pub(super) fn cover_earlier_grants(&mut self) {
+        if self.cluster_version() >= ClusterVersion::V3 && self.leases.get(Token(HOLD_BACK_TOKEN)).is_some() {
             let granted = self.leases.from(Granted(0)).filter(|(_, lease)| lease.is_held());
             let longest_ms = granted.map(|(_, lease)| as_lock(lease.ttl_ms)).max();
             self.remember_grant(longest_ms.unwrap_or(0));
         }
-        let ms = chosen_ms
-            .unwrap_or_else(|| self.leases.longest_ttl_ms(has_new_rules).max(LEASE_HOLD_BACK_MS_MIN));
-        self.leases.hold_back(ms, chosen_ms.is_none(), stops_guarded, self.position, &mut self.dirty);
     }
 
     pub(super) fn remember_grant(&mut self, ttl_ms: u64) {
@@ -51,16 +56,13 @@ impl Machine {
     }
 
     /// At cluster version 2, applying a command holds back only a new lease with a token. This gives the refusal that a replica
-    /// makes by itself there. It is not recorded, so it is given only where a second attempt can add nothing but time to a lease.
+    /// makes by itself there. It is not recorded, so it is only for an operation that [adds time](Operation::only_adds_lease_time).
+    /// It does not depend on the present version, since a command keeps its rules across a raise.
     pub fn unrecorded_hold_back(&self, operation: &Operation) -> Option<Outcome> {
-        let adds_time = matches!(
-            operation,
-            Operation::Grant { .. } | Operation::KeepAlive { .. } | Operation::Renew { .. }
-        );
-        (adds_time && self.rules() < Rules::V0_3).then(|| self.judge_hold_back(operation, Rules::V0_3))?
+        operation.only_adds_lease_time().then(|| self.judge_hold_back(operation, Rules::V0_3))?
     }
 
-    /// A transaction is judged once it has become a batch, and an acquisition or a claim once its key is known to be free.
+    /// A transaction is judged again once it has become a batch, and an acquisition or a claim once its key is known to be free.
     pub(super) fn judge_hold_back(&self, operation: &Operation, rules: Rules) -> Option<Outcome> {
         self.leases.get(Token(HOLD_BACK_TOKEN)).filter(|_| rules >= Rules::V0_3)?;
         let total_ms = match operation {
@@ -70,6 +72,10 @@ impl Machine {
             Operation::Append(batch) => {
                 let named = batch.writes.iter().filter_map(Write::named_lease);
                 named.chain(batch.holding.map(Token)).find_map(|id| self.use_held_back_ms(id))
+            }
+            // Both branches count: etcd's mutex holds its lock as well if it finds that its key is there already.
+            Operation::Txn { txn, .. } => {
+                txn.all_puts().filter_map(Write::named_lease).find_map(|id| self.use_held_back_ms(id))
             }
             _ => None,
         };
@@ -89,6 +95,17 @@ impl Machine {
 
     pub(super) fn grant_held_back_ms(&self, ttl_ms: u64) -> Option<u64> {
         self.leases.held_back_ms(ttl_ms.max(self.leases.clock.longest_granted_ttl_ms).max(LEASE_TTL_MS_MIN))
+    }
+}
+
+impl Operation {
+    /// Whether it can add nothing but time to a lease. It then does no harm if it takes effect although its caller is refused.
+    pub fn only_adds_lease_time(&self) -> bool {
+        self.is_renewal() || matches!(self, Self::Grant { .. })
+    }
+
+    pub fn is_renewal(&self) -> bool {
+        matches!(self, Self::Renew { .. } | Self::KeepAlive { .. })
     }
 }
 

@@ -336,6 +336,10 @@ impl Machine {
             return Ok(Outcome::Early);
         }
         let outcome = match refusal {
+            Some(refusal @ Outcome::HeldBack { .. }) if request.operation.is_renewal() => {
+                self.carry_out(request, Terms::of_nobody(rules), ledger)?;
+                refusal
+            }
             Some(refusal) => refusal,
             None => {
                 let (author, first) = (&self.author_named(&request.service), self.position + 1);

@@ -5,7 +5,10 @@ use bytes::Bytes;
 use super::Machine;
 use crate::format::Rules;
 use crate::rows::Row;
-use crate::{Answer, Cause, Entry, Epoch, Latest, Ledger, Parting, Payer, Verdict, View, chain};
+use crate::{
+    Answer, Cause, Entry, Epoch, History, LOSSY_MOVE_BIT, Latest, Ledger, Parting, Payer, Verdict, View,
+    chain,
+};
 
 /// A ledger that hashes the entries on their way to another.
 pub(super) struct Hashing<'a, L> {
@@ -76,7 +79,10 @@ impl Machine {
     /// Call it after each slot's commands.
     pub fn end_slot(&mut self, parting: Option<Parting>) {
         if let Some(history) = parting.and_then(|parting| parting.history) {
-            self.begin_history(history, Cause::Move);
+            let began_at_micros = history.began_at_micros & !LOSSY_MOVE_BIT;
+            let cause =
+                if began_at_micros == history.began_at_micros { Cause::Move } else { Cause::LossyMove };
+            self.begin_history(History { began_at_micros, ..history }, cause);
         }
     }
 

@@ -32,6 +32,7 @@ impl Machine {
         if version > self.cluster_version() {
             self.versions_mut().cluster = version;
             self.requests.handle_cluster_version(version);
+            self.cover_earlier_grants();
         }
         Ok(())
     }
@@ -39,6 +40,7 @@ impl Machine {
     pub(super) fn apply_version_command(&mut self, command: VersionCommand) -> Result<(), Malformed> {
         self.versions_mut().apply(command)?;
         self.requests.handle_cluster_version(self.cluster_version());
+        self.cover_earlier_grants();
         Ok(())
     }
 

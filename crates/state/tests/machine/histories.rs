@@ -189,3 +189,49 @@ fn a_backup_from_before_there_were_revisions_is_compacted_by_its_restore() {
     old.machine.apply(&command.into(), &mut old.ledger).unwrap();
     assert_eq!(old.restored(1000).machine.refusal_of_revision(5), Some(Outcome::Compacted { revision: 999 }));
 }
+
+#[test]
+fn a_renewal_that_is_held_back_still_keeps_its_lease_from_running_out() {
+    let mut old = Log::default();
+    old.ask("root", acquire("leader", 9000, false));
+    old.ask("root", grant(7, 9000));
+    old.ask("root", append(put(".rights/other", "write other/")));
+    let renewals = [
+        (LeaseId::Token(1), Operation::Renew { token: 1 }),
+        (LeaseId::Granted(7), Operation::KeepAlive { ids: vec![7] }),
+    ];
+    for (id, renewal) in renewals {
+        for (service, is_kept) in [("root", true), ("other", false)] {
+            for mut log in [old.moved(), old.restored(1000)] {
+                let expiry = Command::expiry(id, log.machine.lease(id).unwrap().renewals);
+                let outcome = log.ask(service, renewal.clone());
+                assert!(!is_kept || outcome == Outcome::HeldBack { total_ms: 30_000 }, "{outcome:?}");
+                log.run(&expiry);
+                assert_eq!(log.machine.lease(id).is_some(), is_kept, "{service}: {renewal:?}");
+            }
+        }
+    }
+}
+
+/// etcd's mutex puts its key unless that exists, and holds the lock in either case.
+#[test]
+fn a_transaction_waits_for_a_lease_in_the_branch_that_it_does_not_take() {
+    let mut old = Log::default();
+    old.ask("root", grant(7, 9000));
+    let write = Write { lease: Some(Tie::Granted(7)), ..put("lock/7", "") };
+    let otherwise = vec![Op::Put { write, keeps_value: false, keeps_lease: false }];
+    assert_eq!(old.restored(1000).wait_for(&transact(Txn { otherwise, ..Txn::of(Vec::new()) })), 30);
+}
+
+#[test]
+fn a_raise_during_the_wait_makes_it_cover_the_granted_leases_of_the_backup() {
+    let mut old = Log::at(ClusterVersion::FIRST, Limits::default());
+    old.ask("root", grant(1, 120_000));
+    old.ask("root", grant(2, 5000));
+    let mut log = old.restored(1000);
+    log.machine.adopt_cluster_version(ClusterVersion::V3).unwrap();
+    let lock = |id| append(Write { lease: Some(Tie::Granted(id)), ..put("lock", "") });
+    for operation in [lock(1), lock(2), grant(3, 5000)] {
+        assert!((120..150).contains(&log.wait_for(&operation)), "{operation:?}");
+    }
+}

@@ -212,9 +212,9 @@ fn unless_zero(number: u64) -> Option<u64> {
     (number != 0).then_some(number)
 }
 
-fn held_back(total_ms: u64) -> Error {
+pub fn held_back(total_ms: u64) -> Error {
     let message = format!(
-        "not written: the cluster was restored or moved, and grants no such lease in its first {} s, nor renews or \
+        "not written: the cluster was restored or moved, and grants no such lease in its first {} s, nor confirms or \
          uses one from before, because the old cluster's holders may still be acting; try again later",
         total_ms.div_ceil(1000)
     );
