@@ -349,6 +349,17 @@ fn three_small_full_disks_delete_their_keys_in_time() {
     does_not_stall(Plan::from_seed(98_008_384).with_old_disks());
 }
 
+/// One history in 180 of that world stalls. If a change of the code makes this one pass, look for another.
+#[test]
+#[should_panic(expected = "known issue: writes do not resume")]
+fn writes_resume_in_another_history_of_the_three_small_full_disks() {
+    let plan = Plan { seed: 21, ..as_found(Plan::from_seed(98_008_384).with_old_disks()) };
+    if let Err(panic) = thread::spawn(|| simulate(plan, Detail::Nothing)).join() {
+        assert_eq!(panic.downcast_ref::<String>().unwrap(), "stuck before writes resume");
+        panic!("known issue: writes do not resume");
+    }
+}
+
 /// These replay whole seeds, so a change of the code can make one pass by chance.
 #[test]
 fn seeds_that_once_could_not_delete_every_key_can() {

@@ -471,6 +471,20 @@ fn a_small_disk_gives_an_emptied_replica_its_vote_back_whatever_the_large_ones_h
 }
 
 #[test]
+#[should_panic(expected = "known issue: admitted appends fit no majority")]
+fn appends_that_were_admitted_on_the_credit_of_a_dead_disk_stop_no_delete() {
+    let mut world = World::scripted(plan(&[1, 64, 64]));
+    assert!(world.commits(2, put("first", 0, 0), SECOND));
+    world.kill(3);
+    (0..20).for_each(|number| world.offer(2, put("key", number, 60_000)));
+    world.run_for(SECOND);
+    let goes_on = world.commits(2, deletes("first", 0..1), PATIENCE);
+    world.link(&[1, 2, 3]);
+    assert!(world.commits(2, deletes("absent", 0..1), PATIENCE), "the large disk's return does not help");
+    assert!(goes_on, "known issue: admitted appends fit no majority");
+}
+
+#[test]
 fn the_last_resort_leaves_stalled_stores_the_room_to_go_on() {
     let mut world = World::scripted(plan(&[1; 3]));
     let until = world.env.now + 40 * SECOND;

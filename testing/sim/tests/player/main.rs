@@ -12,6 +12,7 @@ mod lagging;
 mod restarts;
 mod search;
 mod sessions;
+mod stalls;
 mod subscribers;
 mod thin;
 mod waits;

@@ -1,0 +1,96 @@
+//! Stalls that are known issues. Each test first checks that nothing but progress has suffered.
+
+use quorumline_sim::player::trace;
+
+use crate::case::{Case, FOR_GOOD, Run};
+
+fn three_sites(appends_per_s: f64, round_trip_ms: f64) -> Case {
+    let mut case = Case::at_rate(appends_per_s);
+    let (network, load) = (&mut case.scenario.network, &mut case.scenario.load);
+    network.sites = ["a", "b", "c"].map(String::from).into();
+    network.rtt_ms =
+        (0..3).map(|a| (0..3).map(|b| if a == b { 0.0 } else { round_trip_ms }).collect()).collect();
+    (load.clients, load.site_weights) = (30, vec![1.0; 3]);
+    case
+}
+
+fn play_safely(case: Case, length_s: f64) -> Run {
+    let run = case.play_unchecked(length_s);
+    println!("{}", trace::timeline(&run.played));
+    let violations = run.violations();
+    assert!(violations.iter().all(|it| it.starts_with("Progress: ")), "{violations:?}");
+    run
+}
+
+/// c returns as b leaves, and copies the state while it commits with a for 38 s. Then a dies, and b returns.
+#[test]
+#[should_panic(expected = "known issue: a majority of laggers commits nothing")]
+fn a_bare_majority_commits_at_once_however_far_its_replicas_lag() {
+    let mut case = three_sites(1500.0, 300.0).direct().rate_from(8.0, 150.0).rate_from(48.0, 10.0);
+    (case.scenario.load.keys, case.options.settings.history_bytes) = (1_000_000, 2_000_000);
+    let case = case
+        .fault(0.0, 8.0, "kind = 'isolate', sites = ['c']")
+        .fault(8.0, FOR_GOOD, "kind = 'throttle', links = [['*', '*']], mbit_s = 3")
+        .fault(10.0, 38.0, "kind = 'isolate', sites = ['b']")
+        .fault(48.0, FOR_GOOD, "kind = 'kill', sites = ['a']");
+    let run = play_safely(case, 64.0);
+    let least_ms = |seconds| run.due_in(seconds).map(|append| append.wait() / 1000).min().unwrap();
+    assert!(least_ms(44.0..46.0) < 1000, "a and c do not commit");
+    assert!(least_ms(49.0..51.0) < 10_000, "known issue: a majority of laggers commits nothing");
+}
+
+/// The log takes 80% of each wire. Once a second the whole network holds its packets for 0.4 s.
+#[test]
+#[should_panic(expected = "known issue: spikes on full wires")]
+fn appends_keep_flowing_through_spikes_of_delay_on_wires_that_are_nearly_full() {
+    let mut case = three_sites(180.0, 100.0);
+    (case.scenario.network.uplink_mbit_s, case.scenario.network.downlink_mbit_s) = (Some(10.0), Some(10.0));
+    case.scenario.load.value_bytes = vec![(8192, 1.0)];
+    let spike = "kind = 'delay', links = [['*', '*']], rtt_ms = 900";
+    let run = play_safely((0..19).fold(case, |case, second| case.fault(second.into(), 0.3, spike)), 20.0);
+    let late = run.due_in(0.0..20.0).filter(|append| append.wait() > 10_000_000).count();
+    assert!(late == 0, "known issue: spikes on full wires leave {late} appends unanswered for 10 s");
+}
+
+/// Each of the site's six links carries a third of its appends, so together they carry them twice.
+#[test]
+#[should_panic(expected = "known issue: appends wait at a site whose links turn thin")]
+fn appends_hardly_wait_when_the_links_of_their_site_turn_thin() {
+    let thin = "kind = 'throttle', links = [['iad', '*']], mbit_s = 0.4";
+    let run = play_safely(Case::at_rate(1000.0).fault(0.0, FOR_GOOD, thin), 12.0);
+    let waited_ms = run.due_in(0.0..12.0).map(|append| append.wait() / 1000).max().unwrap();
+    assert!(waited_ms < 5000, "known issue: appends wait at a site whose links turn thin, {waited_ms} ms");
+}
+
+fn unanswered_stale_reads(run: &Run) -> usize {
+    run.violations().iter().filter(|it| it.starts_with("Progress: a stale read")).count()
+}
+
+#[test]
+#[should_panic(expected = "known issue: stale reads get no answer behind thin links")]
+fn stale_reads_are_answered_when_the_links_of_their_site_turn_thin() {
+    let mut case = three_sites(600.0, 100.0);
+    let load = &mut case.scenario.load;
+    (load.keys, load.stale_reads_per_s, load.subscribers) = (1000, 200.0, 1);
+    let run =
+        play_safely(case.fault(0.0, FOR_GOOD, "kind = 'throttle', links = [['a', '*']], mbit_s = 1.5"), 24.0);
+    assert!(unanswered_stale_reads(&run) == 0, "known issue: stale reads get no answer behind thin links");
+}
+
+/// The log takes over half of each downlink, and each site has a subscriber. Two sites are cut off, and then two others.
+#[test]
+#[should_panic(expected = "known issue: stale reads get no answer behind laggers")]
+fn stale_reads_are_answered_while_four_replicas_catch_up() {
+    let mut case = Case::at_rate(75.0).fault(0.0, 8.0, "kind = 'isolate', sites = ['syd', 'sin']").fault(
+        9.0,
+        8.0,
+        "kind = 'isolate', sites = ['gru', 'fra']",
+    );
+    let (network, load) = (&mut case.scenario.network, &mut case.scenario.load);
+    (network.downlink_mbit_s, network.loss_percent) = (Some(30.0), 0.1);
+    (load.keys, load.value_bytes) = (100_000, vec![(32 << 10, 1.0)]);
+    (load.stale_reads_per_s, load.subscribers) = (50.0, 7);
+    case.options.settings.history_bytes = 4_000_000;
+    let run = play_safely(case, 40.0);
+    assert!(unanswered_stale_reads(&run) == 0, "known issue: stale reads get no answer behind laggers");
+}
