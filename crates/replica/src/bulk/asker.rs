@@ -88,7 +88,8 @@ pub struct Asker {
     queued: VecDeque<(Duration, Request)>,
     sources: BTreeMap<MemberId, Source>,
     responses: VecDeque<Response>,
-    patience: ResponseTimeout,
+    /// For each peer that the transfer has asked. One's prompt answers say nothing of another's link.
+    patience: BTreeMap<MemberId, ResponseTimeout>,
 }
 
 impl Asker {
@@ -139,7 +140,7 @@ impl Asker {
     fn end(&mut self, now: Duration, from: MemberId, id: u32, pieces: Option<Vec<Bytes>>) {
         let Some(source) = self.sources.get_mut(&from) else { return };
         let Some(open) = source.open.remove(&id) else { return };
-        self.patience.handle_ended(now - open.since, pieces.is_some());
+        self.patience.entry(from).or_default().handle_ended(now - open.since, pieces.is_some());
         self.responses.push_back(Response { id: open.id, pieces });
     }
 
@@ -158,10 +159,11 @@ impl Asker {
             let silence =
                 |capacity: Capacity| Some(capacity.silence.saturating_sub(4 * capacity.round_trip?));
             let is_gone = capacity(peer).and_then(silence).is_none_or(|silence| silence > BULK_SILENCE_MAX);
+            let patience = self.patience.get(&peer).copied().unwrap_or_default();
             let mut bytes = 0;
             for (&id, open) in &source.open {
                 bytes += open.partial.as_ref().map_or(0, Partial::memory_bytes);
-                if is_gone || now > open.since + self.patience.0 || bytes > 2 * BULK_KEPT_BYTES_MAX {
+                if is_gone || now > open.since + patience.0 || bytes > 2 * BULK_KEPT_BYTES_MAX {
                     failed.push((peer, id));
                 }
             }

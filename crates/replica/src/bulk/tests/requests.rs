@@ -115,6 +115,37 @@ fn a_request_finishes_on_a_very_slow_path() {
     assert!((0..3).any(is_answered));
 }
 
+/// The response takes the link 16 s. Another peer answers ten requests a second, as one that lacks the log does.
+#[test]
+fn a_slow_source_gets_its_time_however_promptly_another_answers() {
+    let (mut asker, slow, prompt) = (Asker::new(1), MemberId(1), MemberId(2));
+    let request =
+        |peer: MemberId| Request { id: peer.0.into(), peer: peer.0, bytes: Bytes::new(), retry: true };
+    let capacity = |_| Some(Capacity { round_trip: Some(ms(40)), silence: ms(0), ..Capacity::default() });
+    [slow, prompt].into_iter().for_each(|peer| asker.ask(ms(0), request(peer)));
+    let mut asked_at = BTreeMap::new();
+    for now in (0..30_000).step_by(10).map(ms) {
+        for (peer, wants) in asker.tick(now, VERSION, capacity) {
+            let Ok(Message::Wants(wants)) = Message::decode(&wants) else { panic!("an asker only asks") };
+            for id in wants.requests.iter().map(|want| want.id) {
+                if peer == prompt || now >= *asked_at.entry(id).or_insert(now) + ms(16_000) {
+                    let piece =
+                        message::Piece { asker: 1, id, response: 0, length: 0, offset: 0, bytes: &[] };
+                    asker.handle_piece(now, peer, &piece, Bytes::new());
+                }
+            }
+        }
+        while let Some(response) = asker.poll_response() {
+            let peer = MemberId(response.id as u32);
+            if peer == slow && response.into_body().is_some() {
+                return;
+            }
+            asker.ask(now, request(peer));
+        }
+    }
+    panic!("every request to the slow source has expired");
+}
+
 /// A member with a bug may send anything. The responses are then wrong, which the store finds out.
 #[test]
 fn damaged_messages_cause_no_panic() {
