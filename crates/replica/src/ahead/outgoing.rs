@@ -116,9 +116,14 @@ impl Outgoing {
         }
         self.prepaid.retain(|_, prepaid| !prepaid.is_empty());
 
-        let next = self.waiting.front_mut()?;
-        let served = self.peers.iter().filter(|peer| !next.lacks(**peer)).count();
-        next.majority_at = next.majority_at.or((served >= self.needed).then_some(now));
+        // Commands behind the first are timed too. Otherwise its wait for the minority would count as their majority's time.
+        let served = |it: &Waiting| self.peers.iter().filter(|peer| !it.lacks(**peer)).count();
+        let timed = self.waiting.partition_point(|it| it.majority_at.is_some());
+        let untimed = self.waiting.range_mut(timed..);
+        untimed.take_while(|it| served(it) >= self.needed).for_each(|it| it.majority_at = Some(now));
+
+        let next = self.waiting.front()?;
+        let served = served(next);
         let is_late = now >= next.since + AHEAD_WAIT_MAX
             || next.majority_at.is_some_and(|at| now >= at + (at - next.since) / 2);
         let next = self.waiting.pop_front_if(|_| served == self.peers.len() || (is_late && lane_has_room))?;

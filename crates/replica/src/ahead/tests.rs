@@ -112,3 +112,13 @@ fn halves_are_kept_for_members_only_apart_for_each_and_up_to_a_bound() {
     assert!((0..AHEAD_HALVES_MAX as u64).all(|id| !completes(US, &stub(id), true)));
     assert!(!completes(US, &piece, true), "the oldest stub has been forgotten");
 }
+
+/// The majority takes every piece at once, and the others take none.
+#[test]
+fn the_waits_for_a_minority_do_not_add_up_along_the_queue() {
+    let (mut outgoing, large) = waiting();
+    (8..20).for_each(|ticket| outgoing.push(ms(0), ticket, large.key.id.client, large.command.clone()));
+    PEERS[..2].iter().for_each(|peer| drop(send_all(&mut outgoing, *peer)));
+    assert_eq!([10, 14].map(|at| outgoing.poll_due(ms(at), true)), [None, None]);
+    assert_eq!(std::iter::from_fn(|| outgoing.poll_due(ms(15), true)).count(), 13);
+}
