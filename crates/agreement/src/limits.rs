@@ -7,6 +7,8 @@ use std::time::Duration;
 pub const COMMAND_BYTES_MAX: usize = (4 << 20) + (64 << 10);
 /// How much of our own lane may be unapplied before we refuse more.
 pub const LANE_BYTES_MAX: usize = 32 << 20;
+/// About how many commands that peers have answered keep their places in our lane, until the store is given them.
+pub const ANSWERED_PLACES_MAX: usize = 128 << 10;
 /// Larger commands span batches, so that a lost packet never costs a megabyte.
 pub const BATCH_BYTES_MAX: usize = 16 << 10;
 /// The most that one flush adds to our lane. Within a flush, a cut can end only before a large command.

@@ -25,7 +25,7 @@ use crate::limits::{CLOCK_AHEAD_MAX, CLOCK_ECHO_WAIT, CLOCK_REPORT_INTERVAL, CLO
 /// The first byte of our messages, which no other message has.
 const TAG: u8 = 0xcc;
 /// The first ticket for [`Command::Time`], far above those of callers. Nobody waits for these commands.
-const FIRST_TICKET: u64 = 1 << 63;
+pub const FIRST_TICKET: u64 = 1 << 63;
 /// Readings are rounded down, ours by up to so many milliseconds.
 const ROUNDING: i64 = 2;
 

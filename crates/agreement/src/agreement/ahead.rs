@@ -28,6 +28,7 @@ impl Agreement {
         let places = self.own.places(part.batches.clone());
         let is_aligned = part.incarnation == self.incarnation()
             && part.batches.end <= self.own.end().count
+            && self.own.has_all_places_from(part.batches.start)
             && places.len() == part.commands
             && commands.end <= part.commands;
         // An answered command no longer counts against the lane's limit although its batch stays in memory, so check

@@ -217,10 +217,10 @@ impl Agreement {
     pub fn poll_applied(&mut self) -> Option<Applied> {
         let slot = self.store.take_next_slot(&self.history)?;
         let own_incarnation = self.own.end().incarnation;
-        let count = slot.after.cut.count(own_incarnation);
+        let mut tickets = self.own.deliver_all(&slot.batches).into_iter();
         let command = |(incarnation, bytes)| Command {
             bytes,
-            ticket: (incarnation == own_incarnation).then(|| self.own.deliver(count)).flatten(),
+            ticket: (incarnation == own_incarnation).then(|| tickets.next()?).flatten(),
         };
         let commands = batch::commands(&slot.batches).into_iter().map(command).collect();
         let part = |batches: &[Arc<Batch>]| {

@@ -9,7 +9,7 @@ use bytes::Bytes;
 use crate::batch::{Batch, Header};
 use crate::cut::{Incarnation, Prefix};
 use crate::era::{SlotId, Value};
-use crate::limits::{BATCH_BYTES_MAX, FLUSH_BYTES_MAX};
+use crate::limits::{ANSWERED_PLACES_MAX, BATCH_BYTES_MAX, FLUSH_BYTES_MAX};
 use crate::members::Change;
 
 /// What a command costs beyond its bytes, so that empty ones are bounded too.
@@ -19,6 +19,8 @@ const COMMAND_OVERHEAD_BYTES: usize = 64;
 struct Submitted {
     ticket: u64,
     command: Bytes,
+    /// Once it is in the lane: how many commands with the same last batch come before it.
+    offset: u32,
     /// The caller has had a reply, or the command was queued again. Either way it is never resent from here, and
     /// `command` is empty.
     is_answered: bool,
@@ -30,7 +32,7 @@ struct Submitted {
 
 impl Submitted {
     fn new(ticket: u64, command: Bytes) -> Self {
-        Self { ticket, command, is_answered: false, is_reported: false, is_repeated: false }
+        Self { ticket, command, offset: 0, is_answered: false, is_reported: false, is_repeated: false }
     }
 }
 
@@ -40,6 +42,10 @@ pub(crate) struct OwnLane {
     queued: VecDeque<Submitted>,
     /// Commands in the lane that the store has not been given, each with its last batch's index.
     sent: VecDeque<(u64, Submitted)>,
+    /// The answered commands of this many batches may have been dropped from `sent`.
+    thinned: u64,
+    /// How many commands have been answered since [`Self::thin_out`] last ran.
+    answered: usize,
     change: Option<Change>,
     unapplied_bytes: usize,
     queued_bytes: usize,
@@ -52,6 +58,8 @@ impl OwnLane {
             end,
             queued: VecDeque::new(),
             sent: VecDeque::new(),
+            thinned: 0,
+            answered: 0,
             change: None,
             unapplied_bytes: 0,
             queued_bytes: 0,
@@ -140,7 +148,8 @@ impl OwnLane {
             room = room.saturating_sub(rest.len() + 2);
         }
         batches.push(Batch::new(last_header(self.next_header()), &pieces));
-        self.sent.extend(commands.into_iter().map(|submitted| (self.end.count - 1, submitted)));
+        let placed = (0..).zip(commands).map(|(offset, submitted)| Submitted { offset, ..submitted });
+        self.sent.extend(placed.map(|submitted| (self.end.count - 1, submitted)));
     }
 
     fn next_header(&mut self) -> Header {
@@ -152,6 +161,21 @@ impl OwnLane {
             opens: None,
             change: None,
         }
+    }
+
+    /// Takes a ticket, if there is one, for each of our commands in these batches, as the store is given them.
+    pub fn deliver_all(&mut self, batches: &[Arc<Batch>]) -> Vec<Option<u64>> {
+        let (mut tickets, incarnation) = (Vec::new(), self.end.incarnation);
+        let mut commands = 0;
+        for batch in batches.iter().filter(|batch| batch.header.incarnation == incarnation) {
+            commands += batch.commands_ended() as u32;
+            let Header { index, continued: false, .. } = batch.header else { continue };
+            for offset in 0..std::mem::take(&mut commands) {
+                let is_kept = self.sent.front().is_some_and(|(at, it)| (*at, it.offset) <= (index, offset));
+                tickets.push(is_kept.then(|| self.deliver(index + 1)).flatten());
+            }
+        }
+        tickets
     }
 
     /// Takes the ticket of the next command in the first `count` batches, as the store is given it. Returns `None` if
@@ -173,16 +197,34 @@ impl OwnLane {
         place(batches.start)..place(batches.end.max(batches.start))
     }
 
+    /// Whether no command from this batch on has lost its place, so that a peer can name one by counting.
+    pub fn has_all_places_from(&self, batch: u64) -> bool {
+        batch >= self.thinned
+    }
+
     /// Calls `answer` with the ticket of the command in each of these places. If it returns true, the command's bytes
-    /// are freed and only its place is kept.
+    /// are freed, and its place is kept only while it is among the latest.
     pub fn answer(&mut self, places: Range<usize>, mut answer: impl FnMut(u64) -> bool) {
         for (_, submitted) in self.sent.range_mut(places) {
             submitted.is_reported = true;
             if answer(submitted.ticket) {
                 self.unapplied_bytes -= std::mem::take(&mut submitted.command).len();
-                submitted.is_answered = true;
+                self.answered += usize::from(!std::mem::replace(&mut submitted.is_answered, true));
             }
         }
+        if self.answered >= ANSWERED_PLACES_MAX / 2 {
+            self.thin_out();
+        }
+    }
+
+    /// Drops the places of answered commands, except among the latest, or a long catch-up would fill the lane with them.
+    fn thin_out(&mut self) {
+        let before = self.sent.len();
+        self.answered = 0;
+        let Some(old) = before.checked_sub(ANSWERED_PLACES_MAX / 2) else { return };
+        self.thinned = self.thinned.max(self.sent[old].0);
+        self.sent.retain(|(index, submitted)| *index >= self.thinned || !submitted.is_answered);
+        self.unapplied_bytes -= (before - self.sent.len()) * COMMAND_OVERHEAD_BYTES;
     }
 
     /// The index of the last batch of each command that neither the store nor a peer has reported on, in order.
@@ -221,6 +263,6 @@ impl OwnLane {
     /// Abandons the lane for a new one.
     pub fn restart(&mut self, incarnation: Incarnation) {
         self.resubmit(u64::MAX);
-        self.end = Prefix { incarnation, count: 0 };
+        (self.end, self.thinned) = (Prefix { incarnation, count: 0 }, 0);
     }
 }

@@ -17,6 +17,7 @@ use quorumline_state::{Answer, Command, Outcome, RequestKey, ServiceName};
 
 use crate::ahead::Outgoing;
 use crate::barriers::Barriers;
+use crate::clocks;
 use crate::disks::{SlotAnswers, weight};
 use crate::lag::Lag;
 use crate::limits::{EXPIRY_INTERVAL, SUBMITTED_BYTES_MAX};
@@ -164,7 +165,7 @@ impl<T> Waiters<T> {
         ticket
     }
 
-    /// A peer has applied the command with this ticket. Returns whether that gave us its outcome.
+    /// A peer has applied the command with this ticket. Returns whether nothing waits for it any more.
     pub fn handle_forwarded(
         &mut self,
         now: Duration,
@@ -173,7 +174,7 @@ impl<T> Waiters<T> {
         as_of: u64,
     ) -> bool {
         self.admission.handle_decided(now, ticket);
-        let Some(outcome) = outcome else { return false };
+        let Some(outcome) = outcome else { return ticket >= clocks::FIRST_TICKET };
         self.credit.handle_decided(ticket);
         let Some(request) = self.in_lane.remove(&ticket) else { return false };
         if outcome.answers_every_attempt() {

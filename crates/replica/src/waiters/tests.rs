@@ -288,3 +288,14 @@ fn a_flood_of_conditions_holds_up_another_writer_for_under_two_seconds_on_a_busy
     let wait = longest_wait_beside_a_flood_of_conditions(5 * LOOKUP);
     assert!(wait < Duration::from_secs(2), "the lanes hold as much work however slow the stores: {wait:?}");
 }
+
+/// A busy lane is stamped every 20 ms, which would fill it in a catch-up of hours.
+#[test]
+fn a_time_that_a_peer_has_applied_keeps_no_place_in_the_lane_but_a_barrier_does() {
+    let mut waiters = Waiters::default();
+    let tickets = [clocks::FIRST_TICKET, waiters.barrier(())];
+    assert_eq!(
+        tickets.map(|ticket| waiters.handle_forwarded(Duration::ZERO, ticket, None, 0)),
+        [true, false]
+    );
+}

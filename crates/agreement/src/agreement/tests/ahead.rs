@@ -104,20 +104,54 @@ fn a_copied_state_offers_the_commands_in_it_and_the_unanswered_are_sent_again() 
     assert_eq!((tickets, offered(&mut agreement, 1, &rest, 0..4)), (vec![0, 1], vec![2, 3, 4, 1]));
 }
 
-#[test]
-fn the_places_of_answered_commands_count_against_the_lanes_bound() {
-    let (mut agreement, mut count) = (owner(), 0);
-    loop {
+/// Submits 600,000 commands, whose places alone would fill the lane. All but each thousandth are answered.
+/// Returns the parts that they took, and the tickets that are still unanswered.
+fn answer_many(agreement: &mut Agreement) -> (Vec<LanePart>, Vec<u64>) {
+    let (mut parts, is_answered) = (Vec::new(), |ticket: u64| ticket % 1000 != 7);
+    for tickets in (1..=60).map(|round| 10_000 * round..10_000 * (round + 1)) {
         let first = agreement.own_lane().count;
-        let taken = (0..10_000).take_while(|_| agreement.submit(0, "command".into()).is_ok()).count();
+        for ticket in tickets {
+            agreement.submit(ticket, ticket.to_string().into()).expect("answered commands fill the lane");
+        }
         agreement.play(|moves| moves.extend_lane(None));
-        let part = part(&agreement, first..agreement.own_lane().count, taken);
-        count += offered(&mut agreement, 1, &part, 0..taken).len();
-        assert!(count <= LANE_BYTES_MAX / 64);
-        if taken == 0 {
-            return assert!(count > 100_000);
+        let part = part(agreement, first..agreement.own_lane().count, 10_000);
+        agreement.handle_applied_elsewhere(MemberId(1), &part, 0..10_000, is_answered);
+        assert!(agreement.own.places(0..u64::MAX).len() <= LANE_BYTES_MAX / 64);
+        parts.push(part);
+    }
+    (parts, (0..5).chain((10_000..610_000).filter(|ticket| !is_answered(*ticket))).collect())
+}
+
+#[test]
+fn answered_commands_never_fill_the_lane_and_the_others_keep_their_tickets() {
+    let mut agreement = owner();
+    let (parts, unanswered) = answer_many(&mut agreement);
+    let what_is_left = LanePart { commands: 10, ..parts[0].clone() };
+    assert_eq!(offered(&mut agreement, 1, &what_is_left, 0..10), [], "its places are forgotten");
+
+    let mut tickets = apply(&mut agreement, 2);
+    for part in parts {
+        agreement.decide(agreement.applied().next_slot(), value(agreement.incarnation(), part.batches.end));
+        agreement.run_pipeline();
+        for command in agreement.poll_applied().unwrap().commands {
+            assert!(command.ticket.is_none_or(|ticket| command.bytes == ticket.to_string()));
+            tickets.extend(command.ticket);
         }
     }
+    assert!(unanswered.iter().all(|ticket| tickets.binary_search(ticket).is_ok()));
+    assert_eq!(agreement.unapplied_bytes(), 0);
+}
+
+#[test]
+fn a_long_copy_ends_with_only_the_unanswered_commands_sent_again() {
+    let mut agreement = owner();
+    let (_, unanswered) = answer_many(&mut agreement);
+    let first = agreement.own_lane().count;
+    agreement.handle_restored(Checkpoint { cut: cut(agreement.incarnation(), first), ..after(5) });
+    assert_eq!(agreement.unapplied_bytes(), agreement.queued_bytes());
+    agreement.play(|moves| moves.extend_lane(None));
+    let again = part(&agreement, first..agreement.own_lane().count, unanswered.len());
+    assert_eq!(offered(&mut agreement, 1, &again, 0..unanswered.len()), unanswered);
 }
 
 #[test]
