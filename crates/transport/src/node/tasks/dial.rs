@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use tokio::task::JoinSet;
+use tokio::task::{JoinHandle, JoinSet};
 use tokio::time::{sleep, timeout};
 
 use super::pump::adopt;
@@ -54,7 +54,7 @@ pub async fn keep_connected(node: Arc<Node>, link: Arc<Link>) {
                 }
             }
             None if path.is_none() && node.forget_if_unused(&link) => return,
-            _ => dialler = Dialler::default(),
+            _ => dialler = Dialler { lookup: dialler.lookup, ..Dialler::default() },
         }
         sleep(TICK).await;
     }
@@ -87,6 +87,8 @@ struct Dialler {
     count: u32,
     last_attempt: Option<Instant>,
     last_lookup: Option<(Instant, String)>,
+    /// A lookup holds a thread and cannot be cancelled, so it outlives the search, and a link has one at a time.
+    lookup: Option<JoinHandle<()>>,
 }
 
 impl Dialler {
@@ -108,24 +110,62 @@ impl Dialler {
         });
     }
 
-    /// If the lookup fails, the addresses from the last one stay.
-    async fn look_up(&mut self, node: &Node, link: &Link, name: &str) {
-        if self.last_lookup.as_ref().is_some_and(|(at, last)| last == name && at.elapsed() < LOOKUP_SPACING) {
+    /// Until a lookup succeeds, the addresses from the last one stay. A slow one goes on beside our attempts.
+    async fn look_up(&mut self, node: &Arc<Node>, link: &Arc<Link>, name: &str) {
+        if self.lookup.as_ref().is_some_and(|lookup| !lookup.is_finished())
+            || self
+                .last_lookup
+                .as_ref()
+                .is_some_and(|(at, last)| last == name && at.elapsed() < LOOKUP_SPACING)
+        {
             return;
         }
-        let found = tokio::net::lookup_host(name).await;
-        match found.map(|found| found.filter(|address| node.can_reach(*address)).collect::<Vec<_>>()) {
-            Ok(found) if found.is_empty() => node.warn(name, "it has only IPv6 addresses: listen on [::]"),
-            Ok(found) => *link.resolved.lock() = found,
-            Err(error) => node.warn(name, &format!("cannot resolve it as host:port: {error}")),
-        }
         self.last_lookup = Some((Instant::now(), name.into()));
+        let lookup = self.lookup.insert(tokio::spawn(resolve(node.clone(), link.clone(), name.into())));
+        _ = timeout(TICK, lookup).await;
+    }
+}
+
+async fn resolve(node: Arc<Node>, link: Arc<Link>, name: String) {
+    let found = tokio::net::lookup_host(&name).await;
+    match found.map(|found| found.filter(|address| node.can_reach(*address)).collect::<Vec<_>>()) {
+        Ok(found) if found.is_empty() => node.warn(&name, "it has only IPv6 addresses: listen on [::]"),
+        Ok(found) => *link.resolved.lock() = found,
+        Err(error) => node.warn(&name, &format!("cannot resolve it as host:port: {error}")),
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::quic::{self, Tls};
+    use crate::{Authority, Identity};
+
+    /// Lookups run on the runtime's blocking threads. With its only one taken, they hang as if the name server were silent.
+    #[test]
+    fn a_peer_is_dialled_at_its_last_address_while_the_lookup_of_its_name_hangs() {
+        let mut builder = tokio::runtime::Builder::new_current_thread();
+        builder.enable_all().max_blocking_threads(1).build().unwrap().block_on(async {
+            let credentials = Authority::generate("test").unwrap().issue_peer(1).unwrap();
+            let Some(Identity::Peer { cluster, member }) = credentials.identity() else { unreachable!() };
+            let tls = Tls::new(&credentials).unwrap();
+            let endpoint = quic::bind(([127, 0, 0, 1], 0).into(), &credentials, &tls).unwrap();
+            let node = Arc::new(Node::new(cluster, member, endpoint, tls, Arc::new(|_, _| {})));
+            let peer = std::net::UdpSocket::bind("127.0.0.1:0").unwrap();
+            let name = format!("localhost:{}", peer.local_addr().unwrap().port());
+            let (link, mut first) = (Arc::new(Link::new(2, Purpose::Live)), Dialler::default());
+            while first.count == 0 {
+                first.attempt(&node, &link, &name).await;
+                sleep(TICK).await;
+            }
+
+            let (_release, released) = std::sync::mpsc::channel::<()>();
+            tokio::task::spawn_blocking(move || released.recv());
+            let mut second = Dialler::default();
+            _ = timeout(Duration::from_secs(10), second.attempt(&node, &link, &name)).await;
+            assert_eq!(second.count, 1, "the attempt waits for the lookup");
+        });
+    }
 
     #[test]
     fn every_address_of_a_name_keeps_getting_patient_attempts() {
