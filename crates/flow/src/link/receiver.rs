@@ -92,10 +92,11 @@ impl Receiver {
                 self.ledger.control += wire_bytes;
                 return Ok(Some(report));
             }
-            Datagram::Padding(_) => {
+            padding @ (Datagram::Padding(_) | Datagram::RearPadding(_)) => {
                 let arrived_apart = self.newest.1.saturating_sub(self.earlier.1).as_micros() as u32;
                 let wait_micros = arrived_apart.saturating_sub(stamp.wrapping_sub(self.earlier.0));
-                self.trains.handle_padding(now, stamp, bytes, wait_micros);
+                let is_rear = matches!(padding, Datagram::RearPadding(_));
+                self.trains.handle_padding(now, stamp, bytes, wait_micros, is_rear);
             }
             Datagram::Repair(repair) => {
                 self.ledger.error_correction += wire_bytes;

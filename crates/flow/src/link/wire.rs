@@ -6,6 +6,7 @@
 //! withdrawn 0, 2, end: u48, runs
 //! repair  count: 1..=64, row, first: u48, combination
 //! padding 254, 0, 0: u48, zeros
+//! rear padding 254, 1, 0: u48, zeros (from cluster version 3 on)
 //! report  255, late percent, end: u48, symbols: u64, bytes: u64, micros: u64, queue: i64, stamp, grants: [u32; 2],
 //!         the train's stamp, bytes, micros and wait: u32, hidden: u16, end - settled: u16, runs
 //! runs    (end - first: u16, length: u16)*
@@ -64,6 +65,8 @@ pub enum Datagram {
     Report(Report),
     /// This many bytes after the header, which only measure the link.
     Padding(usize),
+    /// The same in the second half of a train, so that the peer can tell if it overtakes the first.
+    RearPadding(usize),
 }
 
 /// A linear combination of the symbols `first..first + count`.
@@ -117,6 +120,7 @@ impl Datagram {
             }
             Datagram::Repair(repair) => join(repair.count, repair.row, repair.first, &repair.combination),
             Datagram::Padding(bytes) => join(PADDING, 0, 0, &vec![0; *bytes]),
+            Datagram::RearPadding(bytes) => join(PADDING, 1, 0, &vec![0; *bytes]),
             Datagram::Report(report) => {
                 let totals = [report.symbols, report.bytes, report.micros, report.queue_micros as u64];
                 let mut body = totals.map(u64::to_be_bytes).concat();
@@ -149,6 +153,7 @@ impl Datagram {
             SOURCE if row == 0 => Ok(Datagram::Source { number, symbol: bytes }),
             SOURCE if row == 2 => Ok(Datagram::Withdrawn(get_runs(bytes, number))),
             SOURCE => Ok(Datagram::Resent { number, symbol: bytes }),
+            PADDING if row == 1 => Ok(Datagram::RearPadding(bytes.len())),
             PADDING => Ok(Datagram::Padding(bytes.len())),
             REPORT if (REPORT_BYTES..=REPORT_BYTES + RUN_BYTES * MISSING_RUNS_MAX).contains(&bytes.len()) => {
                 Ok(Datagram::Report(Report {
@@ -222,8 +227,12 @@ mod tests {
     /// Each kind of header, before a body in which every byte differs.
     #[test]
     fn golden_datagrams() {
-        quorumline_golden::check("datagrams", |page, _| {
-            for kind in [[SOURCE, 0], [SOURCE, 1], [SOURCE, 2], [3, 1], [PADDING, 0], [REPORT, 5]] {
+        quorumline_golden::check("datagrams", |page, version| {
+            let kinds = [[SOURCE, 0], [SOURCE, 1], [SOURCE, 2], [3, 1], [PADDING, 0], [REPORT, 5]];
+            for kind in kinds
+                .into_iter()
+                .chain((version >= quorumline_version::ClusterVersion::V3).then_some([PADDING, 1]))
+            {
                 let bytes = kind.into_iter().chain(1..=6).chain((33..105).rev()).collect();
                 let datagram = Datagram::decode(bytes).unwrap();
                 page.add(&datagram, datagram.encode());

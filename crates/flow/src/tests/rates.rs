@@ -32,6 +32,20 @@ fn the_probe_finds_the_rate_of_a_link_that_is_nearly_idle_without_overflowing_it
     }
 }
 
+/// The link has no limit, and little traffic while it is probed. Each interval between its packets gives other draws.
+#[test]
+fn a_link_that_is_first_measured_under_deep_jitter_carries_its_load() {
+    let weather = Weather { jitter: Duration::from_millis(250), ..CALM };
+    for interval_ms in [30, 80, 200, 500, 750] {
+        let mut world = World::unprobed(5000);
+        world.interval_ms = interval_ms;
+        world.run(4, weather);
+        world.interval_ms = 3;
+        let counts = world.run(2, weather);
+        assert!(counts.batches > counts.calls * 3 / 4, "{interval_ms} ms: {counts:?}");
+    }
+}
+
 #[test]
 fn the_probe_is_sent_once() {
     let counts = World::new(100).run(60, CALM);
