@@ -105,6 +105,21 @@ async fn a_purged_key_is_absent_from_the_past() {
     }
 }
 
+#[tokio::test]
+async fn no_rollback_puts_back_an_imported_key_whose_value_was_compacted() {
+    let (from, to) = tokio::join!(Cluster::start(1), Cluster::start(1));
+    let etcd = Etcd::at(&from, 0).await;
+    etcd.put("k", "value").await;
+    let revision = revision(etcd.kv().delete_range(delete("k")).await.unwrap().get_ref().header);
+    etcd.kv().compact(CompactionRequest { revision, ..Default::default() }).await.unwrap();
+    to.shell(&format!("quorumline import-etcd --from {}", from.address(0)));
+    let client = to.client();
+    let before = client.history("k", None, 1, Linearizable).await.unwrap().entries[0].position - 1;
+    to.shell(&format!("quorumline rollback --prefix k --to {before}"));
+    assert_eq!(client.list("k", Linearizable).await.unwrap().entries, []);
+    assert!(client.leases().await.unwrap().is_empty());
+}
+
 /// A cluster of ours stands in for etcd.
 #[tokio::test]
 #[should_panic(expected = "known issue: an empty value that the key never had")]

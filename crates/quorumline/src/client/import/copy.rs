@@ -61,8 +61,12 @@ impl<'a> Copier<'a> {
     }
 
     async fn copy_keys(&mut self, revision: u64) -> Result<()> {
+        // etcd has no such lease, so it is copied and revoked like one that has ended there.
+        let spare_lease = rand::random_range(1..i64::MAX);
         let mut deletes =
-            LastDeletes::new(revision, self.source.deletes_at(revision).await?, |kv| put(kv).is_ok());
+            LastDeletes::new(revision, self.source.deletes_at(revision).await?, spare_lease, |kv| {
+                put(kv).is_ok()
+            });
         let (mut pages, mut writes) = (self.source.keys_at(revision), BTreeMap::<i64, Vec<Op>>::new());
         let (mut leases, mut changed) = (BTreeSet::new(), Vec::new());
         let mut add = |kv: KeyValue| {

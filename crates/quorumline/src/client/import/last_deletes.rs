@@ -21,17 +21,26 @@ pub struct LastDeletes {
 
 impl LastDeletes {
     /// Leaves out keys that cannot be imported, since deleting them is the remedy.
-    pub fn new(revision: u64, events: Vec<Event>, can_import: fn(&KeyValue) -> bool) -> Self {
+    ///
+    /// A key whose value etcd has compacted is empty. It gets this lease, because no rollback puts back a key that had one.
+    pub fn new(revision: u64, events: Vec<Event>, lease: i64, can_import: fn(&KeyValue) -> bool) -> Self {
         let revision = revision.cast_signed();
         let before = |(index, Event { kv, prev_kv, .. }): (i64, _)| {
             // If etcd has compacted what the key was, any earlier revision will do. One could not take them all.
             let earlier = revision - 1 - index % (revision - 2).max(1);
             let key = kv?.key;
-            let unknown =
-                KeyValue { key, create_revision: earlier, mod_revision: earlier, ..KeyValue::default() };
+            let unknown = KeyValue {
+                key,
+                create_revision: earlier,
+                mod_revision: earlier,
+                lease,
+                ..KeyValue::default()
+            };
             // Its lease may have ended.
             let known = prev_kv.map(|kv| KeyValue { lease: 0, ..kv });
-            Some((known.into_iter().chain([unknown]).find(can_import)?, false))
+            // A key may be too long for a lease.
+            let unleased = KeyValue { lease: 0, ..unknown.clone() };
+            Some((known.into_iter().chain([unknown, unleased]).find(can_import)?, false))
         };
         let mut deleted = Vec::from_iter((0..).zip(events).filter_map(before));
         deleted.sort_by(|(a, _), (b, _)| a.key.cmp(&b.key));
