@@ -170,7 +170,7 @@ func (c *Client) query(ctx context.Context, txn Txn, view View, isNextPage bool)
 		return nil, err
 	}
 	request := view.request(c)
-	request.Txn, request.IsNextPage = op.GetTxn(), isNextPage
+	request.Txn, request.IsNextPage = op.GetTxn(), &isNextPage
 	return ask(ctx, c, &pb.Call{Request: &pb.Call_Query{Query: request}}, (*pb.Answer).GetQuery)
 }
 

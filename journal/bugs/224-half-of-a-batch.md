@@ -15,6 +15,7 @@ showed the new certificate with the old key, and `rollback --to` published them 
 position. Moving it on would silently lose, say, the previous values of a delete. Such a query looks like any other. So it now says `is_next_page`,
 which the three libraries and the etcd front end set. For programs that do not, each node remembers the last 4,096 pages that it left out there.
 **What is left:** such a program gets the keys as of the transaction's end, if it asks another node for the next page. The response names that position.
+That memory caused [245](245-old-clients-lost-later-pages.md) and [248](248-a-remembered-page-showed-half-a-transaction.md), and is gone.
 
 A stream or a follower of prefixes lacks some of a request's entries, so `continued` alone does not find the end. The revision does, since only one
 request of a revision writes users' keys. If the position's own entry is gone and none of the request's earlier entries is held, a replica shows the

@@ -62,7 +62,11 @@ impl Client {
         consistency: Consistency,
     ) -> Result<QueryResponse, Error> {
         check_levels(&txn, TXN_LEVELS_MAX)?;
-        self.ask_query(QueryRequest { txn: Some(txn), at_position, ..Default::default() }, consistency).await
+        self.ask_query(
+            QueryRequest { txn: Some(txn), at_position, is_next_page: Some(false), ..Default::default() },
+            consistency,
+        )
+        .await
     }
 
     async fn ask_query(
@@ -106,7 +110,8 @@ impl Client {
                 ..ReadOp::default()
             };
             let (txn, at_position) = (Some(Txn::new().then(rest)), Some(result.position));
-            let request = QueryRequest { txn, at_position, is_next_page: true, ..QueryRequest::default() };
+            let request =
+                QueryRequest { txn, at_position, is_next_page: Some(true), ..QueryRequest::default() };
             let page = only_result(self.ask_query(request, Consistency::Stale).await?)?;
             result.entries.extend(page.entries);
             result.next_key = page.next_key;

@@ -179,8 +179,6 @@ pub const TURN_TIME_MAX: Duration = Duration::from_millis(50);
 
 /// A rollback whose guard has ended is planned again. After so many plans it is `BUSY`.
 pub const ROLLBACK_PLANS_MAX: usize = 3;
-/// How many pages a node remembers having left out of transactions' results.
-pub const NEXT_PAGES_MAX: usize = 4096;
 
 // Large objects.
 

@@ -852,8 +852,9 @@ type QueryRequest struct {
 	// Set by followers: how many of them have passed the call on.
 	Forwards uint32 `protobuf:"varint,5,opt,name=forwards,proto3" json:"forwards,omitempty"`
 	// The query goes on from a result's `next_key`. So `at_position` is taken as it is, even between two writes of a transaction.
-	IsNextPage    bool `protobuf:"varint,6,opt,name=is_next_page,json=isNextPage,proto3" json:"is_next_page,omitempty"`
-	WithRecent    bool `protobuf:"varint,7,opt,name=with_recent,json=withRecent,proto3" json:"with_recent,omitempty"`
+	// If it is not set, that is assumed of a lone read of a key or a range that begins with a key which exists at that position.
+	IsNextPage    *bool `protobuf:"varint,6,opt,name=is_next_page,json=isNextPage,proto3,oneof" json:"is_next_page,omitempty"`
+	WithRecent    bool  `protobuf:"varint,7,opt,name=with_recent,json=withRecent,proto3" json:"with_recent,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -924,8 +925,8 @@ func (x *QueryRequest) GetForwards() uint32 {
 }
 
 func (x *QueryRequest) GetIsNextPage() bool {
-	if x != nil {
-		return x.IsNextPage
+	if x != nil && x.IsNextPage != nil {
+		return *x.IsNextPage
 	}
 	return false
 }
@@ -1144,7 +1145,7 @@ const file_quorumline_v1_txn_proto_rawDesc = "" +
 	"\x04more\x18\x05 \x01(\bR\x04more\x12\x19\n" +
 	"\blast_key\x18\b \x01(\fR\alastKey\x12\x18\n" +
 	"\aexpired\x18\x06 \x01(\bR\aexpired\x12*\n" +
-	"\x03txn\x18\a \x01(\v2\x18.quorumline.v1.TxnResultR\x03txn\"\xa5\x02\n" +
+	"\x03txn\x18\a \x01(\v2\x18.quorumline.v1.TxnResultR\x03txn\"\xbb\x02\n" +
 	"\fQueryRequest\x12$\n" +
 	"\x03txn\x18\x01 \x01(\v2\x12.quorumline.v1.TxnR\x03txn\x12<\n" +
 	"\vconsistency\x18\x02 \x01(\v2\x1a.quorumline.v1.ConsistencyR\vconsistency\x12$\n" +
@@ -1152,12 +1153,13 @@ const file_quorumline_v1_txn_proto_rawDesc = "" +
 	"atPosition\x88\x01\x01\x12\x1c\n" +
 	"\n" +
 	"at_time_ms\x18\x04 \x01(\x04R\batTimeMs\x12\x1a\n" +
-	"\bforwards\x18\x05 \x01(\rR\bforwards\x12 \n" +
-	"\fis_next_page\x18\x06 \x01(\bR\n" +
-	"isNextPage\x12\x1f\n" +
+	"\bforwards\x18\x05 \x01(\rR\bforwards\x12%\n" +
+	"\fis_next_page\x18\x06 \x01(\bH\x01R\n" +
+	"isNextPage\x88\x01\x01\x12\x1f\n" +
 	"\vwith_recent\x18\a \x01(\bR\n" +
 	"withRecentB\x0e\n" +
-	"\f_at_position\"\x8a\x02\n" +
+	"\f_at_positionB\x0f\n" +
+	"\r_is_next_page\"\x8a\x02\n" +
 	"\rQueryResponse\x12*\n" +
 	"\x03txn\x18\x01 \x01(\v2\x18.quorumline.v1.TxnResultR\x03txn\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12\x1a\n" +

@@ -152,7 +152,7 @@ impl Pages {
             txn: Some(Txn::new().then(read)),
             consistency: Some(Consistency { stale: true, min_position: self.page.position }),
             at_position: Some(self.page.position),
-            is_next_page: true,
+            is_next_page: Some(true),
             ..QueryRequest::default()
         }
     }

@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::sync::Arc;
 
-use quorumline_client::{Append, Client, Consistency, Range};
+use quorumline_client::{Append, Client, Consistency, Error, Keys, Past, Range};
 use quorumline_storage::disk::RealDisk;
 use quorumline_storage::store::{Limits, Store};
 use quorumline_transport::Authority;
@@ -302,4 +302,23 @@ async fn a_rollback_spares_leases_that_old_entries_do_not_name() {
     refuse(&mut roll_back("billing/1/a", token - 2), "did not record whether it had a lease");
     succeed(&mut cluster.command(["delete", "billing/2/a"]));
     assert!(succeed(&mut roll_back("billing/2/a", token)).starts_with("changed 1 key"));
+}
+
+#[tokio::test]
+async fn an_overtaken_rollback_has_an_outcome_at_cluster_version_2() {
+    let cluster = Fixture::unpack("5").cluster().started().await;
+    assert_eq!(cluster.status(0).await.unwrap().cluster_version, 2);
+    let client = cluster.client();
+    let put = async |value| client.append(Append::new().put("f/a", value)).await.unwrap();
+    let (to, seen) = (put("old").await, put("new").await);
+    let undo = |seen, id| Append::roll_back(Keys::prefix("f/"), Past::Position(to), seen).with_id(id);
+    let (applied, overtaken) = (client.request_id().await.unwrap(), client.request_id().await.unwrap());
+    let position = client.append(undo(seen, applied)).await.unwrap();
+    for index in 0..3 {
+        let done = cluster.client_of(index).append(undo(seen, overtaken)).await;
+        assert!(matches!(done, Err(Error::ConditionFailed { .. })), "{done:?}");
+        assert_eq!(cluster.client_of(index).append(undo(seen, applied)).await, Ok(position));
+    }
+    // Like an attempt that was held up, this is a transaction whose comparisons hold.
+    assert_eq!(client.append(undo(put("newer").await, overtaken)).await, Err(Error::IdReused));
 }

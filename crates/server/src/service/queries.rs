@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use bytes::Bytes;
 use parking_lot::Mutex;
 use quorumline_api::{Code, Error, QueryRequest, QueryResponse, answer::Response, call::Request};
 use quorumline_follower::Prefixes;
@@ -12,7 +13,7 @@ use super::lacking::ask_source;
 use super::present::read_present;
 use super::reads::Reads;
 use super::role::{staleness_ms, with_machine};
-use super::txn::{Outline, any_expired, evaluate, fetch, translate};
+use super::txn::{Outline, any_expired, evaluate, fetch, page_start, position_to_read, translate};
 use crate::errors::{self, invalid};
 use crate::port::Caller;
 use crate::traffic;
@@ -33,7 +34,7 @@ impl Reads {
             return Err(invalid("give `at_position` or `at_time_ms`, not both"));
         }
         let txn = txn.ok_or_else(|| invalid("a query needs `txn`"))?;
-        let is_next_page = is_next_page || at_position.is_some_and(|at| self.next_pages.has(&txn, at));
+        let page_start = at_position.filter(|_| is_next_page.is_none()).and_then(|_| page_start(&txn));
         let for_source = self.role.forwards().then(|| txn.clone());
         let (outline, txn) = (Outline::of(&txn)?, translate::txn(txn)?);
         txn.validate().map_err(invalid)?;
@@ -52,7 +53,9 @@ impl Reads {
         self.authorize_early(caller, prefixes.as_slice())?;
 
         let at_position = match at_position {
-            Some(position) if !is_next_page => Some(self.end_of_request(caller, position).await?),
+            Some(position) if is_next_page != Some(true) => {
+                Some(self.resolve(caller, position, page_start).await?)
+            }
             at_position => at_position,
         };
         if at_time_ms != 0 && !consistency.unwrap_or_default().stale {
@@ -95,7 +98,6 @@ impl Reads {
         }
         let response = response?;
         self.authorize(caller, prefixes.as_slice())?;
-        response.txn.iter().filter(|_| is_next_page).for_each(|txn| self.next_pages.note(txn, 0));
         Ok(QueryResponse { staleness_ms: staleness_ms(), ..response })
     }
 
@@ -107,9 +109,11 @@ impl Reads {
     }
 
     /// Nobody may see a part of a request, and a batch is known by its first position.
-    async fn end_of_request(&self, caller: &Caller, position: u64) -> Result<u64, Error> {
+    async fn resolve(&self, caller: &Caller, position: u64, page_start: Option<Bytes>) -> Result<u64, Error> {
         self.check_has_position(position)?;
-        self.reader.read_for(caller, move |store: &Store| store.end_of_request(position)).await
+        self.reader
+            .read_for(caller, move |store: &Store| position_to_read(store, position, page_start.as_ref()))
+            .await
     }
 
     /// Fails unless the log has stood at this position.

@@ -18,7 +18,6 @@ use super::present::read_present;
 use super::role::{Role, epochs, staleness_ms, unless_lagging, with_machine, with_summary};
 use super::roster::Roster;
 use super::store_reader::StoreReader;
-use super::txn::NextPages;
 use crate::errors;
 use crate::limits::{OPEN_READS_MAX, READ_OVERHEAD_BYTES, RESPONSE_BYTES_MAX, STALE_WAIT_MAX};
 use crate::port::{Caller, Charge, Pool, Portion};
@@ -31,7 +30,6 @@ pub struct Reads {
     access: Access,
     pub(super) reader: StoreReader,
     pub(super) roster: Arc<Roster>,
-    pub(super) next_pages: NextPages,
     pub(super) lease_snapshots: LeaseSnapshots,
     /// Places for open reads. Linearizable ones pile up while the replica is cut off, which is just when stale
     /// ones matter most, so each kind has its own.
@@ -55,7 +53,6 @@ impl Reads {
             access,
             reader,
             roster: Arc::default(),
-            next_pages: NextPages::default(),
             lease_snapshots: LeaseSnapshots::default(),
             stale_places,
             linearizable_places,

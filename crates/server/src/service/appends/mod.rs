@@ -73,23 +73,11 @@ impl Appends {
             }
         }
         let reply = match &append.operation {
-            Some(Operation::Txn(txn)) => {
-                self.results.with_reads(caller, &append.forwarded_for, txn, self.noting_next_pages(reply))
-            }
+            Some(Operation::Txn(txn)) => self.results.with_reads(caller, &append.forwarded_for, txn, reply),
             _ => reply,
         };
         let reply = self.ids.fill_in(&mut append.id, reply);
         self.role.append(caller, append, urgency, reply);
-    }
-
-    fn noting_next_pages(&self, reply: Reply) -> Reply {
-        let reads = self.reads.clone();
-        Box::new(move |result| {
-            if let Ok(AppendResponse { txn: Some(txn), .. }) = &result {
-                reads.next_pages.note(txn, txn.results.first().map_or(0, |first| first.position));
-            }
-            reply(result)
-        })
     }
 
     /// A request ID for a caller that brings none.

@@ -24,6 +24,7 @@ use crate::errors::invalid;
 use crate::port::Caller;
 use crate::service::Service;
 use crate::service::id_text::parse_id;
+use crate::service::txn::lone_read;
 
 type Answered = Result<Response, Refusal>;
 
@@ -48,7 +49,7 @@ with_keys!(RangeOptions {
     count_only: bool,
     at_revision: u64,
     at_position: Option<u64>,
-    is_next_page: bool,
+    is_next_page: Option<bool>,
     #[serde(deserialize_with = "json::time")]
     at_time: u64,
     stale: bool,
@@ -83,7 +84,7 @@ pub async fn txn(
     let txn = txn_json::parse(&body)?;
     if txn.is_read_only() && id.is_none() && holding == 0 {
         let response =
-            query(&service, &caller, seen.and(min_position), stale, &txn, (at_position, at_time, false))
+            query(&service, &caller, seen.and(min_position), stale, &txn, (at_position, at_time, None))
                 .await?;
         return Ok(queried(
             txn_json::results(&txn, response.txn.as_ref().unwrap_or(&Default::default())),
@@ -207,8 +208,11 @@ async fn query(
     seen: Seen,
     stale: bool,
     txn: &Txn,
-    (at_position, at_time_ms, is_next_page): (Option<u64>, u64, bool),
+    (at_position, at_time_ms, is_next_page): (Option<u64>, u64, Option<bool>),
 ) -> Result<QueryResponse, Error> {
+    // Only the libraries ask for a page by `key`.
+    let is_next_page =
+        is_next_page.or(matches!(lone_read(txn), Some(quorumline_api::keys::Kind::Key(_))).then_some(false));
     let request = |consistency| QueryRequest {
         txn: Some(txn.clone()),
         consistency,

@@ -75,7 +75,14 @@ async fn look_up(
     let demanded = consistency.get_or_insert_default();
     demanded.min_position = demanded.min_position.max(unless_at.unwrap_or(0));
     let txn = Some(Txn::new().then(ReadOp::new(&**key)));
-    let query = QueryRequest { txn, consistency, at_position, at_time_ms, ..QueryRequest::default() };
+    let query = QueryRequest {
+        txn,
+        consistency,
+        at_position,
+        at_time_ms,
+        is_next_page: Some(false),
+        ..QueryRequest::default()
+    };
     let response = service.reads.query(caller, query).await?;
     let mut entries = response.txn.unwrap_or_default().results.into_iter().flat_map(|read| read.entries);
     Ok((entries.next().unwrap_or_default(), response.position))

@@ -1,43 +1,35 @@
-//! The pages that we have lately left out of results.
+//! Telling the next page of a transaction's results from other queries, for callers that do not say which theirs is.
 //!
-//! A position within a request stands for that request's end, except in a query for the next page of what a transaction
-//! read between two of its writes. A caller need not say so if it asks the node that gave it the previous page.
+//! A position within a request stands for that request's end, except for the next page of what a transaction read between
+//! two of its writes. Only the query and the log decide, so every node gives the same answer.
 
-use std::collections::VecDeque;
+use bytes::Bytes;
+use quorumline_api::{Txn, keys, op};
+use quorumline_storage::store::{ReadError, Store};
 
-use parking_lot::Mutex;
-use quorumline_api::{Txn, TxnResult, keys, op};
-use xxhash_rust::xxh3::xxh3_64_with_seed;
+/// The keys of a query that does nothing but read their entries.
+pub fn lone_read(query: &Txn) -> Option<&keys::Kind> {
+    let ([], [only]) = (&query.compares[..], &query.then[..]) else { return None };
+    let Some(op::Kind::Read(read)) = &only.kind else { return None };
+    read.keys.as_ref().filter(|_| !read.count_only)?.kind.as_ref()
+}
 
-use crate::limits::NEXT_PAGES_MAX;
-
-/// Each is a hash of the page's position and first key.
-#[derive(Default)]
-pub struct NextPages(Mutex<VecDeque<u64>>);
-
-impl NextPages {
-    /// Notes those that results after the position `after` have left out.
-    pub fn note(&self, txn: &TxnResult, after: u64) {
-        for result in &txn.results {
-            if !result.next_key.is_empty() && result.position > after {
-                let mut pages = self.0.lock();
-                if pages.len() == NEXT_PAGES_MAX {
-                    pages.pop_front();
-                }
-                pages.push_back(xxh3_64_with_seed(&result.next_key, result.position));
-            }
-            result.txn.iter().for_each(|nested| self.note(nested, after));
-        }
+/// The `next_key` that the query goes on from, if it has the form of a next page.
+pub fn page_start(query: &Txn) -> Option<Bytes> {
+    match lone_read(query)? {
+        keys::Kind::Key(key) => Some(key.clone()),
+        keys::Kind::Range(range) => Some(range.start.clone()).filter(|start| !start.is_empty()),
+        keys::Kind::Prefix(_) => None,
     }
+}
 
-    pub fn has(&self, query: &Txn, position: u64) -> bool {
-        let [only] = &query.then[..] else { return false };
-        let Some(op::Kind::Read(read)) = &only.kind else { return false };
-        let first = match read.keys.as_ref().and_then(|keys| keys.kind.as_ref()) {
-            Some(keys::Kind::Key(key)) => key,
-            Some(keys::Kind::Range(range)) => &range.start,
-            Some(keys::Kind::Prefix(_)) | None => return false,
-        };
-        self.0.lock().contains(&xxh3_64_with_seed(first, position))
+/// A `next_key` exists at its page's position.
+pub fn position_to_read(store: &Store, position: u64, page_start: Option<&Bytes>) -> Result<u64, ReadError> {
+    match page_start.map(|key| store.get_at(key, Some(position))) {
+        Some(Ok(found)) if found.entry.is_some() => Ok(position),
+        // A node that has kept more must decide.
+        Some(Err(ReadError::Expired)) => Ok(position),
+        Some(Err(error)) => Err(error),
+        _ => store.end_of_request(position),
     }
 }

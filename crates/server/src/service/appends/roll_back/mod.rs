@@ -3,19 +3,19 @@
 //! The log knows a rollback by what the caller asked for, so a retry gets its outcome even where no plan can be made any more.
 //!
 //! Cluster version 2 has neither guards nor rollbacks. There the plan is submitted as a plain transaction, and a retry is
-//! recognised only by making the same one again.
+//! recognised only by making the same one again. An overtaken rollback is a transaction that fails.
 
 mod plan;
 
 use std::sync::Arc;
 
 use quorumline_api::append_request::Operation;
-use quorumline_api::{AppendRequest, AppendResponse, Code, Error, RollBack};
+use quorumline_api::{AppendRequest, AppendResponse, Code, Error, RollBack, Txn};
 use quorumline_replica::Urgency;
 use quorumline_state::{ClusterVersion, Machine, Outcome, Stage};
 use tokio::sync::oneshot;
 
-use self::plan::{Plan, Planner};
+use self::plan::Planner;
 use super::ids::Ids;
 use super::translate::{self, overtaken};
 use super::{Appends, Path};
@@ -111,20 +111,27 @@ impl Attempt {
         };
         Ok(match with_machine(self.reads.role.store(), look)?? {
             (None, _) => denial.map(Err),
-            (Some(Outcome::IdReused), as_of) => Some(match self.planner().plan(self.wish()).await {
-                Ok(plan) => self.submit_as_txn(plan).await,
-                Err(error) if error.code() == Code::Trimmed || plan::is_purged(&error) => {
-                    // A follower would repeat a call whose outcome is unknown for ever.
-                    let code = if self.path.has_followers() { Code::IdTooOld } else { Code::OutcomeUnknown };
-                    Err(Error { as_of, ..Error::new(code, UNRECOGNISED) })
-                }
-                Err(error) if matches!(error.code(), Code::Busy | Code::Unavailable | Code::Denied) => {
-                    Err(error)
-                }
-                Err(_) => question.answer(Outcome::IdReused, as_of),
-            }),
+            (Some(Outcome::IdReused), as_of) => Some(self.recall_as_txn(as_of).await),
             (Some(outcome), as_of) => Some(question.answer(outcome, as_of)),
         })
+    }
+
+    /// The ID has the outcome of another operation, which may be one of the two transactions that stand for this rollback.
+    async fn recall_as_txn(&self, as_of: u64) -> Answer {
+        let reused = match self.submit_as_txn(&plan::failing(self.wish())).await {
+            Err(error) if error.code() == Code::IdReused => error,
+            answer => return answer,
+        };
+        match self.planner().plan(self.wish()).await {
+            Ok(plan) => self.submit_as_txn(&plan.txn).await,
+            Err(error) if error.code() == Code::Trimmed || plan::is_purged(&error) => {
+                // A follower would repeat a call whose outcome is unknown for ever.
+                let code = if self.path.has_followers() { Code::IdTooOld } else { Code::OutcomeUnknown };
+                Err(Error { as_of, ..Error::new(code, UNRECOGNISED) })
+            }
+            Err(error) if matches!(error.code(), Code::Busy | Code::Unavailable | Code::Denied) => Err(error),
+            Err(_) => Err(reused),
+        }
     }
 
     fn planner(&self) -> Planner<'_> {
@@ -145,8 +152,8 @@ impl Attempt {
             false => Some(planner.plan_as_of(self.wish(), seen).await?),
         };
         let (stage, _held) = match plan {
-            None if !has_guards => return Err(overtaken(role.store().head().position)),
-            Some(plan) if !has_guards => return Ok(self.submit_as_txn(plan).await),
+            None if !has_guards => return Ok(self.submit_as_txn(&plan::failing(self.wish())).await),
+            Some(plan) if !has_guards => return Ok(self.submit_as_txn(&plan.txn).await),
             None => ((Stage::Overtaken, Vec::new()), None),
             Some(plan) => ((Stage::Planned { unwritten_until }, plan.changes()?), Some(plan)),
         };
@@ -166,8 +173,8 @@ impl Attempt {
         })
     }
 
-    async fn submit_as_txn(&self, plan: Plan) -> Answer {
-        let operation = Some(Operation::Txn(Box::new(plan.txn.clone())));
+    async fn submit_as_txn(&self, txn: &Txn) -> Answer {
+        let operation = Some(Operation::Txn(Box::new(txn.clone())));
         let append = AppendRequest { operation, ..self.append.clone() };
         let mut response =
             answer(|reply| self.reads.role.append(&self.caller, append, self.urgency, reply)).await?;

@@ -13,6 +13,7 @@ use quorumline_state::limits::{
 };
 use quorumline_state::{LeaseId, Machine};
 use quorumline_storage::store::{self, Store};
+use xxhash_rust::xxh3::xxh3_64;
 
 use crate::errors::invalid;
 use crate::limits::PART_OVERHEAD_BYTES;
@@ -45,6 +46,16 @@ impl Plan {
     pub fn changes(&self) -> Result<Vec<quorumline_state::Op>, Error> {
         Ok(translate::txn(Txn { then: self.txn.then.clone(), ..Txn::new() })?.then)
     }
+}
+
+/// Records an overtaken rollback under its ID where there are no guards, so that no other attempt can be applied. It depends
+/// on the wish alone, and its comparisons contradict each other.
+pub fn failing(wish: &RollBack) -> Txn {
+    let compare = |relation, operand| Compare::new(wish.keys.clone().unwrap_or_default(), relation, operand);
+    let hash = (xxh3_64(&prost::Message::encode_to_vec(wish)) >> 1).cast_signed();
+    Txn::new()
+        .when(compare(Relation::Equal, Operand::Position(hash)))
+        .when(compare(Relation::Less, Operand::Position(hash)))
 }
 
 pub fn is_purged(error: &Error) -> bool {
@@ -210,7 +221,13 @@ impl Planner<'_> {
     /// Passes a barrier, so that a position which exists is not taken for a future one.
     async fn locate(&self, keys: &Keys, at_position: Option<u64>, at_time_ms: u64) -> Result<u64, Error> {
         let txn = Some(Txn::new().then(ReadOp { limit: 1, keys_only: true, ..ReadOp::new(keys.clone()) }));
-        let request = QueryRequest { txn, at_position, at_time_ms, ..QueryRequest::default() };
+        let request = QueryRequest {
+            txn,
+            at_position,
+            at_time_ms,
+            is_next_page: Some(false),
+            ..QueryRequest::default()
+        };
         Ok(self.reads.query(self.caller, request).await?.position)
     }
 
@@ -254,6 +271,7 @@ impl Planner<'_> {
             txn: Some(reads.into_iter().fold(Txn::new(), Txn::then)),
             consistency: Some(Consistency { stale: true, min_position: at }),
             at_position: Some(at),
+            is_next_page: Some(false),
             ..QueryRequest::default()
         };
         Ok(self.reads.query(self.caller, request).await?.txn.unwrap_or_default().results)
