@@ -27,6 +27,28 @@ pub fn is_lasting(volume: &dyn Disk, is_unreadable: impl Fn() -> bool) -> io::Re
     Ok(false)
 }
 
+/// Reads a small file that has a checksum. One that has decayed reads as empty, which its decoder takes for damage.
+pub fn read(disk: &dyn Disk, name: &str) -> io::Result<Vec<u8>> {
+    if stays_unreadable(disk, name)? { Ok(Vec::new()) } else { disk.open(name)?.read_all() }
+}
+
+/// Puts an empty file in place of such a file, for a reader that cannot wait.
+pub fn empty_if_decayed(disk: &dyn Disk, name: &str) -> io::Result<()> {
+    if stays_unreadable(disk, name)? {
+        tracing::warn!(name, "the file stays unreadable, so it counts as damaged");
+        // The old file's inode may be what has decayed.
+        disk.create(PROBE)?.sync()?;
+        disk.rename(PROBE, name)?;
+        disk.sync()?;
+    }
+    Ok(())
+}
+
+fn stays_unreadable(disk: &dyn Disk, name: &str) -> io::Result<bool> {
+    let is_unreadable = || disk::has_decayed(disk, name);
+    Ok(is_unreadable() && is_lasting(disk, is_unreadable)?)
+}
+
 /// A read alone could be answered from the page cache.
 fn probe(volume: &dyn Disk) -> io::Result<()> {
     let outcome = volume.create(PROBE).and_then(|file| {

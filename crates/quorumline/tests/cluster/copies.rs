@@ -352,6 +352,8 @@ async fn no_doubt_follows_a_founding_by_copying_a_rejoin_or_an_upgrade_from_a_re
     for index in 0..3 {
         delete_note(&cluster.data(index));
         fs::remove_dir_all(cluster.anchors(index)).unwrap();
+        // Such a release leaves no echo either.
+        cluster.reboot(index);
     }
     cluster = cluster.started().await;
     assert_eq!(get(&cluster, 2).await, "kept");

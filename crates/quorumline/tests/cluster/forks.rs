@@ -28,7 +28,7 @@ async fn a_forked_replica_stops_raises_the_alert_and_returns_only_with_empty_dat
     for index in 0..3 {
         fs::remove_dir_all(cluster.data(index)).unwrap();
         fs::rename(pristine(&cluster, index), cluster.data(index)).unwrap();
-        fs::remove_dir_all(cluster.anchors(index)).unwrap();
+        cluster.pass_for_whole_machine(index);
     }
     fs::remove_dir_all(cluster.data(0).join("store")).unwrap();
     fs::rename(forked_store, cluster.data(0).join("store")).unwrap();

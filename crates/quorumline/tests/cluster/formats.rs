@@ -45,7 +45,9 @@ impl Fixture {
 
     /// Three stopped replicas on the old folders, as if only their binary had changed. They get new keys for the old cluster's name.
     fn cluster(&self) -> Cluster {
-        let cluster = Cluster::found(3, &["init", "--open"]);
+        let mut cluster = Cluster::found(3, &["init", "--open"]);
+        // Other tests have run the same replicas, which no host of these may remember.
+        (0..3).for_each(|index| cluster.reboot(index));
         let authority = Authority::generate(self.text("r0/identity").split(' ').nth(2).unwrap()).unwrap();
         fs::write(cluster.dir().join("authority/authority.pem"), authority.certificate_pem()).unwrap();
         fs::write(cluster.dir().join("authority/authority.key"), authority.key_pem()).unwrap();

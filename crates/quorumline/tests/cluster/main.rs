@@ -14,6 +14,7 @@ mod certificates;
 mod copies;
 mod crashes;
 mod disks;
+mod echoes;
 mod far_behind;
 mod forgeries;
 mod forks;

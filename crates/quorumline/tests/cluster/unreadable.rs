@@ -2,6 +2,7 @@
 
 use std::fs;
 use std::os::unix::fs::symlink;
+use std::path::PathBuf;
 use std::process::Command;
 use std::time::Duration;
 
@@ -12,8 +13,16 @@ use quorumline_lab::disk::Disk;
 use crate::harness::{Cluster, eventually, succeed};
 
 const SET_ASIDE: &str = "setting damaged data aside";
+const EMPTIED: &str = "stays unreadable";
 
-/// Starts the first of three replicas with one part of its data on a disk that fails every read.
+fn path_of(cluster: &Cluster, part: &str) -> PathBuf {
+    match part {
+        "anchor" => fs::read_dir(cluster.anchors(0)).unwrap().next().unwrap().unwrap().path().join(part),
+        _ => cluster.data(0).join(part),
+    }
+}
+
+/// Starts the first of three replicas with one of its folders or files on a disk that fails every read.
 async fn start_with_unreadable(part: &str) -> (Cluster, Disk) {
     let mut cluster = Cluster::start(3).await;
     cluster.client().append(Append::new().put("key", "kept")).await.unwrap();
@@ -21,12 +30,13 @@ async fn start_with_unreadable(part: &str) -> (Cluster, Disk) {
     cluster.stop(0).await;
     let mount = cluster.dir().join("disk");
     let disk = Disk::mount(&cluster.dir().join("backing"), &mount).unwrap();
-    let (from, to) = (cluster.data(0).join(part), mount.join(part));
+    let (from, to) = (path_of(&cluster, part), mount.join("part"));
     succeed(Command::new("cp").arg("-r").arg(&from).arg(&to));
-    fs::remove_dir_all(&from).unwrap();
+    fs::remove_file(&from).or_else(|_| fs::remove_dir_all(&from)).unwrap();
     symlink(&to, from).unwrap();
-    for entry in fs::read_dir(to).unwrap() {
-        let file = fs::File::open(entry.unwrap().path()).unwrap();
+    let files = fs::read_dir(&to).map_or(vec![to], |files| files.map(|it| it.unwrap().path()).collect());
+    for path in files {
+        let file = fs::File::open(path).unwrap();
         file.sync_all().unwrap();
         posix_fadvise(&file, 0, 0, POSIX_FADV_DONTNEED).unwrap();
     }
@@ -44,7 +54,7 @@ async fn check_serves_and_kill(cluster: &mut Cluster) {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn reads_that_fail_for_a_second_cost_no_file() {
-    for part in ["wal", "store"] {
+    for part in ["wal", "store", "identity", "wal/last-start", "anchor"] {
         let (mut cluster, disk) = start_with_unreadable(part).await;
         let has_met_it = async || cluster.log(0).find("cannot be read").or(cluster.log(0).find(SET_ASIDE));
         eventually("a read has failed", has_met_it).await;
@@ -52,6 +62,7 @@ async fn reads_that_fail_for_a_second_cost_no_file() {
         disk.set_unreadable(false);
         check_serves_and_kill(&mut cluster).await;
         assert!(!cluster.log(0).contains(SET_ASIDE), "it has given up its {part}");
+        assert!(!cluster.log(0).contains(EMPTIED), "it has given up its {part}");
     }
 }
 
@@ -61,5 +72,14 @@ async fn files_that_stay_unreadable_are_repaired() {
         let (mut cluster, _disk) = start_with_unreadable(part).await;
         check_serves_and_kill(&mut cluster).await;
         assert!(cluster.log(0).contains(SET_ASIDE));
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_identity_a_note_or_an_anchor_that_stays_unreadable_counts_as_damaged() {
+    for (file, remedy) in [("identity", SET_ASIDE), ("wal/last-start", EMPTIED), ("anchor", EMPTIED)] {
+        let (mut cluster, _disk) = start_with_unreadable(file).await;
+        check_serves_and_kill(&mut cluster).await;
+        assert!(cluster.log(0).contains(remedy), "{file}");
     }
 }

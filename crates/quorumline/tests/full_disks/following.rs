@@ -163,7 +163,7 @@ async fn a_follower_that_has_acknowledged_at_a_clone_acknowledges_nothing_more_a
     for is_full in [true, false] {
         let mut cluster = Cluster::found(1, &["init", "--open"]).started().await;
         cluster.stop(0).await;
-        let (clone, cluster) = (cluster.snapshot(), cluster.started().await);
+        let (mut clone, cluster) = (cluster.snapshot(), cluster.started().await);
         let near = Proxy::to(cluster.address(0)).await;
         let far = Proxy::delayed(clone.address(0), std::time::Duration::from_millis(30)).await;
         let (root, (mut follower, disk)) = (cluster.client(), start_follower(&cluster));

@@ -2,6 +2,7 @@
 //!
 //! Every setting is at its default, so the quotas and the retention are both far larger than the disks.
 
+mod anchors;
 mod crowded;
 mod disk;
 #[path = "../followers/process.rs"]

@@ -300,7 +300,8 @@ impl Cluster {
 
     /// Whatever folder a stopped founder has now, it came with its own anchor, as in an image of the whole machine. That looks
     /// rebooted, and so does a folder with neither note nor anchor.
-    pub fn pass_for_whole_machine(&self, index: usize) {
+    pub fn pass_for_whole_machine(&mut self, index: usize) {
+        self.reboot(index);
         _ = fs::remove_file(self.data(index).join("wal/last-start"));
         _ = fs::remove_dir_all(self.anchors(index));
     }
@@ -355,7 +356,8 @@ impl Cluster {
         let mut command = quorumline([verb, "--config"]);
         command.arg(self.config(index));
         if self.replicas[index].boot > 0 {
-            command.env("QUORUMLINE_BOOT", self.replicas[index].boot.to_string());
+            // The machines of a cluster's copy have boots of their own.
+            command.env("QUORUMLINE_BOOT", format!("{} {}", self.dir().display(), self.replicas[index].boot));
         }
         command
     }
@@ -374,7 +376,7 @@ impl Cluster {
 
     /// The same, of any size, on clones of the whole machines. It looks rebooted, so it needs no `vouch` and begins no new history.
     pub fn snapshot(&self) -> Cluster {
-        let copy = self.copy();
+        let mut copy = self.copy();
         (0..copy.size()).for_each(|index| copy.pass_for_whole_machine(index));
         copy
     }

@@ -4,8 +4,8 @@
 //! elsewhere on its host, which says how far the folder has come. The folder has a *note* that names the same start.
 //! [`verdict`] compares the two.
 //!
-//! An anchor that lies on the folder's own volume would be put back with it. It then has an *echo*: a copy in the host's
-//! memory, which shows such a rollback until the next reboot. Without its echo such a folder is never proven.
+//! An anchor that lies on the folder's own volume would be put back with it. So a replica's anchor has an *echo*: a copy in the
+//! host's memory, which shows such a rollback until the next reboot. Without its echo such a folder is never proven.
 //!
 //! Invariants:
 //! - The anchor never claims more than the folder has synced, so an honest folder is never behind it. That is why it is
@@ -30,7 +30,7 @@ use crate::consensus::DiskState;
 use verdict::{Evidence, Found, Note, Record, StartId};
 
 const ANCHOR: &str = AnchorPlace::FILE;
-const NOTE: &str = "last-start";
+const NOTE: &str = AnchorPlace::NOTE;
 /// Release 0.2.0 wrote this empty file in place of a first note that did not fit. It says only that the folder has a
 /// lasting anchor.
 const STAND_IN: &str = "anchored";
@@ -48,8 +48,10 @@ pub struct AnchorPlace {
     pub is_lasting: bool,
     /// Whether a snapshot of the data's volume would hold the anchor too.
     pub shares_volume: bool,
-    /// A folder in the host's memory, for the echo of an anchor that shares the data's volume.
+    /// A folder in the host's memory, for the anchor's echo. The file in it may be a link that the data folder's former paths share.
     pub echo: Option<Arc<dyn Disk>>,
+    /// The contents of the host's echoes for other folders of the same replica that do not run now.
+    pub other_echoes: Vec<Vec<u8>>,
     /// The contents of the host's anchors for other folders of the same replica.
     pub others: Vec<Vec<u8>>,
     /// The folder has a stamp of release 0.1.0 that shows it to be a copy.
@@ -61,6 +63,8 @@ pub struct AnchorPlace {
 impl AnchorPlace {
     /// The anchor's name in its folder.
     pub const FILE: &str = "anchor";
+    /// The note's name, beside the WAL.
+    pub const NOTE: &str = "last-start";
     /// The name of the store's tag begins with this.
     pub const TAG_PREFIX: &str = tag::PREFIX;
     /// Release 0.1.0 detected copied folders by *stamps*: files named with this prefix and their own creation time.
@@ -101,11 +105,15 @@ impl Anchor {
         let tags = store.as_deref().map_or(Ok(Vec::new()), tag::read)?;
         let others = place.others.iter().map(|bytes| decode::<Record>(bytes).whole().unwrap_or_default());
         let echo = place.echo.as_deref().map_or(Ok(None), |disk| open_if_there(disk, ANCHOR))?;
+        let is_of_this_boot = |echo: &Record| echo.boot == place.boot;
+        let echo = read::<Record>(echo.as_deref())?.whole().filter(is_of_this_boot);
+        let other_echoes = place.other_echoes.iter().filter_map(|bytes| decode(bytes).whole());
         let evidence = Evidence {
             note,
             anchor: read(file.as_deref())?,
             needs_echo: place.shares_volume,
-            echo: read::<Record>(echo.as_deref())?.whole().filter(|echo| echo.boot == place.boot),
+            echo,
+            has_run_in_this_boot: other_echoes.chain(echo).any(|echo| is_of_this_boot(&echo)),
             wal_end,
             boot: place.boot,
             other: others.max_by_key(|other| (other.start.count, other.wal_end)),
@@ -163,10 +171,16 @@ impl Anchor {
         self.evidence.is_behind_other()
     }
 
-    /// Retires the folder whose anchor is in `disk`.
-    pub fn retire(disk: &dyn Disk) -> io::Result<()> {
+    /// Retires another folder, whose anchor is in `disk`. Its `echo` remembers that, in case its anchor is put back.
+    pub fn retire(&self, disk: &dyn Disk, echo: Option<&dyn Disk>) -> io::Result<()> {
         let record: Record = read(open_if_there(disk, ANCHOR)?.as_deref())?.whole().unwrap_or_default();
-        replace(disk, ANCHOR, &encode(&Record { is_retired: true, ..record })).map(drop)
+        let record = Record { is_retired: true, ..record };
+        replace(disk, ANCHOR, &encode(&record))?;
+        let Some(echo) = echo else { return Ok(()) };
+        if replace(echo, ANCHOR, &encode(&Record { boot: self.place.boot, ..record })).is_err() {
+            open_if_there(echo, ANCHOR)?.map_or(Ok(()), |stale| stale.resize(0))?;
+        }
+        Ok(())
     }
 
     /// A slot that the store is known to have synced. A store below it was rolled back, since no crash loses synced
@@ -259,10 +273,19 @@ impl Anchor {
         };
         self.record = Record { start, wal_end, boot: self.place.boot, is_retired: false, ..self.record };
         self.unwritten_start = None;
-        // Without an echo the next start counts as a reboot, which is safe.
-        self.echo = self.place.echo.as_deref().and_then(|disk| disk.create(ANCHOR).ok());
+        self.echo = self.open_echo()?;
         let is_outdated = |name: &String| name.starts_with(AnchorPlace::STAMP_PREFIX) || name == STAND_IN;
         self.folder.list()?.into_iter().filter(is_outdated).try_for_each(|name| self.folder.remove(&name))
+    }
+
+    /// The echo keeps its content until it is overwritten. If there is no room for one, no later start is proven by it.
+    fn open_echo(&self) -> io::Result<Option<Arc<dyn File>>> {
+        let Some(disk) = self.place.echo.as_deref() else { return Ok(None) };
+        match open_if_there(disk, ANCHOR)? {
+            Some(ours) if self.evidence.anchor.whole().is_some() => Ok(Some(ours)),
+            // A folder that was renamed, and took the anchor along, may still be using this file.
+            found => Ok(replace(disk, ANCHOR, &encode(&self.record)).ok().or(found)),
+        }
     }
 
     /// Makes sure that the anchor has its file and its space, if only filled with zeros.

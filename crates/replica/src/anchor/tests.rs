@@ -191,7 +191,7 @@ fn an_anchor_that_is_put_back_with_its_folder_proves_nothing() {
     }
     let echoes = host.echoes.clone();
     // The first is from before there was an anchor.
-    for (snapshot, anchors) in snapshots.drain(1..) {
+    for (snapshot, anchors) in snapshots {
         host.anchors = anchors;
         // A new container has lost the echo.
         for (echoes, verdict) in [(echoes.clone(), Old), (Some(SimDisk::new()), Rebooted)] {
@@ -203,6 +203,20 @@ fn an_anchor_that_is_put_back_with_its_folder_proves_nothing() {
             }
         }
     }
+}
+
+/// Release 0.2.0 keeps no echo, and another user keeps it elsewhere.
+#[test]
+#[should_panic(expected = "known issue: an echo that a run has left alone proves an old volume")]
+fn a_volume_that_is_put_back_after_a_run_without_its_echo_is_not_proven() {
+    let (mut host, mut folder) =
+        (Host { echoes: Some(SimDisk::new()), ..Host::default() }, Folder::default());
+    host.run(&mut folder);
+    let (snapshot, anchors, echoes) = (folder.snapshot(), host.anchors.copy(), host.echoes.take());
+    assert_eq!(host.run(&mut folder), Proven);
+    (host.anchors, host.echoes) = (anchors, echoes);
+    let is_proven = host.open(&snapshot).verdict() == Proven;
+    assert!(!is_proven, "known issue: an echo that a run has left alone proves an old volume");
 }
 
 /// Each run ends at a random step, by a fault of any disk, and is followed by a restart or a power loss.

@@ -63,6 +63,8 @@ pub struct Evidence {
     pub needs_echo: bool,
     /// The anchor's copy in memory, if it is from the present boot.
     pub echo: Option<Record>,
+    /// Some folder of this replica has left an echo in the present boot.
+    pub has_run_in_this_boot: bool,
     pub wal_end: u64,
     /// The present boot, if the system tells one from another.
     pub boot: Option<u64>,
@@ -78,15 +80,23 @@ pub struct Evidence {
 
 impl Evidence {
     pub fn verdict(&self) -> DiskState {
-        // An echo speaks only against its own anchor. One that an operator has deleted was not put back.
-        let by_echo = self.anchor.whole().and(self.echo).map(|echo| self.verdict_on_wal(Found::Whole(echo)));
+        let by_echo = self.verdict_by_echo();
+        // A start syncs its note before it leaves any other trace.
+        let has_run = self.has_run_in_this_boot || self.is_behind_other();
         match self.verdict_on_wal(self.anchor) {
-            _ if matches!(self.note, Found::Nothing) && self.is_behind_other() => DiskState::Old,
+            _ if matches!(self.note, Found::Nothing) && has_run => DiskState::Old,
             _ if self.has_strange_store || by_echo == Some(DiskState::Old) => DiskState::Old,
             DiskState::Proven if self.needs_echo && by_echo != Some(DiskState::Proven) => DiskState::Rebooted,
             DiskState::Moved if self.is_behind_other() => DiskState::Old,
             verdict => verdict,
         }
+    }
+
+    /// An echo is compared only beside its anchor. One that an operator has deleted was not put back.
+    fn verdict_by_echo(&self) -> Option<DiskState> {
+        let (anchor, echo) = self.anchor.whole().zip(self.echo)?;
+        let has_forgotten_retirement = echo.is_retired && !anchor.is_retired && echo.start == anchor.start;
+        Some(if has_forgotten_retirement { DiskState::Old } else { self.verdict_on_wal(Found::Whole(echo)) })
     }
 
     /// Whether another folder of the same replica has run on this host since ours did. A folder without a note is from before

@@ -52,7 +52,7 @@ pub use crate::limits::{FOLLOWER_IDLE_DELAY, MEMORY_BYTES_DEFAULT, RETAINED_BYTE
 use crate::memory::Memory;
 use crate::process::{listen, raise_file_limit, runtime, stop_signal};
 use crate::service::{self, Endpoint, Position, Service};
-use crate::setup::{InUse, Renewal, TlsFolder, find_followers_anchor, store_limits};
+use crate::setup::{InUse, Renewal, TlsFolder, empty_decayed_anchor, find_followers_anchor, store_limits};
 use crate::space;
 
 pub struct Options {
@@ -106,7 +106,9 @@ pub fn run(options: &Options) -> Result<()> {
             let is_empty = follower.cluster() == 0;
             let place =
                 anchors.take().map_or_else(|| find_followers_anchor(&options.data_dir, is_empty), Ok)?;
-            let doubted = doubt::check(anchors.insert(place).clone(), held.clone(), is_empty)?;
+            let place = anchors.insert(place);
+            empty_decayed_anchor(place, &*held)?;
+            let doubted = doubt::check(place.clone(), held.clone(), is_empty)?;
             let pending_barrier = pending_barrier::load(&*held)?;
             Ok((follower, Folder { disk: held, is_clone: doubted.is_some(), pending_barrier }, doubted))
         };

@@ -26,7 +26,7 @@ use crate::memory::Memory;
 use crate::port::Tls;
 use crate::process::{listen, raise_file_limit, runtime, stop_signal};
 use crate::service::{self, Endpoint, Position, Service};
-use crate::setup::{DataFolder, TlsFolder};
+use crate::setup::{DataFolder, NoAnchorPlace, TlsFolder};
 use crate::space;
 
 /// Runs the replica that this file describes, until SIGTERM, SIGINT or a failure.
@@ -116,6 +116,7 @@ async fn serve(config: &Config, folder: Arc<DataFolder>, mut last_failure: Optio
     };
     // Damaged data is kept only while the disk has room for it and for its replacement, or nobody else has the log.
     let start = || match attempt() {
+        Err(error) if error.is::<NoAnchorPlace>() => Err(error),
         Err(error) if space::is_full(&error) && folder.has_damaged_parts() && folder.is_replicated() => {
             folder.delete_damaged_parts()?;
             attempt()

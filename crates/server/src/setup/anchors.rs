@@ -4,6 +4,9 @@
 //! data folder keeps its anchor as long as it keeps either its path, as across a remount, or its inode, as across a
 //! rename. A copied folder at another path has neither, so it gets an anchor of its own. It retires the original's
 //! anchor only once it has been vouched for, and starts.
+//!
+//! A replica's echo lies in a folder named `OWNER.PATH`, since a rollback may change devices, inodes and the anchor's place.
+//! It may also undo a rename, so the paths that a data folder has had in this boot share one echo, by hard links.
 
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::{DirBuilderExt, MetadataExt};
@@ -15,9 +18,11 @@ use std::{env, fs, io};
 use anyhow::{Context, Result};
 use nix::unistd::geteuid;
 use quorumline_replica::AnchorPlace;
-use quorumline_storage::disk::{self, RealDisk};
+use quorumline_storage::disk::{self, Disk, RealDisk};
 use tracing::warn;
 use xxhash_rust::xxh3::xxh3_64;
+
+use crate::decay;
 
 /// Stands in for `anchor_dir` where the configuration has none.
 const DIR_VARIABLE: &str = "QUORUMLINE_ANCHOR_DIR";
@@ -33,76 +38,138 @@ struct Root {
     is_temporary: bool,
 }
 
+/// The context of an error that is about the anchors' disk, which may not be the data's.
+#[derive(Debug, thiserror::Error)]
+#[error("cannot keep an anchor in {0}: check `anchor_dir` and {DIR_VARIABLE}, and the free space there")]
+pub struct NoAnchorPlace(PathBuf);
+
+/// Whose anchor is sought.
+#[derive(Clone, Copy)]
+enum Owner<'a> {
+    Replica(&'a str),
+    Follower { is_empty: bool },
+}
+
+/// The locked anchor of another folder of the same replica.
+pub struct OtherAnchor {
+    pub disk: RealDisk,
+    pub echo: Option<RealDisk>,
+}
+
 /// Finds or makes the place for the anchor of the folder `data`, and locks it. `chosen` is the operator's folder for anchors.
+/// Fails while the disk has no room for that place.
 pub fn find_anchor(owner: &str, data: &Path, chosen: Option<&Path>) -> Result<AnchorPlace> {
-    let (place, root) = find_among(owner, data, chosen, |_| true)?;
-    let Some(root) = root.filter(|root| device(root) == device(data)) else { return Ok(place) };
-    if device(data) != device(Path::new("/")) && !is_volatile(data) {
+    let (place, root) = find_among(Owner::Replica(owner), data, chosen)?;
+    let Some(root) = root else { return Ok(place) };
+    let shares_volume = device(&root) == device(data);
+    if shares_volume && device(data) != device(Path::new("/")) && !is_volatile(data) {
         warn!(
             anchors = %root.display(),
             "the data folder's anchor lies on the data's own volume, so a snapshot of that volume which is put back across a \
              reboot looks like a power loss. Set `anchor_dir` or {DIR_VARIABLE} to a folder of the host, outside that volume"
         );
     }
-    let echo = lock_echo(owner, data, &root).inspect_err(|error| {
+    // Even an anchor on another volume has an echo, since a snapshot may be from before it was moved there.
+    let (name, echoes) = (Name::of(owner, data)?, echoes());
+    let echo = echoes.create(&echo_name(name.to_string().as_ref())).map(|disk| Arc::new(disk) as _);
+    if let Some(error) = echo.as_ref().err().filter(|_| shares_volume) {
         warn!(%error, "the anchor shares the data's volume and cannot be copied to {MEMORY}, so every start counts as a reboot");
-    });
-    Ok(AnchorPlace { shares_volume: true, echo: echo.ok().map(|disk| Arc::new(disk) as _), ..place })
+    }
+    // A folder that still runs was not rolled back to this one.
+    let others = echoes.anchors_of(&name.owner).into_iter().filter(|(_, path)| is_free(path));
+    let other_echoes = others.map(|(_, path)| read_anchor(&path)).collect();
+    Ok(AnchorPlace { shares_volume, echo: echo.ok(), other_echoes, ..place })
 }
 
-/// Locks the folder for the echo of an anchor in `root`. It goes by paths alone, since a rollback may change devices and inodes.
-fn lock_echo(owner: &str, data: &Path, root: &Path) -> io::Result<RealDisk> {
-    let [data_hash, ..] = Name::of(owner, data)?.place;
-    let Name { owner, place: [root_hash, ..] } = Name::of(owner, root)?;
-    let memory =
-        Root { path: format!("{MEMORY}/quorumline-echoes-{}", geteuid()).into(), is_temporary: true };
-    memory.create(&format!("{owner}.{data_hash}.{root_hash}"))
+/// Empties the anchor, and the note in `folder`, if they stay unreadable. They then count as damaged.
+pub fn empty_decayed_anchor(place: &AnchorPlace, folder: &dyn Disk) -> io::Result<()> {
+    place.disk.as_deref().map_or(Ok(()), |disk| decay::empty_if_decayed(disk, AnchorPlace::FILE))?;
+    decay::empty_if_decayed(folder, AnchorPlace::NOTE)
+}
+
+fn is_free(folder: &Path) -> bool {
+    fs::File::open(folder).is_ok_and(|folder| folder.try_lock().is_ok())
+}
+
+fn read_anchor(folder: &Path) -> Vec<u8> {
+    fs::read(folder.join(AnchorPlace::FILE)).unwrap_or_default()
+}
+
+fn echoes() -> Root {
+    Root { path: format!("{MEMORY}/quorumline-echoes-{}", geteuid()).into(), is_temporary: true }
+}
+
+fn echo_name(anchor: &Path) -> String {
+    Vec::from_iter(anchor.file_name().unwrap_or_default().to_string_lossy().split('.').take(2)).join(".")
+}
+
+/// Gives both names of an anchor the echo that the first has. This may be repeated after a crash.
+fn share_echo(anchor: &Path, renamed: &Path) {
+    let (echoes, [old, new]) = (echoes(), [anchor, renamed].map(echo_name));
+    if old == new {
+        return;
+    }
+    let Ok(held) = echoes.create(&old) else { return };
+    let [from, to] = [&old, &new].map(|name| echoes.path.join(name).join(AnchorPlace::FILE));
+    let linked = echoes.create(&new).and_then(|target| {
+        held.open(AnchorPlace::FILE).or_else(|_| held.create(AnchorPlace::FILE))?;
+        _ = target.remove(AnchorPlace::FILE);
+        fs::hard_link(from, to)
+    });
+    if let Err(error) = linked {
+        warn!(%error, "the anchor's copy in {MEMORY} cannot follow the renamed data folder");
+        // It would go stale, and then prove a snapshot from before the rename.
+        _ = held.remove(AnchorPlace::FILE);
+    }
 }
 
 fn device(path: &Path) -> Option<u64> {
     path.metadata().ok().map(|metadata| metadata.dev())
 }
 
-/// The same for a follower. All followers count as one owner, and in containers several may have their data at one path. So an
-/// anchor that has another name is taken only by a folder that has run before, and only if nobody holds it.
+/// Finds or makes the place for a follower's anchor, and locks it.
 pub fn find_followers_anchor(data: &Path, is_empty: bool) -> Result<AnchorPlace> {
-    Ok(find_among("follower", data, None, may_follower_adopt(is_empty))?.0)
+    Ok(find_among(Owner::Follower { is_empty }, data, None)?.0)
 }
 
-fn may_follower_adopt(is_empty: bool) -> impl Fn(&Path) -> bool {
-    move |anchor| !is_empty && fs::File::open(anchor).is_ok_and(|folder| folder.try_lock().is_ok())
+impl<'a> Owner<'a> {
+    fn name(self) -> &'a str {
+        if let Self::Replica(name) = self { name } else { "follower" }
+    }
+
+    fn votes(self) -> bool {
+        matches!(self, Self::Replica(_))
+    }
+
+    /// All followers count as one owner, and in containers several may have their data at one path. So an anchor that has another
+    /// name is taken only by a follower that has run before, and only if nobody holds it.
+    fn may_adopt(self, anchor: &Path) -> bool {
+        let Self::Follower { is_empty } = self else { return true };
+        !is_empty && is_free(anchor)
+    }
 }
 
 /// Also gives the folder of anchors that the place lies in.
-fn find_among(
-    owner: &str,
-    data: &Path,
-    chosen: Option<&Path>,
-    may_adopt: impl Fn(&Path) -> bool,
-) -> Result<(AnchorPlace, Option<PathBuf>)> {
+fn find_among(owner: Owner, data: &Path, chosen: Option<&Path>) -> Result<(AnchorPlace, Option<PathBuf>)> {
     let (roots, is_chosen) = roots(chosen);
-    let name = Name::of(owner, data)?;
+    let name = Name::of(owner.name(), data)?;
     let known: Vec<_> = roots.iter().flat_map(|root| root.anchors_of(&name.owner)).collect();
     let ours = known.iter().filter_map(|(root, path)| Some((name.likeness(path)?, *root, path)));
-    let ours = ours.filter(|(_, _, path)| path.ends_with(name.to_string()) || may_adopt(path));
+    let ours = ours.filter(|(_, _, path)| path.ends_with(name.to_string()) || owner.may_adopt(path));
     let ours =
         ours.max_by_key(|(likeness, _, path)| (*likeness, path.metadata().and_then(|it| it.modified()).ok()));
 
     let others = known.iter().map(|(_, path)| path).filter(|path| Some(*path) != ours.map(|ours| ours.2));
-    let others = others.map(|path| fs::read(path.join(AnchorPlace::FILE)).unwrap_or_default()).collect();
+    let others = others.map(|path| read_anchor(path)).collect();
 
     let locked = match ours {
         // An existing anchor must be used. If we ran without it, it would later match an old state of the folder.
-        Some((_, root, path)) => Some((root, adopt(path, &root.path.join(name.to_string()))?)),
-        None => match first_that_works(&roots, &name) {
+        Some((_, root, path)) => Some((root, adopt(owner, path, &root.path.join(name.to_string()))?)),
+        None => match first_that_works(owner, &roots, &name) {
             Ok(locked) => Some(locked),
-            Err(error) if !is_chosen || disk::is_full(&error) => None,
-            Err(error) => {
-                let path = roots[0].path.display();
-                return Err(error).context(format!(
-                    "cannot keep an anchor in {path}: check `anchor_dir` and {DIR_VARIABLE}"
-                ));
-            }
+            Err((_, error)) if disk::is_full(&error) && !owner.votes() => None,
+            Err((_, error)) if !disk::is_full(&error) && !is_chosen => None,
+            Err((root, error)) => return Err(error).context(NoAnchorPlace(root.path.clone())),
         },
     };
     let is_lasting = locked.as_ref().is_some_and(|(root, _)| root.is_lasting());
@@ -131,10 +198,14 @@ pub fn lock_other_anchors(
     owner: &str,
     data: &Path,
     chosen: Option<&Path>,
-) -> io::Result<Option<Vec<RealDisk>>> {
+) -> io::Result<Option<Vec<OtherAnchor>>> {
     let ((roots, _), name) = (roots(chosen), Name::of(owner, data)?);
     let paths = roots.iter().flat_map(|root| root.anchors_of(&name.owner)).map(|(_, path)| path);
-    match paths.filter(|path| !path.ends_with(name.to_string())).map(RealDisk::lock).collect() {
+    // An earlier folder at our own path has no echo of its own. We hold that one, so it cannot be locked here.
+    let lock = |path: PathBuf| {
+        RealDisk::lock(&path).map(|disk| OtherAnchor { disk, echo: echoes().create(&echo_name(&path)).ok() })
+    };
+    match paths.filter(|path| !path.ends_with(name.to_string())).map(lock).collect() {
         Err(error) if error.kind() == io::ErrorKind::ResourceBusy => Ok(None),
         locked => locked.map(Some),
     }
@@ -182,19 +253,28 @@ fn default_roots() -> Vec<Root> {
     roots.into_iter().map(|(path, is_temporary)| Root { path, is_temporary }).collect()
 }
 
-fn first_that_works<'a>(roots: &'a [Root], name: &Name) -> io::Result<(&'a Root, RealDisk)> {
-    let mut outcome = Err(io::ErrorKind::NotFound.into());
-    for root in roots {
-        outcome = outcome.or_else(|_| root.create(&name.to_string()).map(|disk| (root, disk)));
+/// A replica does not pass over a full disk, since its anchor would stay in the worse place for good.
+fn first_that_works<'a>(
+    owner: Owner,
+    roots: &'a [Root],
+    name: &Name,
+) -> Result<(&'a Root, RealDisk), (&'a Root, io::Error)> {
+    let (root, rest) = roots.split_first().expect("there is a root");
+    match root.create(&name.to_string()) {
+        Ok(disk) => Ok((root, disk)),
+        Err(error) if rest.is_empty() || (owner.votes() && disk::is_full(&error)) => Err((root, error)),
+        Err(_) => first_that_works(owner, rest, name),
     }
-    outcome
 }
 
 /// Locks an existing anchor, under the name of where its data lies now.
-fn adopt(path: &Path, renamed: &Path) -> Result<RealDisk> {
+fn adopt(owner: Owner, path: &Path, renamed: &Path) -> Result<RealDisk> {
     let lock = || {
         if path != renamed {
             let _held = RealDisk::lock(path)?;
+            if owner.votes() {
+                share_echo(path, renamed);
+            }
             fs::rename(path, renamed)?;
         }
         RealDisk::lock(renamed)
@@ -346,8 +426,7 @@ mod tests {
         let start = |volume: &str, is_empty| {
             let volume = host.path().join(volume);
             fs::create_dir_all(&volume).and_then(|()| fs::rename(&volume, &data)).unwrap();
-            let (place, _) =
-                find_among("follower", &data, Some(&anchors), may_follower_adopt(is_empty)).unwrap();
+            let (place, _) = find_among(Owner::Follower { is_empty }, &data, Some(&anchors)).unwrap();
             fs::rename(&data, &volume).unwrap();
             let mut anchor =
                 Anchor::open(place, Arc::new(RealDisk::lock(volume).unwrap()), None, 0, 1).unwrap();

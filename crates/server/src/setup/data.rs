@@ -33,7 +33,7 @@ use quorumline_storage::disk::{self, Disk, RealDisk, make_durable};
 use quorumline_storage::store::{self, Store};
 use quorumline_storage::wal::{self, Recovered, Wal};
 
-use super::anchors::{find_anchor, lock_other_anchors};
+use super::anchors::{OtherAnchor, empty_decayed_anchor, find_anchor, lock_other_anchors};
 use super::identity::{self, Membership, Unreadable, random_bytes};
 use super::restore::{self, Backup};
 use super::tls::TlsFolder;
@@ -86,7 +86,9 @@ impl DataFolder {
             let evidence = folder.root.open(FORKED)?.read_all()?;
             return Err(Forked(String::from_utf8_lossy(&evidence).into()).into());
         }
-        match Membership::decode(&folder.root.open(IDENTITY)?.read_all()?) {
+        let identity =
+            decay::read(&folder.root, IDENTITY).with_context(|| format!("cannot read {path}/{IDENTITY}"))?;
+        match Membership::decode(&identity) {
             Ok(owner) if owner == folder.membership => {}
             Ok(owner) => bail!(
                 "{path} belongs to {owner}, but the certificate is for {}: check `data_dir` and `tls_dir`",
@@ -206,7 +208,9 @@ impl DataFolder {
                  acknowledged appends. Copy that folder again, and vouch for the new copy",
                 self.path.display()
             );
-            let retired = others.iter().try_for_each(|other| Anchor::retire(other));
+            let retired = others
+                .iter()
+                .try_for_each(|other| anchor.retire(&other.disk, other.echo.as_ref().map(|it| it as _)));
             retired.context("cannot retire the replica's other folders on this host")?;
         } else {
             tracing::warn!(
@@ -221,7 +225,7 @@ impl DataFolder {
         self.path.join(VOUCHED).exists()
     }
 
-    fn lock_other_anchors(&self, config: &Config) -> Result<Option<Vec<RealDisk>>> {
+    fn lock_other_anchors(&self, config: &Config) -> Result<Option<Vec<OtherAnchor>>> {
         lock_other_anchors(&self.owner(), &self.path, config.anchor_dir.as_deref())
             .context("cannot take hold of the anchors of the replica's other folders")
     }
@@ -249,8 +253,9 @@ impl DataFolder {
             }
         };
         let random = u64::from_le_bytes(random_bytes());
-        Anchor::open(place.clone(), wal_folder, Some(store_folder), wal.end(), random)
-            .context("cannot open the data folder's anchor")
+        empty_decayed_anchor(place, &*wal_folder)
+            .and_then(|()| Anchor::open(place.clone(), wal_folder, Some(store_folder), wal.end(), random))
+            .context("cannot open the data folder's anchor, or its note of the last start")
     }
 
     /// Makes a founding member's folder, with an empty log or with a backup's.

@@ -24,7 +24,7 @@ mod store_limits;
 mod tls;
 
 pub use address::check_new_addresses;
-pub(crate) use anchors::find_followers_anchor;
+pub(crate) use anchors::{NoAnchorPlace, empty_decayed_anchor, find_followers_anchor};
 pub use cluster::{ClusterFolder, Founding, Issuer, Issuing, parse_lifetime};
 pub use data::DataFolder;
 pub use identity::Membership;
