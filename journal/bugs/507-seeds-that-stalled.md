@@ -14,4 +14,5 @@ Any change of the code gives a seed another history, so those passes do not show
 
 **Cause.** Still not traced, and no fix was tried.
 
-**Test.** `writes_resume_in_another_history_of_the_three_small_full_disks` is expected to fail, and accepts no other failure than that one.
+**Test.** `three_small_full_disks_recover_in_every_history` is expected to fail, and accepts no other failure than these two stalls. Its first version pinned history 21, which passed once other fixes had landed.
+Of the same 180, only 66 then failed, "stuck before every key is deleted". So it now plays up to 1,000 histories until one stalls. We have not ruled out that these reach a documented limit which the simulated operator does not know.

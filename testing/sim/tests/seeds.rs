@@ -349,14 +349,17 @@ fn three_small_full_disks_delete_their_keys_in_time() {
     does_not_stall(Plan::from_seed(98_008_384).with_old_disks());
 }
 
-/// One history in 180 of that world stalls. If a change of the code makes this one pass, look for another.
+/// About one history in 180 stalls, and which one changes with the code. So this plays on from the last known until one does.
 #[test]
-#[should_panic(expected = "known issue: writes do not resume")]
-fn writes_resume_in_another_history_of_the_three_small_full_disks() {
-    let plan = Plan { seed: 21, ..as_found(Plan::from_seed(98_008_384).with_old_disks()) };
-    if let Err(panic) = thread::spawn(|| simulate(plan, Detail::Nothing)).join() {
-        assert_eq!(panic.downcast_ref::<String>().unwrap(), "stuck before writes resume");
-        panic!("known issue: writes do not resume");
+#[should_panic(expected = "known issue: full disks do not recover")]
+fn three_small_full_disks_recover_in_every_history() {
+    for seed in (66..).take(1000) {
+        let plan = Plan { seed, ..as_found(Plan::from_seed(98_008_384).with_old_disks()) };
+        if let Err(panic) = thread::spawn(|| simulate(plan, Detail::Nothing)).join() {
+            let goal = panic.downcast_ref::<String>().and_then(|it| it.strip_prefix("stuck before "));
+            assert!(matches!(goal, Some("every key is deleted" | "writes resume")), "history {seed} fails");
+            panic!("known issue: full disks do not recover in history {seed}");
+        }
     }
 }
 
