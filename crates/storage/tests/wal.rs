@@ -105,6 +105,8 @@ fn a_disk_that_refuses_even_to_overwrite_only_makes_the_log_wait() {
         disk.fail_after(step / 4 * 2, Fault::Refuses);
         let (mut wal, recovered) = open(&disk, 1000).unwrap();
         assert!(!wal.try_append(&record(0)).unwrap());
+        let synced = u64::from(end) + 1;
+        assert!([synced, synced + 1].contains(&wal.end()), "only the last record is in doubt");
         if !wal.settle().unwrap() {
             disk.heal();
             assert!(wal.settle().unwrap());

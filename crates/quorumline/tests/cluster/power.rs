@@ -4,9 +4,11 @@ use std::fs;
 use std::os::unix::fs::{FileExt, symlink};
 use std::path::Path;
 use std::process::{Command, Stdio};
+use std::time::Duration;
 
 use quorumline_client::{Append, Consistency::Linearizable, Consistency::Stale};
 use quorumline_lab::disk::Disk;
+use tokio::time::timeout;
 
 use crate::follower::Follower;
 use crate::harness::{Cluster, eventually, quorumline, succeed};
@@ -158,6 +160,11 @@ async fn a_replica_that_cannot_mark_its_last_votes_serves_stale_reads_and_votes_
     let alone = cluster.client_of(0);
     eventually("it serves a stale read", async || alone.get("key", Stale).await.ok()?.entry).await;
     assert!(!eventually("it gives its status", async || cluster.status(0).await).await.voting);
+    cluster.pause(2);
+    let peer = cluster.client_of(1);
+    let sent = timeout(Duration::from_secs(3), peer.append(Append::new().put("early", "value"))).await;
+    assert!(!matches!(sent, Ok(Ok(_))), "its vote has made a majority");
+    cluster.resume(2);
 
     disk.set_refusing(false);
     cluster.until_ready(0).await;

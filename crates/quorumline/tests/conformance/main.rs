@@ -114,6 +114,7 @@ mod client {
         #[should_panic(expected = "known issue: it has missed nothing")]
         past::a_consumer_of_a_quiet_prefix_can_restart_after_the_log_is_trimmed,
         renewals::a_running_client_follows_its_files_to_a_new_authority,
+        renewals::a_running_client_and_its_replica_change_authority_at_once,
         renewals::a_running_client_leaves_a_node_whose_authority_it_no_longer_trusts,
         renewals::a_client_leaves_its_old_certificate_without_being_refused,
         sessions::every_answer_and_error_advances_the_session,
@@ -124,6 +125,7 @@ mod client {
         sources::a_lag_that_nobody_knows_is_not_zero,
         sources::spaces_around_an_address_do_not_matter,
         sources::what_a_follower_lacks_is_read_from_a_replica,
+        sources::a_subscription_leaves_a_source_that_has_trimmed_its_start,
         remote::a_heavy_subscription_uses_quic_while_udp_gets_through,
         remote::a_heavy_subscription_has_quic_ready_for_a_failover_and_comes_home_again,
         locks::a_holder_whose_connection_freezes_stops_before_another_leads,

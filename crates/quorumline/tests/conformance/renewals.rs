@@ -7,8 +7,16 @@ use serde_json::json;
 use crate::adapter::{Language, put};
 use crate::harness::{Cluster, eventually};
 
-/// The new authority is an organisation's, with an intermediate and RSA. Unusable files come first.
 pub async fn a_running_client_follows_its_files_to_a_new_authority(language: Language) {
+    change_authority(language, false).await;
+}
+
+pub async fn a_running_client_and_its_replica_change_authority_at_once(language: Language) {
+    change_authority(language, true).await;
+}
+
+/// The new authority is an organisation's, with an intermediate and RSA. Unusable files come first.
+async fn change_authority(language: Language, is_at_once: bool) {
     let mut cluster = Cluster::start_secure(1).await;
     cluster.shell("quorumline certify web --cluster . --out web; quorumline rights set web --write web/");
     let mut web = language
@@ -32,8 +40,19 @@ pub async fn a_running_client_follows_its_files_to_a_new_authority(language: Lan
          quorumline new-authority --cluster . --out next --authority org; cp next/authority/new.pem next/authority/authority.pem
          quorumline recertify --config r0/config.toml --cluster next",
     );
-    cluster.until_logged(0, "its authority is no longer trusted").await;
+    if !is_at_once {
+        cluster.until_logged(0, "its authority is no longer trusted").await;
+    }
     cluster.shell("quorumline certify web --cluster next --out web");
+    if is_at_once {
+        // Either end may close the old connection first, so no line of the log marks the change.
+        for _ in 0..16 {
+            write_and_see("while both change").await;
+            tokio::time::sleep(Duration::from_millis(250)).await;
+        }
+        cluster.kill(&[0]);
+        cluster.spawn(0);
+    }
     write_and_see("with the new authority").await;
 }
 

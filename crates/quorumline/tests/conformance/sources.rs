@@ -122,6 +122,34 @@ pub async fn what_a_follower_lacks_is_read_from_a_replica(language: Language) {
     assert_eq!(reader.next().await["entries"][0][0], 1);
 }
 
+/// The delay makes the replica with the short log the favourite.
+pub async fn a_subscription_leaves_a_source_that_has_trimmed_its_start(language: Language) {
+    let cluster = Cluster::found(2, &["init", "--open"]);
+    cluster.configure(0, "storage", "retained_bytes", 1 << 20);
+    let cluster = cluster.started().await;
+    let mut writer = language.connect(json!({ "addresses": [cluster.address(1)] })).await;
+    let first = writer.put("old/a", "").await;
+    let mut alone = language.connect(json!({ "addresses": [cluster.address(0)] })).await;
+    let old = json!({ "prefix": "old/", "from": first });
+    eventually("the replica trims its log", async || {
+        writer.put("filler", &"x".repeat(200_000)).await;
+        (alone.ask("read", old.clone()).await["error"] == "Trimmed").then_some(())
+    })
+    .await;
+    alone.ok("subscribe", old.clone()).await;
+    assert_eq!(alone.ask("next", json!({})).await["error"], "Trimmed");
+
+    let far = delayed(cluster.address(1)).await;
+    let mut reader = language.connect(json!({ "addresses": [cluster.address(0), far] })).await;
+    // A client looks for a longer log only at the replicas that it has reached.
+    eventually("it has reached the distant replica", async || {
+        reader.ask("read", old.clone()).await["error"].is_null().then_some(())
+    })
+    .await;
+    reader.ok("subscribe", old).await;
+    assert_eq!(reader.next().await["entries"], json!([[first, "old/a", ""]]));
+}
+
 /// An address that leads to `target`, with 50 ms added to whatever is sent there.
 async fn delayed(target: &str) -> String {
     use tokio::io::{AsyncReadExt, AsyncWriteExt, copy};

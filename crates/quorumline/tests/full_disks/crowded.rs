@@ -176,10 +176,10 @@ async fn a_damaged_store_gives_way_to_its_repair_on_a_disk_without_a_free_byte()
     cramped.check_recovers().await;
 }
 
-/// Its configuration still lists the other two.
-#[tokio::test(flavor = "multi_thread")]
-async fn the_last_member_keeps_its_damaged_store_on_a_disk_without_a_free_byte() {
-    let Cramped { mut cluster, disks, .. } = Cramped::start([1; 3]).await;
+/// Its configuration still lists the other two. It is stopped, and its disk has no free byte.
+async fn last_member_with_a_damaged_store(has_note: bool) -> Cramped {
+    let mut cramped = Cramped::start([1; 3]).await;
+    let Cramped { cluster, disks, .. } = &mut cramped;
     for index in 0..3 {
         cluster.until_ready(index).await;
     }
@@ -192,11 +192,29 @@ async fn the_last_member_keeps_its_damaged_store_on_a_disk_without_a_free_byte()
     cluster.client_of(0).append(Append::new().put("flags/b", "only here")).await.unwrap();
     eventually("it knows that it is alone", async || (!disks[0].has("replicated")).then_some(())).await;
     cluster.stop(0).await;
-    // As in a folder of release 0.2.0. With this note it would refuse to start.
-    disks[0].remove_file("alone");
+    if !has_note {
+        disks[0].remove_file("alone");
+    }
     disks[0].damage_store();
     disks[0].cut_filler();
     disks[0].take_every_byte();
+    cramped
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_last_member_refuses_to_start_on_a_damaged_store_and_a_disk_without_a_free_byte() {
+    let Cramped { mut cluster, disks, .. } = last_member_with_a_damaged_store(true).await;
+    let before = disks[0].store_files();
+    disks[0].spawn(&mut cluster);
+    assert!(!cluster.until_ended(0).await.success());
+    assert!(cluster.log(0).contains("put back what is missing"));
+    assert!(!disks[0].has("store.damaged") && disks[0].store_files() == before, "its store has changed");
+}
+
+/// A folder of release 0.2.0 lacks the note `alone`.
+#[tokio::test(flavor = "multi_thread")]
+async fn the_last_member_keeps_its_damaged_store_on_a_disk_without_a_free_byte() {
+    let Cramped { mut cluster, disks, .. } = last_member_with_a_damaged_store(false).await;
     disks[0].spawn(&mut cluster);
     let has_decided = async || {
         let log = cluster.log(0);

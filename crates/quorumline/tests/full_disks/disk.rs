@@ -94,6 +94,14 @@ impl SmallDisk {
         fs::remove_file(self.folder.join(name)).unwrap();
     }
 
+    /// The store's files and their contents, in order.
+    pub fn store_files(&self) -> Vec<(PathBuf, Vec<u8>)> {
+        let paths = fs::read_dir(self.folder.join("store")).unwrap().map(|entry| entry.unwrap().path());
+        let mut files = Vec::from_iter(paths.map(|path| (path.clone(), fs::read(path).unwrap())));
+        files.sort();
+        files
+    }
+
     pub fn remove_store(&self) {
         fs::remove_dir_all(self.folder.join("store")).unwrap();
     }

@@ -120,9 +120,14 @@ impl Workload {
 }
 
 /// Applies the workload, and notes running hashes of its commands, and of their outcomes and entries.
-fn replay(page: &mut Page, version: u8, encode: impl Fn(Command) -> Bytes) -> Machine {
+fn replay(
+    page: &mut Page,
+    cluster: ClusterVersion,
+    version: u8,
+    encode: impl Fn(Command) -> Bytes,
+) -> Machine {
     let (mut log, mut workload) =
-        (Log::at(ClusterVersion::FIRST, TABLES), Workload { state: 1, sequence: 0, issued_at: 0, version });
+        (Log::at(cluster, TABLES), Workload { state: 1, sequence: 0, issued_at: 0, version });
     let (mut commands, mut results) = (Xxh3::new(), Xxh3::new());
     for count in 1..=COMMANDS {
         let before = log.machine.position();
@@ -160,7 +165,7 @@ fn commands_of_every_earlier_version_get_the_results_that_release_0_1_gave_them(
     let mut page = Page::default();
     for version in 1..=4 {
         page.note(format_args!("command version {version}"));
-        replay(&mut page, version, |command| encode_old(version, command));
+        replay(&mut page, ClusterVersion::FIRST, version, |command| encode_old(version, command));
     }
     assert_eq!(page.text(), include_str!("results-of-0.1.0.txt"));
 }
@@ -169,7 +174,7 @@ fn commands_of_every_earlier_version_get_the_results_that_release_0_1_gave_them(
 #[test]
 fn commands_of_version_5_get_the_results_and_the_hash_that_they_had() {
     let mut page = Page::default();
-    let machine = replay(&mut page, 5, |command| encode_old(5, command));
+    let machine = replay(&mut page, ClusterVersion::FIRST, 5, |command| encode_old(5, command));
     page.note(format_args!("hash chain {:016x}", machine.results_hash()));
     assert_eq!(page.text(), include_str!("results-of-command-5.txt"));
 }
@@ -177,7 +182,7 @@ fn commands_of_version_5_get_the_results_and_the_hash_that_they_had() {
 #[test]
 fn golden_results() {
     quorumline_golden::check("results", |page, version| {
-        let machine = replay(page, 6, |command| command.encode_at(version));
+        let machine = replay(page, version, 6, |command| command.encode_at(version));
         page.note(format_args!("hash chain {:016x}", machine.results_hash()));
         machine
             .rows()

@@ -39,8 +39,13 @@ fn operation() -> impl Strategy<Value = Operation> {
     ]
 }
 
-fn tiny_log() -> Log {
-    let mut log = Log::with(TINY);
+/// A cluster runs an old version's rules until it is raised.
+fn version() -> impl Strategy<Value = ClusterVersion> {
+    (ClusterVersion::FIRST.0..=ClusterVersion::NEWEST.0).prop_map(ClusterVersion)
+}
+
+fn tiny_log(version: ClusterVersion) -> Log {
+    let mut log = Log::at(version, TINY);
     let grants = Operation::Append(batch([put(".rights/hub", "admin"), put(".rights/edge", "admin")]));
     assert_eq!(log.ask("root", grants), written(1));
     log
@@ -62,9 +67,12 @@ fn request() -> impl Strategy<Value = Request> {
 }
 
 proptest! {
+    // Each of the two versions gets about the usual number of cases.
+    #![proptest_config(ProptestConfig::with_cases(2 * ProptestConfig::default().cases))]
+
     #[test]
-    fn no_id_takes_effect_twice(requests in vec(request(), 1..60), order in vec(any::<Index>(), 200)) {
-        let mut log = tiny_log();
+    fn no_id_takes_effect_twice(version in version(), requests in vec(request(), 1..60), order in vec(any::<Index>(), 200)) {
+        let mut log = tiny_log(version);
         let mut first_outcomes = BTreeMap::new();
         for request in order.iter().map(|index| index.get(&requests)) {
             let before = log.machine.position();
@@ -82,8 +90,8 @@ proptest! {
     }
 
     #[test]
-    fn a_reloaded_machine_is_the_same_machine(steps in vec((request(), prop::bool::weighted(0.2)), 1..120)) {
-        let (mut steady, mut restarting) = (tiny_log(), tiny_log());
+    fn a_reloaded_machine_is_the_same_machine(version in version(), steps in vec((request(), prop::bool::weighted(0.2)), 1..120)) {
+        let (mut steady, mut restarting) = (tiny_log(version), tiny_log(version));
         let mut stored = BTreeMap::new();
         for (request, restart) in &steps {
             prop_assert_eq!(steady.apply(request), restarting.apply(request));
@@ -102,9 +110,9 @@ proptest! {
     }
 
     #[test]
-    fn commands_survive_encoding_and_damaged_ones_never_panic(request in request(), at: Index, byte: u8) {
+    fn commands_survive_encoding_and_damaged_ones_never_panic(version in version(), request in request(), at: Index, byte: u8) {
         let command = Command::Request(request);
-        let encoded = command.encode_at(ClusterVersion::NEWEST);
+        let encoded = command.encode_at(version);
         prop_assert_eq!(Command::decode(&encoded), Ok(command));
 
         let mut damaged = encoded.to_vec();

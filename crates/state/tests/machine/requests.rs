@@ -52,13 +52,16 @@ fn a_late_copy_from_a_forgotten_client_is_refused() {
 
 #[test]
 fn no_identity_can_push_the_watermark_past_the_log() {
-    let mut log = Log::with(Limits { clients_max: 3, ..Limits::default() });
-    assert_eq!(log.apply(&request(id(u64::MAX, 1, 1))), Outcome::Early);
-    for nonce in 0..10 {
-        log.apply(&Request { operation: put_if("k", 9), ..request(id(0, nonce, 1)) });
+    // From version 3 on, one filler moves the log past the clients that were born at 0.
+    for (version, position) in [(ClusterVersion::FIRST, 0), (ClusterVersion::V3, 1)] {
+        let mut log = Log::at(version, Limits { clients_max: 3, ..Limits::default() });
+        assert_eq!(log.apply(&request(id(u64::MAX, 1, 1))), Outcome::Early);
+        for nonce in 0..10 {
+            log.apply(&Request { operation: put_if("k", 9), ..request(id(0, nonce, 1)) });
+        }
+        assert_eq!(log.machine.position(), position);
+        assert_eq!(log.apply(&request(id(position, 99, 1))), written(position + 1));
     }
-    let position = log.machine.position();
-    assert_eq!(log.apply(&request(id(position, 99, 1))), written(position + 1));
 }
 
 #[test]

@@ -69,6 +69,31 @@ fn no_clock_takes_anything_off_a_long_lease() {
 }
 
 #[test]
+fn a_replica_that_starts_finds_a_long_lease_over_on_time_though_ticks_are_slow() {
+    const DAY_MS: u64 = 86_400_000;
+    const TICK_MS: u64 = 1300;
+    for clock_speed in [0, 1, 1000] {
+        let (mut log, mut keeper) = (Log::default(), Keeper::default());
+        log.machine.adopt_cluster_version(ClusterVersion::V3).unwrap();
+        log.apply(Command::Time { ms: 1 });
+        log.ask(Operation::Grant { id: Some(1), ttl_ms: 5 * DAY_MS });
+        let mut left_at = |ms: u64| {
+            for ticks in log.machine.ticks()..=ms.div_ceil(TICK_MS) {
+                log.apply(Command::Tick { ticks });
+                let now = Duration::from_millis(ticks * TICK_MS);
+                let reading = keeper.reading(now, log.machine.stopwatch(), log.machine.renewal_cursor());
+                log.apply(Command::Reading(reading.unwrap()));
+            }
+            log.apply(Command::Time { ms: 1 + ms * clock_speed });
+            left_by_log(&log.machine, log.machine.lease(LeaseId::Granted(1)).unwrap()).as_millis() as u64
+        };
+        assert!(left_at(DAY_MS) >= 4 * DAY_MS);
+        // A lease is timed from the first reading that moves the stopwatch.
+        assert_eq!(left_at(5 * DAY_MS + TICK_MS), 0);
+    }
+}
+
+#[test]
 fn expiry_is_proposed_a_whole_ttl_after_the_last_renewal_and_again_if_it_was_refused() {
     let mut timers = Timers::default();
     for renewals in [[0; 25], [1; 25]].concat() {
