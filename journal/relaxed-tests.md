@@ -750,3 +750,84 @@ Here one of four voters was stalled until second 1,641, so replacing a second le
 | Raise the bound, or count no work without a majority | It would hide real storms. |
 | End the stall when the faults end | It shortens a fault. |
 | **Wait until the stall has ended, as for every other fault of a disk** | Chosen. The seeds, the faults and the bound are unchanged. A copy's disk no longer arrives while a voter that stayed has a stalled WAL. |
+
+## The first fixes for release 0.3.0
+
+A second reader (a model) read what changed in the existing tests between `e449c11d` and `a2f61a3e`. It had written none of it, and ran nothing.
+It found no fixed seed replaced and no limit on time raised. The remedies are proposals: none had been made at `a2f61a3e`.
+
+### Weaker or doubtful
+
+| change | verdict | what would restore it |
+|---|---|---|
+| The simulated operator frees a disk on which one delete in each lane does not fit (`5dd7c62f`, after seed 8045 failed) | **Weaker.** The manual's limit is older than the change, but it is about *a majority* of the disks, and one delete or what is already admitted. The rule frees any one disk, and charges for every member's lane, used or not. | Apply it only if the disks that are left make no majority, and charge one delete or what was really admitted. If 8045 then stalls, it is a bug. |
+| The simulator's model overlooks a lone filler | **Weaker.** It does so after any command, at any cluster version, however few clients there are. | Overlook it only after a request, from version 3 on, when the model's own count has half of the table's clients born at the last position. |
+| `check_store` compares a blank store with a blank machine | **Slightly weaker.** Any other checkpoint at slot 0 counts as blank, so a founder's store could lose both its checkpoint and its version. | Call it blank only if its checkpoint is one of `Checkpoint::unknown`. |
+| The machine's tests run at the newest cluster version | **Weaker.** Version 2's rules still run in every cluster that is not raised, and now have only the golden replay and a few cases. The random tests and the codec's round trip lost them. | Run the suite at both versions. |
+| The golden replay keeps its machine at version 2 | **As strict for version 2, but it pins too little of 3.** Outcomes are weighed by the machine's version, so the recorded results of 3 use the old weights. | Start the machine at the page's version, and record version 3 again. |
+| The tests of upgrades go from 3 to 4 | **As strict, but** none of them now starts at 2, which is where users start. | Roll and raise a cluster from 2 to 3 as well. |
+| `no_clock_takes_anything_off_a_long_lease` replaces the test of the calendar | **Stricter against an early end, weaker against a late one.** The old test had slow ticks, and wanted nothing left of five days. The new one has exact ticks, at version 2. The stopwatch is tried for ten minutes at most. | At version 3, with readings and a tick every 1.3 s, demand at least three days left after one, and none after five, at each speed of the clock. |
+| A replica that cannot mark its last votes | **Weaker.** The hanging up is rightly gone. But its silence was seen by a peer, and now rests on its own status. | While the disk refuses, pause the third replica, and demand that an append is not acknowledged. |
+| The WAL on a disk that refuses to overwrite | **The old assertion was wrong** (108), but its check of `end` has no successor there. | Demand an end of `end + 1` or `end + 2`. |
+| The last member's damaged store on a full disk first loses its note `alone` | **Weaker.** The workload changed, so the folder that this release writes is not tried on a full disk. | Run both ways. With the note, demand the refusal and an unchanged store. |
+| A client follows its files to a new authority only after the replica has dropped it | **Weaker in timing.** Both ends no longer change at once. | Keep the old order as a second case, without the wait for the log's line. |
+| A follower fetches old entries, so a subscriber no longer gets `Trimmed` from it | **Right, but it covers less.** The last step used to make each library take a subscription from a source that says `Trimmed` to another. The follower now answers it. | Do that step with a first source that has trimmed and cannot fetch. |
+| An anchor's first note finds no room | **Slightly weaker.** The host whose anchor goes with its container, and the power loss, were dropped. | Add both to `a_first_start_on_a_full_disk_votes_once_a_rollback_or_a_move_would_show`. |
+| `no_identity_can_push_the_watermark_past_the_log` asks the machine for its position | **Weaker.** Any number of fillers passes. | Assert the exact position, and keep the old lines at version 2. |
+| `Guard` in version 2's golden rows | **Doubtful.** No old bytes changed, and the server asks for guards only from version 3 on. But a released page now lists a row that its release cannot read. | Leave it out of the samples below version 3, as the commands do, and put the file back. |
+
+### As strict, or stricter
+
+| change | verdict |
+|---|---|
+| The seeds roll a volume back after any power loss; the anchor's crashes | **Stricter.** No rollback is dropped or excused, an outdated folder must be old, and a count of 20 replaces the one that went. |
+| The model's jump of revisions, and measured times | They follow deliberate changes. The jump copies the product's formula, so it is no second opinion. |
+| A simulated follower is excused by `wants_snapshot` | **As strict,** for as long as the simulator runs no audit. |
+| A follower knows of a compaction at once (`8802a165`); the faulty replica is no longer paused; a lost manifest; a new disk's vote | **Stricter.** |
+| The other tests of expiry | **As strict or stricter.** The steps are finer, an outage has both bounds, and restarts run at both versions. |
+| Trust turns away version 4; formats 8 and 9 are unknown; the table of lanes | **As strict.** Each is still tried just beyond its bound. |
+| A second word of the operator | **As strict** for a disk that nobody vouched for. The old case is now meant to meet, and its own test checks the log. |
+| Thieves' hellos claim to be proven; a caller's intermediate expires | **As strict or stricter.** The same refusal is demanded, and now a warning too. |
+| A full follower beside a copy | **As strict.** No acknowledged append may be only at the copy, and it must now also leave the copy and succeed. |
+| A follower of a copy feeds nobody; leases and streams through a follower with fewer rights | **Stricter.** A refusal is demanded where a filtered answer was the bug (213). |
+| The audit's test waits for a folder's lock | **As strict.** The test is new, and the wait precedes the start. |
+| Streams, purges, forwarding, quotas and held-back leases in the machine | They follow deliberate changes, with exact outcomes. What was taken out has successors in `streams.rs` and `histories.rs`. |
+| The store's random history begins at time 1; `delete_all` takes `Keys::all` | **As strict.** Zero means no time, and the empty prefix's refusal has its own test. |
+
+The rest are new fields, signatures and names.
+
+### The guarantees, against the promises at `e449c11d`
+
+| text | verdict | remedy |
+|---|---|---|
+| Keep-alives and transactions count as several outcomes | **Weakens C15.** What is left of 708 has become a rule. | List it as open, with a test that is expected to fail. |
+| The restored voters of an earlier, smaller cluster | **Weakens C24,** and contradicts "no minority" just above it. That it cannot be prevented is argued. That neither side stops afterwards is a choice, against C5. | Keep that half open, and say that C24 is narrowed. |
+| Followers have limits of their own | **It ends a contradiction on the weaker side** (F1, F13). | List them as open, or show that each has no cure. |
+| A volume with its own anchor, rolled back into a new container | **Narrower than the two limits that it replaces,** but a rest of 106 (B14, C20). A new container needs no reboot, so the host could know. | List that case as open. |
+| A lagging replica takes one peer's word after 1.5 s | **Stronger than before, but a rest of 219 is called a limit.** A timer decides an answer (B3, C19). | List it as open, or answer `OUTCOME_UNKNOWN`. |
+| The open bug of etcd's leases is gone, and `--hold-leases 24h` covers "up to a day" | **Rests of 218 are no longer listed as bugs** (K13). Longer granted leases wait only as long as the others, and at version 2 writes that name an old lease pass. | Say that it takes version 3, and list both as open. |
+| When a removed member believes the news | **Doubtful.** It narrows what "knows" means in C31, to keep C32. Only stale reads are at stake. | Record it as that fix's cost. |
+| The jump of positions, the filler, the synced anchor, what a new disk fetches | Not weaker. C6 had the jump, and the last two are stronger. But a replica that lost only its store still votes during its backfill (116), and the warning of that loss is gone. | List that rest as open. |
+
+### What was restored afterwards
+
+Each changed test was seen to pass. None was tried against a product that was broken on purpose. The simulator's three changes were
+tried on 14 single seeds, and not on its sweeps. This work took up none of the rows about the guarantees.
+
+| row | state |
+|---|---|
+| The simulated operator | **Restored.** It charges one delete, and helps only if the disks with room for that make no majority. Its older reasons to help are unchanged. Seed 8045 passes without help, but a script shows the stall: [605](bugs/605-a-delete-that-fits-waits.md). |
+| A lone filler | **In part.** It is excused only after a request, from version 3 on. The model does not count the clients. |
+| A blank store | **Restored.** |
+| The machine's tests at version 2 | **In part.** The random tests and the codec's round trip draw either version, with twice the cases. The others are unchanged. |
+| The golden replay | **Restored.** Version 3's results were recorded again, and version 2's files are unchanged. |
+| Upgrades from 2 | **Not restored.** |
+| A long lease | **Restored** at version 3, at three speeds of the clock. Of five days, at least four are left after one, and none one tick after five. |
+| A replica that cannot mark its last votes | **Restored.** With the third paused, an append is not acknowledged in 3 s. |
+| The WAL's `end` | **Restored.** |
+| The last member's note `alone` | **Restored.** It runs both ways. |
+| Both ends change their authority at once | **Restored,** as `a_running_client_and_its_replica_change_authority_at_once`. |
+| A subscription after `Trimmed` | **Restored,** as `a_subscription_leaves_a_source_that_has_trimmed_its_start`. Its first source is a replica, so a follower's `Trimmed` is not tried. A first draft failed in all three languages: a new client returns `Trimmed` for a read before it has reached the distant replica. The test now waits for that, as the old one did by an earlier read. |
+| An anchor's first note | **Not restored.** |
+| The watermark's position | **Restored.** It is exactly 0 at version 2, and 1 at version 3. |
+| `Guard` in version 2's golden rows | **Not restored.** |

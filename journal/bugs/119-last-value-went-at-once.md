@@ -29,4 +29,5 @@ version 2, so it was undone.
 deletes. Deleting one of its keys of 4 KB costs about 17 KB in each of three lanes. That is [a documented
 limit](../../docs/disk-space.md#limits), at which an operator must remove those files, but the simulated one did so only below two
 units. It now also does so when one delete does not fit. That excuses more than before, though only beside other programs' files.
+A second reader found that this went beyond the documented limit. The rule was narrowed, and the stall is [605](605-a-delete-that-fits-waits.md).
 Before that, 1 of 60 other histories of the same plan was stuck in that phase with these changes, and none without them.

@@ -235,6 +235,10 @@ impl Reference {
             own.or_else(|| self.submitted.get(bytes).cloned()).expect("nobody submitted this command");
         let before = self.ledger.log.len();
         let answer = self.apply_and_check(bytes, &command);
+        let may_fill = matches!(command, Command::Request(_))
+            && self.machine.cluster_version() >= quorumline_version::ClusterVersion::V3;
+        let written = &self.ledger.log[before..];
+        assert!(may_fill || asked_for(written).len() == written.len(), "a filler has no cause");
         // A lock that is handed over begins as a request of the heir's own.
         let heir = self.holders.heir.take();
         let end = before + asked_for(&self.ledger.log[before..]).len() - usize::from(heir.is_some());
@@ -333,7 +337,11 @@ impl Reference {
         assert_eq!(head.position, slot.position, "a store's position is wrong at slot {}", head.slot);
         // A store that waits for its first catch-up knows neither the members nor the cluster version.
         let is_blank = head.checkpoint != slot.checkpoint.encode();
-        assert!(!is_blank || head.slot == 0, "a store's checkpoint is wrong");
+        let is_unknown = || {
+            Checkpoint::decode(&head.checkpoint)
+                .is_ok_and(|it| it == Checkpoint::unknown(it.members().clone()))
+        };
+        assert!(!is_blank || (head.slot == 0 && is_unknown()), "a store's checkpoint is wrong");
         let rows = if is_blank { self.blank_rows } else { slot.rows };
         assert_eq!(store.with_machine(hash)?, rows, "a store's machine is wrong at slot {}", head.slot);
         if let Some(page) = answered(list_all(store))? {

@@ -1,5 +1,7 @@
 //! Scripts that lead small disks straight into waits that a drawn run meets once in a thousand seeds.
 
+mod crowded;
+
 use std::time::Duration;
 
 use bytes::Bytes;
