@@ -14,3 +14,7 @@ service's lease reads as none. Only the Rust library's search has a test.
 **What is left.** A key of 0.1.0 whose lease was broken by a plain put, or by a plain delete after the upgrade, is taken for an ordinary one.
 
 **Test.** `a_rollback_spares_leases_that_old_entries_do_not_name`. It fails against the binary of release 0.2.0.
+
+Its first version also rolled back to before the lease, and so raced the first checkpoint, which gives up the positions that a migrated store held.
+No fixture has a lease after those. So the refusals for a lease that still holds, and for a key that 0.1.0 deleted, have no test now. The shorter
+test was not run against 0.2.0 again.
