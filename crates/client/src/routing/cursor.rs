@@ -257,7 +257,7 @@ impl Cursor {
             .or(in_snapshot.or(keeping_up).map(|source| source.replica))
             .or(detour.map(|(replica, _)| replica));
         let replica = held_to.unwrap_or_else(|| self.best(now, routes));
-        let stand_in = if self.is_useless(replica) { self.stand_in(routes) } else { None };
+        let stand_in = if self.is_useless(replica) { self.stand_in(now, routes) } else { None };
         stand_in.or_else(|| routes.connection(replica))
     }
 
@@ -336,9 +336,11 @@ impl Cursor {
         self.useless_before.get(&replica).is_some_and(|first| self.next < *first)
     }
 
-    /// A connection that may have what we need: the present one if it will do.
-    fn stand_in(&self, routes: &impl Routes) -> Option<ConnectionId> {
-        let replicas = self.source.map(|source| source.replica).into_iter().chain(0..routes.count());
+    /// A connection that may have what we need: the present one if it will do, or else the nearest that serves.
+    fn stand_in(&self, now: Duration, routes: &impl Routes) -> Option<ConnectionId> {
+        let rank = |&replica: &usize| (Some(replica) != self.source(), routes.prospect(replica).distance);
+        let serving = self.usable(now, routes).min_by_key(rank);
+        let replicas = serving.into_iter().chain(self.source()).chain(0..routes.count());
         replicas.filter(|replica| !self.is_useless(*replica)).find_map(|replica| routes.connection(replica))
     }
 
@@ -356,14 +358,15 @@ impl Cursor {
         if !self.prefixes.is_empty() {
             self.useless_before.insert(source.replica, u64::MAX);
             self.forgives_at = Some(now + DETOUR);
-            self.stand_in(routes).is_some()
+            // A source that is cut off may never refuse, and the follower must learn that it should ask for less.
+            self.usable(now, routes).next().is_some()
         } else if error.not_kept {
             self.useless_before.insert(source.replica, u64::MAX);
             // Every replica has every key, so one that is not connected yet is worth waiting for.
             (0..routes.count()).any(|replica| !self.is_useless(replica))
         } else if error.code() == Code::Trimmed {
             self.useless_before.insert(source.replica, error.first_position.max(self.next.saturating_add(1)));
-            self.stand_in(routes).is_some()
+            self.stand_in(now, routes).is_some()
         } else {
             false
         }

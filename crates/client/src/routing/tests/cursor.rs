@@ -181,3 +181,46 @@ fn a_follower_waits_only_a_while_for_a_source_that_is_away_before_it_takes_a_sna
     let asks = asks_when_trimmed(&FirstOfTwo, [Duration::ZERO, STEP, DETOUR, DETOUR]);
     assert_eq!(asks, [(0, false), (0, false), (0, false), (0, true)]);
 }
+
+/// Three connected sources. The first is the favourite.
+struct Three {
+    failing: Option<usize>,
+}
+
+impl Routes for Three {
+    fn count(&self) -> usize {
+        3
+    }
+
+    fn favourite(&self) -> usize {
+        0
+    }
+
+    fn connection(&self, replica: usize) -> Option<ConnectionId> {
+        Some(ConnectionId { replica, generation: TCP })
+    }
+
+    fn prospect(&self, replica: usize) -> Prospect {
+        Prospect { is_failing: self.failing == Some(replica), ..Prospect::default() }
+    }
+}
+
+/// The chosen source refuses. Returns which it was, and whether the follower is told.
+fn refuse(cursor: &mut Cursor, routes: &Three) -> (usize, bool) {
+    let source = cursor.choose(Duration::ZERO, routes).unwrap().replica;
+    (source, cursor.handle_error(Duration::ZERO, routes, 0, Error::new(Code::Denied, "")).is_err())
+}
+
+#[test]
+fn a_follower_is_told_of_a_refusal_once_every_source_that_serves_has_refused() {
+    let (mut cursor, routes) = (follower(), Three { failing: Some(2) });
+    assert_eq!([(); 2].map(|()| refuse(&mut cursor, &routes)), [(0, false), (1, true)]);
+}
+
+#[test]
+fn a_follower_that_its_favourite_refuses_leaves_a_stand_in_that_is_cut_off() {
+    let (mut cursor, routes) = (follower(), Three { failing: None });
+    refuse(&mut cursor, &routes);
+    assert_eq!(cursor.choose(Duration::ZERO, &routes).unwrap().replica, 1);
+    assert_eq!(cursor.choose(STEP, &Three { failing: Some(1) }).unwrap().replica, 2);
+}
