@@ -140,6 +140,17 @@ pub fn trusted(text: &str) -> Result<Vec<CertificateDer<'static>>, Unusable> {
     Ok(all)
 }
 
+/// One text that trusts all that either does. If `second` would pass for the rest of `first`'s chain, its first certificate is
+/// given twice: once to complete that chain, and once to be trusted.
+pub fn trusting_both(first: &str, second: &str) -> Result<String, Unusable> {
+    let both = [first, second].concat();
+    if trusted(&both)? == [trusted(first)?, trusted(second)?].concat() {
+        return Ok(both);
+    }
+    let issuer = second.split_inclusive("-----END CERTIFICATE-----").next().unwrap_or_default();
+    Ok(format!("{first}{issuer}\n{second}"))
+}
+
 /// A key in PKCS #8, PKCS #1 or SEC 1.
 pub fn key(text: &str) -> Result<Arc<dyn SigningKey>, Unusable> {
     let problem = match PrivateKeyDer::from_pem_slice(text.as_bytes()).map(|key| any_supported_type(&key)) {

@@ -145,6 +145,22 @@ async fn a_move_to_another_intermediate_of_one_root_withdraws_the_old_certificat
     until_refused(&old, "").await;
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn a_root_stays_trusted_during_a_move_to_an_intermediate_that_came_without_it() {
+    let desk = Cluster::found(1, &["init"]);
+    desk.shell(&format!(
+        "{} cd org; cp root.pem authority.pem; cp root.key authority.key
+         openssl x509 -in ca/authority.pem >alone; mv alone ca/authority.pem",
+        organisation("openssl genrsa 2048")
+    ));
+    let org = desk.dir().join("org").display().to_string();
+    let cluster = Cluster::found(1, &["init", "--authority", &org]).started().await;
+    cluster.shell(&format!(
+        "quorumline new-authority --cluster . --out next --authority {org}/ca
+         cp next/authority/authority.pem root; quorumline append meanwhile"
+    ));
+}
+
 /// Release 0.1.0 wrote no `cluster.toml`, and dates from 1975 to 4096.
 #[tokio::test(flavor = "multi_thread")]
 async fn a_cluster_with_endless_certificates_moves_to_short_ones_while_it_runs() {

@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use quorumline_pem::{read_certificates, read_key};
+use quorumline_pem::{read_certificates, read_key, trusting_both};
 use quorumline_replica::consensus::{DiskId, Member, Members};
 use quorumline_transport::{Authority, Description, Holder, LIFETIME_DEFAULT};
 use serde::{Deserialize, Serialize};
@@ -137,7 +137,7 @@ impl ClusterFolder {
             Some(files) => supplied_authority(files, name, services_of)?,
             None => Authority::generate(name)?,
         };
-        let both = [new.certificate_pem(), self.authority.certificate_pem()].concat();
+        let both = trusting_both(new.certificate_pem(), self.authority.certificate_pem())?;
         let successor = self.with_authority(path, Authority::new(&both, &new.key_pem(), name, services_of)?);
         write_file(&path.join(AUTHORITY).join("new.pem"), new.certificate_pem(), 0o644)?;
         successor.write_service(ROOT, &path.join(ROOT))?;
