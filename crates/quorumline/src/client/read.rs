@@ -171,9 +171,11 @@ impl TailCommand {
             Some(Bookmark { position, mark: None }) => Start::Position(position),
             Some(Bookmark { position, .. }) => {
                 // A subscription would wait for ever for a replica of this history, whereas a read fails and says why.
-                let check = Range::from(0).limit(1).prefix(self.prefix.as_deref().unwrap_or_default());
-                client.read(check, Consistency::Stale).await?;
-                Start::Position(position)
+                let check = client.read(self.one_entry(1), Consistency::Stale);
+                match check.await {
+                    Ok(_) | Err(Error::Trimmed { .. }) => Start::Position(position),
+                    Err(error) => return Err(error.into()),
+                }
             }
             None if self.snapshot => Start::Snapshot,
             None if let Some(time) = self.since => Start::Position(
@@ -190,17 +192,37 @@ impl TailCommand {
             .await
     }
 
-    /// Looks ever further back until it has enough entries with the prefix. Returns where the log ended.
-    async fn print_last(&self, client: &Client) -> anyhow::Result<u64> {
-        let first = |from| Range::from(from).limit(1).prefix(self.prefix.as_deref().unwrap_or_default());
-        let read_first = |from| client.read(first(from), self.reader.consistency());
-        let (oldest, mut end) = match read_first(0).await {
+    fn one_entry(&self, from: u64) -> Range {
+        Range::from(from).limit(1).prefix(self.prefix.as_deref().unwrap_or_default())
+    }
+
+    /// How far back to look, where 0 is the oldest entry, and where the log ends.
+    async fn extent(&self, client: &Client) -> Result<(u64, u64), Error> {
+        let read = |from| client.read(self.one_entry(from), self.reader.consistency());
+        // A follower that is cut off cannot tell which of a prefix's entries is the oldest, but it names its own first.
+        if self.reader.stale
+            && self.prefix.is_some()
+            && let Err(error) = read(1).await
+        {
+            let Error::Trimmed { first_position } = error else { return Err(error) };
+            match read(first_position).await {
+                Ok(page) if page.staleness_ms.is_some() => return Ok((first_position, page.position)),
+                Ok(_) | Err(Error::Trimmed { .. }) => {}
+                Err(error) => return Err(error),
+            }
+        }
+        match read(0).await {
             // The oldest entries may be the rest of a batch.
             Err(Error::Trimmed { first_position }) => {
-                (first_position, read_first(first_position).await?.position)
+                Ok((first_position, read(first_position).await?.position))
             }
-            page => (0, page?.position),
-        };
+            page => Ok((0, page?.position)),
+        }
+    }
+
+    /// Looks ever further back until it has enough entries with the prefix. Returns where the log ended.
+    async fn print_last(&self, client: &Client) -> anyhow::Result<u64> {
+        let (mut oldest, mut end) = self.extent(client).await?;
         let scan = Scan {
             reader: &self.reader,
             client,
@@ -218,10 +240,10 @@ impl TailCommand {
             };
             match scan.run(from, u64::MAX, keep).await {
                 Ok(scanned) => end = scanned.position,
-                Err(error)
-                    if from > oldest && matches!(error.downcast_ref(), Some(Error::Trimmed { .. })) =>
-                {
-                    span = end
+                Err(error) if from > 0 && matches!(error.downcast_ref(), Some(Error::Trimmed { .. })) => {
+                    // The log may have been trimmed since `oldest` was its first position.
+                    (span, oldest) = (end, if from == oldest { 0 } else { oldest });
+                    continue;
                 }
                 Err(error) => return Err(error),
             }

@@ -52,3 +52,40 @@ async fn a_follower_that_cannot_ask_for_the_oldest_entries_does_not_skip_them() 
         assert_eq!(follower.client().list("ev/", Stale).await.unwrap().entries.len(), 2);
     }
 }
+
+/// A follower whose log begins after `p/a` and has `p/b`, at the position given, and whose only source is gone.
+async fn cut_off_after_a_snapshot(cluster: &mut Cluster) -> (Follower, u64) {
+    put(&cluster.client(), "p/a", "old").await;
+    let mut edge = Follower::start(cluster, "edge", &cluster.addresses(), &["other/"]);
+    edge.client().get("other/a", Linearizable).await.unwrap();
+    edge.stop();
+    edge.arguments.push("--prefix=p/".into());
+    edge.spawn();
+    eventually("it has gained the prefix", async || edge.client().list("p/", Stale).await.ok()).await;
+    let last = put(&cluster.client(), "p/b", "new").await;
+    edge.client().get("p/b", Linearizable).await.unwrap();
+    cluster.kill(&[0]);
+    edge.until_status("it notices", |status| status["obstacle"] != "").await;
+    (edge, last)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_cut_off_follower_shows_the_tail_of_its_own_log() {
+    let mut cluster = Cluster::start(1).await;
+    let (edge, last) = cut_off_after_a_snapshot(&mut cluster).await;
+    let mut tail = harness::quorumline(["tail", "--stale", "--prefix", "p/", "-e", &edge.address]);
+    assert_eq!(harness::succeed(&mut tail), format!("{last}\tp/b\tnew\n"));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "known issue: it cannot tell that the prefix is no stream")]
+async fn a_cut_off_follower_serves_a_stale_read_of_a_plain_prefix_from_its_oldest_entry() {
+    let mut cluster = Cluster::start(1).await;
+    let (edge, last) = cut_off_after_a_snapshot(&mut cluster).await;
+    let patience = Some(std::time::Duration::from_secs(2));
+    let client = Client::new(Config { patience, ..Config::new(edge.as_source()) }).unwrap();
+    let page = client.read(Range::from(0).prefix("p/"), Stale).await;
+    let is_refused = matches!(page, Err(Error::Unavailable(_)));
+    assert!(!is_refused, "known issue: it cannot tell that the prefix is no stream");
+    assert_eq!(page.unwrap().entries[0].position, last);
+}
