@@ -136,17 +136,25 @@ pub async fn run(arguments: Arguments) -> Result<()> {
 }
 
 /// Whether a serving replica hears this member. One late heartbeat must not pass for its death, so this looks for a while.
+/// One that has just died is not missed at once, so the first looks cannot show that it is up either.
 async fn is_up(remotes: &Remotes, id: u32) -> Result<bool> {
     let status = async |mut cluster: ClusterClient<_>| cluster.status(StatusRequest {}).await;
-    let deadline = Instant::now() + SILENCE_MIN;
-    while Instant::now() < deadline {
+    let began = Instant::now();
+    let mut heard_at = began;
+    loop {
+        let asked_at = Instant::now();
         let replicas = remotes.ask(status).await?.map_err(explain)?.replicas;
         if replicas.iter().any(|it| !it.silent && it.member.as_ref().is_some_and(|member| member.id == id)) {
+            heard_at = asked_at;
+        }
+        if heard_at >= began + SILENCE_MIN {
             return Ok(true);
+        }
+        if asked_at >= heard_at + SILENCE_MIN {
+            return Ok(false);
         }
         sleep(SILENCE_MIN / 20).await;
     }
-    Ok(false)
 }
 
 /// Waits until a majority has the members on disk. A command that finds its change made may be repeating one whose answer was

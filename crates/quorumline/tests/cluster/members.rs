@@ -163,7 +163,6 @@ async fn a_repeated_replacement_under_the_same_name_spares_the_new_member_until_
     assert_eq!((replace(&cluster), folder.exists()), (4, false));
 
     cluster.kill(&[2]);
-    cluster.until_missed(2).await;
     assert_eq!(replace(&cluster), 5);
 }
 
