@@ -1,5 +1,7 @@
 //! A rollback is judged at its position in the log, and is one request however often it is planned.
 
+use quorumline_client::{Compare, Operand, PutOp, Relation, Txn};
+
 use super::*;
 
 fn undo(to: u64, seen: u64) -> Append {
@@ -91,4 +93,19 @@ async fn only_the_values_that_are_put_back_count_against_the_limit() {
     };
     let (to, seen) = (fill("small").await, fill(&large).await);
     assert_eq!(client.roll_back(undo(to, seen)).await.unwrap().changed_keys, 5);
+}
+
+#[tokio::test]
+async fn a_retry_is_recognised_if_release_0_2_rolled_back_to_the_middle_of_a_request() {
+    let cluster = Cluster::start(1).await;
+    let client = cluster.client();
+    let to = client.append(Append::new().put("f/a", "old").put("f/a", "newer")).await.unwrap();
+    let (seen, id) = (put(&client, "f/a", "bad").await, client.request_id().await.unwrap());
+    let as_planned_then = Txn::new()
+        .when(Compare::new(Keys::prefix("f/"), Relation::Less, Operand::Position(seen.cast_signed() + 1)))
+        .when(Compare::new(Keys::one("f/a"), Relation::Equal, Operand::Position(seen.cast_signed())))
+        .then(PutOp::new("f/a", "old"));
+    client.txn(Append::from(as_planned_then).with_id(id)).await.unwrap();
+    assert_eq!(client.append(undo(to, seen).with_id(id)).await, Ok(seen + 1));
+    assert_eq!(client.append(undo(to + 1, seen).with_id(id)).await, Err(Error::IdReused));
 }

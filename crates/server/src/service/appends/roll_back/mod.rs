@@ -116,13 +116,23 @@ impl Attempt {
         })
     }
 
-    /// The ID has the outcome of another operation, which may be one of the two transactions that stand for this rollback.
+    /// The ID has the outcome of another operation, which may be one of the transactions that stand for this rollback.
     async fn recall_as_txn(&self, as_of: u64) -> Answer {
         let reused = match self.submit_as_txn(&plan::failing(self.wish())).await {
             Err(error) if error.code() == Code::IdReused => error,
             answer => return answer,
         };
-        match self.planner().plan(self.wish()).await {
+        match self.recall_as_planned(self.planner(), reused, as_of).await {
+            Err(reused) if reused.code() == Code::IdReused => {
+                self.recall_as_planned(Planner { splits_requests: true, ..self.planner() }, reused, as_of)
+                    .await
+            }
+            answer => answer,
+        }
+    }
+
+    async fn recall_as_planned(&self, planner: Planner<'_>, reused: Error, as_of: u64) -> Answer {
+        match planner.plan(self.wish()).await {
             Ok(plan) => self.submit_as_txn(&plan.txn).await,
             Err(error) if error.code() == Code::Trimmed || plan::is_purged(&error) => {
                 // A follower would repeat a call whose outcome is unknown for ever.
@@ -135,7 +145,7 @@ impl Attempt {
     }
 
     fn planner(&self) -> Planner<'_> {
-        Planner { reads: &self.reads, caller: &self.author }
+        Planner { reads: &self.reads, caller: &self.author, splits_requests: false }
     }
 
     /// The outer error is a refusal from before anything was submitted under the request's ID.

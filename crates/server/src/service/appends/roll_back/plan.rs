@@ -34,6 +34,8 @@ type Versions = BTreeMap<Bytes, (u64, bool)>;
 pub struct Planner<'a> {
     pub reads: &'a Reads,
     pub caller: &'a Caller,
+    /// Takes a position within a request as it is, like release 0.2.0. This is only for recognising what that has written.
+    pub splits_requests: bool,
 }
 
 pub struct Plan {
@@ -225,7 +227,7 @@ impl Planner<'_> {
             txn,
             at_position,
             at_time_ms,
-            is_next_page: Some(false),
+            is_next_page: Some(self.splits_requests),
             ..QueryRequest::default()
         };
         Ok(self.reads.query(self.caller, request).await?.position)
@@ -271,7 +273,7 @@ impl Planner<'_> {
             txn: Some(reads.into_iter().fold(Txn::new(), Txn::then)),
             consistency: Some(Consistency { stale: true, min_position: at }),
             at_position: Some(at),
-            is_next_page: Some(false),
+            is_next_page: Some(self.splits_requests),
             ..QueryRequest::default()
         };
         Ok(self.reads.query(self.caller, request).await?.txn.unwrap_or_default().results)
