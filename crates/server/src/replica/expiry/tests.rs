@@ -94,6 +94,23 @@ fn a_replica_that_starts_finds_a_long_lease_over_on_time_though_ticks_are_slow()
 }
 
 #[test]
+#[should_panic(expected = "known issue: a long lease from before the raise ends late")]
+fn a_long_lease_from_before_the_raise_keeps_its_age_across_a_restart() {
+    let (mut log, mut timers, ttl) = (Log::default(), Timers::default(), Duration::from_secs(2 * 86_400));
+    log.machine.adopt_cluster_version(ClusterVersion(2)).unwrap();
+    log.ask(Operation::Grant { id: Some(1), ttl_ms: ttl.as_millis() as u64 });
+    for version in [ClusterVersion(2), ClusterVersion::V3] {
+        log.machine.adopt_cluster_version(version).unwrap();
+        for _ in 0..500 {
+            timers.step(LEASE_STEP, &log.machine).into_iter().for_each(|command| log.apply(command));
+        }
+    }
+    let left = left_by_log(&log.machine, log.machine.lease(LeaseId::Granted(1)).unwrap());
+    let late = left - (ttl - 1000 * LEASE_STEP);
+    assert!(late.as_secs() < 1, "known issue: a long lease from before the raise ends late, by {late:?}");
+}
+
+#[test]
 fn expiry_is_proposed_a_whole_ttl_after_the_last_renewal_and_again_if_it_was_refused() {
     let mut timers = Timers::default();
     for renewals in [[0; 25], [1; 25]].concat() {
