@@ -19,6 +19,6 @@ Then come the rest of each lane's batches, since a disk that was slower than the
 **What it costs.** Nothing for an append, and no format has changed. Such a backup needs room for a second copy of the store. Without room it fails and says so, and `--partial` takes it without those appends.
 
 **What is left.** The last few entries are a guess that nobody can confirm. They may include appends that were never answered. If a slot was decided otherwise than this replica voted, or it never voted there, they may be in another order than the lost log's,
-and a condition among them may come out differently. What never reached the survivor's disk is gone.
+and a condition among them may come out differently. What never reached the survivor's disk is gone. The guess [gets new positions](250-a-guess-took-a-confirmed-position.md).
 
 **Tests.** `the_last_backup_of_a_survivor_that_has_crashed_too_has_all_that_it_acknowledged` failed before: it restored the last value but one. `voted_slots_come_first_and_then_each_lane_up_to_its_first_gap` holds the order.

@@ -12,14 +12,14 @@ use crate::checkpoint::Checkpoint;
 use crate::cut::{Cut, Prefix};
 
 impl Agreement {
-    /// The commands that most likely follow the `stored` slot, slot by slot, if no majority has been met since the start.
-    /// This is a guess, so it must never be applied to a member's store.
+    /// The commands that follow the `stored` slot, slot by slot, if no majority has been met since the start: those that are
+    /// decided, and those that most likely come next. The latter are a guess, so they must never be applied to a member's store.
     ///
     /// The slots of which we know come first, with their likeliest values. Then comes whatever else we hold of each lane,
     /// since a disk that was slower than the majority's may have a batch without the vote for it.
-    pub fn salvage(&self, stored: &Checkpoint) -> Vec<Vec<Bytes>> {
+    pub fn salvage(&self, stored: &Checkpoint) -> [Vec<Vec<Bytes>>; 2] {
         if self.may_vote() || stored.slot + 1 < self.history.first_number() || self.has_retired_next_slot() {
-            return Vec::new();
+            return Default::default();
         }
         let applied =
             (stored.slot + 1..).map_while(|number| Some(self.history.get(number)?.value.cut.clone()));
@@ -36,11 +36,12 @@ impl Agreement {
             lanes.map(|(incarnation, lane)| Cut::from_iter([Prefix { incarnation, count: lane.held() }]));
 
         let mut covered = stored.cut.clone();
-        let commands_of = |cut: Cut| {
+        let mut commands_of = |cut: Cut| {
             let batches = self.lanes.between(&covered, &cut)?;
             covered.merge(&cut);
             Some(Vec::from_iter(batch::commands(&batches).into_iter().map(|(_, command)| command)))
+                .filter(|it| !it.is_empty())
         };
-        applied.chain(open).chain(held).filter_map(commands_of).filter(|it| !it.is_empty()).collect()
+        [applied.filter_map(&mut commands_of).collect(), open.chain(held).filter_map(commands_of).collect()]
     }
 }

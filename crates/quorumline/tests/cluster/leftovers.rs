@@ -2,7 +2,7 @@
 
 use std::process::Command;
 
-use quorumline_client::{Append, Consistency};
+use quorumline_client::{Append, Consistency, Error};
 
 use crate::harness::{Cluster, eventually, succeed};
 
@@ -65,9 +65,33 @@ async fn the_last_backup_of_a_survivor_that_has_crashed_too_has_all_that_it_ackn
 
     let restored = Cluster::found(1, &["restore", file.to_str().unwrap(), "--open"]).started().await;
     let entry = restored.client().get("key", Consistency::Linearizable).await.unwrap().entry.unwrap();
-    assert_eq!((entry.position, entry.value), (position, "last".into()));
+    assert_eq!(entry.value, "last");
+    assert!(entry.position == position || before.position < position && entry.position > 1 << 50);
     // The guess is only in the backup, so the survivor can still go on with the others.
     assert!(before.position <= position && !cluster.data(0).join("backup.draft").exists());
     cluster.spawn(2);
     assert_eq!(cluster.client_of(2).append(Append::new().put("key", "later")).await, Ok(position + 1));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_guess_in_the_last_backup_takes_no_position_that_the_lost_majority_has_used() {
+    let mut cluster = Cluster::start(3).await;
+    cluster.client_of(0).append(Append::new().put("key", "base")).await.unwrap();
+    cluster.kill(&[1, 2]);
+    let mut curl = Command::new("curl");
+    curl.args(["--silent", "--noproxy", "*", "--max-time", "1", "-X", "PUT", "-d", "never committed"]);
+    curl.arg(format!("http://{}/v1/keys/key", cluster.address(0))).output().unwrap();
+    cluster.kill(&[0]);
+    (1..3).for_each(|index| cluster.spawn(index));
+    cluster.until_ready(1).await;
+    let lost = cluster.client_of(1).append(Append::new().put("key", "confirmed")).await.unwrap();
+    cluster.kill(&[1, 2]);
+    cluster.spawn(0);
+    eventually("it answers", async || cluster.status(0).await).await;
+    let file = cluster.dir().join("backup");
+    succeed(cluster.command(["backup", "--stale", "--unverified"]).arg(&file));
+
+    let restored = Cluster::found(1, &["restore", file.to_str().unwrap(), "--open"]).started().await;
+    let done = restored.client().append(Append::new().put("key", "next").if_at("key", lost)).await;
+    assert!(matches!(done, Err(Error::ConditionFailed { .. })), "{done:?}");
 }

@@ -115,7 +115,7 @@ impl Handle {
     }
 
     /// See [`Agreement::salvage`](quorumline_replica::consensus::Agreement::salvage). It waits for the replica's turn to end.
-    pub fn salvage(&self, stored: &Checkpoint) -> Vec<Vec<bytes::Bytes>> {
+    pub fn salvage(&self, stored: &Checkpoint) -> [Vec<Vec<bytes::Bytes>>; 2] {
         self.0.replica.lock().consensus().agreement().salvage(stored)
     }
 

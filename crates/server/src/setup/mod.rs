@@ -32,6 +32,7 @@ pub(crate) use identity::random_bytes;
 pub use in_use::{InUse, date};
 pub(crate) use links::link_store;
 pub use restore::Backup;
+pub(crate) use restore::first_position;
 pub(crate) use revocations::Revocations;
 pub(crate) use store_limits::store_limits;
 pub use tls::{Renewal, TlsFolder};

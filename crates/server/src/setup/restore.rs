@@ -50,7 +50,7 @@ impl<'a> Backup<'a> {
 }
 
 /// Where a log that ends at `last_position` goes on, after a restore or a move.
-pub(super) fn first_position(last_position: u64, now: Duration, chosen: Option<u64>) -> Result<u64> {
+pub(crate) fn first_position(last_position: u64, now: Duration, chosen: Option<u64>) -> Result<u64> {
     let first = chosen.unwrap_or(now.as_micros().try_into().unwrap_or(u64::MAX));
     let is_valid = first > last_position.saturating_add(1) && first <= FIRST_POSITION_MAX;
     ensure!(

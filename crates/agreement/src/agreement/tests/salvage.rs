@@ -10,10 +10,12 @@ fn voted_slots_come_first_and_then_each_lane_up_to_its_first_gap() {
     }
     agreement.hear_register(2, Register::opened(Some(value(other, 1))));
     agreement.deliver();
-    assert!(agreement.salvage(&after(0)).is_empty(), "a majority can still decide these");
+    assert!(agreement.salvage(&after(0)).concat().is_empty(), "a majority can still decide these");
 
     let mut restarted = start(after(0), 0, [vec![genesis_record(DiskId(0))], agreement.sync()].concat());
     restarted.advance(NOW);
-    assert_eq!(restarted.salvage(&after(0)), [["voted"], ["unvoted"]]);
+    let [decided, guessed] = restarted.salvage(&after(0));
+    assert!(decided.is_empty());
+    assert_eq!(guessed, [["voted"], ["unvoted"]]);
     assert_eq!(restarted.applied().slot, 0);
 }

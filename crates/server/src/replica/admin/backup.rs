@@ -3,12 +3,14 @@
 use std::io::{self, BufReader, BufWriter, Write};
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::time::UNIX_EPOCH;
 use std::{fs, thread};
 
-use anyhow::{bail, ensure};
+use anyhow::{Context, bail, ensure};
 use bytes::Bytes;
 use quorumline_api::{BackupRequest, BackupResponse, Code, Error};
 use quorumline_replica::consensus::Checkpoint;
+use quorumline_state::History;
 use quorumline_storage::disk::RealDisk;
 use quorumline_storage::store::{Export, Limits, Store};
 use tokio::sync::mpsc::error::TrySendError;
@@ -19,7 +21,7 @@ use tonic::Status;
 use crate::config::Config;
 use crate::engine::Handle;
 use crate::limits::{BACKUP_CHUNK_BYTES, BACKUP_POLL_INTERVAL, BACKUPS_MAX};
-use crate::setup::store_limits;
+use crate::setup::{first_position, store_limits};
 
 pub type Chunks = ReceiverStream<Result<BackupResponse, Status>>;
 
@@ -27,6 +29,8 @@ pub type Chunks = ReceiverStream<Result<BackupResponse, Status>>;
 const DRAFT: &str = "backup.draft";
 const NO_ROOM_FOR_DRAFT: &str = "this replica's last appends are only in its write-ahead log, and adding them takes a second \
     copy of its store. Make room for that, or add `--partial`, which takes a backup without them";
+const WRONG_CLOCK: &str = "this replica's last appends are only in its write-ahead log, and get their positions from its \
+    clock, which cannot be right. Set the clock, or add `--partial`, which takes a backup without them";
 
 #[derive(Clone)]
 pub struct Backups {
@@ -90,9 +94,12 @@ impl Backups {
             contents.retained_from,
             contents.first - 1
         );
-        let slots =
-            if request.stale && request.unverified { self.engine.salvage(&stored) } else { Vec::new() };
-        if slots.is_empty() {
+        let slots = if request.stale && request.unverified {
+            self.engine.salvage(&stored)
+        } else {
+            Default::default()
+        };
+        if slots.iter().all(Vec::is_empty) {
             return Ok(export.write(out)?);
         }
         let disk = RealDisk::lock(&self.draft).map(Arc::new).map_err(anyhow::Error::from);
@@ -101,24 +108,41 @@ impl Backups {
         let written = match disk.and_then(|disk| self.extend(&export, &slots, disk)) {
             Ok(extended) => extended.export(out).map(drop).map_err(Into::into),
             Err(_) if request.partial => export.write(out).map_err(Into::into),
+            Err(error) if error.downcast_ref() == Some(&WRONG_CLOCK) => Err(error),
             Err(error) => Err(error.context(NO_ROOM_FOR_DRAFT)),
         };
         held.inspect(|_| _ = fs::remove_dir_all(&self.draft));
         written
     }
 
-    /// A copy of the store that has applied these slots too. They are not known to be decided, so the store itself must not.
-    fn extend(&self, export: &Export, slots: &[Vec<Bytes>], disk: Arc<RealDisk>) -> anyhow::Result<Store> {
+    /// A copy of the store that has applied these slots too. Not all are known to be decided, so the store itself must not.
+    /// The lost majority may have given the next positions to other entries, so the guessed ones come after a jump.
+    fn extend(
+        &self,
+        export: &Export,
+        [decided, guessed]: &[Vec<Vec<Bytes>>; 2],
+        disk: Arc<RealDisk>,
+    ) -> anyhow::Result<Store> {
         let ((reader, writer), head) = (io::pipe()?, export.head());
         let copy = thread::scope(|scope| {
             scope.spawn(|| export.write(BufWriter::new(writer)));
             Store::import(disk, self.limits, BufReader::new(reader), head.slot, head.checkpoint.clone())
         })?;
-        for (slot, commands) in (head.slot + 1..).zip(slots) {
-            copy.apply(slot, None, head.checkpoint.clone(), commands)?;
+        let apply = |commands: &Vec<Bytes>| {
+            copy.apply(copy.head().slot + 1, None, head.checkpoint.clone(), commands).map(drop)
+        };
+        decided.iter().try_for_each(apply)?;
+        if guessed.is_empty() {
+            return Ok(copy);
         }
+        let (decided_through, now) = (copy.head().position, UNIX_EPOCH.elapsed().unwrap_or_default());
+        let first = first_position(decided_through, now, None).ok().context(WRONG_CLOCK)?;
+        // These appends may name leases. It is the restore that holds leases back.
+        copy.begin_history(History { id: rand::random(), began_at_micros: first }, first, Some(0))?;
+        guessed.iter().try_for_each(apply)?;
         tracing::warn!(
-            decided_through = head.position,
+            decided_through,
+            first,
             position = copy.head().position,
             "the backup goes on with what the write-ahead log holds, in its likeliest order: no majority can confirm that"
         );
