@@ -215,7 +215,7 @@ Older entries use words that the code and [the glossary](../docs/glossary.md) ha
 - [Runs up to 0.2.0](runs-up-to-0.2.0.md): the measurements of earlier commits that the manual once listed.
 - [Upgrading to 0.1.0](upgrading-to-0.1.0.md): the notes for the one upgrade before the first release.
 - [Following the runbooks](following-the-runbooks.md): what a user met in each, and what was changed.
-- [Suites written for etcd](etcd-suites.md): how they run against us unchanged, what they found, and what keeps their verdict steady.
+- [Suites written for etcd](etcd-suites.md): how they run against us, what they found, and what keeps their verdict steady.
 - [The baseline](baseline.md): the first version and etcd, measured.
 
 ## Bugs that are open

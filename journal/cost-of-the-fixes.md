@@ -25,3 +25,19 @@ half a millisecond. On a disk whose sync takes 5 ms, expect it to add 5 ms; no s
 
 `weather` does not reach the faults that most later fixes concern. Their own entries have figures from the simulator and from models. The largest costs are those of [the drift](bugs/drifting-delay.md),
 [deep jitter](bugs/m5-deep-jitter.md), [long copies](bugs/m3-copying-voter.md) and [forged slots](bugs/m16-members-and-slow-sources.md). Together they have also made [tight uplinks collapse sooner](bugs/uplinks-stay-overloaded.md).
+
+## The fixes after 0.2.0
+
+This compares `e449c11d`, which is release 0.2.0, with `a62ebd6a`. So it measures all the fixes up to there together, and none alone. Among them are [the anchor's
+sync](bugs/106-anchor-was-not-synced.md) and [the keys in each command](bugs/301-revoked-key-read-through-a-follower.md).
+
+The two builds ran alternately, three times each, on an idle machine with 32 cores. They had the profile `sim`. Three replicas ran with TLS on loopback, with their data and
+anchors on one disk, and curl put values of 256 bytes.
+
+| | `e449c11d` | `a62ebd6a` |
+|---|---|---|
+| 3,000 puts, one at a time: p50 in ms | 1.82, 1.64, 1.70 | 2.17, 1.86, 2.00 |
+| The same: p99 in ms | 2.70, 2.29, 2.34 | 3.08, 2.60, 2.82 |
+| 30,000 puts, 100 at once: puts a second | 10,313, 11,697, 10,399 | 11,864, 10,526, 11,972 |
+
+A lone put takes about 0.3 ms longer. The ranges of the throughput overlap, and curl may be its limit. `weather` was not measured.

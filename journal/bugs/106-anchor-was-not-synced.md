@@ -32,6 +32,7 @@ Reading found two more ways to the same loss:
 
 **What it costs.** One more `fdatasync`, of 128 bytes in place, for each group of the WAL, after the WAL's own and on the path of every append. One more for each checkpoint. A slow or hung system disk now slows that replica's votes.
 A majority whose anchors all lack space commits nothing until there is some. Where the anchor shares the data's device, the first start after the upgrade, after `mv` and in each new container counts as a reboot. No format has changed.
+[The fixes were timed together](../cost-of-the-fixes.md#the-fixes-after-020), and this one not alone.
 
 **What is left.** A volume that holds its own anchor and is rolled back across a reboot is a restored machine in all that a replica can see, and gets only the wait of 7 s. The replica warns if that volume is not the root file system.
 A host with no writable place for an anchor counts every start as a reboot, as before. Followers have no echo: they cast no votes, and sessions guard their readers.

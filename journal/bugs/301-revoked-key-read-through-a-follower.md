@@ -18,6 +18,7 @@ folder of 0.2.0 would lack: the machine reads the key from its ledger, once afte
 
 **Cost.** With TLS a command grows by 2 bytes, and 8 for each key. At cluster version 2 a replica judges on arrival, by its
 own store. A follower of 0.2.0 passes no keys on.
+[The fixes were timed together](../cost-of-the-fixes.md#the-fixes-after-020), and this one not alone.
 
 **Tests.** `a_revoked_key_neither_reads_nor_writes_through_a_follower_that_has_not_heard_of_it` failed before the fix.
 `a_request_is_denied_while_one_of_its_keys_is_revoked` covers the machine at both versions.
