@@ -220,6 +220,89 @@ Older entries use words that the code and [the glossary](../docs/glossary.md) ha
 
 ## Bugs that are open
 
+A number's first digit gives the kind: 1 loses data, 2 gives a wrong answer, 3 concerns security, 4 crashes or hangs, 5 stalls, 6 concerns full disks and bounds,
+7 breaks another promise, and 8 is a fault of the tests.
+
+- [220: Subscribers are refused far within entries from before 0.1.0](bugs/220-subscribers-in-undelimited-entries.md)
+- [402: One unread stream freezes its connection](bugs/402-one-unread-stream-freezes-its-connection.md)
+- [502: A bare majority of lagging replicas commits nothing](bugs/502-a-majority-of-laggers.md)
+- [503: Appends stall on hosts that are short of processors](bugs/503-stalls-on-busy-hosts.md)
+- [505: Appends and stale reads wait on links that turn thin, and under spikes on full wires](bugs/505-thin-links-and-spikes.md)
+- [506: Stale reads get no answer behind lagging replicas](bugs/506-reads-behind-laggers.md)
+- [507: Seeds that stalled, and were never traced](bugs/507-seeds-that-stalled.md)
+- [508: Stalls around moves](bugs/508-stalls-around-moves.md)
+- [514: Two moves that overlap stop the cluster until a further `vouch`](bugs/514-overlapping-moves.md)
+- [601: Replicas without room stall commits, stale reads or deletes](bugs/601-replicas-without-room.md)
+- [602: Appends that were admitted on a large disk's credit fit no majority](bugs/602-credit-of-a-dead-disk.md)
+- [603: A catch-up under load passes the bound on disk use](bugs/603-catch-up-passes-the-disk-bound.md)
+- [604: Memory is not shown to stay flat, and its bounds pass the limit](bugs/604-memory-is-not-shown-to-fit.md)
+- [702: A lock is lost in a short silence](bugs/702-a-lock-is-lost-in-a-short-silence.md)
+- [705: Requests that only etcd takes](bugs/705-requests-that-only-etcd-takes.md)
+- [711: A consumer of a quiet prefix is trimmed](bugs/711-a-quiet-consumer-is-trimmed.md)
+- [712: A paged listing fails after a failover](bugs/712-a-listing-fails-after-a-failover.md)
+- [803: The seeds draw fewer faults than they did](bugs/803-the-seeds-draw-fewer-faults.md)
+- [804: The checkers excuse more than the documents do](bugs/804-the-checkers-excuse-too-much.md)
+- [805: Some expected failures stand for regressions, or are too loose](bugs/805-expected-failures-are-too-loose.md)
+- [807: Tests that have failed once, or under load](bugs/807-tests-that-failed-now-and-then.md)
+
+### Partly fixed
+
+Each title names the whole bug. [The known issues](../docs/known-issues.md) say what is left of it.
+
+- [101: An object went back to an older version](bugs/101-an-object-went-back.md)
+- [103: History that one low disk dropped spread by catch-ups](bugs/103-lost-history-spread.md)
+- [105: Lock calls that had timed out landed later](bugs/105-late-lock-calls.md)
+- [107: A follower acknowledged appends at the cluster that it had left](bugs/107-follower-acknowledged-at-two-clusters.md)
+- [109: A clock that was ahead once emptied a stream](bugs/109-clock-ahead-emptied-a-stream.md)
+- [111: A new node called fresh writes too old](bugs/111-new-node-called-fresh-writes-too-old.md)
+- [116: A source passed on its own gap to a replica that had lost its disk](bugs/116-source-passed-on-its-gap.md)
+- [117: A survivor's last backup lacked appends that it had acknowledged, and had in its WAL](bugs/117-the-last-backup-lacked-acknowledged-appends.md)
+- [118: A repeated `member replace` removed the new member](bugs/118-a-repeated-replace-removed-the-new-member.md)
+- [122: A replica that restarted beside wrong clocks took their time](bugs/122-restart-beside-wrong-clocks.md)
+- [124: Three of seven that were restored to before the cluster grew formed a second cluster](bugs/124-restored-founders-formed-a-second-cluster.md)
+- [125: The only copies of an append were deleted, to make room for an older state](bugs/125-the-only-copy-gave-way-to-an-older-state.md)
+- [130: A move deleted the keys of leases whose holders kept renewing](bugs/130-move-deleted-renewed-leases.md)
+- [201: A response ended inside a request, and named its revision](bugs/201-responses-ended-inside-a-request.md)
+- [205: A busy subscriber was told that an old lag was fresh](bugs/205-an-old-lag-looked-fresh.md)
+- [208: A rollback ignored leases from release 0.1.0](bugs/208-a-rollback-ignored-old-leases.md)
+- [210: A node that was behind delivered entries from before `from_time`](bugs/210-from-time-at-a-lagging-node.md)
+- [212: A later restore began at lower revisions](bugs/212-later-restore-had-lower-revisions.md)
+- [216: Revisions that were kept were called trimmed](bugs/216-kept-revisions-were-called-trimmed.md)
+- [218: A lock had two holders after a restore or a move](bugs/218-two-holders-after-a-restore.md)
+- [219: A sound replica that was late passed on a faulty peer's outcome](bugs/219-a-late-replica-passed-on-a-faulty-outcome.md)
+- [221: Python's `subscribe()` missed an append that was made after it had returned](bugs/221-subscribe-missed-an-append.md)
+- [222: A pause of a virtual machine made a follower understate its staleness](bugs/222-paused-machine-understated-staleness.md)
+- [224: A rollback to a batch's position published half of the batch](bugs/224-half-of-a-batch.md)
+- [233: The import showed empty values that etcd never had](bugs/233-import-showed-empty-values.md)
+- [236: An emptied follower bound itself to the old cluster](bugs/236-emptied-follower-bound-to-the-old-cluster.md)
+- [237: A read as of a past time changed its answer](bugs/237-a-past-time-changed-its-answer.md)
+- [243: A dead holder's fenced write passed after `vouch --accept-data-loss`](bugs/243-dead-holder-wrote-after-a-lossy-vouch.md)
+- [244: A backup of 0.2.0, restored and raised, gave an etcd lock two holders](bugs/244-raise-after-a-restore-gave-two-holders.md)
+- [245: Clients of 0.2.0 lost the later pages of a transaction's results](bugs/245-old-clients-lost-later-pages.md)
+- [247: In a mixed cluster, an upload was refused and then published](bugs/247-an-upload-was-refused-in-a-mixed-cluster.md)
+- [249: A rollback published empty keys that the import had invented](bugs/249-a-rollback-published-invented-keys.md)
+- [306: An admin of a prefix used up the hour's purges](bugs/306-admin-used-up-the-purges.md)
+- [308: A removed member's key could stop stale reads, and cost a starting replica its vote](bugs/308-a-removed-members-key.md)
+- [311: Purged secrets stayed in the WALs](bugs/311-purged-secrets-stayed-in-the-wals.md)
+- [313: Old certificates outlived a move to a new intermediate](bugs/313-old-certificates-outlived-a-new-intermediate.md)
+- [403: etcd's grant and compaction hung at a full follower](bugs/403-lease-grant-hung-at-a-full-follower.md)
+- [404: A failed `Lock` left its key in the queue](bugs/404-failed-lock-left-its-key.md)
+- [405: A waiter that had given up got the lock](bugs/405-a-waiter-that-gave-up-got-the-lock.md)
+- [411: A disk that nobody knew waited for ever if the cluster had shrunk](bugs/411-an-unknown-disk-after-a-shrink.md)
+- [412: What a hung disk still does](bugs/412-hung-disks.md)
+- [501: Links that were first measured under jitter seemed thin](bugs/501-links-measured-under-jitter.md)
+- [510: A lagging replica's appends hung after 522,000 in one catch-up](bugs/510-laggers-lane-filled.md)
+- [512: A catch-up threw its work away](bugs/512-catch-up-threw-its-work-away.md)
+- [515: A peer that restarted 400 times filled a lagger's table of lanes](bugs/515-restarts-filled-a-laggers-lanes.md)
+- [701: Leases ended late after a rolling restart](bugs/701-leases-ended-late-after-restarts.md)
+- [703: Reads that had ended made an open listing expire](bugs/703-ended-reads-expired-a-listing.md)
+- [704: Large ranges were cut off, refused, or took too much memory](bugs/704-large-ranges.md)
+- [707: The documents contradicted each other in 16 places](bugs/707-the-documents-contradicted-each-other.md)
+- [716: Leases ended seconds late over long links](bugs/716-leases-ended-late-over-long-links.md)
+- [802: The tests' power losses do not reboot](bugs/802-power-loss-does-not-reboot.md)
+
+### Open, from before the numbers
+
 The letter gives the kind: L loses data, W gives a wrong answer, S lets a caller stop a replica, M stops a majority, F concerns full disks, E hangs a follower
 or client, and T is a fault of the tests. Those without a letter were found while the others were being fixed.
 
@@ -244,6 +327,99 @@ or client, and T is a fault of the tests. Those without a letter were found whil
 ## Bugs that are fixed
 
 [What the fixes cost together](cost-of-the-fixes.md) has the measurements.
+
+Some of these are fixed [only from cluster version 3](../docs/known-issues.md#until-the-upgrade-is-complete), or up to [the limit of the fault model](../docs/guarantees.md#the-limit-of-the-fault-model).
+
+- [102: A delete over HTTP took keys outside its range](bugs/102-a-range-deleted-keys-outside-it.md)
+- [104: The import cut long leases](bugs/104-import-cut-long-leases.md)
+- [106: A volume that came back five seconds old after a power loss lost acknowledged appends](bugs/106-anchor-was-not-synced.md)
+- [108: A mark of the WAL whose own sync had failed was trusted](bugs/108-unsynced-mark-was-trusted.md)
+- [110: A quiet log refused renewals](bugs/110-quiet-log-refuses-renewals.md)
+- [112: A consumer at a new follower skipped a stream's entries](bugs/112-follower-skipped-a-streams-entries.md)
+- [113: Another upload under a used ID was acknowledged, and not stored](bugs/113-an-upload-under-a-used-id.md)
+- [114: `"end": null` deleted to the last key](bugs/114-a-null-end-deleted-to-the-last-key.md)
+- [115: A start without the manifest deleted the store](bugs/115-missing-manifest-deleted-the-store.md)
+- [119: A key lost its last value at once after a large delete](bugs/119-last-value-went-at-once.md)
+- [120: `vouch` accepted a copy from before the upgrade from 0.1.0](bugs/120-vouch-took-a-copy-from-before-the-upgrade.md)
+- [121: A founding folder at another path counted as a first start](bugs/121-a-founding-folder-at-another-path.md)
+- [123: A founder that was restored to when it was alone lost an append](bugs/123-a-restored-lone-founder.md)
+- [129: At version 2, renewals alone still filled the table of clients](bugs/129-renewals-filled-the-table-at-version-2.md)
+- [202: A follower installed a snapshot under a later revision](bugs/202-snapshot-under-a-later-revision.md)
+- [203: A follower of 0.1.0 dropped fields, and stayed wrong after its upgrade](bugs/203-old-follower-dropped-fields.md)
+- [204: An HTTP snapshot ignored its bookmark's position](bugs/204-snapshot-ignored-the-bookmark.md)
+- [206: The retry of a rollback that took effect was told that it had not](bugs/206-a-retried-rollback-was-told-not-done.md)
+- [207: A rollback missed a write since `seen_position`](bugs/207-a-rollback-missed-a-write.md)
+- [209: A time before the upgrade from 0.1.0 gave newer values](bugs/209-times-before-the-upgrade.md)
+- [211: The import hid the deletes of the last revision](bugs/211-import-hid-the-last-deletes.md)
+- [213: A follower with fewer rights called a held lock gone](bugs/213-follower-called-a-held-lease-gone.md)
+- [214: A purged key existed at old revisions](bugs/214-purged-key-existed.md)
+- [215: Progress named a revision from before a watch began](bugs/215-progress-before-the-watch.md)
+- [217: A right to forward was denied after its grant](bugs/217-granted-forward-right-was-denied.md)
+- [223: A read by time skipped a gap that was filled during its search](bugs/223-search-overtaken-by-a-backfill.md)
+- [225: The retry of a published upload was told "not written"](bugs/225-a-retried-upload-was-told-not-written.md)
+- [226: A delete that was half done said "not written"](bugs/226-a-half-done-delete-said-not-written.md)
+- [227: Keep-alives lost their request IDs, and their replies](bugs/227-keep-alives-lost-ids-and-replies.md)
+- [228: A follower of a follower stored revisions that were too low](bugs/228-second-tier-revisions-too-low.md)
+- [229: Rust's failed `put_object` did not advance the session](bugs/229-a-failed-upload-did-not-advance-the-session.md)
+- [230: A read of the present was told `TRIMMED`](bugs/230-the-present-was-called-trimmed.md)
+- [231: A look-up of a lease showed half of a transaction](bugs/231-lease-look-up-joined-moments.md)
+- [232: A restored backup of 0.1.0 compacted no revision](bugs/232-old-backup-was-not-compacted.md)
+- [234: A read that waited passed a position that was lost](bugs/234-a-read-passed-a-lost-position.md)
+- [235: A restore mixed two backups](bugs/235-restore-mixed-two-backups.md)
+- [238: `GET /v1/streams` ignored a bookmark of another log](bugs/238-streams-ignored-a-bookmark.md)
+- [239: `vouch` accepted a clock that `restore` refuses](bugs/239-vouch-took-any-clock.md)
+- [240: A subscription was denied by a revocation that was long undone](bugs/240-subscription-was-denied-by-an-undone-revocation.md)
+- [241: etcd's mutex had two holders after a restore](bugs/241-etcd-mutex-had-two-holders.md)
+- [242: At version 2, grants and renewals passed as a moved cluster started](bugs/242-leases-passed-as-a-moved-cluster-started.md)
+- [246: At cluster version 2, a rollback was refused and then applied](bugs/246-a-refused-rollback-was-applied.md)
+- [248: One replica showed, and rolled back to, half of a transaction](bugs/248-a-remembered-page-showed-half-a-transaction.md)
+- [301: A revoked key read later values through a follower](bugs/301-revoked-key-read-through-a-follower.md)
+- [302: A rollback just after a purge made the secret current again](bugs/302-a-rollback-restored-a-purged-secret.md)
+- [303: A service without rights stopped an edge follower's writes](bugs/303-unknown-token-stopped-a-followers-writes.md)
+- [304: A large answer broke a follower's forwarding](bugs/304-large-answer-broke-forwarding.md)
+- [305: An admin of a prefix spent another's quota](bugs/305-admin-spent-anothers-quota.md)
+- [307: One transaction over deleted keys stalled every replica](bugs/307-deleted-keys-stalled-every-replica.md)
+- [309: A lease outlived the right to its keys](bugs/309-lease-outlived-the-right-to-its-keys.md)
+- [310: An etcd watch of quiet keys outlived its right](bugs/310-quiet-watch-outlived-its-right.md)
+- [312: A shared page gave a purged value to new subscribers](bugs/312-cached-page-kept-a-purged-value.md)
+- [314: A running client stayed with a withdrawn authority](bugs/314-client-stayed-with-a-withdrawn-authority.md)
+- [315: An expired intermediate closed no connection](bugs/315-expired-intermediate-closed-no-connection.md)
+- [316: Calls on leases got past rights through a follower](bugs/316-leases-passed-rights-through-a-follower.md)
+- [401: The libraries downloaded a large delete for ever](bugs/401-libraries-downloaded-a-large-delete-for-ever.md)
+- [401: A watch with previous values never got past a large delete (the server)](bugs/401-previous-values-at-the-server.md)
+- [406: A wait for an object stayed at a follower that was cut off](bugs/406-object-watch-stayed-at-a-cut-off-follower.md)
+- [407: A callback hung Python's blocking clients](bugs/407-a-callback-hung-the-blocking-clients.md)
+- [408: An overfull table of leases refused every write](bugs/408-overfull-lease-table.md)
+- [409: A follower stayed with a source that refused it](bugs/409-follower-stayed-with-a-source-that-refused-it.md)
+- [410: The founder of a cluster that grew was never mended](bugs/410-founder-was-never-mended.md)
+- [413: A new member waited for others that had never started](bugs/413-a-new-member-waited-for-unstarted-ones.md)
+- [414: An unreadable sector was never mended](bugs/414-unreadable-sector.md)
+- [415: Purges used up the file descriptors](bugs/415-purges-used-up-descriptors.md)
+- [416: A connection stayed denied after a wrong clock was put right](bugs/416-a-connection-stayed-denied.md)
+- [417: A founder whose store was from before the cluster grew never caught up](bugs/417-a-founders-old-store-never-caught-up.md)
+- [418: Two seconds of failed reads stopped the cluster for good](bugs/418-failed-reads-stopped-the-cluster.md)
+- [420: A paused etcd watcher hung other watches](bugs/420-a-paused-etcd-watcher-hung-the-others.md)
+- [504: A backfill stood still on a full link, beside a peer that also lacked the log](bugs/504-backfill-stood-still.md)
+- [509: A silent name server delayed a restarted replica by 16 s](bugs/509-silent-name-server.md)
+- [511: One replica on thin links held a sound majority's large values to 2 MB/s](bugs/511-a-thin-replica-throttled-large-values.md)
+- [513: A majority that was vouched for never met, if its members had missed different numbers of moves](bugs/513-vouched-disks-never-met.md)
+- [516: A majority that was moved to new addresses never committed](bugs/516-a-move-to-new-addresses.md)
+- [706: Text with a byte order mark was refused without its cause](bugs/706-byte-order-marks.md)
+- [708: Transactions were forgotten early](bugs/708-transactions-were-forgotten-early.md)
+- [709: A repeated `member remove` failed, and a repeated `member add` left half a folder](bugs/709-repeated-changes-of-members.md)
+- [710: The scrub never ended a pass under load](bugs/710-scrub-chased-new-files.md)
+- [713: Large present values failed a tiny rollback](bugs/713-large-values-failed-a-tiny-rollback.md)
+- [714: Python's `put_object` of a `bytearray` said "unavailable" after 30 s](bugs/714-put-object-of-a-bytearray.md)
+- [715: The import renewed leases that had ended](bugs/715-import-renewed-ended-leases.md)
+- [717: An outage took twice its share of a lease](bugs/717-outage-took-twice-its-share.md)
+- [718: A second move held locks back for hours](bugs/718-second-move-held-locks-for-hours.md)
+- [719: A move restarted a key's time to live](bugs/719-move-restarted-a-keys-time.md)
+- [720: The last member of a shrunken cluster set its only store aside](bugs/720-the-last-member-set-its-store-aside.md)
+- [801: Two tests had been eased until they hid bugs](bugs/801-two-tests-hid-bugs.md)
+- [806: The documents reported results too kindly](bugs/806-results-were-reported-too-kindly.md)
+- [808: The seeds never reached the server or etcd's API](bugs/808-the-seeds-never-reached-the-server.md)
+
+### Fixed, from before the numbers
 
 - [M11: A short fault gets appends refused when each site has one wire](bugs/m11-backlog-refused.md)
 - [After a pause on full wires, a retry waits behind fresh appends](bugs/retries-wait-behind-fresh-appends.md)
