@@ -236,6 +236,7 @@ A number's first digit gives the kind: 1 loses data, 2 gives a wrong answer, 3 c
 - [602: Appends that were admitted on a large disk's credit fit no majority](bugs/602-credit-of-a-dead-disk.md)
 - [603: A catch-up under load passes the bound on disk use](bugs/603-catch-up-passes-the-disk-bound.md)
 - [604: Memory is not shown to stay flat, and its bounds pass the limit](bugs/604-memory-is-not-shown-to-fit.md)
+- [605: A delete that fits on every disk does not go through](bugs/605-a-delete-that-fits-waits.md)
 - [702: A lock is lost in a short silence](bugs/702-a-lock-is-lost-in-a-short-silence.md)
 - [705: Requests that only etcd takes](bugs/705-requests-that-only-etcd-takes.md)
 - [711: A consumer of a quiet prefix is trimmed](bugs/711-a-quiet-consumer-is-trimmed.md)
@@ -261,9 +262,11 @@ Each title names the whole bug. [The known issues](../docs/known-issues.md) say 
 - [122: A replica that restarted beside wrong clocks took their time](bugs/122-restart-beside-wrong-clocks.md)
 - [124: Three of seven that were restored to before the cluster grew formed a second cluster](bugs/124-restored-founders-formed-a-second-cluster.md)
 - [125: The only copies of an append were deleted, to make room for an older state](bugs/125-the-only-copy-gave-way-to-an-older-state.md)
+- [126: A stale echo proved a volume that was rolled back](bugs/126-stale-echo-proved-an-old-volume.md)
 - [130: A move deleted the keys of leases whose holders kept renewing](bugs/130-move-deleted-renewed-leases.md)
 - [201: A response ended inside a request, and named its revision](bugs/201-responses-ended-inside-a-request.md)
 - [205: A busy subscriber was told that an old lag was fresh](bugs/205-an-old-lag-looked-fresh.md)
+- [206: The retry of a rollback that took effect was told that it had not](bugs/206-a-retried-rollback-was-told-not-done.md)
 - [208: A rollback ignored leases from release 0.1.0](bugs/208-a-rollback-ignored-old-leases.md)
 - [210: A node that was behind delivered entries from before `from_time`](bugs/210-from-time-at-a-lagging-node.md)
 - [212: A later restore began at lower revisions](bugs/212-later-restore-had-lower-revisions.md)
@@ -290,6 +293,7 @@ Each title names the whole bug. [The known issues](../docs/known-issues.md) say 
 - [405: A waiter that had given up got the lock](bugs/405-a-waiter-that-gave-up-got-the-lock.md)
 - [411: A disk that nobody knew waited for ever if the cluster had shrunk](bugs/411-an-unknown-disk-after-a-shrink.md)
 - [412: What a hung disk still does](bugs/412-hung-disks.md)
+- [419: An unreadable note, identity or anchor ended every start](bugs/419-unreadable-note-identity-or-anchor.md)
 - [501: Links that were first measured under jitter seemed thin](bugs/501-links-measured-under-jitter.md)
 - [510: A lagging replica's appends hung after 522,000 in one catch-up](bugs/510-laggers-lane-filled.md)
 - [512: A catch-up threw its work away](bugs/512-catch-up-threw-its-work-away.md)
@@ -343,11 +347,12 @@ Some of these are fixed [only from cluster version 3](../docs/known-issues.md#un
 - [120: `vouch` accepted a copy from before the upgrade from 0.1.0](bugs/120-vouch-took-a-copy-from-before-the-upgrade.md)
 - [121: A founding folder at another path counted as a first start](bugs/121-a-founding-folder-at-another-path.md)
 - [123: A founder that was restored to when it was alone lost an append](bugs/123-a-restored-lone-founder.md)
+- [127: A replica whose anchor's disk was full at its first start voted without an anchor](bugs/127-full-anchor-disk-voted-without-an-anchor.md)
+- [128: A rollback to before the first start lost an acknowledged append](bugs/128-rollback-to-before-the-first-start.md)
 - [129: At version 2, renewals alone still filled the table of clients](bugs/129-renewals-filled-the-table-at-version-2.md)
 - [202: A follower installed a snapshot under a later revision](bugs/202-snapshot-under-a-later-revision.md)
 - [203: A follower of 0.1.0 dropped fields, and stayed wrong after its upgrade](bugs/203-old-follower-dropped-fields.md)
 - [204: An HTTP snapshot ignored its bookmark's position](bugs/204-snapshot-ignored-the-bookmark.md)
-- [206: The retry of a rollback that took effect was told that it had not](bugs/206-a-retried-rollback-was-told-not-done.md)
 - [207: A rollback missed a write since `seen_position`](bugs/207-a-rollback-missed-a-write.md)
 - [209: A time before the upgrade from 0.1.0 gave newer values](bugs/209-times-before-the-upgrade.md)
 - [211: The import hid the deletes of the last revision](bugs/211-import-hid-the-last-deletes.md)

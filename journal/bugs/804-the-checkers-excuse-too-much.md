@@ -9,6 +9,4 @@
 | `audit/worlds/additions.go` | Leases that are held back after a move, for any length of time |
 | `testing/etcd/robustness_test.go` | A panic of etcd's compactor. A wiped replica's revision of 1 caused it, which may be an answer from before it had caught up. |
 
-Since [119](119-last-value-went-at-once.md), the simulated operator also frees a full disk in one more case, which the manual lists.
-
 **No fix was tried**, and no test shows it. So it is not known whether the product passes the stricter checks.
