@@ -294,6 +294,7 @@ Each title names the whole bug. [The known issues](../docs/known-issues.md) say 
 - [411: A disk that nobody knew waited for ever if the cluster had shrunk](bugs/411-an-unknown-disk-after-a-shrink.md)
 - [412: What a hung disk still does](bugs/412-hung-disks.md)
 - [419: An unreadable note, identity or anchor ended every start](bugs/419-unreadable-note-identity-or-anchor.md)
+- [421: A refusal beside a cut-off source stopped a follower's copy](bugs/421-refusal-beside-a-cut-off-source-stopped-the-copy.md)
 - [501: Links that were first measured under jitter seemed thin](bugs/501-links-measured-under-jitter.md)
 - [510: A lagging replica's appends hung after 522,000 in one catch-up](bugs/510-laggers-lane-filled.md)
 - [512: A catch-up threw its work away](bugs/512-catch-up-threw-its-work-away.md)
@@ -303,6 +304,7 @@ Each title names the whole bug. [The known issues](../docs/known-issues.md) say 
 - [704: Large ranges were cut off, refused, or took too much memory](bugs/704-large-ranges.md)
 - [707: The documents contradicted each other in 16 places](bugs/707-the-documents-contradicted-each-other.md)
 - [716: Leases ended seconds late over long links](bugs/716-leases-ended-late-over-long-links.md)
+- [722: A cut-off follower refused a stale tail or read of a prefix](bugs/722-cut-off-follower-refused-a-stale-tail.md)
 - [802: The tests' power losses do not reboot](bugs/802-power-loss-does-not-reboot.md)
 
 ### Open, from before the numbers
@@ -420,6 +422,7 @@ Some of these are fixed [only from cluster version 3](../docs/known-issues.md#un
 - [718: A second move held locks back for hours](bugs/718-second-move-held-locks-for-hours.md)
 - [719: A move restarted a key's time to live](bugs/719-move-restarted-a-keys-time.md)
 - [720: The last member of a shrunken cluster set its only store aside](bugs/720-the-last-member-set-its-store-aside.md)
+- [721: `new-authority` wrote a file that distrusted the authority in use](bugs/721-new-authority-distrusted-the-old-root.md)
 - [801: Two tests had been eased until they hid bugs](bugs/801-two-tests-hid-bugs.md)
 - [806: The documents reported results too kindly](bugs/806-results-were-reported-too-kindly.md)
 - [808: The seeds never reached the server or etcd's API](bugs/808-the-seeds-never-reached-the-server.md)
