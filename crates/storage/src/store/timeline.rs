@@ -118,7 +118,9 @@ impl Store {
 
     /// The entry at this position, if the log or a key's history still holds it.
     pub fn entry_at(&self, position: u64) -> Result<Option<Entry>, ReadError> {
-        self.watch_read(|| Ok(self.first_frame(position, position)?.map(|frame| frame.detached().entry())))
+        self.watch_read(|| {
+            Ok(self.first_frame(position.max(1), position)?.map(|frame| frame.detached().entry()))
+        })
     }
 
     /// The log's revision at a position. `None` if the entries that would tell have been trimmed, or were never copied.

@@ -264,3 +264,11 @@ fn a_file_that_the_disk_cannot_read_is_damaged() {
         assert!(quorumline_storage::disk::has_decayed(&spy, file));
     }
 }
+
+/// A subscription from the first position asks for it.
+#[test]
+fn position_0_has_no_entry_and_is_not_trimmed() {
+    let (_, store) = Spy::create(plain::roomy());
+    plain::put(&store, 0..1, 100);
+    assert!(store.entry_at(0).unwrap().is_none());
+}
