@@ -241,6 +241,7 @@ A number's first digit gives the kind: 1 loses data, 2 gives a wrong answer, 3 c
 - [705: Requests that only etcd takes](bugs/705-requests-that-only-etcd-takes.md)
 - [711: A consumer of a quiet prefix is trimmed](bugs/711-a-quiet-consumer-is-trimmed.md)
 - [712: A paged listing fails after a failover](bugs/712-a-listing-fails-after-a-failover.md)
+- [723: Long leases end late after the upgrade (open)](bugs/723-long-leases-end-late-after-the-upgrade.md)
 - [803: The seeds draw fewer faults than they did](bugs/803-the-seeds-draw-fewer-faults.md)
 - [804: The checkers excuse more than the documents do](bugs/804-the-checkers-excuse-too-much.md)
 - [805: Some expected failures stand for regressions, or are too loose](bugs/805-expected-failures-are-too-loose.md)
@@ -284,6 +285,8 @@ Each title names the whole bug. [The known issues](../docs/known-issues.md) say 
 - [245: Clients of 0.2.0 lost the later pages of a transaction's results](bugs/245-old-clients-lost-later-pages.md)
 - [247: In a mixed cluster, an upload was refused and then published](bugs/247-an-upload-was-refused-in-a-mixed-cluster.md)
 - [249: A rollback published empty keys that the import had invented](bugs/249-a-rollback-published-invented-keys.md)
+- [250: A survivor's last backup gave a confirmed position to another entry](bugs/250-a-guess-took-a-confirmed-position.md)
+- [251: A rollback that 0.2.0 had written was told "not written" after the upgrade](bugs/251-a-rollback-retried-after-the-upgrade.md)
 - [306: An admin of a prefix used up the hour's purges](bugs/306-admin-used-up-the-purges.md)
 - [308: A removed member's key could stop stale reads, and cost a starting replica its vote](bugs/308-a-removed-members-key.md)
 - [311: Purged secrets stayed in the WALs](bugs/311-purged-secrets-stayed-in-the-wals.md)
@@ -423,6 +426,7 @@ Some of these are fixed [only from cluster version 3](../docs/known-issues.md#un
 - [719: A move restarted a key's time to live](bugs/719-move-restarted-a-keys-time.md)
 - [720: The last member of a shrunken cluster set its only store aside](bugs/720-the-last-member-set-its-store-aside.md)
 - [721: `new-authority` wrote a file that distrusted the authority in use](bugs/721-new-authority-distrusted-the-old-root.md)
+- [724: `member replace` kept a member that had just died](bugs/724-replace-kept-a-member-that-had-just-died.md)
 - [801: Two tests had been eased until they hid bugs](bugs/801-two-tests-hid-bugs.md)
 - [806: The documents reported results too kindly](bugs/806-results-were-reported-too-kindly.md)
 - [808: The seeds never reached the server or etcd's API](bugs/808-the-seeds-never-reached-the-server.md)
