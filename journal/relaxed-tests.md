@@ -831,3 +831,5 @@ tried on 14 single seeds, and not on its sweeps. This work took up none of the r
 | An anchor's first note | **Not restored.** |
 | The watermark's position | **Restored.** It is exactly 0 at version 2, and 1 at version 3. |
 | `Guard` in version 2's golden rows | **Not restored.** |
+
+Tests that changed after that reading have had no second reader: those changed for bugs 126, 208, 245, 250, 510 and 724.

@@ -15,7 +15,7 @@ anew, since the first peer to be heard is seldom the only one. One also does aft
 **What it costs.** Nothing at a replica that keeps up. One that lags answers at the pace of its second quickest peer. When its last but one current peer dies, its appends wait up to a second, once. No message has changed.
 
 **A simulated run changed its course.** `a_majority_that_lags_does_not_wait_for_a_current_peer_that_crawls` took 6,114 ms with the fix, against its limit of 6,000, and about 4,900 without. On five other seeds the slowest site took
-4.5 to 5.5 s with it and 4.8 to 5.7 s without, so the fix does not seem to slow that scenario. In the slow run the first place passed to the peer that crawls.
+4.5 to 5.5 s with it and 4.8 to 5.7 s without, so the fix does not seem to slow that scenario. In the slow run the first place passed to the peer that crawls. The test passes again since other fixes changed its course, which is chance: that stall is not cured.
 
 **What is left.** If the only replica that can apply the log miscomputes, or the second is over 1.5 s later, its outcome is still passed on. The faulty replica's own clients get its results until it stops.
 

@@ -11,3 +11,5 @@
 By reading, a test in `full_disks/crowded.rs` also looks like a race.
 
 **Cause.** Not traced, so each may be a fault of the test or of the product. No fix was tried, and none has an expected failure.
+
+Two more failed once each on an overloaded host, after the fixes for 0.3.0, and neither is traced: `one_connection_carries_thousands_of_watchers`, and the last rollback in `a_secret_leaves_a_quiet_cluster_and_its_followers_and_readers_see_that_it_was_purged`.
