@@ -53,6 +53,31 @@ async fn a_follower_that_cannot_ask_for_the_oldest_entries_does_not_skip_them() 
     }
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn a_hub_gives_its_followers_the_entries_that_its_own_source_has_trimmed() {
+    let cluster = Cluster::found(1, &["init", "--open"]).forgetful().started().await;
+    let (client, hub) =
+        (cluster.client(), Follower::start(&cluster, "hub", &cluster.addresses(), &["p/", "q/"]));
+    let mut edge = Follower::start(&cluster, "edge", &hub.as_source(), &["q/"]);
+    let old = [put(&client, "p/a", "").await, put(&client, "p/b", "").await];
+    edge.client().get("q/a", Linearizable).await.unwrap();
+    edge.stop();
+    eventually("the replica has trimmed them", async || {
+        client.append(Append::new().put("noise", vec![0; 200_000])).await.unwrap();
+        hub.client().get("p/a", Linearizable).await.unwrap();
+        matches!(client.read(Range::from(old[1]), Stale).await, Err(Error::Trimmed { .. })).then_some(())
+    })
+    .await;
+    edge.arguments.push("--prefix=p/".into());
+    edge.spawn();
+    let near = edge.client();
+    let first_from = async |from| near.read(Range::from(from).prefix("p/"), Linearizable).await.ok();
+    for (from, first) in [(0, old[0]), (old[1], old[1])] {
+        let page = eventually("the hub answers in time", async || first_from(from).await).await;
+        assert_eq!(page.entries[0].position, first);
+    }
+}
+
 /// A follower whose log begins after `p/a` and has `p/b`, at the position given, and whose only source is gone.
 async fn cut_off_after_a_snapshot(cluster: &mut Cluster) -> (Follower, u64) {
     put(&cluster.client(), "p/a", "old").await;

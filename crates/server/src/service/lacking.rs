@@ -121,7 +121,12 @@ pub async fn read_before_store(
     }
     let is_stream = || role.store().stream_start(request.prefix.as_bytes()).map_err(errors::unreadable);
     let is_older = |page: &ReadResponse| page.entries.first().map_or(page.next, |it| it.position) < first;
-    match read_at_source(role, caller, request).await? {
+    let asked = match read_at_source(role, caller, request).await {
+        // A mirror of few keys can reach further back than its source.
+        Err(error) if error.code() == Code::Trimmed && first < error.first_position => return Ok(None),
+        asked => asked?,
+    };
+    match asked {
         Asked::Answer(page) => Ok((is_older(&page) || !is_from_oldest).then_some(page)),
         Asked::NoMore if !is_passed_on || request.beyond_streams && !role.forwards() => Ok(None),
         Asked::NoMore => {
