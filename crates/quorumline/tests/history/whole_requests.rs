@@ -56,6 +56,22 @@ async fn a_batch_stays_whole_in_a_stream_once_its_other_entries_are_trimmed() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "known issue: the keys from before the batch")]
+async fn a_batchs_position_stands_for_it_at_a_node_that_lacks_its_first_entry() {
+    let mut cluster = Cluster::start(1).await;
+    let follower = Follower::start(&cluster, "edge", &cluster.addresses(), &["tls/"]);
+    follower.client().get("tls/cert", Linearizable).await.unwrap();
+    publish(&cluster.client(), "1").await;
+    let good = publish(&cluster.client(), "2").await;
+    follower.client().get("tls/cert", Linearizable).await.unwrap();
+    cluster.kill(&[0]);
+    follower.until_status("it notices", |status| status["obstacle"] != "").await;
+    let read = Txn::new().then(ReadOp::new(Keys::prefix("tls/")));
+    let found = follower.client().query(read, Some(good), Stale).await.unwrap().txn.unwrap();
+    assert_eq!(values(&found.results[0].entries), ["2", "2"], "known issue: the keys from before the batch");
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn the_next_page_of_what_a_transaction_read_between_its_writes_is_as_of_then() {
     let cluster = Cluster::start(3).await;
     let client = cluster.client();
