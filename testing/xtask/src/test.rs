@@ -14,8 +14,8 @@ pub fn quick() -> Result<()> {
 }
 
 pub fn everything() -> Result<()> {
-    side_by_side(&[&lint::everything, &build, &etcd::install_all])?;
-    let binary = built_binary()?;
+    side_by_side(&[&lint::everything, &build, &build_last_release, &etcd::install_all])?;
+    let binary = in_target("checked/quorumline")?;
     side_by_side(&[
         &|| run(&mut nextest("default")),
         &|| {
@@ -34,14 +34,33 @@ fn build() -> Result<()> {
     run(&mut cargo("build --quiet --profile checked --workspace --all-targets"))
 }
 
+/// Its test would build it too, but against a deadline.
+fn build_last_release() -> Result<()> {
+    if !has_history() {
+        eprintln!(
+            "==> the upgrade from the last release is not tested, since this checkout lacks the history"
+        );
+        return Ok(());
+    }
+    run(Command::new("crates/quorumline/tests/upgrades/last_release.sh").arg(in_target("tmp")?))
+}
+
+fn has_history() -> bool {
+    let is_shallow = Command::new("git").args(["rev-parse", "--is-shallow-repository"]).output();
+    is_shallow.is_ok_and(|output| output.stdout == b"false\n")
+}
+
 /// This program is `debug/xtask` in the same target folder.
-fn built_binary() -> Result<PathBuf> {
-    Ok(std::env::current_exe()?.with_file_name("../checked/quorumline"))
+fn in_target(path: &str) -> Result<PathBuf> {
+    Ok(std::env::current_exe()?.with_file_name("..").join(path))
 }
 
 fn nextest(tier: &str) -> Command {
     let mut command = cargo(&format!("nextest run --cargo-profile checked --workspace --profile {tier}"));
     command.env("QUORUMLINE_IS_BUILT", "1");
+    if !has_history() {
+        command.args(["--filterset", "not test(last_release::)"]);
+    }
     command
 }
 

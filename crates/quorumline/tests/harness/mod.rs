@@ -165,9 +165,13 @@ impl Cluster {
 
     /// Runs `init` or `restore`, and starts nothing.
     pub fn found(size: usize, command: &[&str]) -> Cluster {
+        Self::found_by(size, quorumline(command.iter().copied()))
+    }
+
+    pub fn found_by(size: usize, mut command: Command) -> Cluster {
         let dir = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
-        let mut cluster = Cluster { dir, is_open: command.contains(&"--open"), replicas: Vec::new() };
-        let mut command = quorumline(command.iter().copied());
+        let is_open = command.get_args().any(|argument| argument == "--open");
+        let mut cluster = Cluster { dir, is_open, replicas: Vec::new() };
         command.arg("--out").arg(cluster.dir());
         for index in 0..size {
             command.args(["--member", &cluster.plan_replica(&format!("r{index}")).1]);

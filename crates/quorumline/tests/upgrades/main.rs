@@ -5,6 +5,7 @@
 mod follower;
 #[path = "../harness/mod.rs"]
 mod harness;
+mod last_release;
 
 use std::collections::BTreeMap;
 use std::fs;
@@ -24,9 +25,13 @@ const TOO_OLD: &str = "the cluster version is 4, and this binary";
 /// The same command, for the next release's binary.
 fn next(command: Command) -> Command {
     static NEXT: LazyLock<PathBuf> = LazyLock::new(|| build_next_release(BINARY.as_ref()).unwrap());
-    let mut next = Command::new(&*NEXT);
-    next.args(command.get_args()).envs(harness::variables(&command));
-    next
+    for_binary(&NEXT, &command)
+}
+
+fn for_binary(binary: &Path, command: &Command) -> Command {
+    let mut other = Command::new(binary);
+    other.args(command.get_args()).envs(harness::variables(command));
+    other
 }
 
 fn spawn_next(cluster: &mut Cluster, index: usize) {

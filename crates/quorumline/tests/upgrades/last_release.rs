@@ -1,0 +1,75 @@
+//! The manual's upgrade, from the real binary of the last release.
+
+use quorumline_client::{Client, Keys, ReadOp, Txn};
+
+use super::*;
+
+fn last(command: Command) -> Command {
+    let script = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/upgrades/last_release.sh");
+    let binary = succeed(Command::new(script).arg(env!("CARGO_TARGET_TMPDIR")));
+    for_binary(binary.trim_end().as_ref(), &command)
+}
+
+fn spawn_last(cluster: &mut Cluster, index: usize) {
+    cluster.spawn_as(index, last(cluster.command_for("serve", index)));
+}
+
+/// The other two must commit while it is down, so each mix of releases has to be a majority by itself.
+async fn roll(cluster: &mut Cluster, load: &Load, followers: &[Follower], spawn: fn(&mut Cluster, usize)) {
+    for index in 0..cluster.size() {
+        cluster.stop(index).await;
+        load.advance(100).await;
+        spawn(cluster, index);
+        cluster.until_ready(index).await;
+        compare(cluster, followers).await;
+    }
+}
+
+/// Each follower answers a linearizable read, with the keys and the revision that the replicas have at its position.
+async fn compare(cluster: &Cluster, followers: &[Follower]) {
+    let read = async |client: Client, position| {
+        let keys = Txn::new().then(ReadOp::new(Keys::prefix("0-")));
+        let found = client.query(keys, position, Consistency::Linearizable).await.unwrap();
+        (found.position, found.revision, found.txn)
+    };
+    for follower in followers {
+        let copied = read(follower.client(), None).await;
+        assert!(read(cluster.client(), Some(copied.0)).await == copied, "{:?} differs", follower.folder);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_cluster_of_the_last_release_and_its_followers_are_upgraded_under_load() {
+    let mut cluster = Cluster::found_by(3, last(quorumline(["init", "--open"])));
+    (0..3).for_each(|index| spawn_last(&mut cluster, index));
+    for index in 0..3 {
+        cluster.until_ready(index).await;
+    }
+    assert_eq!(cluster.status(0).await.unwrap().cluster_version, 2);
+    let hub = Follower::plan(&cluster, "hub", &cluster.addresses(), &[]);
+    let edge = Follower::plan(&cluster, "edge", &hub.as_source(), &["0-"]);
+    let mut followers = [edge, hub];
+    followers.iter_mut().for_each(|follower| follower.spawn_as(last(follower.command())));
+
+    let load = Load::start(&cluster);
+    for spawn in [Cluster::spawn, spawn_last, Cluster::spawn] {
+        roll(&mut cluster, &load, &followers, spawn).await;
+    }
+    for index in 0..followers.len() {
+        followers[index].stop();
+        load.advance(100).await;
+        followers[index].spawn();
+        compare(&cluster, &followers).await;
+    }
+    let advises = async || succeed(&mut cluster.command(["status"])).find("`quorumline raise-version 3`");
+    eventually("`status` says that the version can be raised", advises).await;
+    succeed(&mut cluster.command(["raise-version", "3"]));
+    roll(&mut cluster, &load, &followers, Cluster::spawn).await;
+
+    load.finish().await.verify(&cluster).await;
+    for follower in &followers {
+        follower
+            .until_status("its files are at the new version", |status| status["cluster_version"] == 3)
+            .await;
+    }
+}

@@ -1,0 +1,14 @@
+#!/bin/bash
+# Usage: last_release.sh FOLDER
+# Builds the last release from this repository's history, unless the folder has it already, and prints the binary's path.
+set -euo pipefail
+commit=e449c11d # 0.2.0
+source=$(realpath -m "$1")/release-$commit
+binary=$source/target/sim/quorumline
+
+if [ ! -x "$binary" ]; then
+    mkdir -p "$source"
+    git -C "$(dirname "$0")/../../../.." archive $commit | tar -x -C "$source"
+    cd "$source" && cargo build --quiet --locked --profile sim --target-dir target --package quorumline
+fi
+echo "$binary"
