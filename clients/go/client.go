@@ -31,7 +31,9 @@ type Client struct {
 	signals  signals
 	seen     atomic.Uint64 // The highest position that a caller has been shown.
 
-	withdrawing sync.RWMutex // Each withdrawal from a lock's queue shares it while it is under way.
+	closing      context.Context // Ends, under mu, when Close is called.
+	beginClosing context.CancelFunc
+	waiters      sync.WaitGroup // The callers that want a lock, or are withdrawing.
 
 	mu       sync.Mutex
 	lastID   RequestID
@@ -58,6 +60,7 @@ func New(config Config) (*Client, error) {
 		room:     semaphore.NewWeighted(limits.OpenBytesMax),
 		stop:     stop,
 	}
+	c.closing, c.beginClosing = context.WithCancel(ctx)
 	c.seen.Store(config.Session.Position)
 	if c.patience < 0 {
 		c.patience = routing.Never
@@ -70,12 +73,11 @@ func New(config Config) (*Client, error) {
 	return c, nil
 }
 
-// Close ends every connection, open call and subscription. First it gives waiters that have given up 5 s at most to
-// leave their locks' queues.
+// Close ends every connection, open call and subscription. First it gives those that wait for a lock, or have given
+// up, 5 s at most to leave its queue.
 func (c *Client) Close() error {
-	c.withdrawing.Lock()
+	c.dismissWaiters()
 	c.stop(ErrClosed)
-	c.withdrawing.Unlock()
 	c.running.Wait()
 	return nil
 }
@@ -117,6 +119,9 @@ func (c *Client) recentPosition(ctx context.Context, deadline time.Time) (uint64
 
 func (c *Client) gaveUp(ctx context.Context, reason string) *Error {
 	err := &Error{Kind: ErrUnavailable, Message: reason, cause: cmp.Or(ctx.Err(), context.Cause(c.driver.ctx))}
+	if context.Cause(ctx) == errClosing {
+		err.cause = ErrClosed
+	}
 	if err.cause != nil {
 		err.Message = err.cause.Error() + "; " + reason
 	}

@@ -30,15 +30,15 @@ type Lock struct {
 }
 
 // Lock waits for the key, through any outage, and takes it as a lock. Waiters are served in order of arrival.
-// The context limits only the wait. After an error the place is given up; if the cluster cannot be reached
-// then, the key may stay taken for ttl.
-func (c *Client) Lock(ctx context.Context, key string, value []byte, ttl time.Duration) (lock *Lock, err error) {
+// The context limits only the wait. After an error the place is given up in the background, so call [Client.Close]
+// before the program exits.
+func (c *Client) Lock(ctx context.Context, key string, value []byte, ttl time.Duration) (*Lock, error) {
 	w := newWaiter(c, key, value, ttl)
-	defer func() {
-		if lock == nil {
-			w.withdraw()
-		}
-	}()
+	return w.seek(ctx, w.wait)
+}
+
+func (w *waiter) wait(ctx context.Context) (*Lock, error) {
+	c := w.client
 	var doubt *Error // Of an attempt that may have written the key.
 	for {
 		lock, err := w.attempt(ctx)
@@ -63,16 +63,8 @@ func (c *Client) Lock(ctx context.Context, key string, value []byte, ttl time.Du
 // TryLock is like [Client.Lock], but tries once. If the key is taken, or others wait for it, the error is
 // [ErrConditionFailed]. If the key was ours, but the answer came too late to rely on that, it is [ErrLeaseInDoubt].
 func (c *Client) TryLock(ctx context.Context, key string, value []byte, ttl time.Duration) (*Lock, error) {
-	id, err := c.RequestID(ctx)
-	if err != nil {
-		return nil, err
-	}
-	sentAt := thisMoment()
-	acquired, err := c.submit(ctx, acquisition(key, value, ttl, true), id)
-	if err != nil {
-		return nil, err
-	}
-	return (&Lock{client: c, lease: Lease(acquired.Position), fence: acquired.Fence, ttl: ttl}).begin(ctx, sentAt)
+	w := newWaiter(c, key, value, ttl)
+	return w.seek(ctx, w.tryOnce)
 }
 
 // begin starts the renewals of a lease that began, or was last renewed, after sentAt.

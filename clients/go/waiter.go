@@ -13,7 +13,7 @@ import (
 
 var errNotOurTurn = errors.New("it is taken")
 
-// waiter is one caller in a lock's queue.
+// waiter is one caller that wants a lock.
 type waiter struct {
 	client   *Client
 	id       uint64
@@ -26,6 +26,8 @@ type waiter struct {
 	// one might be applied after we have unlocked, and take the key again.
 	unsettled RequestID
 	sentAt    moment
+	// What a caller that tries once has sent instead of a claim.
+	acquisition *pb.AppendRequest
 }
 
 func newWaiter(c *Client, key string, value []byte, ttl time.Duration) *waiter {
@@ -82,17 +84,14 @@ func (w *waiter) awaitTurn(ctx context.Context, ticket uint64) *pb.TurnResponse 
 	}
 }
 
-// withdraw gives the place up in the background.
-func (w *waiter) withdraw() {
-	if !w.hasPlace {
-		return
+func (w *waiter) tryOnce(ctx context.Context) (_ *Lock, err error) {
+	if w.unsettled, err = w.client.RequestID(ctx); err != nil {
+		return nil, err
 	}
-	w.client.withdrawing.RLock()
-	go func() {
-		defer w.client.withdrawing.RUnlock()
-		ctx, cancel := context.WithTimeout(context.Background(), limits.PlaceTTL)
-		defer cancel()
-		request := &pb.AppendRequest{Lease: &pb.AppendRequest_Withdraw{Withdraw: &pb.Withdraw{Key: w.key, Waiter: w.id}}}
-		_, _ = w.client.submit(ctx, request, RequestID{}) // Otherwise the place runs out.
-	}()
+	w.acquisition, w.sentAt = acquisition(w.key, w.value, w.ttl, true), thisMoment()
+	acquired, err := w.client.submit(ctx, w.acquisition, w.unsettled)
+	if w.hasPlace = err == nil || errors.Is(err, ErrOutcomeUnknown); err != nil {
+		return nil, err
+	}
+	return (&Lock{client: w.client, lease: Lease(acquired.Position), fence: acquired.Fence, ttl: w.ttl}).begin(ctx, w.sentAt)
 }

@@ -92,10 +92,14 @@ class Adapter:
         self.lock = await self.client.election(key).campaign(value.encode(), ttl=ttl_ms / 1e3)
         return self.lock.lease
 
-    async def give_up(self, key, ttl_ms, patience_ms, close=False):
+    async def give_up(self, key, ttl_ms, patience_ms, close=False, once=False, by_closing=False):
+        taking = (self.client.try_lock if once else self.client.lock)(key, ttl=ttl_ms / 1e3)
+        if by_closing:
+            await asyncio.wait([asyncio.gather(taking, return_exceptions=True)], timeout=patience_ms / 1e3)
+            return await self.client.aclose()
         with suppress(TimeoutError):
             async with asyncio.timeout(patience_ms / 1e3):
-                await self.client.lock(key, ttl=ttl_ms / 1e3)
+                await taking
         if close:
             await self.client.aclose()
 

@@ -1,7 +1,7 @@
 //! The handle that everything starts from, and the path that every call takes.
 
 use std::sync::{
-    Arc,
+    Arc, OnceLock,
     atomic::{AtomicU64, Ordering::Relaxed},
 };
 
@@ -49,6 +49,8 @@ impl Client {
             calls: AtomicU64::default(),
             room: Arc::new(Semaphore::new(OPEN_BYTES_MAX)),
             last_id: Mutex::default(),
+            runtime: tokio::runtime::Handle::current(),
+            shutdown_deadline: OnceLock::new(),
             current: Mutex::new(config.clone()),
             config,
         };

@@ -41,6 +41,7 @@ mod subscription;
 mod turn;
 mod txn;
 mod upstream;
+mod withdrawal;
 
 // The simulator drives these without I/O. They are no part of the supported interface.
 #[doc(hidden)]

@@ -13,7 +13,7 @@
 use std::{convert::Infallible, time::Duration};
 
 use bytes::Bytes;
-use quorumline_api::{AppendResponse, Claim, Condition, TurnRequest, Withdraw, append_request};
+use quorumline_api::{AppendResponse, Claim, Condition, TurnRequest, append_request};
 use tokio::{
     sync::{oneshot, watch},
     time::{Instant, sleep, timeout},
@@ -25,6 +25,7 @@ use crate::{
     lease::{acquisition, millis, operation},
     limits::{BACKOFF_MAX, LOCK_RENEWALS_PER_TTL, LOCK_TRUSTED_SHARE, PLACE_TTL, PLACE_TTL_COMMITS, backoff},
     moment::Moment,
+    withdrawal::Withdrawal,
 };
 
 /// Until when the lock may be relied on, or why it was lost. A loss is final.
@@ -49,7 +50,7 @@ pub struct Lock {
 
 impl Client {
     /// Waits for the key, through any outage, and takes it as a lock. Waiters are served in order of arrival.
-    /// Dropping the future gives the place up. If the cluster cannot be reached then, the key may stay taken for `ttl`.
+    /// Dropping the future gives the place up in the background. A runtime that shuts down waits 5 s at most for that.
     pub async fn lock(
         &self,
         key: impl Into<String>,
@@ -83,8 +84,9 @@ impl Client {
                 sleep(pause.min(left())).await;
             }
             if left().is_zero() {
-                if let Some(withdrawal) = waiter.withdrawal() {
-                    self.append(withdrawal).await?;
+                if waiter.must_withdraw {
+                    waiter.withdrawal().attempt(self).await?;
+                    waiter.must_withdraw = false;
                 }
                 return Err(error);
             }
@@ -99,14 +101,11 @@ impl Client {
         value: impl Into<Bytes>,
         ttl: Duration,
     ) -> Result<Lock, Error> {
-        let (id, sent_at) = (self.request_id().await?, Moment::now());
-        let acquired =
-            self.submit(acquisition(key.into(), value.into(), ttl, true).with_unsent_id(id)).await?;
-        Lock::begin(self, acquired.position, acquired.fence, ttl, sent_at).await
+        Waiter::new(self, key.into(), value.into(), ttl).try_once().await
     }
 }
 
-/// One caller in a lock's queue.
+/// One caller that wants a lock.
 struct Waiter<'a> {
     client: &'a Client,
     claim: Claim,
@@ -114,6 +113,8 @@ struct Waiter<'a> {
     /// The claim whose outcome we do not know yet, and when it was first sent. If we went on under a new ID,
     /// this one might be applied after we have unlocked, and take the key again.
     unsettled: Option<(RequestId, Moment)>,
+    /// What a caller that tries once has sent instead of a claim.
+    acquisition: Option<Append>,
     /// We may have a place or the lock, and no [`Lock`] looks after that.
     must_withdraw: bool,
 }
@@ -122,7 +123,20 @@ impl<'a> Waiter<'a> {
     fn new(client: &'a Client, key: String, value: Bytes, ttl: Duration) -> Self {
         let (waiter, place_ttl_ms) = (rand::random_range(1..=u64::MAX), millis(PLACE_TTL.min(ttl)));
         let claim = Claim { key, value, ttl_ms: millis(ttl), waiter, place_ttl_ms };
-        Self { client, claim, ttl, unsettled: None, must_withdraw: false }
+        Self { client, claim, ttl, unsettled: None, acquisition: None, must_withdraw: false }
+    }
+
+    async fn try_once(&mut self) -> Result<Lock, Error> {
+        let (id, sent_at) = (self.client.request_id().await?, Moment::now());
+        let request = acquisition(self.claim.key.clone(), self.claim.value.clone(), self.ttl, true);
+        (self.unsettled, self.acquisition) = (Some((id, sent_at)), Some(request.clone()));
+        self.must_withdraw = true;
+        let answer = self.client.submit(request.with_unsent_id(id)).await;
+        self.must_withdraw = matches!(answer, Ok(_) | Err(Error::OutcomeUnknown { .. }));
+        let AppendResponse { position, fence, .. } = answer?;
+        let lock = Lock::begin(self.client, position, fence, self.ttl, sent_at).await?;
+        self.must_withdraw = false;
+        Ok(lock)
     }
 
     /// Claims the lock once, and then sleeps until it is handed to us or the next claim is due.
@@ -165,17 +179,21 @@ impl<'a> Waiter<'a> {
         Error::ConditionFailed { current: vec![Condition { key: self.claim.key.clone(), position: 0 }] }
     }
 
-    fn withdrawal(&mut self) -> Option<Append> {
-        let withdraw = Withdraw { key: self.claim.key.clone(), waiter: self.claim.waiter };
-        std::mem::take(&mut self.must_withdraw).then(|| operation(append_request::Lease::Withdraw(withdraw)))
+    fn withdrawal(&self) -> Withdrawal {
+        Withdrawal {
+            key: self.claim.key.clone(),
+            waiter: self.claim.waiter,
+            ttl: self.ttl,
+            unsettled: self.unsettled.map(|(id, _)| id),
+            acquisition: self.acquisition.clone(),
+        }
     }
 }
 
 impl Drop for Waiter<'_> {
     fn drop(&mut self) {
-        if let (Some(withdrawal), Ok(runtime)) = (self.withdrawal(), tokio::runtime::Handle::try_current()) {
-            let client = self.client.clone();
-            runtime.spawn(async move { timeout(PLACE_TTL, client.append(withdrawal)).await });
+        if self.must_withdraw {
+            self.withdrawal().begin(self.client);
         }
     }
 }

@@ -1,7 +1,7 @@
 //! The state that all clones of a client share with its background tasks.
 
-use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
+use std::sync::{Arc, OnceLock};
 
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
@@ -20,4 +20,8 @@ pub(crate) struct Shared {
     pub calls: AtomicU64,
     pub room: Arc<Semaphore>,
     pub last_id: Mutex<Option<(RequestId, Instant)>>,
+    /// The one that runs the driver.
+    pub runtime: tokio::runtime::Handle,
+    /// Until when withdrawals may delay that runtime's shutdown.
+    pub shutdown_deadline: OnceLock<std::time::Instant>,
 }

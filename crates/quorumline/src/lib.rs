@@ -49,7 +49,7 @@ pub fn main() -> ExitCode {
     static_libc::use_only_built_in_lookups();
     abort_on_panic();
     match Arguments::parse().command {
-        Command::Client(command) => runtime::block_on(command.run(Arguments::command())),
+        Command::Client(command) => command.run(Arguments::command()),
         Command::Operate(command) => client::conclude(operate::run(command)),
     }
 }

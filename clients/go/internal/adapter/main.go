@@ -25,7 +25,8 @@ type command struct {
 	Session                             quorumline.Session
 	Batches                             []batch
 	Ordered, Stale, Snapshot, Progress  bool
-	Close                               bool
+	Close, Once                         bool
+	ByClosing                           bool `json:"by_closing"`
 	From                                uint64
 	Limit                               uint32
 	Lease, Holding                      quorumline.Lease
@@ -115,9 +116,18 @@ func obey(c command) (any, error) {
 	case "campaign":
 		return hold(client.Election(c.Key).Campaign(ctx, []byte(c.Value), c.TTLMs*time.Millisecond))
 	case "give_up":
+		take := client.Lock
+		if c.Once {
+			take = client.TryLock
+		}
+		if c.ByClosing {
+			go func() { _, _ = take(context.Background(), c.Key, nil, c.TTLMs*time.Millisecond) }()
+			time.Sleep(c.PatienceMs * time.Millisecond)
+			return nil, client.Close()
+		}
 		waiting, cancel := context.WithTimeout(ctx, c.PatienceMs*time.Millisecond)
 		defer cancel()
-		_, _ = client.Lock(waiting, c.Key, nil, c.TTLMs*time.Millisecond)
+		_, _ = take(waiting, c.Key, nil, c.TTLMs*time.Millisecond)
 		if c.Close {
 			return nil, client.Close()
 		}

@@ -1,6 +1,7 @@
 """The path that every call takes, and what the session has seen by them."""
 
 import asyncio
+from collections.abc import Callable
 from dataclasses import asdict
 from math import inf
 from typing import NamedTuple
@@ -37,6 +38,8 @@ class Calls:
     def __init__(self, driver: Driver, patience: float, seen: int) -> None:
         self.driver = driver
         self.seen = Seen(seen)
+        self.waiters: set[Callable[[], None]] = set()  # Each makes a caller that wants a lock give up.
+        self.is_closing = False
         self.withdrawals: set[asyncio.Task[None]] = set()  # Of waiters that have given up.
         self._patience = patience
         self._room = limits.OPEN_BYTES_MAX
@@ -51,6 +54,14 @@ class Calls:
     def check_open(self) -> None:
         if self.driver.closed:
             raise errors.Closed("the client has been closed")
+
+    async def dismiss_waiters(self) -> None:
+        """Ends every wait for a lock, and gives the waiters some time to withdraw."""
+        self.is_closing = True
+        for give_up in [*self.waiters]:
+            give_up()
+        if self.withdrawals:
+            await asyncio.wait(self.withdrawals, timeout=limits.PLACE_TTL)
 
     async def recent_position(self, deadline: float) -> int:
         """A replica that is far behind would give one from before the identities that are remembered."""

@@ -16,7 +16,7 @@ from ._calls import Calls
 from ._consumer import Consumer
 from ._credentials import Credentials
 from ._driver import Driver
-from ._lock import Lock, acquisition, force_release, try_lock
+from ._lock import Lock, acquisition, force_release
 from ._members import is_host_and_port
 from ._objects import Objects
 from ._observer import Leader, Observer, leader_in
@@ -98,12 +98,13 @@ class Client(Objects):
     async def aclose(self) -> None:
         """Ends every connection, open call and subscription.
 
-        First it gives waiters that have given up 5 s at most to leave their locks' queues.
+        First it gives those that wait for a lock, or have given up, 5 s at most to leave its queue.
         """
         try:
-            if self._calls.withdrawals:
-                await asyncio.wait(self._calls.withdrawals)
+            await self._calls.dismiss_waiters()
         finally:
+            for withdrawal in self._calls.withdrawals:
+                withdrawal.cancel()
             await self._driver.close()
 
     async def ready(self) -> None:
@@ -313,8 +314,8 @@ class Client(Objects):
     async def lock(self, key: str, value: bytes = b"", *, ttl: float) -> Lock:
         """Waits until the key is absent, through any outage, and takes it as a lock.
 
-        Waiters are served in order of arrival. If this fails or is cancelled, the place is given up. If the
-        cluster cannot be reached then, the key may stay taken for `ttl` seconds.
+        Waiters are served in order of arrival. If this fails or is cancelled, the place is given up in the
+        background, so close the client before the program exits.
         """
         return await Waiter(self._calls, key, value, ttl).wait()
 
@@ -323,7 +324,7 @@ class Client(Objects):
 
         If the key was ours, but the answer came too late to rely on that, it is `LeaseInDoubt`.
         """
-        return await try_lock(self._calls, key, value, ttl)
+        return await Waiter(self._calls, key, value, ttl).try_once()
 
     def election(self, key: str) -> "Election":
         """The election that is held under one key."""

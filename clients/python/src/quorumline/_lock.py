@@ -173,14 +173,8 @@ def tasks_in_groups_of(owner: asyncio.Task[Any]) -> Iterator[asyncio.Task[Any]]:
         step = step.cr_await
 
 
-async def try_lock(calls: Calls, key: str, value: bytes, ttl: float) -> Lock:
-    id, sent_at = await calls.request_id(calls.deadline()), Moment.now()
-    acquired = await calls.submit(acquisition(key, value, ttl, guarded=True), id)
-    return await begin_lock(calls, Lease(acquired.position), acquired.fence, ttl, sent_at)
-
-
-async def begin_lock(calls: Calls, lease: Lease, fence: str, ttl: float, sent_at: Moment) -> Lock:
-    """The lease began, or was last renewed, after `sent_at`."""
+async def renew_if_late(calls: Calls, lease: Lease, ttl: float, sent_at: Moment) -> Moment:
+    """The lease began, or was last renewed, after `sent_at`. Returns the same for a new `Lock`."""
     # After a slow answer there is little time left, or none, so start the lease's time again first.
     if (sent_at + ttl / limits.LOCK_RENEWALS_PER_TTL).has_come():
         try:
@@ -188,7 +182,7 @@ async def begin_lock(calls: Calls, lease: Lease, fence: str, ttl: float, sent_at
         except errors.Error as error:
             # The key was written, so no error that says "not written" will do.
             raise in_doubt() from error
-    return Lock(calls, lease, fence, ttl, sent_at)
+    return sent_at
 
 
 async def renew_by(calls: Calls, lease: Lease, deadline: float) -> Moment:

@@ -2,7 +2,8 @@
 
 import asyncio
 import secrets
-from contextlib import suppress
+from collections.abc import Iterator
+from contextlib import contextmanager, suppress
 from itertools import count
 
 import grpc
@@ -10,14 +11,14 @@ import grpc
 from . import _limits as limits
 from . import errors
 from ._calls import Calls
-from ._lock import TRANSIENT, Lock, begin_lock
+from ._lock import TRANSIENT, Lock, acquisition, force_release, renew_if_late
 from ._moment import Moment
 from ._values import Lease, RequestId
 from .v1.append_pb2 import AppendRequest, AppendResponse, Claim, TurnRequest, TurnResponse, Withdraw
 
 
 class Waiter:
-    """One caller in a lock's queue."""
+    """One caller that wants a lock."""
 
     def __init__(self, calls: Calls, key: str, value: bytes, ttl: float) -> None:
         self._calls, self._ttl = calls, ttl
@@ -28,20 +29,57 @@ class Waiter:
         # The claim whose outcome we do not know yet, and when it was first sent. If we went on under a new
         # ID, this one might be applied after we have unlocked, and take the key again.
         self._unsettled: tuple[RequestId, Moment] | None = None
+        self._acquisition: AppendRequest | None = None  # What a caller that tries once sends instead.
 
     async def wait(self) -> Lock:
-        try:
+        with self._seeking():
             while True:
                 try:
                     if lock := await self._attempt():
                         return lock
                 except (*TRANSIENT, errors.ConditionFailed, errors.LeaseInDoubt):
                     await asyncio.sleep(limits.BACKOFF_MAX)
-        except (errors.Error, asyncio.CancelledError):
-            if self._has_place and not self._calls.driver.closed:
-                self._calls.withdrawals.add(task := asyncio.create_task(self._withdraw()))
-                task.add_done_callback(self._calls.withdrawals.discard)
+
+    async def try_once(self) -> Lock:
+        with self._seeking():
+            id, sent_at = await self._prepare()
+            self._acquisition = acquisition(self._claim.key, self._claim.value, self._ttl, guarded=True)
+            try:
+                acquired = await self._calls.submit(self._acquisition, id)
+            except errors.Error as error:
+                self._has_place = isinstance(error, errors.OutcomeUnknown)
+                raise
+            return await self._begin(acquired.position, acquired.fence, sent_at)
+
+    @contextmanager
+    def _seeking(self) -> Iterator[None]:
+        """Withdraws if the block fails, or the client begins to close meanwhile."""
+        self._calls.waiters.add(self._give_up)
+        try:
+            yield
+        except (errors.Error, asyncio.CancelledError) as error:
+            self._give_up()
+            if isinstance(error, errors.IdReused):  # The withdrawal has taken the ID.
+                self._check_open()
             raise
+        finally:
+            self._calls.waiters.discard(self._give_up)
+
+    def _check_open(self) -> None:
+        if self._calls.is_closing:
+            raise errors.Closed("the client has been closed")
+
+    async def _prepare(self) -> tuple[RequestId, Moment]:
+        """The ID for the next request, which is unsettled from now on."""
+        request = self._unsettled or (await self._calls.request_id(self._calls.deadline()), Moment.now())
+        self._check_open()
+        self._unsettled, self._has_place = request, True
+        return request
+
+    async def _begin(self, token: int, fence: str, sent_at: Moment) -> Lock:
+        sent_at = await renew_if_late(self._calls, Lease(token), self._ttl, sent_at)
+        self._check_open()  # Otherwise the withdrawal releases the lock.
+        return Lock(self._calls, Lease(token), fence, self._ttl, sent_at)
 
     async def _attempt(self) -> Lock | None:
         """Claims the lock once, and then sleeps until it is handed to us or the next claim is due."""
@@ -52,17 +90,18 @@ class Waiter:
             if not turn.token:
                 return None
             self._calls.seen.handle_position(turn.token)
-        return await begin_lock(self._calls, Lease(turn.token), turn.fence, self._ttl, sent_at)
+        return await self._begin(turn.token, turn.fence, sent_at)
 
     async def _ask(self) -> tuple[AppendResponse, Moment]:
         calls = self._calls
-        id, sent_at = self._unsettled or (await calls.request_id(calls.deadline()), Moment.now())
-        began, self._unsettled, self._has_place = calls.driver.now(), None, True
+        (id, sent_at), began = await self._prepare(), calls.driver.now()
         try:
             answer = await calls.submit(AppendRequest(claim=self._claim), id)
-        except (errors.OutcomeUnknown, errors.Unavailable):
-            self._unsettled = id, sent_at
+        except errors.Error as error:
+            if not isinstance(error, errors.OutcomeUnknown | errors.Unavailable):
+                self._unsettled = None
             raise
+        self._unsettled = None
         self._fit_place(calls.driver.now() - began)
         return answer, sent_at
 
@@ -83,11 +122,37 @@ class Waiter:
                     await asyncio.sleep(limits.backoff(failures))
         return TurnResponse()
 
+    def _give_up(self) -> None:
+        calls = self._calls
+        if self._give_up in calls.waiters and self._has_place and not calls.driver.closed:
+            calls.withdrawals.add(task := asyncio.create_task(self._keep_withdrawing()))
+            task.add_done_callback(calls.withdrawals.discard)
+        calls.waiters.discard(self._give_up)
+
+    async def _keep_withdrawing(self) -> None:
+        """For as long as the lock would last."""
+        with suppress(TimeoutError, errors.Error):
+            async with asyncio.timeout(max(self._ttl, limits.PLACE_TTL)):
+                while True:
+                    with suppress(*TRANSIENT):
+                        return await self._withdraw()
+                    await asyncio.sleep(limits.BACKOFF_MAX)
+
     async def _withdraw(self) -> None:
         request = AppendRequest(withdraw=Withdraw(key=self._claim.key, waiter=self._claim.waiter))
-        with suppress(TimeoutError, errors.Error):  # The place then runs out.
-            async with asyncio.timeout(limits.PLACE_TTL):
-                await self._calls.submit(request)
+        if self._unsettled:
+            # Only one request is applied under an ID. So either the other never will be, or it has been.
+            id, _ = self._unsettled
+            try:
+                await self._calls.submit_again(request, id)
+                return
+            except errors.IdReused:
+                if self._acquisition:
+                    acquired = await self._calls.submit_again(self._acquisition, id)
+                    return await force_release(self._calls, Lease(acquired.position))
+            except errors.IdTooOld:
+                pass
+        await self._calls.submit(request)
 
 
 async def _call(channel: grpc.aio.Channel, request: TurnRequest) -> TurnResponse:

@@ -7,6 +7,7 @@ thread, and may make calls.
 """
 
 import asyncio
+import atexit
 import os
 import threading
 from collections.abc import Awaitable, Callable, Coroutine, Iterable
@@ -14,6 +15,7 @@ from concurrent.futures import Future, InvalidStateError
 from contextlib import suppress
 from functools import wraps
 from typing import Any, Concatenate, Generic, NoReturn, ParamSpec, Self, TypeVar
+from weakref import WeakSet
 
 import quorumline as aio
 
@@ -41,10 +43,23 @@ class _Background:
         self.thread = threading.Thread(target=self.loop.run_forever, name="quorumline", daemon=True)
         self.thread.start()
         threading.Thread(target=self.callbacks.run_forever, name="quorumline callbacks", daemon=True).start()
+        atexit.register(self._handle_exit)
+
+    def _handle_exit(self) -> None:
+        """A program that Ctrl-C ends while it waits for a lock may never close its client."""
+
+        async def dismiss_waiters() -> None:
+            wanting = [it._calls for it in _clients if it._calls.waiters or it._calls.withdrawals]
+            await asyncio.gather(*(calls.dismiss_waiters() for calls in wanting))
+
+        if self.process == os.getpid():
+            with suppress(TimeoutError):
+                _start(dismiss_waiters()).result(limits.PLACE_TTL)
 
 
 _starting = threading.Lock()
 _background: _Background | None = None
+_clients: WeakSet[aio.Client] = WeakSet()
 
 
 def _start(coroutine: Coroutine[Any, Any, _Result]) -> Future[_Result]:
@@ -298,6 +313,7 @@ class Client(_Wrapper[aio.Client]):
         super().__init__(
             _call(aio.Client, addresses, credentials=credentials, patience=patience, session=session)
         )
+        _call(_clients.add, self._inner)
 
     @classmethod
     def from_env(

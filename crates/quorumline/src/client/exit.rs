@@ -6,6 +6,7 @@ use std::{
     process::ExitCode,
 };
 
+use nix::sys::signal::Signal;
 use quorumline_client::{Client, Error};
 
 use crate::text;
@@ -52,6 +53,19 @@ pub struct InDoubt(pub String);
 #[derive(Debug, thiserror::Error)]
 #[error("exit code {0}")]
 pub struct Exited(pub u8);
+
+/// A signal has ended the wait for a lock.
+#[derive(Clone, Copy, Debug, thiserror::Error)]
+#[error("interrupted by {0}")]
+pub struct Interrupted(pub Signal);
+
+impl Interrupted {
+    /// A shell stops its script after Ctrl-C only if the command has died of the signal.
+    pub fn die(self) -> ExitCode {
+        let _ = signal_hook::low_level::emulate_default_handler(self.0 as i32);
+        ExitCode::from(128 + self.0 as u8)
+    }
+}
 
 /// Makes an error say as of which position it is true, so that a script can pass that to `--at-least`.
 pub fn with_position<T>(client: &Client, result: Result<T, Error>) -> anyhow::Result<T> {

@@ -6,6 +6,7 @@ use std::{
 };
 
 use clap::Subcommand;
+use nix::sys::signal::Signal;
 use quorumline_client::{Error, Lease};
 use quorumline_state::{HOLD_BACK_TOKEN, limits::LEASE_HOLD_BACK_MS_MIN};
 use serde_json::json;
@@ -13,7 +14,7 @@ use tokio::signal::unix::{SignalKind, signal};
 
 use super::{
     Target,
-    exit::{LockLost, after_write, with_position},
+    exit::{Interrupted, LockLost, after_write, with_position},
     granted::GrantedCommand,
     output::{Format, print_json},
     parse,
@@ -86,10 +87,13 @@ impl LeaseCommand {
             Self::Acquire { key, value, ttl, keep: true, format, target } => {
                 let client = target.connect().await?;
                 let attempt = async || client.try_lock(&key, value.clone(), ttl).await;
-                let lock = outwait_hold_back(target.timeout, attempt).await?;
-                // Whoever reads the token may signal at once.
                 let mut interrupted = signal(SignalKind::interrupt())?;
                 let mut terminated = signal(SignalKind::terminate())?;
+                let lock = tokio::select! {
+                    lock = outwait_hold_back(target.timeout, attempt) => lock?,
+                    _ = interrupted.recv() => return Err(Interrupted(Signal::SIGINT).into()),
+                    _ = terminated.recv() => return Err(Interrupted(Signal::SIGTERM).into()),
+                };
                 let token = lock.lease().token;
                 print_lease(format, lock.lease(), lock.fence())?;
                 tokio::select! {

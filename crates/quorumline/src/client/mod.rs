@@ -103,8 +103,16 @@ pub enum Command {
 
 impl Command {
     /// `program` describes the whole command line, for completions.
-    pub async fn run(self, program: clap::Command) -> ExitCode {
-        exit::conclude(self.dispatch(program).await)
+    pub fn run(self, program: clap::Command) -> ExitCode {
+        let ended = crate::runtime::block_on(async {
+            let result = self.dispatch(program).await;
+            match result.as_ref().err().and_then(|error| error.downcast_ref::<exit::Interrupted>()) {
+                Some(interrupted) => Err(*interrupted),
+                None => Ok(exit::conclude(result)),
+            }
+        });
+        // The runtime's shutdown has waited for the withdrawal of any request for a lock.
+        ended.unwrap_or_else(exit::Interrupted::die)
     }
 
     async fn dispatch(self, mut program: clap::Command) -> anyhow::Result<()> {

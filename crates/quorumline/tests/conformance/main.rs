@@ -142,6 +142,10 @@ mod client {
         #[should_panic(expected = "known issue: the lock is lost")]
         silences::a_lock_outlasts_a_loss_of_all_packets_for_half_of_its_time_to_live,
         waiters::a_waiter_that_gives_up_and_closes_its_client_leaves_the_queue,
+        waiters::a_waiter_whose_client_is_closed_leaves_the_queue,
+        waiters::a_claim_that_arrives_after_its_withdrawal_takes_no_lock,
+        waiters::a_lock_whose_answer_came_too_late_is_released,
+        waiters::a_waiter_that_gives_up_in_an_outage_withdraws_after_it,
         waiters::a_holder_that_leaves_a_revoked_lock_frees_its_key,
     }
 }

@@ -99,7 +99,11 @@ impl Adapter {
     /// Waits for a lock in vain, and with `close` closes the client at once.
     async fn give_up(&mut self, key: String, ttl: Duration, command: &Value) -> Value {
         let wait = Duration::from_millis(number(&command["patience_ms"]));
-        assert!(tokio::time::timeout(wait, self.client.as_ref().unwrap().lock(key, "", ttl)).await.is_err());
+        let client = self.client.as_ref().unwrap();
+        match command["once"] == true {
+            true => assert!(tokio::time::timeout(wait, client.try_lock(key, "", ttl)).await.is_err()),
+            false => assert!(tokio::time::timeout(wait, client.lock(key, "", ttl)).await.is_err()),
+        }
         self.client.take_if(|_| command["close"] == true).map(drop).into()
     }
 }

@@ -34,7 +34,7 @@ use self::{
 };
 use super::{
     Target,
-    exit::{Exited, LockLost},
+    exit::{Exited, Interrupted, LockLost},
     lease::{HELD_BACK, explain_refusal},
     parse,
 };
@@ -61,12 +61,19 @@ pub struct LockCommand {
 
 impl LockCommand {
     pub async fn run(self) -> anyhow::Result<()> {
-        let lock = self.take(&self.target.connect().await?).await.map_err(explain_refusal)?;
+        let client = self.target.connect().await?;
         // If we were started to ignore this signal, the kernel would discard how our children end.
         let _children = Signals::catch(&[Signal::SIGCHLD])?;
         let descendants = Descendants::adopt()?;
+        let mut signals =
+            Signals::catch(&[Signal::SIGINT, Signal::SIGTERM, Signal::SIGHUP, Signal::SIGQUIT])?;
+        let lock = tokio::select! {
+            biased;
+            signal = signals.next() => return Err(Interrupted(signal).into()),
+            taken = self.take(&client) => taken.map_err(explain_refusal)?,
+        };
         let mut alarm = Alarm::at(deadline_of(&lock)?)?;
-        let ended = self.supervise(&lock, &mut alarm).await;
+        let ended = self.supervise(&lock, &mut alarm, signals).await;
         descendants.kill_all()?;
         drop(alarm);
 
@@ -107,9 +114,12 @@ impl LockCommand {
     }
 
     /// Returns how the watchdog ended.
-    async fn supervise(&self, lock: &Lock, alarm: &mut Alarm) -> anyhow::Result<ExitStatus> {
-        let mut signals =
-            Signals::catch(&[Signal::SIGINT, Signal::SIGTERM, Signal::SIGHUP, Signal::SIGQUIT])?;
+    async fn supervise(
+        &self,
+        lock: &Lock,
+        alarm: &mut Alarm,
+        mut signals: Signals,
+    ) -> anyhow::Result<ExitStatus> {
         let mut valid_until = lock.valid_until().map_err(LockLost)?;
         let mut watchdog = Watchdog::spawn(&self.command, lock, deadline_of(lock)?, self.ttl / 10)?;
         loop {
