@@ -70,6 +70,7 @@ func (c *Client) KeepAlive(ctx context.Context, id LeaseID) error {
 			return errorf(ErrLeaseGone, "lease %d has ended, or is not this service's", id)
 		case err == nil:
 			failures, rest = 0, ttls[0]/limits.LockRenewalsPerTTL-time.Since(sentAt)
+		case errors.Is(err, ErrConditionFailed): // A renewal that is held back after a move still counts.
 		case !isTransient(err):
 			return err
 		}

@@ -12,6 +12,6 @@ Carrying each tick's remainder over would stop the drift without a new command, 
 **Cost.** While any lease exists, five small commands a second. A renewed lease's row is changed once more.
 
 **What is left.** Each takeover in a lease's life loses up to a step and a commit, which adds up for a very long lease. Leases of under 4 s count only a part of the stopwatch's time, so that no outage takes too much off them.
-Time from before the raise is known only by its ticks. That now holds for leases of over a day too, which [used the calendar](109-clock-ahead-emptied-a-stream.md).
+Time from before the raise is known only by its ticks. Leases of over a day [use the calendar for it](723-long-leases-end-late-after-the-upgrade.md).
 
 **Tests.** `an_old_lease_ends_on_time_after_a_rolling_restart`. `a_lease_ends_while_replicas_restart_in_turn_and_never_early` now runs at both versions. It caught a first draft in which a renewal kept its old reading.

@@ -46,7 +46,8 @@ impl Client {
                     sleep_until(sent_at + ttl / LOCK_RENEWALS_PER_TTL).await;
                 }
                 Ok(_) => return Error::LeaseGone,
-                Err(error) if is_transient(error) => {
+                // A renewal that is held back after a move still counts.
+                Err(error) if is_transient(error) || error.is_lease_held_back() => {
                     sleep(backoff(failures)).await;
                     failures += 1;
                 }

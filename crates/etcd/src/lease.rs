@@ -2,21 +2,17 @@
 
 use std::sync::Arc;
 
-use futures::{StreamExt, TryStreamExt, stream};
 use quorumline_api::append_request::Operation;
-use quorumline_api::{Code, Grant, KeepAlive, LeaseInfo, LeasesRequest, leases_request};
-use quorumline_state::limits::{GRANTED_TTL_MS_MAX, KEEP_ALIVE_LEASES_MAX};
+use quorumline_api::{Code, Grant, LeaseInfo, LeasesRequest, leases_request};
+use quorumline_state::limits::GRANTED_TTL_MS_MAX;
 use tokio::time::timeout;
 
 use crate::errors::{self, Result};
-use crate::limits::{
-    KEEP_ALIVE_GROUPS_MAX, KEEP_ALIVE_OVERHEAD_BYTES, LEASE_SECONDS_MIN, LOOK_UP_ATTEMPTS_MAX, STORE_WAIT_MAX,
-};
+use crate::limits::{LEASE_SECONDS_MIN, LOOK_UP_ATTEMPTS_MAX, STORE_WAIT_MAX};
 use crate::node::{Held, Node};
 use crate::pb::*;
-use crate::wire::Messages;
 
-fn seconds(milliseconds: u64) -> i64 {
+pub fn seconds(milliseconds: u64) -> i64 {
     (milliseconds / 1000).cast_signed()
 }
 
@@ -48,34 +44,6 @@ pub async fn revoke(node: Arc<dyn Node>, request: LeaseRevokeRequest) -> Result<
     Ok(LeaseRevokeResponse {
         header: node.header(node.append(Operation::Revoke(request.id)).await?.revision),
     })
-}
-
-/// Requests that arrive together go on together, and none waits for an earlier one's answer. The node joins them with those of the
-/// service's other streams, so that one command renews them all.
-pub fn keep_alive(
-    node: Arc<dyn Node>,
-    requests: Messages<LeaseKeepAliveRequest>,
-) -> Messages<LeaseKeepAliveResponse> {
-    let groups = requests.ready_chunks(KEEP_ALIVE_LEASES_MAX).map(move |requests| {
-        let ids =
-            requests.iter().map(|request| request.clone().map(|request| request.id)).collect::<Result<_>>();
-        let node = node.clone();
-        async move { renew(&*node, ids?).await }
-    });
-    groups
-        .buffered(KEEP_ALIVE_GROUPS_MAX)
-        .map_ok(|(responses, _held)| stream::iter(responses).map(Ok))
-        .try_flatten()
-        .boxed()
-}
-
-async fn renew(node: &dyn Node, ids: Vec<i64>) -> Result<(Vec<LeaseKeepAliveResponse>, Held)> {
-    let held = node.hold(KEEP_ALIVE_OVERHEAD_BYTES + ids.len() * size_of::<LeaseKeepAliveResponse>());
-    // From before the renewal, so that the header never shows the lease alive at a revision that has deleted its keys.
-    let header = node.current_header()?;
-    let ttls_ms = node.append(Operation::KeepAlive(KeepAlive { ids: ids.clone() })).await?.ttls_ms;
-    let respond = |(id, ttl_ms)| LeaseKeepAliveResponse { header, id, ttl: seconds(ttl_ms) };
-    Ok((ids.into_iter().zip(ttls_ms).map(respond).collect(), held))
 }
 
 pub async fn time_to_live(

@@ -5,12 +5,13 @@
 //! | `routes` | the table of methods, each with its gRPC path and its JSON path |
 //! | `wire` | gRPC and the JSON gateway, for any method |
 //! | `locks` | the Lock and Election services, which are made of the three below |
-//! | `kv`, `watch`, `lease`, `cluster` | the other services |
+//! | `kv`, `watch`, `lease`, `keep_alive`, `cluster` | the other services |
 //! | `node` | what all those need of a replica or a follower |
 //! | `keys`, `errors`, `limits` | etcd's ranges and key-values in our terms; its errors; every bound |
 
 mod cluster;
 mod errors;
+mod keep_alive;
 mod keys;
 mod kv;
 mod lease;

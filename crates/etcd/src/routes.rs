@@ -54,7 +54,7 @@ pub fn methods(connect: Arc<dyn Connect>) -> Methods {
 
     all.unary("/etcdserverpb.Lease/LeaseGrant", &["lease/grant"], lease::grant);
     all.unary("/etcdserverpb.Lease/LeaseRevoke", &["lease/revoke", "kv/lease/revoke"], lease::revoke);
-    all.stream("/etcdserverpb.Lease/LeaseKeepAlive", &["lease/keepalive"], lease::keep_alive);
+    all.stream("/etcdserverpb.Lease/LeaseKeepAlive", &["lease/keepalive"], crate::keep_alive::serve);
     let paths = ["lease/timetolive", "kv/lease/timetolive"];
     all.unary("/etcdserverpb.Lease/LeaseTimeToLive", &paths, lease::time_to_live);
     all.unary("/etcdserverpb.Lease/LeaseLeases", &["lease/leases", "kv/lease/leases"], lease::list);

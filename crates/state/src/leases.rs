@@ -20,7 +20,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::LeaseId::{self, Granted, Token};
-use crate::limits::{LEASE_OVERHEAD_BYTES, LEASE_TABLE_BYTES_MAX, LEASE_TTL_MS_MAX};
+use crate::limits::{LEASE_OVERHEAD_BYTES, LEASE_TABLE_BYTES_MAX, LEASE_TICK_MS, LEASE_TTL_MS_MAX};
 use crate::queues::{Place, Queues};
 use crate::rows::{self, Dirty, Row};
 use crate::{Limits, Malformed, Payer, Reading, ServiceName, Stopwatch};
@@ -58,7 +58,7 @@ pub struct Lease {
 pub(crate) struct Renewal {
     /// Rises from each request to the next.
     pub serial: u64,
-    /// The log's time.
+    /// The log's time, or 0 if the lease may have passed on in another history.
     pub time_ms: u64,
 }
 
@@ -320,6 +320,39 @@ impl Leases {
             self.clock.stopwatch = Stopwatch { ms: ms.saturating_add(1), ..Stopwatch::default() };
             dirty.insert(Row::LeaseClock);
         }
+    }
+
+    /// Forgets when these leases were last confirmed. That of a guarded lock decides nothing.
+    pub fn doubt(&mut self, is_in_doubt: impl Fn(&Lease) -> bool, dirty: &mut Dirty) {
+        for (id, lease) in &mut self.by_id {
+            if lease.is_held() && !lease.guarded && lease.state != State::Expiring && is_in_doubt(lease) {
+                lease.renewal.time_ms = 0;
+                dirty.insert(row_of(*id));
+            }
+        }
+    }
+
+    /// A lease's age as far as it is known without the stopwatch. Ticks run slow by up to a half, which adds up to months for a long
+    /// lease. So one that outlasts every lock goes by the log's time, unless the ticks show that to have jumped.
+    pub fn unmeasured_age_ms(&self, lease: &Lease, now_ms: u64) -> u64 {
+        let by_ticks = self.age_in_ticks(lease).saturating_mul(LEASE_TICK_MS);
+        let by_calendar = now_ms.saturating_sub(lease.renewal.time_ms);
+        let is_plausible = (by_ticks..=by_ticks.saturating_mul(2)).contains(&by_calendar);
+        if lease.ttl_ms > LEASE_TTL_MS_MAX && is_plausible { by_calendar } else { by_ticks }
+    }
+
+    /// Sets the stopwatch so that it shows the age that each lease has already.
+    pub fn start_stopwatch(&mut self, now_ms: u64, dirty: &mut Dirty) {
+        let leases = self.from(Token(HOLD_BACK_TOKEN + 1));
+        let ages = leases.map(|(id, lease)| (id, self.unmeasured_age_ms(lease, now_ms)));
+        let ages = Vec::from_iter(ages.filter(|(_, age_ms)| *age_ms > 0));
+        let Some(ms) = ages.iter().map(|(_, age_ms)| age_ms.saturating_add(1)).max() else { return };
+        for (id, age_ms) in ages {
+            self.by_id.get_mut(&id).expect("it was just seen").timed_from_ms = NonZeroU64::new(ms - age_ms);
+            dirty.insert(row_of(id));
+        }
+        self.clock.stopwatch.ms = ms;
+        dirty.insert(Row::LeaseClock);
     }
 
     pub fn tick(&mut self, dirty: &mut Dirty) {

@@ -54,7 +54,8 @@ class GrantedLeases(Transactions):
             sent_at = now()
             try:
                 (ttl,) = await self.keep_alive_once(lease_id)
-            except TRANSIENT:
+            except (*TRANSIENT, errors.ConditionFailed):
+                # A renewal that is held back after a move still counts.
                 failures, until = failures + 1, now() + limits.backoff(failures)
             else:
                 if ttl is None:

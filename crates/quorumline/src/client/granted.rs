@@ -85,7 +85,10 @@ impl GrantedCommand {
             Self::KeepAlive { lease, once, target } => {
                 let client = target.connect().await?;
                 // A cluster that is out of reach at the start is an error, and later only an outage.
-                let is_held = client.keep_alive(&[lease]).await?.iter().all(Option::is_some);
+                let is_held = match client.keep_alive(&[lease]).await {
+                    Err(error) if error.is_lease_held_back() && !once => true,
+                    ttls => ttls?.iter().all(Option::is_some),
+                };
                 let end = match is_held {
                     true if once => return Ok(()),
                     true => client.keep(lease).await,

@@ -35,7 +35,7 @@ async fn a_move_deletes_no_key_whose_holder_keeps_asking_for_a_renewal() {
         let ttl = Duration::from_secs(10);
         cluster.client().try_acquire("lengthens the wait", "", TTL).await.unwrap();
         let (lease, _) = cluster.client().try_acquire("leader", "", ttl).await.unwrap();
-        let cluster = moved(cluster, &[]).await;
+        let cluster = moved(cluster, &["--accept-data-loss"]).await;
         let (client, began) = (cluster.client(), Instant::now());
         while began.elapsed() < 2 * ttl {
             let error = client.renew(lease).await.unwrap_err();

@@ -366,6 +366,31 @@ pub async fn a_kept_lease_and_a_watch_outlast_any_one_replica(language: Language
     assert_eq!(tokio::join!(keeper.error("keep_alive", json!({ "lease_id": lease })), watch).0, "LeaseGone");
 }
 
+pub async fn a_kept_lease_outlasts_the_wait_after_a_move(language: Language) {
+    const TTL: Duration = Duration::from_secs(12);
+    let mut cluster = Cluster::start(1).await;
+    cluster.client().try_acquire("lengthens the wait", "", 100 * TTL).await.unwrap();
+    let mut keeper = language.client(&cluster).await;
+    let lease = keeper.ok("grant", json!({ "ttl_ms": TTL.as_millis() })).await;
+    keeper.append(json!({ "writes": [{ "key": "node", "value": "up", "lease_id": lease }] })).await;
+    let operate = async {
+        cluster.stop(0).await;
+        crate::harness::succeed(cluster.command_for("vouch", 0).arg("--accept-data-loss"));
+        // After this long the lease may have run out elsewhere, so no renewal is confirmed.
+        tokio::time::sleep(TTL).await;
+        cluster.spawn(0);
+        cluster.until_ready(0).await;
+        tokio::time::sleep(TTL * 3 / 2).await;
+        let mut other = language.client(&cluster).await;
+        assert_eq!(other.get("node").await[2], "up");
+        other.ok("revoke", json!({ "lease_id": lease })).await;
+    };
+    assert_eq!(
+        tokio::join!(keeper.error("keep_alive", json!({ "lease_id": lease })), operate).0,
+        "LeaseGone"
+    );
+}
+
 pub async fn a_transaction_in_doubt_takes_effect_once_and_repeats_its_reads(language: Language) {
     let cluster = Cluster::start(1).await;
     let (proxy, mut patient) = (Proxy::to(cluster.address(0)).await, language.client(&cluster).await);

@@ -16,6 +16,7 @@ mod late_calls;
 mod leases;
 mod locks;
 mod model;
+mod moves;
 mod refused;
 mod unread;
 mod watches;

@@ -56,14 +56,14 @@ impl Machine {
         rules: Rules,
         ledger: &mut L,
     ) -> Result<Outcome, L::Error> {
-        let (rights, renewal) = (self.rights(service), self.renewal());
+        let rights = self.rights(service);
         let mut ttls_ms = BTreeMap::from_iter(ids.iter().map(|id| (Granted(*id), 0)));
         for (&id, ttl_ms) in &mut ttls_ms {
             if let Some(lease) = self.leases.held(id).filter(|lease| self.owns(service, &rights, lease))
                 && !(rules >= Rules::V0_3 && self.has_lost_key(service, id, ledger)?)
             {
                 *ttl_ms = lease.ttl_ms;
-                self.leases.renew(id, renewal, &mut self.dirty);
+                self.restart_lease(id);
             }
         }
         Ok(Outcome::KeptAlive { ttls_ms: ids.iter().map(|id| ttls_ms[&Granted(*id)]).collect() })

@@ -10,6 +10,7 @@
 //! | With a token | The first stage, which covers every such lease that this log has seen. A new one also waits for its own time to live. |
 //! | Granted | The first stage, and the longest time to live of any granted lease. A new one waits for its own too. |
 //! | A guarded lock, after a move that lost nothing | Nothing. Its holder never renews it after its own deadline, so it has had no successor. |
+//! | A renewal within one time to live of the last confirmed one | Nothing, after such a move, since the lease has run out nowhere. After a loss that holds only for a short granted lease, whose holder could not wait. |
 //! | A key's time to live | Nothing. It excludes nobody. |
 //!
 //! A granted lease names no key, but etcd's locks are keys on such leases. One that outlasts the longest lock lengthens no wait.
@@ -18,7 +19,7 @@ use super::Machine;
 use crate::LeaseId::{self, Granted, Token};
 use crate::format::Rules;
 use crate::limits::{LEASE_HOLD_BACK_MS_MIN, LEASE_TTL_MS_MAX, LEASE_TTL_MS_MIN};
-use crate::{ClusterVersion, HOLD_BACK_TOKEN, Operation, Outcome, Write};
+use crate::{ClusterVersion, HOLD_BACK_TOKEN, Lease, Operation, Outcome, Write};
 
 impl Machine {
     /// Begins the wait after a restore. By default it lasts for the longest time to live that this log has granted, and at least
@@ -40,6 +41,42 @@ impl Machine {
             .unwrap_or_else(|| self.leases.longest_ttl_ms(has_new_rules).max(LEASE_HOLD_BACK_MS_MIN));
         self.leases.hold_back(ms, chosen_ms.is_none(), stops_guarded, self.position, &mut self.dirty);
         self.cover_earlier_grants();
+        if self.cluster_version() >= ClusterVersion::V3 {
+            // A time that is ahead of the clocks stands still, and so measures nothing.
+            let stands_still =
+                self.revisions().time_ms > self.history().began_at_micros / 1000 + LEASE_TTL_MS_MIN;
+            let can_wait = |lease: &Lease| lease.is_lock() || lease.ttl_ms > LEASE_HOLD_BACK_MS_MIN;
+            self.leases.doubt(|lease| stands_still || stops_guarded && can_wait(lease), &mut self.dirty);
+        }
+    }
+
+    /// Call it when the cluster version has risen to 3. Until then the log has not known which renewals were confirmed.
+    pub(super) fn doubt_earlier_renewals(&mut self) {
+        if self.grant_held_back_ms(0).is_some() {
+            self.leases.doubt(|_| true, &mut self.dirty);
+        }
+    }
+
+    /// Whether less than its time to live has passed since a renewal of it was confirmed.
+    fn is_unbroken(&self, id: LeaseId) -> bool {
+        self.cluster_version() >= ClusterVersion::V3
+            && self.leases.held(id).filter(|lease| !lease.guarded).is_some_and(|lease| {
+                lease.renewal.time_ms != 0
+                    && self.revisions().time_ms < lease.renewal.time_ms.saturating_add(lease.ttl_ms)
+            })
+    }
+
+    fn renewal_held_back_ms(&self, id: LeaseId) -> Option<u64> {
+        self.use_held_back_ms(id).filter(|_| !self.is_unbroken(id))
+    }
+
+    /// Starts a lease's time again, even if its holder is not told so.
+    pub(super) fn restart_lease(&mut self, id: LeaseId) {
+        let mut renewal = self.renewal();
+        if self.cluster_version() >= ClusterVersion::V3 && self.renewal_held_back_ms(id).is_some() {
+            renewal.time_ms = 0;
+        }
+        self.leases.renew(id, renewal, &mut self.dirty);
     }
 
     /// Grants from before cluster version 3 have left no mark. Call this when a wait begins, and when the version may have risen.
@@ -67,7 +104,7 @@ impl Machine {
         self.leases.get(Token(HOLD_BACK_TOKEN)).filter(|_| rules >= Rules::V0_3)?;
         let total_ms = match operation {
             Operation::Grant { ttl_ms, .. } => self.grant_held_back_ms(as_lock(*ttl_ms)),
-            Operation::KeepAlive { ids } => ids.iter().find_map(|id| self.use_held_back_ms(Granted(*id))),
+            Operation::KeepAlive { ids } => ids.iter().find_map(|id| self.renewal_held_back_ms(Granted(*id))),
             Operation::Renew { token } => self.use_held_back_ms(Token(*token)),
             Operation::Append(batch) => {
                 let named = batch.writes.iter().filter_map(Write::named_lease);
@@ -87,8 +124,9 @@ impl Machine {
     fn use_held_back_ms(&self, id: LeaseId) -> Option<u64> {
         let (stage, lease) = (self.leases.get(Token(HOLD_BACK_TOKEN))?, self.leases.held(id)?);
         match id {
+            // A write that names it may take a lock that another holds in the old cluster.
             Granted(_) => self.grant_held_back_ms(0),
-            Token(_) if !lease.is_lock() || lease.guarded && !stage.guarded => None,
+            Token(_) if !lease.is_lock() || lease.guarded && !stage.guarded || self.is_unbroken(id) => None,
             Token(_) => self.leases.held_back_ms(LEASE_TTL_MS_MIN),
         }
     }

@@ -99,8 +99,11 @@ impl Machine {
         self.leases.clock.stopwatch
     }
 
-    /// By the stopwatch, at least this long has passed since the lease was last renewed.
+    /// At least this long has passed since the lease was last renewed: by the stopwatch, if the log has one.
     pub fn measured_age_ms(&self, lease: &Lease) -> u64 {
+        if self.rules() < Rules::V0_3 {
+            return self.leases.unmeasured_age_ms(lease, self.revisions().time_ms);
+        }
         lease.timed_from_ms.map_or(0, |from_ms| self.stopwatch().ms.saturating_sub(from_ms.get()))
     }
 
@@ -193,7 +196,7 @@ impl Machine {
     }
 
     pub(super) fn renew(&mut self, token: u64, rules: Rules) -> Outcome {
-        self.leases.renew(Token(token), self.renewal(), &mut self.dirty);
+        self.restart_lease(Token(token));
         if rules >= Rules::V0_2 { Outcome::Held { fence: self.fence(token) } } else { Outcome::Renewed }
     }
 

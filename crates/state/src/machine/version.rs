@@ -30,18 +30,26 @@ impl Machine {
     pub fn adopt_cluster_version(&mut self, version: ClusterVersion) -> Result<(), TooOld> {
         version.check()?;
         if version > self.cluster_version() {
-            self.versions_mut().cluster = version;
-            self.requests.handle_cluster_version(version);
-            self.cover_earlier_grants();
+            let before = std::mem::replace(&mut self.versions_mut().cluster, version);
+            self.handle_cluster_version(before);
         }
         Ok(())
     }
 
     pub(super) fn apply_version_command(&mut self, command: VersionCommand) -> Result<(), Malformed> {
+        let before = self.cluster_version();
         self.versions_mut().apply(command)?;
+        self.handle_cluster_version(before);
+        Ok(())
+    }
+
+    fn handle_cluster_version(&mut self, before: ClusterVersion) {
         self.requests.handle_cluster_version(self.cluster_version());
         self.cover_earlier_grants();
-        Ok(())
+        if before < ClusterVersion::V3 && self.cluster_version() >= ClusterVersion::V3 {
+            self.leases.start_stopwatch(self.revisions().time_ms, &mut self.dirty);
+            self.doubt_earlier_renewals();
+        }
     }
 
     fn versions_mut(&mut self) -> &mut Versions {

@@ -235,3 +235,46 @@ fn a_raise_during_the_wait_makes_it_cover_the_granted_leases_of_the_backup() {
         assert!((120..150).contains(&log.wait_for(&operation)), "{operation:?}");
     }
 }
+
+/// A plain lease and the granted lease 7 have 9 s, and the granted lease 8 has 90 s. All begin at this time.
+fn with_leases_at(version: ClusterVersion, ms: u64) -> Log {
+    let mut log = Log::at(version, Limits::default());
+    log.run(&Command::Time { ms });
+    for operation in [acquire("leader", 9000, false), grant(7, 9000), grant(8, 90_000)] {
+        log.ask("root", operation);
+    }
+    log
+}
+
+fn confirmed_at(log: &mut Log, ms: u64) -> [bool; 3] {
+    log.machine = Machine::load(log.machine.rows()).unwrap();
+    log.run(&Command::Time { ms });
+    let keep_alive = |id| Operation::KeepAlive { ids: vec![id] };
+    [Operation::Renew { token: 1 }, keep_alive(7), keep_alive(8)]
+        .map(|renewal| !matches!(log.ask("root", renewal), Outcome::HeldBack { .. }))
+}
+
+#[test]
+fn a_renewal_is_confirmed_while_its_lease_cannot_have_run_out_anywhere() {
+    let old = with_leases_at(ClusterVersion::V3, 1);
+    for (mut log, confirmed) in [(old.moved(), [true; 3]), (old.restored(1000), [false, true, false])] {
+        assert_eq!([9000, 17_000, 25_000].map(|ms| confirmed_at(&mut log, ms)), [confirmed; 3]);
+        assert!(log.wait_for(&append(Write { lease: Some(Tie::Granted(7)), ..put("lock", "") })) >= 90);
+    }
+}
+
+#[test]
+fn a_lease_that_may_have_run_out_is_not_confirmed_however_often_it_is_renewed() {
+    let mut late = with_leases_at(ClusterVersion::V3, 1).moved();
+    assert_eq!([9001, 9002].map(|ms| confirmed_at(&mut late, ms)), [[false, false, true]; 2]);
+    late.machine.begin_history(History { id: 2, began_at_micros: 9_003_000 }, Cause::Move);
+    assert_eq!(confirmed_at(&mut late, 9004), [false, false, true]);
+
+    let mut ahead = with_leases_at(ClusterVersion::V3, 1_000_000).moved();
+    assert_eq!(confirmed_at(&mut ahead, 2), [false; 3], "the log's time stands still");
+
+    let mut raised = with_leases_at(ClusterVersion::FIRST, 1).moved();
+    confirmed_at(&mut raised, 100_000);
+    raised.machine.adopt_cluster_version(ClusterVersion::V3).unwrap();
+    assert_eq!(confirmed_at(&mut raised, 100_001), [false; 3]);
+}

@@ -94,20 +94,24 @@ fn a_replica_that_starts_finds_a_long_lease_over_on_time_though_ticks_are_slow()
 }
 
 #[test]
-#[should_panic(expected = "known issue: a long lease from before the raise ends late")]
 fn a_long_lease_from_before_the_raise_keeps_its_age_across_a_restart() {
     let (mut log, mut timers, ttl) = (Log::default(), Timers::default(), Duration::from_secs(2 * 86_400));
     log.machine.adopt_cluster_version(ClusterVersion(2)).unwrap();
+    let mut age = Duration::ZERO;
+    log.apply(Command::Time { ms: 1_000_000 });
     log.ask(Operation::Grant { id: Some(1), ttl_ms: ttl.as_millis() as u64 });
-    for version in [ClusterVersion(2), ClusterVersion::V3] {
+    // After the raise, even a clock whose error is plausible counts for nothing.
+    for (version, clock_error_ms) in [(ClusterVersion(2), 0), (ClusterVersion::V3, 30_000)] {
         log.machine.adopt_cluster_version(version).unwrap();
         for _ in 0..500 {
+            age += LEASE_STEP;
+            log.apply(Command::Time { ms: 1_000_000 + age.as_millis() as u64 + clock_error_ms });
             timers.step(LEASE_STEP, &log.machine).into_iter().for_each(|command| log.apply(command));
         }
+        let restarted = Machine::load(log.machine.rows()).unwrap();
+        let left = left_by_log(&restarted, restarted.lease(LeaseId::Granted(1)).unwrap());
+        assert!((ttl..ttl + TICK).contains(&(age + left)), "{left:?} are left after {age:?}");
     }
-    let left = left_by_log(&log.machine, log.machine.lease(LeaseId::Granted(1)).unwrap());
-    let late = left - (ttl - 1000 * LEASE_STEP);
-    assert!(late.as_secs() < 1, "known issue: a long lease from before the raise ends late, by {late:?}");
 }
 
 #[test]

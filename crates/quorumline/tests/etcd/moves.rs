@@ -1,0 +1,52 @@
+//! Keep-alives during the wait after a move that may have lost appends.
+
+use std::time::Duration;
+
+use futures::{StreamExt, stream};
+
+use super::*;
+
+async fn moved_with_lease() -> (Cluster, i64) {
+    let mut cluster = Cluster::start(1).await;
+    cluster.client().try_acquire("lengthens the wait", "", Duration::from_secs(3600)).await.unwrap();
+    let id = Etcd::at(&cluster, 0).await.grant(600).await;
+    cluster.stop(0).await;
+    harness::succeed(cluster.command_for("vouch", 0).arg("--accept-data-loss"));
+    (cluster.started().await, id)
+}
+
+/// Sends so many requests at the pace of etcd's Go client, leaves the stream open, and returns the first answer.
+async fn ask(etcd: &Etcd, id: i64, count: usize) -> Result<i64, Code> {
+    let requests = stream::iter(0..count).then(move |number| async move {
+        tokio::time::sleep(Duration::from_millis(if number == 0 { 0 } else { 500 })).await;
+        LeaseKeepAliveRequest { id }
+    });
+    let answer = async {
+        etcd.leases().lease_keep_alive(requests.chain(stream::pending())).await?.get_mut().message().await
+    };
+    answer.await.map(|response| response.unwrap().ttl).map_err(|status| status.code())
+}
+
+#[tokio::test]
+async fn a_lease_in_doubt_is_confirmed_only_to_a_client_that_goes_on_resending() {
+    let (cluster, id) = moved_with_lease().await;
+    let follower = Follower::start(&cluster, "near", &cluster.addresses(), &[]);
+    let play = async |etcd: Etcd| {
+        assert_eq!(ask(&etcd, id, 1).await, Err(Code::Unavailable));
+        assert_eq!(ask(&etcd, id, 7).await, Err(Code::Unavailable), "it may never have had an answer");
+        let left = eventually("it is confirmed", async || ask(&etcd, id, usize::MAX).await.ok()).await;
+        assert!((550..=600).contains(&left), "{left} s");
+        let locking = etcd.kv().put(PutRequest { lease: id, ..put("lock", "") }).await;
+        assert_eq!(locking.unwrap_err().code(), Code::Unavailable);
+    };
+    let (direct, forwarded) = (Etcd::at(&cluster, 0).await, Etcd::through(&follower).await);
+    tokio::join!(play(direct), play(forwarded));
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue: it must give up at its deadline")]
+async fn a_holder_that_waits_for_each_answer_keeps_its_lease_across_a_loss() {
+    let (cluster, id) = moved_with_lease().await;
+    let answer = ask(&Etcd::at(&cluster, 0).await, id, 1).await;
+    assert_ne!(answer, Err(Code::Unavailable), "known issue: it must give up at its deadline");
+}
