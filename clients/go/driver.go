@@ -21,6 +21,7 @@ type driver struct {
 	history    history
 	quicWished []chan struct{}
 	roused     []chan struct{} // For each link, when its replica is not resting.
+	hurried    []chan struct{} // For each link, when it is to dial beside whatever it is waiting for.
 
 	mu        sync.Mutex
 	router    *routing.Router
@@ -59,6 +60,7 @@ func newDriver(ctx context.Context, addresses []string, session Session) *driver
 	for range addresses {
 		d.quicWished = append(d.quicWished, make(chan struct{}, 1))
 		d.roused = append(d.roused, make(chan struct{}, 1))
+		d.hurried = append(d.hurried, make(chan struct{}, 1))
 	}
 	d.router = routing.New(len(addresses), d)
 	return d
@@ -104,9 +106,9 @@ func (d *driver) isFavouriteServing() bool {
 	return !d.router.Prospect(d.router.Favourite()).IsFailing
 }
 
-// untilWanted waits while a replica rests. It reports false if the client is closed first.
-func (d *driver) untilWanted(replica int) bool {
-	for d.ctx.Err() == nil {
+// untilWanted waits while a replica rests. It reports false if the context ends first.
+func (d *driver) untilWanted(ctx context.Context, replica int) bool {
+	for ctx.Err() == nil {
 		d.mu.Lock()
 		isResting := d.router.IsResting(replica)
 		d.mu.Unlock()
@@ -115,7 +117,7 @@ func (d *driver) untilWanted(replica int) bool {
 		}
 		select {
 		case <-d.roused[replica]:
-		case <-d.ctx.Done():
+		case <-ctx.Done():
 		}
 	}
 	return false

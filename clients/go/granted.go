@@ -61,14 +61,19 @@ func (c *Client) KeepAliveOnce(ctx context.Context, ids ...LeaseID) ([]time.Dura
 // It returns [ErrLeaseGone] once the lease has ended, or else the context's error, [ErrClosed] or [ErrDenied].
 // While the cluster is out of reach the lease may end without its saying so. A [Lock] does warn in time.
 func (c *Client) KeepAlive(ctx context.Context, id LeaseID) error {
+	var endsAt time.Time
 	for failures := 0; ; failures++ {
 		sentAt := time.Now()
+		renewing, stop := context.WithCancel(ctx)
+		go c.hurry(renewing, endsAt)
 		ttls, err := c.KeepAliveOnce(ctx, id)
+		stop()
 		rest := limits.Backoff(failures)
 		switch {
 		case err == nil && ttls[0] == 0:
 			return errorf(ErrLeaseGone, "lease %d has ended, or is not this service's", id)
 		case err == nil:
+			endsAt = sentAt.Add(ttls[0])
 			failures, rest = 0, ttls[0]/limits.LockRenewalsPerTTL-time.Since(sentAt)
 		case errors.Is(err, ErrConditionFailed): // A renewal that is held back after a move still counts.
 		case !isTransient(err):

@@ -52,6 +52,15 @@ type connection struct {
 	queue []*pb.PipelineRequest // Bounded by the router, which hangs up on a replica that confirms nothing.
 }
 
+// opened is a connection whose pipeline has given its first pulse.
+type opened struct {
+	*connection
+	ctx       context.Context // Ends with the connection.
+	pipeline  grpc.ClientStream
+	pulse     *pb.Pulse
+	roundTrip time.Duration
+}
+
 // Of equally near replicas, the first to answer becomes the favourite. In a fixed order, all idle clients would keep
 // the same one.
 func diallingOrder(count int) []int {
@@ -63,7 +72,29 @@ func diallingOrder(count int) []int {
 }
 
 func (l *link) run(ctx context.Context) {
-	for failures := 0; l.driver.untilWanted(l.replica); {
+	var attempts sync.WaitGroup
+	defer attempts.Wait()
+	for fresh := (*opened)(nil); ctx.Err() == nil; {
+		turn, end := context.WithCancelCause(ctx)
+		next := make(chan *opened, 1)
+		go func() {
+			next <- l.overtake(ctx, &attempts)
+			end(errSilent)
+		}()
+		l.keepConnected(turn, fresh)
+		fresh = <-next
+	}
+}
+
+// keepConnected begins with the fresh connection, if there is one.
+func (l *link) keepConnected(ctx context.Context, fresh *opened) {
+	if fresh != nil {
+		stop := context.AfterFunc(ctx, func() { fresh.hangUp(errSilent) })
+		fresh.hangUp(l.carry(fresh))
+		stop()
+		l.driver.handleDisconnected(l.replica, context.Cause(fresh.ctx))
+	}
+	for failures := 0; l.driver.untilWanted(ctx, l.replica); {
 		began := time.Now()
 		err := l.connect(ctx, l.listen)
 		l.driver.handleDisconnected(l.replica, err)
@@ -108,25 +139,24 @@ func (l *link) serve(ctx context.Context, socket net.Conn, use func(context.Cont
 	return cmp.Or(context.Cause(ctx), err)
 }
 
-// open returns a pipeline, its first pulse, and the round trip.
-func (l *link) open(ctx context.Context, c *connection) (grpc.ClientStream, *pb.Pulse, time.Duration, error) {
+func (l *link) open(ctx context.Context, c *connection) (*opened, error) {
 	if mark := l.driver.history.mark().message(); mark != nil {
 		encoded, _ := proto.Marshal(mark) // It has only numbers.
 		ctx = metadata.AppendToOutgoingContext(ctx, markHeader, string(encoded))
 	}
 	pipeline, err := c.channel.NewStream(ctx, &grpc.StreamDesc{ClientStreams: true, ServerStreams: true}, "/quorumline.v1.Log/Pipeline")
 	if err != nil {
-		return nil, nil, 0, err
+		return nil, err
 	}
 	began, first := time.Now(), &pb.PipelineResponse{}
 	if err := pipeline.RecvMsg(first); err != nil {
-		return nil, nil, 0, err
+		return nil, err
 	}
 	if first.Pulse == nil {
-		return nil, nil, 0, errors.New("it sent no pulse")
+		return nil, errors.New("it sent no pulse")
 	}
 	c.members = first.Members
-	return pipeline, first.Pulse, time.Since(began), nil
+	return &opened{c, ctx, pipeline, first.Pulse, time.Since(began)}, nil
 }
 
 // tryAfresh makes short attempts beside a long one, which may have begun in an outage that has ended since.
@@ -148,8 +178,11 @@ func (l *link) tryAfresh(ctx context.Context, slow *connection) {
 func (l *link) probe(ctx context.Context) (pulse *pb.Pulse) {
 	attempt, cancel := context.WithTimeout(ctx, limits.ConnectionPatience)
 	defer cancel()
-	err := l.connect(attempt, func(ctx context.Context, c *connection) (err error) {
-		_, pulse, _, err = l.open(ctx, c)
+	err := l.connect(attempt, func(ctx context.Context, c *connection) error {
+		o, err := l.open(ctx, c)
+		if err == nil {
+			pulse = o.pulse
+		}
 		return err
 	})
 	if err != nil || ctx.Err() != nil {
@@ -179,14 +212,20 @@ func (l *link) listen(ctx context.Context, c *connection) error {
 	if l.patience > limits.ConnectionPatience {
 		go l.tryAfresh(waiting, c)
 	}
-	pipeline, pulse, roundTrip, err := l.open(ctx, c)
+	o, err := l.open(ctx, c)
 	handshake.Stop()
 	stopWaiting()
 	if err != nil {
 		return err
 	}
 	l.patience = limits.ConnectionPatience
-	if err := l.driver.handleConnected(l.replica, c, roundTrip, pulse); err != nil {
+	return l.carry(o)
+}
+
+// carry lets the driver use a connection until that ends.
+func (l *link) carry(o *opened) error {
+	ctx, c, pipeline, pulse := o.ctx, o.connection, o.pipeline, o.pulse
+	if err := l.driver.handleConnected(l.replica, c, o.roundTrip, pulse); err != nil {
 		return err
 	}
 	go c.pump(ctx, pipeline)

@@ -144,6 +144,7 @@ func (l *Lock) renewBy(ctx context.Context, deadline moment) (moment, error) {
 		l.client.pauseUntil(ctx, deadline)
 		cancel()
 	}()
+	go l.client.hurry(ctx, deadline.when())
 	for failures := 0; ; failures++ {
 		sentAt := thisMoment()
 		if err := l.client.Renew(ctx, l.lease); !isTransient(err) {

@@ -50,14 +50,14 @@ func (l *link) listenQUIC(ctx context.Context, tcp *connection, cluster uint64) 
 	}
 	return l.serve(ctx, socket, func(ctx context.Context, c *connection) error {
 		// Its pipeline carries no calls. It shows that the replica has accepted us, and later that it has gone.
-		pipeline, pulse, _, err := l.open(ctx, c)
-		if err != nil || pulse.Cluster != cluster {
+		o, err := l.open(ctx, c)
+		if err != nil || o.pulse.Cluster != cluster {
 			return err
 		}
 		l.driver.handleQUIC(l.replica, tcp, c)
 		defer l.driver.handleQUIC(l.replica, tcp, nil)
 		for err == nil {
-			err = pipeline.RecvMsg(&pb.PipelineResponse{})
+			err = o.pipeline.RecvMsg(&pb.PipelineResponse{})
 		}
 		return err
 	})

@@ -37,12 +37,12 @@ impl Client {
     /// Renews a lease three times in each time to live, through any outage, and returns why it has stopped: most often
     /// [`Error::LeaseGone`]. While the cluster is out of reach the lease may end without its saying so. A lock does warn in time.
     pub async fn keep(&self, lease: LeaseId) -> Error {
-        let mut failures = 0;
+        let (mut failures, mut ends_at) = (0, None);
         loop {
             let sent_at = Instant::now();
-            match self.keep_alive(&[lease]).await.as_deref() {
+            match self.hurrying(ends_at.as_slice(), self.keep_alive(&[lease])).await.as_deref() {
                 Ok(&[Some(ttl)]) => {
-                    failures = 0;
+                    (failures, ends_at) = (0, sent_at.checked_add(ttl));
                     sleep_until(sent_at + ttl / LOCK_RENEWALS_PER_TTL).await;
                 }
                 Ok(_) => return Error::LeaseGone,

@@ -27,6 +27,7 @@ mod error;
 mod event;
 mod granted;
 mod history;
+mod hurry;
 mod id;
 mod lease;
 mod lock;

@@ -91,6 +91,12 @@ pub const BACKOFF_MAX: Duration = ms(500);
 pub const CONNECTION_PATIENCE: Duration = ms(4_000);
 /// Between fresh attempts to open a socket, while the first is still under way.
 pub const REDIAL: Duration = ms(1_000);
+/// A renewal that no replica answers asks for fresh connections whenever another part in `HURRY_STEPS` of its remaining
+/// time has passed. A link pauses between two such attempts, and the longer the more are open, so at most 45 are.
+pub const HURRY_STEPS: u32 = 4;
+pub const HURRY_GAP_MIN: Duration = ms(10);
+pub const HURRY_GAP_PER_ATTEMPT: Duration = ms(1);
+pub const HURRY_PATIENCE: Duration = ms(2_000);
 /// A node that has no room for a connection says when to try again. We wait at most this long.
 pub const CROWDED_PAUSE_MAX: Duration = Duration::from_secs(10);
 /// While no replica serves, each link looks for another behind its address. Its pauses double from `REDIAL` up to this.
@@ -130,6 +136,8 @@ pub const LOCK_RENEWALS_PER_TTL: u32 = 3;
 /// The share of a lease's time to live for which a lock's holder relies on it. The rest allows for clocks that
 /// run at different rates, and gives the holder time to stop. Unlike the delays above, a promise rests on it.
 pub const LOCK_TRUSTED_SHARE: f64 = 0.9;
+/// `quorumline lock` asks its command to stop this share of the time to live earlier.
+pub const LOCK_WARNING_SHARE: f64 = 0.1;
 /// How long a waiter keeps its place in a lock's queue without claiming it again, and so how long a dead one can hold the queue up.
 /// On a slow network it is `PLACE_TTL_COMMITS` times what the last claim took. It is never longer than the lock's time to live.
 pub const PLACE_TTL: Duration = ms(5_000);

@@ -23,7 +23,10 @@ use crate::error::is_transient;
 use crate::{
     Append, Client, Error, Lease, RequestId,
     lease::{acquisition, millis, operation},
-    limits::{BACKOFF_MAX, LOCK_RENEWALS_PER_TTL, LOCK_TRUSTED_SHARE, PLACE_TTL, PLACE_TTL_COMMITS, backoff},
+    limits::{
+        BACKOFF_MAX, LOCK_RENEWALS_PER_TTL, LOCK_TRUSTED_SHARE, LOCK_WARNING_SHARE, PLACE_TTL,
+        PLACE_TTL_COMMITS, backoff,
+    },
     moment::Moment,
     withdrawal::Withdrawal,
 };
@@ -304,7 +307,9 @@ impl Keeper {
         loop {
             let renewal = async {
                 (sent_at + self.ttl / LOCK_RENEWALS_PER_TTL).reached().await;
-                renew(&self.client, self.lease).await
+                let end = trusted_until(sent_at, self.ttl).ahead().ok_or(Error::LeaseInDoubt)?;
+                let deadlines = [end.checked_sub(self.ttl.mul_f64(LOCK_WARNING_SHARE)).unwrap_or(end), end];
+                self.client.hurrying(&deadlines, renew(&self.client, self.lease)).await
             };
             let renewed = trusted_until(sent_at, self.ttl).limit(renewal).await;
             sent_at = renewed.ok_or(Error::LeaseInDoubt)??;

@@ -89,6 +89,12 @@ const (
 	ConnectionPatience = 4 * time.Second
 	// Between fresh attempts to open a socket, while the first is still under way.
 	Redial = time.Second
+	// A renewal that no replica answers asks for fresh connections whenever another part in HurrySteps of its remaining
+	// time has passed. A link pauses between two such attempts, and the longer the more are open, so at most 45 are.
+	HurrySteps         = 4
+	HurryGapMin        = 10 * time.Millisecond
+	HurryGapPerAttempt = time.Millisecond
+	HurryPatience      = 2 * time.Second
 	// A node that has no room for a connection says when to try again. We wait at most this long.
 	CrowdedPauseMax = 10 * time.Second
 	// StrandedPauseMax bounds the pauses, which double from Redial, between tries for a replica that serves.

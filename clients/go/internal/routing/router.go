@@ -160,6 +160,11 @@ func (r *Router) Prospect(replica int) Prospect {
 	return p
 }
 
+// IsWorthDialling says whether a call that is running out of time should have this replica dialled afresh.
+func (r *Router) IsWorthDialling(replica int) bool {
+	return r.Prospect(r.Favourite()).IsFailing && r.replicas.health[replica].standing <= silent
+}
+
 func (r *Router) HandleConnected(now time.Duration, replica int, roundTrip time.Duration, pulse *pb.Pulse) {
 	r.replicas.health[replica] = connected(now, roundTrip)
 	r.replicas.health[replica].handlePulse(now, pulse, nil)

@@ -2,8 +2,8 @@
 
 import asyncio
 import random
-from collections.abc import AsyncIterator, Callable, Sequence
-from contextlib import suppress
+from collections.abc import AsyncIterator, Callable, Iterator, Sequence
+from contextlib import contextmanager, suppress
 from dataclasses import dataclass, field
 from math import inf
 from typing import Any
@@ -44,6 +44,8 @@ class Connection:
     is_serving: bool = False  # By its latest pulse.
     is_writing: bool = False
     pipeline: Any = None
+    # If it was opened in a hurry: its first response, and the round trip.
+    greeting: tuple[PipelineResponse, float] | None = None
     # Bounded by the router, which hangs up on a replica that does not confirm what it was sent.
     queue: asyncio.Queue[PipelineRequest] = field(default_factory=asyncio.Queue)
 
@@ -103,6 +105,7 @@ class Driver:
         self._quic_until = [-inf] * len(addresses)
         self._quic_keepers: dict[int, asyncio.Task[None]] = {}
         self._listeners: dict[int, asyncio.Task[str]] = {}
+        self._hurried = [asyncio.Event() for _ in addresses]
         links = {r: self._loop.create_task(self._link(r)) for r in _dialling_order(len(addresses))}
         self._links = [links[replica] for replica in sorted(links)]
         self._links.append(self._loop.create_task(self._security.watch()))
@@ -123,6 +126,28 @@ class Driver:
         keeper = self._quic_keepers.get(replica)
         if self.connections[replica] and not self.closed and (not keeper or keeper.done()):
             self._quic_keepers[replica] = self._loop.create_task(self._keep_quic(replica))
+
+    @contextmanager
+    def hurrying(self, deadline: float) -> Iterator[None]:
+        """Gets the block's renewal through as soon as a silence ends.
+
+        TCP doubles its pause before each resending, so a connection stays silent for up to as long again as
+        the network was. A fresh one does not. So the links are told to dial beside their silent connections,
+        the more often the less time is left.
+        """
+
+        async def hurry() -> None:
+            while (left := deadline - self.now()) > 0:
+                await asyncio.sleep(max(left / limits.HURRY_STEPS, limits.HURRY_GAP_MIN))
+                for replica, hurried in enumerate(self._hurried):
+                    if self.router.is_worth_dialling(replica):
+                        hurried.set()
+
+        task = self._loop.create_task(hurry())
+        try:
+            yield
+        finally:
+            task.cancel()
 
     def ask_position(self) -> asyncio.Future[int]:
         """Where the log stands at the next pulse. Appends wait for that, so they all come later."""
@@ -200,13 +225,58 @@ class Driver:
         return "no replica could be reached" + down
 
     async def _link(self, replica: int) -> None:
-        failures, patience = 0, limits.CONNECTION_PATIENCE
+        fresh = None
         while True:
+            async with asyncio.TaskGroup() as tasks:
+                keeper = tasks.create_task(self._keep_connected(replica, fresh))
+                answered: asyncio.Future[Connection] = self._loop.create_future()
+                dialler = tasks.create_task(self._overtake(replica, answered))
+                fresh = await answered
+                keeper.cancel()
+                dialler.cancel()
+            self._handle_disconnected(replica)
+
+    async def _overtake(self, replica: int, answered: asyncio.Future[Connection]) -> None:
+        """Dials whenever it is hurried."""
+        attempts: list[asyncio.Task[None]] = []
+        async with asyncio.TaskGroup() as tasks:
+            while await self._hurried[replica].wait():
+                self._hurried[replica].clear()
+                attempts = [attempt for attempt in attempts if not attempt.done()]
+                attempts.append(tasks.create_task(self._open_in_a_hurry(replica, answered)))
+                await asyncio.sleep(max(limits.HURRY_GAP_MIN, limits.HURRY_GAP_PER_ATTEMPT * len(attempts)))
+
+    async def _open_in_a_hurry(self, replica: int, answered: asyncio.Future[Connection]) -> None:
+        """Hands its connection over if that is answered while no other serves."""
+        connection, began = Connection(self._channel(self._addresses[replica])), self.router_time()
+        tls = self._security.tls
+        try:
+            with suppress(TimeoutError, grpc.aio.AioRpcError, _GarbledError):
+                async with asyncio.timeout(limits.HURRY_PATIENCE):
+                    connection.open(self.history)
+                    first = await anext(connection.responses(), PipelineResponse())
+                is_needed = not answered.done() and self.router.prospect(self.router.favourite).is_failing
+                if first.pulse.cluster and is_needed and tls is self._security.tls:
+                    connection.greeting = first, self.router_time() - began
+                    answered.set_result(connection)
+        finally:
+            if not connection.greeting:
+                await connection.channel.close()
+
+    def _handle_disconnected(self, replica: int) -> None:
+        if self.connections[replica]:
+            self.router.handle_disconnected(replica)
+            self._show(replica, None)
+
+    async def _keep_connected(self, replica: int, fresh: Connection | None) -> None:
+        failures, patience = 0, limits.CONNECTION_PATIENCE
+        while (keeper := asyncio.current_task()) and not keeper.cancelling():
             while replica in self.router.resting:
                 await asyncio.wait([self.changed])
             began, crowded_pause = self.now(), 0.0
-            async with self._channel(self._addresses[replica]) as channel:
-                listener = self._loop.create_task(self._listen(replica, Connection(channel), patience))
+            connection, fresh = fresh or Connection(self._channel(self._addresses[replica])), None
+            async with connection.channel:
+                listener = self._loop.create_task(self._listen(replica, connection, patience))
                 self._listeners[replica] = listener
                 leavers = (
                     self._leave_once_renewed(replica, self._security.tls),
@@ -223,16 +293,14 @@ class Driver:
                     # The network may merely be slow, and then no fixed limit would do.
                     self._troubles[replica], patience = "no answer to the handshake", patience * 2
                 except asyncio.CancelledError:
-                    if self._links[replica].cancelling():
+                    if keeper.cancelling():
                         raise
                     has_left = any(task.done() for task in leaving)
                     self._troubles[replica] = "it is being dialled again" if has_left else "it fell silent"
                 finally:
                     for task in leaving:
                         task.cancel()
-                if self.connections[replica]:
-                    self.router.handle_disconnected(replica)
-                    self._show(replica, None)
+                self._handle_disconnected(replica)
             failures = 0 if self.now() - began > limits.CONNECTION_PATIENCE else failures + 1
             await asyncio.sleep(max(limits.backoff(failures), crowded_pause) * random.uniform(0.5, 1.5))
 
@@ -243,16 +311,9 @@ class Driver:
 
     async def _listen(self, replica: int, connection: Connection, patience: float) -> str:
         """Returns why the connection ended, or raises gRPC's error."""
-        began, responses = self.router_time(), connection.responses()
-        connection.open(self.history)
         pump = self._loop.create_task(connection.pump(self._handle_written))
         try:
-            async with asyncio.timeout(patience) as limit:
-                fresh = self._loop.create_task(self._try_afresh(replica, patience, limit))
-                try:
-                    first = await anext(responses, PipelineResponse())
-                finally:
-                    fresh.cancel()
+            first, round_trip = connection.greeting or await self._greet(replica, connection, patience)
             if not (pulse := first.pulse).cluster:
                 return "it sent no pulse"
             if self.cluster not in (0, pulse.cluster):
@@ -260,10 +321,9 @@ class Driver:
             self.cluster, connection.is_serving = pulse.cluster, pulse.serving
             self._note(pulse)
             self._show(replica, connection)
-            now = self.router_time()
-            self.router.handle_connected(now, replica, now - began, pulse)
+            self.router.handle_connected(self.router_time(), replica, round_trip, pulse)
             self._note_members(first)
-            async for response in responses:
+            async for response in connection.responses():
                 if not self.history.admits(response.mark):
                     return OTHER_HISTORY
                 connection.is_serving = response.pulse.serving
@@ -275,6 +335,20 @@ class Driver:
             return "it sent an answer that does not parse"
         finally:
             pump.cancel()
+            connection.pipeline = None  # gRPC keeps the socket open for as long as its call is referred to.
+
+    async def _greet(
+        self, replica: int, connection: Connection, patience: float
+    ) -> tuple[PipelineResponse, float]:
+        """Opens the pipeline. Returns its first response, and the round trip."""
+        began = self.router_time()
+        connection.open(self.history)
+        async with asyncio.timeout(patience) as limit:
+            fresh = self._loop.create_task(self._try_afresh(replica, patience, limit))
+            try:
+                return await anext(connection.responses(), PipelineResponse()), self.router_time() - began
+            finally:
+                fresh.cancel()
 
     async def _try_afresh(self, replica: int, patience: float, limit: asyncio.Timeout) -> None:
         """Makes short attempts beside a long one, and ends that if one is answered.

@@ -50,17 +50,19 @@ class GrantedLeases(Transactions):
         without its saying so. A `Lock` does warn in time.
         """
         now, failures = self._calls.driver.now, 0
+        ends_at = now()
         while True:
             sent_at = now()
             try:
-                (ttl,) = await self.keep_alive_once(lease_id)
+                with self._calls.driver.hurrying(ends_at):
+                    (ttl,) = await self.keep_alive_once(lease_id)
             except (*TRANSIENT, errors.ConditionFailed):
                 # A renewal that is held back after a move still counts.
                 failures, until = failures + 1, now() + limits.backoff(failures)
             else:
                 if ttl is None:
                     raise errors.LeaseGone(f"lease {lease_id} has ended, or is not this service's")
-                failures, until = 0, sent_at + ttl / limits.LOCK_RENEWALS_PER_TTL
+                failures, until, ends_at = 0, sent_at + ttl / limits.LOCK_RENEWALS_PER_TTL, sent_at + ttl
             while (left := until - now()) > 0:
                 self._calls.check_open()
                 await asyncio.wait([self._calls.driver.changed], timeout=left)

@@ -59,6 +59,13 @@ TRIAL_MAX = 16.0
 # A connection over QUIC fails when nothing has arrived for this long, and is tried again after `REDIAL`.
 QUIC_SILENCE_MAX = 4.0
 REDIAL = 1.0
+# A renewal that no replica answers asks for fresh connections whenever another part in `HURRY_STEPS` of its
+# remaining time has passed. A link pauses between two such attempts, and the longer the more are open, so at
+# most 45 are.
+HURRY_STEPS = 4
+HURRY_GAP_MIN = 0.01
+HURRY_GAP_PER_ATTEMPT = 0.001
+HURRY_PATIENCE = 2.0
 # A node that has no room for a connection says when to try again. We wait at most this long.
 CROWDED_PAUSE_MAX = 10.0
 # Enough for one stream to fill a long, fast link.

@@ -187,7 +187,7 @@ async def renew_if_late(calls: Calls, lease: Lease, ttl: float, sent_at: Moment)
 
 async def renew_by(calls: Calls, lease: Lease, deadline: float) -> Moment:
     """Tries until a renewal has a definite outcome. Returns when the successful one was first sent."""
-    with suppress(TimeoutError):
+    with suppress(TimeoutError), calls.driver.hurrying(deadline):
         async with asyncio.timeout_at(deadline):
             for failures in count():
                 sent_at = Moment.now()

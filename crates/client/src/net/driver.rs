@@ -12,7 +12,7 @@ use std::{
 use parking_lot::Mutex;
 use quorumline_api::{MemberAddresses, PipelineRequest, PipelineResponse, Pulse, answer::Response};
 use rand::seq::SliceRandom;
-use tokio::sync::{mpsc, watch};
+use tokio::sync::{Notify, mpsc, watch};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep_until};
 use tonic::transport::Channel;
@@ -99,6 +99,7 @@ struct Driver {
     shunned_until: Vec<Duration>,
     /// Whether each link is to stay closed.
     resting: Vec<watch::Sender<bool>>,
+    hurried: Vec<Arc<Notify>>,
     generation: u64,
     replies: HashMap<CallId, Reply>,
     view: watch::Sender<View>,
@@ -119,12 +120,14 @@ pub fn spawn(endpoints: Vec<Endpoint>, session: Session, is_follower: bool) -> H
     let quic_until =
         Vec::from_iter(endpoints.iter().map(|_| watch::Sender::new((!is_follower).then(Instant::now))));
     let resting = Vec::from_iter(endpoints.iter().map(|_| watch::Sender::new(false)));
+    let hurried = Vec::from_iter(endpoints.iter().map(|_| Arc::new(Notify::new())));
     let driver = Driver {
         router: Router::new(endpoints.len()),
         connections: endpoints.iter().map(|_| None).collect(),
         shunned_until: vec![Duration::ZERO; endpoints.len()],
         generation: 0,
         resting: resting.clone(),
+        hurried: hurried.clone(),
         replies: HashMap::new(),
         view: watch::Sender::new(View { cluster, links, prospects, ..View::default() }),
         members: watch::Sender::default(),
@@ -148,6 +151,8 @@ pub fn spawn(endpoints: Vec<Endpoint>, session: Session, is_follower: bool) -> H
                 endpoint,
                 quic_until,
                 is_resting: resting[replica].subscribe(),
+                hurried: hurried[replica].clone(),
+                last_peer: Arc::default(),
                 history: history.clone(),
                 source: source.clone(),
                 driver: inputs.clone(),
@@ -232,6 +237,11 @@ impl Driver {
             Input::Doubt(source) => {
                 self.router.handle_doubt(now);
                 source.into_iter().for_each(|source| self.router.handle_doubt_of(now, source));
+            }
+            Input::Hurry => {
+                let replicas =
+                    (0..self.hurried.len()).filter(|replica| self.router.is_worth_dialling(*replica));
+                replicas.for_each(|replica| self.hurried[replica].notify_one());
             }
             Input::Checked(connection) => {
                 if self.view.borrow().for_calls(connection.replica) == Some(connection) {

@@ -19,6 +19,8 @@ pub enum Input {
     },
     /// A subscription wants the favourite probed, and its source if it has one.
     Doubt(Option<usize>),
+    /// A renewal is running out of time.
+    Hurry,
     /// The replica has another history than a follower's mirror. `left` is told how many are not shunned.
     Shun {
         replica: usize,

@@ -19,7 +19,8 @@ use quorumline_transport::QuicStream;
 use rand::seq::SliceRandom;
 use tokio::{
     net::TcpStream,
-    sync::{mpsc, watch},
+    sync::{Notify, mpsc, watch},
+    task::JoinSet,
     time::{Instant, sleep, sleep_until, timeout, timeout_at},
 };
 use tokio_stream::wrappers::UnboundedReceiverStream;
@@ -30,17 +31,28 @@ use super::history::History;
 use super::input::{Connection, Input};
 use super::trust::WhileTrusted;
 use crate::Source;
-use crate::limits::{CONNECTION_PATIENCE, CROWDED_PAUSE_MAX, REDIAL, STRANDED_PAUSE_MAX, backoff};
+use crate::limits::{
+    CONNECTION_PATIENCE, CROWDED_PAUSE_MAX, HURRY_GAP_MIN, HURRY_GAP_PER_ATTEMPT, HURRY_PATIENCE, REDIAL,
+    STRANDED_PAUSE_MAX, backoff,
+};
 
 /// A new connection, its responses, and a sender that closes when the connection is dropped.
 type Opened = (Connection, Streaming<PipelineResponse>, mpsc::Sender<()>);
 
+/// A connection that was opened in a hurry, its peer, and the endpoint as of then.
+type Fresh = Box<((Opened, SocketAddr), watch::Receiver<Endpoint>)>;
+
+#[derive(Clone)]
 pub struct Link {
     pub replica: usize,
     pub endpoint: watch::Receiver<Endpoint>,
     /// Until when a connection over QUIC is wanted. `None` is for ever.
     pub quic_until: watch::Receiver<Option<Instant>>,
     pub is_resting: watch::Receiver<bool>,
+    /// Told to dial beside whatever it is waiting for.
+    pub hurried: Arc<Notify>,
+    /// The address that was last reached, and where it led.
+    pub last_peer: Arc<Mutex<Option<(String, SocketAddr)>>>,
     pub history: History,
     /// The favourite among all links.
     pub source: Arc<Mutex<Option<Source>>>,
@@ -53,12 +65,57 @@ impl Link {
     }
 
     pub async fn run(self) {
+        let mut fresh = None;
+        loop {
+            fresh = tokio::select! {
+                never = self.keep_connected(fresh) => match never {},
+                fresh = self.overtake() => Some(fresh),
+            };
+            let reason = "it fell silent".into();
+            let _ = self.driver.send(Input::Disconnected { replica: self.replica, reason }).await;
+        }
+    }
+
+    /// Dials whenever it is [hurried](crate::hurry), until an attempt is answered while no other connection serves.
+    async fn overtake(&self) -> Fresh {
+        let (mut attempts, mut next_at) = (JoinSet::new(), Instant::now());
+        loop {
+            let hurried = async {
+                sleep_until(next_at).await;
+                self.hurried.notified().await;
+            };
+            tokio::select! {
+                () = hurried => {
+                    attempts.spawn(timeout(HURRY_PATIENCE, self.clone().open_in_a_hurry()));
+                    next_at = Instant::now() + HURRY_GAP_MIN.max(HURRY_GAP_PER_ATTEMPT * attempts.len() as u32);
+                }
+                Some(attempt) = attempts.join_next() => if let Ok(Ok(Some(fresh))) = attempt && !self.is_served() {
+                    return fresh;
+                },
+            }
+        }
+    }
+
+    /// It looks up no name, since the name server may be silent too, and each lookup would keep a thread.
+    async fn open_in_a_hurry(mut self) -> Option<Fresh> {
+        let endpoint = self.endpoint.borrow_and_update().clone();
+        let last = self.last_peer.lock().clone().filter(|(address, _)| address == endpoint.address());
+        let peer = last.map(|(_, peer)| peer).or_else(|| endpoint.address().parse().ok())?;
+        let opened = self.open_tcp(endpoint, TcpStream::connect(peer).await.ok()?).await.ok()?;
+        Some(Box::new((opened, self.endpoint)))
+    }
+
+    fn is_served(&self) -> bool {
+        self.source.lock().is_some_and(|it| it.serving)
+    }
+
+    async fn keep_connected(&self, mut fresh: Option<Fresh>) -> Infallible {
         let (mut failures, mut patience) = (0, CONNECTION_PATIENCE);
         loop {
             _ = self.is_resting.clone().wait_for(|is_resting| !is_resting).await;
             let (began, mut pause) = (Instant::now(), Duration::ZERO);
             // Box this future, so that a resting link reserves no memory for it.
-            if let Err(error) = Box::pin(self.connect_and_listen(&mut patience)).await {
+            if let Err(error) = Box::pin(self.connect_and_listen(fresh.take(), &mut patience)).await {
                 pause = error.downcast_ref().map_or(pause, crowded_pause);
                 let reason = root_cause(&*error);
                 tracing::debug!(address = self.address(), reason, "no connection");
@@ -70,9 +127,18 @@ impl Link {
     }
 
     /// Returns `Ok` if it was the driver that hung up.
-    async fn connect_and_listen(&self, patience: &mut Duration) -> Result<(), AnyError> {
-        let mut endpoints = self.endpoint.clone();
-        let mut opened = self.connect(&mut endpoints, patience).await?;
+    async fn connect_and_listen(
+        &self,
+        fresh: Option<Fresh>,
+        patience: &mut Duration,
+    ) -> Result<(), AnyError> {
+        let (mut opened, mut endpoints) = match fresh {
+            Some(fresh) => *fresh,
+            None => {
+                let mut endpoints = self.endpoint.clone();
+                (self.connect(&mut endpoints, patience).await?, endpoints)
+            }
+        };
         loop {
             let ((connection, responses, held), peer) = opened;
             let quic = self.keep_quic(peer, endpoints.borrow().clone(), connection.heartbeat.cluster);
@@ -95,7 +161,7 @@ impl Link {
     /// An address may be a load balancer's, or a name of several replicas. So while neither this connection nor any other
     /// serves, it tries new ones, until one leads to a replica that does.
     async fn find_serving(&self, cluster: u64, is_serving: &AtomicBool) -> (Opened, SocketAddr) {
-        let is_stranded = || !is_serving.load(Relaxed) && !self.source.lock().is_some_and(|it| it.serving);
+        let is_stranded = || !is_serving.load(Relaxed) && !self.is_served();
         let mut pause = REDIAL;
         loop {
             sleep(pause.mul_f64(rand::random_range(0.5..1.5))).await;
@@ -177,6 +243,7 @@ impl Link {
     ) -> Result<(Opened, SocketAddr), AnyError> {
         socket.set_nodelay(true)?;
         let peer = socket.peer_addr()?;
+        *self.last_peer.lock() = Some((endpoint.address().into(), peer));
         Ok((self.open(endpoint, socket).await?, peer))
     }
 

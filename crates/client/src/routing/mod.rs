@@ -102,6 +102,11 @@ impl Router {
         self.rest.is_resting[replica]
     }
 
+    /// Whether a call that is running out of time should have this replica dialled afresh.
+    pub fn is_worth_dialling(&self, replica: usize) -> bool {
+        self.prospect(self.favourite()).is_failing && self.replicas[replica].standing >= Standing::Silent
+    }
+
     /// `None` if no replica is connected.
     pub fn source(&self) -> Option<Source> {
         let (address, cost) = (self.favourite(), self.replicas.cost(self.favourite()));

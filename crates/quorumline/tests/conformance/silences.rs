@@ -60,7 +60,7 @@ pub async fn a_lock_outlasts_a_loss_of_all_packets_for_half_of_its_time_to_live(
         }
         sleep_until(end + ms(100)).await;
         let reply = holder.ask("valid_ms", json!({})).await;
-        assert!(reply["error"] != "LeaseInDoubt", "known issue: the lock is lost");
+        assert!(reply["error"] != "LeaseInDoubt", "the lock is lost");
         assert!(reply["ok"].is_u64(), "{reply}");
         survived += 1;
         if survived == 4 {

@@ -107,6 +107,11 @@ class Router:
     def prospect(self, replica: int) -> Prospect:
         return self._replicas.health[replica].prospect()
 
+    def is_worth_dialling(self, replica: int) -> bool:
+        """Whether a call that is running out of time should have this replica dialled afresh."""
+        is_unheard = self._replicas.health[replica].standing >= Standing.SILENT
+        return is_unheard and self.prospect(self.favourite).is_failing
+
     def _handle_use(self, now: float, *, is_lone_call: bool) -> None:
         self._active_until, self._lone_from = now + limits.PROBE_IDLE, now + limits.LONE_CALL_GAP
         self._was_lone_call = is_lone_call

@@ -24,7 +24,7 @@ use std::{
 use anyhow::Context;
 use clap::Args;
 use nix::sys::signal::Signal;
-use quorumline_client::{Client, Error, Lock};
+use quorumline_client::{Client, Error, Lock, limits::LOCK_WARNING_SHARE};
 use tokio::time::{Instant, timeout_at};
 
 use self::{
@@ -121,7 +121,8 @@ impl LockCommand {
         mut signals: Signals,
     ) -> anyhow::Result<ExitStatus> {
         let mut valid_until = lock.valid_until().map_err(LockLost)?;
-        let mut watchdog = Watchdog::spawn(&self.command, lock, deadline_of(lock)?, self.ttl / 10)?;
+        let grace = self.ttl.mul_f64(LOCK_WARNING_SHARE);
+        let mut watchdog = Watchdog::spawn(&self.command, lock, deadline_of(lock)?, grace)?;
         loop {
             tokio::select! {
                 status = watchdog.wait() => return Ok(status?),
