@@ -99,6 +99,10 @@ impl Append {
         Self { id: Some(id), is_retry: false, ..self }
     }
 
+    pub(crate) fn without_id(self) -> Self {
+        Self { id: None, is_retry: false, ..self }
+    }
+
     pub(crate) fn of(operation: append_request::Operation) -> Self {
         Self {
             request: AppendRequest { operation: Some(operation), ..AppendRequest::default() },

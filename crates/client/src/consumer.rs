@@ -1,15 +1,38 @@
 //! A subscriber whose position is kept in a key, so that another process can go on where it stopped.
+//!
+//! While the prefix is quiet, the position is moved on in the background, so that the log is not trimmed past it. Such a
+//! move passes no entry. So it fails no commit, whichever consumer has made it and however late it arrives.
 
+use quorumline_api::limits::HEARTBEAT_INTERVAL;
+use tokio::{task::JoinSet, time::Instant};
+
+use crate::error::is_transient;
+use crate::limits::CONSUMER_SAVES_PER_LOG;
 use crate::{Append, Client, Consistency, Entry, Error, Event, Range, Start, Subscription};
 
 /// Each entry is delivered at least once. Writes that are given to [`Self::commit`] happen exactly once.
 pub struct Consumer {
-    client: Client,
     subscription: Subscription,
+    saved: Saved,
+    /// The position after the last entry that was delivered.
+    next: u64,
+    /// The first entry that was delivered since the last commit.
+    uncommitted: Option<u64>,
+    /// At most one run of [`Saved::keep_up`].
+    keeping_up: JoinSet<Result<(Saved, u64), Error>>,
+    /// The position for which that last succeeded, and when it may run again.
+    checked: u64,
+    check_at: Instant,
+}
+
+/// What the key held when we last saw it.
+#[derive(Clone)]
+struct Saved {
+    client: Client,
+    prefix: String,
     key: String,
     /// Where the key's latest entry is, or 0. Another consumer's commit moves it, and so fails ours.
     key_position: u64,
-    /// The position after the last entry that was delivered.
     next: u64,
 }
 
@@ -19,17 +42,20 @@ impl Client {
         if key.starts_with(prefix) {
             return Err(Error::Invalid("a consumer's key cannot lie in the prefix that it consumes".into()));
         }
-        let saved = self.get(key, Consistency::Linearizable).await?.entry;
-        let next = match &saved {
-            None => self.start_of(Range::from(0), prefix).await?,
-            Some(Entry { value, .. }) => str::from_utf8(value)
-                .ok()
-                .and_then(|text| text.trim().parse().ok().filter(|position| *position > 0))
+        let (key_position, next) = match self.get(key, Consistency::Linearizable).await?.entry {
+            None => (0, self.start_of(Range::from(0), prefix).await?),
+            Some(entry) => positions_in(entry)
                 .ok_or_else(|| Error::Invalid(format!("the key {key:?} holds no position")))?,
         };
-        let (subscription, key_position) =
-            (self.subscribe(Start::Position(next), prefix), saved.map_or(0, |entry| entry.position));
-        Ok(Consumer { client: self.clone(), subscription, key: key.into(), key_position, next })
+        Ok(Consumer {
+            subscription: self.subscribe(Start::Position(next), prefix).with_progress(),
+            saved: Saved { client: self.clone(), prefix: prefix.into(), key: key.into(), key_position, next },
+            next,
+            uncommitted: None,
+            keeping_up: JoinSet::new(),
+            checked: 0,
+            check_at: Instant::now(),
+        })
     }
 }
 
@@ -41,17 +67,86 @@ impl Consumer {
                 && let Some(last) = entries.last()
             {
                 self.next = last.position + 1;
+                self.uncommitted.get_or_insert(entries[0].position);
                 return Ok(entries);
             }
+            self.keep_up();
         }
     }
 
     /// Saves that all entries so far are done, together with `writes`, which may be empty. If another consumer has
     /// committed under the same key, it fails with [`Error::ConditionFailed`]. After any error, open a new consumer.
     pub async fn commit(&mut self, writes: Append) -> Result<(), Error> {
-        let earlier = writes.request.writes.len() as u64;
-        let append = writes.put(&self.key, self.next.to_string()).if_at(&self.key, self.key_position);
-        self.key_position = self.client.append(append).await? + earlier;
+        self.note_kept_up();
+        self.saved.write(writes, self.next, self.quiet_until()).await?;
+        (self.uncommitted, self.check_at) = (None, Instant::now() + HEARTBEAT_INTERVAL);
         Ok(())
     }
+
+    /// The prefix has no entry from the saved position on, and before this one.
+    fn quiet_until(&self) -> u64 {
+        self.uncommitted.unwrap_or(self.subscription.position() + 1)
+    }
+
+    fn keep_up(&mut self) {
+        self.note_kept_up();
+        let (now, next) = (Instant::now(), self.quiet_until());
+        let has_news = self.saved.key_position != 0 && next > self.checked.max(self.saved.key_position + 1);
+        if has_news && now >= self.check_at && self.keeping_up.is_empty() {
+            self.check_at = now + HEARTBEAT_INTERVAL / 2;
+            self.keeping_up.spawn(self.saved.clone().keep_up(next));
+        }
+    }
+
+    fn note_kept_up(&mut self) {
+        if let Some(Ok(Ok((saved, checked)))) = self.keeping_up.try_join_next()
+            && saved.key_position >= self.saved.key_position
+        {
+            (self.saved, self.checked) = (saved, checked);
+        }
+    }
+}
+
+impl Saved {
+    /// Saves `next` if that is worth a write. Otherwise idle consumers would answer each other's writes for ever.
+    async fn keep_up(mut self, next: u64) -> Result<(Self, u64), Error> {
+        let oldest = Range::from(1).limit(1).prefix(&self.prefix);
+        let first = match self.client.read(oldest, Consistency::Stale).await {
+            Err(Error::Trimmed { first_position }) => first_position,
+            read => read.map(|_| 1)?,
+        };
+        if next.saturating_sub(self.next) > next.saturating_sub(first) / CONSUMER_SAVES_PER_LOG {
+            match self.write(Append::new(), next, next).await {
+                Err(error) if is_transient(&error) => return Err(error),
+                _ => {}
+            }
+        }
+        Ok((self, next))
+    }
+
+    /// It tries again if the key has only been moved on, and no further than `quiet_until`.
+    async fn write(&mut self, mut writes: Append, next: u64, quiet_until: u64) -> Result<(), Error> {
+        loop {
+            let next = next.max(self.next);
+            let append = writes.clone().put(&self.key, next.to_string()).if_at(&self.key, self.key_position);
+            let failure = match self.client.append(append).await {
+                Err(failure @ Error::ConditionFailed { .. }) => failure,
+                position => {
+                    (self.key_position, self.next) = (position? + writes.request.writes.len() as u64, next);
+                    return Ok(());
+                }
+            };
+            let found =
+                self.client.get(&self.key, Consistency::Linearizable).await?.entry.and_then(positions_in);
+            (self.key_position, self.next) =
+                found.filter(|(_, next)| self.next < *next && *next <= quiet_until).ok_or(failure)?;
+            writes = writes.without_id();
+        }
+    }
+}
+
+/// The entry's own position, and the one that it holds.
+fn positions_in(entry: Entry) -> Option<(u64, u64)> {
+    let next = str::from_utf8(&entry.value).ok()?.trim().parse().ok()?;
+    (next > 0).then_some((entry.position, next))
 }

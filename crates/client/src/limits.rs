@@ -130,6 +130,8 @@ pub const FOLLOWER_TRIAL_MAX: Duration = ms(16_000);
 pub const FORWARD_PATIENCE: Duration = ms(20_000);
 /// How often a listing starts again because its position can no longer be listed.
 pub const LIST_RESTARTS_MAX: usize = 8;
+/// A consumer of a quiet prefix saves its position this often while the retained log is written once over.
+pub const CONSUMER_SAVES_PER_LOG: u64 = 8;
 
 /// A lock is renewed this many times in each time to live.
 pub const LOCK_RENEWALS_PER_TTL: u32 = 3;

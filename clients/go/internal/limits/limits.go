@@ -147,6 +147,9 @@ const (
 	// hold the queue up. On a slow network it is PlaceTTLCommits times what the last claim took.
 	PlaceTTL        = 5 * time.Second
 	PlaceTTLCommits = 4
+
+	// A consumer of a quiet prefix saves its position this often while the retained log is written once over.
+	ConsumerSavesPerLog = 8
 	// How often a lock reads the clock, so that it soon notices that the machine has been suspended.
 	LockCheckInterval = 50 * time.Millisecond
 )

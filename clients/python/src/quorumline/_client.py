@@ -2,7 +2,6 @@
 
 import asyncio
 import os
-import re
 from collections.abc import Iterable
 from contextlib import suppress
 from dataclasses import replace
@@ -13,7 +12,7 @@ from typing import Self
 from . import _limits as limits
 from . import errors
 from ._calls import Calls
-from ._consumer import Consumer
+from ._consumer import Consumer, position_in
 from ._credentials import Credentials
 from ._driver import Driver
 from ._lock import Lock, acquisition, force_release
@@ -263,9 +262,9 @@ class Client(Objects):
         if key.startswith(prefix):
             raise errors.Invalid("a consumer's key cannot lie in the prefix that it consumes")
         if saved := (await self.get(key)).entry:
-            if not re.fullmatch(rb"0*[1-9][0-9]{0,18}", saved.value.strip()):
+            if not (start := position_in(saved.value)):
                 raise errors.Invalid(f"the key {key!r} holds no position")
-            return Consumer(self._calls, prefix, int(saved.value), key, saved.position)
+            return Consumer(self._calls, prefix, start, key, saved.position)
         first = await self.read(prefix=prefix, limit=1)
         return Consumer(
             self._calls, prefix, first.entries[0].position if first.entries else first.next, key, 0

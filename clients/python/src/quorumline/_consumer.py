@@ -1,11 +1,33 @@
-"""A subscriber whose position is kept in a key, so that another process can go on where it stopped."""
+"""A subscriber whose position is kept in a key, so that another process can go on where it stopped.
 
-from typing import Self
+While the prefix is quiet, the position is moved on in the background, so that the log is not trimmed past it.
+Such a move passes no entry. So it fails no commit, whichever consumer has made it and however late it comes.
+"""
 
+import asyncio
+import re
+from typing import NamedTuple, Self
+
+from . import _limits as limits
+from . import errors
 from ._calls import Calls
+from ._lock import TRANSIENT
 from ._subscription import Subscription, Tail
 from ._values import Batch, Entry
-from .v1.read_pb2 import SubscribeRequest
+from .v1.log_pb2 import Call
+from .v1.read_pb2 import Consistency, GetRequest, ReadRequest, SubscribeRequest
+
+
+class _Saved(NamedTuple):
+    """What the key held when we last saw it."""
+
+    key_position: int  # Of its latest entry, or 0. Another consumer's commit moves it, and so fails ours.
+    next: int
+
+
+def position_in(value: bytes) -> int:
+    """The position that a value holds, or else 0."""
+    return int(value) if re.fullmatch(rb"0*[1-9][0-9]{0,18}", value.strip()) else 0
 
 
 class Consumer:
@@ -16,11 +38,15 @@ class Consumer:
     """
 
     def __init__(self, calls: Calls, prefix: str, start: int, key: str, key_position: int) -> None:
-        self._calls, self._key = calls, key
-        self._subscription = Subscription(calls, SubscribeRequest(prefix=prefix), start, snapshot=False)
+        self._calls, self._prefix, self._key = calls, prefix, key
+        wanted = SubscribeRequest(prefix=prefix)
+        self._subscription = Subscription(calls, wanted, start, snapshot=False, progress=True)
+        self._saved = _Saved(key_position, start)
         self._next = start  # The position after the last entry that was delivered.
-        # Where the key's latest entry is, or 0. Another consumer's commit moves it, and so fails ours.
-        self._key_position = key_position
+        self._uncommitted = 0  # The first entry that was delivered since the last commit, or 0.
+        self._keeping_up: asyncio.Task[None] | None = None
+        # The position for which that has last come to a decision, and when it may run again.
+        self._checked, self._check_at = 0, calls.driver.now()
 
     async def commit(self, batch: Batch | None = None) -> None:
         """Saves that all entries so far are done, together with the batch.
@@ -28,11 +54,11 @@ class Consumer:
         If another consumer has committed under the same key, it raises `ConditionFailed`. After any error,
         open a new consumer.
         """
-        whole = Batch()
-        whole._request.CopyFrom((batch or whole)._request)
-        earlier = len(whole._request.writes)
-        whole.put(self._key, b"%d" % self._next).if_at(self._key, self._key_position)
-        self._key_position = await self._calls.append(whole._request) + earlier
+        committed = self._next
+        await self._write(batch or Batch(), committed, self._saved, self._quiet_until())
+        # Another task may have taken more entries meanwhile.
+        self._uncommitted = 0 if self._next == committed else committed
+        self._check_at = self._calls.driver.now() + limits.HEARTBEAT_INTERVAL
 
     def close(self) -> None:
         self._subscription.close()
@@ -47,7 +73,58 @@ class Consumer:
         return self
 
     async def __anext__(self) -> list[Entry]:
-        event = await anext(self._subscription)
-        assert isinstance(event, Tail)
-        self._next = event.entries[-1].position + 1
-        return event.entries
+        while True:
+            event = await anext(self._subscription)
+            assert isinstance(event, Tail)
+            if event.entries:
+                self._next = event.entries[-1].position + 1
+                self._uncommitted = self._uncommitted or event.entries[0].position
+                return event.entries
+            saved, next, now = self._saved, self._quiet_until(), self._calls.driver.now()
+            has_news = saved.key_position and next > max(self._checked, saved.key_position + 1)
+            if has_news and now >= self._check_at and (not self._keeping_up or self._keeping_up.done()):
+                self._check_at = now + limits.HEARTBEAT_INTERVAL / 2
+                self._keeping_up = asyncio.create_task(self._keep_up(saved, next))
+
+    def _quiet_until(self) -> int:
+        """The prefix has no entry from the saved position on, and before this one."""
+        return self._uncommitted or self._subscription.position + 1
+
+    async def _keep_up(self, saved: _Saved, next: int) -> None:
+        """Saves `next` if that is worth a write. Or else idle consumers would answer each other for ever."""
+        stale = Consistency(stale=True, min_position=self._calls.seen.position)
+        oldest, first = ReadRequest(limit=1, prefix=self._prefix, consistency=stale), 1
+        setattr(oldest, "from", first)
+        try:
+            await self._calls.ask(Call(read=oldest))
+        except errors.Trimmed as error:
+            first = error.first_position
+        except errors.Error:
+            return
+        try:
+            if next - saved.next > max(next - first, 0) // limits.CONSUMER_SAVES_PER_LOG:
+                await self._write(Batch(), next, saved, next)
+        except errors.Error as error:
+            if isinstance(error, TRANSIENT):
+                return
+        self._checked = next
+
+    async def _write(self, batch: Batch, next: int, saved: _Saved, quiet_until: int) -> None:
+        """It tries again if the key has only been moved on, and no further than `quiet_until`."""
+        while True:
+            whole, next = Batch(), max(next, saved.next)
+            whole._request.CopyFrom(batch._request)
+            earlier = len(whole._request.writes)
+            whole.put(self._key, b"%d" % next).if_at(self._key, saved.key_position)
+            try:
+                written = _Saved(await self._calls.append(whole._request) + earlier, next)
+                self._saved = max(self._saved, written)
+                return
+            except errors.ConditionFailed:
+                latest = GetRequest(
+                    key=self._key, consistency=Consistency(min_position=self._calls.seen.position)
+                )
+                entry = (await self._calls.ask(Call(get=latest))).get.entry
+                if not saved.next < position_in(entry.value) <= quiet_until:
+                    raise
+                saved = _Saved(entry.position, position_in(entry.value))

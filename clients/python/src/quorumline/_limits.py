@@ -91,6 +91,8 @@ LOCK_TRUSTED_SHARE = 0.9
 # can hold the queue up. On a slow network it is `PLACE_TTL_COMMITS` times what the last claim took.
 PLACE_TTL = 5.0
 PLACE_TTL_COMMITS = 4
+# A consumer of a quiet prefix saves its position this often while the retained log is written once over.
+CONSUMER_SAVES_PER_LOG = 8
 # How often a lock reads the clock, so that it soon notices that the machine has been suspended.
 LOCK_CHECK_INTERVAL = 0.05
 # Until it ends, the block of a lost lock is cancelled this often in a time to live, or once a second.

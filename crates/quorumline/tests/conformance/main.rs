@@ -112,7 +112,7 @@ mod client {
         past::a_purged_value_reads_as_purged,
         past::a_stream_is_consumed_exactly_once,
         past::a_watch_ends_at_a_request_whose_previous_values_are_too_large,
-        #[should_panic(expected = "known issue: it has missed nothing")]
+        past::a_position_that_was_moved_on_fails_no_commit_and_repeats_none,
         past::a_consumer_of_a_quiet_prefix_can_restart_after_the_log_is_trimmed,
         renewals::a_running_client_follows_its_files_to_a_new_authority,
         renewals::a_running_client_and_its_replica_change_authority_at_once,

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use quorumline_client::{Append, Consistency, Error, Range};
+use quorumline_client::{Append, Client, Consistency, Error, Range};
 use serde_json::json;
 use tokio::time::timeout;
 
@@ -128,8 +128,11 @@ pub async fn a_consumer_of_a_quiet_prefix_can_restart_after_the_log_is_trimmed(l
             matches!(read, Err(Error::Trimmed { .. })).then_some(())
         })
         .await;
-        // Time for a few heartbeats.
-        tokio::time::sleep(Duration::from_secs(3)).await;
+        eventually("the saved position is in the log", async || {
+            let saved = saved_position(&other).await;
+            other.read(Range::from(saved).limit(1), Consistency::Stale).await.ok()
+        })
+        .await;
     };
     tokio::select! {
         reply = worker.ask("consume", json!({})) => panic!("the prefix is not quiet: {reply}"),
@@ -140,8 +143,38 @@ pub async fn a_consumer_of_a_quiet_prefix_can_restart_after_the_log_is_trimmed(l
     worker.put("jobs/b", "2").await;
     worker.ok("consumer", consumer).await;
     let reply = worker.ask("consume", json!({})).await;
-    assert!(reply["error"] != "Trimmed", "known issue: it has missed nothing");
+    assert!(reply["error"] != "Trimmed", "it has missed nothing");
     assert_eq!(pairs(&reply["ok"]), json!([["jobs/b", "2"]]));
+}
+
+async fn saved_position(client: &Client) -> u64 {
+    let saved = client.get("done/at", Consistency::Linearizable).await.unwrap().entry.unwrap();
+    str::from_utf8(&saved.value).unwrap().parse().unwrap()
+}
+
+/// Three consumers share a key. One only waits, and moves the position on behind the backs of the others.
+pub async fn a_position_that_was_moved_on_fails_no_commit_and_repeats_none(language: Language) {
+    let cluster = Cluster::start(1).await;
+    let other = cluster.client();
+    other.append(Append::new().put("done/at", "1")).await.unwrap();
+    let open = async || {
+        let mut consumer = language.client(&cluster).await;
+        consumer.ok("consumer", json!({ "prefix": "jobs/", "key": "done/at" })).await;
+        consumer
+    };
+    let (mut idle, mut first, mut second) = (open().await, open().await, open().await);
+    other.append(Append::new().put("filler", "")).await.unwrap();
+    tokio::select! {
+        reply = idle.ask("consume", json!({})) => panic!("the prefix is not quiet: {reply}"),
+        () = eventually("it has moved on", async || (saved_position(&other).await > 1).then_some(())) => drop(idle),
+    }
+    first.put("jobs/a", "1").await;
+    for consumer in [&mut first, &mut second] {
+        assert_eq!(pairs(&consumer.ok("consume", json!({})).await), json!([["jobs/a", "1"]]));
+    }
+    let done = json!({ "key": "done/a", "value": "" });
+    first.ok("commit", done.clone()).await;
+    assert_eq!(second.ask("commit", done).await["error"], "ConditionFailed");
 }
 
 pub async fn a_watch_ends_at_a_request_whose_previous_values_are_too_large(language: Language) {
