@@ -25,6 +25,8 @@ use crate::timeline::Side;
 const HELLO_INTERVAL: Duration = Duration::from_millis(100);
 /// When the evidence for our log is weak, the other voters get this long after our start to object.
 const OBJECTION_WAIT: Duration = Duration::from_secs(2);
+/// A vouched disk keeps its ID for this long after it has met a majority that works without it, so that all hear of its `vouch`.
+const VOUCH_SHOWN_FOR: Duration = Duration::from_secs(2);
 
 /// Our handshake with the latest process of one peer.
 #[derive(Debug, Default)]
@@ -110,6 +112,7 @@ pub(crate) struct Handshakes {
     process: u64,
     hellos: u64,
     started_at: Duration,
+    reviewed_at: Duration,
     is_verified: bool,
     side: Side,
     is_in_doubt: bool,
@@ -127,6 +130,7 @@ impl Handshakes {
             process,
             hellos: 0,
             started_at: now,
+            reviewed_at: now,
             is_verified: false,
             side: Side::Any,
             is_in_doubt: false,
@@ -202,6 +206,9 @@ impl Handshakes {
     fn dismissals(&self) -> impl Iterator<Item = &Handshake> {
         let peers = self.peers.values().filter(|peer| peer.theirs().is_spare && !peer.has_diverged());
         let peers = peers.filter(|peer| self.is_in_doubt || !peer.fits(self.side));
+        let is_vouched = matches!(self.side, Side::Moving { .. }) && !self.is_in_doubt;
+        let peers =
+            peers.filter(move |peer| !is_vouched || self.reviewed_at >= peer.met_at + VOUCH_SHOWN_FOR);
         let count = peers.clone().count();
         peers.filter(move |peer| peer.is_credible_among(count))
     }
@@ -341,7 +348,7 @@ impl Handshakes {
         is_in_doubt: bool,
         members: &Members,
     ) {
-        (self.side, self.is_in_doubt) = (side, is_in_doubt);
+        (self.reviewed_at, self.side, self.is_in_doubt) = (now, side, is_in_doubt);
         let is_outsider = |hello: &Hello| hello.is_in_doubt || !hello.side.fits(side);
         let outsiders = self.peers.values().filter(|peer| peer.hello.as_ref().is_some_and(is_outsider));
         self.met_outsider_after = outsiders.map(|peer| peer.met_after).max();

@@ -31,7 +31,7 @@
 //! | `probes` | when a linearizable read may be answered |
 //! | `message`, `peers` | what replicas say to each other, and what each peer said last |
 //! | `recorder` | our registers, which nobody sees before they are synced |
-//! | `standing`, `identity` | whether our disk may vote, and in which quorums |
+//! | `standing`, `identity`, `vouches` | whether our disk may vote, and in which quorums |
 //! | `tally` | which registers a slot's proposer may count |
 //! | `history`, `store`, `retirement` | applied slots, how far the store has taken them, and when they may go |
 //! | `spill` | the slots that a replica keeps only in its WAL during a catch-up |
@@ -82,6 +82,7 @@ mod tally;
 mod testing;
 mod timeline;
 mod vote_counts;
+mod vouches;
 mod wal;
 
 pub use agreement::{

@@ -5,6 +5,9 @@ use serde::{Deserialize, Serialize};
 use crate::checkpoint::Checkpoint;
 use crate::codec::counter;
 
+/// Stands for the time of a `vouch` on a disk that has joined the move of a majority.
+const VOUCHED_BY_PEERS: u64 = 0;
+
 /// What the anchor says of the disk that a replica starts from.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum DiskState {
@@ -61,7 +64,17 @@ impl Standing {
 
     pub fn after_vouch(self, at_micros: u64) -> Self {
         let moves = self.moves + u64::from(self.vouched_at_micros.is_none());
-        Self { vouched_at_micros: Some(at_micros), ..Self::fresh(moves) }
+        Self { vouched_at_micros: Some(at_micros.max(VOUCHED_BY_PEERS + 1)), ..Self::fresh(moves) }
+    }
+
+    /// Nobody has vouched for this disk, so it is no more proven than it was.
+    pub fn after_joining_move(self) -> Self {
+        Self { moves: self.moves + 1, vouched_at_micros: Some(VOUCHED_BY_PEERS), ..self }
+    }
+
+    /// Whether it has joined a move, and lacks the time that a request for that must carry.
+    pub fn leaves_move_to_peers(self) -> bool {
+        self.vouched_at_micros == Some(VOUCHED_BY_PEERS)
     }
 
     /// Follows the moves that the log has `applied`.

@@ -205,8 +205,8 @@ impl Wal {
         self.urgent |= !self.unwritten.is_empty();
     }
 
-    pub fn add_standing(&mut self, standing: Standing) {
-        self.add_urgent(&Record::Standing(standing));
+    pub fn add_standing(&mut self, standing: Standing) -> Place {
+        self.add_urgent(&Record::Standing(standing))
     }
 
     /// Lets the records numbered below `number` be deleted, once everything added so far is synced.

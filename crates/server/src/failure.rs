@@ -23,6 +23,9 @@ pub enum Failure {
          from a copy of the cluster"
     )]
     Unprovable,
+    /// The replica starts again, as if it had been vouched for.
+    #[error("a majority of the voters have been moved and vouched for, and they need this replica's vote")]
+    JoinedMove,
     /// The replica recovers from its files again, once there is space for that.
     #[error("the disk is full")]
     DiskFull(#[source] io::Error),

@@ -33,7 +33,7 @@ pub struct Status {
     pub proof: Proof,
     /// An operator has vouched for it, and the log has yet to begin the new history.
     pub is_moving: bool,
-    /// It hears no majority, and will not complete one with peers that an operator has vouched for while it was away.
+    /// It hears no majority with votes, and will not complete one with peers that an operator has vouched for while it was away.
     pub missed_a_move: bool,
     /// How often an operator has vouched for a move, as far as it has heard.
     pub moves_vouched: u64,
@@ -81,6 +81,8 @@ pub struct PeerStatus {
     pub tunnelled: bool,
     /// The peer said that it is not catching up.
     pub current: bool,
+    /// The peer said that its votes count.
+    pub voting: bool,
     /// The last slot that it said it had applied.
     pub applied_slot: u64,
     /// Its own round trips to the peers that it hears.
@@ -103,6 +105,7 @@ impl PeerStatus {
             late: peer.is_suspected(),
             tunnelled: peer.is_tunnelled(),
             current: peer.is_current(),
+            voting: peer.is_voting(),
             applied_slot: peer.applied(),
             sync: Duration::from_micros(peer.measurements.sync_us.into()),
             round_trips: round_trips.map(|link| (link.to, link.round_trip)).collect(),

@@ -473,6 +473,7 @@ impl Strategy {
             agreement.applied().was_removed(me) || (self.is_told_removed && !self.situation.connected);
         let hiccup = if self.situation.has_idle_links { HICCUP } else { HICCUP_WHEN_BUSY };
         let connected = self.connected_at.is_some_and(|at| now <= at + hiccup);
+        let lacks_quorum = self.had_quorum_at.is_none_or(|at| now > at + hiccup);
         let members = self.peers.all().filter(|(_, peer)| peer.is_member);
         Status {
             voting: agreement.is_voter(),
@@ -486,7 +487,8 @@ impl Strategy {
             doubt: agreement.doubt(),
             proof: agreement.proof(),
             is_moving: agreement.is_moving(),
-            missed_a_move: !connected && agreement.has_missed_a_move(),
+            missed_a_move: (!connected || (agreement.is_voter() && lacks_quorum))
+                && agreement.has_missed_a_move(),
             moves_vouched: agreement.moves_vouched(),
             speaks_to: agreement.peers().filter(|id| agreement.speaks_to(*id)).collect(),
             confirmed: agreement.peers().filter(|id| agreement.is_confirmed(*id)).collect(),

@@ -82,6 +82,7 @@ impl Agreement {
         };
         let judgement = knowledge.judge(hello);
         self.handshakes.handle_hello(self.now, from, hello.clone(), judgement);
+        self.note_vouch(from, hello);
         // A rebooted disk has no other guard, and its only witness may never be confirmed.
         let is_credible = self.is_confirmed(from) || self.proof() != Proof::Given;
         match is_accused && !is_slandered {

@@ -18,6 +18,7 @@
 //! | `salvage` | what the WAL holds beyond the decided slots, for the last backup of a lost cluster |
 //! | `membership` | changes of members |
 //! | `own_disk` | our own incarnation and disk: new IDs, the proof after a reboot, and moves |
+//! | `vouches` | joining a move for which a majority was vouched for, one after another |
 //! | `moves`, `view` | all that a strategy can do, and all that it can see |
 //! | `overdue` | the fallback for work that the strategy has left undone |
 
@@ -45,6 +46,7 @@ mod tip;
 mod trimming;
 mod trust;
 mod view;
+mod vouches;
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -89,6 +91,7 @@ use crate::spill::SpilledSlots;
 use crate::store::StoreProgress;
 use crate::tally::Tally;
 use crate::vote_counts::VoteCounts;
+use crate::vouches::Vouches;
 use crate::wal::{Base, Place, Record, Wal, Write};
 
 /// Too much of our lane is unapplied, or the log has yet to begin a new history. The command was not taken; offer it again later.
@@ -171,6 +174,7 @@ pub struct Agreement {
     membership_check: MembershipCheck,
     peers: Peers,
     handshakes: Handshakes,
+    vouches: Vouches,
     announcer: Announcer,
     backstop: Backstop,
 }

@@ -89,10 +89,15 @@ impl Agreement {
     /// new history.
     pub fn wants_change(&self) -> bool {
         let is_unsettled = self.identity.standing.proven_from.is_none() || self.is_moving();
-        (self.lacks_vote() && !self.awaits_scarce_entries()) || (self.is_voter() && is_unsettled)
+        let is_wanted =
+            (self.lacks_vote() && !self.awaits_scarce_entries()) || (self.is_voter() && is_unsettled);
+        is_wanted && !self.identity.standing.leaves_move_to_peers()
     }
 
     pub(super) fn side(&self) -> Side {
+        if let Some((_, side)) = self.vouches.joined {
+            return side;
+        }
         let applied = self.history.applied();
         match self.identity.standing.after_applying(applied) {
             Standing { moves, vouched_at_micros: Some(_), .. } => Side::Moving { moves },

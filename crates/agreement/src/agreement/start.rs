@@ -121,15 +121,14 @@ impl Agreement {
             membership_check: MembershipCheck::new(me, seed, keyring),
             peers: Default::default(),
             handshakes: Handshakes::new(now, xxh3_64(&seed)),
+            vouches: Default::default(),
             announcer: Default::default(),
             backstop: Backstop::new(now),
         };
         agreement.lanes.drop_through(&agreement.retirement.retired().cut, |_| false);
         visit(first_record, &records, &mut read_from, |record, bytes, place| {
-            match place.number < void_before || agreement.stow_record(&record, bytes.len(), place) {
-                true => Ok(()),
-                false => agreement.replay(record, bytes, place),
-            }
+            let is_skipped = place.number < void_before || agreement.stow_record(&record, bytes.len(), place);
+            if is_skipped { Ok(()) } else { agreement.replay(record, bytes, place) }
         })?;
         agreement.begin_incarnation_after(incarnation);
         agreement.run_pipeline();

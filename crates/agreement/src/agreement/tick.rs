@@ -26,6 +26,7 @@ impl Agreement {
         self.deliver();
         self.run_pipeline();
         self.follow_moves();
+        self.join_move_of_majority();
         // Review before anything is sent, so that a removed member receives nothing from after its removal.
         self.review_peers();
         if self.identity.trust().quorum < quorum && self.identity.standing.proven_from.is_none() {

@@ -7,7 +7,7 @@ use std::time::Duration;
 use quorumline_client::{Append, Client, Config, Consistency};
 
 use crate::copies::{copy, get, put, until_in_doubt};
-use crate::harness::{Cluster, fresh_address, refuse, succeed};
+use crate::harness::{Cluster, eventually, fresh_address, refuse, succeed};
 
 const ALL: [usize; 3] = [0, 1, 2];
 
@@ -188,4 +188,53 @@ async fn a_cluster_that_is_moved_to_other_addresses_finds_them_in_its_configurat
         cluster.vouch(index);
     }
     assert_eq!(get(&cluster.started().await, 0).await, "before");
+}
+
+/// The second is stopped while the first has given up its vote, and has much to fetch before it gets another.
+#[tokio::test(flavor = "multi_thread")]
+async fn two_of_three_replicas_may_be_moved_at_times_that_overlap() {
+    let mut cluster = Cluster::start(3).await;
+    put(&cluster, 0, "before").await;
+    cluster.stop(0).await;
+    let client = cluster.client_of(1);
+    for key in 0..100 {
+        client.append(Append::new().put(key.to_string(), vec![0; 1_000_000])).await.unwrap();
+    }
+    let start_moved = |cluster: &mut Cluster, index| {
+        copy_to_another_host(cluster, index, "moved");
+        cluster.vouch(index);
+        cluster.spawn(index);
+    };
+    start_moved(&mut cluster, 0);
+    let has_given_up = async || cluster.status(0).await.filter(|status| !status.obstacle.contains("vouch"));
+    eventually("the first gives up its vouch", has_given_up).await;
+    cluster.kill(&[1]);
+    start_moved(&mut cluster, 1);
+    for index in ALL {
+        cluster.until_ready(index).await;
+    }
+    assert_eq!(get(&cluster, 2).await, "before");
+    put(&cluster, 2, "after").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_replica_that_one_moved_peer_needs_asks_for_a_vouch_although_it_hears_an_empty_one() {
+    let mut cluster = Cluster::start(3).await;
+    put(&cluster, 2, "before").await;
+    cluster.kill(&[0, 1]);
+    fs::remove_dir_all(cluster.data(0)).unwrap();
+    succeed(&mut cluster.command_for("rejoin", 0));
+    cluster.spawn(0);
+    let is_heard = async || cluster.status(0).await.filter(|status| status.position > 0);
+    eventually("the empty one has caught up", is_heard).await;
+    copy_to_another_host(&cluster, 1, "moved");
+    cluster.vouch(1);
+    cluster.spawn(1);
+    let asks = async || cluster.status(2).await.filter(|status| status.obstacle.contains("quorumline vouch"));
+    eventually("the one that stayed names the step", asks).await;
+    cluster.stop(2).await;
+    cluster.vouch(2);
+    cluster.spawn(2);
+    cluster.until_ready(2).await;
+    assert_eq!(get(&cluster, 2).await, "before");
 }

@@ -206,6 +206,9 @@ fn check_history(replica: &Replica) -> Result<(), Failure> {
     if replica.consensus().agreement().is_unprovable() {
         return Err(Failure::Unprovable);
     }
+    if replica.consensus().agreement().has_joined_move() {
+        return Err(Failure::JoinedMove);
+    }
     let Some(fork) = replica.consensus().fork() else { return Ok(()) };
     let names: Vec<_> = fork.majority.iter().map(|id| replica.status().name_of(*id)).collect();
     let (slot, names) = (fork.slot, names.join(", "));

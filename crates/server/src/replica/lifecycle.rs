@@ -44,6 +44,7 @@ pub fn run(config_path: &Path) -> Result<()> {
                 Failure::StoreDamaged(_)
                 | Failure::StoreInTheWay { .. }
                 | Failure::Unprovable
+                | Failure::JoinedMove
                 | Failure::DiskFull(_),
             ) => last_failure = error.downcast().ok(),
             Some(Failure::Forked(forked)) => {

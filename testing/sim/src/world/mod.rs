@@ -279,6 +279,7 @@ impl World {
         match exit {
             Exit::Forked => return self.handle_forked(id),
             Exit::Unprovable => return self.handle_unprovable(id),
+            Exit::JoinedMove => self.env.note(id, "joins a move", format_args!("")),
             Exit::TooOld => self.handle_too_old(id),
             Exit::Disk(error) => self.env.note(id, "stops for its disk", format_args!("{error}")),
             Exit::StoreInTheWay => {

@@ -124,20 +124,92 @@ fn a_majority_that_is_vouched_for_meets_however_many_moves_each_has_missed() {
     }
 }
 
-/// Had member 1 been copied for staging, and its original been alive, these would hold the same bytes and hear the same.
+/// Moves this machine beside a majority that works, and stops the clock when it has given up its ID.
+fn move_in_vain(machines: &mut [Machine], index: usize) {
+    machines[index] = vouched(&machines[index]);
+    for _ in 0..200 {
+        if machines[index].agreement.is_moving() {
+            work(machines, ms(50));
+        }
+    }
+    assert!(!machines[index].agreement.is_moving() && !machines[index].agreement.is_voter());
+}
+
+/// Starts those again that have joined a move, and gives their number.
+fn restart_joiners(machines: &mut [Machine]) -> usize {
+    work(machines, ms(5_000));
+    let joiners = machines.iter_mut().filter(|machine| machine.agreement.has_joined_move());
+    joiners.map(|machine| *machine = restarted(machine)).count()
+}
+
+#[test]
+fn those_that_stayed_join_a_majority_that_was_vouched_for_one_after_another() {
+    let mut machines = founders();
+    move_in_vain(&mut machines, 0);
+    (1..3).for_each(|index| machines[index] = vouched(&machines[index]));
+    assert_eq!(restart_joiners(&mut machines), 2);
+    work(&mut machines, ms(10_000));
+    machines[3].append("later");
+    work(&mut machines, ms(2_000));
+    for machine in &mut machines[1..] {
+        assert_eq!(machine.log(), ["shared", "later"]);
+        let slots = std::iter::from_fn(|| machine.agreement.poll_applied());
+        let moves = Vec::from_iter(slots.filter_map(|slot| slot.moved));
+        assert!(matches!(moves[..], [crate::Move { at_micros: 77, .. }]));
+    }
+}
+
+#[test]
+fn nobody_joins_a_move_on_the_word_of_a_copy_whose_source_has_run_on() {
+    let mut machines = founders();
+    let copy = vouched(&machines[2]);
+    machines[3].append("after the copy");
+    work(&mut machines, ms(1_000));
+    move_in_vain(&mut machines, 0);
+    (machines[1], machines[2]) = (vouched(&machines[1]), copy);
+    assert_eq!(restart_joiners(&mut machines), 0);
+}
+
+#[test]
+fn nor_on_the_word_of_a_copy_whose_source_has_come_back() {
+    let mut machines = founders();
+    let source = restarted(&machines[0]);
+    move_in_vain(&mut machines, 0);
+    let copy = std::mem::replace(&mut machines[0], source);
+    work(&mut machines, ms(1_000));
+    machines[0] = restarted(&copy);
+    (1..3).for_each(|index| machines[index] = vouched(&machines[index]));
+    assert_eq!(restart_joiners(&mut machines), 0);
+}
+
+/// Members 0 and 1 are moved, and 4 is down.
+fn minority_moved_one_after_another() -> Vec<Machine> {
+    let mut machines = founders();
+    machines.pop();
+    move_in_vain(&mut machines, 0);
+    machines[1] = vouched(&machines[1]);
+    assert_eq!(restart_joiners(&mut machines), 0);
+    machines
+}
+
+#[test]
+fn those_that_a_moved_minority_needs_know_of_the_move_and_commit_once_they_are_vouched_for() {
+    let mut machines = minority_moved_one_after_another();
+    for machine in &mut machines[2..] {
+        assert!(machine.agreement.has_missed_a_move());
+        *machine = vouched(machine);
+    }
+    work(&mut machines, ms(10_000));
+    machines[2].append("later");
+    work(&mut machines, ms(2_000));
+    assert_eq!(machines[2].log(), ["shared", "later"]);
+}
+
+/// Had 0 and 1 been copied for staging, and their originals been committing with 4, these would hold the same bytes and hear the same.
 #[test]
 #[should_panic(expected = "known issue: overlapping moves wait for an operator")]
 fn a_second_move_may_begin_before_the_first_replica_has_its_vote_back() {
-    let mut machines = founders();
-    machines.pop();
-    machines[0] = vouched(&machines[0]);
-    for _ in 0..200 {
-        if machines[0].agreement.is_moving() {
-            work(&mut machines, ms(50));
-        }
-    }
-    assert!(!machines[0].agreement.is_moving() && !machines[0].agreement.is_voter());
-    machines[1] = vouched(&machines[1]);
+    let mut machines = minority_moved_one_after_another();
     work(&mut machines, ms(20_000));
     machines[2].append("later");
     work(&mut machines, ms(20_000));

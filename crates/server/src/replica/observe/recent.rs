@@ -114,6 +114,7 @@ impl Recent {
             floor: consensus.floor.unwrap_or_default(),
             usual_floor: usual_floor.or(consensus.floor).unwrap_or_default(),
             has_majority: consensus.connected,
+            missed_votes: missed_votes(status),
             are_disks_full: status.space.are_disks_full,
             is_overloaded: samples.iter().any(|sample| sample.is_overloaded),
             capacities: capacities.clone().min().zip(capacities.max()),
@@ -131,6 +132,16 @@ impl Recent {
             top_writer: span.and_then(|(old, new)| top_writer(old, new)),
         }
     }
+}
+
+fn missed_votes(status: &ReplicaStatus) -> Vec<String> {
+    let consensus = &status.consensus;
+    let has_no_vote = |id| match id == status.me {
+        true => !consensus.voting,
+        false => consensus.peers.iter().any(|peer| peer.id == id && !peer.late && !peer.voting),
+    };
+    let voters = status.members.voters().filter(|(id, _)| !consensus.has_quorum && has_no_vote(*id));
+    voters.map(|(id, _)| status.name_of(id)).collect()
 }
 
 fn round_trips(status: &ReplicaStatus) -> impl Iterator<Item = ([MemberId; 2], Duration)> {

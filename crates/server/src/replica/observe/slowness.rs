@@ -20,6 +20,8 @@ pub struct Facts {
     pub floor: Duration,
     pub usual_floor: Duration,
     pub has_majority: bool,
+    /// The voters that have no vote at present, if the rest of those that are heard are no majority.
+    pub missed_votes: Vec<String>,
     pub are_disks_full: bool,
     pub is_overloaded: bool,
     /// The least and the most that one of this replica's links carries, in bytes a second.
@@ -53,6 +55,12 @@ impl Facts {
         if !self.has_majority {
             let silent = list("Silent voters", self.silent.iter().cloned());
             return ["No majority is heard, so appends wait.".into()].into_iter().chain(silent).collect();
+        }
+        if let Some(voteless) = list("Voters that have lost their votes", self.missed_votes.iter().cloned()) {
+            let first = "No majority with votes is heard, so appends wait. Start the silent voters, or take the step \
+                         that their status names.";
+            let silent = list("Silent voters", self.silent.iter().cloned());
+            return [first.into(), voteless].into_iter().chain(silent).collect();
         }
         let mut reasons = Vec::new();
         if self.are_disks_full {
@@ -203,6 +211,16 @@ mod tests {
         );
         assert!(reasons(500, |_| ()).starts_with("Appends take 500 ms, and no link or disk"));
         assert!(reasons(5000, |it| it.commit_stall = 5000 * MS).starts_with("Nothing has committed"));
+    }
+
+    #[test]
+    fn a_stall_for_lack_of_votes_is_not_blamed_on_disks() {
+        let reasons = reasons(5000, |it| {
+            (it.commit_stall, it.missed_votes, it.silent) = (5000 * MS, vec!["a".into()], vec!["b".into()])
+        });
+        assert!(
+            reasons.starts_with("No majority with votes") && reasons.ends_with("votes: a. Silent voters: b.")
+        );
     }
 
     #[test]
