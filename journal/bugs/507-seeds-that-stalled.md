@@ -1,4 +1,4 @@
-# Seeds that stalled, and were never traced (open)
+# 507: Seeds that stalled
 
 **Found by** our own sweeps of the simulator. None failed a check of safety. [The earlier entry](three-seeds-stall.md) has the first three.
 
@@ -12,7 +12,16 @@
 
 Any change of the code gives a seed another history, so those passes do not show a cure.
 
-**Cause.** Still not traced, and no fix was tried.
+**Causes.** We traced the stalls of plan 98008384, which by now draws one replica. There were three.
 
-**Test.** `three_small_full_disks_recover_in_every_history` is expected to fail, and accepts no other failure than these two stalls. Its first version pinned history 21, which passed once other fixes had landed.
-Of the same 180, only 66 then failed, "stuck before every key is deleted". So it now plays up to 1,000 histories until one stalls. We have not ruled out that these reach a documented limit which the simulated operator does not know.
+| history | cause | fix |
+|---|---|---|
+| 66, 227 | Batches of deletes that fitted the disk were refused, since they exceeded half of the lane's share. Single deletes were too slow for thousands of keys. | That of [605](605-a-delete-that-fits-waits.md). |
+| 23 | Large changes of rights were admitted while any space was left above their threshold, and ended nearly three units below it. Deletes of absent keys then pushed them out of the log but not off the disk, which took the rest. | A change of rights must fit above its threshold, with the others in its lane: `changes_of_rights_never_pass_their_threshold`. |
+| 300 | Another program's files and the retained log kept the disk low, as documented. The simulated operator did not remove the files, because the log was over two units longer than its retention. But its first segment was one request of 33 KB, and could not be trimmed. | The operator allows for the first segment. |
+
+The last two numbers are of histories after the first fix.
+
+**Test.** `three_small_full_disks_recover_in_every_history` was an expected failure, and plays the same 1,000 histories.
+
+**Still open.** The two chains and the two seeds that passed the bound on work do not repeat, and are not traced.

@@ -1,11 +1,42 @@
-# Replicas without room stall commits, stale reads or deletes (open)
+# 601: Replicas without room stall commits, stale reads or deletes
 
-**Found by** the simulator's scripts for small disks, and the independent check.
+**Partly fixed.** **Found by** the simulator's scripts for small disks, and the independent check.
 
-Each part has a test that is expected to fail, and an earlier entry with its cause and the attempts. No further fix was tried.
+## Two old stores waited for each other
 
-| how it shows | why it is open | test |
-|---|---|---|
-| Two replicas without room wait for each other, and nothing commits. | [The cure that we know could leave acknowledged entries on a minority.](longest-log-must-go-first.md) | `a_majority_goes_on_although_the_old_store_that_must_go_first_retains_most` |
-| A replica that deletes its store for room refuses stale reads. | [Its disk holds either state, but not both.](discard-stops-stale-reads.md) | `a_crowded_replica_that_the_majority_does_not_need_goes_on_answering_stale_reads` |
-| Deletes stall if the majority needs a small disk. | [An acknowledged delete must be on a majority of the disks.](f8-a-small-disk-that-is-needed.md) | `a_bare_majority_with_one_disk_that_is_too_small_for_the_keys_can_delete_them` |
+**Cause.** Stores at one slot were ranked by member ID. If the one that had to go first retained the most, [it could not](longest-log-must-go-first.md).
+
+**Fix.** From cluster version 3 they are ranked by retention (`space/ties.rs`). That had been rejected because a retention can change at a restart, so that two stores could
+go on each other's word. So a tied peer now counts only once it has relayed a report of our present incarnation, and a replica relays nothing after it has decided to go.
+Stores that tie have one cluster version, and so one rule.
+
+**Tests.** `a_majority_goes_on_although_the_old_store_that_must_go_first_retains_most` was an expected failure. `a_tied_store_counts_only_once_it_knows_the_retentions_that_rank_it` has the guard.
+No whole run restarts a replica with another retention at that moment.
+
+**Cost.** A tied peer that died before it heard our present incarnation no longer counts.
+
+**What is left.** If the store that retains most is also the older one, it has old entries that no other has, and the newer store has entries that no majority of the other stores is known to have.
+The promise forbids deleting either, and neither disk holds two states. `a_majority_goes_on_although_the_older_of_two_stores_retains_most` is expected to fail.
+Deleting only the older store's keys, and keeping its log, might often be enough. That was not built.
+
+## A replica that had deleted its store refused stale reads for as long as its disk was crowded
+
+**Cause.** [There were two waits.](discard-stops-stale-reads.md) Another program took the space that the store had freed, so no copy fitted. And a new store was not read until it had once been current.
+
+**Fix.** The old files are removed but stay open, count as free space, and are closed one by one as writes need them (`budget/held.rs`). The new store is read once it is past the
+slot at which the old one was read. Both are kept in memory only, so a crash falls back to the old behaviour. We rejected truncating the files, which would damage hard links to them, and renaming them, which release 0.2.0 would never clear up.
+
+**Tests.** `a_crowded_replica_that_the_majority_does_not_need_goes_on_answering_stale_reads` was an expected failure. `a_store_that_replaces_a_discarded_one_is_read_once_it_has_passed_that` has the second wait.
+
+**What is left.** Reads are refused during the copy itself. If the disk holds either state but not both, a replica that is to return must at some time hold only parts of each, which is the state of no position.
+`a_replica_whose_disk_holds_either_state_but_not_both_never_refuses_a_stale_read` is expected to fail. A program that takes every last byte can also make the file system refuse a write, and all the files are then closed.
+
+## Deletes stall if the majority needs a disk that is too small for the keys
+
+**Open.** [No protocol takes every delete.](f8-a-small-disk-that-is-needed.md) `a_bare_majority_with_one_disk_that_is_too_small_for_the_keys_can_delete_them` is expected to fail.
+More would fit if the small replica gave up its store and voted with its whole disk as WAL. It would then answer no stale read, which is promised too. That was not built.
+
+## A damaged store on a disk without a free byte
+
+We measured [that case](f8-waiting-beside-a-damaged-store.md) again. With its damaged store deleted, the replica could have 98,316 KiB. The values alone are 97,656 KiB, and a sound peer's store and WAL took 98,316.
+So a whole repair would leave no byte, and a replica without space for a vote rightly says that it is not ready. Nothing was changed.

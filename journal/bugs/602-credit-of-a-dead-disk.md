@@ -1,13 +1,19 @@
-# Appends that were admitted on a large disk's credit fit no majority (open)
+# 602: Appends that were admitted on a large disk's credit fit no majority
 
-**Found by** an independent tester (a model), reading [the documented limits](../../docs/disk-space.md#limits) against the promises.
+**Partly fixed.** **Found by** an independent tester (a model), reading [the documented limits](../../docs/disk-space.md#limits) against the promises.
 
-**How it shows.** One of two large disks dies. Its last report still gives credit, and the appends that are admitted on it do not fit the third, small disk. Nothing behind them commits, not even a delete, until the large disk returns.
+**How it showed.** One of two large disks died. Its last report still gave credit, and the appends that were admitted on it did not fit the third, small disk. Nothing behind them committed, not even a delete, until the large disk returned.
 
-**Cause.** Credit needs only some majority of the disks, so that a minority of low disks stops no append. A batch cannot be taken out of its lane again.
+**Cause.** Credit was counted in the units of the disks that gave it, and a batch cannot be taken out of its lane again.
 
-**Why it is open.** No fix was built. Admitting only what fits every majority would let one small disk stop all writes.
+**Fix.** The thresholds are still the majority's, so a small disk stops no append. But what is *under way* must fit the voter with the least space: half of its room for the lanes, and half for what has been spent since a report.
+Once the large disks have reported a slot, the small one need not hold it.
 
-**Test.** `appends_that_were_admitted_on_the_credit_of_a_dead_disk_stop_no_delete` is expected to fail. It also checks that the disk's return ends the stall.
+**Cost.** A low disk bounds the values under way to two units of its empty file system: 16 MB for 256 MB, and 320 MiB for 64 GiB. Reports are sent at that disk's pace. We did not measure the throughput beside such a disk.
 
-**Inodes and quotas.** The budget reserves neither, so deletes wait when they run out. That has no test: the simulated disks have neither, and we did not try it on real processes.
+**Test.** `appends_that_were_admitted_on_the_credit_of_a_dead_disk_stop_no_delete` was an expected failure.
+
+**What is left.** A replica that is not needed keeps those two units, but other programs can take them. To go by what they leave would let one crowded disk stop every append.
+And an append cannot be withdrawn, since the dead replica may have decided it. `appends_that_were_admitted_beside_a_crowded_disk_stop_no_delete` is expected to fail.
+
+**Inodes and quotas.** The budget reserves neither, so deletes wait when they run out.

@@ -1,4 +1,6 @@
-# A crowded replica deletes its store, and then answers no stale read (open)
+# A crowded replica deletes its store, and then answers no stale read
+
+[601](601-replicas-without-room.md) has since shortened both waits to the time of one copy. This is the entry from before.
 
 **How it showed.** In the independent check of `f468917`, world `full-disks` with seed 97469, another program filled three of seven disks under load. One of those replicas refused every stale read for 8.5 s,
 until the files were removed. [The promise](../../docs/disk-space.md#a-replica-with-less-space-than-the-majority), D38, is that it goes on serving them. No answer was wrong.

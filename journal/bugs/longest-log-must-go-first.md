@@ -1,4 +1,6 @@
-# Two old stores wait for each other if the one that must go first retains most (open)
+# Two old stores wait for each other if the one that must go first retains most
+
+[601](601-replicas-without-room.md) has since cured the tie. This is the entry from before.
 
 **How it showed.** In the scripts of [F3](f3-two-old-stores.md), with one file system made larger and all of them too small for `retained_bytes`. With three replicas, all up, it took only 4% more on the emptied one, and nothing committed.
 

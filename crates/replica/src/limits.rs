@@ -56,6 +56,10 @@ pub const SPACE_REPORT_LIFETIME: Duration = Duration::from_secs(4);
 pub const CREDIT_INTERVAL: Duration = Duration::from_millis(2);
 /// How many units of its disk's budget one report gives credit for.
 pub const CREDIT_UNITS_MAX: u64 = 4;
+/// A replica that the majority does without keeps this many units, beyond the threshold for deletes, in case it is needed.
+pub const STANDBY_UNITS: u64 = 2;
+/// For how long after its last attempt the lanes set space aside for a large delete.
+pub const CLAIM_LIFETIME: Duration = Duration::from_secs(4);
 /// However tenants have filled a disk, maintenance gives back at least this many units for deletes.
 pub const RECOVERED_UNITS_MIN: u64 = 3;
 /// A batch is refused rather than delayed if the space for it has not appeared in this long, since maintenance cannot

@@ -40,6 +40,8 @@ pub struct Repairs {
     /// The store began empty or old, and has not been current since. This is tracked apart because, with an intact WAL,
     /// no change of members will mark the recovery.
     is_unplaced: bool,
+    /// The slot of a readable store that we have discarded. Any later state is fit to be read, current or not.
+    discarded_slot: Option<u64>,
     applied_slot: u64,
     stored: Option<store::Status>,
     /// The disk ID under which the store has once held the whole retained log.
@@ -54,6 +56,7 @@ impl Repairs {
             since: 0,
             is_alone: false,
             is_unplaced: !checkpoint.is_known(),
+            discarded_slot: None,
             applied_slot: 0,
             stored: None,
             whole_under: None,
@@ -77,6 +80,11 @@ impl Repairs {
 
     pub fn handle_applied(&mut self, slot: u64) {
         self.applied_slot = slot;
+        self.is_unplaced &= self.discarded_slot.is_none_or(|discarded| slot <= discarded);
+    }
+
+    pub fn handle_discarded(&mut self, slot: u64) {
+        self.discarded_slot = Some(slot);
     }
 
     pub fn handle_restored(&mut self, checkpoint: &Checkpoint) {
@@ -187,6 +195,17 @@ mod tests {
         assert_eq!(repairs.review(OLD), Repair::State);
         repairs.handle_applied(9);
         assert_eq!(repairs.review(OLD), Repair::Log);
+    }
+
+    #[test]
+    fn a_store_that_replaces_a_discarded_one_is_read_once_it_has_passed_that() {
+        let mut repairs = Repairs::new(ME, &Checkpoint::unknown(members(OLD)));
+        repairs.handle_discarded(5);
+        let after_a_copy_at = |slot| {
+            repairs.handle_restored(&naming(OLD, slot));
+            repairs.review(OLD)
+        };
+        assert_eq!([4, 6].map(after_a_copy_at), [Repair::State, Repair::Log]);
     }
 
     #[test]

@@ -425,7 +425,13 @@ impl<T> Replica<T> {
             return None;
         }
         if let Some(sources) = self.consensus.behind() {
-            return self.transfers.poll_catch_up(now, sources, &self.consensus, &self.status, &self.space);
+            return self.transfers.poll_catch_up(
+                now,
+                sources,
+                &self.consensus,
+                &self.status,
+                &mut self.space,
+            );
         }
         self.transfers.poll_backfill(&self.status, &self.space).or_else(|| {
             let cost = self.space.pay_for_slot(now, self.consensus.agreement(), self.unapplied.cost())?;

@@ -94,7 +94,7 @@ impl Transfers {
         sources: Vec<MemberId>,
         consensus: &Consensus,
         status: &ReplicaStatus,
-        space: &Space,
+        space: &mut Space,
     ) -> Option<Job> {
         // Just after a start we cannot yet tell the near sources from the far and the dead.
         if self.running.is_some() || (now < SOURCES_WAIT_MAX && !status.hears_most_peers()) {
@@ -115,11 +115,11 @@ impl Transfers {
                 && !space.was_refused_since(self.refusals_ended)
                 && would_fit
                 && self.position > 0
-                && space.is_log_redundant(now, consensus.agreement())
+                && space.is_store_redundant(now, consensus.agreement())
                 && (space.could_discard_help(now, consensus.agreement())
                     || consensus.agreement().lacks_vote())
-                && consensus.agreement().is_store_redundant(self.position)
             {
+                space.handle_discarding();
                 self.running = Some(Running::Discard);
                 return Some(Job::DiscardStore);
             }

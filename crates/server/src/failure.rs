@@ -5,6 +5,15 @@ use std::io;
 use quorumline_replica::consensus::DiskId;
 use quorumline_storage::{disk, store};
 
+/// What the next Store inherits from one that is deleted for its space. No disk is lost by that.
+#[derive(Clone, Copy, Debug)]
+pub struct Discarded {
+    /// Its note that it was whole.
+    pub whole_under: Option<DiskId>,
+    /// Its slot, unless it was under repair.
+    pub read_at: Option<u64>,
+}
+
 /// Why a replica cannot go on as it is.
 #[derive(Debug, thiserror::Error)]
 pub enum Failure {
@@ -13,10 +22,7 @@ pub enum Failure {
     StoreDamaged(store::Error),
     /// The replica deletes the Store and starts again. A majority of the others have all that it holds.
     #[error("the disk cannot hold both this replica's old state and the peers' present one")]
-    StoreInTheWay {
-        /// No disk is lost by this, so the new Store inherits the old one's note that it was whole.
-        whole_under: Option<DiskId>,
-    },
+    StoreInTheWay(Discarded),
     /// The replica sets the WAL and the Store aside, and starts again from nothing.
     #[error(
         "the data is old, is a copy or has lost its WAL, and is too far behind for the peers to check that it is not \

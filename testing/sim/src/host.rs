@@ -6,7 +6,7 @@ use quorumline_replica::consensus::{
     Checkpoint, DiskId, MemberId, Members, SimulatedKeyring, Start, vouch_record,
 };
 use quorumline_replica::{Anchor, AnchorPlace};
-use quorumline_storage::disk::{Disk, SimDisk};
+use quorumline_storage::disk::{Disk, File, SimDisk};
 use quorumline_storage::store::{self, Store};
 use quorumline_storage::wal::{OpenError, Wal};
 use rand::RngExt;
@@ -21,6 +21,9 @@ use crate::strategies;
 use crate::volume::Volume;
 use crate::wal_contents::WalContents;
 use crate::witness;
+
+/// More than an empty store and a start write.
+const START_BYTES: u64 = 2048;
 
 /// How a process ends.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -49,6 +52,8 @@ pub struct Host {
     pub has_been_voting: bool,
     /// Where its log began when that was last checked.
     pub checked_first: u64,
+    /// The open files of the store that its last process has discarded, and the slot at which that was read.
+    discarded: (Vec<Arc<dyn File>>, Option<u64>),
     /// What its last process had.
     last_log: Log,
     /// The members that its configuration names.
@@ -72,6 +77,7 @@ impl Host {
             store_damage: None,
             has_been_voting: false,
             checked_first: 1,
+            discarded: Default::default(),
             last_log: Log::default(),
             contacts,
             starts: 0,
@@ -119,6 +125,9 @@ impl Host {
 
     /// Recovers both disks as the server does, replacing whatever is damaged, and starts a process.
     pub fn start(&mut self, env: &mut Env, reference: &Reference) -> Result<(), Exit> {
+        let (mut held, read_at) = std::mem::take(&mut self.discarded);
+        // The server tries again with one file fewer for as long as a start finds the disk full.
+        while self.volume().is_some_and(|volume| volume.free_bytes() < START_BYTES) && held.pop().is_some() {}
         let segment_bytes = env.plan.wal_segment_bytes;
         let open_wal = || self.without_budget(|| Wal::open(self.mount(&self.disks.wal), segment_bytes));
         let (mut wal, recovered) = match open_wal() {
@@ -144,6 +153,7 @@ impl Host {
             // It never fills, but the replicas must still give each other credit.
             None => store.budget().watch(Box::new(|| Some(1 << 40)), 0),
         }
+        store.budget().hold(held);
         reference.check_store(&store)?;
         let checkpoint = Checkpoint::decode(&store.head().checkpoint).expect("a checkpoint decodes");
         env.note(
@@ -172,6 +182,7 @@ impl Host {
         // A server gets only the first part of a long WAL at once.
         start.records.truncate(start.records.len() / 2);
         let mut driver = Driver::start(env.plan.age_at(env.now), start, wal, anchor, store);
+        read_at.into_iter().for_each(|slot| driver.replica.handle_store_discarded(slot));
         if let Some(stand_in) = strategies::draw(env, self.id) {
             driver.replica.consensus_mut().set_stand_in(stand_in);
         }
@@ -233,6 +244,16 @@ impl Host {
     }
 
     /// Until the next start shows otherwise, its store counts as empty.
+    /// Unlike the loss of a store, this excuses no hole in the log.
+    pub fn discard_store(&mut self, read_at: Option<u64>) {
+        let store = std::mem::take(&mut self.disks.store);
+        let files =
+            Vec::from_iter(store.list().into_iter().flatten().filter_map(|name| store.open(&name).ok()));
+        self.volume.iter().for_each(|volume| volume.handle_removed(&files));
+        self.discarded = (files, read_at);
+        self.forget_log();
+    }
+
     pub fn forget_log(&mut self) {
         self.last_log = Log::default();
     }

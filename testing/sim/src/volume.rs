@@ -4,8 +4,8 @@
 //! Only the WAL's recovery and the making of an empty store have no budget yet, and are refused as by a real disk.
 
 use std::io;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, Mutex, Weak};
 
 use quorumline_storage::disk::{Disk, File, SimDisk};
 use quorumline_storage::store::Store;
@@ -14,13 +14,16 @@ use quorumline_storage::store::Store;
 pub struct Volume {
     size: u64,
     folders: [SimDisk; 2],
+    /// The files of a discarded store, which take space for as long as they are open.
+    removed: Arc<Mutex<Vec<Weak<dyn File>>>>,
     foreign_bytes: Arc<AtomicU64>,
     may_refuse: Arc<AtomicBool>,
 }
 
 impl Volume {
     pub fn new(size: u64) -> Self {
-        Self { size, folders: Default::default(), foreign_bytes: Arc::default(), may_refuse: Arc::default() }
+        let (folders, removed, foreign_bytes, may_refuse) = Default::default();
+        Self { size, folders, removed, foreign_bytes, may_refuse }
     }
 
     /// The same volume, holding these folders in place of those that it held.
@@ -33,7 +36,13 @@ impl Volume {
     }
 
     pub fn own_bytes(&self) -> u64 {
-        self.folders.iter().map(SimDisk::used_bytes).sum()
+        let removed = self.removed.lock().expect("no holder panics");
+        let open = removed.iter().filter_map(|file| file.upgrade()?.size().ok());
+        self.folders.iter().map(SimDisk::used_bytes).chain(open).sum()
+    }
+
+    pub fn handle_removed(&self, files: &[Arc<dyn File>]) {
+        *self.removed.lock().expect("no holder panics") = files.iter().map(Arc::downgrade).collect();
     }
 
     pub fn foreign_bytes(&self) -> u64 {

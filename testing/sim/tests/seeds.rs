@@ -349,18 +349,12 @@ fn three_small_full_disks_delete_their_keys_in_time() {
     does_not_stall(Plan::from_seed(98_008_384).with_old_disks());
 }
 
-/// About one history in 180 stalls, and which one changes with the code. So this plays on from the last known until one does.
+/// About one history in 180 stalled, when a batch of deletes that fitted the disk was refused for exceeding its lane's share.
 #[test]
-#[should_panic(expected = "known issue: full disks do not recover")]
 fn three_small_full_disks_recover_in_every_history() {
-    for seed in (66..).take(1000) {
-        let plan = Plan { seed, ..as_found(Plan::from_seed(98_008_384).with_old_disks()) };
-        if let Err(panic) = thread::spawn(|| simulate(plan, Detail::Nothing)).join() {
-            let goal = panic.downcast_ref::<String>().and_then(|it| it.strip_prefix("stuck before "));
-            assert!(matches!(goal, Some("every key is deleted" | "writes resume")), "history {seed} fails");
-            panic!("known issue: full disks do not recover in history {seed}");
-        }
-    }
+    let world = as_found(Plan::from_seed(98_008_384).with_old_disks());
+    let histories = (66..1066).map(|seed| Plan { seed, ..world.clone() });
+    assert_eq!(sweep(histories, 4, 1).failed, [0; 0], "full disks do not recover");
 }
 
 /// These replay whole seeds, so a change of the code can make one pass by chance.

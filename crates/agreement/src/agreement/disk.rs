@@ -118,19 +118,26 @@ impl Agreement {
     /// retained entry up to `position`. Nothing that is acknowledged then depends on our store.
     ///
     /// Replicas must not all discard their stores while relying on each other. So stores are ranked by slot, then by
-    /// how much of the log they hold, then by member ID, and a store is redundant only if a majority ranks above it.
+    /// how much of the log they hold, and a store is redundant only if a majority ranks above it. `wins_tie` says
+    /// whether a peer whose store equals ours does.
     ///
     /// A disk that has no vote yet already counts among the minority that may be lost, so for it one voter that is
     /// ahead is enough.
-    pub fn is_store_redundant(&self, position: u64) -> bool {
-        self.stores_above(position).count() >= self.members().quorum()
-            || (self.lacks_vote() && self.stores_above(position).any(|id| self.is_store_passed_by(id)))
+    pub fn is_store_redundant(&self, position: u64, wins_tie: impl Fn(MemberId) -> bool) -> bool {
+        let above = || self.stores_above(position, &wins_tie);
+        above().count() >= self.members().quorum()
+            || (self.lacks_vote() && above().any(|id| self.is_store_passed_by(id)))
     }
 
     /// The voters whose stores [rank above ours](Self::is_store_redundant), and have all that they retain up to `position`.
-    pub fn stores_above(&self, position: u64) -> impl Iterator<Item = MemberId> {
-        let ours = (self.store.delivered(), self.store.coverage(true).whole_to, self.me());
-        self.ranks_of_stores(position).filter(move |theirs| *theirs > ours).map(|(.., id)| id)
+    pub fn stores_above(
+        &self,
+        position: u64,
+        wins_tie: impl Fn(MemberId) -> bool,
+    ) -> impl Iterator<Item = MemberId> {
+        let ours = (self.store.delivered(), self.store.coverage(true).whole_to, false);
+        let is_above = move |&(slot, whole_to, id): &(_, _, _)| (slot, whole_to, wins_tie(id)) > ours;
+        self.ranks_of_stores(position).filter(is_above).map(|(.., id)| id)
     }
 
     /// The voters whose stores have every retained entry up to `position`, whatever their rank.

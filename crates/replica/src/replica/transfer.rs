@@ -12,6 +12,11 @@ use crate::bulk::{self, Question, Response};
 use crate::consensus::MemberId;
 
 impl<T> Replica<T> {
+    /// Call this at the start if the last incarnation has discarded, for its space, a store that answered reads at this slot.
+    pub fn handle_store_discarded(&mut self, slot: u64) {
+        self.repairs.handle_discarded(slot);
+    }
+
     /// Sends a request of the transfer that is under way. It gets one [`Response`], unless the transfer ends before that.
     pub fn ask(&mut self, now: Duration, request: Request) {
         self.bulk.asker.ask(now, request);

@@ -4,7 +4,7 @@
 //! majority of the voters,
 //!
 //! ```text
-//! left  > the threshold of the append's purpose
+//! left  > the threshold of the append's purpose            and all changes of rights in the lane, if it is one
 //! lane  < min(left − 1 unit, 16 units) / (2 × lanes)      the undecided commands in our lane
 //! price ≤     (left − 1 unit)          / (2 × lanes)      or half of that, if it stores a value
 //!                                                          or twice that, for one delete in an empty lane
@@ -13,6 +13,16 @@
 //!
 //! So all lanes together, even if none hears of the others, leave a part of the reserve for deletes. The last line
 //! limits how long the report of a voter that lags, is deaf or has died can stand in for a disk that is really in use.
+//!
+//! Any voter of that majority may have just died, and a command cannot leave its lane again. So what no majority has paid
+//! for yet must also fit the `tightest` disk of all:
+//!
+//! ```text
+//! lane  < tightest / (2 × lanes)
+//! spent < tightest / 2                                     if the append stores a value
+//! ```
+//!
+//! A delete, or a batch of them, that needs more than its lane's share [claims](super::claims) it from the other lanes.
 
 use std::collections::BTreeMap;
 use std::mem;
@@ -20,7 +30,9 @@ use std::time::Duration;
 
 use quorumline_storage::budget::{FreeSpace, Purpose, RESERVE_UNITS};
 
-use crate::limits::{COST_PER_BYTE_USUAL, CREDIT_UNITS_MAX, RECOVERED_UNITS_MIN, RECOVERY_WAIT_MAX};
+use crate::limits::{
+    CLAIM_LIFETIME, COST_PER_BYTE_USUAL, CREDIT_UNITS_MAX, RECOVERED_UNITS_MIN, RECOVERY_WAIT_MAX,
+};
 use crate::screen::{Append, Price};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -47,6 +59,9 @@ pub struct Terms {
     price_max_later: u64,
     /// What the reports alone allow.
     reported_price_max: u64,
+    /// The most that one delete may claim, and what our lane may hold by a claim that all have honoured.
+    claim_max: u64,
+    granted: u64,
     /// The longest command that our own WAL can take now, and after maintenance.
     command_max: u64,
     command_max_later: u64,
@@ -72,6 +87,8 @@ impl Default for Terms {
             price_max: most,
             price_max_later: most,
             reported_price_max: most,
+            claim_max: 0,
+            granted: 0,
             command_max: most,
             command_max_later: most,
             is_confirmed: false,
@@ -83,7 +100,12 @@ impl Default for Terms {
 impl Terms {
     /// Computes the terms from at least `quorum` voters' free space, each with what has been spent since it was
     /// reported.
-    pub fn of(free_spaces: impl IntoIterator<Item = (FreeSpace, u64)>, quorum: usize, lanes: u64) -> Self {
+    pub fn of(
+        free_spaces: impl IntoIterator<Item = (FreeSpace, u64)>,
+        quorum: usize,
+        lanes: u64,
+        tightest: u64,
+    ) -> Self {
         let free_spaces: Vec<_> = free_spaces.into_iter().collect();
         let mut figures = Vec::with_capacity(free_spaces.len());
         let mut of_majority = |figure: &dyn Fn(&FreeSpace, u64) -> u64| {
@@ -91,11 +113,10 @@ impl Terms {
             figures.extend(free_spaces.iter().map(|(free_space, spent)| figure(free_space, *spent)));
             *figures.select_nth_unstable(free_spaces.len() - quorum).1
         };
-        let spare = |free_space: &FreeSpace, spent: u64, purpose| match spent
-            < free_space.unit.saturating_mul(CREDIT_UNITS_MAX)
-        {
-            true => free_space.spare(purpose).saturating_sub(spent),
-            false => 0,
+        let spare = |free_space: &FreeSpace, spent: u64, purpose| {
+            let has_credit = spent < free_space.unit.saturating_mul(CREDIT_UNITS_MAX)
+                && (purpose != Purpose::Grow || spent < tightest / 2);
+            if has_credit { free_space.spare(purpose).saturating_sub(spent) } else { 0 }
         };
         let window = |free_space: &FreeSpace, spent| {
             spare(free_space, spent, Purpose::Free).min(free_space.unit.saturating_mul(RESERVE_UNITS))
@@ -104,7 +125,7 @@ impl Terms {
             spare: PURPOSES
                 .map(|purpose| of_majority(&|free_space, spent| spare(free_space, spent, purpose))),
             reported_spare: PURPOSES.map(|purpose| of_majority(&|free_space, _| free_space.spare(purpose))),
-            window: of_majority(&window) / (2 * lanes),
+            window: of_majority(&window).min(tightest) / (2 * lanes),
             price_max: of_majority(&|free_space, spent| spare(free_space, spent, Purpose::Free))
                 / (2 * lanes),
             price_max_later: of_majority(&|free_space, _| {
@@ -129,6 +150,22 @@ impl Terms {
     pub fn within(self, wal_space: u64, unit: u64) -> Self {
         let command_max_later = wal_space.max(RECOVERED_UNITS_MIN * unit) / 2;
         Self { window: self.window.min(wal_space / 2), command_max: wal_space / 2, command_max_later, ..self }
+    }
+
+    /// Allows claims, and sets aside what the first claimant has `claimed`. If that is us, and all other lanes have done so
+    /// too, they keep `kept_by_others`.
+    pub fn beside_claim(self, claimed: u64, kept_by_others: Option<u64>, lanes: u64) -> Self {
+        let price_max = self.price_max.saturating_sub(claimed.div_ceil(2 * lanes));
+        let spare = self.spare[index(Purpose::Free)];
+        Self {
+            window: self.window.min(price_max),
+            price_max,
+            claim_max: self.reported_spare[index(Purpose::Free)],
+            granted: kept_by_others
+                .filter(|_| self.is_confirmed)
+                .map_or(0, |kept| spare.saturating_sub(kept)),
+            ..self
+        }
     }
 
     /// Whether too few voters have space to vote, so that not even a barrier can commit.
@@ -170,10 +207,15 @@ pub struct Credit {
     terms: Terms,
     peak: Peak,
     /// The price of each undecided append, by ticket.
-    lane: BTreeMap<u64, u64>,
+    lane: BTreeMap<u64, Price>,
     lane_bytes: u64,
+    administering_bytes: u64,
     /// The price of those that have been decided since the terms were set.
     decided_bytes: u64,
+    /// The price that a delete which waits has claimed, and until when.
+    claim: Option<(u64, Duration)>,
+    /// The last delete that entered the lane by a claim.
+    claimed_ticket: Option<u64>,
 }
 
 impl Credit {
@@ -191,10 +233,34 @@ impl Credit {
         self.peak.note(now, if self.terms.is_confirmed { self.terms.reported_price_max } else { u64::MAX });
     }
 
-    pub fn judge(
-        &self,
-        Append { command, price: Price { bytes, purpose }, is_divisible, .. }: &Append,
-    ) -> Verdict {
+    fn is_claimable(&self, Price { bytes, purpose }: Price) -> bool {
+        purpose == Purpose::Free && bytes <= self.terms.claim_max
+    }
+
+    /// Claims this price, if our lane's share is too small for it. A later attempt of its append then fits.
+    pub fn claim(&mut self, now: Duration, price: Price) {
+        if self.is_claimable(price)
+            && price.bytes > self.terms.reported_price_max
+            && price.bytes >= self.claimed_bytes(now)
+        {
+            self.claim = Some((price.bytes, now + CLAIM_LIFETIME));
+        }
+    }
+
+    /// A claim lasts until its delete is decided, or has no chance, or is no longer tried.
+    pub fn claimed_bytes(&self, now: Duration) -> u64 {
+        let waiting = self.claim.filter(|&(bytes, until)| now < until && bytes <= self.terms.claim_max);
+        let in_lane = self.claimed_ticket.and_then(|ticket| Some(self.lane.get(&ticket)?.bytes));
+        waiting.map(|(bytes, _)| bytes).max(in_lane).unwrap_or(0)
+    }
+
+    /// The most that our lane can take without a claim.
+    pub fn kept_bytes(&self) -> u64 {
+        (self.lane_bytes + self.decided_bytes).max(self.terms.price_max.saturating_mul(2))
+    }
+
+    pub fn judge(&self, append: &Append) -> Verdict {
+        let Append { command, price: Price { bytes, purpose }, is_divisible, .. } = append;
         let (terms, length) = (&self.terms, command.len() as u64);
         let bytes = if *purpose == Purpose::Free { *bytes } else { 2 * bytes };
         // A lane may hold its window and one price more. So a single delete that is too large for one may take both in an empty lane.
@@ -202,16 +268,27 @@ impl Credit {
         let shares = if needs_both { 2 } else { 1 };
         let is_lane_empty = self.lane_bytes + self.decided_bytes == 0;
         let price_max = terms.price_max.saturating_mul(if is_lane_empty { shares } else { 1 });
-        let fits = self.window_left() > 0 && bytes <= price_max && length <= terms.command_max;
+        let is_claimable = self.is_claimable(append.price);
+        let is_granted = is_claimable
+            && bytes > terms.price_max
+            && self.lane_bytes + self.decided_bytes + bytes <= terms.granted;
+        let fits =
+            (is_granted || (self.window_left() > 0 && bytes <= price_max)) && length <= terms.command_max;
         // Give up waiting for maintenance only if the client can split the append. A lease renewal that was refused for
         // good would end its lock.
-        let is_too_large = bytes > terms.price_max_later.saturating_mul(shares)
-            || (*is_divisible && self.peak.is_short_of(bytes));
+        let is_too_large = !is_claimable
+            && (bytes > terms.price_max_later.saturating_mul(shares)
+                || (*is_divisible && self.peak.is_short_of(bytes)));
+        // Changes of rights already use a part of the reserve. The rest is only just enough for the log to fill with deletes.
+        let (is_administering, own) = (*purpose == Purpose::Administer, append.price.bytes);
+        let is_too_large = is_too_large || (is_administering && own >= terms.reported_spare[index(*purpose)]);
+        let committed =
+            self.decided_bytes + if is_administering { self.administering_bytes + own } else { 0 };
         if terms.is_full(*purpose) || (terms.is_confirmed && is_too_large) {
             Verdict::Full
         } else if terms.is_confirmed && length > terms.command_max_later {
             Verdict::Elsewhere
-        } else if fits && terms.spare[index(*purpose)] > self.decided_bytes {
+        } else if fits && terms.spare[index(*purpose)] > committed {
             Verdict::Fits
         } else {
             Verdict::Wait
@@ -228,12 +305,21 @@ impl Credit {
     }
 
     pub fn enter_lane(&mut self, ticket: u64, price: Price) {
-        self.lane.insert(ticket, price.bytes);
+        if self.claim.take_if(|(claimed, _)| price.bytes >= *claimed).is_some() {
+            self.claimed_ticket = Some(ticket);
+        }
+        self.lane.insert(ticket, price);
+        if price.purpose == Purpose::Administer {
+            self.administering_bytes += price.bytes;
+        }
         self.lane_bytes += price.bytes;
     }
 
     pub fn handle_decided(&mut self, ticket: u64) {
-        let bytes = self.lane.remove(&ticket).unwrap_or(0);
+        let Some(Price { bytes, purpose }) = self.lane.remove(&ticket) else { return };
+        if purpose == Purpose::Administer {
+            self.administering_bytes -= bytes;
+        }
         self.lane_bytes -= bytes;
         self.decided_bytes += bytes;
     }

@@ -17,6 +17,7 @@
 //! an emptied peer needs a full replica's vote to regain its own, and the full replica's WAL can be trimmed only once
 //! that peer votes. As a last resort the WAL then borrows the workspace of maintenance.
 
+mod claims;
 mod credit;
 mod logs;
 mod open;
@@ -24,6 +25,7 @@ mod replay;
 mod reports;
 #[cfg(test)]
 mod tests;
+mod ties;
 
 use std::time::Duration;
 
@@ -31,15 +33,18 @@ use bytes::Bytes;
 use quorumline_agreement::{Agreement, DiskSpace};
 use quorumline_storage::budget::{Balance, Budget, FreeSpace, Purpose};
 use quorumline_storage::store;
+use quorumline_version::ClusterVersion;
 
+use self::claims::Claims;
 pub use self::credit::{Credit, Terms, Verdict};
 use self::logs::OwnLog;
 use self::open::OpenMax;
 use self::replay::Replay;
 pub use self::reports::is_space_report;
 use self::reports::{Report, Reports, Spending};
+use self::ties::Ties;
 use crate::consensus::{Malformed, MemberId, PeerStatus};
-use crate::limits::{CREDIT_INTERVAL, SPACE_WAIT_MAX};
+use crate::limits::{CREDIT_INTERVAL, SPACE_WAIT_MAX, STANDBY_UNITS};
 
 /// How the disks stand, for operators.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -61,6 +66,10 @@ pub struct Space {
     budget: Budget,
     balance: Balance,
     reports: Reports,
+    claims: Claims,
+    ties: Ties,
+    /// The store is about to be discarded, so no peer may learn anything more to count on it by.
+    is_discarding: bool,
     replay: Replay,
     /// The space that the WAL leaves to the store.
     kept_bytes: u64,
@@ -75,6 +84,8 @@ pub struct Space {
     log: OwnLog,
     credit_due_at: Duration,
     open_max: OpenMax,
+    /// What the voter with the least space could still take, should the majority come to need it.
+    tightest_bytes: u64,
     /// Whether a majority with free space needs this replica.
     is_needed: bool,
     /// False while the store is empty, when nothing of the WAL can be trimmed.
@@ -100,6 +111,9 @@ impl Space {
             balance: budget.balance(),
             budget,
             reports,
+            claims: Claims::default(),
+            ties: Ties::default(),
+            is_discarding: false,
             replay: Replay::default(),
             kept_bytes: 0,
             failed_catch_ups: 0,
@@ -110,6 +124,7 @@ impl Space {
             log: OwnLog::default(),
             credit_due_at: Duration::ZERO,
             open_max: OpenMax::default(),
+            tightest_bytes: u64::MAX,
             is_needed: true,
             has_place: true,
             lags: false,
@@ -142,7 +157,9 @@ impl Space {
         if !is_peer(from) || agreement.diverged().any(|id| id == from) {
             return Ok(());
         }
-        self.reports.handle_message(now, message, agreement.me(), is_peer)?;
+        let mut heard = self.reports.handle_message(now, message, agreement.me(), is_peer)?;
+        heard.retain(|report| agreement.members().get(report.member).is_some());
+        self.ties.hear(from, &heard);
         // Until its handshake has ended, a peer may be a clone of the cluster, whose log says nothing of ours.
         let checked =
             self.reports.of_peers(now, agreement.me()).filter(|report| agreement.listens_to(report.member));
@@ -266,7 +283,7 @@ impl Space {
         let threshold = if self.is_needed {
             free_space.threshold(Purpose::Vote)
         } else {
-            free_space.threshold(Purpose::CatchUp) / 2
+            free_space.threshold(Purpose::Free) + STANDBY_UNITS * free_space.unit
         };
         // Only a store that has caught up can free the WAL. So until then the rest of the disk is for the store.
         let share = match (self.has_place, self.lags && self.gave_up_at.is_none()) {
@@ -314,7 +331,13 @@ impl Space {
     ) {
         if now >= self.credit_due_at {
             self.credit_due_at = now + CREDIT_INTERVAL;
+            let has_claimed =
+                self.claims.claim(Report::serial(agreement.incarnation(), now), credit.claimed_bytes(now));
             credit.renew(|decided| self.terms(now, agreement, peers, decided));
+            let claimant = claims::first(self.reports.current(now)).filter(|it| it.member != agreement.me());
+            if self.claims.consent(claimant, credit.kept_bytes()) || has_claimed {
+                self.reports.hurry();
+            }
             credit.note_free_space(now);
         }
     }
@@ -331,6 +354,7 @@ impl Space {
             self.reports.keep(now, own);
         }
         self.reports.retain(|id| members.get(id).is_some());
+        self.ties.retain(|id| members.get(id).is_some());
 
         let voters = || members.voters().filter_map(|(id, _)| self.reports.get(now, id));
         let current = || voters().filter_map(|(report, is_current)| is_current.then_some(report));
@@ -348,14 +372,16 @@ impl Space {
             let unapplied = self.own.after(report.slot.max(known_to));
             (report.free_space, self.applied.after(report.slot) + lanes * unapplied)
         };
+        let tightest = voters().map(|(report, _)| report.room_if_needed()).min().unwrap_or(u64::MAX);
+        self.tightest_bytes = tightest;
         let terms = if current().count() >= quorum {
-            let terms = Terms::of(current().map(spent), quorum, lanes);
+            let terms = Terms::of(current().map(spent), quorum, lanes, tightest);
             // Once we are cut off the reports expire one by one, and the last may be those of the low disks.
             let recent = current().filter(|report| self.reports.is_recent(now, report.member));
             if recent.count() >= quorum { terms } else { terms.unconfirmed() }
         } else if voters().count() >= quorum {
             // We are cut off. Clients may wait, as far as the last reports allow.
-            Terms::of(voters().map(|(report, _)| spent(report)), quorum, lanes).unconfirmed()
+            Terms::of(voters().map(|(report, _)| spent(report)), quorum, lanes, tightest).unconfirmed()
         } else if self.is_unlimited() {
             Terms::default()
         } else {
@@ -363,7 +389,15 @@ impl Space {
             self.reports.hurry();
             Terms::without_credit()
         };
-        terms.within(self.wal_space(), self.balance.free_space.unit)
+        let terms = terms.within(self.wal_space(), self.balance.free_space.unit);
+        if agreement.cluster_version() < ClusterVersion::V3 {
+            return terms;
+        }
+        let (me, first) = (agreement.me(), claims::first(self.reports.current(now)));
+        let kept_by_others = first
+            .filter(|report| report.member == me)
+            .and_then(|_| self.claims.kept_by(me, self.reports.of_peers(now, me)));
+        terms.beside_claim(first.map_or(0, |report| report.stance.claimed_bytes), kept_by_others, lanes)
     }
 
     /// Our report of free space. A store that is behind applies no slots, so its free space would never fall, and
@@ -381,6 +415,7 @@ impl Space {
                 unit_max,
                 state_bytes: Some(state_bytes),
                 log,
+                stance: self.claims.stance(),
             };
         }
         let after_catch_up = free_space.bytes.saturating_sub(self.reports.state_bytes(member).unwrap_or(0));
@@ -396,6 +431,7 @@ impl Space {
             unit_max,
             state_bytes: None,
             log,
+            stance: self.claims.stance(),
         }
     }
 
@@ -415,10 +451,13 @@ impl Space {
 
     /// The reports to send to every peer, if they are due.
     pub fn poll_message(&mut self, now: Duration) -> Option<Bytes> {
-        if self.is_unlimited() {
+        if self.is_unlimited() || self.is_discarding {
             return None;
         }
-        self.reports.poll_message(now, self.applied.total().max(self.own.total()), self.balance.free_space)
+        // Credit for values lasts only as far as the tightest disk allows, so all must report at its pace.
+        let unit = self.balance.free_space.unit.min(self.tightest_bytes / 2);
+        let spent = self.applied.total().max(self.own.total());
+        self.reports.poll_message(now, spent, FreeSpace { unit, ..self.balance.free_space })
     }
 
     /// Whether the peers' keys would fit on our disk, if it held nothing else but a WAL and some deletes.
@@ -441,18 +480,41 @@ impl Space {
             || (1..agreement.members().quorum()).contains(&keeping_up) && !self.balance.is_crowded_out()
     }
 
+    /// Whether nothing that is acknowledged or retained depends on our store.
+    pub fn is_store_redundant(&self, now: Duration, agreement: &Agreement) -> bool {
+        let wins_tie = |id| self.wins_tie(now, id, agreement);
+        agreement.is_store_redundant(self.log.get().position, wins_tie)
+            && self.is_log_redundant(now, agreement)
+    }
+
+    pub fn handle_discarding(&mut self) {
+        self.is_discarding = true;
+    }
+
+    /// Stores that tie have the same cluster version, and so the same rule. Release 0.2.0 ranks them by ID.
+    fn wins_tie(&self, now: Duration, id: MemberId, agreement: &Agreement) -> bool {
+        if agreement.cluster_version() < ClusterVersion::V3 {
+            return id > agreement.me();
+        }
+        let (own, others) = (self.own_report(now, agreement), self.reports.last_of_peers(agreement.me()));
+        self.reports.get(now, id).is_some_and(|(peer, _)| self.ties.is_above(peer, &own, others))
+    }
+
     /// Whether every entry within our retention would outlive our store. The peer that keeps them must be alive, and must
     /// rank above us, so that no two count on each other.
     ///
     /// A replica that has lost its vote sends no reports, so nobody relies on it, and nothing may commit until it has
     /// caught up. For it, one voter that holds all its entries is enough. They then last as long as if it had stayed
     /// down.
-    pub fn is_log_redundant(&self, now: Duration, agreement: &Agreement) -> bool {
+    fn is_log_redundant(&self, now: Duration, agreement: &Agreement) -> bool {
         let log_of =
             |id| self.reports.get(now, id).filter(|(_, is_current)| *is_current).map(|(it, _)| &it.log);
         let position = self.log.get().position;
         self.log.is_beyond_retention()
-            || agreement.stores_above(position).filter_map(log_of).any(|log| self.log.is_kept_by(log))
+            || agreement
+                .stores_above(position, |id| self.wins_tie(now, id, agreement))
+                .filter_map(log_of)
+                .any(|log| self.log.is_kept_by(log))
             || has_lost_vote(agreement)
                 && agreement.stores_through(position).filter_map(log_of).any(|log| self.log.is_held_by(log))
     }

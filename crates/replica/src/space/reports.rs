@@ -8,13 +8,13 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use bytes::Bytes;
-use quorumline_storage::budget::FreeSpace;
+use quorumline_storage::budget::{FreeSpace, Purpose};
 use serde::{Deserialize, Serialize};
 
 use super::logs::Log;
 use crate::consensus::{Incarnation, Malformed, MemberId};
 use crate::limits::{
-    SPACE_REPORT_INTERVAL, SPACE_REPORT_LIFETIME, SPENDING_STEPS_MAX, SPENDING_STEPS_PER_UNIT,
+    SPACE_REPORT_INTERVAL, SPACE_REPORT_LIFETIME, SPENDING_STEPS_MAX, SPENDING_STEPS_PER_UNIT, STANDBY_UNITS,
 };
 
 /// The first byte of our messages, which no other message has.
@@ -37,6 +37,26 @@ pub struct Report {
     /// What a copy of its keys would take, unless its store is behind.
     pub state_bytes: Option<u64>,
     pub log: Log,
+    /// These follow all the reports of a message.
+    #[serde(skip)]
+    pub stance: Stance,
+}
+
+/// A replica's part in a claim. It is sent only while there is one.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Stance {
+    /// What it claims for itself, or 0.
+    pub claimed_bytes: u64,
+    pub consent: Option<Consent>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Consent {
+    pub claimant: MemberId,
+    /// The serial of the claimant's report.
+    pub serial: (u64, u64),
+    /// The most that the consenting lane holds or will admit.
+    pub kept_bytes: u64,
 }
 
 impl Report {
@@ -44,6 +64,12 @@ impl Report {
     /// generation.
     pub fn serial(incarnation: Incarnation, uptime: Duration) -> (u64, u64) {
         (incarnation.generation << 32 | incarnation.nonce >> 32, uptime.as_millis() as u64)
+    }
+
+    /// What the member could take if the majority came to need it. It has a floor that other programs cannot lower, since
+    /// a minority of full disks must not stop appends.
+    pub fn room_if_needed(&self) -> u64 {
+        self.free_space.spare(Purpose::Free).max(self.unit_max.saturating_mul(STANDBY_UNITS))
     }
 }
 
@@ -59,20 +85,20 @@ pub struct Reports {
 }
 
 impl Reports {
+    /// Returns all the reports of the message.
     pub fn handle_message(
         &mut self,
         now: Duration,
         message: &[u8],
         me: MemberId,
         is_wanted: impl Fn(MemberId) -> bool,
-    ) -> Result<(), Malformed> {
-        let (_, reports): (u8, Vec<Report>) =
-            postcard::from_bytes(message).map_err(|_| Malformed::OutOfRange)?;
+    ) -> Result<Vec<Report>, Malformed> {
+        let reports = decode(message).map_err(|_| Malformed::OutOfRange)?;
         // A replica that has just started admits nothing until it has our reports.
         if reports.iter().all(|report| report.member != me) {
             self.hurry();
         }
-        for report in reports.into_iter().filter(|report| is_wanted(report.member)) {
+        for &report in reports.iter().filter(|report| is_wanted(report.member)) {
             let Report { member, serial, .. } = report;
             if self.replaced.get(&member).is_some_and(|old| old.0 == serial.0 && serial.1 <= old.1) {
                 continue;
@@ -87,7 +113,7 @@ impl Reports {
             }
             self.keep(now, report);
         }
-        Ok(())
+        Ok(reports)
     }
 
     /// Makes the reports due with our next status.
@@ -132,10 +158,21 @@ impl Reports {
         self.furthest(me).map(|(slot, _)| slot)
     }
 
+    pub fn current(&self, now: Duration) -> impl Iterator<Item = &Report> {
+        self.latest
+            .values()
+            .filter(move |(_, at)| now < *at + SPACE_REPORT_LIFETIME)
+            .map(|(report, _)| report)
+    }
+
     /// The peers' reports that are current.
     pub fn of_peers(&self, now: Duration, me: MemberId) -> impl Iterator<Item = &Report> {
-        let current = self.latest.values().filter(move |(_, at)| now < *at + SPACE_REPORT_LIFETIME);
-        current.map(|(report, _)| report).filter(move |report| report.member != me)
+        self.current(now).filter(move |report| report.member != me)
+    }
+
+    /// The peers' last reports, however old.
+    pub fn last_of_peers(&self, me: MemberId) -> impl Iterator<Item = &Report> {
+        self.latest.values().map(|(report, _)| report).filter(move |report| report.member != me)
     }
 
     /// Whether a peer's store has lately been beyond this slot.
@@ -144,8 +181,7 @@ impl Reports {
     }
 
     pub fn furthest(&self, me: MemberId) -> Option<(u64, u64)> {
-        let peers = self.latest.values().filter(|(report, _)| report.member != me);
-        peers.filter_map(|(report, _)| Some((report.slot, report.state_bytes?))).max()
+        self.last_of_peers(me).filter_map(|report| Some((report.slot, report.state_bytes?))).max()
     }
 
     /// Reports are due at an interval, and sooner if the log has `spent` a quarter of a unit or our `free_space` has changed much.
@@ -160,10 +196,29 @@ impl Reports {
             return None;
         }
         self.sent = Some((now, spent, free_space));
-        let is_current = |(_, at): &&(Report, Duration)| now < *at + SPACE_REPORT_LIFETIME;
-        let reports: Vec<_> = self.latest.values().filter(is_current).map(|(report, _)| report).collect();
-        Some(postcard::to_stdvec(&(TAG, reports)).expect("reports can be encoded").into())
+        let reports = Vec::from_iter(self.current(now));
+        Some(encode(&reports).expect("reports can be encoded").into())
     }
+}
+
+/// Nobody claims before cluster version 3, so release 0.2.0 gets no stances.
+fn encode(reports: &[&Report]) -> postcard::Result<Vec<u8>> {
+    let (bytes, stances) =
+        (postcard::to_stdvec(&(TAG, reports))?, Vec::from_iter(reports.iter().map(|it| it.stance)));
+    if stances.iter().all(|stance| *stance == Stance::default()) {
+        Ok(bytes)
+    } else {
+        postcard::to_extend(&stances, bytes)
+    }
+}
+
+fn decode(message: &[u8]) -> postcard::Result<Vec<Report>> {
+    let ((_, mut reports), rest): ((u8, Vec<Report>), _) = postcard::take_from_bytes(message)?;
+    if !rest.is_empty() {
+        let stances: Vec<Stance> = postcard::from_bytes(rest)?;
+        reports.iter_mut().zip(stances).for_each(|(report, stance)| report.stance = stance);
+    }
+    Ok(reports)
 }
 
 /// The disk space spent by slot. Neighbouring slots are merged into steps, and count as the last slot of their step.

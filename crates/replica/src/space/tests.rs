@@ -5,7 +5,7 @@ use quorumline_storage::budget::{FreeSpace, Purpose};
 use quorumline_storage::disk::SimDisk;
 
 use super::logs::Log;
-use super::reports::Spending;
+use super::reports::{Spending, Stance};
 use super::*;
 use crate::consensus::{
     Checkpoint, Consensus, DiskId, Member, Members, Settings, SimulatedKeyring, Start, genesis_record,
@@ -23,7 +23,7 @@ fn credit(voters: &[(u64, u64)]) -> Credit {
         (FreeSpace { bytes: free_space * UNIT, unit: UNIT, reserve: 16 * UNIT }, spent * UNIT)
     };
     let mut credit = Credit::default();
-    credit.renew(|_| Terms::of(voters.iter().map(free_space), 2, 3));
+    credit.renew(|_| Terms::of(voters.iter().map(free_space), 2, 3, u64::MAX));
     credit
 }
 
@@ -59,7 +59,7 @@ fn growth_is_refused_only_when_the_majority_needs_a_low_disk() {
         };
         let free_spaces = || states.chars().filter(|state| *state != 'd').map(|state| (free_space(state), 0));
         let mut credit = Credit::default();
-        credit.renew(|_| Terms::of(free_spaces(), states.len() / 2 + 1, states.len() as u64));
+        credit.renew(|_| Terms::of(free_spaces(), states.len() / 2 + 1, states.len() as u64, u64::MAX));
         credit.judge(&costing(Price { bytes: 10, purpose: Purpose::Grow })) == Verdict::Full
     };
     for states in ["w", "wwl", "wwd", "wwwwlll", "wwwwddl"] {
@@ -118,6 +118,7 @@ fn voter_among(others: &str) -> (Consensus, Space) {
             state_bytes: None,
             unit_max: UNIT,
             log: Log::default(),
+            stance: Stance::default(),
         };
         space.reports.keep(heard_at, report);
     }
@@ -247,11 +248,17 @@ fn a_store_that_is_behind_gives_credit_for_values_only_if_the_keys_would_leave_i
                 state_bytes,
                 unit_max: UNIT,
                 log: Log::default(),
+                stance: Stance::default(),
             },
         );
         let mut credit = Credit::default();
         credit.renew(|_| {
-            Terms::of([(space.own_report(Duration::ZERO, consensus.agreement()).free_space, 0)], 1, 3)
+            Terms::of(
+                [(space.own_report(Duration::ZERO, consensus.agreement()).free_space, 0)],
+                1,
+                3,
+                u64::MAX,
+            )
         });
         [Purpose::Grow, Purpose::Administer, Purpose::Free]
             .map(|purpose| credit.judge(&costing(Price { bytes: 10, purpose })))
@@ -328,13 +335,14 @@ fn a_store_that_copies_a_peer_gives_credit_from_that_peers_slot_if_the_keys_leav
             state_bytes,
             unit_max: UNIT,
             log: Log::default(),
+            stance: Stance::default(),
         };
         space.reports.keep(Duration::ZERO, peer);
         // The peer's slots have cost more than any one report gives credit for.
         let mut spending = Spending::default();
         (1..=9).for_each(|slot| spending.add(slot, UNIT, UNIT));
         let (own, mut credit) = (space.own_report(Duration::ZERO, consensus.agreement()), Credit::default());
-        credit.renew(|_| Terms::of([(own.free_space, spending.after(own.slot))], 1, 3));
+        credit.renew(|_| Terms::of([(own.free_space, spending.after(own.slot))], 1, 3, u64::MAX));
         (own.slot, credit.judge(&costing(Price { bytes: 10, purpose: Purpose::Grow })))
     };
     assert_eq!([15, 16].map(verdict), [(9, Verdict::Fits), (0, Verdict::Full)]);
@@ -443,4 +451,57 @@ fn the_last_resort_leaves_room_to_vote_in_the_open_slots_and_to_name_the_emptied
     assert!(free_space.is_last_resort && free_space.wal_bytes > 0);
     let slots = (free_space.vote_bytes - free_space.wal_bytes) / (7 * SLOT_BYTES_PER_LANE);
     assert!(slots >= 2 * OPEN_MIN, "batches leave room for the votes of {slots} slots");
+}
+
+fn report_of(member: u32, incarnation: u64, retained_bytes: u64) -> Report {
+    let log = Log { retained_bytes, ..Log::default() };
+    Report { member: MemberId(member), serial: (incarnation, 0), log, ..reports_of_two_incarnations()[0] }
+}
+
+#[test]
+fn a_tied_store_counts_only_once_it_knows_the_retentions_that_rank_it() {
+    // Member 1 has restarted with a lower retention. Member 2 may have counted on its earlier one.
+    let (earlier, own, peer) = (report_of(1, 1, 300), report_of(1, 2, 100), report_of(2, 1, 200));
+    let mut ties = Ties::default();
+    let mut counts_after = |message: &[Report], others: &[Report]| {
+        ties.hear(peer.member, message);
+        ties.is_above(&peer, &own, others.iter())
+    };
+    assert!(!counts_after(&[earlier, peer], &[peer]));
+    assert!(!counts_after(&[own], &[peer]), "that is from after it has discarded its store");
+    assert!(counts_after(&[own, peer], &[peer]));
+    let lower = report_of(3, 2, 50);
+    assert!(!counts_after(&[own, peer, report_of(3, 1, 300)], &[peer, lower]));
+    assert!(counts_after(&[own, peer, lower], &[peer, lower]));
+    assert!(!ties.is_above(&peer, &report_of(1, 2, 201), [].iter()));
+}
+
+#[test]
+fn a_claim_is_granted_only_by_every_peers_consent_to_its_present_size() {
+    let (mut claims, claimant) = (Claims::default(), report_of(0, 1, 0));
+    let consenting_at = |millis| {
+        let mut theirs = Claims::default();
+        theirs.consent(Some(&Report { serial: (1, millis), ..claimant }), 7);
+        Report { stance: theirs.stance(), ..report_of(1, 1, 0) }
+    };
+    claims.claim((1, 10), 100);
+    let kept =
+        |claims: &Claims, other: Report| claims.kept_by(claimant.member, [consenting_at(30), other].iter());
+    assert_eq!(
+        [consenting_at(10), consenting_at(9), report_of(2, 1, 0)].map(|it| kept(&claims, it)),
+        [Some(14), None, None]
+    );
+    claims.claim((1, 20), 101);
+    assert_eq!([10, 20].map(|millis| kept(&claims, consenting_at(millis))), [None, Some(14)]);
+}
+
+#[test]
+fn changes_of_rights_never_pass_their_threshold() {
+    let (mut credit, price) =
+        (credit(&[(11, 0); 3]), Price { bytes: UNIT * 3 / 4, purpose: Purpose::Administer });
+    assert_eq!(credit.judge(&costing(price)), Verdict::Fits);
+    credit.enter_lane(1, Price { purpose: Purpose::Free, ..price });
+    assert_eq!(credit.judge(&costing(price)), Verdict::Fits, "a flood of deletes locks the admin out");
+    credit.enter_lane(2, price);
+    assert_eq!(credit.judge(&costing(price)), Verdict::Wait);
 }

@@ -120,7 +120,11 @@ impl<T> Waiters<T> {
             space::Verdict::Full if self.credit.terms().is_stalled() => Some(Reply::DisksStalled),
             space::Verdict::Full => Some(Reply::DiskFull),
             space::Verdict::Elsewhere => Some(Reply::OutOfSpace),
-            space::Verdict::Fits | space::Verdict::Wait => None,
+            space::Verdict::Wait => {
+                self.credit.claim(now, append.price);
+                None
+            }
+            space::Verdict::Fits => None,
         };
         if let Some(refusal) = refusal {
             self.answers.push_back((token, refusal));

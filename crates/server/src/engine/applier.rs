@@ -9,14 +9,14 @@ use std::sync::mpsc::Receiver;
 use std::time::Duration;
 
 use quorumline_replica::consensus::Malformed;
-use quorumline_replica::{CatchUpPlan, Job, SlotAnswers, stored_checkpoint};
+use quorumline_replica::{CatchUpPlan, Job, Repair, SlotAnswers, stored_checkpoint};
 use quorumline_state::Machine;
 use quorumline_storage::store::Transfer;
 
 use super::progress::Phase;
 use super::shared::Shared;
 use super::transfer;
-use crate::failure::Failure;
+use crate::failure::{Discarded, Failure};
 use crate::limits::{APPLY_BURST, CHORE_INTERVAL};
 
 /// Is told each position up to which the store can be read, before any caller is answered. It must not block.
@@ -58,7 +58,9 @@ pub fn run(shared: &Shared, jobs: &Receiver<Job>, listener: &Listener) -> Result
             }
             Job::CatchUp(copying) => catch_up(shared, &copying, listener)?,
             Job::DiscardStore => {
-                return Err(Failure::StoreInTheWay { whole_under: shared.status().whole_under });
+                let status = shared.status();
+                let read_at = (status.repair != Repair::State).then(|| shared.store.head().slot);
+                return Err(Failure::StoreInTheWay(Discarded { whole_under: status.whole_under, read_at }));
             }
             Job::Backfill(_) => unreachable!("a backfill has its own thread"),
         }

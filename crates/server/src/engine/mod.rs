@@ -51,7 +51,7 @@ use tokio_util::sync::CancellationToken;
 
 use crate::config::Config;
 use crate::disk_calls::DiskCalls;
-use crate::failure::{Failure, Forked};
+use crate::failure::{Discarded, Failure, Forked};
 use crate::limits::MARKS_MESSAGES_MAX;
 use crate::memory::Memory;
 use crate::setup::{DataFolder, InUse, Renewal, TlsFolder, random_bytes};
@@ -205,13 +205,13 @@ fn cannot_open_peer_port(error: impl std::fmt::Display) -> anyhow::Error {
 impl Engine {
     /// Recovers from the data folder, opens the peer port and starts the threads. Needs a runtime.
     ///
-    /// `whole_under` is the note of a Store that the last run has discarded.
+    /// `discarded` is the Store that the last run has deleted for its space, if any.
     pub fn start(
         config: &Config,
         folder: Arc<DataFolder>,
         memory: Memory,
         listener: Listener,
-        whole_under: Option<DiskId>,
+        discarded: Option<Discarded>,
     ) -> Result<Engine> {
         let membership = folder.membership().clone();
         let (me, epoch) = (membership.member, Instant::now());
@@ -237,7 +237,7 @@ impl Engine {
                 }
                 started => started.context("cannot read the write-ahead log")?,
             };
-        report_findings(&mut replica, &folder, &store, &mut anchor, whole_under)?;
+        report_findings(&mut replica, &folder, &store, &mut anchor, discarded)?;
 
         let (mailbox, metrics) = (Arc::new(Mailbox::default()), Metrics::default());
         let turns = Arc::new(Turns::new(mailbox.clone()));
@@ -382,7 +382,7 @@ fn report_findings(
     folder: &DataFolder,
     store: &Store,
     anchor: &mut Anchor,
-    whole_under: Option<DiskId>,
+    discarded: Option<Discarded>,
 ) -> Result<(), Failure> {
     if DataFolder::has_gone_back(store, anchor)? {
         replica.handle_store_gone_back();
@@ -392,7 +392,10 @@ fn report_findings(
     if folder.is_removed() {
         replica.handle_removal_remembered();
     }
-    if let Some(disk) = store.whole_under()?.map(DiskId).or(whole_under) {
+    if let Some(slot) = discarded.and_then(|it| it.read_at) {
+        replica.handle_store_discarded(slot);
+    }
+    if let Some(disk) = store.whole_under()?.map(DiskId).or(discarded.and_then(|it| it.whole_under)) {
         replica.handle_whole_under(disk);
     }
 

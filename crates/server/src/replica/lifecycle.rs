@@ -12,6 +12,7 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use anyhow::Result;
+use quorumline_storage::disk::File;
 use tokio::task::JoinSet;
 use tokio::time::timeout;
 use tracing::{info, warn};
@@ -42,7 +43,7 @@ pub fn run(config_path: &Path) -> Result<()> {
         match error.downcast_ref() {
             Some(
                 Failure::StoreDamaged(_)
-                | Failure::StoreInTheWay { .. }
+                | Failure::StoreInTheWay(_)
                 | Failure::Unprovable
                 | Failure::JoinedMove
                 | Failure::DiskFull(_),
@@ -58,11 +59,16 @@ pub fn run(config_path: &Path) -> Result<()> {
     }
 }
 
-/// Prepares the data folder for the run after the one that has ended so.
-fn repair(config: &Config, folder: &DataFolder, failure: &Failure) -> Result<()> {
+/// Prepares the data folder for the run after the one that has ended so. Files whose space is to be kept go into `held`.
+fn repair(
+    config: &Config,
+    folder: &DataFolder,
+    failure: &Failure,
+    held: &mut Vec<Arc<dyn File>>,
+) -> Result<()> {
     match failure {
         Failure::StoreDamaged(damage) => folder.set_store_aside(config, damage),
-        Failure::StoreInTheWay { .. } => Ok(folder.discard_store()?),
+        Failure::StoreInTheWay(_) => Ok(folder.discard_store(held)?),
         Failure::Unprovable => folder.give_up(&failure.to_string()),
         _ => {
             warn!(%failure, "recovering from the data folder again");
@@ -99,21 +105,20 @@ async fn serve(config: &Config, folder: Arc<DataFolder>, mut last_failure: Optio
     tokio::pin!(signalled);
     let position = Position::default();
     let memory = Memory::watch(config.memory.limit_bytes)?;
-    let whole_under = match last_failure {
-        Some(Failure::StoreInTheWay { whole_under }) => *whole_under,
+    let discarded = match last_failure {
+        Some(Failure::StoreInTheWay(discarded)) => Some(*discarded),
         _ => None,
     };
-    let mut attempt = || {
-        last_failure.map_or(Ok(()), |failure| repair(config, &folder, failure))?;
+    let mut held = Vec::new();
+    let mut attempt = || loop {
+        last_failure.map_or(Ok(()), |failure| repair(config, &folder, failure, &mut held))?;
         last_failure = None;
         let applied = position.clone();
-        Engine::start(
-            config,
-            folder.clone(),
-            memory.clone(),
-            Box::new(move |position| applied.advance(position)),
-            whole_under,
-        )
+        let listener = Box::new(move |position| applied.advance(position));
+        match Engine::start(config, folder.clone(), memory.clone(), listener, discarded) {
+            Err(error) if space::is_full(&error) && held.pop().is_some() => {}
+            outcome => break outcome,
+        }
     };
     // Damaged data is kept only while the disk has room for it and for its replacement, or nobody else has the log.
     let start = || match attempt() {
@@ -126,6 +131,7 @@ async fn serve(config: &Config, folder: Arc<DataFolder>, mut last_failure: Optio
     };
     let Some(engine) = space::once_there_is_space(signalled.as_mut(), start).await? else { return Ok(()) };
     let (handle, draining) = (engine.handle(), engine.draining());
+    handle.store().budget().hold(held);
 
     let serving = async {
         let address = config.client_listen_address()?;

@@ -531,12 +531,14 @@ impl DataFolder {
         Ok(self.path.join(name))
     }
 
-    /// A crash halfway leaves what counts as a damaged part, and is deleted like one.
-    pub fn discard_store(&self) -> io::Result<()> {
+    /// A crash halfway leaves what counts as a damaged part, and is deleted like one. The files stay open in `held`.
+    pub fn discard_store(&self, held: &mut Vec<Arc<dyn disk::File>>) -> io::Result<()> {
         tracing::warn!("deleting the Store, to make room for a copy of the peers' state");
         self.delete_damaged(STORE)?;
         self.root.rename(STORE, &damaged(STORE)[0])?;
         self.root.sync()?;
+        let entries = fs::read_dir(self.path.join(&damaged(STORE)[0]))?.flatten();
+        held.extend(entries.filter_map(|entry| Some(Arc::new(fs::File::open(entry.path()).ok()?) as _)));
         self.delete_damaged(STORE)
     }
 

@@ -21,6 +21,7 @@
 //!
 //! The file system can still refuse a write that the budget has allowed. `refusal` deals with that.
 
+mod held;
 mod refusal;
 #[cfg(test)]
 mod tests;
@@ -28,10 +29,11 @@ mod tests;
 use std::fmt;
 use std::sync::{Arc, OnceLock, Weak};
 
-use parking_lot::Mutex;
+use parking_lot::{Mutex, RwLock};
 use serde::{Deserialize, Serialize};
 
-use crate::disk::Disk;
+use self::held::Held;
+use crate::disk::{Disk, File};
 
 /// The default reserve, below which a disk is low, is this many units.
 pub const RESERVE_UNITS: u64 = 16;
@@ -175,6 +177,7 @@ pub struct Budget(Arc<Shared>);
 #[derive(Default)]
 struct Shared {
     gauge: OnceLock<Gauge>,
+    held: RwLock<Held>,
     accounts: Mutex<Accounts>,
 }
 
@@ -286,12 +289,28 @@ impl Budget {
     pub fn measure(&self) {
         let Some(gauge) = self.0.gauge.get() else { return };
         let settled = self.0.accounts.lock().settled;
-        let measured = gauge();
+        let measured = {
+            let held = self.0.held.read();
+            gauge().map(|free| free.saturating_add(held.bytes))
+        };
         let mut accounts = self.0.accounts.lock();
         // The measurement may have missed any write that had not ended when it began.
         accounts.free =
             measured.map(|free| free.min(UNLIMITED_BYTES).saturating_sub(accounts.paid - settled));
         accounts.is_low = accounts.balance().free_space.is_low();
+    }
+
+    /// Takes over the removed files of a discarded store.
+    pub fn hold(&self, files: Vec<Arc<dyn File>>) {
+        files.into_iter().for_each(|file| self.0.held.write().add(file));
+        self.measure();
+    }
+
+    /// Closes such files until they hold no more than this.
+    pub(crate) fn release_down_to(&self, bytes: u64) {
+        if self.0.held.read().bytes > bytes {
+            self.0.held.write().close_down_to(bytes);
+        }
     }
 
     /// This does no I/O, and waits for none.
@@ -331,6 +350,8 @@ impl Budget {
         }
         accounts.paid += bytes;
         accounts.free = accounts.free.map(|free| free.saturating_sub(bytes));
+        drop(accounts);
+        self.release_down_to(unpromised.saturating_sub(bytes));
         Some(Payment { budget: self, bytes })
     }
 

@@ -33,6 +33,7 @@ impl Budget {
     ) -> io::Result<Option<T>> {
         match result {
             Err(error) if disk::is_full(&error) => {
+                self.release_down_to(0);
                 let refusal = Refusal { disk: Arc::downgrade(disk), bytes: bytes.max(1) };
                 if self.0.accounts.lock().refusal.replace(refusal).is_none() {
                     tracing::warn!(%error, "the file system refuses to write; check its free space, inodes and quotas");

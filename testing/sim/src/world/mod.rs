@@ -20,9 +20,10 @@ mod upgrade;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use quorumline_replica::Repair;
 use quorumline_replica::consensus::{Checkpoint, DiskId, Member, MemberId, Members};
 use quorumline_state::Command;
-use quorumline_storage::disk::{Disk, Fault, SimDisk};
+use quorumline_storage::disk::{Disk, Fault};
 use rand::RngExt;
 
 use self::intruders::{Intruders, handle_honest_doubt, holds_twins_wal};
@@ -287,11 +288,10 @@ impl World {
                 self.check_discard(id);
                 self.check_log_outlives_discard(id);
                 self.promise.handle_discard(&self.reference, id);
+                let readable = self.process(id).filter(|it| it.replica.status().repair != Repair::State);
+                let read_at = readable.map(|process| process.store.head().slot);
                 self.stop(id, Stop::Kill);
-                // Unlike the loss of a store, this excuses no hole in the log.
-                let host = self.hosts.get_mut(&id).expect("the host exists");
-                host.disks.store = SimDisk::new();
-                return host.forget_log();
+                return self.hosts.get_mut(&id).expect("the host exists").discard_store(read_at);
             }
             Exit::StoreDamaged(error) => {
                 assert!(host.corrupted, "replica {id} finds damage that nobody did: {error}");

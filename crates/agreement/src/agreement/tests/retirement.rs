@@ -142,7 +142,10 @@ fn a_replica_that_is_behind_counts_the_stores_of_peers_that_have_got_their_votes
         let ahead = |member| Status { history_from: 50, ..status(member, 60) };
         report(&mut agreement, ahead(1), 10);
         report(&mut agreement, Status { disk: DiskId(99), voting, ..ahead(2) }, 10);
-        assert_eq!((retired(&mut agreement) == 10, agreement.is_store_redundant(0)), (voting, voting));
+        assert_eq!(
+            (retired(&mut agreement) == 10, agreement.is_store_redundant(0, |_| true)),
+            (voting, voting)
+        );
     }
 }
 
@@ -173,7 +176,11 @@ fn a_store_is_redundant_only_below_a_majority_or_without_a_vote() {
             report(&mut agreement, status(id, slot), slot);
             agreement.peers.get_mut(MemberId(id)).unwrap().report.coverage.whole_to = whole_to;
         }
-        assert_eq!(agreement.is_store_redundant(50), is_redundant, "{has_vote} {own_whole_to} {peers:?}");
+        assert_eq!(
+            agreement.is_store_redundant(50, |id| id > MemberId(1)),
+            is_redundant,
+            "{has_vote} {own_whole_to} {peers:?}"
+        );
     }
 }
 

@@ -330,6 +330,7 @@ impl Staging {
             let new = Memory { failure: memory.failure.take(), ..new };
             (std::mem::replace(memory, new), std::mem::replace(&mut *table, rows))
         })?;
+        store.budget().release_down_to(0);
         Ok(())
     }
 }

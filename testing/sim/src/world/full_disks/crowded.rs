@@ -4,8 +4,18 @@ use quorumline_storage::budget::Purpose;
 
 use super::*;
 
+fn leave_for_deletes(world: &mut World, bytes: u64) {
+    for host in world.hosts.values() {
+        let budget = host.process.as_ref().unwrap().store.budget();
+        while budget.balance().free_space.spare(Purpose::Free) > bytes + 1024 {
+            host.set_foreign_bytes(host.volume().unwrap().foreign_bytes() + 512);
+        }
+        assert!(budget.balance().free_space.spare(Purpose::Free) >= bytes);
+    }
+    world.run_for(10 * SECOND);
+}
+
 #[test]
-#[should_panic(expected = "known issue: a delete that fits waits")]
 fn crowded_disks_with_room_for_two_deletes_take_one() {
     let (mut world, key) = (World::scripted(plan(&[1; 3])), Bytes::from(vec![b'k'; 4000]));
     let batch = |write| Batch { writes: vec![write], ..Batch::default() };
@@ -14,16 +24,112 @@ fn crowded_disks_with_room_for_two_deletes_take_one() {
     let delete = batch(Write::delete(key));
     let request = world.request_for(delete.clone());
     let price = quorumline_storage::store::cost_of(&request.service, &request.operation);
-    for host in world.hosts.values() {
-        let budget = host.process.as_ref().unwrap().store.budget();
-        while budget.balance().free_space.spare(Purpose::Free) > 2 * price + 1024 {
-            host.set_foreign_bytes(host.volume().unwrap().foreign_bytes() + 512);
-        }
-        assert!(budget.balance().free_space.spare(Purpose::Free) >= 2 * price);
-    }
-    world.run_for(10 * SECOND);
+    leave_for_deletes(&mut world, 2 * price);
     let goes_on = world.commits(1, delete.clone(), 2 * PATIENCE);
     world.hosts.values().for_each(|host| host.set_foreign_bytes(0));
     assert!(world.commits(1, delete, PATIENCE));
-    assert!(goes_on, "known issue: a delete that fits waits");
+    assert!(goes_on, "a delete that fits waits");
+}
+
+#[test]
+fn deletes_that_fit_only_one_at_a_time_take_turns_and_fill_no_disk() {
+    let mut world = World::scripted(plan(&[1; 3]));
+    let batch = |write| Batch { writes: vec![write], ..Batch::default() };
+    let keys = [1, 2, 3].map(|id| Bytes::from(vec![b'0' + id; 4000]));
+    for key in keys.clone() {
+        assert!(world.commits(1, batch(Write::put(Some(key.clone()), key.slice(..5))), PATIENCE));
+    }
+    world.run_for(10 * SECOND);
+    let requests = keys.map(|key| world.request_for(batch(Write::delete(key))));
+    let price = quorumline_storage::store::cost_of(&requests[0].service, &requests[0].operation);
+    leave_for_deletes(&mut world, price * 3 / 2);
+    (1..).zip(requests).for_each(|(id, request)| world.take(id, Command::Request(request)));
+    world.run_for(PATIENCE);
+    assert!(world.reference.ledger.keys.len() < 3, "none of them goes through");
+    assert!(world.processes().all(|process| !process.replica.status().space.is_out_of_space));
+    assert!((1..=3).all(|id| world.commits(id, batch(Write::delete("short".into())), PATIENCE)));
+}
+
+#[test]
+fn a_batch_of_deletes_that_fits_the_disks_is_not_refused() {
+    let mut world = World::scripted(plan(&[1; 3]));
+    let request = world.request_for(deletes("absent", 0..20));
+    let price = quorumline_storage::store::cost_of(&request.service, &request.operation);
+    leave_for_deletes(&mut world, price * 3 / 2);
+    assert!(world.commits(1, deletes("absent", 0..20), PATIENCE));
+}
+
+/// Replica 3 returns with no space for the new keys beside the old. Another program goes on taking whatever it frees.
+/// Returns for how long it has refused stale reads.
+fn gap_in_stale_reads_beside_a_greedy_program() -> Duration {
+    let settings = Settings { history_bytes: 0, ..Settings::default() };
+    let (mut world, id) = (World::scripted(Plan { settings, ..plan(&[1; 3]) }), MemberId(3));
+    // The server refuses every read while the state is under repair.
+    let answers =
+        |world: &World| world.process(id).is_some_and(|it| it.replica.status().repair != Repair::State);
+    let old = world.fill(1, "old");
+    world.kill(3);
+    assert!(world.deletes_all(1, "old", old));
+    world.run_for(10 * SECOND);
+    assert!((0..28).all(|number| world.commits(1, put("new", number, 4000), PATIENCE)));
+    world.run_for(10 * SECOND);
+    let crowd = |world: &mut World, time| {
+        let (until, mut gap) = (world.env.now + time, Duration::ZERO);
+        while world.env.now < until {
+            let volume = world.hosts[&id].volume().unwrap();
+            let leaves = (DISK_BYTES / 8).min(volume.free_bytes());
+            volume.set_foreign_bytes(volume.foreign_bytes() + volume.free_bytes() - leaves);
+            world.run_for(SECOND / 100);
+            gap += SECOND / 100 * u32::from(!answers(world));
+        }
+        gap
+    };
+    world.link(&[1, 2, 3]);
+    crowd(&mut world, SECOND / 2);
+    assert!(answers(&world), "it begins with a store that can be read");
+    let gap = crowd(&mut world, PATIENCE);
+    let has_answered = answers(&world);
+    assert_eq!(world.env.tally.get("discards its store"), Some(&1));
+    assert!(world.commits(1, put("after", 0, 0), SECOND));
+    world.hosts[&id].set_foreign_bytes(0);
+    world.run_for(PATIENCE);
+    assert!(answers(&world), "it does not return once there is room");
+    assert!(has_answered, "it answers no stale read");
+    gap
+}
+
+#[test]
+fn a_crowded_replica_that_the_majority_does_not_need_goes_on_answering_stale_reads() {
+    assert!(gap_in_stale_reads_beside_a_greedy_program() < 5 * SECOND);
+}
+
+#[test]
+#[should_panic(expected = "known issue: it refuses stale reads during its copy")]
+fn a_replica_whose_disk_holds_either_state_but_not_both_never_refuses_a_stale_read() {
+    assert!(
+        gap_in_stale_reads_beside_a_greedy_program().is_zero(),
+        "known issue: it refuses stale reads during its copy"
+    );
+}
+
+#[test]
+#[should_panic(expected = "known issue: both old stores are kept")]
+fn a_majority_goes_on_although_the_older_of_two_stores_retains_most() {
+    let mut world = two_old_stores_that_the_wals_wait_for(DISK_BYTES / 2, true);
+    [1, 2, 5].iter().for_each(|id| world.hosts[&MemberId(*id)].set_foreign_bytes(DISK_BYTES * 2 / 5));
+    let goes_on = world.deletes_all(1, "new", 28);
+    assert!(
+        goes_on || !world.env.tally.contains_key("discards its store"),
+        "something else stops the deletes"
+    );
+    assert!(goes_on, "known issue: both old stores are kept");
+}
+
+#[test]
+#[should_panic(expected = "known issue: admitted appends fit no majority")]
+fn appends_that_were_admitted_beside_a_crowded_disk_stop_no_delete() {
+    let mut world = World::scripted(plan(&[64; 3]));
+    world.hosts[&MemberId(1)].set_foreign_bytes(64 * DISK_BYTES - DISK_BYTES / 4);
+    world.run_for(3 * SECOND);
+    assert!(deletes_after_the_death_of_a_large_disk(world), "known issue: admitted appends fit no majority");
 }

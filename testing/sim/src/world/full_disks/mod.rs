@@ -334,52 +334,21 @@ fn a_crowded_replica_with_the_longest_log_discards_it_once_it_is_beyond_its_rete
     assert_eq!(world.env.tally.get("discards its store"), Some(&1));
 }
 
-/// Replica 3 returns with no space for the new keys beside the old. Another program goes on taking whatever it frees.
-#[test]
-#[should_panic(expected = "known issue: it answers no stale read")]
-fn a_crowded_replica_that_the_majority_does_not_need_goes_on_answering_stale_reads() {
-    let settings = Settings { history_bytes: 0, ..Settings::default() };
-    let (mut world, id) = (World::scripted(Plan { settings, ..plan(&[1; 3]) }), MemberId(3));
-    // The server refuses every read while the state is under repair.
-    let answers =
-        |world: &World| world.process(id).is_some_and(|it| it.replica.status().repair != Repair::State);
-    let old = world.fill(1, "old");
-    world.kill(3);
-    assert!(world.deletes_all(1, "old", old));
-    world.run_for(10 * SECOND);
-    assert!((0..28).all(|number| world.commits(1, put("new", number, 4000), PATIENCE)));
-    world.run_for(10 * SECOND);
-    let crowd = |world: &mut World, time| {
-        let until = world.env.now + time;
-        while world.env.now < until {
-            let volume = world.hosts[&id].volume().unwrap();
-            let leaves = (DISK_BYTES / 8).min(volume.free_bytes());
-            volume.set_foreign_bytes(volume.foreign_bytes() + volume.free_bytes() - leaves);
-            world.run_for(SECOND / 100);
-        }
-    };
-    world.link(&[1, 2, 3]);
-    crowd(&mut world, SECOND / 2);
-    assert!(answers(&world), "it begins with a store that can be read");
-    crowd(&mut world, PATIENCE);
-    let has_answered = answers(&world);
-    assert!(world.commits(1, put("after", 0, 0), SECOND));
-    world.hosts[&id].set_foreign_bytes(0);
-    world.run_for(PATIENCE);
-    assert!(answers(&world), "it does not return once there is room");
-    assert!(has_answered, "known issue: it answers no stale read");
-}
-
 /// Replicas 4 and 5 return with the same old state while replica 3 is down. The file system of replica 4 is `larger_by`
-/// so much, and another program has that part.
-fn two_old_stores_that_the_wals_wait_for(larger_by: u64) -> World {
+/// so much, and another program has that part. If it `is_older`, it lacks the last entry of replica 5.
+fn two_old_stores_that_the_wals_wait_for(larger_by: u64, is_older: bool) -> World {
     let settings = Settings { history_bytes: 0, ..Settings::default() };
     let mut disks = vec![DISK_BYTES; 5];
     disks[3] += larger_by;
     let mut world = World::scripted(Plan { settings, disks, ..plan(&[1; 5]) });
     world.hosts[&MemberId(4)].set_foreign_bytes(larger_by);
     let old = world.fill(1, "old");
-    [4, 5].into_iter().for_each(|id| world.kill(id));
+    world.kill(4);
+    if is_older {
+        assert!(world.commits(1, deletes("absent", 0..1), PATIENCE));
+        world.run_for(SECOND);
+    }
+    world.kill(5);
     assert!(world.deletes_all(1, "old", old));
     world.run_for(10 * SECOND);
     assert!((0..28).all(|number| world.commits(1, put("new", number, 4000), PATIENCE)));
@@ -407,16 +376,15 @@ fn two_old_stores_that_the_wals_wait_for(larger_by: u64) -> World {
 }
 
 #[test]
-#[should_panic(expected = "known issue: both old stores are kept")]
 fn a_majority_goes_on_although_the_old_store_that_must_go_first_retains_most() {
-    let mut world = two_old_stores_that_the_wals_wait_for(DISK_BYTES / 2);
+    let mut world = two_old_stores_that_the_wals_wait_for(DISK_BYTES / 2, false);
     [1, 2, 5].iter().for_each(|id| world.hosts[&MemberId(*id)].set_foreign_bytes(DISK_BYTES * 2 / 5));
-    assert!(world.deletes_all(1, "new", 28), "known issue: both old stores are kept");
+    assert!(world.deletes_all(1, "new", 28), "both old stores are kept");
 }
 
 #[test]
 fn two_old_stores_that_the_wals_wait_for_give_way_although_no_peer_has_room() {
-    let mut world = two_old_stores_that_the_wals_wait_for(0);
+    let mut world = two_old_stores_that_the_wals_wait_for(0, false);
     let position = |id| world.process(MemberId(id)).unwrap().store.head().position;
     assert!([4, 5].map(position) == [position(1); 2], "each old store is kept because no peer has room");
     [1, 2, 5].iter().for_each(|id| world.hosts[&MemberId(*id)].set_foreign_bytes(0));
@@ -472,10 +440,7 @@ fn a_small_disk_gives_an_emptied_replica_its_vote_back_whatever_the_large_ones_h
     assert!(votes, "the emptied replica never votes");
 }
 
-#[test]
-#[should_panic(expected = "known issue: admitted appends fit no majority")]
-fn appends_that_were_admitted_on_the_credit_of_a_dead_disk_stop_no_delete() {
-    let mut world = World::scripted(plan(&[1, 64, 64]));
+fn deletes_after_the_death_of_a_large_disk(mut world: World) -> bool {
     assert!(world.commits(2, put("first", 0, 0), SECOND));
     world.kill(3);
     (0..20).for_each(|number| world.offer(2, put("key", number, 60_000)));
@@ -483,7 +448,13 @@ fn appends_that_were_admitted_on_the_credit_of_a_dead_disk_stop_no_delete() {
     let goes_on = world.commits(2, deletes("first", 0..1), PATIENCE);
     world.link(&[1, 2, 3]);
     assert!(world.commits(2, deletes("absent", 0..1), PATIENCE), "the large disk's return does not help");
-    assert!(goes_on, "known issue: admitted appends fit no majority");
+    goes_on
+}
+
+#[test]
+fn appends_that_were_admitted_on_the_credit_of_a_dead_disk_stop_no_delete() {
+    let world = World::scripted(plan(&[1, 64, 64]));
+    assert!(deletes_after_the_death_of_a_large_disk(world), "admitted appends fit no majority");
 }
 
 #[test]
