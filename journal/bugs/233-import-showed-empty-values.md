@@ -11,7 +11,8 @@ A replicated floor, below which no position can be read, would hide the import's
 
 **Cost.** A changed key's value is written twice. It was not timed.
 
-**Limit.** An empty value remains where etcd has compacted the true one, and no other can stand in: for keys that were created together and now have over 3.5 MiB,
-and for [the keys that the last revision deleted](211-import-hid-the-last-deletes.md) if etcd is compacted at that very revision.
+[The keys that the last revision deleted](249-a-rollback-published-invented-keys.md) need no value any longer.
 
-**Test.** `TestImportShowsNoValueThatAKeyNeverHad`. `an_import_invents_no_value_for_a_key_whose_delete_is_the_compaction_point` is an expected failure for the limit.
+**What is left.** An empty value remains for keys that were created together and now have over 3.5 MiB, if etcd has compacted their first values. They must share one request to share their create revision, and no true values fit it.
+
+**Test.** `TestImportShowsNoValueThatAKeyNeverHad`. `an_import_invents_no_value_for_large_keys_that_were_created_together` is expected to fail.

@@ -122,7 +122,6 @@ async fn no_rollback_puts_back_an_imported_key_whose_value_was_compacted() {
 
 /// A cluster of ours stands in for etcd.
 #[tokio::test]
-#[should_panic(expected = "known issue: an empty value that the key never had")]
 async fn an_import_invents_no_value_for_a_key_whose_delete_is_the_compaction_point() {
     let (from, to) = tokio::join!(Cluster::start(1), Cluster::start(1));
     let etcd = Etcd::at(&from, 0).await;
@@ -132,5 +131,37 @@ async fn an_import_invents_no_value_for_a_key_whose_delete_is_the_compaction_poi
     to.shell(&format!("quorumline import-etcd --from {}", from.address(0)));
     let log = to.client().read(Range::from(1), Linearizable).await.unwrap().entries;
     let is_true = |entry: &api::Entry| entry.key != "k" || entry.deleted || entry.value == "value";
-    assert!(log.iter().all(is_true), "known issue: an empty value that the key never had");
+    assert!(log.iter().all(is_true), "{log:?}");
+    let mut watches = Etcd::at(&to, 0).await.watches().await;
+    watches.create(watch("k", revision)).await;
+    assert_eq!(watches.next().await.events[0].kv.as_ref().unwrap().mod_revision, revision);
+}
+
+#[tokio::test]
+async fn an_import_that_cannot_repeat_a_compacted_delete_asks_for_another_write() {
+    let (from, to) = tokio::join!(Cluster::start(1), Cluster::start(1));
+    let (etcd, key) = (Etcd::at(&from, 0).await, Bytes::from_static(b"\xff"));
+    etcd.kv().put(PutRequest { key: key.clone(), ..Default::default() }).await.unwrap();
+    let deleted = etcd.kv().delete_range(DeleteRangeRequest { key, ..Default::default() }).await.unwrap();
+    let revision = revision(deleted.get_ref().header);
+    etcd.kv().compact(CompactionRequest { revision, ..Default::default() }).await.unwrap();
+    let import = || to.command(["import-etcd", "--from", from.address(0)]);
+    harness::refuse(&mut import(), "Write any key in etcd");
+    etcd.put("any", "").await;
+    harness::succeed(&mut import());
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue: an empty value that the key never had")]
+async fn an_import_invents_no_value_for_large_keys_that_were_created_together() {
+    let (from, to) = tokio::join!(Cluster::start(1), Cluster::start(1));
+    let (etcd, keys) = (Etcd::at(&from, 0).await, ["a", "b", "c", "d", "e"]);
+    etcd.txn(keys.map(|key| Request::RequestPut(put(key, "first")))).await;
+    for key in keys {
+        etcd.put(key, "v".repeat(MIB)).await;
+    }
+    etcd.kv().compact(CompactionRequest { revision: 7, ..Default::default() }).await.unwrap();
+    to.shell(&format!("quorumline import-etcd --from {}", from.address(0)));
+    let log = to.client().read(Range::from(1), Linearizable).await.unwrap().entries;
+    assert!(!log[0].value.is_empty(), "known issue: an empty value that the key never had");
 }

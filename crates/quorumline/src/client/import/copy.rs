@@ -61,12 +61,8 @@ impl<'a> Copier<'a> {
     }
 
     async fn copy_keys(&mut self, revision: u64) -> Result<()> {
-        // etcd has no such lease, so it is copied and revoked like one that has ended there.
-        let spare_lease = rand::random_range(1..i64::MAX);
         let mut deletes =
-            LastDeletes::new(revision, self.source.deletes_at(revision).await?, spare_lease, |kv| {
-                put(kv).is_ok()
-            });
+            LastDeletes::new(revision, self.source.deletes_at(revision).await?, |kv| put(kv).is_ok());
         let (mut pages, mut writes) = (self.source.keys_at(revision), BTreeMap::<i64, Vec<Op>>::new());
         let (mut leases, mut changed) = (BTreeSet::new(), Vec::new());
         let mut add = |kv: KeyValue| {
@@ -80,10 +76,14 @@ impl<'a> Copier<'a> {
         }
         deletes.keys().try_for_each(add)?;
         self.add_creations(changed, &mut writes).await?;
-        deletes.add_to(&mut writes)?;
+        let last_batch = deletes.add_to(&mut writes)?;
         self.has_begun = true;
         self.leases.copy(leases).await?;
         self.write(writes).await?;
+        if let Some(batch) = last_batch {
+            check_revision(self.client.skip_to_revision(revision - 1).await?, revision - 1)?;
+            self.client.append(batch).await?;
+        }
         self.revision = self.client.skip_to_revision(revision).await?;
         check_revision(self.revision, revision)
     }
