@@ -11,6 +11,9 @@ Refusing such a time would refuse "an hour ago" on every quiet cluster. Stamping
 
 **Cost.** Such a read takes 40 ms and a commit longer, and is `UNAVAILABLE` if nothing commits. No format changes.
 
-**What is left.** A stale read, and a time that is still to come, can change their answers.
+One stamp was not always enough, as a later reading of the code showed: the caller's clock may be a little ahead of the replica's. So if the log's time is still up to a second short, the read waits that out and stamps again.
+`a_time_from_a_clock_that_is_slightly_ahead_does_not_change_once_it_has_been_read` shows it.
+
+**What is left.** A stale read, a time that is over a second ahead, and a time at which the log's stands still can change their answers.
 
 **Test.** `a_write_that_commits_late_does_not_change_a_time_that_has_been_read`, at a replica and at a follower.

@@ -166,3 +166,15 @@ async fn a_write_that_commits_late_does_not_change_a_time_that_has_been_read() {
         assert_eq!(eventually("the time is read again", read).await, before);
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_time_from_a_clock_that_is_slightly_ahead_does_not_change_once_it_has_been_read() {
+    let cluster = Cluster::start(1).await;
+    let client = cluster.client();
+    let before = put(&client, "f/a", "old").await;
+    let then = Past::Time(SystemTime::now() + Duration::from_millis(900));
+    for _ in 0..2 {
+        assert_eq!(client.position_of(Keys::prefix("f/"), then, Linearizable).await, Ok(before));
+        put(&client, "f/a", "new").await;
+    }
+}
