@@ -15,3 +15,4 @@ Carrying each tick's remainder over would stop the drift without a new command, 
 Time from before the raise is known only by its ticks. Leases of over a day [use the calendar for it](723-long-leases-end-late-after-the-upgrade.md).
 
 **Tests.** `an_old_lease_ends_on_time_after_a_rolling_restart`. `a_lease_ends_while_replicas_restart_in_turn_and_never_early` now runs at both versions. It caught a first draft in which a renewal kept its old reading.
+`a_lease_ends_on_time_after_a_hundred_restarts` is expected to fail. A successor cannot know how long the last reading was under way, and a guess could end a lease early.

@@ -9,6 +9,8 @@ Judging each barrier against the usual delay was dropped on paper: a few outages
 
 **Cost.** While any lease exists, a replica commits five barriers a second on long links too.
 
-**What is left.** Leases run slow where a commit takes over 1.6 s.
+With eight, leases still ran slow where a commit took over 1.6 s. Now 32 may be under way, which `a_lease_keeps_pace_where_a_commit_takes_seconds` needs.
+
+**What is left.** A lease's time starts with a commit and its expiry is another, so it ends late by two. `a_lease_ends_on_time_where_a_commit_takes_seconds` is expected to fail. Beyond 6.4 s for a commit, leases run slow.
 
 **Test.** `a_lease_ends_on_time_though_commits_are_slow`. It plays the loop that drives the timers, and does not run it.

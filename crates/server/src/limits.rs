@@ -235,7 +235,7 @@ pub const MAINTENANCE_INTERVAL: Duration = Duration::from_millis(250);
 
 pub const LEASE_STEP: Duration = Duration::from_millis(200);
 /// How many steps' barriers can be under way. Leases run slow if a commit takes longer than so many steps.
-pub const LEASE_STEPS_OPEN_MAX: usize = 8;
+pub const LEASE_STEPS_OPEN_MAX: usize = 32;
 /// A replica takes the log's stopwatch over once that has stood still for so long.
 pub const STOPWATCH_SILENCE: Duration = Duration::from_millis(500);
 /// The most that one step takes off a lease, however long it lasted.
