@@ -20,7 +20,12 @@ assert holds only for some histories, and that is not traced.
 
 **Cost.** A new command, and longer rows, from cluster version 3 on. The idle time before a restart, and the time that a whole cluster is down, no longer age a stream, so it keeps entries for that much longer.
 
-**What is left.** Times never fall, so after such a jump they stand still until the real time has caught up. Until then streams are bounded by their bytes alone, and the hour of the purges does not pass.
+**While the time stands still.** Times never fall, so after such a jump they stand still until the real time has caught up. At first no stream aged meanwhile, and the hour of the purges did not pass.
+Now the machine keeps the last 16 unmeasured jumps of over a minute, in a row of their own. What corrected clocks measure within one ages streams and purges.
+Counting every stamp that is behind the log would count a delayed lane's time twice, and so drop entries early. For the same reason a clock that steps back now says that it has measured nothing.
+`streams_and_purges_age_while_the_time_stands_still_after_a_jump` shows it. It was not run on real processes.
+
+**What is left.** Entries all get one time until the real time has caught up, which follows from the promise that times never fall.
 At cluster version 2 streams age as before.
 
 **Tests.** `a_stream_ages_only_by_the_time_that_a_replica_has_measured`, `neither_the_time_before_a_start_nor_a_jump_counts_as_measured`, and `no_clock_takes_anything_off_a_long_lease`, which replaces a test of the old rule.

@@ -11,6 +11,9 @@ when the position is over a thousand times the revision, and kept for a short ju
 By reading, a backup from before there were revisions got no compaction. A restore now begins revisions first. That is [232](232-old-backup-was-not-compacted.md).
 
 **Cost.** None. A restore follows the rule at every cluster version, since one binary writes all the folders. A move follows it from version 3 on.
-An imported cluster that 0.2.0 has already restored keeps its lead, and with it the old behaviour.
+An imported cluster that 0.2.0 had already restored at first kept its lead, since its revision is about its position. So the lead is now weighed against the gap, and dropped if it is under a thousandth of that.
+
+**What is left.** A greater lead stays, because the old cluster's revisions may have passed the new position. `a_restore_drops_a_lead_of_billions_that_an_earlier_release_has_kept` is expected to fail.
 
 **Test.** `a_later_restore_has_higher_revisions_whichever_backup_it_is_of`, seen to fail with the old rule.
+`a_restore_drops_the_lead_that_an_earlier_release_has_kept` has the second rule.

@@ -164,12 +164,13 @@ impl Clocks {
         let last = self.measured_from.unwrap_or(own);
         let (ms_since_1970, moved, measured) =
             (time.max(0) as u64, time.saturating_sub(last.wall), own.steady - last.steady + ROUNDING);
-        let stamp = if self.stamps > 0 && moved <= measured {
+        let has_jumped = !is_near(moved, measured) || !is_near(measured, moved);
+        let stamp = if self.stamps > 0 && moved <= measured && !has_jumped {
             // Our last stamp comes before it in the log, so we have measured all that it can add.
             Command::Time { ms: ms_since_1970 }
         } else {
             // Others may have stamped most of the time since our last, so what we measured then is no cover for a jump.
-            let measured_ms = if is_near(moved, measured) { measured.max(0) as u64 } else { 0 };
+            let measured_ms = if has_jumped { 0 } else { measured.max(0) as u64 };
             Command::MeasuredTime { ms: ms_since_1970, measured_ms }
         };
         let is_stamped = submit(FIRST_TICKET + self.stamps, stamp);
@@ -398,7 +399,9 @@ mod tests {
     #[test]
     fn neither_the_time_before_a_start_nor_a_jump_counts_as_measured() {
         let mut hosts = Hosts::new(&[0]);
-        for (error, waited, measured) in [(0, 5000, Some(5002)), (YEAR, 5000, Some(0)), (YEAR, 30, None)] {
+        for (error, waited, measured) in
+            [(0, 5000, Some(5002)), (YEAR, 5000, Some(0)), (YEAR, 30, None), (YEAR / 2, 30, Some(0))]
+        {
             hosts.errors[0] = error;
             hosts.wait(waited);
             let ms = (RIGHT + hosts.now + error) as u64;

@@ -35,6 +35,7 @@ mod revocations;
 mod rights;
 mod roll_back;
 mod rows;
+mod skipped_time;
 mod stopwatch;
 mod txn;
 mod txn_trace;

@@ -87,6 +87,14 @@ impl Purges {
         }
     }
 
+    /// So much time has passed while the log's has stood still at `now_ms`.
+    pub(crate) fn age(&mut self, ms: u64, now_ms: u64, dirty: &mut Dirty) {
+        for (key, purge) in self.by_key.iter_mut().filter(|(_, purge)| is_recent(purge, now_ms)) {
+            purge.time_ms = purge.time_ms.saturating_sub(ms);
+            dirty.insert(Row::Purge(key.clone()));
+        }
+    }
+
     pub(crate) fn rows(&self) -> impl Iterator<Item = Row> {
         self.by_key.keys().cloned().map(Row::Purge)
     }

@@ -56,6 +56,8 @@ pub(crate) enum Row {
     Uncompacted,
     /// A guard of a rollback.
     Guard(u32),
+    /// The spans that the log's time has jumped over.
+    SkippedTime,
 }
 
 /// The rows that have changed since the last checkpoint. The hash is randomly keyed, but iteration is in order of

@@ -35,6 +35,7 @@ impl Machine {
         let all = all.chain(self.revisions.map(|_| Row::Revisions));
         let all = all.chain(self.uncompacted.floor().map(|_| Row::Uncompacted));
         let all = all.chain(self.guards.0.keys().copied().map(Row::Guard));
+        let all = all.chain((!self.skipped_time.is_empty()).then_some(Row::SkippedTime));
         all.map(|row| (rows::encode(&row), self.row(&row).expect("a listed row exists")))
     }
 
@@ -73,6 +74,7 @@ impl Machine {
             Row::Usage(payer) => self.usage.row(*payer),
             Row::Versions => Some(rows::encode(&self.versions)),
             Row::Uncompacted => self.uncompacted.floor().map(|_| rows::encode(&self.uncompacted)),
+            Row::SkippedTime => Some(rows::encode(&self.skipped_time)),
             Row::LowDisk(_) => None,
             Row::Guard(number) => self.guards.0.get(number).map(rows::encode),
             Row::Purge(key) => self.purges.row(key),
@@ -109,6 +111,7 @@ impl Machine {
             Row::Usage(payer) => self.usage.load(payer, rows::decode(value)?),
             Row::Versions => (self.versions, self.is_unversioned) = (rows::decode(value)?, false),
             Row::Uncompacted => self.uncompacted = rows::decode(value)?,
+            Row::SkippedTime => self.skipped_time = rows::decode(value)?,
             Row::LowDisk(_) => {}
             Row::Guard(number) => _ = self.guards.0.insert(number, rows::decode(value)?),
             Row::Purge(key) => self.purges.load(key, value)?,

@@ -64,10 +64,11 @@ impl Machine {
 
 /// A cluster makes at most one revision for each position. So a history whose revision begins at its position sorts after every
 /// earlier one, whatever backups they came from. An import can put the revision ahead of the position. It then stays as far ahead,
-/// unless the gap is so long that no cluster can have made that many revisions.
+/// unless that lead is tiny beside the gap.
 fn revision_after(revision: u64, gap: &Range<u64>) -> u64 {
     let position = gap.end - 1;
-    if revision < position >> 10 { position } else { position.max(revision + (gap.end - gap.start)) }
+    let lead = revision.saturating_sub(gap.start - 1);
+    if lead < (gap.end - gap.start) >> 10 { position } else { position + lead }
 }
 
 #[cfg(test)]

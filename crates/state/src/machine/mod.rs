@@ -71,6 +71,7 @@ pub struct Machine {
     position: u64,
     /// `None` while entries get no metadata.
     revisions: Option<Revisions>,
+    skipped_time: crate::skipped_time::SkippedTime,
     chain: Chain,
     histories: Histories,
     streams: crate::Streams,
@@ -148,6 +149,7 @@ impl Machine {
             limits,
             position: 0,
             revisions: None,
+            skipped_time: Default::default(),
             chain: Chain::default(),
             histories: Histories::default(),
             streams: crate::Streams::default(),
@@ -272,11 +274,7 @@ impl Machine {
                 .map(|()| None)
                 .map_err(ApplyError::Ledger),
             (Command::Time { ms: ms @ measured_ms } | Command::MeasuredTime { ms, measured_ms }, ..) => {
-                let before_ms = self.revisions().time_ms;
-                self.change_revisions(|revisions| revisions.time_ms = before_ms.max(ms));
-                self.streams
-                    .disregard(ms.saturating_sub(before_ms).saturating_sub(measured_ms), &mut self.dirty);
-                self.streams.expire(self.revisions().time_ms, &mut self.dirty);
+                self.take_stamp(ms, measured_ms);
                 Ok(None)
             }
             (Command::Reading(reading), ..) => {

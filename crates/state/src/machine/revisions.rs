@@ -65,6 +65,23 @@ impl Machine {
         }
     }
 
+    /// A jump that nobody has measured ages no stream. While the log's time then stands still, streams and purges go on aging.
+    pub(super) fn take_stamp(&mut self, ms: u64, measured_ms: u64) {
+        let before_ms = self.revisions().time_ms;
+        self.change_revisions(|revisions| revisions.time_ms = before_ms.max(ms));
+        if ms > before_ms {
+            let unmeasured_ms = (ms - before_ms).saturating_sub(measured_ms);
+            self.streams.disregard(unmeasured_ms, &mut self.dirty);
+            if before_ms > 0 {
+                self.skipped_time.handle_move(before_ms..before_ms + unmeasured_ms, &mut self.dirty);
+            }
+        } else if let passed_ms @ 1.. = self.skipped_time.pass(ms, measured_ms, &mut self.dirty) {
+            self.streams.age(passed_ms, &mut self.dirty);
+            self.purges.age(passed_ms, before_ms, &mut self.dirty);
+        }
+        self.streams.expire(self.revisions().time_ms, &mut self.dirty);
+    }
+
     pub fn uncompacted(&self) -> &Uncompacted {
         &self.uncompacted
     }

@@ -107,9 +107,15 @@ impl Streams {
     /// The log's time has jumped by so much more than any replica has measured. A wrong clock may be why, so no entry ages by it.
     pub(crate) fn disregard(&mut self, ms: u64, dirty: &mut Dirty) {
         for (prefix, stream) in self.by_prefix.iter_mut().take_while(|_| ms > 0) {
-            stream.header.unmeasured_ms = stream.header.unmeasured_ms.saturating_add(ms);
+            stream.header.unmeasured_ms = stream.header.unmeasured_ms.wrapping_add(ms);
             dirty.insert(Row::Stream(prefix.clone()));
         }
+    }
+
+    /// So much time has passed while the log's has stood still.
+    pub(crate) fn age(&mut self, ms: u64, dirty: &mut Dirty) {
+        self.disregard(ms.wrapping_neg(), dirty);
+        self.no_expiry_before_ms = 0;
     }
 
     /// Call it when the log's time has moved.

@@ -65,7 +65,8 @@ pub(super) struct Header {
     /// The log's revision at the floor. It follows `floor_rest` in the row. A stream that began at cluster version 2 has none.
     #[serde(skip)]
     floor_revision: Option<u64>,
-    /// How much of the log's time has not aged this stream. It comes last in the row.
+    /// How much of the log's time has not aged this stream, less what has aged it while that stood still. Only differences
+    /// count, so it may wrap around. It comes last in the row.
     #[serde(skip)]
     pub unmeasured_ms: u64,
 }
@@ -135,11 +136,15 @@ impl Page {
         })
     }
 
-    fn is_closed_to(&self, entry: &Entry, retention: Retention) -> bool {
+    fn is_closed_to(&self, entry: &Entry, &Header { retention, unmeasured_ms, .. }: &Header) -> bool {
         let age_ms = entry.time_ms().saturating_sub(self.first_time_ms);
         let is_full = self.entries >= PAGE_ENTRIES
             || self.bytes >= retention.bytes / PAGES_MIN
-            || retention.age_ms.is_some_and(|limit| age_ms >= limit / PAGES_MIN);
+            || retention.age_ms.map(|limit| limit / PAGES_MIN).is_some_and(|part_ms| {
+                age_ms >= part_ms
+                    || unmeasured_ms.cast_signed() / part_ms.cast_signed()
+                        < self.unmeasured_ms.cast_signed() / part_ms.cast_signed()
+            });
         is_full && entry.revision() != self.last_revision
     }
 }
@@ -229,8 +234,7 @@ impl Stream {
     }
 
     pub(super) fn push(&mut self, prefix: &Bytes, entry: &Entry, dirty: &mut Dirty) {
-        let open =
-            self.pages.last_key_value().filter(|(_, page)| !page.is_closed_to(entry, self.retention()));
+        let open = self.pages.last_key_value().filter(|(_, page)| !page.is_closed_to(entry, &self.header));
         let first = open.map_or(entry.position, |(first, _)| *first);
         let page =
             self.pages.entry(first).or_insert(Page { first_time_ms: entry.time_ms(), ..Page::default() });
@@ -249,8 +253,8 @@ impl Stream {
     pub(super) fn next_expiry_ms(&self) -> u64 {
         let oldest = self.pages.values().next().zip(self.retention().age_ms);
         oldest.map_or(u64::MAX, |(page, age_ms)| {
-            let unmeasured_ms = self.header.unmeasured_ms.saturating_sub(page.unmeasured_ms);
-            page.last.1.saturating_add(age_ms).saturating_add(unmeasured_ms)
+            let unmeasured_ms = self.header.unmeasured_ms.wrapping_sub(page.unmeasured_ms).cast_signed();
+            page.last.1.saturating_add(age_ms).saturating_add_signed(unmeasured_ms)
         })
     }
 

@@ -139,6 +139,46 @@ fn a_later_restore_has_higher_revisions_whichever_backup_it_is_of() {
     }
 }
 
+/// Release 0.2.0 has restored an imported cluster, and kept its revision ahead. A day later that one is restored, and then the first.
+fn last_restore_has_highest_revision(lead: u64) -> bool {
+    const THEN: u64 = 1_800_000_000_000_000;
+    const NOW: u64 = THEN + 86_400_000_000;
+    let (mut imported, mut restored) = (Log::default(), Log::default().restored(THEN));
+    imported.ask("root", Operation::SkipToRevision { revision: lead });
+    restored.ask("root", Operation::SkipToRevision { revision: THEN + lead });
+    restored.restored(NOW).machine.revisions().current
+        < imported.restored(NOW + 10).machine.revisions().current
+}
+
+#[test]
+fn a_restore_drops_the_lead_that_an_earlier_release_has_kept() {
+    assert!(last_restore_has_highest_revision(50_000_000));
+}
+
+#[test]
+#[should_panic(expected = "known issue: the later restore has lower revisions")]
+fn a_restore_drops_a_lead_of_billions_that_an_earlier_release_has_kept() {
+    assert!(last_restore_has_highest_revision(1 << 32), "known issue: the later restore has lower revisions");
+}
+
+#[test]
+#[should_panic(expected = "known issue: its holder may still act")]
+fn the_wait_covers_a_granted_lease_that_had_ended_in_a_backup_of_version_2() {
+    let mut old = Log::at(ClusterVersion::FIRST, Limits::default());
+    old.ask("root", grant(1, 120_000));
+    old.ask("root", Operation::Revoke { id: 1 });
+    let mut log = old.restored(1000);
+    log.machine.adopt_cluster_version(ClusterVersion::V3).unwrap();
+    assert!(log.wait_for(&grant(2, 5000)) >= 120, "known issue: its holder may still act");
+}
+
+#[test]
+#[should_panic(expected = "known issue: its holder may still act")]
+fn a_granted_lease_of_two_days_waits_for_its_own_time_to_live() {
+    let waited = Log::default().restored(1000).wait_for(&grant(1, 2 * 86_400_000));
+    assert!(waited >= 2 * 86_400, "known issue: its holder may still act");
+}
+
 #[test]
 fn a_short_jump_keeps_an_imported_revision_ahead() {
     let mut log = Log::default();
@@ -277,4 +317,11 @@ fn a_lease_that_may_have_run_out_is_not_confirmed_however_often_it_is_renewed() 
     confirmed_at(&mut raised, 100_000);
     raised.machine.adopt_cluster_version(ClusterVersion::V3).unwrap();
     assert_eq!(confirmed_at(&mut raised, 100_001), [false; 3]);
+}
+
+#[test]
+#[should_panic(expected = "known issue: its lock may have passed on")]
+fn a_short_lease_that_the_old_cluster_may_have_revoked_is_not_confirmed() {
+    let mut log = with_leases_at(ClusterVersion::V3, 1).restored(1000);
+    assert_eq!(confirmed_at(&mut log, 5000), [false; 3], "known issue: its lock may have passed on");
 }

@@ -146,3 +146,13 @@ fn a_small_outcome_of_any_kind_counts_once_even_if_it_is_from_before_the_raise()
         assert!(kept > 975 && kept == kept_after_restart, "{kept} and {kept_after_restart} of {operation:?}");
     }
 }
+
+#[test]
+#[should_panic(expected = "known issue: large outcomes count as several")]
+fn a_large_outcome_counts_once() {
+    let mut log = Log::with(Limits { outcomes_max: 1000, ..Limits::default() });
+    let first = Request::append(id(0, 1, 1), vec![put("order", "paid")]);
+    log.apply(&first);
+    (0..500).for_each(|_| _ = log.ask("root", Operation::KeepAlive { ids: (1..=100).collect() }));
+    assert_eq!(log.apply(&first), written(1), "known issue: large outcomes count as several");
+}

@@ -147,6 +147,41 @@ fn a_stream_ages_only_by_the_time_that_a_replica_has_measured() {
 }
 
 #[test]
+fn streams_and_purges_age_while_the_time_stands_still_after_a_jump() {
+    const HOUR: u64 = limits::PURGE_REMEMBERED_MS_MIN;
+    let mut log = log();
+    let retention = Some(Retention { bytes: MB, age_ms: Some(2 * HOUR) });
+    log.ask("owner", Operation::Retain { prefix: bytes("a/"), retention });
+    let write_after = |log: &mut Log, stamp| {
+        log.machine = Machine::load(log.machine.rows()).unwrap();
+        log.run(&stamp);
+        log.ask("other", append(put("a/1", "")));
+        log.machine.streams().get(b"a/").unwrap().entries()
+    };
+    let stamp = |hours| Command::Time { ms: hours * HOUR };
+    let jump = |hours| Command::MeasuredTime { ms: hours * HOUR, measured_ms: 0 };
+    let delayed = [10, 1, 5, 9].map(|hours| write_after(&mut log, stamp(hours)));
+    assert_eq!((delayed, write_after(&mut log, jump(9000))), ([1, 2, 3, 4], 5));
+
+    let purge = |log: &mut Log, key: usize| log.ask("root", Operation::Purge { key: key.to_string().into() });
+    let refused = (0..).find(|key| purge(&mut log, *key) == Outcome::TooManyPurges).unwrap();
+    let corrected = [stamp(20), stamp(21), jump(500), stamp(501), stamp(502), stamp(503)];
+    assert_eq!(corrected.map(|it| write_after(&mut log, it)), [6, 7, 8, 3, 2, 2]);
+    assert!(matches!(purge(&mut log, refused), Outcome::Written { .. }));
+}
+
+#[test]
+#[should_panic(expected = "known issue: one service has used up the history of all")]
+fn one_service_cannot_use_up_the_quota_of_uncompacted_history() {
+    let mut log = log();
+    log.ask("root", append(put(".quotas/cluster", "uncompacted_bytes 10000")));
+    let txn = Txn::of(vec![Op::put(put("a/1", "value"))]);
+    let write = Operation::Txn { allowance: txn.first_allowance(), txn, holding: None, keeps_history: true };
+    assert!((0..10_000).any(|_| matches!(log.ask("other", write.clone()), Outcome::OverQuota { .. })));
+    assert!(is_done(log.ask("root", write)), "known issue: one service has used up the history of all");
+}
+
+#[test]
 fn an_admin_of_a_prefix_that_enlarges_anothers_stream_pays_for_it() {
     for owner in ["owner", "root"] {
         let mut log = log();
