@@ -13,6 +13,7 @@
 **What it costs.** Such a replacement takes 3 s longer, and the old member must be stopped first, as it had to be before the new one could take its ports.
 
 **What is left.** A repeat while the new member votes and is down cannot be told from a second replacement, and is carried out as one.
+For the same reason, a member that runs on a host that was broken into is kept. The command and the manual now say to give a new name then.
 
 **Where else we looked.** `member add` and `raise-version` state a goal, and the server's request names an ID. `member remove` had [the opposite fault](709-repeated-changes-of-members.md).
 

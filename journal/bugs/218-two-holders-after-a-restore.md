@@ -25,7 +25,7 @@ Other appends pay one lookup in the table of leases.
 
 **That script cannot be served too.** A tester's older check makes a backup, takes a plain lease of an hour, kills the cluster, restores, and wants the same lease for another holder within two minutes.
 Those are the very steps of the third way above, with the opposite verdict: the first holder was told that it has an hour, and nothing can reach it. Nor can the wait be kept for when such a holder exists,
-since the backup is the same either way. So one of the two must fail, and one holder was chosen. What that check is after, higher tokens and a fenced old holder, needs only `--hold-leases 0s` or `lease resume`.
+since the backup is the same either way. So one of the two must fail, and one holder was chosen. An independent tester (a model) came to the same verdict. What that check is after, higher tokens and a fenced old holder, needs only `--hold-leases 0s` or `lease resume`.
 
 **What is left.** At cluster version 2 the rules cannot change, so the replica refuses grants and renewals before it submits them, and writes that name an old lease still pass.
 A granted lease of over a day waits only as long as the others do. A program that takes the mere presence of its key for its lock is not stopped until that key's lease runs out.

@@ -13,3 +13,4 @@ A share alone is no cure, since each new name gets another. So the last quarter 
 Through services that it adds, an admin of a prefix can use up the quota of services, and shrink the others' shares of bytes and leased keys.
 
 **Test.** `an_admin_of_a_prefix_leaves_purges_and_streams_for_the_others`. The older test of the table's size now uses an admin of the whole log.
+`one_service_cannot_use_up_the_quota_of_uncompacted_history` is expected to fail. A cure needs that history counted for each service, which was not built.

@@ -8,6 +8,8 @@
 
 **Cost.** A table of transactions holds over three times as many, and one of plain appends an eighth more. The memory was not measured.
 
-**What is left.** A transaction counts once more for every eight deletes and branches, since memory must stay bounded. The manual now says so.
+**What is left.** A large outcome counts as several. That is a known issue, and `a_large_outcome_counts_once` is expected to fail.
+No cure fits a replica's memory: a failed append names up to 1,000 positions, and 1,400,000 of those take gigabytes however they are encoded.
+Dropping the details of large outcomes first would spare the small ones. On paper, that needs either a second table as large as the first, for which the bound on memory has no room, or it forgets large outcomes sooner than now. It was not built.
 
 **Test.** `a_small_outcome_of_any_kind_counts_once_even_if_it_is_from_before_the_raise`.

@@ -103,7 +103,7 @@ pub async fn run(arguments: Arguments) -> Result<()> {
                 // With the same name and addresses, only a voter that has fallen silent can be the one to replace.
                 (Ok(id), Some(same)) if same.id == id && (!same.voting || is_up(&remotes, id).await?) => {
                     eprintln!(
-                        "{name} is {}, so it is kept.",
+                        "{name} is {}, so it is kept. To replace it all the same, give the new member another name.",
                         if same.voting { "running" } else { "still joining" }
                     );
                     0
