@@ -18,3 +18,4 @@ For the same reason, a member that runs on a host that was broken into is kept. 
 **Where else we looked.** `member add` and `raise-version` state a goal, and the server's request names an ID. `member remove` had [the opposite fault](709-repeated-changes-of-members.md).
 
 **Test.** `a_repeated_replacement_under_the_same_name_spares_the_new_member_until_that_is_lost_too` failed before.
+`a_repeated_replacement_under_the_same_name_spares_a_new_member_that_is_down` is expected to fail.

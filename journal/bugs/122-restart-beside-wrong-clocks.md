@@ -14,3 +14,4 @@ Waiting until a majority agrees would stop a bare majority for one wrong clock. 
 **What is left.** Replicas that have all just started, hear only each other for a second, and are all ahead alike still confirm each other. [No stream ages by that](109-clock-ahead-emptied-a-stream.md).
 
 **Tests.** `a_replica_that_restarts_beside_a_minority_of_wrong_clocks_keeps_the_time`, `a_bare_majority_that_starts_takes_the_earliest_clock_that_is_not_behind_the_log`, `the_wrong_clock_of_a_replica_that_has_stopped_confirms_no_other`.
+`two_wrong_clocks_that_start_and_hear_nobody_else_do_not_move_the_time` is expected to fail.

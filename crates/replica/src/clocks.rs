@@ -387,6 +387,14 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "known issue: they confirm each other")]
+    fn two_wrong_clocks_that_start_and_hear_nobody_else_do_not_move_the_time() {
+        let mut hosts = Hosts::new(&[YEAR, YEAR, 0, 0, 0]);
+        (0..5).for_each(|_| hosts.exchange(0, |_, other| other < 2));
+        assert!(hosts.error_at(0).is_none_or(|error| error < 1000), "known issue: they confirm each other");
+    }
+
+    #[test]
     fn the_wrong_clock_of_a_replica_that_has_stopped_confirms_no_other() {
         let mut hosts = Hosts::new(&[0, 0, YEAR]);
         (0..3).for_each(|_| hosts.exchange(0, |_, _| true));

@@ -167,6 +167,24 @@ async fn a_repeated_replacement_under_the_same_name_spares_the_new_member_until_
 }
 
 #[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "known issue: the repeat has replaced the new member")]
+async fn a_repeated_replacement_under_the_same_name_spares_a_new_member_that_is_down() {
+    let mut cluster = Cluster::start_secure(3).await;
+    let member = format!("r2={0},{0}", cluster.address(2));
+    let replace = |cluster: &mut Cluster| {
+        cluster.kill(&[2]);
+        fs::remove_dir_all(cluster.folder(2)).unwrap();
+        let mut replace = cluster.command(["member", "replace", "r2", &member, "--json", "--cluster"]);
+        let list: Value = serde_json::from_str(&succeed(replace.arg(cluster.dir()))).unwrap();
+        list["members"][2]["id"].as_u64().unwrap()
+    };
+    let id = replace(&mut cluster);
+    cluster.spawn(2);
+    eventually("it votes", async || (voters(&cluster).len() == 3).then_some(())).await;
+    assert_eq!(replace(&mut cluster), id, "known issue: the repeat has replaced the new member");
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_removal_can_be_repeated_also_after_restarts_and_a_mistyped_name_still_fails() {
     let mut cluster = Cluster::start_secure(2).await;
     admit(&mut cluster, &["add"], "added");
