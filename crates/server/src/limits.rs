@@ -283,8 +283,8 @@ pub const PART_OVERHEAD_BYTES: usize = 128;
 /// One part in this many of the connections and their memory is reserved for `root`, another for handshakes, and a
 /// third for callers without a certificate.
 pub const RESERVE_DIVISOR: usize = 16;
-/// While a connection has sent this much that no handler has read, we read no more from it.
-pub const CONNECTION_UNREAD_BYTES_MAX: usize = MIB;
+/// Smaller frames that wait for their handler are joined up to this size.
+pub const UNREAD_CHUNK_BYTES: usize = 8 * KIB;
 /// The largest request to health checks and reflection, which copy it into their responses.
 pub const DISCOVERY_REQUEST_BYTES_MAX: usize = 4 * KIB;
 /// What a connection over QUIC is taken to cost beyond its unacknowledged bytes. That is its receive buffer, the
@@ -295,7 +295,7 @@ pub const CONNECTION_STREAMS_MAX: u32 = SUBSCRIPTIONS_MAX as u32;
 /// Calls that a client has given up before we have seen them. More end the connection, and with it all its other calls.
 pub const CANCELLED_STREAMS_MAX: usize = 4096;
 /// How much one poll of a connection may read. That is at most 3,000 cancelled calls, or 7,000 small frames, and HTTP/2
-/// allows 17,000 of those with our window.
+/// allows 130,000 of those with our window.
 pub const READ_BYTES_PER_POLL: usize = 64 * KIB;
 /// What may be reserved for the large responses of etcd's API. A reservation lapses after [`UNSENT_TIME_MAX`].
 pub const RESERVED_BYTES_MAX: usize = 96 * MIB;
@@ -303,8 +303,13 @@ pub const RESERVED_BYTES_MAX: usize = 96 * MIB;
 pub const SHED_REQUEST_BYTES_MIN: usize = 16 * KIB;
 /// So many new streams of a connection are first polled in its own task.
 pub const STARTED_IN_PLACE_MAX: usize = 16;
-/// Enough for one client to send 40 MB/s over a round trip of 200 ms.
-pub const CONNECTION_WINDOW_BYTES: u32 = 8 << 20;
+/// What one stream may have sent that its handler has not read. That allows up to 10 MB/s over a round trip of 200 ms.
+pub const STREAM_WINDOW_BYTES_MAX: u32 = 2 << 20;
+/// That window is halved for each so many unread bytes of a gRPC connection, down to the next constant.
+pub const UNREAD_BYTES_PER_HALVING: usize = 4 * MIB;
+pub const STREAM_WINDOW_BYTES_MIN: u32 = 32 << 10;
+/// What all streams of a connection may have sent together. It takes over a thousand that are stuck at the smallest window.
+pub const CONNECTION_WINDOW_BYTES: u32 = 64 << 20;
 pub const HEADERS_BYTES_MAX: usize = 32 * KIB;
 /// A connection is closed if its first request, or its answer to a ping, takes longer. This is ten
 /// round trips of a network a hundred times slower than a wide area.

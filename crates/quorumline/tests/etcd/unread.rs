@@ -1,5 +1,8 @@
 //! A client that does not read one stream must hold up nothing else.
 
+use std::iter::{repeat, repeat_n};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use tokio::time::{sleep, timeout};
@@ -60,7 +63,6 @@ async fn watchers_that_do_not_read_are_dropped_when_others_wait_for_their_memory
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "known issue: the whole connection is frozen")]
 async fn a_stream_whose_requests_wait_does_not_hold_up_the_other_calls_of_its_connection() {
     let cluster = Cluster::start(1).await;
     let (etcd, other) = (narrow(&cluster).await, narrow(&cluster).await);
@@ -78,7 +80,33 @@ async fn a_stream_whose_requests_wait_does_not_hold_up_the_other_calls_of_its_co
         };
         tokio::select! {
             _ = etcd.range(range("k/last")) => {}
-            () = is_overdue => panic!("known issue: the whole connection is frozen"),
+            () = is_overdue => panic!("the whole connection is frozen"),
         }
     }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn many_streams_whose_requests_wait_neither_hold_up_their_connection_nor_lose_it() {
+    let cluster = Cluster::start(1).await;
+    let etcd = narrow(&cluster).await;
+    // Each of these is refused, and the refusals that we leave unread soon stop the stream.
+    let refused = WatchCreateRequest { range_end: bytes("a"), ..watch(&"x".repeat(100), 0) };
+    let large = WatchCreateRequest { key: vec![b'x'; 100_000].into(), ..refused.clone() };
+    let (sent, mut paused) = (Arc::new(AtomicUsize::new(0)), Vec::new());
+    for _ in 0..50 {
+        let (all, sent) = (repeat_n(refused.clone(), 4000).chain(repeat(large.clone())), sent.clone());
+        let requests = all.map(move |it| {
+            sent.fetch_add(it.key.len(), Relaxed);
+            WatchRequest { request_union: Some(RequestUnion::CreateRequest(it)) }
+        });
+        let mut client = watch_client::WatchClient::new(etcd.0.clone());
+        let opened = timeout(Duration::from_secs(60), client.watch(futures::stream::iter(requests))).await;
+        paused.push(opened.expect("the connection is frozen").unwrap());
+    }
+    let mut before = 0;
+    while std::mem::replace(&mut before, sent.load(Relaxed)) < before {
+        assert!(before < 200 * MIB, "the node takes requests without end");
+        sleep(Duration::from_secs(1)).await;
+    }
+    timeout(Duration::from_secs(60), etcd.put("key", vec![0; MIB])).await.expect("the connection is frozen");
 }

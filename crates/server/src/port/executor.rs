@@ -16,10 +16,9 @@ use parking_lot::Mutex;
 use super::connections::Connection;
 use crate::limits::STARTED_IN_PLACE_MAX;
 
-#[derive(Clone)]
 pub struct Executor {
     connection: Arc<Connection>,
-    unstarted: Arc<Mutex<Vec<BoxFuture<'static, ()>>>>,
+    unstarted: Mutex<Vec<BoxFuture<'static, ()>>>,
     /// For the protocol, and for the readers of request bodies.
     gate: Arc<Gate>,
     readers_gate: Arc<Gate>,
@@ -42,7 +41,7 @@ impl Wake for Gate {
 
 impl Executor {
     pub fn new(connection: Arc<Connection>) -> Self {
-        Self { connection, unstarted: Arc::default(), gate: Arc::default(), readers_gate: Arc::default() }
+        Self { connection, unstarted: Mutex::default(), gate: Arc::default(), readers_gate: Arc::default() }
     }
 
     /// Polls the protocol, and then the readers of its request bodies. If there are new streams it starts them, and polls
@@ -60,7 +59,6 @@ impl Executor {
         for may_repeat in [true, false] {
             self.readers_gate.is_shut.store(true, SeqCst);
             let polled = protocol.as_mut().poll(context);
-            // Each stream holds a clone of the executor, so leaving one here would be a reference cycle.
             let streams = std::mem::take(&mut *self.unstarted.lock());
             if polled.is_ready() {
                 return polled;
@@ -81,10 +79,8 @@ impl Executor {
         }
         Poll::Pending
     }
-}
 
-impl<F: Future<Output: Send> + Send + 'static> hyper::rt::Executor<F> for Executor {
-    fn execute(&self, stream: F) {
+    pub fn execute(&self, stream: impl Future<Output: Send> + Send + 'static) {
         let mut unstarted = self.unstarted.lock();
         if unstarted.len() < STARTED_IN_PLACE_MAX {
             unstarted.push(stream.map(drop).boxed());

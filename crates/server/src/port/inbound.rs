@@ -2,13 +2,11 @@
 
 use std::future::poll_fn;
 use std::sync::Arc;
-use std::sync::atomic::AtomicUsize;
-use std::sync::atomic::Ordering::SeqCst;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::task::{Context, Poll};
 
 use axum::body::Body;
-use axum::http::request::Parts;
-use axum::http::{Uri, Version};
+use axum::http::Uri;
 use bytes::Bytes;
 use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
@@ -16,14 +14,14 @@ use futures::{FutureExt, Stream, StreamExt, TryStreamExt};
 use hyper::body::{Body as _, Incoming};
 use parking_lot::Mutex;
 use quorumline_api::limits::MESSAGE_BYTES_MAX;
-use tokio::sync::{Notify, mpsc};
-use tokio::time::error::Elapsed;
-use tokio::time::timeout;
 
-use super::connections::Charge;
+use super::connections::Connection;
 use super::executor::Executor;
 use super::meter::Meter;
-use crate::limits::{CHUNK_OVERHEAD_BYTES, CONNECTION_UNREAD_BYTES_MAX, SHED_REQUEST_BYTES_MIN, SILENCE_MAX};
+use super::unread::read_ahead;
+use crate::limits::{
+    SHED_REQUEST_BYTES_MIN, STREAM_WINDOW_BYTES_MAX, STREAM_WINDOW_BYTES_MIN, UNREAD_BYTES_PER_HALVING,
+};
 
 /// Each of its calls has one request.
 const ETCD_KV_SERVICE: &str = "/etcdserverpb.KV/";
@@ -62,131 +60,73 @@ fn shed_if_large(
     })
 }
 
+/// A request's body as its protocol gives it.
+pub enum Source {
+    Http1(Incoming),
+    Http2(h2::RecvStream),
+}
+
 /// The request bodies of one connection.
-///
-/// HTTP/2 accepts a whole flow-control window from each connection whether or not a handler reads it, and
-/// does not say how much it holds. So we take everything from it at once and queue it ourselves, where it is
-/// charged. When the handlers fall behind we stop reading the socket, and TCP slows the client down.
 pub struct Inbound {
+    connection: Arc<Connection>,
     readers: Mutex<FuturesUnordered<BoxFuture<'static, ()>>>,
-    backlog: Arc<Backlog>,
-}
-
-/// What has been received and not yet given to a handler.
-#[derive(Default)]
-struct Backlog {
-    bytes: AtomicUsize,
-    shrunk: Notify,
-}
-
-struct Chunk {
-    data: Bytes,
-    backlog: Arc<Backlog>,
-    _charge: Charge,
-}
-
-impl Default for Inbound {
-    fn default() -> Self {
-        // `FuturesUnordered` yields whenever it has polled all of its futures, and a yield wakes an idle thread. With one
-        // body, that would happen for every message. A future that is never woken prevents it.
-        let readers = FuturesUnordered::from_iter([std::future::pending().boxed()]);
-        Self { readers: Mutex::new(readers), backlog: Arc::default() }
-    }
+    /// The bytes that have been received and not yet given to a handler.
+    backlog: Arc<AtomicUsize>,
 }
 
 impl Inbound {
-    /// Runs the connection's protocol, which calls [`Self::body`] for each request.
-    pub async fn drive<T>(
-        &self,
-        protocol: impl Future<Output = T>,
-        executor: &Executor,
-    ) -> Result<T, Elapsed> {
+    pub fn new(connection: Arc<Connection>) -> Self {
+        // `FuturesUnordered` yields whenever it has polled all of its futures, and a yield wakes an idle thread. With one
+        // body, that would happen for every message. A future that is never woken prevents it.
+        let readers = FuturesUnordered::from_iter([std::future::pending().boxed()]);
+        Self { connection, readers: Mutex::new(readers), backlog: Arc::default() }
+    }
+
+    /// Runs HTTP/2, which calls [`Self::body`] for each request.
+    pub async fn drive<T>(&self, protocol: impl Future<Output = T>, executor: &Executor) -> T {
         let mut protocol = std::pin::pin!(protocol);
-        let is_full = || self.backlog.bytes.load(SeqCst) > CONNECTION_UNREAD_BYTES_MAX;
         let read_bodies = |context: &mut Context<'_>| {
             while let Poll::Ready(Some(())) = self.readers.lock().poll_next_unpin(context) {}
         };
-        loop {
-            let polling = poll_fn(|context| executor.poll(context, protocol.as_mut(), read_bodies));
-            if let Poll::Ready(output) = futures::poll!(polling) {
-                return Ok(output);
-            }
-            if !is_full() {
-                futures::pending!();
-            }
-            while is_full() {
-                timeout(SILENCE_MAX, self.backlog.shrunk.notified()).await?;
-            }
-        }
+        poll_fn(|context| executor.poll(context, protocol.as_mut(), read_bodies)).await
     }
 
-    pub fn body(&self, head: &Parts, body: Incoming, meter: Arc<Meter>) -> Body {
-        if body.is_end_stream() {
-            return Body::empty();
+    /// The window that each stream should have. It shrinks as the handlers fall behind, so that many slow streams are slowed down
+    /// before they use up their connection's window, or get it closed for its memory.
+    pub fn stream_window(&self, current: u32) -> u32 {
+        let backlog = self.backlog.load(Relaxed);
+        if backlog > STREAM_WINDOW_BYTES_MIN as usize && self.connection.is_port_half_full() {
+            return STREAM_WINDOW_BYTES_MIN;
         }
-        let chunks = Body::new(body).into_data_stream();
-        let chunks = match head.version {
-            Version::HTTP_2 => self.read_ahead(chunks, meter.clone()).left_stream(),
-            _ => chunks.right_stream(),
+        let window_at = |backlog: usize| {
+            let halvings = (backlog / UNREAD_BYTES_PER_HALVING) as u32;
+            STREAM_WINDOW_BYTES_MAX.unbounded_shr(halvings).max(STREAM_WINDOW_BYTES_MIN)
         };
-        let chunks = match head.uri.path().starts_with(ETCD_KV_SERVICE) {
+        // It grows only if the streams could then send twice as much, or it would go up and down all the time.
+        current.clamp(window_at(2 * backlog), window_at(backlog))
+    }
+
+    pub fn body(&self, uri: &Uri, source: Source, meter: Arc<Meter>) -> Body {
+        let chunks = match source {
+            Source::Http1(body) if !body.is_end_stream() => Body::new(body).into_data_stream().left_stream(),
+            Source::Http2(stream) if !stream.is_end_stream() => {
+                let (reader, chunks) = read_ahead(stream, self.connection.clone(), self.backlog.clone());
+                self.readers.lock().push(reader.boxed());
+                chunks.right_stream()
+            }
+            _ => return Body::empty(),
+        };
+        let chunks = match uri.path().starts_with(ETCD_KV_SERVICE) {
             true => shed_if_large(chunks, meter.clone()).left_stream(),
             false => chunks.right_stream(),
         };
         // A body that is not gRPC is one message, but an object's is passed on piece by piece.
-        let is_object = head.uri.path().starts_with("/v1/objects/");
-        let (mut framing, mut received) = (is_grpc(&head.uri).then(Framing::default), 0);
+        let is_object = uri.path().starts_with("/v1/objects/");
+        let (mut framing, mut received) = (is_grpc(uri).then(Framing::default), 0);
         Body::from_stream(chunks.inspect_ok(move |data| {
             received = data.len() + if is_object { 0 } else { received };
             meter.handle_inbound(framing.as_mut().map_or(received, |framing| framing.handle_data(data)));
         }))
-    }
-
-    fn read_ahead(
-        &self,
-        mut chunks: axum::body::BodyDataStream,
-        meter: Arc<Meter>,
-    ) -> impl Stream<Item = Result<Bytes, axum::Error>> + use<> {
-        // `drive` bounds this queue. `None` in it is the body's end.
-        let ((sender, receiver), backlog) = (mpsc::unbounded_channel(), self.backlog.clone());
-        let reader = async move {
-            let queue_all = async {
-                loop {
-                    let next = chunks.try_next().await;
-                    let is_last = !matches!(next, Ok(Some(_)));
-                    let next = next.map(|data| data.map(|data| Chunk::new(&data, &backlog, &meter)));
-                    if sender.send(next).is_err() || is_last {
-                        break;
-                    }
-                }
-            };
-            tokio::select!(() = queue_all => (), () = sender.closed() => ());
-        };
-        self.readers.lock().push(reader.boxed());
-        // A handler can outlive its connection. The queue then closes, and what it held is not the whole body.
-        futures::stream::try_unfold(receiver, async |mut receiver| {
-            let broken = || Err(axum::Error::new("the connection broke before the body's end"));
-            let next = receiver.recv().await.unwrap_or_else(broken)?;
-            Ok(next.map(|chunk| (chunk.data.clone(), receiver)))
-        })
-    }
-}
-
-impl Chunk {
-    /// Makes a copy, because even one byte of the original would keep a whole read buffer alive.
-    fn new(data: &[u8], backlog: &Arc<Backlog>, meter: &Meter) -> Self {
-        backlog.bytes.fetch_add(data.len(), SeqCst);
-        let _charge = meter.connection.charge(data.len() + CHUNK_OVERHEAD_BYTES);
-        Self { data: Bytes::copy_from_slice(data), backlog: backlog.clone(), _charge }
-    }
-}
-
-impl Drop for Chunk {
-    fn drop(&mut self) {
-        let before = self.backlog.bytes.fetch_sub(self.data.len(), SeqCst);
-        if before > CONNECTION_UNREAD_BYTES_MAX && before - self.data.len() <= CONNECTION_UNREAD_BYTES_MAX {
-            self.backlog.shrunk.notify_one();
-        }
     }
 }
 
@@ -229,9 +169,6 @@ impl Framing {
 
 #[cfg(test)]
 mod tests {
-    use axum::http::Request;
-
-    use super::super::connections::Connections;
     use super::*;
 
     #[test]
@@ -241,26 +178,6 @@ mod tests {
         for chunk_bytes in 1..stream.len() {
             let mut framing = Framing::default();
             assert_eq!(stream.chunks(chunk_bytes).map(|data| framing.handle_data(data)).max(), Some(305));
-        }
-    }
-
-    #[tokio::test]
-    async fn a_body_whose_connection_ends_first_is_an_error_and_not_a_shorter_body() {
-        for has_ended in [false, true] {
-            let connection = Connections::new(1, 1 << 20, 1).open([127, 0, 0, 1].into());
-            let meter = Meter::new(&connection, &Request::new(()).into_parts().0);
-            let rest = futures::stream::pending().take(usize::from(!has_ended));
-            let sent = futures::stream::iter([Ok::<_, axum::Error>("half")]).chain(rest);
-            let inbound = Inbound::default();
-            let body = inbound.read_ahead(Body::from_stream(sent).into_data_stream(), meter);
-            assert!(
-                inbound
-                    .drive(std::future::pending::<()>(), &Executor::new(connection))
-                    .now_or_never()
-                    .is_none()
-            );
-            drop(inbound);
-            assert_eq!(body.try_collect::<Vec<_>>().await.ok(), has_ended.then(|| vec!["half".into()]));
         }
     }
 }

@@ -19,6 +19,7 @@ mod connections;
 mod cork;
 mod descriptors;
 mod executor;
+mod http2;
 mod inbound;
 mod meter;
 mod outbound;
@@ -26,8 +27,8 @@ mod quic;
 mod revoked;
 mod tls;
 mod turns;
+mod unread;
 
-use std::convert::Infallible;
 use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
@@ -36,16 +37,15 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use axum::body::Body;
 use axum::http::{Request, Response};
-use futures::FutureExt;
+use futures::{FutureExt, TryFutureExt};
 use futures::future::BoxFuture;
 use hyper::body::Incoming;
 use hyper::service::service_fn;
 use hyper_util::rt::{TokioIo, TokioTimer};
-use hyper_util::server::conn::auto::Builder;
 use quorumline_api::{Code, Error};
 use quorumline_state::ServiceName;
 use quorumline_transport::{Description, StreamListener};
-use tokio::io::{AsyncRead, AsyncWrite, Interest};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, Interest};
 use tokio::net::TcpListener;
 use tokio::runtime::Handle;
 use tokio::time::Instant;
@@ -61,7 +61,7 @@ use self::connections::{Connection, Connections};
 use self::cork::Cork;
 use self::descriptors::{Counted, Descriptors};
 use self::executor::Executor;
-use self::inbound::Inbound;
+use self::inbound::{Inbound, Source};
 pub use self::inbound::is_grpc;
 use self::meter::Meter;
 use self::outbound::Outbound;
@@ -251,23 +251,24 @@ impl Port {
 
     async fn serve_requests(
         &self,
-        stream: impl AsyncRead + AsyncWrite + Send + Unpin + 'static,
+        mut stream: impl AsyncRead + AsyncWrite + Send + Unpin + 'static,
         owner: Owner,
         service: Result<ServiceName, Unidentified>,
         connection: &Arc<Connection>,
         was_used: &AtomicBool,
     ) -> Result<(), Failure> {
-        let (inbound, cork) = (Inbound::default(), Cork::new(stream, connection.clone()));
         let tally = self.traffic.tally(service.as_ref().ok());
         let _open = tally.count_connection();
-        let handler = service_fn(|request: Request<Incoming>| {
+        let opening = http2::read_opening(&mut stream).await?;
+        let (inbound, cork) = (Inbound::new(connection.clone()), Cork::new(stream, connection.clone()));
+        let handle = |request: Request<Source>| {
             if !was_used.swap(true, Relaxed) {
                 connection.identify(&owner);
             }
             let (mut head, body) = request.into_parts();
             cork.handle_request(head.version);
             let meter = Meter::new(connection, &head);
-            let body = inbound.body(&head, body, meter.clone());
+            let body = inbound.body(&head.uri, body, meter.clone());
             match service.clone() {
                 Ok(service) => {
                     _ = head.extensions.insert(Caller {
@@ -281,37 +282,28 @@ impl Port {
                 Err(reason) => _ = head.extensions.insert(reason),
             }
             let responding = (self.routes)(Request::from_parts(head, body));
-            responding.map(|response| Ok::<_, Infallible>(Outbound::respond(response, meter)))
-        });
-        let executor = Executor::new(connection.clone());
-        let protocols = protocols(executor.clone());
-        let mut serving = std::pin::pin!(protocols.serve_connection(TokioIo::new(cork.clone()), handler));
-        if let Some(ended) =
-            self.shutdown.run_until_cancelled(inbound.drive(cork.drive(&mut serving), &executor)).await
-        {
-            return ended?;
+            responding.map(|response| Outbound::respond(response, meter))
+        };
+        let is_http2 = opening == http2::PREFACE;
+        let socket = tokio::io::join(io::Cursor::new(opening).chain(cork.clone()), cork.clone());
+        if is_http2 {
+            let executor = Executor::new(connection.clone());
+            let handle = |request: Request<_>| handle(request.map(Source::Http2));
+            // Box the future, or each layer of `async` around it would reserve space for it.
+            let serving = Box::pin(http2::serve(socket, &inbound, &executor, &self.shutdown, handle));
+            return inbound.drive(cork.drive(serving), &executor).await;
+        }
+        let handler = service_fn(|request: Request<Incoming>| handle(request.map(Source::Http1)).never_error());
+        let serving = hyper::server::conn::http1::Builder::new()
+            .timer(TokioTimer::new())
+            .header_read_timeout(SILENCE_MAX)
+            .max_buf_size(HEADERS_BYTES_MAX)
+            .serve_connection(TokioIo::new(socket), handler);
+        let mut serving = std::pin::pin!(serving);
+        if let Some(ended) = self.shutdown.run_until_cancelled(cork.drive(serving.as_mut().err_into())).await {
+            return ended;
         }
         serving.as_mut().graceful_shutdown();
-        inbound.drive(cork.drive(serving), &executor).await?
+        cork.drive(serving.err_into()).await
     }
-}
-
-fn protocols(executor: Executor) -> Builder<Executor> {
-    let mut protocols = Builder::new(executor);
-    protocols
-        .http1()
-        .timer(TokioTimer::new())
-        .header_read_timeout(SILENCE_MAX)
-        .max_buf_size(HEADERS_BYTES_MAX);
-    protocols
-        .http2()
-        .timer(TokioTimer::new())
-        .keep_alive_interval(SILENCE_MAX)
-        .keep_alive_timeout(SILENCE_MAX)
-        .max_header_list_size(HEADERS_BYTES_MAX as u32)
-        .max_concurrent_streams(CONNECTION_STREAMS_MAX)
-        .max_pending_accept_reset_streams(CANCELLED_STREAMS_MAX)
-        .initial_stream_window_size(CONNECTION_WINDOW_BYTES)
-        .initial_connection_window_size(CONNECTION_WINDOW_BYTES);
-    protocols
 }

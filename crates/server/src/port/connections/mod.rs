@@ -299,11 +299,14 @@ impl Connection {
         self.subscriptions.fetch_add(more, Relaxed);
     }
 
-    /// Whether the port is half full, and this connection holds enough to be the one that is closed. The limit falls as memory
-    /// is used, so half full is nearly full.
+    /// The limit falls as memory is used, so half full is nearly full.
+    pub fn is_port_half_full(&self) -> bool {
+        self.all.bytes.load(Relaxed) > self.all.bytes_max.load(Relaxed) / 2
+    }
+
+    /// Whether the port is half full, and this connection holds enough to be the one that is closed.
     pub fn is_near_eviction(&self) -> bool {
-        let bytes_max = self.all.bytes_max.load(Relaxed);
-        self.all.bytes.load(Relaxed) > bytes_max / 2 && self.bytes.load(Relaxed) > bytes_max / 64
+        self.is_port_half_full() && self.bytes.load(Relaxed) > self.all.bytes_max.load(Relaxed) / 64
     }
 
     pub fn scarcity(&self) -> usize {
