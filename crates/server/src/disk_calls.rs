@@ -1,7 +1,9 @@
 //! Notices a disk that has hung. Such a disk gives no error, and the rest of the process runs on.
 
+use std::fs::{File, FileTimes};
+use std::path::Path;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 
 use parking_lot::Mutex;
 
@@ -29,6 +31,16 @@ impl DiskCalls {
         open.iter().position(|other| *other == began).map(|index| open.remove(index));
         *longest = took.max(*longest);
         result
+    }
+
+    /// Makes a call to this folder's disk, so that a hang is noticed though nobody reads or writes. A sync with nothing to write may
+    /// never reach the disk, and a folder's time of access needs no space. An error is an answer too.
+    pub fn probe(&self, folder: &Path) {
+        _ = self.watch(|| {
+            let folder = File::open(folder)?;
+            _ = folder.set_times(FileTimes::new().set_accessed(SystemTime::now()));
+            folder.sync_all()
+        });
     }
 
     /// The longest call since this was last asked, whether or not it has ended.

@@ -356,7 +356,6 @@ async fn a_replica_whose_disk_has_hung_is_not_ready() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "known issue: it says that it is ready")]
 async fn a_replica_whose_disk_has_hung_is_not_ready_though_nobody_writes() {
     let (mut cluster, gate) = (Cluster::start(3).await, Gate::new().unwrap());
     cluster.stop(0).await;
@@ -367,7 +366,7 @@ async fn a_replica_whose_disk_has_hung_is_not_ready_though_nobody_writes() {
         gate.set_delay(Duration::from_secs(20));
         tokio::time::sleep(Duration::from_secs(14)).await;
         let status = eventually("it gives its status", async || cluster.status(0).await).await;
-        assert!(!status.obstacle.is_empty(), "known issue: it says that it is ready");
+        assert!(!status.obstacle.is_empty(), "it says that it is ready");
         gate.set_delay(Duration::ZERO);
         cluster.until_ready(0).await;
     }

@@ -1,5 +1,6 @@
 //! Background work. Each chore has its own thread, since each may wait long for the disk.
 
+use std::path::PathBuf;
 use std::sync::mpsc::Receiver;
 use std::time::Instant;
 
@@ -12,7 +13,7 @@ use super::shared::Shared;
 use super::transfer;
 use crate::failure::Failure;
 use crate::limits::{
-    CHECKPOINT_INTERVAL, CHORE_INTERVAL, FIRST_SCRUB_INTERVAL, SCRUB_INTERVAL, SPACE_INTERVAL,
+    CHECKPOINT_INTERVAL, CHORE_INTERVAL, DISK_PROBE_INTERVAL, FIRST_SCRUB_INTERVAL, SCRUB_INTERVAL, SPACE_INTERVAL,
     TLS_RELOAD_INTERVAL,
 };
 use crate::setup::{DataFolder, Renewal, Revocations};
@@ -98,6 +99,14 @@ pub fn watch_space(shared: &Shared, folder: &DataFolder) -> Result<(), Failure> 
             folder.delete_damaged_parts()?;
             has_damaged_parts = false;
         }
+    }
+    Ok(())
+}
+
+/// Lets an idle replica notice that a disk has hung.
+pub fn probe_disks(shared: &Shared, folders: &[PathBuf]) -> Result<(), Failure> {
+    while shared.halt.sleep(DISK_PROBE_INTERVAL) {
+        folders.iter().for_each(|folder| shared.disk_calls.probe(folder));
     }
     Ok(())
 }

@@ -1,15 +1,16 @@
 //! Keeps a follower out of folders where it would harm what is there, and keeps a damaged copy until there is a new one.
 
+use std::convert::Infallible;
 use std::fs;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Result, ensure};
 use quorumline_storage::store::is_numbered_file;
-use tokio::task::block_in_place;
+use tokio::task::{block_in_place, spawn_blocking};
 use tokio::time::sleep;
 
 use super::handle::Handle;
-use crate::limits::MAINTENANCE_INTERVAL;
+use crate::limits::{IDLE_CHECKPOINT_INTERVAL, MAINTENANCE_INTERVAL};
 use crate::setup::link_store;
 
 const DAMAGED: &str = "store.damaged";
@@ -52,4 +53,13 @@ pub async fn delete_damaged_once_replaced(folder: PathBuf, handle: Handle) {
         sleep(MAINTENANCE_INTERVAL).await;
     }
     block_in_place(|| delete_damaged(&folder));
+}
+
+/// Lets an idle follower notice that its disk has hung.
+pub async fn probe(folder: &Path, handle: &Handle) -> Infallible {
+    loop {
+        sleep(IDLE_CHECKPOINT_INTERVAL).await;
+        let (calls, folder) = (handle.disk_calls.clone(), folder.to_owned());
+        _ = spawn_blocking(move || calls.probe(&folder)).await;
+    }
 }

@@ -7,7 +7,7 @@ use quorumline_api::answer::Response;
 use quorumline_api::call::Request;
 use quorumline_api::{Code, Consistency, Error, ReadRequest, ReadResponse};
 
-use super::role::Role;
+use super::role::{Role, with_machine};
 use crate::errors;
 use crate::limits::{FORWARDS_MAX, SOURCE_LOOK_INTERVAL};
 use crate::port::Caller;
@@ -119,7 +119,7 @@ pub async fn read_before_store(
     if !is_passed_on && first <= 1 {
         return Ok(None);
     }
-    let is_stream = || role.store().stream_start(request.prefix.as_bytes()).map_err(errors::unreadable);
+    let is_stream = || with_machine(role.store(), |it| it.streams().covering(request.prefix.as_bytes()).map(drop));
     let is_older = |page: &ReadResponse| page.entries.first().map_or(page.next, |it| it.position) < first;
     let asked = match read_at_source(role, caller, request).await {
         // A mirror of few keys can reach further back than its source.

@@ -295,6 +295,11 @@ impl DataFolder {
         &self.membership
     }
 
+    /// The folders of the WAL and of the store, which may be on different disks.
+    pub fn parts(&self) -> [PathBuf; 2] {
+        [WAL, STORE].map(|part| self.path.join(part))
+    }
+
     /// Recovers both parts, side by side.
     pub fn open(&self, config: &Config) -> Result<(Store, Wal, Recovered, Anchor)> {
         let path = self.path.display();

@@ -38,7 +38,7 @@ impl Store {
         memory.check()?;
         assert!(slot > memory.head.slot, "slot {slot} was applied after slot {}", memory.head.slot);
         memory.machine.begin_slot(parting);
-        let mut ledger = Appender::new(&mut memory.recent, &memory.files, &self.0.cache, &self.0.limits);
+        let mut ledger = Appender::new(&mut memory.recent, &memory.files, &self.0);
         match memory.machine.apply_all(commands, &mut ledger) {
             Ok(answers) => {
                 memory.machine.end_slot(parting);

@@ -32,6 +32,8 @@ pub(super) const ORDERED_KEYS_MAX: usize = 1 << 12;
 pub(super) const CHANGES_SCANNED_BYTES_MAX: u64 = 16 << 20;
 /// A slot whose applying has kept a reader out for this many tries of the lock counts as hung.
 pub(super) const LOCK_TRIES_MAX: u32 = 100;
+/// So does one that has spent this many of them on a single lookup in the files.
+pub(super) const LOOKUP_TRIES_MAX: u32 = 8;
 pub(super) const LOCK_TRY: Duration = Duration::from_millis(100);
 /// Threads that serve clients do not wait for a slot with more commands than this.
 pub(super) const SHORT_SLOT_COMMANDS_MAX: usize = 32;

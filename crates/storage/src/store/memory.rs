@@ -10,6 +10,8 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use quorumline_state::{Answer, Entry, Latest, Ledger, Machine, Payer, View};
 
+use super::Shared;
+use super::memory_lock::Lookups;
 use super::blocks::{Chunk, Frame};
 use super::cost::{CONDITION_ROW_BYTES, REQUEST_ROW_BYTES, cost_of_entry, index_cost, log_cost};
 use super::error::{Error, Result};
@@ -195,14 +197,16 @@ pub(super) struct Appender<'a> {
     recent: &'a mut Recent,
     files: &'a Files,
     cache: &'a NodeCache,
+    lookups: &'a Lookups,
     latest_bytes: usize,
     /// The last key that was found to have no version, which as a rule is the next to be written.
     absent: Key,
 }
 
 impl<'a> Appender<'a> {
-    pub fn new(recent: &'a mut Recent, files: &'a Files, cache: &'a NodeCache, limits: &Limits) -> Self {
-        Self { recent, files, cache, latest_bytes: limits.latest_bytes(), absent: Key::new() }
+    pub fn new(recent: &'a mut Recent, files: &'a Files, store: &'a Shared) -> Self {
+        let (cache, lookups) = (&store.cache, &store.memory.lookups);
+        Self { recent, files, cache, lookups, latest_bytes: store.limits.latest_bytes(), absent: Key::new() }
     }
 
     fn version(&mut self, key: &[u8]) -> Result<Option<Version>> {
@@ -213,7 +217,7 @@ impl<'a> Appender<'a> {
             return Ok(Some(known));
         }
         let version = match self.recent.version(key, u64::MAX) {
-            None => index::version_in(&self.files.runs, self.cache, key, u64::MAX)?,
+            None => self.lookups.watch(|| index::version_in(&self.files.runs, self.cache, key, u64::MAX))?,
             found => found,
         };
         match version {
@@ -252,7 +256,7 @@ impl View for Appender<'_> {
     fn value(&mut self, _: &[u8], latest: &Latest) -> Result<Bytes> {
         let frame = match self.recent.frame(latest.position) {
             Some(frame) => frame.clone(),
-            None => self.files.frame(latest.position)?,
+            None => self.lookups.watch(|| self.files.frame(latest.position))?,
         };
         // Transfers ensure that no store has an erased value before it has applied the purge. Continuing here would
         // fork the log.
@@ -273,7 +277,7 @@ impl View for Appender<'_> {
             let (keys, mut jump) = (Keys { start: &start, end }, None);
             let excerpt = Excerpt::take(self.recent.memtables(), keys, u64::MAX, wanted, usize::MAX);
             let hollows = &mut self.recent.hollows;
-            excerpt.scan(&self.files.runs, self.cache, keys, |key, version| {
+            let visit = |key: &[u8], version: Option<Version>| {
                 match version.and_then(Version::live) {
                     Some(latest) => {
                         deleted.end(hollows);
@@ -282,7 +286,8 @@ impl View for Appender<'_> {
                     None => jump = deleted.pass(key, hollows),
                 }
                 found.len() < count && jump.is_none()
-            })?;
+            };
+            self.lookups.watch(|| excerpt.scan(&self.files.runs, self.cache, keys, visit))?;
             next = jump.or(excerpt.rest);
         }
         deleted.end(&mut self.recent.hollows);

@@ -2,7 +2,7 @@
 
 use std::ops::{Deref, DerefMut};
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
+use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
@@ -43,11 +43,31 @@ pub(super) struct MemoryLock {
     pub memory: RwLock<Memory>,
     pub overview: RwLock<Overview>,
     pub has_long_slot: AtomicBool,
+    pub lookups: Lookups,
+}
+
+/// Counts the beginnings and the ends of the lookups in files that are made under the write lock.
+#[derive(Default)]
+pub(super) struct Lookups(AtomicU64);
+
+impl Lookups {
+    pub fn watch<T>(&self, lookup: impl FnOnce() -> T) -> T {
+        let before = self.0.load(Relaxed);
+        self.0.store(before + 1, Relaxed);
+        let found = lookup();
+        self.0.store(before + 2, Relaxed);
+        found
+    }
+
+    /// A number for the one that is under way.
+    pub fn current(&self) -> Option<u64> {
+        Some(self.0.load(Relaxed)).filter(|count| count % 2 == 1)
+    }
 }
 
 impl MemoryLock {
     pub fn new(memory: Memory) -> Self {
-        Self { overview: Overview::of(&memory).into(), memory: memory.into(), has_long_slot: false.into() }
+        Self { overview: Overview::of(&memory).into(), memory: memory.into(), has_long_slot: false.into(), lookups: Lookups::default() }
     }
 
     pub fn read(&self) -> RwLockReadGuard<'_, Memory> {

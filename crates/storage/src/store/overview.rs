@@ -13,7 +13,7 @@ use super::Store;
 use super::error::Result;
 use super::files::Files;
 use super::head::Head;
-use super::limits::{LOCK_TRIES_MAX, LOCK_TRY};
+use super::limits::{LOCK_TRIES_MAX, LOCK_TRY, LOOKUP_TRIES_MAX};
 
 impl Store {
     /// The cluster version and the members' releases. A slot that is being applied is not waited for.
@@ -39,12 +39,20 @@ impl Store {
         self.0.memory.has_long_slot.load(Relaxed)
     }
 
-    /// As [`Self::with_machine`], but `None` once a slot has taken ten seconds to apply, and until it is applied.
+    /// As [`Self::with_machine`], but `None` once a slot has taken ten seconds to apply, or one of its lookups nearly one,
+    /// and until it is applied.
     pub fn with_machine_unless_hung<T>(&self, look: impl FnOnce(&Machine) -> T) -> Option<Result<T>> {
         let memory = self.0.memory.memory.try_read().or_else(|| {
             let has_hung = self.0.memory.overview.read_recursive().has_hung.clone();
             // Tries are counted, and not time, so that a pause of the whole process is not taken for a hang.
-            let mut tries = (0..LOCK_TRIES_MAX).take_while(|_| !has_hung.load(Relaxed));
+            let (mut lookup, mut first_try) = (None, 0);
+            let mut tries = (0..LOCK_TRIES_MAX).take_while(|&this_try| {
+                let current = self.0.memory.lookups.current();
+                if current.is_none() || current != lookup {
+                    (lookup, first_try) = (current, this_try);
+                }
+                this_try - first_try < LOOKUP_TRIES_MAX && !has_hung.load(Relaxed)
+            });
             let memory = tries.find_map(|_| self.0.memory.try_read_for(LOCK_TRY));
             has_hung.fetch_or(memory.is_none(), Relaxed);
             memory

@@ -88,7 +88,6 @@ fn a_slot_whose_applying_has_hung_does_not_hang_those_who_look_at_the_store() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: the thread waits for the disk")]
 fn a_thread_of_the_port_is_not_held_up_for_seconds_by_a_lookup_that_hangs() {
     let (spy, store) = written();
     let (asked, (done, is_done), (tell, told)) = (store.clone(), channel(), channel());
@@ -99,7 +98,7 @@ fn a_thread_of_the_port_is_not_held_up_for_seconds_by_a_lookup_that_hangs() {
     let id = RequestId { client: ClientId { issued_at: 0, nonce: 0 }, sequence: 1 };
     let (_, command) = Request::append(id, vec![Write::put(Some(name(0)), "v".into())]).encode();
     store.apply(store.head().slot + 1, None, Default::default(), [&command]).unwrap();
-    assert!(told.try_recv().unwrap(), "known issue: the thread waits for the disk");
+    assert!(told.try_recv().unwrap(), "the thread waits for the disk");
 }
 
 #[test]
