@@ -103,6 +103,8 @@ pub const READ_PATIENCE_MIN: Duration = Duration::from_secs(10);
 pub const UNHURRIED_BARRIER_DELAY: Duration = Duration::from_millis(250);
 /// How long a stale read waits for the replica to reach its session's position.
 pub const STALE_WAIT_MAX: Duration = Duration::from_secs(1);
+/// The least time between two messages that tell the peers of this replica's listings.
+pub const LISTING_NEWS_SPACING: Duration = Duration::from_millis(100);
 /// Reads that use the Store at once.
 pub const STORE_READS_MAX: usize = 8;
 /// A response is full at either of these, though its first entry always fits.

@@ -6,7 +6,6 @@ use quorumline_client::{Append, Consistency::Linearizable, Error};
 use crate::harness::{Cluster, eventually};
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "known issue: only the first replica has kept the position")]
 async fn a_listing_goes_on_at_another_replica_however_much_was_written_meanwhile() {
     let mut cluster =
         Cluster::found(3, &["init", "--open"]).with("storage", "retained_bytes", 1 << 20).started().await;
@@ -25,7 +24,7 @@ async fn a_listing_goes_on_at_another_replica_however_much_was_written_meanwhile
     let next = second.list_page("routes/", page.next_page, Linearizable).await;
     assert!(
         !matches!(next, Err(Error::PageExpired)),
-        "known issue: only the first replica has kept the position"
+        "only the first replica has kept the position"
     );
     assert_eq!(next.unwrap().position, page.position);
 }

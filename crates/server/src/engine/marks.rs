@@ -78,6 +78,7 @@ impl PeersMarks {
         mut messages: mpsc::Receiver<(MemberId, Bytes)>,
     ) {
         while let Some((from, message)) = messages.recv().await {
+            super::listings::handle_message(store, &message);
             let Ok(Exchange { positions, marks }) = Exchange::decode(message) else { continue };
             self.state.lock().handle_marks(&marks);
             if !positions.is_empty()

@@ -18,6 +18,7 @@ mod applier;
 mod chores;
 mod halt;
 mod keyring;
+mod listings;
 mod mailbox;
 mod marks;
 mod metrics;
@@ -291,6 +292,7 @@ impl Engine {
         tokio::spawn(async move {
             tokio::select! {
                 () = shared.marks.keep_asking(&shared.mailbox) => {}
+                () = listings::keep_telling(&shared.store, &shared.mailbox) => {}
                 () = shared.marks.listen(&shared.store, &shared.mailbox, messages) => {}
             }
         });

@@ -3,6 +3,7 @@
 //! A listing is a position and a key, so any replica that still has the position can give its next page.
 
 use std::sync::Arc;
+use std::task::{Context, Poll};
 
 use bytes::Bytes;
 use quorumline_state::{Entry, Latest, Meta};
@@ -12,10 +13,10 @@ use super::error::{ReadError, Result};
 use super::files::Files;
 use super::index::{self, Excerpt, Version};
 use super::key_range::Keys;
-use super::limits::{COUNTED_KEYS_MAX, EXCERPT_KEYS_MAX, LISTED_KEYS_MAX, ORDERED_KEYS_MAX};
+use super::limits::{COUNTED_KEYS_MAX, EXCERPT_KEYS_MAX, LISTED_KEY_BYTES, LISTED_KEYS_MAX, ORDERED_KEYS_MAX};
 use super::memory::Memory;
 use super::read::Filling;
-use super::retention::Reader;
+use super::retention::{ListingNews, Reader};
 use super::{Page, Store};
 
 /// A key's latest entry as of `position`.
@@ -62,6 +63,16 @@ impl Store {
     pub fn hold(&self, at: u64) -> Hold {
         self.0.listings.lock().handle_page(at, Reader::Hold, true);
         Hold(self.clone(), at)
+    }
+
+    /// What the peers must hear to keep the positions of this store's listings. Only one task may wait for it.
+    pub fn poll_listing_news(&self, context: &Context<'_>) -> Poll<Vec<ListingNews>> {
+        self.0.listings.lock().poll_news(context)
+    }
+
+    /// Keeps the position of a peer's listing, so that its next page can be read here.
+    pub fn handle_listing_news(&self, news: ListingNews) {
+        self.0.listings.lock().handle_news(news);
     }
 
     /// The key's latest entry, unless it is absent or deleted.
@@ -151,7 +162,9 @@ impl Store {
             let at = self.memory()?.readable(query.keys, query.at)?;
             let page = self.fill(query, at, has_time)?;
             if page.more || query.at.is_some() {
-                self.0.listings.lock().handle_page(at, Reader::of(Reader::Range, query.keys), page.more);
+                let sizes = page.entries.iter().map(|it| LISTED_KEY_BYTES + it.value.as_ref().map_or(0, Bytes::len));
+                let bytes = sizes.sum::<usize>() as u64;
+                self.0.listings.lock().handle_range(at, query.keys, page.more, bytes);
             }
             Ok(page)
         })

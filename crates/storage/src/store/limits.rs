@@ -14,6 +14,8 @@ pub(super) const UNSYNCED_BYTES_MAX: u64 = 8 << 20;
 const TREE_BYTES_MAX: u64 = 32 << 20;
 /// How much one call of `scrub` verifies.
 pub(super) const SCRUB_BYTES: u64 = 1 << 20;
+/// What a key counts for beside its value, when listings are ranked by how much they have read.
+pub(super) const LISTED_KEY_BYTES: usize = 1 << 10;
 /// How many keys one page of a listing may look at, the deleted ones among them.
 pub(super) const LISTED_KEYS_MAX: usize = 1 << 14;
 /// The same for one step of a count, which cannot stop early.

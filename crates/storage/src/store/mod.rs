@@ -87,6 +87,7 @@ use self::memory::Memory;
 use self::memory_lock::MemoryLock;
 pub use self::mirror::Rebuild;
 pub use self::read::Page;
+pub use self::retention::ListingNews;
 use self::retention::{Floors, Listings};
 use self::rows::RowTable;
 pub use self::space::{cost_of, cost_of_allowance};

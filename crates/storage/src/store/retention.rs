@@ -6,11 +6,12 @@
 //! |---|---|---|---|
 //! | The *compaction point*, which trails the head by a number of superseded bytes | all | each store for itself | a restart |
 //! | A *pin*, which holds a floor below the compaction point | those with a prefix | every store | a catch-up too |
-//! | A *snapshot*: the one position of a listing or a catch-up that the compaction point has passed | all | the store that serves it | nothing |
+//! | A *snapshot*: the one position of a listing or a catch-up that the compaction point has passed | all | the store that serves it, and for a listing its peers | nothing |
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
+use std::task::{Context, Poll, Waker};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -26,6 +27,8 @@ const SNAPSHOTS_MAX: usize = 64;
 const EARLY_CHECKPOINTS: u32 = 10;
 /// How many positions of listings are remembered.
 const LISTINGS_MAX: usize = 4096;
+/// What a page counts for unless it is a range's, which may have a single key.
+const PAGE_BYTES: u64 = 1 << 20;
 
 /// A position for every key. Each step is a key, and the position for the keys from there to the next step.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -154,6 +157,8 @@ impl Retention {
 pub(super) enum Reader {
     /// With a checksum of the range's end, which all its pages share.
     Range(u32),
+    /// A range that a peer serves.
+    Peer(u32),
     Count(u32),
     Scan,
     CatchUp,
@@ -166,16 +171,31 @@ impl Reader {
     }
 }
 
+/// What a store tells its peers of a listing that it serves.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct ListingNews {
+    pub position: u64,
+    /// Tells apart the listings at one position.
+    pub range: u32,
+    /// `None` once it has ended.
+    pub read_bytes: Option<u64>,
+}
+
 /// The positions that listings, and peers' catch-ups, have lately read at.
 #[derive(Default)]
-pub(super) struct Listings(BTreeMap<(u64, Reader), Listing>);
+pub(super) struct Listings {
+    all: BTreeMap<(u64, Reader), Listing>,
+    awaits_news: Option<Waker>,
+}
 
 #[derive(Clone, Copy, Default)]
 struct Listing {
     /// Whether its latest page has left more to read. If not, it is remembered only because a like reader may be at its position.
     is_open: bool,
-    /// How many pages have left more.
-    pages: u64,
+    /// The size of the pages that have left more.
+    read_bytes: u64,
+    /// Whether the peers have yet to hear of it as it is now.
+    is_news: bool,
     /// Since its last page, counted in early ones.
     idle_checkpoints: u32,
     /// Of all segments, at the first checkpoint after its first page.
@@ -185,50 +205,90 @@ struct Listing {
 impl Listing {
     /// The longest open listings rank highest, since they have the most to lose.
     fn rank(&self) -> (bool, u64) {
-        (self.is_open, self.pages)
+        (self.is_open, self.read_bytes)
     }
 }
 
 impl Listings {
     pub fn handle_page(&mut self, at: u64, reader: Reader, more: bool) {
-        // Many short reads of the past must not crowd a long listing out.
-        if self.0.len() >= LISTINGS_MAX {
-            let mut ranks = Vec::from_iter(self.0.values().map(Listing::rank));
-            let median = *ranks.select_nth_unstable(LISTINGS_MAX / 2).1;
-            self.0.retain(|_, listing| listing.rank() > median);
+        self.touch(at, reader, more).read_bytes += if more { PAGE_BYTES } else { 0 };
+    }
+
+    /// A read that stops at its limit cannot be told from a listing. But it has read little, and so ranks below one.
+    pub fn handle_range(&mut self, at: u64, keys: Keys, more: bool, bytes: u64) {
+        let listing = self.touch(at, Reader::of(Reader::Range, keys), more);
+        listing.read_bytes += if more { bytes.max(1) } else { 0 };
+        listing.is_news = listing.read_bytes > 0;
+        if listing.is_news {
+            self.wake();
         }
-        let listing = self.0.entry((at, reader)).or_default();
-        *listing = Listing {
-            is_open: more,
-            pages: listing.pages + u64::from(more),
-            idle_checkpoints: 0,
-            ..*listing
-        };
+    }
+
+    /// The news of the longest listings.
+    pub fn poll_news(&mut self, context: &Context<'_>) -> Poll<Vec<ListingNews>> {
+        let mut news = Vec::from_iter(self.all.iter_mut().filter_map(|(&(position, reader), listing)| {
+            let Reader::Range(range) = reader else { return None };
+            let read_bytes = listing.is_open.then_some(listing.read_bytes);
+            std::mem::take(&mut listing.is_news).then_some((listing.rank(), ListingNews { position, range, read_bytes }))
+        }));
+        if news.is_empty() {
+            self.awaits_news = Some(context.waker().clone());
+            return Poll::Pending;
+        }
+        news.sort_by_key(|(rank, _)| Reverse(*rank));
+        let open_and_ended = news.chunk_by(|((one, _), _), ((next, _), _)| one == next);
+        Poll::Ready(open_and_ended.flat_map(|it| it.iter().take(SNAPSHOTS_MAX)).map(|(_, it)| *it).collect())
+    }
+
+    pub fn handle_news(&mut self, ListingNews { position, range, read_bytes }: ListingNews) {
+        let listing = self.touch(position, Reader::Peer(range), read_bytes.is_some());
+        listing.read_bytes = read_bytes.unwrap_or(listing.read_bytes);
+    }
+
+    fn wake(&mut self) {
+        self.awaits_news.take().into_iter().for_each(Waker::wake);
+    }
+
+    fn touch(&mut self, at: u64, reader: Reader, is_open: bool) -> &mut Listing {
+        // Many short reads of the past must not crowd a long listing out.
+        if self.all.len() >= LISTINGS_MAX {
+            let mut ranks = Vec::from_iter(self.all.values().map(Listing::rank));
+            let median = *ranks.select_nth_unstable(LISTINGS_MAX / 2).1;
+            self.all.retain(|_, listing| listing.rank() > median);
+        }
+        let listing = self.all.entry((at, reader)).or_default();
+        (listing.is_open, listing.idle_checkpoints) = (is_open, 0);
+        listing
     }
 
     /// Forgets those that have been idle for too long. A checkpoint `is_early` if the amount written has caused it.
     pub fn handle_checkpoint(&mut self, idle_checkpoints_max: u32, is_early: bool, store_bytes: u64) {
-        self.0.retain(|_, listing| {
+        self.all.retain(|_, listing| {
+            listing.is_news |= listing.is_open;
             listing.first_store_bytes.get_or_insert(store_bytes);
             listing.idle_checkpoints += if is_early { 1 } else { EARLY_CHECKPOINTS };
             listing.idle_checkpoints.div_ceil(EARLY_CHECKPOINTS) <= idle_checkpoints_max
         });
+        if !self.all.is_empty() {
+            self.wake();
+        }
     }
 
     /// Which of the positions that `old` can still read are to stay readable below `compaction_point`. What snapshots keep ends up
     /// in the compacted segments, which now have `compacted_bytes`.
     pub fn snapshots(&self, old: &Retention, compaction_point: u64, compacted_bytes: u64) -> Vec<u64> {
-        let all = self.0.iter().map(|((at, _), listing)| (at, listing));
-        let mut passed = Vec::from_iter(
-            all.filter(|(at, _)| **at < compaction_point && old.can_read(Keys::default(), **at)),
-        );
-        passed.sort_by_key(|(_, listing)| Reverse(listing.rank()));
+        let all = self.all.iter().map(|(&(at, reader), listing)| (at, !matches!(reader, Reader::Peer(_)), listing));
+        let mut passed =
+            Vec::from_iter(all.filter(|(at, ..)| *at < compaction_point && old.can_read(Keys::default(), *at)));
+        passed.sort_by_key(|(_, is_own, listing)| Reverse((listing.is_open, *is_own, listing.read_bytes)));
         let mut seen = BTreeSet::new();
-        passed.retain(|(at, _)| seen.insert(*at));
+        passed.retain(|(at, ..)| seen.insert(*at));
         let (longest, others) = passed.split_at(passed.len().min(SNAPSHOTS_MIN));
-        let cheap = others.iter().filter(|(_, it)| Some(compacted_bytes / 3 * 2) <= it.first_store_bytes);
-        let mut snapshots =
-            Vec::from_iter(longest.iter().chain(cheap).take(SNAPSHOTS_MAX).map(|(at, _)| **at));
+        let cheap = others.iter().filter(|(.., it)| Some(compacted_bytes / 3 * 2) <= it.first_store_bytes);
+        // The peers' listings have as many again, so that they take none from ours.
+        let kept = longest.iter().chain(cheap);
+        let of = |own| kept.clone().filter(move |(_, is_own, _)| *is_own == own).take(SNAPSHOTS_MAX);
+        let mut snapshots = Vec::from_iter(of(true).chain(of(false)).map(|(at, ..)| *at));
         snapshots.sort_unstable();
         snapshots
     }
@@ -300,7 +360,7 @@ mod tests {
             listings.handle_page(at.min(50_000), Reader::Scan, true);
         }
         assert!(listings.snapshots(&Retention::everything(), 100_000, 0).contains(&50_000));
-        assert!(listings.0.len() <= LISTINGS_MAX);
+        assert!(listings.all.len() <= LISTINGS_MAX);
     }
 
     #[test]
@@ -325,7 +385,23 @@ mod tests {
         (0..300).for_each(|_| listings.handle_checkpoint(30, true, 0));
         assert!(listings.snapshots(&Retention::everything(), 101, 0).contains(&100));
         listings.handle_checkpoint(30, true, 0);
-        assert!(listings.0.is_empty());
+        assert!(listings.all.is_empty());
+    }
+
+    #[test]
+    fn peers_hear_of_open_listings_again_and_again_and_keep_them_beside_their_own() {
+        let (mut first, mut peer, context) = (Listings::default(), Listings::default(), Context::from_waker(Waker::noop()));
+        first.handle_range(1, Keys::default(), false, 10);
+        assert!(first.poll_news(&context).is_pending(), "a range of one page is no news");
+        (100..200).for_each(|at| first.handle_range(at, Keys::default(), true, 1000));
+        (200..300).for_each(|at| peer.handle_range(at, Keys::default(), true, 10));
+        assert!(first.poll_news(&context).is_ready() && first.poll_news(&context).is_pending());
+        first.handle_checkpoint(2, false, 0);
+        let Poll::Ready(news) = first.poll_news(&context) else { panic!("lost news is not repeated") };
+        news.into_iter().for_each(|it| peer.handle_news(it));
+        peer.handle_checkpoint(2, false, 0);
+        assert!(peer.snapshots(&Retention::everything(), 300, 0).into_iter().eq((100..164).chain(200..264)));
+        assert!(matches!(peer.poll_news(&context), Poll::Ready(news) if news.iter().all(|it| it.position >= 200)));
     }
 
     #[test]

@@ -302,6 +302,25 @@ fn reads_that_have_ended_take_no_snapshot_from_an_open_listing() {
 }
 
 #[test]
+fn reads_that_stop_at_a_small_limit_take_no_snapshot_from_a_listing() {
+    let (_, store) = Spy::create(Limits { retained_bytes: 80_000, ..plain::roomy() });
+    plain::put(&store, 0..10, 100);
+    let others_read = || {
+        for _ in 0..80 {
+            plain::put(&store, [0], 100);
+            assert!(store.list(b"", None, None, 1, 9999).unwrap().more);
+        }
+    };
+    others_read();
+    let page = store.list(b"00", None, None, 5, 9999).unwrap();
+    others_read();
+    plain::put(&store, [0; 30], 1000);
+    (0..3).for_each(|_| maintenance(&store).unwrap());
+    assert!(store.history_start(Keys::default()) > page.position + 80);
+    store.list(b"00", page.last_key.as_deref(), Some(page.position), 5, 9999).unwrap();
+}
+
+#[test]
 fn an_old_value_stays_until_later_requests_have_replaced_the_whole_window() {
     // The window has 10,000 bytes, and each replaced value counts for about 1,100.
     let limits = Limits { retained_bytes: 80_000, ..plain::roomy() };
