@@ -67,6 +67,9 @@ pub trait Node: Send + Sync {
 
     fn hold(&self, bytes: usize) -> Held;
 
+    /// Charges the call for a request that was compressed, unless too many large ones are under way.
+    fn admit_inflated(&self, bytes: usize) -> bool;
+
     /// Reserves memory for a response of this size in all, unless too many large ones are under way.
     fn try_reserve(&self, bytes: usize) -> bool;
 

@@ -2,6 +2,7 @@
 
 use std::convert::Infallible;
 use std::marker::PhantomData;
+use std::sync::Arc;
 use std::task::Poll;
 use std::time::Duration;
 
@@ -16,19 +17,30 @@ use http_body::Frame;
 use http_body_util::StreamBody;
 use prost::encoding::{DecodeContext, WireType, decode_key, decode_varint, skip_field};
 use prost::{Message, Name};
-use tonic::codec::{BufferSettings, DecodeBuf};
+use tonic::codec::{BufferSettings, CompressionEncoding, DecodeBuf};
 use tonic::{Code, Status, Streaming};
 
+use super::Call;
+use crate::node::Node;
 use crate::errors::{self, Failure, Result};
 use crate::limits::{GRPC_BUFFER_BYTES, GRPC_JOINED_BYTES, MESSAGE_BYTES_MAX, REQUEST_PARTS_MAX};
 use crate::pb::TxnRequest;
 
-fn decode<Q: Name + Default + 'static>(body: Body) -> Streaming<Q> {
-    Streaming::new_request(Decoder(PhantomData), body, None, Some(quorumline_api::limits::MESSAGE_BYTES_MAX))
+fn decode<Q: Name + Default + 'static>(call: &Call, body: Body) -> Result<Streaming<Q>> {
+    let encoding = match call.head.headers.get("grpc-encoding").filter(|name| *name != "identity") {
+        None => None,
+        Some(name) if name == "gzip" => Some(CompressionEncoding::Gzip),
+        Some(name) => {
+            let message = format!("grpc: Decompressor is not installed for grpc-encoding {name:?}");
+            return Err(Failure::new(Code::Unimplemented, message));
+        }
+    };
+    let decoder = Decoder { pays_for_inflating: encoding.map(|_| call.node.clone()), request: PhantomData };
+    Ok(Streaming::new_request(decoder, body, encoding, Some(quorumline_api::limits::MESSAGE_BYTES_MAX)))
 }
 
-pub async fn request<Q: Name + Default + 'static>(body: Body) -> Result<Q> {
-    let mut requests = decode(body);
+pub async fn request<Q: Name + Default + 'static>(call: &Call, body: Body) -> Result<Q> {
+    let mut requests = decode(call, body)?;
     // A body that is dropped before its end would reset the stream.
     match (requests.message().await?, requests.message().await?) {
         (Some(request), None) => Ok(request),
@@ -36,8 +48,8 @@ pub async fn request<Q: Name + Default + 'static>(body: Body) -> Result<Q> {
     }
 }
 
-pub fn requests<Q: Name + Default + 'static>(body: Body) -> BoxStream<'static, Result<Q>> {
-    decode(body).map_err(Failure::from).boxed()
+pub fn requests<Q: Name + Default + 'static>(call: &Call, body: Body) -> Result<BoxStream<'static, Result<Q>>> {
+    Ok(decode(call, body)?.map_err(Failure::from).boxed())
 }
 
 /// How long the caller waits, if it has said so.
@@ -114,7 +126,10 @@ pub fn check_size(bytes: usize) -> Result<()> {
     }
 }
 
-struct Decoder<Q>(PhantomData<Q>);
+struct Decoder<Q> {
+    pays_for_inflating: Option<Arc<dyn Node>>,
+    request: PhantomData<Q>,
+}
 
 impl<Q: Name + Default> tonic::codec::Decoder for Decoder<Q> {
     type Item = Q;
@@ -127,6 +142,9 @@ impl<Q: Name + Default> tonic::codec::Decoder for Decoder<Q> {
     fn decode(&mut self, buffer: &mut DecodeBuf<'_>) -> std::result::Result<Option<Q>, Status> {
         let bytes = buffer.copy_to_bytes(buffer.remaining());
         check_size(bytes.len())?;
+        if self.pays_for_inflating.as_ref().is_some_and(|node| !node.admit_inflated(bytes.len())) {
+            return Err(errors::too_much_under_way());
+        }
         if Q::NAME == TxnRequest::NAME
             && bytes.len() / 2 > REQUEST_PARTS_MAX
             && parts_of_txn(&bytes, 0) > REQUEST_PARTS_MAX

@@ -190,7 +190,8 @@ impl Methods {
         F: Future<Output = Result<R>> + Send + 'static,
     {
         self.route(grpc, grpc::refuse, move |call, body| async move {
-            Ok(grpc::respond(method(call, grpc::request(body).await?).await?))
+            let request = grpc::request(&call, body).await?;
+ Ok(grpc::respond(method(call, request).await?))
         });
         self.json_routes(json, move |call, body| async move {
             let node = call.node.clone();
@@ -210,7 +211,7 @@ impl Methods {
         F: Future<Output = Result<Messages<R>>> + Send + 'static,
     {
         self.route(grpc, grpc::refuse, move |call, body| async move {
-            let responses = method(call.node.clone(), grpc::request(body).await?).await?;
+            let responses = method(call.node.clone(), grpc::request(&call, body).await?).await?;
             Ok(grpc::respond_with_all(call.supervise(responses)))
         });
         self.json_routes(json, move |call, body| async move {
@@ -230,7 +231,7 @@ impl Methods {
         R: Name + 'static,
     {
         self.route(grpc, grpc::refuse, move |call, body| async move {
-            let responses = method(call.node.clone(), grpc::requests(body));
+            let responses = method(call.node.clone(), grpc::requests(&call, body)?);
             Ok(grpc::respond_with_all(call.supervise(responses)))
         });
         self.json_routes(json, move |call, body| async move {

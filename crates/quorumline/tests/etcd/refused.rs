@@ -1,14 +1,13 @@
-//! Requests that etcd takes, and that are beyond our limits.
+//! Unusual requests that etcd takes. Those beyond the limits of a transaction are refused with their cause.
 
 use super::Request::{RequestPut, RequestTxn};
 use super::*;
 
-async fn assert_is_taken(etcd: &Etcd, request: TxnRequest) {
-    let answer = etcd.kv().txn(request).await;
-    if let Err(status) = &answer {
-        assert!(status.code() != Code::InvalidArgument, "known issue: {}", status.message());
-    }
-    assert!(answer.unwrap().get_ref().succeeded);
+async fn assert_is_refused(etcd: &Etcd, cause: &str, request: TxnRequest) {
+    let before = etcd.put("mark", "").await;
+    let status = etcd.kv().txn(request).await.unwrap_err();
+    assert!(status.code() == Code::InvalidArgument && format!("{status:?}").contains(cause), "{status:?}");
+    assert_eq!(etcd.put("mark", "").await, before + 1);
 }
 
 async fn six_large_values(etcd: &Etcd) -> [&'static str; 6] {
@@ -20,26 +19,23 @@ async fn six_large_values(etcd: &Etcd) -> [&'static str; 6] {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue: quorumline: the number of operations in a transaction is 1530")]
-async fn nested_transactions_may_have_1500_puts_in_all() {
+async fn nested_transactions_with_1500_puts_are_told_their_number() {
     let cluster = Cluster::start(1).await;
     let nested =
         |outer| RequestTxn(txn((0..50).map(|inner| RequestPut(put(&format!("{outer}/{inner}"), "")))));
-    assert_is_taken(&Etcd::at(&cluster, 0).await, txn((0..30).map(nested))).await;
+    assert_is_refused(&Etcd::at(&cluster, 0).await, "the number of operations in a transaction is 1530", txn((0..30).map(nested))).await;
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue: etcdserver: request is too large")]
-async fn a_transaction_may_keep_six_large_values() {
+async fn a_transaction_that_keeps_six_large_values_is_told_that_they_count() {
     let cluster = Cluster::start(1).await;
     let etcd = Etcd::at(&cluster, 0).await;
     let keep = |key| RequestPut(PutRequest { ignore_value: true, ..put(key, "") });
-    assert_is_taken(&etcd, txn(six_large_values(&etcd).await.map(keep))).await;
+    assert_is_refused(&etcd, "the stored values", txn(six_large_values(&etcd).await.map(keep))).await;
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue: etcdserver: request is too large")]
-async fn a_transaction_may_compare_six_large_values() {
+async fn a_transaction_that_compares_six_large_values_is_told_that_they_count() {
     let cluster = Cluster::start(1).await;
     let etcd = Etcd::at(&cluster, 0).await;
     let differs = |key| Compare {
@@ -50,11 +46,10 @@ async fn a_transaction_may_compare_six_large_values() {
         ..Default::default()
     };
     let compare = six_large_values(&etcd).await.map(differs).into();
-    assert_is_taken(&etcd, TxnRequest { compare, ..Default::default() }).await;
+    assert_is_refused(&etcd, "the stored values", TxnRequest { compare, ..Default::default() }).await;
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue: gzip is refused")]
 async fn a_request_may_be_compressed_with_gzip() {
     /// A compressed gRPC message, which puts the key `zipped`.
     const MESSAGE: &[u8] = b"\x01\x00\x00\x00\x1c\x1f\x8b\x08\x00\x00\x00\x00\x00\x02\x03\
@@ -68,5 +63,22 @@ async fn a_request_may_be_compressed_with_gzip() {
         cluster.address(0)
     ));
     let found = Etcd::at(&cluster, 0).await.range(range("zipped")).await;
-    assert!(found.count == 1, "known issue: gzip is refused: {headers}");
+    assert!(found.count == 1, "gzip is refused: {headers}");
+}
+
+#[tokio::test]
+async fn compressed_streams_work_and_a_compressed_request_has_the_limit_of_a_plain_one() {
+    use tonic::codec::CompressionEncoding::Gzip;
+
+    let cluster = Cluster::start(1).await;
+    let etcd = Etcd::at(&cluster, 0).await;
+    let create = WatchRequest { request_union: Some(RequestUnion::CreateRequest(watch("key", 1))) };
+    let mut watches = watch_client::WatchClient::new(etcd.0.clone()).send_compressed(Gzip);
+    let mut responses = watches.watch(futures::stream::iter([create])).await.unwrap().into_inner();
+    assert!(responses.message().await.unwrap().unwrap().created);
+    let mut kv = etcd.kv().send_compressed(Gzip);
+    assert_eq!(kv.put(put("key", vec![0; 64 * MIB])).await.unwrap_err().code(), Code::ResourceExhausted);
+    kv.put(put("key", vec![0; MIB])).await.unwrap();
+    let event = responses.message().await.unwrap().unwrap().events.remove(0);
+    assert_eq!(event.kv.unwrap().value.len(), MIB);
 }

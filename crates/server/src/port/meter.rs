@@ -9,7 +9,7 @@ use parking_lot::Mutex;
 
 use super::connections::{Charge, Connection};
 use super::turns::Turn;
-use crate::limits::{ITEM_OVERHEAD_BYTES, REQUEST_OVERHEAD_BYTES, RESERVED_BYTES_MAX, SHARE_DIVISOR};
+use crate::limits::{ITEM_OVERHEAD_BYTES, REQUEST_OVERHEAD_BYTES, RESERVED_BYTES_MAX, SHARE_DIVISOR, SHED_REQUEST_BYTES_MIN};
 use crate::traffic::{Open, Tally};
 
 const SHARE: usize = RESERVED_BYTES_MAX / SHARE_DIVISOR;
@@ -58,6 +58,15 @@ impl Meter {
     /// A message of this size is being received.
     pub(super) fn handle_inbound(&self, bytes: usize) {
         self.inbound.raise_to(bytes);
+    }
+
+    /// A compressed message has turned out to have this size. A large one is refused if it could cost the connection.
+    pub fn admit_inflated(&self, bytes: usize) -> bool {
+        let is_admitted = bytes < SHED_REQUEST_BYTES_MIN || !self.connection.is_near_eviction();
+        if is_admitted {
+            self.handle_inbound(bytes);
+        }
+        is_admitted
     }
 
     /// A message of this size is about to be sent.

@@ -237,6 +237,10 @@ impl Node for Agent {
         Box::new(self.caller.charge(bytes))
     }
 
+    fn admit_inflated(&self, bytes: usize) -> bool {
+        self.caller.meter.admit_inflated(bytes)
+    }
+
     fn try_reserve(&self, bytes: usize) -> bool {
         self.caller.meter.try_reserve(bytes)
     }
