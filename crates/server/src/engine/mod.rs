@@ -315,7 +315,7 @@ impl Engine {
         self.spawn("apply", move |shared| applier::run(shared, &to_apply, &listener));
         self.spawn("checkpoint", chores::checkpoint);
         self.spawn("maintain", chores::maintain);
-        let parts = folder.parts();
+        let parts = folder.part_paths();
         self.spawn("probe", move |shared| chores::probe_disks(shared, &parts));
         self.spawn("space", move |shared| chores::watch_space(shared, &folder));
         self.spawn("backfill", move |shared| chores::backfill(shared, &to_backfill));

@@ -296,7 +296,7 @@ impl DataFolder {
     }
 
     /// The folders of the WAL and of the store, which may be on different disks.
-    pub fn parts(&self) -> [PathBuf; 2] {
+    pub fn part_paths(&self) -> [PathBuf; 2] {
         [WAL, STORE].map(|part| self.path.join(part))
     }
 

@@ -20,7 +20,7 @@ use super::files::Files;
 use super::head::Head;
 use super::index::{self, Deleted, Excerpt, Hollows, Key, LatestVersions, Memtable, NodeCache, Version};
 use super::key_range::Keys;
-use super::limits::{ENTRY_OVERHEAD_BYTES, EXCERPT_KEYS_MAX, HOLLOW_KEYS_MIN, Limits};
+use super::limits::{ENTRY_OVERHEAD_BYTES, EXCERPT_KEYS_MAX, HOLLOW_KEYS_MIN};
 use super::liveness::Liveness;
 
 /// How many entries a reader takes from the tail at once, while apply waits.
