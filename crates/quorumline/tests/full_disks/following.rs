@@ -263,4 +263,7 @@ async fn a_full_follower_answers_etcds_grant_and_compaction() {
         let latest = revision_at(cluster.address(0), "kv/range", r#"{"key":"YQ=="}"#);
         assert_eq!(revision_at(&follower.address, method, request), latest);
     }
+    let (address, read) = (&follower.address, r#"{"key":"YQ==","revision":1,"serializable":true}"#);
+    let answer = cluster.shell(&format!("curl --silent --noproxy '*' {address}/v3/kv/range -d '{read}'"));
+    assert!(answer.contains("required revision has been compacted"), "{answer}");
 }

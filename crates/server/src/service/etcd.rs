@@ -1,6 +1,7 @@
 //! The service as [`quorumline_etcd`] needs it. etcd's clients do less than ours, so this does the rest for them.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
 use axum::Router;
@@ -113,6 +114,9 @@ impl Node for Agent {
                         self.caller.see_position(response.as_of);
                         let mut written = self.shared.written.lock();
                         *written = (written.0.max(response.as_of), Instant::now() + STALE_WAIT_MAX);
+                    }
+                    if let Operation::Compact(revision) = operation {
+                        self.service().reads.acknowledged_compaction.fetch_max(revision, SeqCst);
                     }
                     return Ok(response);
                 }

@@ -1,6 +1,7 @@
 //! Queries: transactions that only compare and read. They wait like any read, and write nothing to the log.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -161,7 +162,8 @@ impl Reads {
         compacted_revision: u64,
     ) -> Result<QueryResponse, Error> {
         let (steps, current) = self.choose(caller, txn, position, revision).await?;
-        check_revisions(txn, &mut steps.iter(), current, compacted_revision)
+        let compacted = compacted_revision.max(self.acknowledged_compaction.load(SeqCst));
+        check_revisions(txn, &mut steps.iter(), current, compacted)
             .map_err(|error| Error { as_of: position, ..error })?;
         let mut results = outline.results(position, &steps);
         fetch(&self.reader, caller, outline, &mut results, position).await?;

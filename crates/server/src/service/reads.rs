@@ -1,6 +1,7 @@
 //! Get, read and list: wait until the store is recent enough, then read it.
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
 
 use quorumline_api::*;
 use quorumline_follower::Prefixes;
@@ -31,6 +32,8 @@ pub struct Reads {
     pub(super) reader: StoreReader,
     pub(super) roster: Arc<Roster>,
     pub(super) lease_snapshots: LeaseSnapshots,
+    /// The highest compaction that this node has acknowledged to a client of etcd. A follower's store may not have it yet.
+    pub(super) acknowledged_compaction: AtomicU64,
     /// Places for open reads. Linearizable ones pile up while the replica is cut off, which is just when stale
     /// ones matter most, so each kind has its own.
     stale_places: Pool,
@@ -54,6 +57,7 @@ impl Reads {
             reader,
             roster: Arc::default(),
             lease_snapshots: LeaseSnapshots::default(),
+            acknowledged_compaction: 0.into(),
             stale_places,
             linearizable_places,
         }
