@@ -21,9 +21,9 @@ use tonic::codec::{BufferSettings, CompressionEncoding, DecodeBuf};
 use tonic::{Code, Status, Streaming};
 
 use super::Call;
-use crate::node::Node;
 use crate::errors::{self, Failure, Result};
 use crate::limits::{GRPC_BUFFER_BYTES, GRPC_JOINED_BYTES, MESSAGE_BYTES_MAX, REQUEST_PARTS_MAX};
+use crate::node::Node;
 use crate::pb::TxnRequest;
 
 fn decode<Q: Name + Default + 'static>(call: &Call, body: Body) -> Result<Streaming<Q>> {
@@ -48,7 +48,10 @@ pub async fn request<Q: Name + Default + 'static>(call: &Call, body: Body) -> Re
     }
 }
 
-pub fn requests<Q: Name + Default + 'static>(call: &Call, body: Body) -> Result<BoxStream<'static, Result<Q>>> {
+pub fn requests<Q: Name + Default + 'static>(
+    call: &Call,
+    body: Body,
+) -> Result<BoxStream<'static, Result<Q>>> {
     Ok(decode(call, body)?.map_err(Failure::from).boxed())
 }
 

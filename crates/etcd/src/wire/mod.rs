@@ -191,7 +191,7 @@ impl Methods {
     {
         self.route(grpc, grpc::refuse, move |call, body| async move {
             let request = grpc::request(&call, body).await?;
- Ok(grpc::respond(method(call, request).await?))
+            Ok(grpc::respond(method(call, request).await?))
         });
         self.json_routes(json, move |call, body| async move {
             let node = call.node.clone();

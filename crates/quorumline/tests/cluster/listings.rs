@@ -3,6 +3,7 @@
 use bytes::Bytes;
 use quorumline_client::{Append, Consistency::Linearizable, Error};
 
+use crate::follower::Follower;
 use crate::harness::{Cluster, eventually};
 
 #[tokio::test(flavor = "multi_thread")]
@@ -22,9 +23,29 @@ async fn a_listing_goes_on_at_another_replica_however_much_was_written_meanwhile
     .await;
     cluster.kill(&[0]);
     let next = second.list_page("routes/", page.next_page, Linearizable).await;
-    assert!(
-        !matches!(next, Err(Error::PageExpired)),
-        "only the first replica has kept the position"
-    );
+    assert!(!matches!(next, Err(Error::PageExpired)), "only the first replica has kept the position");
+    assert_eq!(next.unwrap().position, page.position);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "known issue: only the follower has kept the position")]
+async fn a_listing_that_began_at_a_follower_goes_on_at_a_replica() {
+    let cluster =
+        Cluster::found(1, &["init", "--open"]).with("storage", "retained_bytes", 1 << 20).started().await;
+    let (follower, replica) =
+        (Follower::start(&cluster, "far", &[cluster.address(0).into()], &[]), cluster.client());
+    for index in 0..20 {
+        replica.append(Append::new().put(format!("routes/{index}"), vec![0; 200_000])).await.unwrap();
+    }
+    let first_page = async || follower.client().list_page("routes/", Bytes::new(), Linearizable).await.ok();
+    let page = eventually("the follower gives a page", first_page).await;
+    assert!(!page.next_page.is_empty());
+    let next = eventually("the replica has trimmed its log well beyond the listing", async || {
+        replica.append(Append::new().put("other", vec![0; 200_000])).await.unwrap();
+        cluster.status(0).await.filter(|status| status.first_position > page.position + 20)?;
+        Some(replica.list_page("routes/", page.next_page.clone(), Linearizable).await)
+    })
+    .await;
+    assert!(!matches!(next, Err(Error::PageExpired)), "known issue: only the follower has kept the position");
     assert_eq!(next.unwrap().position, page.position);
 }

@@ -171,3 +171,40 @@ async fn a_waiter_whose_connection_closes_at_any_moment_leaves_the_queue() {
     assert!(revision(near.range(range("l/")).await.header) > 3, "some calls have joined the queue");
     until_versions(near, 1).await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "known issue: the key of the failed call is still queued")]
+async fn a_waiter_whose_node_is_killed_leaves_the_queue() {
+    let mut sites = Sites::start().await;
+    sites.hold().await;
+    let Sites { cluster, near, .. } = &mut sites;
+    let waiter = lock(near, near.grant(600).await);
+    until_versions(near, 2).await;
+    cluster.kill(&[0]);
+    waiter.await.unwrap().unwrap_err();
+    cluster.spawn(0);
+    cluster.until_ready(0).await;
+    tokio::time::sleep(Duration::from_secs(10)).await;
+    let queued = Etcd::at(cluster, 0).await.range(range("l/")).await.count;
+    assert_ne!(queued, 2, "known issue: the key of the failed call is still queued");
+    assert_eq!(queued, 1);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "known issue: the late call has released the next holding")]
+async fn an_unlock_that_the_network_holds_back_leaves_the_next_holding_alone() {
+    let Sites { near, link, .. } = &Sites::start().await;
+    let lease = near.grant(600).await;
+    let key = lock(near, lease).await.unwrap().unwrap();
+    let mut behind = LockClient::connect(format!("http://{}", link.address)).await.unwrap();
+    link.set(Flow::Frozen);
+    // The caller gives up, and its cancellation is lost.
+    let mut late = std::pin::pin!(behind.unlock(UnlockRequest { key: key.clone() }));
+    assert!(tokio::time::timeout(Duration::from_millis(300), &mut late).await.is_err());
+    unlock(near, key).await;
+    lock(near, lease).await.unwrap().unwrap();
+    link.set(Flow::Both);
+    _ = late.await;
+    let holders = near.range(range("l/")).await.count;
+    assert_eq!(holders, 1, "known issue: the late call has released the next holding");
+}

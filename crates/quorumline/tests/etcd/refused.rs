@@ -23,7 +23,12 @@ async fn nested_transactions_with_1500_puts_are_told_their_number() {
     let cluster = Cluster::start(1).await;
     let nested =
         |outer| RequestTxn(txn((0..50).map(|inner| RequestPut(put(&format!("{outer}/{inner}"), "")))));
-    assert_is_refused(&Etcd::at(&cluster, 0).await, "the number of operations in a transaction is 1530", txn((0..30).map(nested))).await;
+    assert_is_refused(
+        &Etcd::at(&cluster, 0).await,
+        "the number of operations in a transaction is 1530",
+        txn((0..30).map(nested)),
+    )
+    .await;
 }
 
 #[tokio::test]

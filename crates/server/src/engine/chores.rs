@@ -13,8 +13,8 @@ use super::shared::Shared;
 use super::transfer;
 use crate::failure::Failure;
 use crate::limits::{
-    CHECKPOINT_INTERVAL, CHORE_INTERVAL, DISK_PROBE_INTERVAL, FIRST_SCRUB_INTERVAL, SCRUB_INTERVAL, SPACE_INTERVAL,
-    TLS_RELOAD_INTERVAL,
+    CHECKPOINT_INTERVAL, CHORE_INTERVAL, DISK_PROBE_INTERVAL, FIRST_SCRUB_INTERVAL, SCRUB_INTERVAL,
+    SPACE_INTERVAL, TLS_RELOAD_INTERVAL,
 };
 use crate::setup::{DataFolder, Renewal, Revocations};
 

@@ -30,7 +30,8 @@ struct Listing {
 pub(super) async fn keep_telling(store: &Store, mailbox: &Mailbox) {
     loop {
         let news = poll_fn(|context| store.poll_listing_news(context)).await.into_iter();
-        let listings = news.map(|ListingNews { position, range, read_bytes }| Listing { position, range, read_bytes });
+        let listings =
+            news.map(|ListingNews { position, range, read_bytes }| Listing { position, range, read_bytes });
         mailbox.post_marks(None, Listings { listings: listings.collect() }.encode_to_vec().into());
         sleep(LISTING_NEWS_SPACING).await;
     }

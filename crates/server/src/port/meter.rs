@@ -9,7 +9,9 @@ use parking_lot::Mutex;
 
 use super::connections::{Charge, Connection};
 use super::turns::Turn;
-use crate::limits::{ITEM_OVERHEAD_BYTES, REQUEST_OVERHEAD_BYTES, RESERVED_BYTES_MAX, SHARE_DIVISOR, SHED_REQUEST_BYTES_MIN};
+use crate::limits::{
+    ITEM_OVERHEAD_BYTES, REQUEST_OVERHEAD_BYTES, RESERVED_BYTES_MAX, SHARE_DIVISOR, SHED_REQUEST_BYTES_MIN,
+};
 use crate::traffic::{Open, Tally};
 
 const SHARE: usize = RESERVED_BYTES_MAX / SHARE_DIVISOR;

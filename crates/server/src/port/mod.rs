@@ -37,8 +37,8 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use axum::body::Body;
 use axum::http::{Request, Response};
-use futures::{FutureExt, TryFutureExt};
 use futures::future::BoxFuture;
+use futures::{FutureExt, TryFutureExt};
 use hyper::body::Incoming;
 use hyper::service::service_fn;
 use hyper_util::rt::{TokioIo, TokioTimer};
@@ -61,8 +61,8 @@ use self::connections::{Connection, Connections};
 use self::cork::Cork;
 use self::descriptors::{Counted, Descriptors};
 use self::executor::Executor;
-use self::inbound::{Inbound, Source};
 pub use self::inbound::is_grpc;
+use self::inbound::{Inbound, Source};
 use self::meter::Meter;
 use self::outbound::Outbound;
 pub use self::outbound::Prepaid;
@@ -293,14 +293,16 @@ impl Port {
             let serving = Box::pin(http2::serve(socket, &inbound, &executor, &self.shutdown, handle));
             return inbound.drive(cork.drive(serving), &executor).await;
         }
-        let handler = service_fn(|request: Request<Incoming>| handle(request.map(Source::Http1)).never_error());
+        let handler =
+            service_fn(|request: Request<Incoming>| handle(request.map(Source::Http1)).never_error());
         let serving = hyper::server::conn::http1::Builder::new()
             .timer(TokioTimer::new())
             .header_read_timeout(SILENCE_MAX)
             .max_buf_size(HEADERS_BYTES_MAX)
             .serve_connection(TokioIo::new(socket), handler);
         let mut serving = std::pin::pin!(serving);
-        if let Some(ended) = self.shutdown.run_until_cancelled(cork.drive(serving.as_mut().err_into())).await {
+        if let Some(ended) = self.shutdown.run_until_cancelled(cork.drive(serving.as_mut().err_into())).await
+        {
             return ended;
         }
         serving.as_mut().graceful_shutdown();

@@ -119,7 +119,8 @@ pub async fn read_before_store(
     if !is_passed_on && first <= 1 {
         return Ok(None);
     }
-    let is_stream = || with_machine(role.store(), |it| it.streams().covering(request.prefix.as_bytes()).map(drop));
+    let is_stream =
+        || with_machine(role.store(), |it| it.streams().covering(request.prefix.as_bytes()).map(drop));
     let is_older = |page: &ReadResponse| page.entries.first().map_or(page.next, |it| it.position) < first;
     let asked = match read_at_source(role, caller, request).await {
         // A mirror of few keys can reach further back than its source.

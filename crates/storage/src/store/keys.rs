@@ -13,7 +13,9 @@ use super::error::{ReadError, Result};
 use super::files::Files;
 use super::index::{self, Excerpt, Version};
 use super::key_range::Keys;
-use super::limits::{COUNTED_KEYS_MAX, EXCERPT_KEYS_MAX, LISTED_KEY_BYTES, LISTED_KEYS_MAX, ORDERED_KEYS_MAX};
+use super::limits::{
+    COUNTED_KEYS_MAX, EXCERPT_KEYS_MAX, LISTED_KEY_BYTES, LISTED_KEYS_MAX, ORDERED_KEYS_MAX,
+};
 use super::memory::Memory;
 use super::read::Filling;
 use super::retention::{ListingNews, Reader};
@@ -162,7 +164,8 @@ impl Store {
             let at = self.memory()?.readable(query.keys, query.at)?;
             let page = self.fill(query, at, has_time)?;
             if page.more || query.at.is_some() {
-                let sizes = page.entries.iter().map(|it| LISTED_KEY_BYTES + it.value.as_ref().map_or(0, Bytes::len));
+                let sizes =
+                    page.entries.iter().map(|it| LISTED_KEY_BYTES + it.value.as_ref().map_or(0, Bytes::len));
                 let bytes = sizes.sum::<usize>() as u64;
                 self.0.listings.lock().handle_range(at, query.keys, page.more, bytes);
             }

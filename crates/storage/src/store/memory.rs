@@ -11,7 +11,6 @@ use parking_lot::Mutex;
 use quorumline_state::{Answer, Entry, Latest, Ledger, Machine, Payer, View};
 
 use super::Shared;
-use super::memory_lock::Lookups;
 use super::blocks::{Chunk, Frame};
 use super::cost::{CONDITION_ROW_BYTES, REQUEST_ROW_BYTES, cost_of_entry, index_cost, log_cost};
 use super::error::{Error, Result};
@@ -22,6 +21,7 @@ use super::index::{self, Deleted, Excerpt, Hollows, Key, LatestVersions, Memtabl
 use super::key_range::Keys;
 use super::limits::{ENTRY_OVERHEAD_BYTES, EXCERPT_KEYS_MAX, HOLLOW_KEYS_MIN};
 use super::liveness::Liveness;
+use super::memory_lock::Lookups;
 
 /// How many entries a reader takes from the tail at once, while apply waits.
 const CHUNK_ENTRIES: usize = 64;

@@ -2,8 +2,8 @@
 
 use std::ops::{Deref, DerefMut};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::time::Duration;
 
 use parking_lot::{RwLock, RwLockReadGuard, RwLockWriteGuard};
@@ -67,7 +67,12 @@ impl Lookups {
 
 impl MemoryLock {
     pub fn new(memory: Memory) -> Self {
-        Self { overview: Overview::of(&memory).into(), memory: memory.into(), has_long_slot: false.into(), lookups: Lookups::default() }
+        Self {
+            overview: Overview::of(&memory).into(),
+            memory: memory.into(),
+            has_long_slot: false.into(),
+            lookups: Lookups::default(),
+        }
     }
 
     pub fn read(&self) -> RwLockReadGuard<'_, Memory> {

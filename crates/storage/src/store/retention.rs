@@ -229,7 +229,8 @@ impl Listings {
         let mut news = Vec::from_iter(self.all.iter_mut().filter_map(|(&(position, reader), listing)| {
             let Reader::Range(range) = reader else { return None };
             let read_bytes = listing.is_open.then_some(listing.read_bytes);
-            std::mem::take(&mut listing.is_news).then_some((listing.rank(), ListingNews { position, range, read_bytes }))
+            std::mem::take(&mut listing.is_news)
+                .then_some((listing.rank(), ListingNews { position, range, read_bytes }))
         }));
         if news.is_empty() {
             self.awaits_news = Some(context.waker().clone());
@@ -277,9 +278,11 @@ impl Listings {
     /// Which of the positions that `old` can still read are to stay readable below `compaction_point`. What snapshots keep ends up
     /// in the compacted segments, which now have `compacted_bytes`.
     pub fn snapshots(&self, old: &Retention, compaction_point: u64, compacted_bytes: u64) -> Vec<u64> {
-        let all = self.all.iter().map(|(&(at, reader), listing)| (at, !matches!(reader, Reader::Peer(_)), listing));
-        let mut passed =
-            Vec::from_iter(all.filter(|(at, ..)| *at < compaction_point && old.can_read(Keys::default(), *at)));
+        let all =
+            self.all.iter().map(|(&(at, reader), listing)| (at, !matches!(reader, Reader::Peer(_)), listing));
+        let mut passed = Vec::from_iter(
+            all.filter(|(at, ..)| *at < compaction_point && old.can_read(Keys::default(), *at)),
+        );
         passed.sort_by_key(|(_, is_own, listing)| Reverse((listing.is_open, *is_own, listing.read_bytes)));
         let mut seen = BTreeSet::new();
         passed.retain(|(at, ..)| seen.insert(*at));
@@ -390,7 +393,8 @@ mod tests {
 
     #[test]
     fn peers_hear_of_open_listings_again_and_again_and_keep_them_beside_their_own() {
-        let (mut first, mut peer, context) = (Listings::default(), Listings::default(), Context::from_waker(Waker::noop()));
+        let (mut first, mut peer, context) =
+            (Listings::default(), Listings::default(), Context::from_waker(Waker::noop()));
         first.handle_range(1, Keys::default(), false, 10);
         assert!(first.poll_news(&context).is_pending(), "a range of one page is no news");
         (100..200).for_each(|at| first.handle_range(at, Keys::default(), true, 1000));
@@ -401,7 +405,9 @@ mod tests {
         news.into_iter().for_each(|it| peer.handle_news(it));
         peer.handle_checkpoint(2, false, 0);
         assert!(peer.snapshots(&Retention::everything(), 300, 0).into_iter().eq((100..164).chain(200..264)));
-        assert!(matches!(peer.poll_news(&context), Poll::Ready(news) if news.iter().all(|it| it.position >= 200)));
+        assert!(
+            matches!(peer.poll_news(&context), Poll::Ready(news) if news.iter().all(|it| it.position >= 200))
+        );
     }
 
     #[test]
