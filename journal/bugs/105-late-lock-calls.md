@@ -22,3 +22,6 @@ These four methods also end at the call's gRPC deadline, in case the cancellatio
 **Limit.** A request that the network holds back, or whose caller leaves with neither a deadline nor a cancellation before the first read has ended, looks like a new call.
 
 **Tests.** The first five of `crates/quorumline/tests/etcd/late_calls.rs`.
+
+**Still open.** `an_unlock_that_the_network_holds_back_leaves_the_next_holding_alone` is expected to fail. An `Unlock` names only its
+key, and gRPC's deadline is relative. So a late one and a new one have the same bytes, and no node can tell them apart.

@@ -9,7 +9,8 @@
 **Fix.** After 2 s a grant takes its header's revision from a look-up at the source, and a compaction is answered without
 the store. The wait for further pages ends after 7 s with etcd's time-out, which leaves the outcome open.
 
-**Cost.** A follower that is so far behind can still answer a serializable read at a revision whose compaction it has
-acknowledged.
+**A second fix.** A follower that was so far behind then answered a serializable read at a revision whose compaction it had
+acknowledged. Until it restarts, a node now remembers the highest such compaction, and its queries refuse what lies below. The last
+lines of the test check that.
 
 **Test.** `a_full_follower_answers_etcds_grant_and_compaction` failed before the fix. The wait for pages has no test.

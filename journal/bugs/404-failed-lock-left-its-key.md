@@ -12,4 +12,8 @@
 
 **Limits.** The key stays if the node is killed, or stops while it is cut off. It also stays if a call is given up whose key was first already, since an earlier call may have told the caller that it holds the lock.
 
-**Tests.** The last three of `crates/quorumline/tests/etcd/late_calls.rs`.
+**Tests.** Three, from `a_node_that_stops_answers_its_waiters_and_deletes_their_keys` on, in `crates/quorumline/tests/etcd/late_calls.rs`.
+
+**Still open.** `a_waiter_whose_node_is_killed_leaves_the_queue` is expected to fail. No fix was built. The log would have to record
+which node waits for each key, and whether it has answered its caller. A node that is killed between that record and its answer
+would still leave the key, and without the record a delete could take the lock from its holder.

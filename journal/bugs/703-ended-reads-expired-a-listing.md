@@ -10,9 +10,11 @@ did say so still tied with a listing of one page, and reset any other reader at 
 **Fix.** Every page says whether it leaves more, and an open reader outranks any that has ended. Readers at one position are told
 apart by their kind and the end of their range.
 
-**What is left.** A read with a limit that leaves keys out counts as an open listing for 30 s, since nothing says that its caller
-wants no more.
+**A second fix.** A read with a limit that leaves keys out counts as an open listing for 30 s, since nothing says that its caller
+wants no more. It tied with a true listing of one page. Ranges now rank by how much they have read, and not by their pages. One that has
+read as much as a listing cannot be told from one, and counts among the 64.
 
 **Cost.** A checksum of one key for each page.
 
 **Test.** `reads_that_have_ended_take_no_snapshot_from_an_open_listing` failed before.
+`reads_that_stop_at_a_small_limit_take_no_snapshot_from_a_listing` is for the second fix.

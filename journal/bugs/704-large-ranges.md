@@ -15,3 +15,7 @@ Counting a reservation in full was rejected on paper: one service could then kee
 **Limits.** A reservation lapses after 10 s, so several very slow readers of such ranges can still lose a connection. A range that sorts, filters or is in a transaction is still held decoded.
 
 **Tests.** `the_largest_ranges_of_several_connections_wait_their_turn`, `a_range_of_a_million_small_keys_is_not_too_large`. No test of the project measures the gateway's memory.
+
+**Still open.** `slow_readers_of_the_largest_ranges_keep_their_connections` is expected to fail. A reservation that lasts while its
+reader makes progress was rejected on paper: one slow reader would keep every other service's large ranges waiting for minutes. The
+cure is to hold no response whole, by reading the range once for its length and again as it is sent. That was not built.

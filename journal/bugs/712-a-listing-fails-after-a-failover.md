@@ -1,14 +1,23 @@
-# 712: A paged listing fails after a failover (open)
+# 712: A paged listing fails after a failover (partly open)
 
 **Found by** an independent tester (a model), on release 0.2.0.
 
 **How it showed.** `quorumline list` printed to a slow reader while others overwrote keys. Its replica was killed between two
 pages, and the command failed after half of its output.
 
-**Cause.** Only a replica that has served a page keeps the listing's position readable. The others trim as usual.
+**Cause.** Only a replica that had served a page kept the listing's position readable. The others trimmed as usual.
 
-**No fix was tried.** Every replica would have to hear of every listing, and starting again is no cure once pages have been
-printed.
+**Fix.** A replica tells its peers of a page that leaves more, at once or within 100 ms, and again at each checkpoint. They keep up
+to 64 such positions beside their own. The news travels as a message about marks, with a field that 0.2.0 ignores, so it needs no
+cluster version. That was not run against 0.2.0.
 
-**Test.** `a_listing_goes_on_at_another_replica_however_much_was_written_meanwhile` is expected to fail. Ranges have no test
-of their own.
+A command in the log was rejected on paper: a read would then write, and a stale one would need a majority.
+
+**Cost.** Up to ten messages a second to each peer while listings are open, of about 20 bytes for each. Every replica keeps the old
+values that a listing needs, within the same bound on disk use.
+
+**What is left.** Followers neither tell nor hear. Their reports could carry the news upward, but the feed would need a new field
+to carry it down, and that was not tried. A replica that restarts, or is cut off until it has trimmed, loses the position too.
+
+**Tests.** `a_listing_goes_on_at_another_replica_however_much_was_written_meanwhile` failed before.
+`a_listing_that_began_at_a_follower_goes_on_at_a_replica` is expected to fail.

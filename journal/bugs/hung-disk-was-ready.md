@@ -8,6 +8,6 @@
 
 **Tests.** `a_replica_whose_disk_has_hung_is_not_ready` and `a_read_that_hangs_is_an_obstacle_until_it_ends`.
 
-**What is left.** A hung disk that no read or vote has met yet is not noticed.
+**What was left** ([until 412](412-hung-disks.md)). A hung disk that no read or vote has met yet is not noticed.
 
 **Attacked.** A second reader saw both tests fail once calls were no longer noted. The world `stalled-disks` passes. Reading found no hole beyond the one above.

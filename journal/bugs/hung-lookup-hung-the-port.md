@@ -9,7 +9,7 @@ that lock for rights, marks and `status`. So they all came to wait for the disk,
 
 **Tests.** `the_status_does_not_wait_for_a_lookup_that_hangs_while_applying` and `a_slot_whose_applying_has_hung_does_not_hang_those_who_look_at_the_store`. Neither hangs a real process. The world passes with that seed now, but it also did once without this fix.
 
-**What is left.** The port can still be silent for those first 10 s. Looking keys up outside the lock would need every command to be decoded twice, or readers to see half a slot.
+**What was left** ([until 412](412-hung-disks.md)). The port can still be silent for those first 10 s. Looking keys up outside the lock would need every command to be decoded twice, or readers to see half a slot.
 
 **Attacked.** `stalled-disks` passed with the four seeds that had failed. The rest is from reading, and found nothing. An append gets the new `UNAVAILABLE` as its answer only before it is submitted. Afterward it can only end the whole stream, as another history
 already could. The head from before a slot is never behind what a reader has seen, and a barrier passes only after its slot. Only applying reads the disk under the memory's lock, and the threads that still wait for that lock without a limit do not serve the port.
