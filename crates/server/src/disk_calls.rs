@@ -1,6 +1,7 @@
 //! Notices a disk that has hung. Such a disk gives no error, and the rest of the process runs on.
 
 use std::fs::{File, FileTimes};
+use std::io;
 use std::path::Path;
 use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
@@ -34,13 +35,19 @@ impl DiskCalls {
     }
 
     /// Makes a call to this folder's disk, so that a hang is noticed though nobody reads or writes. A sync with nothing to write may
-    /// never reach the disk, and a folder's time of access needs no space. An error is an answer too.
-    pub fn probe(&self, folder: &Path) {
-        _ = self.watch(|| {
-            let folder = File::open(folder)?;
+    /// never reach the disk, and a folder's time of access needs no space.
+    ///
+    /// Only a failed sync is an error, since the next may succeed although what this one covered is lost. Descriptors and space can
+    /// run out on a sound disk.
+    pub fn probe(&self, folder: &Path) -> io::Result<()> {
+        self.watch(|| {
+            let Ok(folder) = File::open(folder) else { return Ok(()) };
             _ = folder.set_times(FileTimes::new().set_accessed(SystemTime::now()));
-            folder.sync_all()
-        });
+            match folder.sync_all() {
+                Err(error) if quorumline_storage::disk::is_full(&error) => Ok(()),
+                synced => synced,
+            }
+        })
     }
 
     /// The longest call since this was last asked, whether or not it has ended.

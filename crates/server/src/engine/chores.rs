@@ -106,7 +106,7 @@ pub fn watch_space(shared: &Shared, folder: &DataFolder) -> Result<(), Failure> 
 /// Lets an idle replica notice that a disk has hung.
 pub fn probe_disks(shared: &Shared, folders: &[PathBuf]) -> Result<(), Failure> {
     while shared.halt.sleep(DISK_PROBE_INTERVAL) {
-        folders.iter().for_each(|folder| shared.disk_calls.probe(folder));
+        folders.iter().try_for_each(|folder| shared.disk_calls.probe(folder))?;
     }
     Ok(())
 }

@@ -1,8 +1,7 @@
 //! Keeps a follower out of folders where it would harm what is there, and keeps a damaged copy until there is a new one.
 
-use std::convert::Infallible;
-use std::fs;
 use std::path::{Path, PathBuf};
+use std::{fs, io};
 
 use anyhow::{Result, ensure};
 use quorumline_storage::store::is_numbered_file;
@@ -55,11 +54,13 @@ pub async fn delete_damaged_once_replaced(folder: PathBuf, handle: Handle) {
     block_in_place(|| delete_damaged(&folder));
 }
 
-/// Lets an idle follower notice that its disk has hung.
-pub async fn probe(folder: &Path, handle: &Handle) -> Infallible {
+/// Lets an idle follower notice that its disk has hung. Returns only if a sync fails.
+pub async fn probe(folder: &Path, handle: &Handle) -> io::Error {
     loop {
         sleep(IDLE_CHECKPOINT_INTERVAL).await;
         let (calls, folder) = (handle.disk_calls.clone(), folder.to_owned());
-        _ = spawn_blocking(move || calls.probe(&folder)).await;
+        if let Ok(Err(failure)) = spawn_blocking(move || calls.probe(&folder)).await {
+            return failure;
+        }
     }
 }

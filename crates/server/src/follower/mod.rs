@@ -200,7 +200,7 @@ async fn serve(
             Err(other) => return Err(anyhow!(other).context(format!("cannot use {}", options.data_dir.display()))),
         },
         failure = checkpoint(&handle) => failure,
-        never = folder::probe(&options.data_dir, &handle) => match never {},
+        failure = folder::probe(&options.data_dir, &handle) => failure.into(),
         failure = maintain(&handle.store) => failure,
         () = &mut signalled => {
             info!("stopping once open calls are answered");
