@@ -20,14 +20,17 @@ use prost::{Message, Name};
 use tonic::codec::{BufferSettings, CompressionEncoding, DecodeBuf};
 use tonic::{Code, Status, Streaming};
 
-use super::Call;
 use crate::errors::{self, Failure, Result};
 use crate::limits::{GRPC_BUFFER_BYTES, GRPC_JOINED_BYTES, MESSAGE_BYTES_MAX, REQUEST_PARTS_MAX};
 use crate::node::Node;
 use crate::pb::TxnRequest;
 
-fn decode<Q: Name + Default + 'static>(call: &Call, body: Body) -> Result<Streaming<Q>> {
-    let encoding = match call.head.headers.get("grpc-encoding").filter(|name| *name != "identity") {
+fn decode<Q: Name + Default + 'static>(
+    node: &Arc<dyn Node>,
+    headers: &HeaderMap,
+    body: Body,
+) -> Result<Streaming<Q>> {
+    let encoding = match headers.get("grpc-encoding").filter(|name| *name != "identity") {
         None => None,
         Some(name) if name == "gzip" => Some(CompressionEncoding::Gzip),
         Some(name) => {
@@ -35,12 +38,16 @@ fn decode<Q: Name + Default + 'static>(call: &Call, body: Body) -> Result<Stream
             return Err(Failure::new(Code::Unimplemented, message));
         }
     };
-    let decoder = Decoder { pays_for_inflating: encoding.map(|_| call.node.clone()), request: PhantomData };
+    let decoder = Decoder { pays_for_inflating: encoding.map(|_| node.clone()), request: PhantomData };
     Ok(Streaming::new_request(decoder, body, encoding, Some(quorumline_api::limits::MESSAGE_BYTES_MAX)))
 }
 
-pub async fn request<Q: Name + Default + 'static>(call: &Call, body: Body) -> Result<Q> {
-    let mut requests = decode(call, body)?;
+pub async fn request<Q: Name + Default + 'static>(
+    node: &Arc<dyn Node>,
+    headers: &HeaderMap,
+    body: Body,
+) -> Result<Q> {
+    let mut requests = decode(node, headers, body)?;
     // A body that is dropped before its end would reset the stream.
     match (requests.message().await?, requests.message().await?) {
         (Some(request), None) => Ok(request),
@@ -49,10 +56,11 @@ pub async fn request<Q: Name + Default + 'static>(call: &Call, body: Body) -> Re
 }
 
 pub fn requests<Q: Name + Default + 'static>(
-    call: &Call,
+    node: &Arc<dyn Node>,
+    headers: &HeaderMap,
     body: Body,
 ) -> Result<BoxStream<'static, Result<Q>>> {
-    Ok(decode(call, body)?.map_err(Failure::from).boxed())
+    Ok(decode(node, headers, body)?.map_err(Failure::from).boxed())
 }
 
 /// How long the caller waits, if it has said so.

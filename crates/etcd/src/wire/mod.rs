@@ -190,7 +190,7 @@ impl Methods {
         F: Future<Output = Result<R>> + Send + 'static,
     {
         self.route(grpc, grpc::refuse, move |call, body| async move {
-            let request = grpc::request(&call, body).await?;
+            let request = grpc::request(&call.node, &call.head.headers, body).await?;
             Ok(grpc::respond(method(call, request).await?))
         });
         self.json_routes(json, move |call, body| async move {
@@ -211,7 +211,8 @@ impl Methods {
         F: Future<Output = Result<Messages<R>>> + Send + 'static,
     {
         self.route(grpc, grpc::refuse, move |call, body| async move {
-            let responses = method(call.node.clone(), grpc::request(&call, body).await?).await?;
+            let responses =
+                method(call.node.clone(), grpc::request(&call.node, &call.head.headers, body).await?).await?;
             Ok(grpc::respond_with_all(call.supervise(responses)))
         });
         self.json_routes(json, move |call, body| async move {
@@ -231,7 +232,7 @@ impl Methods {
         R: Name + 'static,
     {
         self.route(grpc, grpc::refuse, move |call, body| async move {
-            let responses = method(call.node.clone(), grpc::requests(&call, body)?);
+            let responses = method(call.node.clone(), grpc::requests(&call.node, &call.head.headers, body)?);
             Ok(grpc::respond_with_all(call.supervise(responses)))
         });
         self.json_routes(json, move |call, body| async move {

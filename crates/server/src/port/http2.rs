@@ -17,11 +17,12 @@ use hyper::body::Body;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite};
 use tokio_util::sync::CancellationToken;
 
-use super::Failure;
 use super::executor::Executor;
 use super::inbound::{Inbound, is_grpc};
 use super::outbound::Outbound;
 use crate::limits::*;
+
+pub type Failure = Box<dyn std::error::Error + Send + Sync>;
 
 pub const PREFACE: &[u8] = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n";
 

@@ -61,6 +61,7 @@ use self::connections::{Connection, Connections};
 use self::cork::Cork;
 use self::descriptors::{Counted, Descriptors};
 use self::executor::Executor;
+use self::http2::Failure;
 pub use self::inbound::is_grpc;
 use self::inbound::{Inbound, Source};
 use self::meter::Meter;
@@ -84,8 +85,6 @@ pub struct Port {
     tasks: TaskTracker,
     shutdown: CancellationToken,
 }
-
-type Failure = Box<dyn std::error::Error + Send + Sync>;
 
 /// Closes a connection even if its task is dropped. The table and the connection would otherwise keep each other, and the store, alive.
 struct Closer(Arc<Connection>);

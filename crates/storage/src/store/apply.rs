@@ -38,7 +38,13 @@ impl Store {
         memory.check()?;
         assert!(slot > memory.head.slot, "slot {slot} was applied after slot {}", memory.head.slot);
         memory.machine.begin_slot(parting);
-        let mut ledger = Appender::new(&mut memory.recent, &memory.files, &self.0);
+        let mut ledger = Appender::new(
+            &mut memory.recent,
+            &memory.files,
+            &self.0.cache,
+            &self.0.memory.lookups,
+            &self.0.limits,
+        );
         match memory.machine.apply_all(commands, &mut ledger) {
             Ok(answers) => {
                 memory.machine.end_slot(parting);

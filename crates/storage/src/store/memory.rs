@@ -10,7 +10,6 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use quorumline_state::{Answer, Entry, Latest, Ledger, Machine, Payer, View};
 
-use super::Shared;
 use super::blocks::{Chunk, Frame};
 use super::cost::{CONDITION_ROW_BYTES, REQUEST_ROW_BYTES, cost_of_entry, index_cost, log_cost};
 use super::error::{Error, Result};
@@ -19,9 +18,9 @@ use super::files::Files;
 use super::head::Head;
 use super::index::{self, Deleted, Excerpt, Hollows, Key, LatestVersions, Memtable, NodeCache, Version};
 use super::key_range::Keys;
-use super::limits::{ENTRY_OVERHEAD_BYTES, EXCERPT_KEYS_MAX, HOLLOW_KEYS_MIN};
+use super::limits::{ENTRY_OVERHEAD_BYTES, EXCERPT_KEYS_MAX, HOLLOW_KEYS_MIN, Limits};
 use super::liveness::Liveness;
-use super::memory_lock::Lookups;
+use super::lookups::Lookups;
 
 /// How many entries a reader takes from the tail at once, while apply waits.
 const CHUNK_ENTRIES: usize = 64;
@@ -204,9 +203,14 @@ pub(super) struct Appender<'a> {
 }
 
 impl<'a> Appender<'a> {
-    pub fn new(recent: &'a mut Recent, files: &'a Files, store: &'a Shared) -> Self {
-        let (cache, lookups) = (&store.cache, &store.memory.lookups);
-        Self { recent, files, cache, lookups, latest_bytes: store.limits.latest_bytes(), absent: Key::new() }
+    pub fn new(
+        recent: &'a mut Recent,
+        files: &'a Files,
+        cache: &'a NodeCache,
+        lookups: &'a Lookups,
+        limits: &Limits,
+    ) -> Self {
+        Self { recent, files, cache, lookups, latest_bytes: limits.latest_bytes(), absent: Key::new() }
     }
 
     fn version(&mut self, key: &[u8]) -> Result<Option<Version>> {

@@ -2,8 +2,8 @@
 
 use std::ops::{Deref, DerefMut};
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::time::Duration;
 
 use parking_lot::{RwLock, RwLockReadGuard, RwLockWriteGuard};
@@ -13,6 +13,7 @@ use super::error::Result;
 use super::files::Files;
 use super::head::Head;
 use super::limits::SHORT_SLOT_COMMANDS_MAX;
+use super::lookups::Lookups;
 use super::memory::Memory;
 
 /// How the memory stood after its last change.
@@ -44,25 +45,6 @@ pub(super) struct MemoryLock {
     pub overview: RwLock<Overview>,
     pub has_long_slot: AtomicBool,
     pub lookups: Lookups,
-}
-
-/// Counts the beginnings and the ends of the lookups in files that are made under the write lock.
-#[derive(Default)]
-pub(super) struct Lookups(AtomicU64);
-
-impl Lookups {
-    pub fn watch<T>(&self, lookup: impl FnOnce() -> T) -> T {
-        let before = self.0.load(Relaxed);
-        self.0.store(before + 1, Relaxed);
-        let found = lookup();
-        self.0.store(before + 2, Relaxed);
-        found
-    }
-
-    /// A number for the one that is under way.
-    pub fn current(&self) -> Option<u64> {
-        Some(self.0.load(Relaxed)).filter(|count| count % 2 == 1)
-    }
 }
 
 impl MemoryLock {

@@ -95,7 +95,13 @@ impl Store {
             return Err(Error::OutOfSpace);
         }
         let mut last = memory.head.position;
-        let mut ledger = Appender::new(&mut memory.recent, &memory.files, &self.0);
+        let mut ledger = Appender::new(
+            &mut memory.recent,
+            &memory.files,
+            &self.0.cache,
+            &self.0.memory.lookups,
+            &self.0.limits,
+        );
         for entry in entries {
             assert!(std::mem::replace(&mut last, entry.position) < entry.position, "entries come in order");
             ledger.push(entry, None).map_err(|error| memory.failure.insert(error).clone())?;

@@ -41,6 +41,7 @@ mod keys;
 mod later_writes;
 mod limits;
 mod liveness;
+mod lookups;
 mod maintenance;
 mod memory;
 mod memory_lock;
