@@ -178,8 +178,8 @@ func unknown(id RequestID, err *Error) *Error {
 // After any other error, start a new stream. It is not safe for concurrent use.
 type OrderedStream struct {
 	client   *Client
-	lastID   RequestID
-	lastCall routing.CallID
+	lastID   drawn
+	lastCall *pending
 }
 
 // Ordered starts a stream.
@@ -196,18 +196,31 @@ func (o *OrderedStream) Send(ctx context.Context, batch Batch) (*Sent, error) {
 	if err != nil {
 		return nil, err
 	}
-	deadline, id := o.client.deadline(), o.lastID.next()
-	if o.lastCall == 0 {
-		born, err := o.client.recentPosition(ctx, deadline)
-		if err != nil {
-			return nil, err
-		}
-		id = firstID(born)
+	deadline := o.client.deadline()
+	position, err := o.client.recentPosition(ctx, deadline)
+	if err != nil {
+		return nil, err
 	}
-	request.After = id.Sequence - 1
-	sent, err := o.client.startAppend(ctx, request, id, o.lastCall, deadline)
+	// Once the last append has its outcome, the next need not name it.
+	var last drawn
+	var follows routing.CallID
+	if o.lastCall != nil && (!o.lastID.mayBeForgotten(position) || !o.lastCall.hasOutcome()) {
+		last, follows = o.lastID, o.lastCall.id
+	}
+	next := last.next(position)
+	request.After = next.id.Sequence - 1
+	sent, err := o.client.startAppend(ctx, request, next.id, follows, deadline)
 	if err == nil {
-		o.lastID, o.lastCall = id, sent.call.id
+		o.lastID, o.lastCall = next, sent.call
 	}
 	return sent, err
+}
+
+func (p *pending) hasOutcome() bool {
+	select {
+	case <-p.done:
+		return p.result.Answer.GetAppend() != nil || p.result.Refusal.GetCode() == pb.Error_CONDITION_FAILED
+	default:
+		return false
+	}
 }

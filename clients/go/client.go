@@ -35,9 +35,9 @@ type Client struct {
 	beginClosing context.CancelFunc
 	waiters      sync.WaitGroup // The callers that want a lock, or are withdrawing.
 
-	mu       sync.Mutex
-	lastID   RequestID
-	lastIDAt time.Time
+	mu          sync.Mutex
+	lastID      drawn
+	strayClaims []strayClaim
 }
 
 // New returns at once and connects in the background.

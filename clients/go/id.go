@@ -54,17 +54,34 @@ func (c *Client) requestID(ctx context.Context, deadline time.Time) (RequestID, 
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if time.Since(c.lastIDAt) < limits.IdentityIdle {
-		c.lastID = c.lastID.next()
-	} else {
-		c.lastID = firstID(born)
+	if c.lastID.mayBeForgotten(born) {
+		c.lastID = drawn{}
 	}
-	c.lastIDAt = time.Now()
-	return c.lastID, nil
+	c.lastID = c.lastID.next(born)
+	return c.lastID.id, nil
+}
+
+// drawn is an identity's latest ID, when that was drawn, and where the log stood then.
+type drawn struct {
+	id       RequestID
+	at       time.Time
+	position uint64
+}
+
+// next is the first ID of a new identity if d is zero.
+func (d drawn) next(position uint64) drawn {
+	if d.at.IsZero() {
+		return drawn{firstID(position), time.Now(), position}
+	}
+	return drawn{d.id.next(), time.Now(), position}
+}
+
+func (d drawn) mayBeForgotten(position uint64) bool {
+	return time.Since(d.at) >= limits.IdentityIdle || position-min(d.position, position) >= limits.IdentityIdlePositions
 }
 
 func (c *Client) forgetIdentity() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.lastIDAt = time.Time{}
+	c.lastID = drawn{}
 }

@@ -13,7 +13,7 @@ var errReplaced = errors.New("its member has been replaced")
 // added. A member that the caller left out is never used, and an address that was no member's is never given up.
 type roster struct {
 	version     uint64
-	first       []string // The members that we first heard of.
+	leftOut     []string // The members that we first heard of, but for those that the caller gave.
 	wereMembers []string // Those of our addresses that have been a member's.
 }
 
@@ -24,10 +24,10 @@ func (r *roster) update(ours []string, members *pb.MemberAddresses) (changed []i
 	}
 	listed := members.Addresses
 	if r.version == 0 {
-		r.first = listed
+		r.leftOut = slices.DeleteFunc(slices.Clone(listed), func(address string) bool { return slices.Contains(ours, address) })
 	}
 	added := slices.DeleteFunc(slices.Clone(listed), func(address string) bool {
-		return slices.Contains(r.first, address) || slices.Contains(ours, address) || !isHostAndPort(address)
+		return slices.Contains(r.leftOut, address) || slices.Contains(ours, address) || !isHostAndPort(address)
 	})
 	for i, address := range ours {
 		if len(added) > 0 && slices.Contains(r.wereMembers, address) && !slices.Contains(listed, address) {

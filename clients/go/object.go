@@ -36,15 +36,23 @@ func (c *Client) PutObject(ctx context.Context, upload Upload) (position uint64,
 	if len(upload.Data) > limits.ObjectBytesMax {
 		return 0, errorf(ErrInvalid, "an object may have up to %d bytes", limits.ObjectBytesMax)
 	}
+	if err := c.stopStrayClaims(ctx, upload.Key); err != nil {
+		return 0, err
+	}
 	id, err := c.RequestID(ctx)
 	if err != nil {
 		return 0, err
 	}
 	first := &pb.Upload{Key: upload.Key, IfAt: upload.IfAt, Holding: uint64(upload.Holding), Id: id.String()}
 	if err := c.claim(ctx, first); err != nil {
+		if errors.Is(err, ErrUnavailable) {
+			c.mu.Lock()
+			c.strayClaims = append(c.strayClaims[max(len(c.strayClaims)+1-limits.StrayClaimsMax, 0):], strayClaim{upload.Key, id})
+			c.mu.Unlock()
+		}
 		return 0, err
 	}
-	failure, inDoubt := c.transfer(ctx, upload.Key, "Put", func(call grpc.ClientStream, _ int, progress func()) *pb.Error {
+	failure, inDoubt := c.transfer(ctx, upload.Key, "Put", func(call grpc.ClientStream, _ func() bool, progress func()) *pb.Error {
 		for start, message := 0, (&pb.PutObjectRequest{Upload: first}); ; message = (&pb.PutObjectRequest{}) {
 			end := min(start+limits.ObjectMessageBytes, len(upload.Data))
 			message.Data, message.Last, start = upload.Data[start:end], end == len(upload.Data), end
@@ -70,11 +78,34 @@ func (c *Client) PutObject(ctx context.Context, upload Upload) (position uint64,
 	return 0, failure
 }
 
+// strayClaim is of an upload that ended while its claim was unanswered.
+type strayClaim struct {
+	key string
+	id  RequestID
+}
+
+// stopStrayClaims takes their IDs for other requests, since a claim that arrived late would end a later upload.
+func (c *Client) stopStrayClaims(ctx context.Context, key string) error {
+	c.mu.Lock()
+	strays := slices.DeleteFunc(slices.Clone(c.strayClaims), func(stray strayClaim) bool { return stray.key != key })
+	c.mu.Unlock()
+	for _, stray := range strays {
+		_, err := c.submit(ctx, &pb.AppendRequest{Operation: &pb.AppendRequest_Txn{Txn: &pb.Txn{}}}, stray.id)
+		if errors.Is(err, ErrOutcomeUnknown) || errors.Is(err, ErrUnavailable) {
+			return c.gaveUp(ctx, c.driver.trouble())
+		}
+		c.mu.Lock()
+		c.strayClaims = slices.DeleteFunc(c.strayClaims, func(other strayClaim) bool { return other == stray })
+		c.mu.Unlock()
+	}
+	return nil
+}
+
 // claim comes before any data is sent. So whatever we write to the key later ends every attempt of this upload.
 func (c *Client) claim(ctx context.Context, upload *pb.Upload) error {
 	claim := proto.CloneOf(upload)
 	claim.ClaimOnly = true
-	failure, _ := c.transfer(ctx, upload.Key, "Put", func(call grpc.ClientStream, _ int, _ func()) *pb.Error {
+	failure, _ := c.transfer(ctx, upload.Key, "Put", func(call grpc.ClientStream, _ func() bool, _ func()) *pb.Error {
 		_ = call.SendMsg(&pb.PutObjectRequest{Upload: claim})
 		_ = call.CloseSend()
 		info := &pb.ObjectInfo{}
@@ -118,7 +149,7 @@ func (c *Client) download(ctx context.Context, key string, view View, unlessAt *
 
 // downloadFromFavourite stops waiting for a version once another node has become the favourite.
 func (c *Client) downloadFromFavourite(ctx context.Context, key string, view View, unlessAt *uint64) (object *Object, hasMoved bool, _ error) {
-	failure, _ := c.transfer(ctx, key, "Get", func(call grpc.ClientStream, source int, progress func()) *pb.Error {
+	failure, _ := c.transfer(ctx, key, "Get", func(call grpc.ClientStream, isBeaten func() bool, progress func()) *pb.Error {
 		at := view.request(c)
 		_ = call.SendMsg(&pb.GetObjectRequest{Key: key, Consistency: at.Consistency, UnlessAt: unlessAt, AtPosition: at.AtPosition, AtTimeMs: at.AtTimeMs})
 		_ = call.CloseSend()
@@ -138,13 +169,9 @@ func (c *Client) downloadFromFavourite(ctx context.Context, key string, view Vie
 			if progress(); response.Info != nil {
 				info, data = response.Info, slices.Grow(data, int(min(response.Info.Size, limits.ObjectBytesMax)))
 			}
-			// A follower that is cut off sends heartbeats too. Only the router's probes show that another node is better.
-			if info == nil {
-				c.driver.input(c.driver.router.HandleDoubt)
-				if routes, _ := c.driver.look(); routes.favourite != source {
-					hasMoved = true
-					return nil
-				}
+			if info == nil && isBeaten() {
+				hasMoved = true
+				return nil
 			}
 			data = append(data, response.Data...)
 		}
@@ -162,10 +189,31 @@ func (c *Client) downloadFromFavourite(ctx context.Context, key string, view Vie
 	return object, hasMoved, nil
 }
 
+// sourceBut is the favourite, unless that lacks the key. Then it is the nearest other, if possible one that serves, or none.
+func (v view) sourceBut(lacking []int) int {
+	best := v.favourite
+	if !slices.Contains(lacking, best) {
+		return best
+	}
+	for other, prospect := range v.prospects {
+		rival := v.prospects[best]
+		isNearer := prospect.IsFailing == rival.IsFailing && prospect.Distance < rival.Distance
+		isBetter := best == v.favourite || isNearer || rival.IsFailing && !prospect.IsFailing
+		if isBetter && v.connections[other] != nil && !slices.Contains(lacking, other) {
+			best = other
+		}
+	}
+	if best == v.favourite {
+		return none
+	}
+	return best
+}
+
 // transfer repeats an attempt until it succeeds, fails for good, or has been failing for all of the client's patience.
 // With a failure comes whether an attempt may have taken effect.
-func (c *Client) transfer(ctx context.Context, key, method string, attempt func(call grpc.ClientStream, replica int, progress func()) *pb.Error) (_ *Error, inDoubt bool) {
+func (c *Client) transfer(ctx context.Context, key, method string, attempt func(call grpc.ClientStream, isBeaten func() bool, progress func()) *pb.Error) (_ *Error, inDoubt bool) {
 	stall, deadline := limits.ObjectStall, c.deadline()
+	var lacking []int // The followers that do not keep the key.
 	for failures := 1; ; failures++ {
 		// A call on the pipeline is what moves the client to a replica that answers, and that has its history.
 		_, err := c.Get(ctx, key, Stale)
@@ -173,12 +221,23 @@ func (c *Client) transfer(ctx context.Context, key, method string, attempt func(
 			return failure, inDoubt
 		}
 		refusal := &pb.Error{Code: pb.Error_UNAVAILABLE, Message: "the connection was lost"}
-		if view, _ := c.driver.look(); view.connections[view.favourite] != nil {
+		view, _ := c.driver.look()
+		source := view.sourceBut(lacking)
+		// A follower that is cut off sends heartbeats too. Only the router's probes show that another node is better.
+		isBeaten := func() bool {
+			c.driver.input(func(now time.Duration) {
+				c.driver.router.HandleDoubt(now)
+				c.driver.router.HandleDoubtOf(now, source)
+			})
+			view, _ := c.driver.look()
+			return view.sourceBut(lacking) != source
+		}
+		if source != none && view.connections[source] != nil {
 			attempting, cancel := context.WithCancel(ctx)
 			began, watchdog := time.Now(), time.AfterFunc(stall, cancel)
 			description := &grpc.StreamDesc{ClientStreams: method == "Put", ServerStreams: method == "Get"}
-			if call, err := view.connections[view.favourite].channel.NewStream(attempting, description, "/quorumline.v1.Objects/"+method); err == nil {
-				refusal = attempt(call, view.favourite, func() {
+			if call, err := view.connections[source].channel.NewStream(attempting, description, "/quorumline.v1.Objects/"+method); err == nil {
+				refusal = attempt(call, isBeaten, func() {
 					// A wait for the next version may have been well for days.
 					if watchdog.Reset(stall); time.Since(began) > limits.ObjectStall {
 						failures, deadline = 1, c.deadline()
@@ -192,7 +251,13 @@ func (c *Client) transfer(ctx context.Context, key, method string, attempt func(
 		if refusal == nil {
 			return nil, false
 		}
-		c.seeRefusal(refusal)
+		if c.seeRefusal(refusal); refusal.Code == pb.Error_ID_TOO_OLD {
+			c.forgetIdentity()
+		}
+		if refusal.NotKept && len(lacking)+1 < len(view.connections) {
+			lacking = append(lacking, source)
+			continue
+		}
 		inDoubt = inDoubt || refusal.Code == pb.Error_OUTCOME_UNKNOWN
 		if failure := errorOf(refusal); failure.Kind != ErrUnavailable || time.Now().After(deadline) {
 			return failure, inDoubt

@@ -2,7 +2,6 @@ package quorumline
 
 import (
 	"context"
-	"math"
 	"sync/atomic"
 	"time"
 
@@ -79,11 +78,11 @@ func (s *stream) open(ctx context.Context, request *pb.SubscribeRequest) (grpc.C
 
 // receive reads the call, and acknowledges each response that asks for it once it has been taken.
 func (s *stream) receive(ctx context.Context, request *pb.SubscribeRequest, arrivals chan<- received) {
+	askedAt := thisMoment()
 	call, err := s.open(ctx, request)
 	var pieces []*pb.Entry
 	var piecesBytes int
-	var madeAt moment
-	var clockMs uint64
+	var hasBegun, beganLate bool
 	for {
 		r := received{response: &pb.SubscribeResponse{}}
 		if err == nil {
@@ -108,11 +107,18 @@ func (s *stream) receive(ctx context.Context, request *pb.SubscribeRequest, arri
 			s.pieceAt.Store(&now)
 		} else {
 			s.pieceAt.Store(nil)
-			madeAt, clockMs = date(r.response, madeAt, clockMs), r.response.ClockMs
-			r.madeAt = madeAt
+			if r.madeAt = date(r.response, askedAt); !hasBegun {
+				hasBegun, beganLate = true, r.madeAt.age() > limits.HeartbeatInterval
+			}
+			// If it was the request that was held up, every response would look that much too old.
+			mustReopen := beganLate && durationOf(r.response.ClockMs) > limits.RedatingDelay &&
+				r.response.Part == pb.SubscribeResponse_TAIL && r.response.Position >= r.response.Head
 			r.response.Entries, pieces, piecesBytes = pieces, nil, 0
 			if !send(ctx, arrivals, r) || err != nil {
 				return
+			}
+			if mustReopen {
+				err = status.Error(codes.Unavailable, "the stream's age is in doubt")
 			}
 		}
 		if wantsAck {
@@ -121,11 +127,11 @@ func (s *stream) receive(ctx context.Context, request *pb.SubscribeRequest, arri
 	}
 }
 
-// date says when a response was made, given that of the one before. Its arrival does not tell, since it may have waited
-// for our user. The node's clock may be a thousandth slower than ours.
-func date(response *pb.SubscribeResponse, before moment, beforeMs uint64) moment {
-	if ms := response.ClockMs - beforeMs; beforeMs > 0 && ms <= math.MaxUint32 {
-		return thisMoment().add(min(time.Duration(ms)*1001*time.Microsecond-before.age(), 0))
+// date is the earliest that a response can have been made. Its arrival does not tell, since it may have waited in buffers.
+// The node's clock may be a thousandth slower than ours, and release 0.2.0 sends none.
+func date(response *pb.SubscribeResponse, askedAt moment) moment {
+	if response.ClockMs > 0 && response.ClockMs <= uint64(askedAt.age().Milliseconds()) {
+		return thisMoment().add(min(time.Duration(response.ClockMs)*1001*time.Microsecond-askedAt.age(), 0))
 	}
 	return thisMoment()
 }

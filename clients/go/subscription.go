@@ -5,6 +5,7 @@ import (
 	"context"
 	"iter"
 	"math"
+	"slices"
 	"time"
 
 	"quorumline.example/quorumline/internal/limits"
@@ -256,7 +257,12 @@ func (s *Subscription) wanted(now time.Time, view view, routes routes) (int, *co
 		replica = s.detour
 	}
 	if s.isUseless(replica) {
-		if other, found := s.standIn(view); found {
+		// One that is cut off may send heartbeats, but no entries.
+		if serving := s.placement.usable(now, routes); slices.Contains(serving, s.placement.source) {
+			replica = s.placement.source
+		} else if len(serving) > 0 {
+			replica = slices.MinFunc(serving, func(a, b int) int { return cmp.Compare(view.prospects[a].Distance, view.prospects[b].Distance) })
+		} else if other, found := s.standIn(view); found {
 			replica = other
 		}
 	}

@@ -44,8 +44,12 @@ return to an earlier one, which must then be published.
 
 One more commit for each upload, and one more round trip from a library. That was not timed. Each upload with a request ID takes one of the 50,000
 places for clients. An overtaken upload is refused only after all its data has been read, because the outcome is recorded with the hash. An upload
-that is abandoned leaves its marker until the next upload or delete. A claim that was given up can still end a later upload that is under way, which
-then fails with `CONDITION_FAILED`.
+that is abandoned leaves its marker until the next upload or delete.
+
+**A claim that was given up** could end a later upload that was under way, which then failed with `CONDITION_FAILED`. A library now remembers up to
+1,024 unanswered claims. Before its next upload of that key it commits an empty transaction under the claim's ID, so the claim is applied before
+that or never. `the_claim_of_an_upload_that_was_given_up_never_follows_a_later_one` failed in all three languages before. **Another client's upload
+can still be ended so**, as by any upload that begins beside it. That includes the next run of the CLI, and has no test.
 
 **Where else we looked.** Rollbacks: see [206](206-a-retried-rollback-was-told-not-done.md). Deleting an object is one transaction.
 

@@ -12,3 +12,7 @@ the message of gRPC, where an empty end is documented as no bound.
 
 **Tests.** `a_parameter_that_is_not_text_is_refused`, which fails against the binary of release 0.2.0, and
 `a_bound_that_may_be_an_unset_variable_deletes_nothing`.
+
+**Later, by reading:** a `DeleteOp` in Rust still took an empty prefix or end for no bound. The library now refuses those in any transaction, as
+Go and Python do. Give `Keys::all` or `Keys::from_key`. The CLI, which checks its own arguments, uses `Append::with_empty_bounds`.
+`the_library_deletes_nothing_by_an_empty_prefix_or_end` failed before.

@@ -16,6 +16,9 @@ would make hundreds of identities in each round trip on a busy log. Neither was 
 
 **Cost.** At 50,000 appends a second, two identities a second for each node that takes writes without IDs. No format changes.
 
-**What is left.** An ordered stream of a client library that has been idle while 50,000 other clients came still gets `ID_TOO_OLD`, and must be opened again.
+**In the libraries**, an ordered stream that had been idle while 50,000 other clients came got `ID_TOO_OLD`. It now draws a new identity after 60 s or 25,000 positions without an append, if its
+last append has its outcome, so that no order is at stake. A client's own identity has the same rule. Rust knows the outcome only if the caller has awaited it. The position is that of the last
+heartbeat, so 50,000 clients that come between two probes of an idle client can still cause one refusal. `appends_uploads_and_an_ordered_stream_go_on_after_a_crowd_of_other_clients` failed for the
+stream in all three languages.
 
 **Tests.** Three, in `ids.rs`. They test a part that did not exist before.

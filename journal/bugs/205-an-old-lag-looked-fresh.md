@@ -11,9 +11,11 @@ although entries of 12 s ago were missing.
 | Compare times of day | Rejected. Staleness must not depend on those clocks. |
 | **Compare intervals** | Chosen. A response has the node's steady clock. It was made no later than it arrived, nor later than the one before plus the interval between them. |
 
-The first response of a stream has waited for nothing, so it is dated by its arrival. Each interval is stretched by a thousandth, so that a slow
-clock at the node adds no age over days. The network's least delay is still not counted. With a node of release 0.2.0 the libraries count from
-the arrival. HTTP's events have no such clock.
+We took the first response of a stream to have waited for nothing, [which was wrong](253-a-held-up-first-response-looked-fresh.md).
+Each interval is stretched by a thousandth, so that a slow
+clock at the node adds no age over days. With a node of release 0.2.0 the libraries count from
+the arrival. A node cannot know when one of HTTP's events is read, so those carry `clock_ms` too, and the reader must subtract it.
+`an_event_tells_how_long_after_the_request_it_was_made` failed without it.
 
 **The cost.** About seven bytes in each response, except in those to followers.
 

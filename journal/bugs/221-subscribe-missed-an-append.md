@@ -15,7 +15,7 @@
 node that lags. It never repeats what its own client has seen. Each such subscription makes one stale query, and each advance of a node's position
 reads the clock. Neither was timed.
 
-**What is left.** A node of release 0.2.0 does not say where it has stood, so the next pulse counts there as before. And if a client has never
-heard of the log, and its node starts only after the call, it begins where that node began.
+**What is left.** A node of release 0.2.0 does not say where it has stood, so the next pulse counts there as before.
+A node that had no log at the time of the call is the subject of [252](252-python-replayed-the-whole-log.md).
 
 **Test.** `a_far_python_subscriber_gets_what_is_appended_once_it_has_subscribed`, which fails against the binary of release 0.2.0.

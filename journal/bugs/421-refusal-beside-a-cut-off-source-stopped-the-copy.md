@@ -10,6 +10,6 @@
 
 **Cost.** A follower whose favourite refuses it no longer fetches what only a cut-off source has.
 
-**Not changed.** By reading, subscriptions in Go and Python still take any connected stand-in. That was not tried on real processes.
+**In Go and Python**, a subscription took any connected stand-in too, and so stayed at a follower that was cut off. They now prefer one that serves. `a_subscription_leaves_a_stand_in_that_is_cut_off` failed in both before.
 
 **Tests.** `a_follower_is_told_of_a_refusal_once_every_source_that_serves_has_refused` and `a_follower_that_its_favourite_refuses_leaves_a_stand_in_that_is_cut_off` failed before the fix.

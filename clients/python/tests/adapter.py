@@ -41,7 +41,7 @@ RELATIONS = {"=": operator.eq, "!=": operator.ne, "<": operator.lt, ">": operato
 class Adapter:
     """One method for each operation."""
 
-    observer = None
+    observer = stream = None
 
     async def connect(self, addresses, patience_ms, credentials=None, session=None):
         self.client = Client(
@@ -66,6 +66,10 @@ class Adapter:
             return await self.client.append(batch_of(**parts), id=id and RequestId.parse(id))
 
         return await asyncio.gather(*(reply(send(**batch)) for batch in batches))
+
+    async def send(self, key):
+        self.stream = self.stream or self.client.ordered()
+        return await (await self.stream.send(Batch().put(key, b"")))
 
     async def get(self, key, stale=False):
         found = await self.client.get(key, stale=stale)
@@ -102,6 +106,10 @@ class Adapter:
                 await taking
         if close:
             await self.client.aclose()
+
+    async def give_up_upload(self, key):
+        with suppress(TimeoutError):
+            await asyncio.wait_for(self.client.put_object(key, b""), 1)
 
     async def try_lock(self, key, value, ttl_ms):
         self.lock = await self.client.try_lock(key, value.encode(), ttl=ttl_ms / 1e3)

@@ -75,6 +75,15 @@ class BlockingClient(unittest.TestCase):
         self.client.revoke(lease)
         self.assertEqual(positions.get(timeout=30), self.client.get("again").entry.position)
 
+    def test_closing_waits_for_the_callbacks_of_finished_appends(self):
+        stream, futures, noted = self.client.ordered(), [], []
+        for _ in range(100):
+            futures.append(stream.send(Batch().put("noted", b"")))
+            futures[-1].add_done_callback(lambda _: noted.append(time.sleep(0.02)))
+        futures[-1].result()
+        self.client.close()
+        self.assertEqual(len(noted), 100)
+
     def test_closing_a_subscription_ends_the_wait_of_another_thread(self):
         events = self.client.subscribe("quiet/")
         with ThreadPoolExecutor() as threads:

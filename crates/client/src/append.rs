@@ -1,5 +1,7 @@
 //! Writing: one atomic batch at a time, or a pipelined stream of them that keeps its order.
 
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -7,7 +9,7 @@ use quorumline_api::{
     AppendRequest, AppendResponse, Condition, Write, answer::Response, append_request, call::Request,
 };
 
-use crate::{Client, Error, Lease, LeaseId, RequestId, client::Pending, routing::CallId};
+use crate::{Client, Error, Lease, LeaseId, RequestId, client::Pending, id::Drawn, routing::CallId};
 
 const NO_TOKEN: &str = "a lease's token cannot be 0";
 
@@ -159,7 +161,7 @@ impl Client {
 
     /// A stream whose appends enter the log in the order sent, through any failover.
     pub fn ordered(&self) -> OrderedStream {
-        OrderedStream { client: self.clone(), last: None }
+        OrderedStream { client: self.clone(), last: None, has_outcome: Arc::default() }
     }
 
     async fn response_of(&self, pending: Pending, id: RequestId) -> Result<AppendResponse, Error> {
@@ -174,7 +176,9 @@ impl Client {
 /// has its outcome; a failed condition counts as one. After any other error, start a new stream.
 pub struct OrderedStream {
     client: Client,
-    last: Option<(RequestId, CallId)>,
+    last: Option<(Drawn, CallId)>,
+    /// The last append has its outcome, so the next need not name it.
+    has_outcome: Arc<AtomicBool>,
 }
 
 impl OrderedStream {
@@ -213,14 +217,17 @@ impl OrderedStream {
         }
         append.check()?;
         let deadline = self.client.deadline();
-        let id = match self.last {
-            Some((id, _)) => id.next(),
-            None => RequestId::first(self.client.recent_position(deadline).await?),
-        };
+        let position = self.client.recent_position(deadline).await?;
+        self.last.take_if(|(last, _)| last.may_be_forgotten(position) && self.has_outcome.load(Relaxed));
+        let drawn @ Drawn { id, .. } = Drawn::after(self.last.map(|(last, _)| last), position);
         let request = append.into_request(id, id.sequence - 1);
         let pending = self.client.start(request, self.last.map(|(_, call)| call), deadline).await?;
-        self.last = Some((id, pending.call));
-        let client = self.client.clone();
-        Ok(async move { client.response_of(pending, id).await.map(result) })
+        (self.last, self.has_outcome) = (Some((drawn, pending.call)), Arc::default());
+        let (client, has_outcome) = (self.client.clone(), self.has_outcome.clone());
+        Ok(async move {
+            let response = client.response_of(pending, id).await;
+            has_outcome.store(matches!(response, Ok(_) | Err(Error::ConditionFailed { .. })), Relaxed);
+            response.map(result)
+        })
     }
 }

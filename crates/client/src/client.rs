@@ -13,7 +13,8 @@ use tokio::{
 };
 use tonic::transport::Channel;
 
-use crate::limits::{CALL_OVERHEAD_BYTES, IDENTITY_IDLE, OPEN_BYTES_MAX};
+use crate::id::Drawn;
+use crate::limits::{CALL_OVERHEAD_BYTES, OPEN_BYTES_MAX};
 use crate::net::driver::{self, LinkState, View};
 use crate::net::input::{Input, Reply};
 use crate::routing::{CallId, Failure, Order, Origin, Seen, is_settled};
@@ -49,6 +50,7 @@ impl Client {
             calls: AtomicU64::default(),
             room: Arc::new(Semaphore::new(OPEN_BYTES_MAX)),
             last_id: Mutex::default(),
+            stray_claims: Mutex::default(),
             runtime: tokio::runtime::Handle::current(),
             shutdown_deadline: OnceLock::new(),
             current: Mutex::new(config.clone()),
@@ -113,12 +115,8 @@ impl Client {
     pub(crate) async fn request_id_by(&self, deadline: Option<Instant>) -> Result<RequestId, Error> {
         let born = self.recent_position(deadline).await?;
         let mut last = self.shared.last_id.lock();
-        let id = match *last {
-            Some((id, at)) if at.elapsed() < IDENTITY_IDLE => id.next(),
-            _ => RequestId::first(born),
-        };
-        *last = Some((id, Instant::now()));
-        Ok(id)
+        let next = Drawn::after(last.filter(|last| !last.may_be_forgotten(born)), born);
+        Ok(last.insert(next).id)
     }
 
     /// A replica that is far behind would give a position from before the identities that are remembered.

@@ -3,6 +3,9 @@
 use std::fmt;
 
 use quorumline_api as api;
+use tokio::time::Instant;
+
+use crate::limits::{IDENTITY_IDLE, IDENTITY_IDLE_POSITIONS};
 
 /// Names one append. Store its text before sending, and a restarted service can retry safely.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -24,6 +27,30 @@ impl RequestId {
 
     pub(crate) fn next(self) -> Self {
         Self { sequence: self.sequence + 1, ..self }
+    }
+}
+
+/// An identity's latest ID, when that was drawn, and where the log stood then.
+#[derive(Clone, Copy)]
+pub(crate) struct Drawn {
+    pub id: RequestId,
+    at: Instant,
+    position: u64,
+}
+
+impl Drawn {
+    /// The ID after `last`, or else the first of a new identity.
+    pub fn after(last: Option<Self>, position: u64) -> Self {
+        Self {
+            id: last.map_or_else(|| RequestId::first(position), |last| last.id.next()),
+            at: Instant::now(),
+            position,
+        }
+    }
+
+    pub fn may_be_forgotten(&self, position: u64) -> bool {
+        self.at.elapsed() >= IDENTITY_IDLE
+            || position.saturating_sub(self.position) >= IDENTITY_IDLE_POSITIONS
     }
 }
 

@@ -105,6 +105,10 @@ pub const STRANDED_PAUSE_MAX: Duration = Duration::from_secs(8);
 pub const CREDENTIALS_INTERVAL: Duration = Duration::from_secs(1);
 /// An identity unused for this long is replaced, since the cluster may have forgotten it.
 pub const IDENTITY_IDLE: Duration = ms(60_000);
+/// So is one that was unused while the log grew by this many entries, each of which may be a new client's.
+pub const IDENTITY_IDLE_POSITIONS: u64 = 25_000;
+/// A stream whose first response seemed over a second old is opened again after this long, once it has caught up.
+pub const REDATING_DELAY: Duration = ms(5_000);
 /// How long a subscription stays with another replica when the favourite cannot feed it.
 pub const DETOUR: Duration = ms(5_000);
 /// After leaving a replica because it is behind, a subscription stays away for this long, unless that has caught up.
@@ -128,6 +132,8 @@ pub const FOLLOWER_LAG_MAX: Duration = ms(500);
 pub const FOLLOWER_TRIAL_MAX: Duration = ms(16_000);
 /// How long a follower tries a call that it passes on. Its caller may have left, and otherwise retries.
 pub const FORWARD_PATIENCE: Duration = ms(20_000);
+/// How many unanswered claims of uploads a client remembers.
+pub const STRAY_CLAIMS_MAX: usize = 1024;
 /// How often a listing starts again because its position can no longer be listed.
 pub const LIST_RESTARTS_MAX: usize = 8;
 /// A consumer of a quiet prefix saves its position this often while the retained log is written once over.

@@ -10,16 +10,19 @@ use crate::shared::Shared;
 /// A member that the caller left out is never used, and an address that was no member's, such as a proxy's, is never given up.
 #[derive(Default)]
 struct Roster {
-    /// The members that we first heard of.
-    first: Option<Vec<String>>,
+    /// The members that we first heard of, but for those that the caller gave.
+    left_out: Option<Vec<String>>,
     /// Those of our addresses that have been a member's.
     were_members: Vec<String>,
 }
 
 impl Roster {
     fn update(&mut self, ours: &mut [String], members: &[String]) {
-        let first = self.first.get_or_insert_with(|| members.to_vec());
-        let mut added = Vec::from_iter(members.iter().filter(|it| !first.contains(it) && !ours.contains(it)));
+        let left_out = self
+            .left_out
+            .get_or_insert_with(|| members.iter().filter(|it| !ours.contains(it)).cloned().collect());
+        let mut added =
+            Vec::from_iter(members.iter().filter(|it| !left_out.contains(it) && !ours.contains(it)));
         for address in ours.iter_mut().filter(|it| self.were_members.contains(it) && !members.contains(it)) {
             added.pop().into_iter().for_each(|newcomer| address.clone_from(newcomer));
         }
@@ -65,6 +68,7 @@ mod tests {
             ("b c d", "d b proxy"),
             ("b c d e", "d b proxy"),
             ("b c e", "e b proxy"),
+            ("a b c", "a b proxy"),
         ] {
             roster.update(&mut ours, &words(members));
             assert_eq!(ours, words(expected), "{members}");

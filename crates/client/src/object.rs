@@ -12,13 +12,44 @@ use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, timeout};
 use tonic::transport::Channel;
 
-use crate::limits::backoff;
+use crate::limits::{STRAY_CLAIMS_MAX, backoff};
+use crate::net::driver::View;
 use crate::net::input::Input;
-use crate::{Client, Consistency, Error, Lease, Past};
+use crate::{Append, Client, Consistency, Error, Lease, Past, RequestId};
 
 const MESSAGE_BYTES: usize = 64 << 10;
 /// A transfer that makes no progress for this long begins again, and then bears twice as much, since the network may be slow.
 const STALL_MIN: Duration = Duration::from_secs(10);
+
+/// Dropping it notes the claim, if there still is one, as stray.
+struct Unanswered<'a>(&'a Client, Option<(String, RequestId)>);
+
+impl Drop for Unanswered<'_> {
+    fn drop(&mut self) {
+        let mut strays = self.0.shared.stray_claims.lock();
+        strays.extend(self.1.take());
+        if strays.len() > STRAY_CLAIMS_MAX {
+            strays.pop_front();
+        }
+    }
+}
+
+/// What an attempt shares with [`Client::transfer`].
+struct Attempt {
+    progress: Notify,
+    source: usize,
+    /// The followers that do not keep the key.
+    lacking: Vec<usize>,
+}
+
+/// The favourite, unless that lacks the key. Then it is the nearest other that serves, if there is any.
+fn source_in(view: &View, lacking: &[usize]) -> usize {
+    let rank = |&other: &usize| {
+        let (is_down, prospect) = (view.for_calls(other).is_none(), view.prospects[other]);
+        (other != view.favourite, is_down, prospect.is_failing, prospect.distance)
+    };
+    (0..view.links.len()).filter(|other| !lacking.contains(other)).min_by_key(rank).unwrap_or(view.favourite)
+}
 
 /// One version of an object.
 #[derive(Clone, Debug, PartialEq)]
@@ -66,16 +97,20 @@ impl Client {
         }
         let id = self.request_id().await?;
         let upload = Upload { id: id.to_string(), holding: holding.map_or(0, |lease| lease.token), ..upload };
-        self.claim(&upload).await?;
+        self.stop_stray_claims(&upload.key).await?;
+        let mut unanswered = Unanswered(self, Some((upload.key.clone(), id)));
+        let claimed = self.claim(&upload).await;
+        unanswered.1.take_if(|_| !matches!(claimed, Err(Error::Unavailable(_))));
+        claimed?;
         // Only an attempt that has sent its last message can have published.
         let has_sent_all = Arc::new(AtomicBool::new(false));
-        let attempt = |channel, progress: Arc<Notify>| {
+        let attempt = |channel, ours: Arc<Attempt>| {
             let (mut upload, data, count) =
                 (Some(upload.clone()), data.clone(), data.len() / MESSAGE_BYTES + 1);
             let has_sent_all = has_sent_all.clone();
             let messages = (0..count).map(move |index| {
                 has_sent_all.fetch_or(index + 1 == count, Relaxed);
-                progress.notify_one();
+                ours.progress.notify_one();
                 let data = data.slice(index * MESSAGE_BYTES..data.len().min((index + 1) * MESSAGE_BYTES));
                 PutObjectRequest { upload: upload.take(), data, last: index + 1 == count }
             });
@@ -91,6 +126,20 @@ impl Client {
             }
             Err((error, _)) => Err(error),
         }
+    }
+
+    /// A claim that arrived late would end a later upload. It cannot once another request has taken its ID.
+    async fn stop_stray_claims(&self, key: &str) -> Result<(), Error> {
+        let next = || self.shared.stray_claims.lock().iter().find(|(of, _)| of == key).map(|(_, id)| *id);
+        while let Some(id) = next() {
+            match self.append(Append::from(Txn::new()).with_unsent_id(id)).await {
+                Err(Error::OutcomeUnknown { reason, .. } | Error::Unavailable(reason)) => {
+                    return Err(Error::Unavailable(reason));
+                }
+                _ => self.shared.stray_claims.lock().retain(|(_, other)| *other != id),
+            }
+        }
+        Ok(())
     }
 
     /// No data is sent before the key is claimed. So whatever we write to the key later ends every attempt of this upload.
@@ -135,20 +184,30 @@ impl Client {
         request: GetObjectRequest,
         consistency: Consistency,
     ) -> Result<Option<Object>, Error> {
-        let attempt = |channel, progress: Arc<Notify>| {
+        let attempt = |channel, ours: Arc<Attempt>| {
             let request = GetObjectRequest { consistency: self.demand(consistency), ..request.clone() };
             let driver = &self.shared.driver;
-            let source = driver.view.borrow().favourite;
+            let replica = self.pinned.unwrap_or(ours.source);
+            let (mut view, connection) = (driver.view.clone(), driver.view.borrow().for_calls(replica));
             async move {
+                let is_wait = request.unless_at.is_some();
                 let mut responses = ObjectsClient::new(channel).get(request).await?.into_inner();
                 let (mut info, mut data) = (None, Vec::new());
-                while let Some(response) = responses.message().await? {
-                    progress.notify_one();
+                loop {
+                    // Our call would keep a connection open that the link has given up.
+                    let is_replaced =
+                        async { drop(view.wait_for(|view| view.for_calls(replica) != connection).await) };
+                    let response = tokio::select! {
+                        response = responses.message() => response?,
+                        () = is_replaced, if is_wait && info.is_none() => return Ok(None),
+                    };
+                    let Some(response) = response else { break };
+                    ours.progress.notify_one();
                     info = info.or(response.info);
                     // A follower that is cut off sends heartbeats too. Only the router's probes show that another node is better.
                     if info.is_none() {
-                        _ = driver.inputs.try_send(Input::Doubt(None));
-                        if driver.view.borrow().favourite != source {
+                        _ = driver.inputs.try_send(Input::Doubt(Some(ours.source)));
+                        if source_in(&driver.view.borrow(), &ours.lacking) != ours.source {
                             return Ok(None);
                         }
                     }
@@ -180,24 +239,35 @@ impl Client {
         key: &str,
         consistency: Consistency,
         is_passing: impl Fn(Code) -> bool,
-        attempt: impl Fn(Channel, Arc<Notify>) -> F,
+        attempt: impl Fn(Channel, Arc<Attempt>) -> F,
     ) -> Result<T, (Error, bool)> {
         let (mut stall, mut failures, mut in_doubt, mut deadline) = (STALL_MIN, 0, false, self.deadline());
+        let mut lacking = Vec::new();
+        let addresses = self.pinned.map_or(self.shared.config.addresses.len(), |_| 1);
         loop {
             // A call on the pipeline is what moves the client to a replica that answers, and that has its history.
             if let Err(error @ Error::Unavailable(_)) = self.get(key, consistency).await {
                 return Err((error, in_doubt));
             }
-            let (channel, progress) =
-                (self.channel().await.map_err(|error| (error, in_doubt))?, Arc::new(Notify::new()));
-            let (mut attempt, began) = (std::pin::pin!(attempt(channel, progress.clone())), Instant::now());
+            let source = source_in(&self.shared.driver.view.borrow(), &lacking);
+            let ours = Arc::new(Attempt { progress: Notify::new(), source, lacking: lacking.clone() });
+            let channel = match lacking.is_empty() {
+                true => Ok(self.channel().await.map_err(|error| (error, in_doubt))?),
+                false => self.via(source).channel().await,
+            };
+            let attempt = async {
+                let channel =
+                    channel.map_err(|error| api::Error::new(Code::Unavailable, error.to_string()))?;
+                attempt(channel, ours.clone()).await
+            };
+            let (mut attempt, began) = (std::pin::pin!(attempt), Instant::now());
             let error = loop {
                 tokio::select! {
                     result = &mut attempt => match result {
                         Ok(done) => return Ok(done),
                         Err(error) => break error,
                     },
-                    waited = timeout(stall, progress.notified()) => match waited {
+                    waited = timeout(stall, ours.progress.notified()) => match waited {
                         // Reset the limits after progress, since a watch may have been healthy for days.
                         Ok(()) if began.elapsed() > STALL_MIN => (failures, deadline) = (0, self.deadline()),
                         Ok(()) => {}
@@ -212,6 +282,10 @@ impl Client {
             self.shared.seen.raise(error.position_shown());
             if code == Code::IdTooOld {
                 self.shared.last_id.lock().take();
+            }
+            if error.not_kept && lacking.len() + 1 < addresses {
+                lacking.push(source);
+                continue;
             }
             in_doubt |= code == Code::OutcomeUnknown;
             let is_passing =

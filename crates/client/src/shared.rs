@@ -1,12 +1,13 @@
 //! The state that all clones of a client share with its background tasks.
 
+use std::collections::VecDeque;
 use std::sync::atomic::AtomicU64;
 use std::sync::{Arc, OnceLock};
 
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
-use tokio::time::Instant;
 
+use crate::id::Drawn;
 use crate::net::driver;
 use crate::routing::Seen;
 use crate::{Config, RequestId};
@@ -19,7 +20,9 @@ pub(crate) struct Shared {
     pub seen: Seen,
     pub calls: AtomicU64,
     pub room: Arc<Semaphore>,
-    pub last_id: Mutex<Option<(RequestId, Instant)>>,
+    pub last_id: Mutex<Option<Drawn>>,
+    /// The keys and IDs of uploads that ended while their claims were unanswered.
+    pub stray_claims: Mutex<VecDeque<(String, RequestId)>>,
     /// The one that runs the driver.
     pub runtime: tokio::runtime::Handle,
     /// Until when withdrawals may delay that runtime's shutdown.

@@ -155,7 +155,7 @@ impl Subscription {
     }
 
     /// If the last response came from a follower, a bound on its staleness: it had every append that was acknowledged
-    /// longer ago than this. The network's least delay is not counted.
+    /// longer ago than this.
     pub fn staleness(&self) -> Option<Duration> {
         self.staleness.map(|staleness| staleness + self.heard_at.elapsed())
     }

@@ -3,13 +3,15 @@
 use quorumline_api::append_request::Operation;
 use quorumline_api::{
     DeleteOp, Entry, Keys, OpResult, QueryRequest, QueryResponse, ReadOp, Txn, TxnResult, answer::Response,
-    call::Request, op,
+    call::Request, keys, op,
 };
 
 use crate::{Append, Client, Consistency, Error, read::mismatch};
 
 const TXN_LEVELS_MAX: usize = 32;
 const TOO_DEEP: &str = "a transaction can have 32 levels";
+const EMPTY_BOUND: &str =
+    "a prefix or a bound to delete cannot be empty: give `Keys::all` or `Keys::from_key`";
 
 /// What a transaction did.
 #[derive(Clone, Debug, PartialEq)]
@@ -25,6 +27,14 @@ pub struct Committed {
 /// So that it can be given a request ID, or a lock to be [`Append::holding`].
 impl From<Txn> for Append {
     fn from(txn: Txn) -> Self {
+        let is_guarded = check_levels(&txn, TXN_LEVELS_MAX).is_ok() && !deletes_by_empty_bound(&txn);
+        Self::with_empty_bounds(txn).require(is_guarded, EMPTY_BOUND)
+    }
+}
+
+impl Append {
+    /// A transaction whose deletes may have an empty prefix or bound, which then stands for no bound.
+    pub fn with_empty_bounds(txn: Txn) -> Self {
         let is_shallow = check_levels(&txn, TXN_LEVELS_MAX).is_ok();
         Self::of(Operation::Txn(Box::new(txn))).require(is_shallow, TOO_DEEP)
     }
@@ -140,11 +150,8 @@ impl Client {
     ///
     /// An empty prefix or bound may be a variable that was never set, and is refused. See [`Keys::all`] and [`Keys::from_key`].
     pub async fn delete_all(&self, mut keys: Keys) -> Result<u64, Error> {
-        let is_endless =
-            matches!(&keys.kind, Some(quorumline_api::keys::Kind::Range(range)) if range.end.is_empty());
-        if is_endless || [Keys::prefix(""), Keys::from_key("")].contains(&keys) {
-            let why = "a prefix or a bound to delete cannot be empty: give `Keys::all` or `Keys::from_key`";
-            return Err(Error::Invalid(why.into()));
+        if has_empty_bound(&keys) {
+            return Err(Error::Invalid(EMPTY_BOUND.into()));
         }
         let (mut count, mut last_id) = (0, None);
         loop {
@@ -152,7 +159,7 @@ impl Client {
                 DeleteOp { limit: quorumline_api::limits::DELETE_STEP_KEYS, ..DeleteOp::new(keys.clone()) };
             let step = async {
                 let id = *last_id.insert(self.request_id().await?);
-                self.txn(Append::from(Txn::new().then(delete)).with_unsent_id(id)).await
+                self.txn(Append::with_empty_bounds(Txn::new().then(delete)).with_unsent_id(id)).await
             };
             let deleted = match (step.await, last_id) {
                 (Err(error), Some(id)) if count > 0 => {
@@ -180,6 +187,25 @@ impl Client {
     pub async fn skip_to_revision(&self, revision: u64) -> Result<u64, Error> {
         Ok(self.submit(Append::of(Operation::SkipToRevision(revision))).await?.revision)
     }
+}
+
+/// It may come from a variable that was never set.
+fn has_empty_bound(keys: &Keys) -> bool {
+    match &keys.kind {
+        Some(keys::Kind::Range(range)) => {
+            range.end.is_empty() || range.start.is_empty() && *keys == Keys::from_key("")
+        }
+        Some(keys::Kind::Prefix(prefix)) => prefix.is_empty(),
+        _ => false,
+    }
+}
+
+fn deletes_by_empty_bound(txn: &Txn) -> bool {
+    txn.then.iter().chain(&txn.otherwise).any(|op| match &op.kind {
+        Some(op::Kind::Delete(delete)) => delete.keys.as_ref().is_some_and(has_empty_bound),
+        Some(op::Kind::Txn(nested)) => deletes_by_empty_bound(nested),
+        _ => false,
+    })
 }
 
 fn only_result(response: QueryResponse) -> Result<OpResult, Error> {

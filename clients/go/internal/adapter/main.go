@@ -62,6 +62,7 @@ var (
 	subscription *quorumline.Subscription
 	lock         *quorumline.Lock
 	observer     *quorumline.Observer
+	ordered      *quorumline.OrderedStream
 )
 
 func main() {
@@ -115,6 +116,20 @@ func obey(c command) (any, error) {
 		return nil, client.Release(ctx, c.Lease)
 	case "campaign":
 		return hold(client.Election(c.Key).Campaign(ctx, []byte(c.Value), c.TTLMs*time.Millisecond))
+	case "send":
+		if ordered == nil {
+			ordered = client.Ordered()
+		}
+		sent, err := ordered.Send(ctx, quorumline.Batch{Writes: []quorumline.Write{{Key: c.Key}}})
+		if err != nil {
+			return nil, err
+		}
+		return sent.Wait(ctx)
+	case "give_up_upload":
+		waiting, cancel := context.WithTimeout(ctx, time.Second)
+		defer cancel()
+		_, _ = client.PutObject(waiting, quorumline.Upload{Key: c.Key})
+		return nil, nil
 	case "give_up":
 		take := client.Lock
 		if c.Once {

@@ -105,6 +105,10 @@ const (
 	Patience = 20 * time.Second
 	// An identity unused for this long is replaced, since the cluster may have forgotten it.
 	IdentityIdle = time.Minute
+	// So is one that was unused while the log grew by this many entries, each of which may be a new client's.
+	IdentityIdlePositions = 25_000
+	// A stream whose first response seemed over a second old is opened again after this long, once it has caught up.
+	RedatingDelay = 5 * time.Second
 	// How long a subscription stays with another replica when the favourite cannot feed it.
 	Detour = 5 * time.Second
 	// After leaving a replica because it is behind, a subscription stays away for AwayTimeMin, unless that has caught
@@ -150,6 +154,8 @@ const (
 
 	// A consumer of a quiet prefix saves its position this often while the retained log is written once over.
 	ConsumerSavesPerLog = 8
+	// How many unanswered claims of uploads a client remembers.
+	StrayClaimsMax = 1024
 	// How often a lock reads the clock, so that it soon notices that the machine has been suspended.
 	LockCheckInterval = 50 * time.Millisecond
 )

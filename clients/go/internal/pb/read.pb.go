@@ -1525,8 +1525,8 @@ type SubscribeResponse struct {
 	IsChecked bool `protobuf:"varint,42,opt,name=is_checked,json=isChecked,proto3" json:"is_checked,omitempty"`
 	// Only with `prefixes`, in a snapshot: no entry with those prefixes up to `position` has a later time than this.
 	TimeMs *uint64 `protobuf:"varint,43,opt,name=time_ms,json=timeMs,proto3,oneof" json:"time_ms,omitempty"`
-	// Without `prefixes`: a steady clock of the node when it made this. Only differences within one call mean anything. They tell
-	// how long a response has waited in buffers.
+	// Without `prefixes`: how long after it got the request the node made this, and at least 1. That tells how long a
+	// response has waited in buffers.
 	ClockMs       uint64 `protobuf:"varint,50,opt,name=clock_ms,json=clockMs,proto3" json:"clock_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

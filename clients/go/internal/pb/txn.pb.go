@@ -1031,7 +1031,9 @@ type Recent struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Position uint64                 `protobuf:"varint,1,opt,name=position,proto3" json:"position,omitempty"`
 	// The node had reached it at least so long before it answered.
-	AgeUs         uint64 `protobuf:"varint,2,opt,name=age_us,json=ageUs,proto3" json:"age_us,omitempty"`
+	AgeUs uint64 `protobuf:"varint,2,opt,name=age_us,json=ageUs,proto3" json:"age_us,omitempty"`
+	// When that was by the node's clock, in milliseconds since 1970.
+	TimeMs        uint64 `protobuf:"varint,3,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1076,6 +1078,13 @@ func (x *Recent) GetPosition() uint64 {
 func (x *Recent) GetAgeUs() uint64 {
 	if x != nil {
 		return x.AgeUs
+	}
+	return 0
+}
+
+func (x *Recent) GetTimeMs() uint64 {
+	if x != nil {
+		return x.TimeMs
 	}
 	return 0
 }
@@ -1167,10 +1176,11 @@ const file_quorumline_v1_txn_proto_rawDesc = "" +
 	"\x12compacted_revision\x18\x04 \x01(\x04R\x11compactedRevision\x12&\n" +
 	"\fstaleness_ms\x18\x05 \x01(\x04H\x00R\vstalenessMs\x88\x01\x01\x12-\n" +
 	"\x06recent\x18\x14 \x03(\v2\x15.quorumline.v1.RecentR\x06recentB\x0f\n" +
-	"\r_staleness_ms\";\n" +
+	"\r_staleness_ms\"T\n" +
 	"\x06Recent\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x15\n" +
-	"\x06age_us\x18\x02 \x01(\x04R\x05ageUsb\x06proto3"
+	"\x06age_us\x18\x02 \x01(\x04R\x05ageUs\x12\x17\n" +
+	"\atime_ms\x18\x03 \x01(\x04R\x06timeMsb\x06proto3"
 
 var (
 	file_quorumline_v1_txn_proto_rawDescOnce sync.Once

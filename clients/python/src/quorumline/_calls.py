@@ -1,6 +1,7 @@
 """The path that every call takes, and what the session has seen by them."""
 
 import asyncio
+from collections import deque
 from collections.abc import Callable
 from dataclasses import asdict
 from math import inf
@@ -12,7 +13,7 @@ from ._driver import Driver
 from ._routing import Call, Result
 from ._seen import Seen
 from ._values import RequestId, next_id
-from .v1 import append_pb2, log_pb2
+from .v1 import append_pb2, error_pb2, log_pb2
 
 # These are not recorded under the request's ID, so they speak for one attempt only.
 UNSETTLED = (
@@ -33,6 +34,32 @@ class Pending(NamedTuple):
     writes: int
     result: asyncio.Future[Result]
 
+    def has_outcome(self) -> bool:
+        if not self.result.done() or self.result.cancelled():
+            return False
+        result = self.result.result()
+        if result.answer is not None:
+            return result.answer.HasField("append")
+        return result.refusal is not None and result.refusal.code == error_pb2.Error.CONDITION_FAILED
+
+
+class Drawn(NamedTuple):
+    """An identity's latest ID, when that was drawn, and where the log stood then."""
+
+    id: RequestId
+    at: float
+    position: int
+
+    @staticmethod
+    def after(last: "Drawn | None", now: float, position: int) -> "Drawn":
+        return Drawn(next_id(last.id if last else None, position), now, position)
+
+    def may_be_forgotten(self, now: float, position: int) -> bool:
+        return (
+            now >= self.at + limits.IDENTITY_IDLE
+            or position >= self.position + limits.IDENTITY_IDLE_POSITIONS
+        )
+
 
 class Calls:
     def __init__(self, driver: Driver, patience: float, seen: int) -> None:
@@ -41,12 +68,13 @@ class Calls:
         self.waiters: set[Callable[[], None]] = set()  # Each makes a caller that wants a lock give up.
         self.is_closing = False
         self.withdrawals: set[asyncio.Task[None]] = set()  # Of waiters that have given up.
+        # The keys and IDs of uploads that ended while their claims were unanswered.
+        self.stray_claims: deque[tuple[str, RequestId]] = deque(maxlen=limits.STRAY_CLAIMS_MAX)
         self._patience = patience
         self._room = limits.OPEN_BYTES_MAX
         self._room_freed = asyncio.Event()
         self._queue_for_room = asyncio.Lock()
-        self._last_id: RequestId | None = None
-        self._last_id_at = -inf
+        self._last_id: Drawn | None = None
 
     def deadline(self) -> float:
         return self.driver.now() + self._patience
@@ -75,9 +103,13 @@ class Calls:
 
     async def request_id(self, deadline: float) -> RequestId:
         born, now = await self.recent_position(deadline), self.driver.now()
-        last = self._last_id if now < self._last_id_at + limits.IDENTITY_IDLE else None
-        self._last_id, self._last_id_at = next_id(last, born), now
-        return self._last_id
+        if self._last_id and self._last_id.may_be_forgotten(now, born):
+            self.forget_identity()
+        self._last_id = Drawn.after(self._last_id, now, born)
+        return self._last_id.id
+
+    def forget_identity(self) -> None:
+        self._last_id = None
 
     async def ask(self, request: log_pb2.Call) -> log_pb2.Answer:
         """Makes a call that writes nothing."""
@@ -130,7 +162,7 @@ class Calls:
             return result.answer.append
         error = self._error_of(result)
         if isinstance(error, errors.IdTooOld):
-            self._last_id = None
+            self.forget_identity()
         if result.in_doubt and isinstance(error, UNSETTLED):
             raise errors.OutcomeUnknown(id, str(error))
         raise error

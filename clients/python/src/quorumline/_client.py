@@ -11,7 +11,7 @@ from typing import Self
 
 from . import _limits as limits
 from . import errors
-from ._calls import Calls
+from ._calls import Calls, Drawn, Pending
 from ._consumer import Consumer, position_in
 from ._credentials import Credentials
 from ._driver import Driver
@@ -31,7 +31,6 @@ from ._values import (
     RequestId,
     Session,
     entries_of,
-    next_id,
     unix_ms,
 )
 from ._waiter import Waiter
@@ -212,7 +211,8 @@ class Client(Objects):
         """Follows the entries whose keys begin with `prefix`: from `start`, `since` a time, or from now on.
 
         "From now on" has every append that begins after this has returned. It may also have those of the last
-        round trip or so, unless this client has seen them.
+        round trip or so, unless this client has seen them, and those by which its node lagged. If that had no
+        log yet, it begins up to a second early.
 
         With `snapshot` it begins with the latest entry of every key instead. If such a subscriber falls
         behind the retained log it gets a new snapshot, where the others end with `Trimmed`.
@@ -358,14 +358,21 @@ class OrderedStream:
     def __init__(self, calls: Calls) -> None:
         self._calls = calls
         self._sending = asyncio.Lock()
-        self._last_id: RequestId | None = None
-        self._last_call = 0
+        self._last_id: Drawn | None = None
+        self._last_call: Pending | None = None
 
     async def send(self, batch: Batch) -> asyncio.Future[int]:
         """Waits only for room. The append is then on its way, and the returned future gives its position."""
         async with self._sending:
             deadline = self._calls.deadline()
-            id = next_id(self._last_id, await self._calls.recent_position(deadline))
-            pending = await self._calls.start_append(batch._request, id, deadline, self._last_call)
-            self._last_id, self._last_call = id, pending.id
-        return asyncio.create_task(self._calls.position_of(pending, id))
+            position, now = await self._calls.recent_position(deadline), self._calls.driver.now()
+            last, call = self._last_id, self._last_call
+            # Once the last append has its outcome, the next need not name it.
+            if last and call and last.may_be_forgotten(now, position) and call.has_outcome():
+                last = call = None
+            drawn = Drawn.after(last, now, position)
+            pending = await self._calls.start_append(
+                batch._request, drawn.id, deadline, call.id if call else 0
+            )
+            self._last_id, self._last_call = drawn, pending
+        return asyncio.create_task(self._calls.position_of(pending, drawn.id))

@@ -37,6 +37,12 @@ STRANDED_PAUSE_MAX = 8.0
 CREDENTIALS_INTERVAL = 1.0
 # An identity unused for this long is replaced, since the cluster may have forgotten it.
 IDENTITY_IDLE = 60.0
+# So is one that was unused while the log grew by this many entries, each of which may be a new client's.
+IDENTITY_IDLE_POSITIONS = 25_000
+# By how much the clocks of a cluster's nodes are taken to differ.
+CLOCK_SKEW_MAX = 1.0
+# A stream whose first response seemed over a second old is opened again after this long.
+REDATING_DELAY = 5.0
 # How long a subscription stays with another replica when the favourite cannot feed it.
 DETOUR = 5.0
 # After leaving a replica because it is behind, a subscription stays away for this long, unless that has
@@ -93,6 +99,8 @@ PLACE_TTL = 5.0
 PLACE_TTL_COMMITS = 4
 # A consumer of a quiet prefix saves its position this often while the retained log is written once over.
 CONSUMER_SAVES_PER_LOG = 8
+# How many unanswered claims of uploads a client remembers.
+STRAY_CLAIMS_MAX = 1024
 # How often a lock reads the clock, so that it soon notices that the machine has been suspended.
 LOCK_CHECK_INTERVAL = 0.05
 # Until it ends, the block of a lost lock is cancelled this often in a time to live, or once a second.

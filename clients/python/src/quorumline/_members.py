@@ -16,7 +16,7 @@ class Roster:
 
     def __init__(self) -> None:
         self._version = 0
-        self._first: set[str] = set()  # The members that we first heard of.
+        self._left_out: set[str] = set()  # The members that we first heard of, but for the caller's.
         self._were_members: set[str] = set()  # Those of our addresses that have been a member's.
 
     def update(self, ours: list[str], members: MemberAddresses) -> list[int]:
@@ -24,8 +24,10 @@ class Roster:
         if members.version <= self._version:
             return []
         listed = [*filter(is_host_and_port, members.addresses)]
-        self._version, self._first = members.version, self._first if self._version else set(listed)
-        added = [address for address in reversed(listed) if address not in {*self._first, *ours}]
+        if not self._version:
+            self._left_out = set(listed) - set(ours)
+        self._version = members.version
+        added = [address for address in reversed(listed) if address not in {*self._left_out, *ours}]
         removed = [index for index, address in enumerate(ours) if address in self._were_members - set(listed)]
         for index, address in zip(removed, added, strict=False):
             ours[index] = address

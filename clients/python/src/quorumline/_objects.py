@@ -15,6 +15,7 @@ from ._driver import refusal_in
 from ._ops import DeleteOp, Prefix, Txn
 from ._past import Past
 from ._values import Lease, Meta, RequestId, lease_fields, meta_of, unix_ms
+from .v1.append_pb2 import AppendRequest
 from .v1.error_pb2 import Error
 from .v1.log_pb2 import Call
 from .v1.object_pb2 import GetObjectRequest, GetObjectResponse, ObjectInfo, PutObjectRequest, Upload
@@ -55,6 +56,7 @@ class Objects(Past):
             raise TypeError(f"an object's data must be like bytes, not {type(data).__name__}") from None
         if len(content) > limits.OBJECT_BYTES_MAX:
             raise errors.Invalid(f"an object may have up to {limits.OBJECT_BYTES_MAX} bytes")
+        await self._stop_stray_claims(key)
         id, step = await self._calls.request_id(self._calls.deadline()), limits.OBJECT_MESSAGE_BYTES
         upload = Upload(key=key, if_at=if_at, holding=lease_fields(holding)["lease"], id=str(id))
 
@@ -62,9 +64,13 @@ class Objects(Past):
         # of this upload.
         claim = PutObjectRequest(upload=upload)
         claim.upload.claim_only = True
-        # Release 0.2.0 takes the call for an upload that was cut short. Any other cause will show again.
-        with suppress(errors.Invalid):
+        try:
             await self._transfer(key, lambda channel, progress: self._put(channel, progress, [claim]))
+        except errors.Invalid:
+            pass  # Release 0.2.0 takes it for an upload that was cut short. Any other cause will show again.
+        except (errors.Unavailable, asyncio.CancelledError):
+            self._calls.stray_claims.append((key, id))
+            raise
 
         # Only an attempt that got as far as its last message can have published. That matters here, since
         # gRPC may replace an early refusal by an error of its own if a write fails first.
@@ -83,6 +89,18 @@ class Objects(Past):
             return await self._put(channel, progress, messages())
 
         return await self._transfer(key, attempt, lambda: id if has_sent_last else None)
+
+    async def _stop_stray_claims(self, key: str) -> None:
+        """Takes their IDs for other requests, since a claim that arrived late would end a later upload."""
+        for id in [id for of, id in self._calls.stray_claims if of == key]:
+            try:
+                await self._calls.submit(AppendRequest(txn={}), id)
+            except (errors.OutcomeUnknown, errors.Unavailable):
+                raise errors.Unavailable(self._calls.driver.trouble()) from None
+            except errors.Error:
+                pass
+            with suppress(ValueError):
+                self._calls.stray_claims.remove((key, id))
 
     async def _put(self, channel: Any, progress: _Progress, messages: Iterable[PutObjectRequest]) -> int:
         method = "/quorumline.v1.Objects/Put"
@@ -143,6 +161,7 @@ class Objects(Past):
 
     async def _download(self, request: GetObjectRequest) -> Object | None:
         driver = self._calls.driver
+        lacking: set[int] = set()
 
         async def attempt(channel: Any, progress: _Progress) -> Object | None:
             request.consistency.min_position = self._calls.seen.position
@@ -150,7 +169,7 @@ class Objects(Past):
             call = channel.unary_stream(
                 method, GetObjectRequest.SerializeToString, GetObjectResponse.FromString
             )(request)
-            info, data, source = None, bytearray(), driver.router.favourite
+            info, data, source = None, bytearray(), self._source_but(lacking)
             try:
                 while (
                     isinstance(response := await call.read(), GetObjectResponse)
@@ -161,9 +180,10 @@ class Objects(Past):
                     data += response.data
                     # A follower that is cut off sends heartbeats too. Only probes show a better node.
                     if info is None:
-                        driver.router.handle_doubt(driver.router_time(), None)
+                        for replica in (None, source):
+                            driver.router.handle_doubt(driver.router_time(), replica)
                         driver.wake()
-                        if driver.router.favourite != source:
+                        if self._source_but(lacking) != source:
                             raise _Moved
             finally:
                 call.cancel()
@@ -177,7 +197,7 @@ class Objects(Past):
         passing = errors.Trimmed if is_latest else errors.Unavailable
         while True:
             with suppress(_Moved):
-                return await self._transfer(request.key, attempt, passing=passing)
+                return await self._transfer(request.key, attempt, passing=passing, lacking=lacking)
 
     async def _transfer(
         self,
@@ -185,8 +205,13 @@ class Objects(Past):
         attempt: Callable[[Any, _Progress], Awaitable[_Result]],
         sent_id: Callable[[], RequestId | None] = lambda: None,
         passing: type[errors.Error] = errors.Unavailable,
+        lacking: set[int] | None = None,
     ) -> _Result:
-        """Repeats an attempt until it succeeds, fails for good, or has been failing for all our patience."""
+        """Repeats an attempt until it succeeds, fails for good, or has been failing for all our patience.
+
+        It adds the followers that do not keep the key to `lacking`.
+        """
+        lacking = set() if lacking is None else lacking
         calls, now = self._calls, self._calls.driver.now
         stall, failures, deadline = limits.OBJECT_STALL, 0, calls.deadline()
         in_doubt: RequestId | None = None
@@ -200,7 +225,7 @@ class Objects(Past):
 
         try:
             while True:
-                channel = await self._channel(key)
+                source, channel = await self._channel(key, lacking)
                 began = heard_at = now()
                 task = asyncio.ensure_future(attempt(channel, progress))
                 try:
@@ -220,6 +245,11 @@ class Objects(Past):
                 finally:
                     task.cancel()
                 calls.seen.handle_received(refusal)
+                if refusal.not_kept and len(lacking) + 1 < len(calls.driver.connections):
+                    lacking.add(source)
+                    continue
+                if refusal.code == Error.ID_TOO_OLD:
+                    calls.forget_identity()
                 if refusal.code == Error.OUTCOME_UNKNOWN:
                     in_doubt = in_doubt or sent_id()
                 failure = errors._error_of(refusal)
@@ -231,15 +261,25 @@ class Objects(Past):
                 raise errors.OutcomeUnknown(in_doubt, str(failure)) from None
             raise
 
-    async def _channel(self, key: str) -> Any:
+    def _source_but(self, lacking: set[int]) -> int:
+        """The favourite, unless that lacks the key. Then the nearest other, if possible one that serves."""
+        driver = self._calls.driver
+
+        def rank(other: int) -> tuple[bool, bool, bool, float]:
+            prospect, is_down = driver.router.prospect(other), not driver.connections[other]
+            return other != driver.router.favourite, is_down, prospect.is_failing, prospect.distance
+
+        return min((other for other in range(len(driver.connections)) if other not in lacking), key=rank)
+
+    async def _channel(self, key: str, lacking: set[int]) -> tuple[int, Any]:
         """A call on the pipeline is what moves the client to a replica that answers, and has its history."""
         driver = self._calls.driver
         while True:
             demand = Consistency(stale=True, min_position=self._calls.seen.position)
             with suppress(errors.Invalid, errors.Denied):
                 await self._calls.ask(Call(get=GetRequest(key=key, consistency=demand)))
-            if connection := driver.connections[driver.router.favourite]:
-                return connection.channel
+            if connection := driver.connections[source := self._source_but(lacking)]:
+                return source, connection.channel
             await asyncio.sleep(limits.backoff(1))
 
 

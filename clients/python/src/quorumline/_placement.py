@@ -105,6 +105,14 @@ class Placement:
             default=routes.favourite,
         )
 
+    def serving_stand_in(self, now: float, routes: Routes, otherwise: int) -> int:
+        """For a replica that lacks what we need. One that is cut off may send heartbeats, but no entries."""
+        return min(
+            self._usable(now, routes),
+            key=lambda replica: (replica != self.source, routes.prospect(replica).distance),
+            default=otherwise,
+        )
+
     def poll_wishes(self, now: float, routes: Routes) -> list[int]:
         """The replicas to which connections over QUIC should be kept for `HEAVY_MEMORY` from now."""
         # Under heavy loss, TCP delivers too little for a subscription to show that it is heavy.

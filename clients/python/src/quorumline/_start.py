@@ -1,12 +1,14 @@
 """Where the log stood when a subscription was made.
 
 Making one does not wait, so a node hears of it only later, when others may have appended. It therefore says
-where it has stood lately, and we take the last position that it had certainly reached by then.
+where it has stood lately, and we take the last position that it had certainly reached by then. A node
+that had no log yet cannot tell, so the subscription then begins at a time, by that node's clock.
 """
 
 import asyncio
 from typing import Any
 
+from . import _limits as limits
 from . import errors
 from ._calls import Calls
 from .v1.log_pb2 import Call
@@ -15,11 +17,12 @@ from .v1.txn_pb2 import QueryRequest, Txn
 
 
 class Start:
-    """`position` resolves to the last position that is not to be delivered."""
+    """`position` resolves to the last position that is not to be delivered, unless `time_ms` is then set."""
 
     def __init__(self, calls: Calls) -> None:
         self._calls, self._made_at = calls, calls.driver.now()
         self._known = max(calls.driver.position, calls.seen.position)
+        self.time_ms = 0
         self._next_pulse = calls.driver.ask_position()
         self.position: asyncio.Future[int] = asyncio.create_task(self._look_back())
 
@@ -28,7 +31,7 @@ class Start:
         await asyncio.wait([self._next_pulse], timeout=seconds)
         if self._next_pulse.done():
             self.position.cancel()
-            self.position = self._next_pulse
+            self.position, self.time_ms = self._next_pulse, 0
 
     async def _look_back(self) -> int:
         query = QueryRequest(txn=Txn(), consistency=Consistency(stale=True), with_recent=True)
@@ -42,9 +45,11 @@ class Start:
             if not recent:
                 break  # Release 0.2.0 does not say.
             age_us = (self._calls.driver.now() - self._made_at) * 1.001e6
-            reached = [sample.position for sample in recent if sample.age_us >= age_us]
-            # Without either, the node has started since, and we have never heard of the log.
-            return max([self._known, *reached]) if reached or self._known else recent[0].position
+            reached = max([self._known, *(sample.position for sample in recent if sample.age_us >= age_us)])
+            if not reached and (last := recent[-1]).position:
+                made_ms = last.time_ms + (last.age_us - age_us) / 1e3
+                self.time_ms = max(int(made_ms - limits.CLOCK_SKEW_MAX * 1e3), 1)
+            return reached
         while not (self._next_pulse.done() or self._calls.driver.closed):
             waits: list[asyncio.Future[Any]] = [self._next_pulse, self._calls.driver.changed]
             await asyncio.wait(waits, return_when=asyncio.FIRST_COMPLETED)

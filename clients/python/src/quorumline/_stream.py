@@ -74,6 +74,7 @@ class Stream:
     async def _read_all(self, request: SubscribeRequest) -> Error | None:
         """Returns an error only if another try would not help."""
         channel, parse = self.connection.channel, SubscribeResponse.FromString
+        asked_at = Moment.now()
         if self.connection.is_quic:
             method = "/quorumline.v1.Log/Subscribe"
             self._call = channel.unary_stream(method, SubscribeRequest.SerializeToString, parse)(request)
@@ -82,7 +83,7 @@ class Stream:
             self._call = channel.stream_stream(method, SubscribePacedRequest.SerializeToString, parse)()
             await self._write(SubscribePacedRequest(subscribe=request))
         pieces: list[Entry] = []
-        pieces_bytes, made_at, clock_ms = 0, Moment.now(), 0
+        pieces_bytes, began_late = 0, None
         while (response := await self._call.read()) is not grpc.aio.EOF:
             if response is None:  # What gRPC gives for bytes that do not parse.
                 self._call.cancel()
@@ -104,8 +105,15 @@ class Stream:
                     response.ClearField("entries")
                     response.entries.extend(pieces)
                 pieces, pieces_bytes, self._piece_at = [], 0, -inf
-                made_at, clock_ms = _date(response, made_at, clock_ms), response.clock_ms
+                made_at = _date(response, asked_at)
+                if began_late is None:
+                    began_late = (made_at + limits.HEARTBEAT_INTERVAL).has_come()
                 await self._hold(response, made_at)
+                # If it was the request that was held up, every response would look that much too old.
+                has_caught_up = response.part == SubscribeResponse.TAIL and response.position >= response.head
+                if began_late and has_caught_up and response.clock_ms > limits.REDATING_DELAY * 1e3:
+                    self._call.cancel()
+                    break
             if response.wants_ack:
                 await self._write(SubscribePacedRequest())
         return None
@@ -133,16 +141,16 @@ class Stream:
         self._arrived.set_result(None)
 
 
-def _date(response: SubscribeResponse, before: Moment, before_ms: int) -> Moment:
-    """When a response was made, given that of the one before.
+def _date(response: SubscribeResponse, asked_at: Moment) -> Moment:
+    """The earliest that a response can have been made.
 
-    Its arrival does not tell, since it may have waited for our user. The node's clock may be a thousandth
-    slower than ours.
+    Its arrival does not tell, since it may have waited in buffers. The node's clock may be a thousandth
+    slower than ours, and release 0.2.0 sends none.
     """
     now = Moment.now()
-    if not 0 < before_ms <= response.clock_ms:
+    if not response.clock_ms:
         return now
-    return now + min(before.when() + (response.clock_ms - before_ms) * 1.001e-3 - now.monotonic, 0)
+    return now + min(asked_at.when() + response.clock_ms * 1.001e-3 - now.monotonic, 0)
 
 
 def bytes_of(received: Received) -> int:

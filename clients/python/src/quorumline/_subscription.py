@@ -174,7 +174,8 @@ class Subscription:
             self._doubt_if_due()
             waits: list[asyncio.Future[Any]] = [self._driver.changed, self._closed]
             if self._now and self._now.position.done():
-                self._next, self._now = self._now.position.result() + 1, None
+                self._wanted.from_time_ms = self._now.time_ms
+                self._next, self._now = 0 if self._now.time_ms else self._now.position.result() + 1, None
             if self._now:
                 waits.append(self._now.position)
             elif stream := self._follow():
@@ -215,7 +216,7 @@ class Subscription:
         else:
             replica = placement.best(now, routes)
         if self._is_useless(replica) and (stand_in := self._stand_in()) is not None:
-            replica = stand_in
+            replica = placement.serving_stand_in(now, routes, otherwise=stand_in)
         connection = driver.quics[replica] or driver.connections[replica]
         if stream and stream.connection is not connection:
             self._end_stream()

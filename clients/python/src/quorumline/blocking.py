@@ -42,11 +42,30 @@ class _Background:
         self.loop, self.callbacks = asyncio.new_event_loop(), asyncio.new_event_loop()
         self.thread = threading.Thread(target=self.loop.run_forever, name="quorumline", daemon=True)
         self.thread.start()
-        threading.Thread(target=self.callbacks.run_forever, name="quorumline callbacks", daemon=True).start()
+        self._callbacks_thread = threading.Thread(
+            target=self.callbacks.run_forever, name="quorumline callbacks", daemon=True
+        )
+        self._callbacks_thread.start()
+        self._callbacks_begun = 0
         atexit.register(self._handle_exit)
 
+    def call_back(self, callback: Callable[[Any], object], future: Future[Any]) -> None:
+        def call() -> None:
+            self._callbacks_begun += 1
+            callback(future)
+
+        self.callbacks.call_soon_threadsafe(call)
+
+    def finish_callbacks(self) -> None:
+        """Waits for those that are due, unless one of them hangs."""
+        if self.process == os.getpid() and threading.current_thread() is not self._callbacks_thread:
+            done, begun = threading.Event(), -1
+            self.callbacks.call_soon_threadsafe(done.set)
+            while not done.is_set() and begun < (begun := self._callbacks_begun):
+                done.wait(limits.PATIENCE)
+
     def _handle_exit(self) -> None:
-        """A program that Ctrl-C ends while it waits for a lock may never close its client."""
+        """A program may never close its client, as when Ctrl-C ends its wait for a lock."""
 
         async def dismiss_waiters() -> None:
             wanting = [it._calls for it in _clients if it._calls.waiters or it._calls.withdrawals]
@@ -55,6 +74,7 @@ class _Background:
         if self.process == os.getpid():
             with suppress(TimeoutError):
                 _start(dismiss_waiters()).result(limits.PLACE_TTL)
+        self.finish_callbacks()
 
 
 _starting = threading.Lock()
@@ -78,7 +98,7 @@ class _UsersFuture(Future[_Result]):
     def add_done_callback(self, fn: Callable[[Future[_Result]], object]) -> None:
         def call(future: Future[_Result]) -> None:
             if _background and threading.current_thread() is _background.thread:
-                _background.callbacks.call_soon_threadsafe(fn, future)
+                _background.call_back(fn, future)
             else:
                 fn(future)
 
@@ -338,7 +358,12 @@ class Client(_Wrapper[aio.Client]):
         """Renews a lease in the background, until the future is cancelled or fails with `LeaseGone`."""
         return _start_for_user(self._inner.keep_alive(lease_id))
 
-    close = _blocking(aio.Client.aclose)
+    def close(self) -> None:
+        """Like `quorumline.Client.aclose`. It then waits for the callbacks of the futures that are done."""
+        _run(self._inner.aclose())
+        assert _background
+        _background.finish_callbacks()
+
     ready = _blocking(aio.Client.ready)
     request_id = _blocking(aio.Client.request_id)
     append = _blocking(aio.Client.append)

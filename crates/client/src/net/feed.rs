@@ -11,6 +11,7 @@
 use std::{convert::Infallible, sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
+use quorumline_api::limits::HEARTBEAT_INTERVAL;
 use quorumline_api::{
     Code, Error, SubscribePacedRequest, SubscribeRequest, SubscribeResponse, subscribe_response::Part,
 };
@@ -23,7 +24,7 @@ use tonic::{Streaming, transport::Channel};
 
 use super::assembly::{Assembly, bytes_of, merge};
 use super::link;
-use crate::limits::READ_AHEAD_BYTES;
+use crate::limits::{READ_AHEAD_BYTES, REDATING_DELAY};
 use crate::moment::Moment;
 
 /// A replica asks for at most a few dozen before it waits for one.
@@ -82,6 +83,7 @@ async fn run(
     }
     let (acks, unsent_acks) = mpsc::channel(UNSENT_ACKS_MAX);
     let (mut log, mut assembly) = (link::log(channel), Assembly::new(&request));
+    let asked_at = Moment::now();
     let opened = if is_quic {
         log.subscribe(request).await
     } else {
@@ -90,7 +92,7 @@ async fn run(
     };
     let mut responses = opened?.into_inner();
     let (mut held, mut held_bytes) = (None::<SubscribeResponse>, 0);
-    let (mut made_at, mut clock_ms) = (Moment::now(), 0);
+    let (mut made_at, mut began_late) = (asked_at, None);
     loop {
         let received = tokio::select! {
             biased;
@@ -118,18 +120,28 @@ async fn run(
         *piece_at.lock() = assembly.holds_entries().then(Instant::now);
         if let Some(whole) = whole {
             held_bytes = bytes_of(&whole.entries) + if held.is_some() { held_bytes } else { 0 };
-            (made_at, clock_ms) = (date(&whole, made_at, clock_ms), whole.clock_ms);
-            held = Some(merge(held, whole));
+            made_at = date(&whole, asked_at);
+            let merged = merge(held, whole);
+            // If it was the request that was held up, every response would look that much too old.
+            if *began_late.get_or_insert_with(|| made_at.elapsed() > HEARTBEAT_INTERVAL)
+                && Duration::from_millis(merged.clock_ms) > REDATING_DELAY
+                && merged.part() == Part::Tail
+                && merged.position >= merged.head
+            {
+                let _ = user.send(Ok((merged, made_at))).await;
+                return Err(Error::new(Code::Unavailable, "the stream's age is in doubt"));
+            }
+            held = Some(merged);
         }
     }
 }
 
-/// When a response was made, given that of the one before. Its arrival does not tell, since it may have waited for our user.
-/// The node's clock may be a thousandth slower than ours.
-fn date(response: &SubscribeResponse, before: Moment, before_ms: u64) -> Moment {
-    match response.clock_ms.checked_sub(before_ms).and_then(|ms| u32::try_from(ms).ok()) {
-        Some(ms) if before_ms > 0 => Moment::now().min(before + Duration::from_micros(1001) * ms),
-        _ => Moment::now(),
+/// The earliest that a response can have been made. Its arrival does not tell, since it may have waited in buffers.
+/// The node's clock may be a thousandth slower than ours, and release 0.2.0 sends none.
+fn date(response: &SubscribeResponse, asked_at: Moment) -> Moment {
+    match Duration::from_micros(response.clock_ms.saturating_mul(1001)) {
+        Duration::ZERO => Moment::now(),
+        after => Moment::now().min(asked_at + after.min(asked_at.elapsed())),
     }
 }
 

@@ -256,7 +256,7 @@ async fn commit(terms: &Terms, client: &Client, txn: Txn) -> anyhow::Result<Comm
     } else {
         conditions.iter().fold(Txn::new().then(Op::from(txn)), guard)
     };
-    let append = terms.holding.into_iter().fold(Append::from(whole), Append::holding);
+    let append = terms.holding.into_iter().fold(Append::with_empty_bounds(whole), Append::holding);
     let mut committed = terms.submit(client, append, async |append| client.txn(append).await).await?;
     if conditions.is_empty() {
         return Ok(committed);

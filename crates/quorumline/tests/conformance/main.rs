@@ -12,6 +12,7 @@ mod adapter;
 mod balancers;
 mod calm;
 mod faults;
+mod forgotten;
 mod histories;
 mod locks;
 mod members;
@@ -73,9 +74,28 @@ async fn a_far_python_subscriber_gets_what_is_appended_once_it_has_subscribed() 
     }
 }
 
+/// The follower starts after the call, and after an append that the subscriber must get.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_python_subscriber_begins_at_its_call_although_its_node_has_no_log_yet() {
+    use serde_json::json;
+
+    let cluster = harness::Cluster::start(1).await;
+    let mut writer = adapter::Language::Rust.client(&cluster).await;
+    writer.put("k", "old").await;
+    // It may begin a second early.
+    tokio::time::sleep(std::time::Duration::from_secs(5)).await;
+    let mut follower = follower::Follower::plan(&cluster, "edge", &cluster.addresses(), &[]);
+    let mut subscriber = adapter::Language::Python.connect(json!({ "addresses": [follower.address] })).await;
+    subscriber.ok("subscribe", json!({})).await;
+    let new = writer.put("k", "new").await;
+    follower.spawn();
+    assert_eq!(subscriber.next().await["entries"], json!([[new, "k", "new"]]));
+}
+
 mod client {
     for_each_language! {
         balancers::a_client_leaves_a_replica_that_is_cut_off_behind_its_one_address,
+        balancers::a_wait_for_an_object_leaves_a_cut_off_follower_behind_its_one_address,
         calm::batches_conditions_and_request_ids,
         calm::empty_keys_and_tokens_are_errors,
         calm::large_values_and_long_listings,
@@ -95,6 +115,7 @@ mod client {
         histories::a_copy_that_is_too_short_to_check_writes_nothing,
         histories::a_session_with_a_merged_epoch_is_at_home_only_in_its_series,
         members::a_client_outlives_every_member_that_it_was_given,
+        members::a_client_returns_to_an_address_that_is_a_members_again,
         model::transactions_compare_branch_nest_and_read,
         model::ranges_take_any_bytes_and_see_the_past,
         model::a_compacted_revision_is_refused,
@@ -108,6 +129,8 @@ mod client {
         objects::an_upload_and_a_wait_outlast_their_replica,
         objects::a_failed_upload_advances_the_session,
         objects::a_wait_for_an_object_leaves_a_follower_that_is_cut_off,
+        objects::an_object_that_a_follower_lacks_is_read_from_a_replica,
+        objects::the_claim_of_an_upload_that_was_given_up_never_follows_a_later_one,
         past::a_key_has_a_history_and_can_be_rolled_back,
         past::a_purged_value_reads_as_purged,
         past::a_stream_is_consumed_exactly_once,
@@ -122,6 +145,8 @@ mod client {
         sessions::the_bounds_of_the_log_advance_the_session,
         sessions::a_stale_read_does_not_contradict_a_failed_condition,
         sources::a_busy_subscriber_is_told_how_old_its_lag_is,
+        sources::a_first_response_that_was_held_up_is_as_old_as_it_is,
+        sources::a_subscription_leaves_a_stand_in_that_is_cut_off,
         sources::a_quiet_subscription_makes_progress,
         sources::a_lag_that_nobody_knows_is_not_zero,
         sources::spaces_around_an_address_do_not_matter,

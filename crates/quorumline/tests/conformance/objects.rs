@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use quorumline_client::{Consistency, Keys, ReadOp};
+use quorumline_client::{Append, Consistency, Keys, ReadOp};
 use serde_json::{Value, json};
 use tokio::time::{sleep, timeout};
 
@@ -122,4 +122,41 @@ pub async fn a_wait_for_an_object_leaves_a_follower_that_is_cut_off(language: La
     };
     let (found, second) = tokio::join!(timeout(Duration::from_secs(45), wait), publish);
     assert_is(&found.expect("it stays at the follower"), &second, 2);
+}
+
+/// The delay makes the follower the favourite.
+pub async fn an_object_that_a_follower_lacks_is_read_from_a_replica(language: Language) {
+    let cluster = Cluster::start(1).await;
+    let position = language.client(&cluster).await.ok("put_object", upload(1)).await;
+    let follower = Follower::start(&cluster, "edge", &cluster.addresses(), &["kept/"]);
+    let table = json!({ "key": "t/table" });
+    let mut alone = language.connect(json!({ "addresses": [follower.address] })).await;
+    alone.get("kept/a").await;
+    assert_eq!(alone.ask("get_object", table.clone()).await["error"], "Invalid");
+
+    let far = Proxy::delayed(cluster.address(0), Duration::from_millis(100)).await;
+    let mut edge = language.connect(json!({ "addresses": [follower.address, far.address] })).await;
+    assert_is(&edge.ok("get_object", table).await, &position, 1);
+    assert_is(&edge.ok("next_object", json!({ "key": "t/table", "seen": 0 })).await, &position, 1);
+}
+
+/// The claim is held up between a follower and its source. It would end any upload that was under way when it arrived.
+pub async fn the_claim_of_an_upload_that_was_given_up_never_follows_a_later_one(language: Language) {
+    let cluster = Cluster::start(1).await;
+    let (feed, direct) = (Proxy::to(cluster.address(0)).await, Proxy::to(cluster.address(0)).await);
+    let follower = Follower::start(&cluster, "edge", std::slice::from_ref(&feed.address), &[]);
+    let near = Proxy::to(&follower.address).await;
+    direct.set(Flow::Frozen);
+    let mut app = language.connect(json!({ "addresses": [near.address, direct.address] })).await;
+    app.put("connected", "").await;
+    app.get("connected").await;
+
+    feed.set(Flow::Frozen);
+    app.ok("give_up_upload", json!({ "key": "t/table" })).await;
+    near.set(Flow::Frozen);
+    direct.set(Flow::Both);
+    app.ok("put_object", upload(1)).await;
+    feed.set(Flow::Both);
+    follower.client().append(Append::new().put("behind the claim", "")).await.unwrap();
+    assert_eq!(app.get("t/table/.object/upload").await, Value::Null);
 }

@@ -20,6 +20,7 @@ pub struct Adapter {
     lock: Option<Lock>,
     observer: Option<Observer>,
     consumer: Option<Consumer>,
+    stream: Option<quorumline_client::OrderedStream>,
 }
 
 impl Adapter {
@@ -42,6 +43,7 @@ impl Adapter {
             "append" => {
                 append_all(client, items(&command["batches"]), command["ordered"] == true).await.into()
             }
+            "send" => self.send(key).await?.into(),
             "get" => {
                 let found = client.get(key, consistency).await?;
                 answer(found.entry.as_slice(), found.position, found.staleness_ms)
@@ -69,9 +71,9 @@ impl Adapter {
                 self.lock.insert(lock).lease().token.into()
             }
             "give_up" => self.give_up(key, ttl, command).await,
+            "give_up_upload" => give_up_upload(client, key).await,
             "try_lock" => {
-                let lock = client.try_lock(key, text(&command["value"]), ttl).await?;
-                self.lock.insert(lock).lease().token.into()
+                token_of(self.lock.insert(client.try_lock(key, text(&command["value"]), ttl).await?))
             }
             "fences" => fences(self.lock.as_ref().unwrap(), client.election(key).leader().await?),
             "valid_ms" => ms_until(self.lock.as_ref().unwrap().valid_until()?),
@@ -96,6 +98,12 @@ impl Adapter {
         })
     }
 
+    /// The ordered stream lasts as long as the adapter.
+    async fn send(&mut self, key: String) -> Result<u64, Error> {
+        let stream = self.stream.get_or_insert_with(|| self.client.as_ref().unwrap().ordered());
+        stream.send(Append::new().put(key, "")).await?.await
+    }
+
     /// Waits for a lock in vain, and with `close` closes the client at once.
     async fn give_up(&mut self, key: String, ttl: Duration, command: &Value) -> Value {
         let wait = Duration::from_millis(number(&command["patience_ms"]));
@@ -106,6 +114,15 @@ impl Adapter {
         }
         self.client.take_if(|_| command["close"] == true).map(drop).into()
     }
+}
+
+async fn give_up_upload(client: &Client, key: String) -> Value {
+    let upload = client.put_object(quorumline_client::PutObject::new(key, ""));
+    tokio::time::timeout(Duration::from_secs(1), upload).await.is_ok().into()
+}
+
+fn token_of(lock: &Lock) -> Value {
+    lock.lease().token.into()
 }
 
 fn session(Session { cluster, position, mark }: Session) -> Value {

@@ -18,7 +18,7 @@ pub async fn obey(client: &Client, command: &Value, consistency: Consistency) ->
     Ok(match command["op"].as_str().unwrap() {
         "txn" => {
             let txn = txn_of(&command["txn"])?;
-            let mut append = Append::from(txn.clone());
+            let mut append = Append::with_empty_bounds(txn.clone());
             append = command.get("holding").map(lease).into_iter().fold(append, Append::holding);
             append = command["id"]
                 .as_str()

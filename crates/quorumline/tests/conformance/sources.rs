@@ -2,12 +2,13 @@
 
 use std::time::{Duration, Instant};
 
-use quorumline_client::Append;
+use quorumline_client::{Append, Consistency};
 use serde_json::json;
+use tokio::time::{sleep, timeout};
 
 use crate::adapter::{Language, number};
 use crate::follower::Follower;
-use crate::harness::{Cluster, eventually, fresh_address};
+use crate::harness::{Cluster, Flow, Proxy, eventually, fresh_address};
 
 pub async fn a_quiet_subscription_makes_progress(language: Language) {
     let cluster = Cluster::start(1).await;
@@ -195,4 +196,66 @@ pub async fn a_busy_subscriber_is_told_how_old_its_lag_is(language: Language) {
         let progress = subscriber.ok("progress", json!({})).await;
         assert!(number(&progress["silence_ms"]) >= least_ms, "{progress}");
     }
+}
+
+/// The replica is paused once it has answered, so all that it has sent is at least as old as the pause. A round shows nothing if
+/// it has not answered by then.
+pub async fn a_first_response_that_was_held_up_is_as_old_as_it_is(language: Language) {
+    let cluster = Cluster::start(1).await;
+    let proxy = Proxy::to(cluster.address(0)).await;
+    let mut subscriber = eventually("a response is held up", async || {
+        let mut subscriber = language.connect(json!({ "addresses": [proxy.address] })).await;
+        subscriber.put("k", "").await;
+        proxy.set(Flow::RequestsOnly);
+        subscriber.ok("subscribe", json!({ "from": 1, "progress": true })).await;
+        let (event, ()) = tokio::join!(timeout(Duration::from_secs(5), subscriber.next()), async {
+            sleep(Duration::from_millis(500)).await;
+            cluster.pause(0);
+            sleep(Duration::from_millis(2500)).await;
+            proxy.set(Flow::Both);
+        });
+        cluster.resume(0);
+        event.is_ok().then_some(subscriber)
+    })
+    .await;
+    let progress = subscriber.ok("progress", json!({})).await;
+    assert!(number(&progress["silence_ms"]) >= 2000, "{progress}");
+
+    // If it was the request that was held up, later responses do not look old for long.
+    proxy.set(Flow::Frozen);
+    subscriber.ok("subscribe", json!({ "from": 1, "progress": true })).await;
+    tokio::join!(subscriber.next(), async {
+        sleep(Duration::from_millis(2500)).await;
+        proxy.set(Flow::Both);
+    });
+    eventually("a response is fresh", async || {
+        subscriber.next().await;
+        (number(&subscriber.ok("progress", json!({})).await["silence_ms"]) < 1500).then_some(())
+    })
+    .await;
+}
+
+/// The favourite is a follower of other keys, and the stand-in is the only other address that answers at first.
+pub async fn a_subscription_leaves_a_stand_in_that_is_cut_off(language: Language) {
+    let cluster = Cluster::start(1).await;
+    let mut writer = language.client(&cluster).await;
+    let edge = Follower::start(&cluster, "edge", &cluster.addresses(), &["kept/"]);
+    let feed = Proxy::to(cluster.address(0)).await;
+    let hub = Follower::start(&cluster, "hub", std::slice::from_ref(&feed.address), &[]);
+    for follower in [&edge, &hub] {
+        follower.client().get("kept/a", Consistency::Linearizable).await.unwrap();
+    }
+    let (near, far) =
+        (delayed(&hub.address).await, Proxy::delayed(cluster.address(0), Duration::from_millis(100)).await);
+    far.set(Flow::Frozen);
+    let mut subscriber = language.connect(json!({ "addresses": [edge.address, near, far.address] })).await;
+    let first = writer.put("other", "1").await;
+    subscriber.ok("subscribe", json!({ "prefix": "other", "from": first })).await;
+    subscriber.next().await;
+
+    feed.set(Flow::Frozen);
+    far.set(Flow::Both);
+    let second = writer.put("other", "2").await;
+    let event = timeout(Duration::from_secs(45), subscriber.next()).await;
+    assert_eq!(event.expect("it stays at the hub")["entries"], json!([[second, "other", "2"]]));
 }

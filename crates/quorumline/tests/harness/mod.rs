@@ -200,7 +200,10 @@ impl Cluster {
 
     /// Makes a place for one more replica: its index, and the argument that names it to the binary.
     pub fn plan_replica(&mut self, name: &str) -> (usize, String) {
-        let address = fresh_address();
+        self.plan_replica_at(name, fresh_address())
+    }
+
+    pub fn plan_replica_at(&mut self, name: &str, address: String) -> (usize, String) {
         self.replicas.push(Replica { name: name.into(), address: address.clone(), process: None, boot: 0 });
         (self.replicas.len() - 1, format!("{name}={address},{address}"))
     }

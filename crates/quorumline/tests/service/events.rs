@@ -95,3 +95,12 @@ async fn an_event_source_is_told_to_come_back_to_a_replica_that_is_starting() {
     }
     assert_eq!(curl(&format!("{url}?form=1"), &as_event_source).0, 400, "a lasting error must end it");
 }
+
+#[tokio::test]
+async fn an_event_tells_how_long_after_the_request_it_was_made() {
+    let cluster = Cluster::start(1).await;
+    let asked_at = std::time::Instant::now();
+    let (_, third) = events(&cluster, "", "").nth(2).unwrap();
+    let clock_ms = third["clock_ms"].as_u64().expect("it has no clock");
+    assert!((500..=asked_at.elapsed().as_millis() as u64 + 1).contains(&clock_ms), "{third}");
+}

@@ -180,7 +180,9 @@ async fn events_give_a_snapshot_then_the_tail_and_resume_by_their_ids() {
     let mut fresh = events(&cluster, "snapshot=true", "");
     let entries = |position, key| json!([{ "position": position, "key": key, "value": "1" }]);
     let snapshot = json!({ "entries": entries(1, "a"), "position": 1, "head": 1, "begin": true });
-    assert_eq!(fresh.next(), Some(("snapshot".into(), snapshot)));
+    let (name, mut data) = fresh.next().unwrap();
+    assert!(data.as_object_mut().unwrap().remove("clock_ms").is_some());
+    assert_eq!((name.as_str(), data), ("snapshot", snapshot));
     call(&cluster, "PUT", "/v1/keys/b", "1");
     for mut events in [fresh, events(&cluster, "snapshot=true", "Last-Event-ID: 1\r\n")] {
         let (name, data) = events.find(|(_, data)| data["entries"] != json!([])).unwrap();

@@ -101,18 +101,33 @@ async fn a_range_of_any_size_is_read_at_one_position_and_counted() {
 }
 
 #[tokio::test]
+async fn the_library_deletes_nothing_by_an_empty_prefix_or_end() {
+    let cluster = Cluster::start(1).await;
+    let client = cluster.client();
+    client.append(Append::new().put("b", "")).await.unwrap();
+    for keys in [Keys::range("a", ""), Keys::prefix(""), Keys::from_key("")] {
+        let delete = Txn::new().then(DeleteOp::new(keys));
+        for txn in [delete.clone(), Txn::new().when(Compare::absent("b")).otherwise(delete)] {
+            assert!(matches!(client.txn(txn).await, Err(Error::Invalid(_))));
+        }
+    }
+    let deleted = client.txn(Txn::new().then(DeleteOp::new(Keys::from_key("a")))).await.unwrap();
+    assert_eq!(deleted.results[0].count, 1);
+}
+
+#[tokio::test]
 async fn a_range_delete_is_atomic_up_to_its_cap_and_spares_rights() {
     let cluster = Cluster::start(1).await;
     let client = cluster.client();
     client.append(Append::new().put(".rights/app", "read")).await.unwrap();
     fill(&client, "a/", 20, b"").await;
     fill(&client, "b/", 41, b"").await;
-    let delete = |prefix| client.txn(Txn::new().then(DeleteOp::new(Keys::prefix(prefix))));
-    assert!(matches!(delete("").await, Err(Error::TooManyKeys(_))));
-    let deleted = delete("a/").await.unwrap();
+    let delete = |keys| client.txn(Txn::new().then(DeleteOp::new(keys)));
+    assert!(matches!(delete(Keys::all()).await, Err(Error::TooManyKeys(_))));
+    let deleted = delete(Keys::prefix("a/")).await.unwrap();
     assert_eq!((deleted.results[0].count, deleted.revision), (20_000, 63));
     let some =
-        client.txn(Txn::new().then(DeleteOp { limit: 3, ..DeleteOp::new(Keys::prefix("")) })).await.unwrap();
+        client.txn(Txn::new().then(DeleteOp { limit: 3, ..DeleteOp::new(Keys::all()) })).await.unwrap();
     assert_eq!((some.results[0].more, &some.results[0].last_key[..]), (true, &b"b/000002"[..]));
     assert_eq!(client.delete_all(Keys::all()).await, Ok(40_997));
     assert_eq!(client.list("", Linearizable).await.unwrap().entries, []);

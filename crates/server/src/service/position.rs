@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 
 use parking_lot::Mutex;
 use quorumline_api::Recent;
@@ -77,10 +77,16 @@ impl Position {
 
     pub fn recent(&self) -> Vec<Recent> {
         let (recent, now) = (self.0.lock().recent.clone(), Instant::now());
-        recent
-            .into_iter()
-            .map(|(at, position)| Recent { position, age_us: (now - at).as_micros() as u64 })
-            .collect()
+        let time = UNIX_EPOCH.elapsed().unwrap_or_default();
+        let sample = |(at, position): (Instant, u64)| {
+            let age = now - at;
+            Recent {
+                position,
+                age_us: age.as_micros() as u64,
+                time_ms: time.saturating_sub(age).as_millis() as u64,
+            }
+        };
+        recent.into_iter().map(sample).collect()
     }
 
     /// Someone is about to wait in [`Self::reached`].

@@ -169,9 +169,11 @@ class QueryResponse(_message.Message):
     def __init__(self, txn: _Optional[_Union[TxnResult, _Mapping]] = ..., position: _Optional[int] = ..., revision: _Optional[int] = ..., compacted_revision: _Optional[int] = ..., staleness_ms: _Optional[int] = ..., recent: _Optional[_Iterable[_Union[Recent, _Mapping]]] = ...) -> None: ...
 
 class Recent(_message.Message):
-    __slots__ = ("position", "age_us")
+    __slots__ = ("position", "age_us", "time_ms")
     POSITION_FIELD_NUMBER: _ClassVar[int]
     AGE_US_FIELD_NUMBER: _ClassVar[int]
+    TIME_MS_FIELD_NUMBER: _ClassVar[int]
     position: int
     age_us: int
-    def __init__(self, position: _Optional[int] = ..., age_us: _Optional[int] = ...) -> None: ...
+    time_ms: int
+    def __init__(self, position: _Optional[int] = ..., age_us: _Optional[int] = ..., time_ms: _Optional[int] = ...) -> None: ...

@@ -111,6 +111,7 @@ fn event_id(response: &SubscribeResponse) -> String {
 /// JSON has no line breaks, so an event's data is one line.
 fn event(response: &SubscribeResponse, is_first: bool) -> String {
     let mut body = json!({ "position": response.position, "head": response.known_head() });
+    body["clock_ms"] = response.clock_ms.into();
     body["entries"] = json::entries(&response.entries);
     if response.revision > 0 {
         body["revision"] = response.revision.into();

@@ -174,6 +174,7 @@ impl Subscriptions {
         seen: u64,
         format: Format,
     ) -> Result<Box<Subscription>, Error> {
+        let asked_at = crate::clock::since_boot();
         validate(&request)?;
         let (watch, watched) = Watch::of(&request)?;
         let SubscribeRequest { from, from_time_ms, prefix, snapshot, cluster, prefixes, marks, .. } = request;
@@ -230,6 +231,7 @@ impl Subscriptions {
         let _interest = if is_follower { None } else { self.all.freshness.join(head).await };
         let feed = self.feeds[usize::from(watch.with_meta)].join(&prefix);
         let terms = Terms {
+            asked_at,
             caller,
             is_idle: request.is_idle,
             prefixes,

@@ -38,6 +38,8 @@ pub struct Terms {
     pub watch: Watch,
     pub marks: Vec<Mark>,
     pub format: Format,
+    /// By [`crate::clock::since_boot`].
+    pub asked_at: std::time::Duration,
     pub _place: Portion,
     pub _interest: Option<Interest>,
 }
@@ -336,7 +338,8 @@ impl Subscription {
         } else {
             check_marks(store, &self.terms.marks)?;
             header.mark = mark_at(store, position)?;
-            header.clock_ms = crate::clock::since_boot().as_millis() as u64;
+            header.clock_ms =
+                crate::clock::since_boot().saturating_sub(self.terms.asked_at).as_millis().max(1) as u64;
         }
         header.staleness_ms = staleness_ms(&*all.role)();
         // In this order, since a barrier says nothing of a head that was read before it passed.
