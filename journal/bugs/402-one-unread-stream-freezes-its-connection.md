@@ -25,5 +25,5 @@ reads them. Small frames are joined while they wait.
 bodies wait, though responses and pings go on. Without gRPC that takes 32 stuck streams.
 
 **Tests.** `a_stream_whose_requests_wait_does_not_hold_up_the_other_calls_of_its_connection` failed before.
-`many_streams_whose_requests_wait_neither_hold_up_their_connection_nor_lose_it` was run only with the fix. Both of the tester's
+`many_streams_whose_requests_wait_neither_hold_up_their_connection_nor_lose_it` failed before too. Both of the tester's
 scripts pass.

@@ -11,6 +11,6 @@ the store. The wait for further pages ends after 7 s with etcd's time-out, which
 
 **A second fix.** A follower that was so far behind then answered a serializable read at a revision whose compaction it had
 acknowledged. Until it restarts, a node now remembers the highest such compaction, and its queries refuse what lies below. The last
-lines of the test check that.
+lines of the test check that, and failed before.
 
 **Test.** `a_full_follower_answers_etcds_grant_and_compaction` failed before the fix. The wait for pages has no test.
