@@ -16,4 +16,15 @@ Once the large disks have reported a slot, the small one need not hold it.
 **What is left.** A replica that is not needed keeps those two units, but other programs can take them. To go by what they leave would let one crowded disk stop every append.
 And an append cannot be withdrawn, since the dead replica may have decided it. `appends_that_were_admitted_beside_a_crowded_disk_stop_no_delete` is expected to fail.
 
-**Inodes and quotas.** The budget reserves neither, so deletes wait when they run out.
+## Inodes and quotas
+
+**Cause.** Nothing was reserved, so the first file that could not be made stopped every write.
+
+**Fix.** A replica holds 32 open files without names (`disk/spares.rs`), and closes one when a new file is refused. While it lacks any, its disk is low, so that they go to deletes.
+We rejected going by the count of free inodes, which shows no quota. Named spares would outlast a restart, but every copy of a folder would carry them.
+
+**Cost.** 32 descriptors.
+
+**Test.** `replicas_whose_last_inodes_are_taken_refuse_values_and_take_deletes`. Two tests of refused writes now take the inodes while their replicas are down, since a running one is no longer refused.
+
+**What is left.** A replica that starts without a free inode has no spares, and deletes can need more than 32 new files. A user's quota of bytes is not reserved: we built nothing for it, and it has no test.

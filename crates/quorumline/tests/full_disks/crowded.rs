@@ -27,7 +27,8 @@ impl Cramped {
     }
 }
 
-async fn check_waits_and_says_so(take: fn(&SmallDisk)) {
+/// A replica that `has_spares` of what is taken loses those only while it is down.
+async fn check_waits_and_says_so(take: fn(&SmallDisk), has_spares: bool) {
     let mut cramped = Cramped::start([1; 3]).await;
     assert_eq!(send(&cramped.root, 0..diskfuls(1) / 10, large_value).await, []);
     for index in 0..3 {
@@ -36,6 +37,14 @@ async fn check_waits_and_says_so(take: fn(&SmallDisk)) {
         cramped.cluster.stop(index).await;
         cramped.disks[index].spawn(&mut cramped.cluster);
         cramped.cluster.until_ready(index).await;
+    }
+    let restart = |cramped: &mut Cramped| {
+        cramped.cluster.kill(&[0, 1, 2]);
+        cramped.disks.iter().for_each(take);
+        cramped.disks.iter().for_each(|disk| disk.spawn(&mut cramped.cluster));
+    };
+    if has_spares {
+        restart(&mut cramped);
     }
     for _ in 0..2 {
         // Until all have met the limit, the replicas may still free some of their own files.
@@ -46,9 +55,7 @@ async fn check_waits_and_says_so(take: fn(&SmallDisk)) {
             }
         };
         tokio::select!(() = keep_taking => (), () = cramped.until_all_refuse() => ());
-        cramped.cluster.kill(&[0, 1, 2]);
-        cramped.disks.iter().for_each(take);
-        cramped.disks.iter().for_each(|disk| disk.spawn(&mut cramped.cluster));
+        restart(&mut cramped);
     }
     cramped.disks.iter().for_each(SmallDisk::remove_foreign_files);
     cramped.check_recovers().await;
@@ -56,12 +63,28 @@ async fn check_waits_and_says_so(take: fn(&SmallDisk)) {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn replicas_without_a_free_inode_wait_and_say_so() {
-    check_waits_and_says_so(SmallDisk::take_every_inode).await;
+    check_waits_and_says_so(SmallDisk::take_every_inode, true).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn replicas_whose_last_inodes_are_taken_refuse_values_and_take_deletes() {
+    let (cramped, count) = (Cramped::start([1; 3]).await, diskfuls(1) / 4);
+    assert_eq!(send(&cramped.root, 0..count, large_value).await, []);
+    let refuses_values = async || {
+        cramped.disks.iter().for_each(SmallDisk::take_every_inode);
+        let put = timeout(Duration::from_secs(1), cramped.root.append(large_value(0))).await;
+        matches!(put, Ok(Err(Error::DiskFull(_)))).then_some(())
+    };
+    eventually("values are refused", refuses_values).await;
+    assert_eq!(send(&cramped.root, 0..count, delete_large_value).await, []);
+    assert!(cramped.root.list("big/", Linearizable).await.unwrap().entries.is_empty());
+    cramped.disks.iter().for_each(SmallDisk::remove_foreign_files);
+    cramped.check_recovers().await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn replicas_without_a_free_byte_wait_and_say_so() {
-    check_waits_and_says_so(SmallDisk::take_every_byte).await;
+    check_waits_and_says_so(SmallDisk::take_every_byte, false).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -322,9 +345,13 @@ async fn a_crowded_replica_keeps_the_entries_that_its_peers_disks_are_too_small_
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_replica_whose_writes_are_refused_keeps_its_store_and_answers_stale_reads() {
-    let cramped = Cramped::start([1; 3]).await;
+    let mut cramped = Cramped::start([1; 3]).await;
+    cramped.cluster.client_of(0).get("flags/a", Linearizable).await.unwrap();
+    // It then has no spare inodes.
+    cramped.cluster.stop(0).await;
+    cramped.disks[0].take_every_inode();
+    cramped.disks[0].spawn(&mut cramped.cluster);
     let (cluster, home) = (&cramped.cluster, cramped.cluster.client_of(0));
-    home.get("flags/a", Linearizable).await.unwrap();
     // Two copies that do not fit would show that the old state is in the way.
     let three_copies_fail = async || {
         cramped.disks[0].take_every_inode();

@@ -61,6 +61,7 @@ const VOUCHED: &str = "vouched";
 pub struct DataFolder {
     path: PathBuf,
     root: RealDisk,
+    spares: Arc<disk::SpareInodes>,
     membership: Membership,
     /// Found and locked at the first need. `init` and `rejoin` may run on another host, and have none.
     anchor_place: OnceLock<AnchorPlace>,
@@ -288,7 +289,14 @@ impl DataFolder {
         let (name, id) = (&config.name, config.me().id);
         ensure!(membership.member.0 == id, "the certificate is for {membership}, but {name} is member {id}");
         let root = RealDisk::lock(&config.data_dir).context("cannot take hold of the data folder")?;
-        Ok(DataFolder { path: config.data_dir.clone(), root, membership, anchor_place: OnceLock::new() })
+        let spares = Arc::new(disk::SpareInodes::new(&config.data_dir));
+        Ok(DataFolder {
+            path: config.data_dir.clone(),
+            root,
+            spares,
+            membership,
+            anchor_place: OnceLock::new(),
+        })
     }
 
     pub fn membership(&self) -> &Membership {
@@ -422,7 +430,7 @@ impl DataFolder {
     }
 
     fn part(&self, name: &str) -> io::Result<Arc<dyn Disk>> {
-        Ok(Arc::new(RealDisk::lock(self.path.join(name))?))
+        Ok(Arc::new(RealDisk::lock(self.path.join(name))?.drawing_on(self.spares.clone())))
     }
 
     fn has_decayed(&self, part: &str) -> bool {

@@ -115,6 +115,9 @@ pub struct Balance {
     pub refusals_ended: u64,
     /// About how much space a copy of this store's keys would take from another replica.
     pub state_bytes: u64,
+    /// The store's files without a copy that is under way, and its live keys and values.
+    pub installed_bytes: u64,
+    pub live_bytes: u64,
     /// How much may be spent on fetching the old log.
     pub backfill_bytes: u64,
     /// Whether the disk is low or nearly so. The store then frees any garbage that it finds outside its retained log.
@@ -148,6 +151,9 @@ pub(crate) struct StoreNeeds {
     pub file_bytes: u64,
     /// The part of `file_bytes` that is the log.
     pub log_bytes: u64,
+    /// The part that a catch-up has yet to install.
+    pub staged_bytes: u64,
+    pub live_bytes: u64,
     pub promised: u64,
     pub workspace: u64,
     pub state_bytes: u64,
@@ -178,6 +184,8 @@ pub struct Budget(Arc<Shared>);
 struct Shared {
     gauge: OnceLock<Gauge>,
     held: RwLock<Held>,
+    /// The store's disk, to ask about inodes.
+    disk: Option<Weak<dyn Disk>>,
     accounts: Mutex<Accounts>,
 }
 
@@ -204,6 +212,7 @@ struct Accounts {
     /// meanwhile.
     free_space_max: Option<u64>,
     is_low: bool,
+    lacks_inodes: bool,
     is_store_needed: bool,
     refusal: Option<Refusal>,
     refusals_ended: u64,
@@ -258,7 +267,10 @@ impl Accounts {
             free_space: FreeSpace {
                 bytes,
                 unit,
-                reserve: reserve.saturating_add(if self.is_low { margin } else { 0 }),
+                // The spare inodes are for deletes, so the disk is low.
+                reserve: reserve
+                    .saturating_add(if self.is_low { margin } else { 0 })
+                    .max(if self.lacks_inodes { capacity } else { 0 }),
             },
             free_bytes: self.free(),
             unpromised_bytes: self.usable().saturating_sub(self.promised()),
@@ -269,6 +281,8 @@ impl Accounts {
             is_refusing: self.refusal.is_some(),
             refusals_ended: self.refusals_ended,
             state_bytes: self.store.state_bytes,
+            installed_bytes: self.store.file_bytes - self.store.staged_bytes,
+            live_bytes: self.store.live_bytes,
             // A backfill may use the space that is reserved for the log's growth.
             backfill_bytes: bytes.saturating_sub(fixed_reserve - BACKFILL_UNITS * unit),
             is_short: bytes < reserve.saturating_add(2 * margin),
@@ -277,6 +291,10 @@ impl Accounts {
 }
 
 impl Budget {
+    pub(crate) fn of(disk: &Arc<dyn Disk>) -> Self {
+        Self(Arc::new(Shared { disk: Some(Arc::downgrade(disk)), ..Shared::default() }))
+    }
+
     /// Ties the budget to a file system. The reserve is at least `reserve_min`. Only the first call has any effect.
     pub fn watch(&self, gauge: Gauge, reserve_min: u64) {
         if self.0.gauge.set(gauge).is_ok() {
@@ -288,6 +306,8 @@ impl Budget {
     /// Asks the file system again. Call it regularly, since other programs may use the space or give it back.
     pub fn measure(&self) {
         let Some(gauge) = self.0.gauge.get() else { return };
+        let lacks_inodes =
+            self.0.disk.as_ref().and_then(Weak::upgrade).is_some_and(|disk| disk.lacks_inodes());
         let settled = self.0.accounts.lock().settled;
         let measured = {
             let held = self.0.held.read();
@@ -297,6 +317,7 @@ impl Budget {
         // The measurement may have missed any write that had not ended when it began.
         accounts.free =
             measured.map(|free| free.min(UNLIMITED_BYTES).saturating_sub(accounts.paid - settled));
+        accounts.lacks_inodes = lacks_inodes;
         accounts.is_low = accounts.balance().free_space.is_low();
     }
 

@@ -14,6 +14,7 @@
 mod contents;
 mod real;
 mod simulated;
+mod spares;
 
 use std::fmt::Debug;
 use std::io;
@@ -22,6 +23,7 @@ use std::sync::Arc;
 use nix::errno::Errno;
 pub use real::{RealDisk, make_durable};
 pub use simulated::{Fault, SimDisk};
+pub use spares::SpareInodes;
 
 /// Whether the file system refused a change for lack of blocks or inodes, or for a quota.
 pub fn is_full(error: &io::Error) -> bool {
@@ -66,6 +68,10 @@ pub trait Disk: Debug + Send + Sync {
     fn list(&self) -> io::Result<Vec<String>>;
     /// Makes every creation, rename and removal so far durable.
     fn sync(&self) -> io::Result<()>;
+    /// Whether it is down to its [`SpareInodes`].
+    fn lacks_inodes(&self) -> bool {
+        false
+    }
 }
 
 /// An open file. It has no cursor, so threads can share it.

@@ -7,6 +7,7 @@ use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt, OpenOptionsExt, Per
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
+use super::spares::SpareInodes;
 use super::{Disk, File};
 
 /// The files hold every value in the clear, so only their owner may reach them.
@@ -18,6 +19,7 @@ const FILE_MODE: u32 = 0o600;
 pub struct RealDisk {
     path: PathBuf,
     folder: fs::File,
+    spares: Option<Arc<SpareInodes>>,
 }
 
 impl RealDisk {
@@ -35,7 +37,7 @@ impl RealDisk {
                     tracing::warn!(%error, path = %path.display(), "cannot close the folder to other users");
                 }
                 make_durable(&path)?;
-                Ok(Self { path, folder })
+                Ok(Self { path, folder, spares: None })
             }
             Err(TryLockError::Error(error)) => Err(error),
             Err(TryLockError::WouldBlock) => Err(io::Error::new(
@@ -46,6 +48,11 @@ impl RealDisk {
                 ),
             )),
         }
+    }
+
+    /// New files may take the place of these spares.
+    pub fn drawing_on(self, spares: Arc<SpareInodes>) -> Self {
+        Self { spares: Some(spares), ..self }
     }
 }
 
@@ -162,7 +169,9 @@ impl Disk for RealDisk {
         let mut options = OpenOptions::new();
         options.read(true).write(true).create(true).truncate(true).mode(FILE_MODE);
         let path = self.path.join(name);
-        Ok(without_access_times(options.open(&path).map_err(explain(&path))?))
+        let create = || options.open(&path);
+        let file = self.spares.as_ref().map_or_else(create, |spares| spares.create(create));
+        Ok(without_access_times(file.map_err(explain(&path))?))
     }
 
     fn open(&self, name: &str) -> io::Result<Arc<dyn File>> {
@@ -192,6 +201,10 @@ impl Disk for RealDisk {
 
     fn sync(&self) -> io::Result<()> {
         self.folder.sync_all().map_err(failed_sync)
+    }
+
+    fn lacks_inodes(&self) -> bool {
+        self.spares.as_ref().is_some_and(|spares| !spares.refill())
     }
 }
 

@@ -11,6 +11,8 @@ const MANIFEST_BYTES_PER_FILE: u64 = 64;
 #[derive(Clone, Copy, Default)]
 pub(super) struct FileSizes {
     pub all: u64,
+    /// The part that a catch-up has yet to install.
+    pub staged: u64,
     pub log: u64,
     pub index: u64,
     /// The part of the index that unfinished merges have added.
@@ -39,6 +41,7 @@ impl FileSizes {
         let manifest = manifest + borders.map(|key| key.len() as u64).sum::<u64>();
         Self {
             all: files.all().map(|(_, bytes)| bytes).sum(),
+            staged: files.staged.iter().flat_map(|staged| staged.all()).map(|(_, bytes)| bytes).sum(),
             log: files.log_bytes(),
             index: runs.map(Run::bytes).sum(),
             merging: index::bytes_in_progress(&files.runs),

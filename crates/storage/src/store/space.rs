@@ -98,6 +98,8 @@ impl Memory {
         StoreNeeds {
             file_bytes: sizes.all,
             log_bytes: sizes.log,
+            staged_bytes: sizes.staged,
+            live_bytes,
             promised: self.recent.unwritten_cost + unwritten_index + sizes.rewritten,
             workspace: index.saturating_sub(sizes.merging).max(sizes.largest_segment) + leases,
             // The index may be mostly of deleted keys, which a copy leaves out.

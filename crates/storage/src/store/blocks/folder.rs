@@ -50,7 +50,7 @@ impl Folder {
     pub fn new(disk: Arc<dyn Disk>) -> Result<Self> {
         let highest = disk.list()?.iter().filter_map(|name| number_in(name)).max().unwrap_or(0);
         let next_number = Arc::new(AtomicU64::new(highest + 1));
-        Ok(Self { disk, budget: Budget::default(), spender: Spender::Checkpoint, next_number })
+        Ok(Self { budget: Budget::of(&disk), disk, spender: Spender::Checkpoint, next_number })
     }
 
     /// A handle to the same folder, whose writes are paid for by someone other than the checkpoint.
