@@ -1,11 +1,26 @@
-# A catch-up under load passes the bound on disk use (open)
+# 603: A catch-up under load passed the bound on disk use, and might never end
 
-**Found by** us, as the price of [the fix for a voter that copies](m3-copying-voter.md).
+**Partly fixed.** **Found by** us, as the price of [the fix for a voter that copies](m3-copying-voter.md).
 
-**How it shows.** The replica uses 3 GiB or more beyond the bound. Without that room, a catch-up that is slower than the writes may never end.
+**How it showed.** The replica used 3 GiB or more beyond the bound. With a limit that fitted the bound, [the copy did not end under load](copying-voter-outgrows-the-bound.md).
 
-**Cause.** A voter that copies the state keeps every slot since the copy began in its WAL.
+**Cause.** A voter that copies keeps the slots since the copy began. Past its limit it dropped them, but still received them, so the next copy had only the rest of the link.
+On a link of under twice the write rate, each copy was longer than the last: 9, 10, 11 and 14 s in one run of the player.
 
-**Why it is open.** With a limit that fits the bound, [the copy did not end under load](copying-voter-outgrows-the-bound.md). No further fix was tried.
+**Fix.** If the majority does without the replica, its spilled slots may take only what its store leaves of the bound, and 128 MiB. Once it has dropped slots that came during a copy, it declines
+its peers' lanes (`replica/src/declining.rs`), for as long as the copies get shorter. It takes batches again at once if fewer than a majority of the others is responsive, and after 3 s if their stores stand still.
+No rule of voting has changed. With a short `history_bytes`, the limit on memory also dropped slots long before that on the WAL, so it no longer shrinks as far.
 
-**Test.** `the_wal_of_a_copying_voter_that_is_not_needed_stays_within_the_bound_on_disk_use` is expected to fail.
+**Measured.** At 2.5 MB/s of writes on a downlink of 5, with a history of 6 MiB and the limit lowered to four histories, the copies took 10.0, 7.5, 5.2, 3.7 and then about 3 s. These are single runs, and none is of real processes.
+
+**Cost.** When three replicas died meanwhile, the p99 was about 1 s for a second. In a run in which the replica had not declined, it was at most 0.6 s.
+
+**Tests.** `the_wal_of_a_copying_voter_that_is_not_needed_stays_within_the_bound_on_disk_use` was an expected failure, and now gives agreement the least room that a replica does.
+In `a_copy_that_outlasts_what_the_wal_may_keep_becomes_faster_than_the_writes` the copy gets 4.0 MB/s, and 2.1 without declining. `a_replica_that_leaves_its_links_to_its_copy_votes_as_soon_as_it_is_needed` has the cost.
+
+**What is left.**
+
+- If the majority needs the replica, each acknowledged append must be on its disk, and its store can take none until the copy ends. Only refusing appends would keep the bound.
+  `the_wal_of_a_copying_voter_that_is_needed_stays_within_the_bound_on_disk_use` is expected to fail.
+- With a history of under half a second of writes, the copies shrank to 2.5 s, but the replica did not go on from the last one, and copied again. We did not trace that.
+- With values of 32 KiB on a downlink of 20 Mbit/s, the copy took only half of the free link for 40 s, and got no shorter meanwhile. We did not trace that either.

@@ -1,9 +1,35 @@
-# Memory is not shown to stay flat, and its bounds pass the limit (open)
+# 604: Memory was not shown to stay flat, and its bounds passed the limit
 
-**Found by** the independent check's `soak`, and by an independent tester (a model) reading [our sum](../memory-limit.md).
+**Partly fixed.** **Found by** the independent check's `soak`, and by an independent tester (a model) reading [our sum](../memory-limit.md).
 
-**The sum.** It came to 816 MiB, without the queue of datagrams (32), a copy's buffers (at least 64), and the batches that pile up while no majority can sync a checkpoint (188 more). With them it is 1,100 MiB, against a limit of 1,024.
-`the_buffers_that_only_faults_fill_fit_the_default_limit_too` adds them up, and is expected to fail. It is arithmetic: no run has filled them all at once, and the promise excepts a majority whose disks do not sync.
-We lowered no bound, since each would need measurements under load.
+## The sum
 
-**The growth.** In half an hour, replicas grew from 280 MiB to as much as 500. At that load the table of request IDs takes 67 minutes to fill, which may be all of it. No test shows it, since only a run of hours could tell that from a leak. We made none.
+It came to 816 MiB, without the queue of datagrams (32), a copy's buffers (64), and the batches that pile up while no majority can sync a checkpoint (188 more). With them it was 1,100 MiB, against a limit of 1,024.
+
+**Fix.** A replica that cannot apply takes batches up to 304 MiB, and no longer 384. That is one spilled range above the most that it keeps by choice. The sizes that were derived from the old bound are unchanged.
+
+**Cost.** While no majority's stores advance, it stops voting 80 MiB sooner.
+
+**Test.** `the_buffers_that_only_faults_fill_fit_the_default_limit_too` was an expected failure, and now comes to 1,020 MiB. It is arithmetic: no run has filled all the buffers at once.
+
+**What is left.** A catch-up during an attack on the peer port comes to 1,076 MiB: `a_catch_up_during_an_attack_on_the_peer_port_fits_the_default_limit_too` is expected to fail.
+Halving the unfinished handshakes would do, but their number is promised. By reading, a catch-up also holds a second copy of the tables, which no sum counts. We tried no fix for either.
+
+## The growth
+
+In half an hour, replicas had grown from 280 MiB to as much as 500. We ran three replicas on loopback for 40 minutes, at 4,000 puts of 1,000 bytes a second to 10,000 uneven keys, with 16 MB of log and no faults.
+That fills the table of 1.4 million request IDs nearly seven times. The third replica had `history_bytes` of 8 MB. The build was from before this fix, and the host's load was between 35 and 100 on 32 cores.
+
+| minutes | appends, millions | resident MiB |
+|--:|--:|---|
+| 0 | 0 | 36, 37, 36 |
+| 0.5 | 0.1 | 220, 217, 89 |
+| 5.5 | 1.3 | 265, 265, 165 |
+| 10.5 | 2.5 | 292, 292, 176 |
+| 15.5 | 3.7 | 313, 325, 206 |
+| 25.5 | 6.1 | 322, 322, 205 |
+| 39.5 | 9.5 | 319, 320, 209 |
+
+So the program takes 36 MiB, and the history of slots about 115 more than a short one. Another 100 to 120 come with the request IDs, and memory is level for the last six million appends.
+It grew until the table had been filled over twice, and we did not trace why that takes longer than one filling. At the load of `soak` that is about three hours, so its half hour could only show growth.
+This run does not show that faults leak nothing.

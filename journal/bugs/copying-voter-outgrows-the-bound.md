@@ -1,4 +1,6 @@
-# The WAL of a copying voter passes the bound on disk use (open)
+# The WAL of a copying voter passes the bound on disk use
+
+[603](603-catch-up-passes-the-disk-bound.md) has since built the cure below. This is the entry from before.
 
 **How it showed.** [The fix of M3](m3-copying-voter.md) added an exception to [the bound](../../docs/guarantees.md#bounds), which leaves 256 MiB for the WAL and all else: a voter that copies keeps the slots since its copy began.
 

@@ -20,6 +20,10 @@ pub struct DiskSpace {
     /// A peer needs our vote to regain its own, and we have long been out of space. That peer's store then counts
     /// towards the majority of other stores.
     pub is_last_resort: bool,
+    /// What the bound on disk use leaves for spilled slots that a majority of the other stores has synced.
+    pub slack_bytes: u64,
+    /// A majority does without us, and our catch-up needs the whole of our links. We then ask for no batch.
+    pub declines_batches: bool,
 }
 
 impl Default for DiskSpace {
@@ -32,6 +36,8 @@ impl Default for DiskSpace {
             is_store_stuck: false,
             is_pressed: false,
             is_last_resort: false,
+            slack_bytes: u64::MAX,
+            declines_batches: false,
         }
     }
 }

@@ -14,7 +14,9 @@ pub const BATCH_BYTES_MAX: usize = 16 << 10;
 /// The most that one flush adds to our lane. Within a flush, a cut can end only before a large command.
 pub const FLUSH_BYTES_MAX: usize = 1 << 20;
 /// The memory for batches. A replica that cannot apply them stops accepting more, and so stops voting.
-pub const HELD_BYTES_MAX: usize = 384 << 20;
+pub const HELD_BYTES_MAX: usize = 3 * USUAL_HISTORY_BYTES + SMALL_SPILLED_RANGES_BYTES_MAX;
+/// A longer history than this does not enlarge what a replica that is behind keeps in memory.
+pub const USUAL_HISTORY_BYTES: usize = 96 << 20;
 /// The bytes that may be queued for a slow WAL. Beyond this the replica stops accepting batches.
 pub const UNSYNCED_BYTES_MAX: u64 = 128 << 20;
 /// Batches wait for the next vote to be written with it, unless this much has gathered.
@@ -37,7 +39,7 @@ pub const SPILLED_RANGE_ENDS_MAX: usize = 64;
 /// For how many peers a spilled range is read back at once: one more than may be faulty among seven.
 pub const SPILLED_RANGES_FOR_PEERS_MAX: usize = 4;
 /// A peer's next spilled range is read ahead if the two together are no larger than this, the usual size of one.
-pub const SMALL_SPILLED_RANGES_BYTES_MAX: usize = HELD_BYTES_MAX / 24;
+pub const SMALL_SPILLED_RANGES_BYTES_MAX: usize = USUAL_HISTORY_BYTES / 6;
 /// How much a replica keeps during a catch-up, as a multiple of its history's size, so that it can continue from a
 /// state that is old when it arrives.
 pub const DEFERRED_HISTORIES_MAX: usize = 32;

@@ -19,7 +19,7 @@ use std::ops::Range;
 use crate::cut::{Incarnation, LogPoint, Prefix};
 use crate::lane::Lanes;
 use crate::limits::{
-    HELD_BYTES_MAX, SMALL_SPILLED_RANGES_BYTES_MAX, SPILLED_RANGE_ENDS_MAX, SPILLED_RANGE_SLOTS,
+    SMALL_SPILLED_RANGES_BYTES_MAX, SPILLED_RANGE_ENDS_MAX, SPILLED_RANGE_SLOTS, USUAL_HISTORY_BYTES,
 };
 use crate::wal::{Place, Wal};
 
@@ -358,5 +358,5 @@ impl SpilledSlots {
 
 /// The target size of a spilled range: about 16 MiB with the default history.
 fn spilled_range_bytes(history_bytes: usize) -> u64 {
-    history_bytes.min(HELD_BYTES_MAX / 4) as u64 / (2 * RECENT_SPILLED_RANGES)
+    history_bytes.min(USUAL_HISTORY_BYTES) as u64 / (2 * RECENT_SPILLED_RANGES)
 }

@@ -34,6 +34,7 @@ mod barriers;
 mod bulk;
 mod clocks;
 pub mod consensus;
+mod declining;
 mod disks;
 mod envelope;
 mod forwarding;

@@ -45,6 +45,13 @@ pub const BULK_KEPT_BYTES_MAX: usize = 64 * MIB;
 pub const CATCH_UP_PAUSE_MIN: Duration = Duration::from_secs(1);
 /// The pause is this many times longer while the peers' keys seem too large for the disk.
 pub const CATCH_UP_PAUSE_FACTOR: u32 = 10;
+/// A catch-up is left the whole links only once batches have taken this much of them.
+pub const DECLINING_BYTES_MIN: u64 = 8 << 20;
+/// That ends once so many catch-ups in a row were no shorter, or the other stores have stood still for three checkpoints.
+pub const DECLINING_ROUNDS_MAX: u32 = 3;
+pub const DECLINING_STALL_MAX: Duration = Duration::from_secs(3);
+/// The bound on disk use has 256 MiB for the WAL and the tables. Spilled slots may take this much of it.
+pub const SPILLED_BYTES_BASE: u64 = 128 << 20;
 
 /// How long a slot or a batch may wait for disk space. The replica then drops what a majority has stored, and catches
 /// up from a peer instead.

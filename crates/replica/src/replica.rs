@@ -277,7 +277,7 @@ impl<T> Replica<T> {
 
     /// A [`Job::CatchUp`] has ended. Finished or abandoned, we go on from wherever the store now stands.
     pub fn handle_restored(&mut self, now: Duration, checkpoint: Checkpoint, is_out_of_space: bool) {
-        self.space.handle_restored(checkpoint.slot(), is_out_of_space);
+        self.space.handle_restored(now, checkpoint.slot(), is_out_of_space);
         self.repairs.handle_restored(&checkpoint);
         self.consensus.handle_skipped(&checkpoint, |ticket| self.waiters.handle_skipped(now, ticket));
         self.consensus_mut().restore(now, checkpoint);

@@ -168,12 +168,22 @@ mod tests {
 
     /// These fill only while a thread stands still, during a catch-up, and while no majority can sync a checkpoint.
     #[test]
-    #[should_panic(expected = "known issue: the bounds add up to")]
     fn the_buffers_that_only_faults_fill_fit_the_default_limit_too() {
         use quorumline_replica::consensus::limits::HELD_BYTES_MAX;
         use quorumline_replica::limits::BULK_KEPT_BYTES_MAX;
         let batches = HELD_BYTES_MAX - 7 * quorumline_flow::limits::ADMITTED_BYTES_MAX;
         let total = bytes_that_cannot_be_given_up() + INBOX_BYTES_MAX + BULK_KEPT_BYTES_MAX + batches;
+        assert!(total <= MEMORY_BYTES_DEFAULT, "the bounds add up to {} MiB", total / MIB);
+    }
+
+    /// Strangers' handshakes, and a removed member's traffic. The figures for QUIC are in `docs/transport.md`.
+    const ATTACK_BYTES: usize = 140 * MIB + 24 * MIB + INBOX_BYTES_MAX;
+
+    #[test]
+    #[should_panic(expected = "known issue: the bounds add up to")]
+    fn a_catch_up_during_an_attack_on_the_peer_port_fits_the_default_limit_too() {
+        let total =
+            bytes_that_cannot_be_given_up() + ATTACK_BYTES + quorumline_replica::limits::BULK_KEPT_BYTES_MAX;
         assert!(total <= MEMORY_BYTES_DEFAULT, "known issue: the bounds add up to {} MiB", total / MIB);
     }
 
@@ -185,8 +195,7 @@ mod tests {
             "lower one of these bounds, or let it follow `Memory`"
         );
 
-        // An attack on the peer port comes out of that fifth. The figures for QUIC are in `docs/transport.md`.
-        let (strangers, removed_member) = (140 * MIB, 24 * MIB + INBOX_BYTES_MAX);
-        assert!(total + strangers + removed_member <= MEMORY_BYTES_DEFAULT);
+        // An attack on the peer port comes out of that fifth.
+        assert!(total + ATTACK_BYTES <= MEMORY_BYTES_DEFAULT);
     }
 }

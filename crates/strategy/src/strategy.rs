@@ -420,9 +420,10 @@ impl Strategy {
                 owed: owed.remove(&to).unwrap_or_default(),
                 relay: self.fetcher.relays(to, agreement.lanes()),
                 welcomes_hedges: self.situation.has_idle_links && self.fetcher.has_budget(),
-                declines_lane: peer
-                    .incarnation()
-                    .is_some_and(|incarnation| self.fetcher.has_replaced_owner(incarnation)),
+                declines_lane: agreement.declines_batches()
+                    || peer
+                        .incarnation()
+                        .is_some_and(|incarnation| self.fetcher.has_replaced_owner(incarnation)),
             };
             heartbeats.insert(to, Message::Heartbeat(heartbeat).encode(agreement.cluster_version()));
         }

@@ -14,6 +14,18 @@ impl Agreement {
     /// Sets the disk's limits. Until the first call there are none.
     pub fn handle_disk_space(&mut self, room: DiskSpace) {
         self.disk_space = room;
+        self.retirement.set_slack(room.slack_bytes);
+    }
+
+    /// See [`DiskSpace::declines_batches`].
+    pub fn declines_batches(&self) -> bool {
+        self.disk_space.declines_batches
+    }
+
+    /// The last slot that we have dropped before our store was given it, or 0.
+    pub fn dropped_slot(&self) -> u64 {
+        let retired = self.retirement.retired().slot;
+        if self.store.delivered().is_some_and(|slot| slot < retired) { retired } else { 0 }
     }
 
     pub(super) fn wal_has_space(&self) -> bool {

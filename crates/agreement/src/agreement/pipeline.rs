@@ -12,7 +12,7 @@ use super::Agreement;
 use super::tip::Tip;
 use crate::codec::encode;
 use crate::era::{SlotId, Value};
-use crate::limits::{HELD_BYTES_MAX, OPEN_ERAS_MAX, OPEN_SLOTS_MAX};
+use crate::limits::{OPEN_ERAS_MAX, OPEN_SLOTS_MAX, USUAL_HISTORY_BYTES};
 use crate::message::Message;
 use crate::slot::{Move, ROUND_ONE};
 use crate::tally::Ballot;
@@ -120,7 +120,7 @@ impl Agreement {
     /// Whether the store is catching up and the history of applied slots has reached its memory limit. Later slots must
     /// then stay unapplied, since only unapplied slots can be spilled.
     fn is_history_full(&self) -> bool {
-        self.history.bytes() > HELD_BYTES_MAX / 3
+        self.history.bytes() > USUAL_HISTORY_BYTES / 3 * 4
             && self.retirement.retired().slot < self.history.first_number()
             && self.store.delivered().is_none_or(|slot| slot + 1 < self.history.first_number())
     }

@@ -11,7 +11,7 @@ use super::Agreement;
 use crate::codec::{Malformed, decode, encode};
 use crate::cut::{Incarnation, LogPoint};
 use crate::era::{SlotId, Value};
-use crate::limits::{HELD_BYTES_MAX, SPILLED_RANGES_FOR_PEERS_MAX};
+use crate::limits::{SPILLED_RANGES_FOR_PEERS_MAX, USUAL_HISTORY_BYTES};
 use crate::message::Message;
 use crate::peers::Peers;
 use crate::recorder::Slot;
@@ -25,7 +25,7 @@ impl Agreement {
             return None;
         }
         // Slots must not be applied faster than the store frees them.
-        let held_max = self.retirement.history_bytes().min(HELD_BYTES_MAX / 4) * 5 / 2;
+        let held_max = self.retirement.history_bytes().min(USUAL_HISTORY_BYTES) * 5 / 2;
         let has_room =
             self.lanes.bytes() <= held_max || self.retirement.retired().slot >= self.applied().slot;
         let wanted = self.wanted_slots().into_iter().skip(usize::from(!has_room));

@@ -245,7 +245,8 @@ impl Lanes {
         self.bytes
     }
 
-    pub(crate) fn bytes_taken(&self) -> u64 {
+    /// The size of all the batches that were ever kept.
+    pub fn bytes_taken(&self) -> u64 {
         self.bytes_taken
     }
 

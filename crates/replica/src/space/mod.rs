@@ -44,7 +44,8 @@ pub use self::reports::is_space_report;
 use self::reports::{Report, Reports, Spending};
 use self::ties::Ties;
 use crate::consensus::{Malformed, MemberId, PeerStatus};
-use crate::limits::{CREDIT_INTERVAL, SPACE_WAIT_MAX, STANDBY_UNITS};
+use crate::declining::{Declining, Standing};
+use crate::limits::{CREDIT_INTERVAL, SPACE_WAIT_MAX, SPILLED_BYTES_BASE, STANDBY_UNITS};
 
 /// How the disks stand, for operators.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -66,6 +67,7 @@ pub struct Space {
     budget: Budget,
     balance: Balance,
     reports: Reports,
+    declining: Declining,
     claims: Claims,
     ties: Ties,
     /// The store is about to be discarded, so no peer may learn anything more to count on it by.
@@ -111,6 +113,7 @@ impl Space {
             balance: budget.balance(),
             budget,
             reports,
+            declining: Declining::default(),
             claims: Claims::default(),
             ties: Ties::default(),
             is_discarding: false,
@@ -177,7 +180,8 @@ impl Space {
         self.replay.handle_synced(store.durable_slot);
     }
 
-    pub fn handle_restored(&mut self, slot: u64, is_out_of_space: bool) {
+    pub fn handle_restored(&mut self, now: Duration, slot: u64, is_out_of_space: bool) {
+        self.declining.handle_restored(now);
         self.failed_catch_ups = if is_out_of_space { self.failed_catch_ups.saturating_add(1) } else { 0 };
         (self.store_slot, self.copied_slot, self.store_waits_since) = (slot, slot, None);
     }
@@ -230,6 +234,7 @@ impl Space {
         let kept_bytes = if self.is_last_resort { replay_bytes } else { self.kept_bytes };
         let last_threshold =
             batch_threshold.max(store_threshold + open::least_bytes(agreement.members().list.len() as u64));
+        let declines_batches = self.declines_batches(now, agreement, peers);
         DiskSpace {
             wal_bytes: match (self.is_last_resort, kept_bytes) {
                 (true, 0) => unpromised_bytes.saturating_sub(last_threshold),
@@ -245,12 +250,36 @@ impl Space {
             must_catch_up,
             is_store_stuck,
             is_last_resort: self.is_last_resort,
+            slack_bytes: self.slack_bytes(),
+            declines_batches,
             is_pressed: must_catch_up
+                || declines_batches
                 || self.is_last_resort
                 || store_has_waited
                 || wal_has_waited
                 || (is_cramped && agreement.is_behind()),
         }
+    }
+
+    /// The WAL may use what the store leaves of its part of the bound: 1.5 retentions and twice the live data.
+    fn slack_bytes(&self) -> u64 {
+        let bound =
+            (self.log.get().retained_bytes / 2).saturating_mul(3).saturating_add(2 * self.balance.live_bytes);
+        bound.saturating_sub(self.balance.installed_bytes).saturating_add(SPILLED_BYTES_BASE)
+    }
+
+    fn declines_batches(&mut self, now: Duration, agreement: &Agreement, peers: &[PeerStatus]) -> bool {
+        let is_behind = self.lags && agreement.is_behind();
+        let standing = Standing {
+            is_behind,
+            dropped_slot: agreement.dropped_slot(),
+            bytes_taken: agreement.lanes().bytes_taken(),
+            stored_slot: if is_behind { agreement.stored_slot() } else { 0 },
+        };
+        let is_responsive = |id| peers.iter().any(|peer| peer.id == id && peer.current && !peer.late);
+        let members = agreement.members();
+        self.declining.review(now, standing)
+            && members.voters().filter(|(id, _)| is_responsive(*id)).count() >= members.quorum()
     }
 
     /// What the store needs in order to sync every decided slot, which frees the WAL. Undecided batches are left to the

@@ -64,7 +64,7 @@ impl Fetcher {
     /// Asks for what we need to vote, and what we need to apply. If our store must copy a peer, that is only what is recent.
     pub fn tick(&mut self, situation: &Situation, moves: &mut Moves, arrivals: &Arrivals, peers: &Peers) {
         let Situation { now, is_catching_up, has_idle_links, .. } = *situation;
-        if !moves.has_room_for_batches() {
+        if !moves.has_room_for_batches() || moves.declines_batches() {
             return *self = Self::default();
         }
         let (own, lanes) = (moves.incarnation(), moves.lanes());

@@ -134,6 +134,12 @@ impl Run {
         links.iter().flatten().filter_map(|link| link.contents).flatten().sum()
     }
 
+    /// The same, of catch-ups alone.
+    pub fn catch_up_bytes_at(&self, second: usize) -> u64 {
+        let links = &self.played.samples.seconds[second + self.start_s as usize].links;
+        links.iter().flatten().filter_map(|link| link.contents).map(|[.., catch_up, _other]| catch_up).sum()
+    }
+
     /// What the replicas received from each other in these seconds.
     pub fn replication_in(&self, seconds: Range<usize>) -> Replication {
         let [start, end] = [seconds.start, seconds.end].map(|second| second + self.start_s as usize);

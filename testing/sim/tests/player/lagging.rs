@@ -98,3 +98,32 @@ fn a_replica_that_is_cut_off_again_during_its_copy_ends_it_under_load() {
     let seconds = case.play(28.0).seconds_of_copying(6);
     assert!(seconds.last() < Some(&26), "a second copy outlasts the load: {seconds:?}");
 }
+
+/// syd is away for 8 s. The batches then take over half of its downlink, and more of them come during a copy than its WAL
+/// may keep.
+fn copy_that_overflows_the_wal() -> Case {
+    let mut case = Case::at_rate(300.0).fault(0.0, 8.0, "kind = 'isolate', sites = ['syd']");
+    (case.scenario.load.keys, case.scenario.load.value_bytes) = (1_000_000, vec![(8192, 1.0)]);
+    case.scenario.network.downlink_mbit_s = Some(40.0);
+    case.options.settings.history_bytes = 384 << 10;
+    case
+}
+
+#[test]
+fn a_copy_that_outlasts_what_the_wal_may_keep_becomes_faster_than_the_writes() {
+    let mut case = copy_that_overflows_the_wal();
+    case.options.opened_links = (0..6).map(|from| (from, 6)).collect();
+    let run = case.play(30.0);
+    let bytes_per_s = (run.catch_up_bytes_at(30) - run.catch_up_bytes_at(20)) / 10;
+    println!("the copy gets {bytes_per_s} bytes a second");
+    assert!(bytes_per_s > 300 * 8192 * 6 / 5);
+}
+
+#[test]
+fn a_replica_that_leaves_its_links_to_its_copy_votes_as_soon_as_it_is_needed() {
+    let case =
+        copy_that_overflows_the_wal().fault(18.0, FOR_GOOD, "kind = 'kill', sites = ['sjc', 'gru', 'fra']");
+    let run = case.play(24.0);
+    println!("{}", trace::timeline(&run.played));
+    run.expect_within("appends after three have died", run.due_in(18.0..24.0), 3000);
+}

@@ -2,7 +2,7 @@
 
 use super::*;
 use crate::DiskSpace;
-use crate::limits::{BATCH_BYTES_MAX, HELD_BYTES_MAX};
+use crate::limits::{BATCH_BYTES_MAX, USUAL_HISTORY_BYTES};
 use crate::spans::Spans;
 
 const HISTORY_BYTES: usize = 24 << 10;
@@ -154,17 +154,32 @@ fn the_spilled_ranges_are_bounded_while_a_majority_does_without_us() {
     assert!(copying.wal.concat().len() < 40 * HISTORY_BYTES);
 }
 
-/// The bound leaves 256 MiB, which is less than three of the usual histories.
-#[test]
-#[should_panic(expected = "known issue: the WAL of a copying voter")]
-fn the_wal_of_a_copying_voter_that_is_not_needed_stays_within_the_bound_on_disk_use() {
-    let mut copying = Copying::beside(6);
+/// The size of the WAL after a long copy beside so many stores that keep up. Our store takes all of its part of the bound,
+/// which leaves 128 MiB for spilled slots, or four thirds of the usual history.
+fn histories_in_the_wal_beside(stores: u32) -> usize {
+    let mut copying = Copying::beside(stores);
+    copying
+        .agreement
+        .handle_disk_space(DiskSpace { slack_bytes: HISTORY_BYTES as u64 / 3 * 4, ..DiskSpace::default() });
     for number in LAST + 1..10 * LAST {
         copying.agreement.handle_message(NOW, LANE.member, &copying.opening(number).encoded).unwrap();
-        (1..=6).for_each(|member| copying.hear_of(member, number - 1));
+        (1..=stores).for_each(|member| copying.hear_of(member, number - 1));
         copying.turn();
     }
-    let histories = copying.wal.concat().len() / HISTORY_BYTES;
+    copying.wal.concat().len() / HISTORY_BYTES
+}
+
+/// The bound leaves 256 MiB, which is less than three of the usual histories.
+#[test]
+fn the_wal_of_a_copying_voter_that_is_not_needed_stays_within_the_bound_on_disk_use() {
+    let histories = histories_in_the_wal_beside(6);
+    assert!(histories < 3, "the WAL of a copying voter holds {histories} histories");
+}
+
+#[test]
+#[should_panic(expected = "known issue: the WAL of a copying voter")]
+fn the_wal_of_a_copying_voter_that_is_needed_stays_within_the_bound_on_disk_use() {
+    let histories = histories_in_the_wal_beside(3);
     assert!(histories < 3, "known issue: the WAL of a copying voter holds {histories} histories");
 }
 
@@ -281,7 +296,7 @@ fn a_first_proposer_opens_no_slot_of_a_spilled_range() {
 fn a_voter_leaves_slots_unapplied_once_too_many_wait_for_its_store_to_copy() {
     let (mut agreement, command) = (founder(3), vec![0; BATCH_BYTES_MAX]);
     agreement.history = History::new(after(1));
-    let slots = (HELD_BYTES_MAX / BATCH_BYTES_MAX / 2) as u64;
+    let slots = (2 * USUAL_HISTORY_BYTES / BATCH_BYTES_MAX) as u64;
     for number in 2..slots {
         agreement.keep(&Batch::new(header(LANE, number - 1), &[&command]), None);
         agreement.decide(SlotId { number, ..first_slot() }, value(LANE, number));
@@ -290,7 +305,7 @@ fn a_voter_leaves_slots_unapplied_once_too_many_wait_for_its_store_to_copy() {
             agreement.sync();
         }
     }
-    assert!((HELD_BYTES_MAX / 4..HELD_BYTES_MAX / 5 * 2).contains(&agreement.history.bytes()));
+    assert!((USUAL_HISTORY_BYTES..USUAL_HISTORY_BYTES / 5 * 8).contains(&agreement.history.bytes()));
 }
 
 #[test]
