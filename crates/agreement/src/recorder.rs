@@ -73,7 +73,7 @@ impl Recorder {
         self.slots.len() >= SLOTS_MAX
     }
 
-    /// How many times this disk's registers have changed.
+    /// How many times this disk's registers have changed under its present ID.
     pub fn votes(&self) -> u64 {
         self.votes
     }
@@ -256,9 +256,9 @@ impl Recorder {
         Some((id, register))
     }
 
-    /// Drops every slot. Only a disk that has just taken a new ID may do this.
+    /// Drops every slot, and counts the votes afresh. Only a disk that has just taken a new ID may do this.
     pub fn discard_slots(&mut self) {
-        *self = Self { votes: self.votes, ..Self::default() };
+        *self = Self::default();
     }
 
     /// The slots with this number, in any era.

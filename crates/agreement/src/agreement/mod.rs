@@ -152,7 +152,7 @@ pub struct Agreement {
     /// The last slot whose decision was replayed from the WAL at the start. Those decisions are not written again,
     /// since a full WAL would have no space for them.
     replayed_slot: u64,
-    /// How many of its votes the disk made under earlier IDs, if the WAL still showed that at our start.
+    /// How many votes of earlier IDs release 0.2.0 left in the count, if the WAL still showed that at our start.
     void_votes: u64,
     identity: Identity,
     vote_counts: VoteCounts,

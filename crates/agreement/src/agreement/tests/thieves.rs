@@ -122,3 +122,19 @@ fn a_disk_that_has_not_voted_under_its_new_id_gives_up_its_data_to_fewer_peers_t
         assert_eq!(agreement.is_unprovable(), gives_up);
     }
 }
+
+#[test]
+fn a_new_id_is_known_not_to_have_voted_however_far_the_wal_is_trimmed() {
+    let mut agreement = voter(5, &[]);
+    agreement.hedge_in(agreement.applied().next_slot());
+    agreement.take_new_disk_id(0);
+    agreement.sync();
+    agreement.trim_wal();
+    let mut agreement = start(Checkpoint::genesis(members(0..5)), 99, agreement.sync());
+    agreement.handshakes = crate::handshake::Handshakes::new(NOW, 7);
+    let finding = Finding { is_unknown: true, ..Finding::default() };
+    let answer = Some(Answer { process: 7, finding, has_diverged: false });
+    let hello = Hello { disk: DiskId(1), answer, ..agreement.hello() };
+    agreement.handshakes.handle_hello(NOW, MemberId(1), hello, Default::default());
+    assert!(agreement.is_unprovable());
+}
