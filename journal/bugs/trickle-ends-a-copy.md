@@ -15,7 +15,7 @@ They show the rule, and not the stall.
 
 **Cost.** A store that is far behind can stand still for 10 s or more beside slots that it could take. If slots flow again after a copy has begun, the two share the links until one has brought the replica near.
 
-**What is left**, by reading. No copy *begins* while slots keep coming from a peer that lags, however slowly the gap closes.
+**What was left**, by reading. No copy *began* while slots kept coming from a peer that lags. [That is fixed](510-laggers-lane-filled.md).
 
 **Attacked.** The check's world `crashes` passed with seed 63009, in which a replica had dropped its copy again and again. That is one run, and a seed does not fix the timing. Seeds with small disks are among [the sweeps](chain-of-laggers.md).
 By reading, a pressed disk ends the copy at once, so the wait holds back no store that must free space. A slow supplier that keeps a copy from beginning was not played.

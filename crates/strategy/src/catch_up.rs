@@ -9,6 +9,8 @@ use crate::peers::{Peer, Peers};
 
 /// The first timeout of a catch-up. It equals a transfer's timeout for one response.
 const PATIENCE_MIN: Duration = Duration::from_secs(10);
+/// Slots are too slow if they would need more than so many of those times to close the gap.
+const TRICKLE_PATIENCES_MAX: u64 = 16;
 
 /// If the store must copy a peer, the peers that it could copy, best first. Those that are ahead may die
 /// before they have helped, so every other member follows them.
@@ -19,6 +21,15 @@ pub(crate) fn sources(agreement: &Agreement, peers: &Peers) -> Option<Vec<Member
 /// The same at a gap in the spilled slots. Other lagging replicas may hold its slots, but they hand those over too slowly.
 pub(crate) fn sources_for_gap(agreement: &Agreement, peers: &Peers) -> Option<Vec<MemberId>> {
     sources_if(agreement.is_at_gap() && stays_far_behind(agreement, peers), agreement, peers)
+}
+
+/// The same beside slots that come from lagging peers alone, and too slowly.
+pub(crate) fn sources_beside(
+    trickle: &Trickle,
+    agreement: &Agreement,
+    peers: &Peers,
+) -> Option<Vec<MemberId>> {
+    sources_if(trickle.is_too_slow, agreement, peers)
 }
 
 fn sources_if(is_wanted: bool, agreement: &Agreement, peers: &Peers) -> Option<Vec<MemberId>> {
@@ -97,6 +108,34 @@ impl CatchUpTimeout {
 
     pub fn has_run_out(&self) -> bool {
         self.has_run_out
+    }
+}
+
+/// Watches the gap to the log's end while no current peer has our next slot. A lagging peer that has it may hand over slots
+/// more slowly than the log grows, and never drop them.
+#[derive(Debug, Default)]
+pub(crate) struct Trickle {
+    /// When the gap was last measured, and how many slots it had.
+    measured: Option<(Duration, u64)>,
+    is_too_slow: bool,
+}
+
+impl Trickle {
+    pub fn tick(&mut self, now: Duration, agreement: &Agreement, peers: &Peers) {
+        let applied = agreement.applied().slot();
+        let gap = peers.up().map(|(_, peer)| peer.applied().saturating_sub(applied)).max().unwrap_or(0);
+        let is_supplied = peers.up().any(|(_, peer)| peer.is_current() && peer.has_slot(applied + 1));
+        match self.measured {
+            _ if is_supplied || !stays_far_behind(agreement, peers) => *self = Self::default(),
+            Some((at, _)) if now < at + PATIENCE_MIN => {}
+            before => {
+                let is_too_slow =
+                    before.is_some_and(|(_, slots)| gap > slots - slots / TRICKLE_PATIENCES_MAX);
+                *self = Self { measured: Some((now, gap)), is_too_slow };
+            }
+        }
+        // A catch-up has closed most of the gap, and the slots may do for the rest.
+        self.is_too_slow &= self.measured.is_some_and(|(_, slots)| gap > slots / 2);
     }
 }
 

@@ -64,6 +64,7 @@ pub struct Strategy {
     proposer: Proposer,
     retry: Retry,
     catch_up_timeout: catch_up::CatchUpTimeout,
+    trickle: catch_up::Trickle,
     cadence: Cadence,
     /// The era of the tip at the last tick.
     tip_era: Option<EraId>,
@@ -362,6 +363,7 @@ impl Strategy {
         let next_to = agreement.delivered().filter(|_| agreement.has_slot_for_store());
         let is_far_behind = catch_up::stays_far_behind(agreement, &self.peers);
         self.catch_up_timeout.tick(now, next_to, is_far_behind, self.situation.current);
+        self.trickle.tick(now, agreement, &self.peers);
         if self.situation.is_heard {
             self.heard_at = now;
         }
@@ -446,6 +448,7 @@ impl Strategy {
         let for_gap = || catch_up::sources_for_gap(agreement, &self.peers);
         catch_up::sources(agreement, &self.peers)
             .or_else(|| for_gap().filter(|_| !self.catch_up_timeout.has_ever_run_out()))
+            .or_else(|| catch_up::sources_beside(&self.trickle, agreement, &self.peers))
     }
 
     /// Whether to give up copying the peers that were `asked`, and go on from where the store stands.

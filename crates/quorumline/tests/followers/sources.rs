@@ -39,3 +39,16 @@ async fn a_follower_leaves_its_nearest_source_if_that_lacks_a_prefix() {
         edge.until_status("it has the write", |status| status["position"] == position).await;
     }
 }
+
+/// Each barrier takes 2 s, and the check of a new connection needs several in a row.
+#[tokio::test(flavor = "multi_thread")]
+async fn an_append_outlasts_a_slow_check_of_the_followers_only_source() {
+    let cluster = Cluster::start(1).await;
+    let mut follower = Follower::start(&cluster, "edge", &cluster.addresses(), &[]);
+    put(&follower.client(), "k", "before").await;
+    follower.stop();
+    let link = harness::Proxy::delayed(cluster.address(0), std::time::Duration::from_secs(1)).await;
+    follower.arguments[1] = format!("--sources={}", link.address);
+    follower.spawn();
+    put(&follower.client(), "k", "after").await;
+}

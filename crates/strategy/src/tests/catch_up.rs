@@ -141,3 +141,27 @@ fn a_slot_ends_the_copy_of_a_replica_that_it_brings_near_or_whose_source_is_deaf
         assert!(should_abandon(&mut scene, &asked));
     }
 }
+
+/// Peer 4 is current, and has dropped our slots. The others lag, and we apply two of theirs in each second.
+#[test]
+fn a_copy_begins_beside_slots_from_laggers_unless_those_close_the_gap() {
+    for (growth, copies) in [(1, true), (0, false)] {
+        let (mut scene, mut ahead) = (Scene::five(&[1]), Scene::five(&[1]));
+        (0..2 * LAG_SLOTS_MAX).for_each(|_| ahead.commit(&[], None));
+        scene.replica(4).handle_restored(ahead.us().applied().clone());
+        let mut strategy = crate::Strategy::new(Default::default(), scene.now(), scene.us());
+        let has_begun = (0..30).any(|step| {
+            let index = scene.at(500 * step).open(1, &[], None);
+            scene.get(1, [index]);
+            scene.settle(&[0, 1, 2, 3]);
+            scene.exchange(&[4], &[0]);
+            (1..4).for_each(|id| scene.script(id).heartbeat.current = false);
+            scene.script(4).status = scene.real_status(4);
+            scene.script(4).status.applied += growth * step;
+            scene.tick_strategy(500 * step, &mut strategy);
+            assert_eq!(scene.us().applied().slot(), step + 2);
+            step > 0 && strategy.catch_up_sources(scene.us()).is_some()
+        });
+        assert_eq!(has_begun, copies);
+    }
+}

@@ -25,6 +25,19 @@ fn a_chain_commits_although_its_end_keeps_pausing() {
     expect_commits(Case::at_rate(20.0).fault(0.0, FOR_GOOD, chain), 1.5);
 }
 
+/// Each of syd's processes runs for 2 s.
+#[test]
+fn a_chain_commits_although_its_end_keeps_restarting() {
+    let case = Case::at_rate(20.0)
+        .fault(0.0, FOR_GOOD, "kind = 'cut', links = [['syd', 'iad'], ['syd', 'lhr']]")
+        .fault(0.0, FOR_GOOD, "kind = 'pause', sites = ['gru', 'fra', 'sin']");
+    let times = (0..).map(|count| 1.0 + 2.1 * f64::from(count)).take_while(|at_s| *at_s < LENGTH_S);
+    let run =
+        times.fold(case, |case, at_s| case.fault(at_s, 0.1, "kind = 'kill', sites = ['syd']")).play(LENGTH_S);
+    let is_up = |site: usize| ["iad", "sjc", "lhr"].contains(&&*run.played.history.sites()[site]);
+    run.expect_within("syd restarts", run.due_in(1.0..8.0).filter(|append| is_up(append.site)), 10_000);
+}
+
 /// Only iad, sjc, lhr and syd are up. From second 8 on, syd's links have a round trip of 6 s, for 2 s in every 3.5.
 /// The limit is a client's usual patience.
 fn expect_answers_while_syd_jumps(name: &str, case: Case, due_until_s: f64) {
