@@ -1,10 +1,31 @@
 # Stalls around moves
 
-**Open. Found by** an independent tester (a model), among the known issues. Nothing was built for any part.
+**Found by** an independent tester (a model), among the known issues. One of the four is fixed. A cure for any of the other three would weaken the guards that keep a clone of the cluster apart from its original.
 
-- **A replica that was away during a `vouch`** completes no majority. [It cannot tell the move from a clone](away-during-a-vouch.md). `a_replica_that_was_away_during_a_move_completes_a_majority`
-- **A follower with half of its sources** forwards nothing. This was not looked into again. `a_follower_that_was_away_during_a_move_goes_on_with_half_of_its_sources`, `a_follower_that_reaches_one_of_two_sources_forwards_before_it_has_caught_up`
-- **`mv` after a reboot** changes the path, and the reboot may have changed the device's number. Going by the inode alone was rejected: a snapshot of the volume that is mounted elsewhere has that inode too, and would take its original's anchor.
-  `a_renamed_folder_keeps_its_anchor_although_a_reboot_has_numbered_the_devices_anew`
+## `mv` after a reboot counted as a move (fixed)
 
-All four tests are expected to fail.
+**Cause.** An anchor was found by its folder's path, or by device and inode. `mv` changes the path, and a reboot may change the device's number.
+
+**Fix.** Each start notes the boot and the path beside the anchor. The inode alone now suffices if the host has rebooted since, and nothing is left at that path. Going by the inode in all cases was rejected: a snapshot that is mounted beside its original has that inode too.
+
+**Why nothing is lost.** Finding an anchor proves nothing. The folder is still compared with it, so one that lacks a synced record is old, and one that matches counts as rebooted. The anchor is renamed and not copied, so two folders cannot both match it.
+
+**What it costs.** One small file. It is not synced, and without it the rename counts as a move, as it does after a last run under release 0.2.0. If the original's volume is not mounted after a reboot, a snapshot at another path now takes its anchor, as one at the same path always did.
+
+**Test.** `a_renamed_folder_keeps_its_anchor_although_a_reboot_has_numbered_the_devices_anew` was an expected failure about two names. It now uses real folders, and also checks both guards. No real device was renumbered.
+
+## Three that stay
+
+In each, the node holds the same bytes and hears the same messages in two worlds. In one it should go on, and in the other that loses acknowledged appends. No wait helps, since the absent nodes may be slow for any time.
+
+**A replica that was away during a `vouch`** completes no majority. [The two worlds](away-during-a-vouch.md) are a move and a staging copy. `a_replica_that_was_away_during_a_move_completes_a_majority`
+
+**A follower that was away during a move** has two sources. The first shows a move, and the second is silent. In one world the cluster has moved. In the other, the folders were copied and vouched for as staging, which answers at the first address,
+while the original runs on behind the second. A copy does not change when its source runs on, so the first source says the same in both. A follower that goes along shows its readers a log that the cluster does not have, and acknowledges appends that the cluster never gets.
+Half of the sources cannot be enough, since the other half would then be enough for the other log. `a_follower_that_was_away_during_a_move_goes_on_with_half_of_its_sources`
+
+**A follower that starts behind, and reaches one of two sources,** forwards nothing until it has caught up. In the second world that source is a clone of whole machines, which has settled an open slot otherwise than the original. That begins no epoch, so nothing that it says shows a clone.
+[A real attempt](slow-feed-stopped-appends.md) to trust one source lost an append in just this way, and was undone. The present rule does not close that hole either: a follower that catches up from the clone before it hears the original goes with the clone.
+What the wait buys is that the original is heard in time whenever it answers within the catch-up, and forwarding sooner gives up exactly that. `a_follower_that_reaches_one_of_two_sources_forwards_before_it_has_caught_up`
+
+These three tests are still expected to fail. The operator's word ends each stall: `vouch` for the replica, or `--sources` without the absent ones.

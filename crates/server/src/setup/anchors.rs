@@ -5,9 +5,13 @@
 //! rename. A copied folder at another path has neither, so it gets an anchor of its own. It retires the original's
 //! anchor only once it has been vouched for, and starts.
 //!
+//! A reboot may number the devices anew, so after that a renamed folder has only its inode left. So has a snapshot that is
+//! mounted beside its original. To tell them apart, an anchor's folder notes in which boot and at which path the data last ran.
+//!
 //! A replica's echo lies in a folder named `OWNER.PATH`, since a rollback may change devices, inodes and the anchor's place.
 //! It may also undo a rename, so the paths that a data folder has had in this boot share one echo, by hard links.
 
+use std::ffi::OsStr;
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::{DirBuilderExt, MetadataExt};
 use std::path::{Path, PathBuf};
@@ -30,6 +34,8 @@ const DIR_VARIABLE: &str = "QUORUMLINE_ANCHOR_DIR";
 const BOOT_VARIABLE: &str = "QUORUMLINE_BOOT";
 /// A folder that no volume holds, and that lasts until the next reboot.
 const MEMORY: &str = "/dev/shm";
+/// The file beside an anchor that has the boot's ID and the data folder's path, as of the last start.
+const WHEREABOUTS: &str = "whereabouts";
 
 /// A folder that may hold anchors.
 struct Root {
@@ -181,6 +187,10 @@ fn find_among(owner: Owner, data: &Path, chosen: Option<&Path>) -> Result<(Ancho
         );
     }
     let root = locked.as_ref().map(|(root, _)| root.path.clone());
+    if let Some(root) = &root {
+        // Without it, a rename after a reboot merely counts as a move.
+        _ = note_whereabouts(&root.join(name.to_string()), data, boot());
+    }
     let place = AnchorPlace {
         disk: locked.map(|(_, disk)| Arc::new(disk) as _),
         is_lasting,
@@ -190,6 +200,22 @@ fn find_among(owner: Owner, data: &Path, chosen: Option<&Path>) -> Result<(Ancho
         ..AnchorPlace::default()
     };
     Ok((place, root))
+}
+
+fn note_whereabouts(anchor: &Path, data: &Path, boot: Option<u64>) -> io::Result<()> {
+    let (file, path) = (anchor.join(WHEREABOUTS), data.canonicalize()?);
+    let note = [&boot.unwrap_or(0).to_le_bytes(), path.as_os_str().as_bytes()].concat();
+    if fs::read(&file).is_ok_and(|old| old == note) { Ok(()) } else { fs::write(file, note) }
+}
+
+/// Whether this anchor's folder last ran in an earlier boot, at the path with this hash, and is no longer there.
+fn is_gone_since_reboot(anchor: &Path, path_hash: &str) -> bool {
+    let note = fs::read(anchor.join(WHEREABOUTS)).unwrap_or_default();
+    note.split_first_chunk().is_some_and(|(then, path)| {
+        boot().is_some_and(|now| now.to_le_bytes() != *then)
+            && format!("{:x}", xxh3_64(path)) == path_hash
+            && matches!(fs::exists(OsStr::from_bytes(path)), Ok(false))
+    })
 }
 
 /// Locks the anchors of this host's other folders of the same owner, or gives `None` if one of them is in use. Call
@@ -378,12 +404,14 @@ impl Name {
     /// How sure it is that this anchor of the same owner is our folder's, or `None` if it is another's. A reboot may number the
     /// devices anew.
     fn likeness(&self, anchor: &Path) -> Option<u8> {
-        let mut theirs = anchor.file_name()?.to_str()?.split('.').skip(1);
+        let mut theirs = anchor.file_name()?.to_str()?.split('.').skip(1).peekable();
+        let their_path = *theirs.peek()?;
         match self.place.each_ref().map(|ours| theirs.next() == Some(ours)) {
-            [true, true, true] => Some(3),
-            [true, _, true] => Some(2),
-            [_, true, true] => Some(1),
-            [true, ..] => Some(0),
+            [true, true, true] => Some(4),
+            [true, _, true] => Some(3),
+            [_, true, true] => Some(2),
+            [true, ..] => Some(1),
+            [.., true] if is_gone_since_reboot(anchor, their_path) => Some(0),
             _ => None,
         }
     }
@@ -442,11 +470,26 @@ mod tests {
 
     /// A snapshot of the volume that is mounted elsewhere has the same name.
     #[test]
-    #[should_panic(expected = "known issue: a rename after a reboot counts as a move")]
     fn a_renamed_folder_keeps_its_anchor_although_a_reboot_has_numbered_the_devices_anew() {
-        let name = Name { owner: "owner".into(), place: ["new", "2", "inode"].map(String::from) };
-        let is_kept = name.likeness(Path::new("owner.old.1.inode")).is_some();
-        assert!(is_kept, "known issue: a rename after a reboot counts as a move");
+        let host = tempfile::tempdir().unwrap();
+        let [old, new] = ["old", "new"].map(|name| host.path().join(name));
+        fs::create_dir(&old).unwrap();
+        let mut before = Name::of("owner", &old).unwrap();
+        before.place[1] = "another-device".into();
+        let anchor = host.path().join(before.to_string());
+        fs::create_dir(&anchor).unwrap();
+        let is_kept = |last_boot, is_original_there| {
+            fs::create_dir_all(&old).and_then(|()| note_whereabouts(&anchor, &old, last_boot)).unwrap();
+            fs::rename(&old, &new).unwrap();
+            if is_original_there {
+                fs::create_dir(&old).unwrap();
+            }
+            let likeness = Name::of("owner", &new).unwrap().likeness(&anchor);
+            fs::rename(&new, &old).map(|()| likeness.is_some()).unwrap()
+        };
+        assert!(is_kept(Some(7), false));
+        assert!(!is_kept(Some(7), true), "a snapshot takes its original's anchor");
+        assert!(!is_kept(boot(), false), "a copy on another device takes it");
     }
 
     #[test]
