@@ -11,6 +11,9 @@
 //!
 //! What a late peer has already sent will arrive twice if its request moves, so a move is a hedge. Without the budget for
 //! one, we repeat the request in case it was lost. That costs nothing, since a peer skips what it has in flight.
+//!
+//! A link is idle for a round trip between two requests. If only lagging peers have the batches, no store can apply the log
+//! without them, and every append waits for this fetch. A request is then extended while most of it is still under way.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -113,6 +116,12 @@ impl Requests {
                 asked.insert(*id, request.gaps.clone());
             }
         }
+        let urgent_from = self.urgent_from((incarnation, lane), peers);
+        for id in self.to_extend(incarnation, peers) {
+            let more = affordable(self.unasked(lane, &due, urgent_from, &spilled), owed_from, 0);
+            let source = self.sources.get_mut(&id).expect("it has a request");
+            asked.extend(source.extend_request(now, more, peers.get(id)).map(|gaps| (id, gaps)));
+        }
         if due.is_empty() && self.pending().next().is_none() {
             self.sources.clear();
         }
@@ -120,7 +129,11 @@ impl Requests {
             // The newest batches may be at their owner alone, which must not keep the others from sending the older ones.
             let to_apply = due.start..lane.applied_somewhere().clamp(due.start, due.end);
             let choose = |range: &Range<u64>| {
-                let gaps = affordable(self.unasked(lane, range, &spilled), owed_from, lane_budget.batches());
+                let gaps = affordable(
+                    self.unasked(lane, range, urgent_from, &spilled),
+                    owed_from,
+                    lane_budget.batches(),
+                );
                 Some((self.best_source(incarnation, &gaps, (me, peers))?, gaps))
             };
             let Some((id, gaps)) = choose(&due).or_else(|| choose(&to_apply)) else { break };
@@ -145,6 +158,19 @@ impl Requests {
             }
         }
         asked
+    }
+
+    /// The peers that have sent a third of their request, and have further batches that no current peer has.
+    fn to_extend(&self, incarnation: Incarnation, peers: &Peers) -> Vec<MemberId> {
+        let is_due = |id, request: &Request| {
+            let has_more = |peer: &Peer| peer.held(incarnation) > request.end;
+            3 * count(&request.gaps) <= 2 * request.batches
+                && peers.get(id).is_some_and(has_more)
+                && !peers.alive().any(|(_, peer)| peer.is_current() && has_more(peer))
+        };
+        let due =
+            self.sources.iter().filter(|(id, it)| it.request.as_ref().is_some_and(|it| is_due(**id, it)));
+        due.map(|(id, _)| *id).collect()
     }
 
     /// Hedges these few batches at every free peer that has them. If we asked in turn, a minority's deadlines would add up.
@@ -184,13 +210,30 @@ impl Requests {
             && !peer.may_have_dropped(incarnation, index)
     }
 
-    /// The gaps that no request covers. Those that keep us from voting come before those that only keep us from applying.
-    fn unasked(&self, lane: &Lane, due: &Range<u64>, spilled: &Gaps) -> impl Iterator<Item = Range<u64>> {
+    /// Where requests begin. Batches that keep us from voting come before those that only keep us from applying. But a lagging
+    /// peer reads batches back from its WAL only once we have applied nearly all before them, so it is asked in order.
+    fn urgent_from(&self, (incarnation, lane): (Incarnation, &Lane), peers: &Peers) -> u64 {
+        let current = peers.alive().filter(|(_, peer)| peer.is_current());
+        let is_ignored = self.sources.values().any(|source| source.failures >= FAILURES_BORNE);
+        match current.map(|(_, peer)| peer.held(incarnation)).max() {
+            Some(held) if held > lane.applied_somewhere() || !is_ignored => lane.applied_somewhere(),
+            _ => 0,
+        }
+    }
+
+    /// The gaps that no request covers, first those from `urgent_from` on.
+    fn unasked(
+        &self,
+        lane: &Lane,
+        due: &Range<u64>,
+        urgent_from: u64,
+        spilled: &Gaps,
+    ) -> impl Iterator<Item = Range<u64>> {
         let mut covered: Gaps =
             self.pending().flat_map(|request| &request.gaps).chain(spilled).cloned().collect();
         covered.sort_by_key(|gap| gap.start);
-        let excused = lane.applied_somewhere().clamp(due.start, due.end);
-        let missing = lane.gaps(excused..due.end).chain(lane.gaps(due.start..excused));
+        let urgent_from = urgent_from.clamp(due.start, due.end);
+        let missing = lane.gaps(urgent_from..due.end).chain(lane.gaps(due.start..urgent_from));
         missing.flat_map(move |gap| without(gap, &covered))
     }
 
@@ -279,19 +322,35 @@ impl Source {
         is_overdue
     }
 
+    /// Fills the window up with some `more` batches, and returns the request that then replaces the present one.
+    fn extend_request(&mut self, now: Duration, more: Gaps, peer: Option<&Peer>) -> Option<Gaps> {
+        let request = self.request.as_ref().filter(|request| request.progress_at > request.asked_at)?;
+        let left = count(&request.gaps);
+        let fitting =
+            (request.batches - left) as f64 * window_time(peer).div_duration_f64(now - request.asked_at);
+        let window = (fitting as u64).clamp(self.window, 2 * self.window).min(ASKED_BATCHES_MAX);
+        let more = Some(clip(more, window.saturating_sub(left))).filter(|more| !more.is_empty())?;
+        let gaps = Gaps::from_iter(request.gaps.iter().cloned().chain(more).take(ASKED_GAPS_MAX));
+        *self = Self { window, failures: 0, request: Some(Request::new(now, gaps.clone())) };
+        Some(gaps)
+    }
+
     fn end_request(&mut self, now: Duration, peer: Option<&Peer>) {
         let Some(request) = self.request.take() else { return };
         let is_answered = request.gaps.is_empty() || request.served_at().is_some();
         let took = request.served_at().unwrap_or(now) - request.asked_at;
-        let (answer_time, retry_delay) =
-            peer.map_or_else(Default::default, |peer| (peer.answer_time(), peer.pace().retry_delay));
-        let speed_up = (answer_time + retry_delay / 2).div_duration_f64(took).min(2.0);
+        let speed_up = window_time(peer).div_duration_f64(took).min(2.0);
         let fitting = ((request.batches - count(&request.gaps)) as f64 * speed_up) as u64;
         // A request that was smaller than the window says nothing against the window, unless it was slow.
         let window = if is_answered && speed_up >= 1.0 { self.window.max(fitting) } else { fitting };
         let window = window.clamp(self.window.div_ceil(2), ASKED_BATCHES_MAX);
         *self = Self { window, failures: if is_answered { 0 } else { self.failures + 1 }, request: None };
     }
+}
+
+/// A window is what the peer sends in this time.
+fn window_time(peer: Option<&Peer>) -> Duration {
+    peer.map_or(Duration::ZERO, |peer| peer.answer_time() + peer.pace().retry_delay / 2)
 }
 
 fn count(gaps: &Gaps) -> u64 {

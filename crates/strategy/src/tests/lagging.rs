@@ -98,3 +98,19 @@ fn batches_that_only_their_owner_has_do_not_keep_us_from_asking_the_others_for_o
     let asked: Vec<_> = (0..=SLACK).flat_map(|now| scene.fetch(now)).collect();
     assert_eq!(asked, [asks(SLACK, OWNER, "200..264"), asks(SLACK, 2, "0..64")]);
 }
+
+/// The later batches may be in its WAL alone, until we have applied these.
+#[test]
+fn while_no_peer_is_current_the_batches_that_we_apply_next_come_first() {
+    let mut scene = Fetching::holding(&[]);
+    for _ in 0..200 {
+        scene.open(OWNER, &[], None);
+    }
+    scene.settle(&[1, 2, 3]);
+    scene.exchange(&[OWNER], &[0]);
+    scene.get(OWNER, [400]);
+    scene.claim(&[2], OWNER, 401);
+    (1..4).for_each(|id| scene.script(id).heartbeat.current = false);
+    let asked: Vec<_> = (0..=SLACK).flat_map(|now| scene.fetch(now)).collect();
+    assert_eq!(asked, [asks(SLACK, 2, "0..64")]);
+}

@@ -156,3 +156,16 @@ fn a_peer_that_keeps_failing_leaves_the_first_batches_to_one_that_does_not() {
 fn all_gaps(gaps: &str) -> Vec<u64> {
     gaps.split(", ").flat_map(|gap| only_gap(&asks(0, 0, gap))).collect()
 }
+
+#[test]
+fn a_request_for_batches_that_only_a_lagger_has_is_extended_before_the_link_falls_idle() {
+    for is_current in [false, true] {
+        let mut scene = lacking(999, &[2]);
+        scene.script(2).heartbeat.current = is_current;
+        assert_eq!(scene.fetch(SLACK), [asks(SLACK, 2, "0..64")]);
+        scene.at(32).get(OWNER, 1..32);
+        assert_eq!(scene.fetch(32), [], "a peer that withholds the first batch gets more time");
+        scene.get(OWNER, [0]);
+        assert_eq!(scene.fetch(33), Vec::from_iter((!is_current).then(|| asks(33, 2, "32..64, 64..160"))));
+    }
+}

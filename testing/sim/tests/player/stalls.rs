@@ -1,5 +1,7 @@
 //! Stalls that are known issues. Each test first checks that nothing but progress has suffered.
 
+use std::ops::Range;
+
 use quorumline_sim::player::trace;
 
 use crate::case::{Case, FOR_GOOD, Run};
@@ -22,10 +24,9 @@ fn play_safely(case: Case, length_s: f64) -> Run {
     run
 }
 
-/// c returns as b leaves, and copies the state while it commits with a for 38 s. Then a dies, and b returns.
-#[test]
-#[should_panic(expected = "known issue: a majority of laggers commits nothing")]
-fn a_bare_majority_commits_at_once_however_far_its_replicas_lag() {
+/// c returns as b leaves, and copies the state while it commits with a for 38 s. Then a dies, and b returns. Gives the shortest wait
+/// of the appends that are due in these seconds.
+fn least_wait_of_laggers_ms(due_s: Range<f64>, length_s: f64) -> i64 {
     let mut case = three_sites(1500.0, 300.0).direct().rate_from(8.0, 150.0).rate_from(48.0, 10.0);
     (case.scenario.load.keys, case.options.settings.history_bytes) = (1_000_000, 2_000_000);
     let case = case
@@ -33,10 +34,27 @@ fn a_bare_majority_commits_at_once_however_far_its_replicas_lag() {
         .fault(8.0, FOR_GOOD, "kind = 'throttle', links = [['*', '*']], mbit_s = 3")
         .fault(10.0, 38.0, "kind = 'isolate', sites = ['b']")
         .fault(48.0, FOR_GOOD, "kind = 'kill', sites = ['a']");
-    let run = play_safely(case, 64.0);
+    let run = play_safely(case, length_s);
     let least_ms = |seconds| run.due_in(seconds).map(|append| append.wait() / 1000).min().unwrap();
     assert!(least_ms(44.0..46.0) < 1000, "a and c do not commit");
-    assert!(least_ms(49.0..51.0) < 10_000, "known issue: a majority of laggers commits nothing");
+    least_ms(due_s)
+}
+
+#[test]
+#[should_panic(expected = "known issue: a majority of laggers commits nothing")]
+fn a_bare_majority_commits_at_once_however_far_its_replicas_lag() {
+    assert!(
+        least_wait_of_laggers_ms(49.0..51.0, 64.0) < 10_000,
+        "known issue: a majority of laggers commits nothing"
+    );
+}
+
+/// b has missed 6 MB, for which the link needs 16 s.
+#[test]
+fn a_bare_majority_of_laggers_commits_once_the_link_has_carried_the_missed_slots() {
+    let waited_ms = least_wait_of_laggers_ms(57.0..58.0, 76.0);
+    println!("{waited_ms}");
+    assert!(waited_ms < 14_000, "an append that was due 10 s after a's death waited {waited_ms} ms");
 }
 
 /// The log takes 80% of each wire. Once a second the whole network holds its packets for 0.4 s.
